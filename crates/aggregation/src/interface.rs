@@ -1,0 +1,87 @@
+//! The inputs and outputs of the aggregator.
+
+use serde::{Deserialize, Serialize};
+use slotfin_types::{
+    Bitfield, NodeIndex, Outgoing, Pacing, Packet, Piece, Roster, Round, Slot, Verified,
+};
+
+/// Settings of the aggregator. All nodes of a network should use the same.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AggregationConfig {
+    /// When a step starts.
+    pub pacing: Pacing,
+}
+
+/// CPU work that the driver runs outside the core. Each task gets exactly one [`TaskResult`].
+#[derive(Clone, Debug)]
+pub enum Task {
+    /// Verifies a well-formed piece on the verifier pool.
+    Verify {
+        /// Returned in the result.
+        task_id: u64,
+        /// The piece.
+        piece: Piece,
+    },
+    /// Merges pieces of one vote message on the prover lane. At most one lane task is outstanding.
+    Prove {
+        /// Returned in the result.
+        task_id: u64,
+        /// Raw votes and child proofs.
+        inputs: Vec<Verified<Piece>>,
+    },
+    /// Burns the cost of the proof of a block's signature, one raw vote, on the prover lane.
+    ProveProposal {
+        /// Returned in the result.
+        task_id: u64,
+    },
+}
+
+/// The completion of a [`Task`].
+#[derive(Clone, Debug)]
+pub struct TaskResult {
+    /// The task's id.
+    pub task_id: u64,
+    /// The new proof, or the verified piece (for raw votes, the valid ones among them). `None` if
+    /// nothing in the piece is valid, and for `ProveProposal`.
+    pub piece: Option<Verified<Piece>>,
+}
+
+/// An event for the aggregator.
+#[derive(Clone, Debug)]
+pub enum AggregatorInput {
+    /// Time passed.
+    Tick,
+    /// The roster of a proposal for the slot. The last one before this node's own votes stands;
+    /// without any, the previous slot's does.
+    Roster(Slot, Roster),
+    /// The set of live nodes changed. It contains this node while it is able to do its duties.
+    LiveNodes(Bitfield),
+    /// This node expects to propose at the start of this slot, so the lane is reserved (R12).
+    ReserveProposal(Slot),
+    /// This node proposed in this slot, which costs one small job.
+    Proposed(Slot),
+    /// The raw votes of all of this node's validators for one round.
+    OwnVotes(Verified<Piece>),
+    /// A packet of topic `Pieces` or `PieceControl` from the authenticated peer.
+    Packet(NodeIndex, Packet),
+    /// A task ended.
+    TaskDone(TaskResult),
+    /// This node holds a certificate for this round, from counted pieces or from a pull.
+    RoundCertified(Round),
+}
+
+/// An action of the aggregator.
+#[derive(Clone, Debug)]
+pub enum AggregatorOutput {
+    /// Sends a packet.
+    Send(Outgoing),
+    /// Runs a task.
+    Run(Task),
+    /// A piece that counts toward certificates and fork choice: a top piece or a fallback piece.
+    Counted(Verified<Piece>),
+    /// The root proof of a vote round.
+    Root(Verified<Piece>),
+    /// The peer itself sent something invalid, or withheld the output of its position.
+    PeerFault(NodeIndex),
+}

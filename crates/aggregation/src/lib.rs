@@ -1,0 +1,5 @@
+//! The `aggregation` crate of slotfin.
+
+mod interface;
+
+pub use interface::*;

@@ -1,0 +1,1 @@
+//! The `consensus` crate of slotfin.

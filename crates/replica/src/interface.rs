@@ -1,0 +1,92 @@
+//! The inputs and outputs of the replica, which the node and the simulator both drive.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use slotfin_aggregation::{AggregationConfig, Task, TaskResult};
+use slotfin_types::{
+    ChainCommand, ChainEvent, ChainSpec, Misbehavior, NodeIndex, Outgoing, Packet, Piece, Proposal,
+    RestoredChain, SignedProposal, Verified, Vote, Watermarks,
+};
+
+/// Protocol settings that do not affect safety. All nodes of a network should use the same.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ProtocolConfig {
+    /// Whether validators vote in confirm rounds. Without them finality takes one slot longer.
+    pub confirm_round: bool,
+    /// Pacing and the shape of proof trees.
+    pub aggregation: AggregationConfig,
+}
+
+impl Default for ProtocolConfig {
+    fn default() -> Self {
+        Self { confirm_round: true, aggregation: AggregationConfig::default() }
+    }
+}
+
+/// Everything that a replica starts from.
+#[derive(Clone, Debug)]
+pub struct ReplicaSetup {
+    /// The chain's parameters.
+    pub spec: Arc<ChainSpec>,
+    /// Protocol settings.
+    pub config: ProtocolConfig,
+    /// This node. An observer has an index at or above the genesis node count.
+    pub node: NodeIndex,
+    /// A random number that is new for each start of the process.
+    pub boot_id: u64,
+    /// The watermarks on disk; all zero on an empty disk.
+    pub watermarks: Watermarks,
+    /// The blocks and certificates on disk.
+    pub restored: RestoredChain,
+}
+
+/// What the signer signs.
+#[derive(Clone, Debug)]
+pub enum SignRequest {
+    /// Each of the node's validators signs separately. Answered by `VotesSigned`.
+    Vote(Vote),
+    /// The node's first validator signs. Answered by `ProposalSigned`.
+    Proposal(Box<Proposal>),
+}
+
+/// An event for the replica.
+#[derive(Clone, Debug)]
+pub enum ReplicaInput {
+    /// Time passed.
+    Tick,
+    /// A packet for the replica from the authenticated peer.
+    Packet(NodeIndex, Packet),
+    /// The control connection to the peer was established.
+    PeerConnected(NodeIndex),
+    /// The control connection to the peer was lost.
+    PeerDisconnected(NodeIndex),
+    /// A notification from the chain.
+    Chain(ChainEvent),
+    /// The raw votes of all of the node's validators.
+    VotesSigned(Verified<Piece>),
+    /// The node's own proposal.
+    ProposalSigned(Box<Verified<SignedProposal>>),
+    /// The signature of a peer's proposal is valid. An invalid one gets no answer.
+    ProposalVerified(Box<Verified<SignedProposal>>),
+    /// A task ended.
+    TaskDone(TaskResult),
+    /// Starts or ends injected misbehavior. Only on test networks.
+    SetMisbehavior(Option<Misbehavior>),
+}
+
+/// An action of the replica.
+#[derive(Clone, Debug)]
+pub enum ReplicaOutput {
+    /// Sends a packet.
+    Send(Outgoing),
+    /// Passes a command to the chain.
+    Chain(ChainCommand),
+    /// Fsyncs the watermarks, and only then releases the signatures (R5). Requests run in order.
+    Sign(Watermarks, SignRequest),
+    /// Checks the signature of the proposer's first validator.
+    VerifyProposal(Box<SignedProposal>),
+    /// Runs a task on the verifier pool or the prover lane.
+    Run(Task),
+}

@@ -1,0 +1,7 @@
+//! The `replica` crate of slotfin.
+
+mod interface;
+mod report;
+
+pub use interface::*;
+pub use report::*;

@@ -1,0 +1,103 @@
+//! Blocks and proposals.
+
+use serde::{Deserialize, Serialize};
+use ssz::Encode as _;
+use ssz_derive::{Decode, Encode};
+
+use crate::{
+    BlsSignature, Checkpoint, Hash, Height, NodeIndex, Outcome, Payment, Slot, hash_parts, merkle,
+};
+
+/// What a block root commits to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+pub struct BlockHeader {
+    /// Above the parent's slot.
+    pub slot: Slot,
+    /// The parent's height plus one.
+    pub height: Height,
+    /// The parent's root.
+    pub parent_root: Hash,
+    /// The node that built the block.
+    pub proposer: NodeIndex,
+    /// The number of leaves under `payments_root`.
+    pub payment_count: u32,
+    /// The Merkle root of this block's payments with their outcomes.
+    pub payments_root: Hash,
+    /// The state root after the *parent* block, which keeps state hashing off the vote path.
+    pub parent_state_root: Hash,
+}
+
+impl BlockHeader {
+    /// The block's root.
+    pub fn compute_root(&self) -> Hash {
+        hash_parts(&[b"slotfin/block/v1", &self.as_ssz_bytes()])
+    }
+}
+
+/// A header with its body.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Block {
+    /// The header.
+    pub header: BlockHeader,
+    /// The payments in execution order.
+    pub payments: Vec<Payment>,
+    /// One outcome for each payment.
+    pub outcomes: Vec<Outcome>,
+}
+
+impl Block {
+    /// The leaves under `payments_root`.
+    pub fn compute_leaves(&self) -> Vec<Hash> {
+        self.payments
+            .iter()
+            .zip(&self.outcomes)
+            .map(|(payment, outcome)| payment.compute_leaf(*outcome))
+            .collect()
+    }
+
+    /// Whether the body is the one that the header commits to.
+    pub fn has_committed_body(&self) -> bool {
+        self.payments.len() == self.header.payment_count as usize
+            && self.outcomes.len() == self.payments.len()
+            && merkle::compute_root(self.compute_leaves()) == self.header.payments_root
+    }
+}
+
+/// The proposer's view of the provers, from which all nodes derive one aggregation plan.
+/// It is a hint, never a validity rule.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
+pub struct Roster {
+    /// The typical one-way delay between two nodes.
+    pub hop_ms: u16,
+    /// For each node, its job time as a percentage of the modelled time; 0 if it is not live.
+    pub job_time_percents: Vec<u16>,
+}
+
+/// A block as it is announced in its slot.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Proposal {
+    /// The block's header.
+    pub header: BlockHeader,
+    /// The proposer's lock.
+    pub lock: Checkpoint,
+    /// The input of the slot's aggregation plan.
+    pub roster: Roster,
+    /// References to the payment batches that make up the body; the ledger defines the format.
+    pub manifest: Vec<u8>,
+}
+
+impl Proposal {
+    /// The digest that the proposer's first validator signs.
+    pub fn compute_signing_root(&self, chain_id: &Hash) -> Hash {
+        hash_parts(&[b"slotfin/proposal/v1", &chain_id.0, &self.as_ssz_bytes()])
+    }
+}
+
+/// A proposal with its raw signature.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct SignedProposal {
+    /// The proposal.
+    pub proposal: Proposal,
+    /// The signature of the proposer's first validator.
+    pub signature: BlsSignature,
+}

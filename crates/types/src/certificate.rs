@@ -1,0 +1,203 @@
+//! Pieces and certificates, with the justification and finalization rules (R3, R4).
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use ssz_derive::{Decode, Encode};
+
+use crate::{
+    Bitfield, BlsSignature, Checkpoint, JobShape, Membership, PROOF_BYTES, ProverProfile,
+    RAW_VOTE_BYTES, Stake, ValidatorIndex, Vote,
+};
+
+/// A value whose signatures were checked, or that this node produced.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified<T>(T);
+
+impl<T> Verified<T> {
+    /// Marks `value` as verified. Only for verifiers, and for values built from verified parts.
+    pub fn assume_verified(value: T) -> Self {
+        Self(value)
+    }
+
+    /// The wrapped value.
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+}
+
+impl<T> std::ops::Deref for Verified<T> {
+    type Target = T;
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// A signer that an aggregate contains more than once, because its children overlapped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+pub struct Repeat {
+    /// The signer.
+    pub validator: ValidatorIndex,
+    /// Occurrences beyond the first.
+    pub extra_count: u32,
+}
+
+/// The output of a proving job.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+pub struct Proof {
+    /// 0 for a leaf, otherwise one more than the deepest child.
+    pub depth: u8,
+    /// The sum of the signers' signatures, with multiplicity.
+    pub signature: BlsSignature,
+    /// Multiplicities above one, in ascending validator order.
+    pub repeats: Vec<Repeat>,
+}
+
+/// What shows that a piece's signers signed.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+#[ssz(enum_behaviour = "union")]
+#[serde(rename_all = "snake_case")]
+pub enum Evidence {
+    /// One signature for each signer, in ascending validator order.
+    Raw(Vec<BlsSignature>),
+    /// One proof for all signers.
+    Proof(Proof),
+}
+
+/// One vote message with a set of its signers: raw votes or a proof.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Piece {
+    /// The signed message.
+    pub vote: Vote,
+    /// Validator indexes.
+    pub signers: Bitfield,
+    /// The signatures or the proof.
+    pub evidence: Evidence,
+}
+
+impl Piece {
+    /// The proof's depth; `None` for raw votes.
+    pub fn get_depth(&self) -> Option<u8> {
+        match &self.evidence {
+            Evidence::Raw(_) => None,
+            Evidence::Proof(proof) => Some(proof.depth),
+        }
+    }
+
+    /// The size to which the piece is padded on the wire.
+    pub fn get_wire_bytes(&self) -> usize {
+        match &self.evidence {
+            Evidence::Raw(signatures) => signatures.len() * RAW_VOTE_BYTES,
+            Evidence::Proof(_) => PROOF_BYTES,
+        }
+    }
+
+    /// The modelled CPU time to verify the piece.
+    pub fn estimate_verification_ms(&self, profile: ProverProfile) -> f64 {
+        match &self.evidence {
+            Evidence::Raw(signatures) => profile.estimate_vote_verification_ms(signatures.len()),
+            Evidence::Proof(proof) => profile.estimate_proof_verification_ms(proof.depth),
+        }
+    }
+
+    /// Checks everything except the signatures.
+    pub fn is_well_formed(&self, validator_count: usize) -> bool {
+        let is_evidence_consistent = match &self.evidence {
+            Evidence::Raw(signatures) => signatures.len() == self.signers.len(),
+            Evidence::Proof(Proof { repeats, .. }) => {
+                repeats.is_sorted_by(|left, right| left.validator < right.validator)
+                    && repeats
+                        .iter()
+                        .all(|repeat| self.signers.contains(repeat.validator.to_usize()))
+            }
+        };
+        is_evidence_consistent
+            && self.vote.is_well_formed()
+            && !self.signers.is_empty()
+            && self.signers.fits_within(validator_count)
+    }
+}
+
+impl JobShape {
+    /// The shape of the job that merges `inputs`.
+    pub fn from_inputs<'a>(inputs: impl IntoIterator<Item = &'a Piece>) -> Self {
+        let mut shape = Self::default();
+        for input in inputs {
+            match input.get_depth() {
+                None => shape.raw_votes += input.signers.len(),
+                Some(depth) => {
+                    shape.children += 1;
+                    shape.signers_in_children += input.signers.len();
+                    shape.depth = shape.depth.max(depth.saturating_add(1));
+                }
+            }
+        }
+        shape
+    }
+}
+
+/// Why a set of pieces justifies nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CertificateError {
+    /// There is no piece.
+    #[error("the certificate has no pieces")]
+    Empty,
+    /// The piece at this index is malformed, has another target, or adds no signer.
+    #[error("piece {0} is malformed, has another target than piece 0, or adds no signer")]
+    InvalidPiece(usize),
+    /// The signers' stake and the total stake.
+    #[error("the signers hold stake {0} of {1}, less than two thirds")]
+    NoQuorum(Stake, Stake),
+}
+
+/// Pieces for one target whose signers reach a quorum; each piece adds a signer to the ones
+/// before it. A certificate that finalizes a checkpoint is a *finality proof*.
+///
+/// The methods here do not check signatures.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Certificate {
+    /// The pieces.
+    pub pieces: Vec<Piece>,
+}
+
+impl Certificate {
+    /// The vote-round checkpoint that the certificate justifies (R3). A certificate for
+    /// `(B, 2s + 1)` counts as one for `(B, 2s)`.
+    pub fn get_justified(&self, membership: &Membership) -> Result<Checkpoint, CertificateError> {
+        let target = self.pieces.first().ok_or(CertificateError::Empty)?.vote.target;
+        let mut signers = Bitfield::default();
+        for (index, piece) in self.pieces.iter().enumerate() {
+            if piece.vote.target != target
+                || !piece.is_well_formed(membership.validator_count())
+                || piece.signers.is_subset(&signers)
+            {
+                return Err(CertificateError::InvalidPiece(index));
+            }
+            signers.insert_all(&piece.signers);
+        }
+        let stake = membership.sum_validator_stake(&signers);
+        if !membership.is_quorum(stake) {
+            return Err(CertificateError::NoQuorum(stake, membership.total_stake()));
+        }
+        Ok(Checkpoint { round: target.round.to_slot().to_vote_round(), root: target.root })
+    }
+
+    /// The checkpoint that the certificate finalizes (R4): the source of one vote message that
+    /// has a quorum and a target in the source's successor round.
+    pub fn get_finalized(&self, membership: &Membership) -> Option<Checkpoint> {
+        self.get_justified(membership).ok()?;
+        let mut signers_by_source = BTreeMap::<Checkpoint, Bitfield>::new();
+        for piece in self.pieces.iter().filter(|piece| piece.vote.is_finalizing()) {
+            signers_by_source.entry(piece.vote.source).or_default().insert_all(&piece.signers);
+        }
+        signers_by_source
+            .into_iter()
+            .find(|(_, signers)| membership.is_quorum(membership.sum_validator_stake(signers)))
+            .map(|(source, _)| source)
+    }
+
+    /// The size to which the certificate is padded on the wire.
+    pub fn get_wire_bytes(&self) -> usize {
+        self.pieces.iter().map(Piece::get_wire_bytes).sum()
+    }
+}

@@ -1,0 +1,219 @@
+//! The genesis file, and the chain parameters derived from it.
+
+use std::collections::HashSet;
+
+use serde::{Deserialize, Serialize};
+use ssz::Encode as _;
+use ssz_derive::Encode;
+
+use crate::{
+    BlockHeader, BlsPublicKey, BlsSignature, Hash, MAX_CLOCK_SKEW_MS, MAX_EXPIRY_SLOTS, Membership,
+    NodeIdentity, NodeIndex, ProverProfile, SLOT_MS, SlotClock, hash_parts, text::decimal,
+};
+
+/// A node of the permissioned network. Its address is configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisNode {
+    /// A label for operators. It is not part of the chain id.
+    pub name: String,
+    /// The key that authenticates the node's connections.
+    pub identity: NodeIdentity,
+}
+
+/// A validator.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisValidator {
+    /// The voting key.
+    pub public_key: BlsPublicKey,
+    /// Shows knowledge of the secret key, which excludes rogue-key aggregates.
+    pub proof_of_possession: BlsSignature,
+    /// Voting weight, at least 1.
+    #[serde(with = "decimal")]
+    pub stake: u64,
+    /// The hosting node.
+    pub node: NodeIndex,
+}
+
+/// The contents of `genesis.json`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// Always [`Genesis::FORMAT_VERSION`].
+    pub format_version: u32,
+    /// Start of slot 0.
+    pub genesis_time_ms: u64,
+    /// The cost model of proofs.
+    pub prover_profile: ProverProfile,
+    /// The largest number of payments in a valid block.
+    pub max_block_payments: u32,
+    /// The number of records in the accounts file.
+    pub account_count: u64,
+    /// SHA-256 of the accounts file: records of a key (32 bytes) and a balance (u64 LE).
+    pub accounts_hash: Hash,
+    /// The nodes, by index.
+    pub nodes: Vec<GenesisNode>,
+    /// The validators, by index.
+    pub validators: Vec<GenesisValidator>,
+}
+
+impl Genesis {
+    /// The version of the file format.
+    pub const FORMAT_VERSION: u32 = 1;
+    /// The default of `max_block_payments`.
+    pub const DEFAULT_MAX_BLOCK_PAYMENTS: u32 = 262_144;
+    /// The largest number of nodes.
+    pub const MAX_NODES: usize = 1 << 13;
+    /// The largest number of validators.
+    pub const MAX_VALIDATORS: usize = 1 << 17;
+
+    /// A genesis with placeholder keys and no accounts, for planning, simulation and tests.
+    /// `validators` holds each validator's host and stake.
+    pub fn without_keys(
+        node_count: usize,
+        validators: impl IntoIterator<Item = (NodeIndex, u64)>,
+    ) -> Self {
+        fn make_key<const N: usize>(index: usize) -> [u8; N] {
+            std::array::from_fn(|offset| index.to_le_bytes().get(offset).copied().unwrap_or(0))
+        }
+        Self {
+            format_version: Self::FORMAT_VERSION,
+            genesis_time_ms: 0,
+            prover_profile: ProverProfile::Reference,
+            max_block_payments: Self::DEFAULT_MAX_BLOCK_PAYMENTS,
+            account_count: 0,
+            accounts_hash: hash_parts(&[]),
+            nodes: (0..node_count)
+                .map(|index| GenesisNode {
+                    name: format!("node-{index}"),
+                    identity: NodeIdentity(make_key(index)),
+                })
+                .collect(),
+            validators: validators
+                .into_iter()
+                .enumerate()
+                .map(|(index, (node, stake))| GenesisValidator {
+                    public_key: BlsPublicKey(make_key(index)),
+                    proof_of_possession: BlsSignature::default(),
+                    stake,
+                    node,
+                })
+                .collect(),
+        }
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        if self.format_version != Self::FORMAT_VERSION {
+            return Err(format!(
+                "format_version is {}, expected {}",
+                self.format_version,
+                Self::FORMAT_VERSION
+            ));
+        }
+        for (name, count, max_count) in [
+            ("the number of nodes", self.nodes.len(), Self::MAX_NODES),
+            ("the number of validators", self.validators.len(), Self::MAX_VALIDATORS),
+            ("max_block_payments", self.max_block_payments as usize, 1 << 20),
+        ] {
+            if !(1..=max_count).contains(&count) {
+                return Err(format!("{name} is {count}, expected 1 to {max_count}"));
+            }
+        }
+        let mut identities = HashSet::new();
+        if let Some(index) = self.nodes.iter().position(|node| !identities.insert(node.identity)) {
+            return Err(format!("nodes[{index}].identity repeats an earlier node's"));
+        }
+        let (mut public_keys, mut total_stake) = (HashSet::new(), 0u64);
+        for (index, validator) in self.validators.iter().enumerate() {
+            if validator.node.to_usize() >= self.nodes.len() {
+                return Err(format!(
+                    "validators[{index}].node is {}, expected less than {}",
+                    validator.node,
+                    self.nodes.len()
+                ));
+            }
+            if !public_keys.insert(validator.public_key) {
+                return Err(format!(
+                    "validators[{index}].public_key repeats an earlier validator's"
+                ));
+            }
+            total_stake = total_stake
+                .checked_add(validator.stake)
+                .filter(|_| validator.stake > 0)
+                .ok_or_else(|| {
+                    format!(
+                        "validators[{index}].stake {} is 0 or overflows the total",
+                        validator.stake
+                    )
+                })?;
+        }
+        Ok(())
+    }
+
+    fn compute_chain_id(&self) -> Hash {
+        let parameters = vec![
+            u64::from(self.format_version),
+            self.genesis_time_ms,
+            SLOT_MS,
+            MAX_CLOCK_SKEW_MS,
+            MAX_EXPIRY_SLOTS,
+            self.prover_profile as u64,
+            u64::from(self.max_block_payments),
+            self.account_count,
+            self.nodes.len() as u64,
+            self.validators.len() as u64,
+        ];
+        let identities: Vec<_> = self.nodes.iter().map(|node| node.identity).collect();
+        hash_parts(&[
+            b"slotfin/genesis/v1",
+            &parameters.as_ssz_bytes(),
+            &self.accounts_hash.0,
+            &identities.as_ssz_bytes(),
+            &self.validators.as_ssz_bytes(),
+        ])
+    }
+}
+
+/// A genesis that cannot start a chain. The message names the field and its value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid genesis: {0}")]
+pub struct GenesisError(String);
+
+/// A structurally valid genesis with its derived values. Proofs of possession are checked by
+/// the `crypto` crate.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct ChainSpec {
+    /// The genesis file.
+    pub genesis: Genesis,
+    /// The hash of genesis and of all consensus parameters. It also seeds the proposer ranking.
+    pub chain_id: Hash,
+    /// Stake and hosting.
+    pub membership: Membership,
+    /// Slot arithmetic.
+    pub clock: SlotClock,
+    /// The block at height 0. Its `parent_root` is the chain id.
+    pub genesis_header: BlockHeader,
+}
+
+impl ChainSpec {
+    /// Validates `genesis`.
+    pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
+        genesis.validate().map_err(GenesisError)?;
+        let chain_id = genesis.compute_chain_id();
+        Ok(Self {
+            chain_id,
+            membership: Membership::new(genesis.nodes.len(), &genesis.validators),
+            clock: SlotClock { genesis_time_ms: genesis.genesis_time_ms },
+            genesis_header: BlockHeader { parent_root: chain_id, ..BlockHeader::default() },
+            genesis,
+        })
+    }
+
+    /// Parses and validates the text of `genesis.json`.
+    pub fn from_json(text: &str) -> Result<Self, GenesisError> {
+        let genesis = serde_json::from_str(text.trim_start_matches('\u{feff}'));
+        Self::new(genesis.map_err(|error| GenesisError(error.to_string()))?)
+    }
+}

@@ -1,0 +1,44 @@
+//! The vocabulary that all slotfin crates share: quantities, blocks, votes, certificates,
+//! payments, genesis and packets, with their SSZ encodings.
+//!
+//! This crate does no I/O and checks no signatures. Read [`Certificate`] and [`BlockHeader`] first.
+
+#[macro_use]
+mod macros;
+
+mod bitfield;
+mod block;
+mod certificate;
+mod chain_port;
+mod clock;
+mod genesis;
+mod hash;
+mod membership;
+pub mod merkle;
+mod misbehavior;
+mod packet;
+mod payment;
+mod profile;
+mod quantities;
+mod relay;
+pub mod text;
+mod vote;
+
+pub use bitfield::Bitfield;
+pub use block::{Block, BlockHeader, Proposal, Roster, SignedProposal};
+pub use certificate::{Certificate, CertificateError, Evidence, Piece, Proof, Repeat, Verified};
+pub use chain_port::{ChainCommand, ChainEvent, RestoredChain};
+pub use clock::{INTERVAL_MS, Interval, MAX_CLOCK_SKEW_MS, Pacing, SLOT_MS, SlotClock, UnixMs};
+pub use genesis::{ChainSpec, Genesis, GenesisError, GenesisNode, GenesisValidator};
+pub use hash::{Hash, hash_parts};
+pub use membership::Membership;
+pub use misbehavior::Misbehavior;
+pub use packet::{Outgoing, Packet, Topic};
+pub use payment::{
+    AccountKey, MAX_EXPIRY_SLOTS, Outcome, PAYMENT_NAMESPACE, Payment, PaymentId, PaymentSignature,
+    Reference,
+};
+pub use profile::{JobShape, PROOF_BYTES, ProverProfile, RAW_VOTE_BYTES};
+pub use quantities::{Height, NodeIndex, Round, Slot, Stake, ValidatorIndex};
+pub use relay::RelayTree;
+pub use vote::{BlsPublicKey, BlsSignature, Checkpoint, NodeIdentity, Vote, Watermarks};

@@ -1,0 +1,96 @@
+//! Stake and hosting of the validator set, and the one definition of a quorum.
+
+use crate::{Bitfield, GenesisValidator, NodeIndex, Stake, ValidatorIndex};
+
+/// Which node hosts each validator, and with what stake. Unknown indexes have no stake.
+#[derive(Clone, Debug)]
+pub struct Membership {
+    validator_stakes: Vec<Stake>,
+    validator_hosts: Vec<NodeIndex>,
+    node_stakes: Vec<Stake>,
+    node_validators: Vec<Vec<ValidatorIndex>>,
+    total_stake: Stake,
+}
+
+impl Membership {
+    /// `validators` must name hosts below `node_count`.
+    pub(crate) fn new(node_count: usize, validators: &[GenesisValidator]) -> Self {
+        let mut node_stakes = vec![Stake(0); node_count];
+        let mut node_validators = vec![Vec::new(); node_count];
+        for (index, validator) in (0..).zip(validators) {
+            node_stakes[validator.node.to_usize()].0 += validator.stake;
+            node_validators[validator.node.to_usize()].push(ValidatorIndex(index));
+        }
+        Self {
+            validator_stakes: validators.iter().map(|validator| Stake(validator.stake)).collect(),
+            validator_hosts: validators.iter().map(|validator| validator.node).collect(),
+            total_stake: node_stakes.iter().copied().sum(),
+            node_stakes,
+            node_validators,
+        }
+    }
+
+    /// The number of validators.
+    pub fn validator_count(&self) -> usize {
+        self.validator_stakes.len()
+    }
+
+    /// The number of nodes in genesis.
+    pub fn node_count(&self) -> usize {
+        self.node_stakes.len()
+    }
+
+    /// The stake of all validators.
+    pub fn total_stake(&self) -> Stake {
+        self.total_stake
+    }
+
+    /// The nodes in genesis.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeIndex> + use<> {
+        (0..self.node_count() as u32).map(NodeIndex)
+    }
+
+    /// The stake of `validator`.
+    pub fn get_validator_stake(&self, validator: ValidatorIndex) -> Stake {
+        self.validator_stakes.get(validator.to_usize()).copied().unwrap_or_default()
+    }
+
+    /// The node that hosts `validator`.
+    pub fn get_host(&self, validator: ValidatorIndex) -> Option<NodeIndex> {
+        self.validator_hosts.get(validator.to_usize()).copied()
+    }
+
+    /// The stake of the validators that `node` hosts.
+    pub fn get_node_stake(&self, node: NodeIndex) -> Stake {
+        self.node_stakes.get(node.to_usize()).copied().unwrap_or_default()
+    }
+
+    /// The validators that `node` hosts, in ascending order. The first signs its proposals.
+    pub fn get_validators(&self, node: NodeIndex) -> &[ValidatorIndex] {
+        self.node_validators.get(node.to_usize()).map_or(&[], Vec::as_slice)
+    }
+
+    /// The stake of a set of validators.
+    pub fn sum_validator_stake(&self, validators: &Bitfield) -> Stake {
+        validators.iter().filter_map(|index| self.validator_stakes.get(index).copied()).sum()
+    }
+
+    /// The stake of a set of nodes.
+    pub fn sum_node_stake(&self, nodes: &Bitfield) -> Stake {
+        nodes.iter().filter_map(|index| self.node_stakes.get(index).copied()).sum()
+    }
+
+    fn compare_with_two_thirds(&self, stake: Stake) -> std::cmp::Ordering {
+        (3 * u128::from(stake.0)).cmp(&(2 * u128::from(self.total_stake.0)))
+    }
+
+    /// Whether `stake` is at least two thirds of the total.
+    pub fn is_quorum(&self, stake: Stake) -> bool {
+        self.compare_with_two_thirds(stake).is_ge()
+    }
+
+    /// Whether `stake` is more than two thirds of the total, as recovery requires (R7).
+    pub fn is_recovery_quorum(&self, stake: Stake) -> bool {
+        self.compare_with_two_thirds(stake).is_gt()
+    }
+}

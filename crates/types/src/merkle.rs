@@ -1,0 +1,63 @@
+//! The binary Merkle tree over a block's payments. An unpaired node moves up a level unchanged.
+
+use crate::{Hash, hash_parts};
+
+fn hash_children(left: &Hash, right: &Hash) -> Hash {
+    hash_parts(&[&[1], &left.0, &right.0])
+}
+
+fn reduce_level(level: &mut Vec<Hash>) {
+    let parent_count = level.len().div_ceil(2);
+    for index in 0..parent_count {
+        let left = level[2 * index];
+        level[index] = level.get(2 * index + 1).map_or(left, |right| hash_children(&left, right));
+    }
+    level.truncate(parent_count);
+}
+
+/// The root over `leaves`; all zero for none. The root over the roots of consecutive chunks of
+/// `2^k` leaves is the same, so chunks can be hashed in parallel.
+pub fn compute_root(mut leaves: Vec<Hash>) -> Hash {
+    while leaves.len() > 1 {
+        reduce_level(&mut leaves);
+    }
+    leaves.first().copied().unwrap_or_default()
+}
+
+/// The siblings on the path from the leaf at `index` to the root, lowest first.
+pub fn build_branch(mut leaves: Vec<Hash>, mut index: usize) -> Vec<Hash> {
+    let mut branch = Vec::new();
+    while leaves.len() > 1 {
+        branch.extend(leaves.get(index ^ 1));
+        reduce_level(&mut leaves);
+        index /= 2;
+    }
+    branch
+}
+
+/// Whether `branch` places `leaf` at `index` among `leaf_count` leaves under `root`.
+pub fn verify_branch(
+    leaf: Hash,
+    mut index: usize,
+    leaf_count: usize,
+    branch: &[Hash],
+    root: Hash,
+) -> bool {
+    if index >= leaf_count {
+        return false;
+    }
+    let (mut node, mut width, mut siblings) = (leaf, leaf_count, branch.iter());
+    while width > 1 {
+        if index ^ 1 < width {
+            let Some(sibling) = siblings.next() else { return false };
+            node = if index % 2 == 1 {
+                hash_children(sibling, &node)
+            } else {
+                hash_children(&node, sibling)
+            };
+        }
+        index /= 2;
+        width = width.div_ceil(2);
+    }
+    siblings.next().is_none() && node == root
+}

@@ -1,0 +1,103 @@
+//! What the protocol cores hand to a transport, and receive from it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{Bitfield, NodeIndex, RelayTree, Slot};
+
+/// Selects the core that decodes a packet, and the queue that carries it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Topic {
+    /// Probes, statuses, proposals and certificate requests. For the replica; control class.
+    Control,
+    /// Small announcements and requests about pieces. For the replica; control class.
+    PieceControl,
+    /// Raw votes and proofs. For the replica; consensus class.
+    Pieces,
+    /// Pulled certificates. For the replica; consensus class.
+    Certificates,
+    /// Payment batches and their repair. For the payment pool; payments class.
+    Payments,
+    /// Bodies of unfinalized blocks. For the chain; payments class.
+    Blocks,
+    /// Finalized history and snapshots. For the chain; sync class.
+    Sync,
+}
+
+/// A message with the header that a transport may inspect without decoding `body`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Packet {
+    /// The receiving core and the traffic class.
+    pub topic: Topic,
+    /// The slot that the message belongs to; otherwise the sender's current slot.
+    pub slot: Slot,
+    /// The encoded message, at most [`Packet::MAX_BODY_BYTES`].
+    pub body: Bytes,
+    /// Zero bytes that follow the body on the wire, so that votes and proofs have their real sizes.
+    pub padding_bytes: u32,
+    /// Present if each receiver's transport forwards the packet to its children in this tree.
+    pub relay: Option<Arc<RelayTree>>,
+}
+
+impl Packet {
+    /// The largest `body`.
+    pub const MAX_BODY_BYTES: usize = 8 << 20;
+
+    /// A packet without padding that is not relayed.
+    pub fn new(topic: Topic, slot: Slot, message: &impl ssz::Encode) -> Self {
+        Self { topic, slot, body: message.as_ssz_bytes().into(), padding_bytes: 0, relay: None }
+    }
+
+    /// Pads the packet to `wire_bytes`.
+    pub fn pad_to(mut self, wire_bytes: usize) -> Self {
+        self.padding_bytes =
+            u32::try_from(wire_bytes.saturating_sub(self.body.len())).unwrap_or(u32::MAX);
+        self
+    }
+
+    /// The size of the body and the padding.
+    pub fn get_wire_bytes(&self) -> usize {
+        self.body.len() + self.padding_bytes as usize
+    }
+
+    /// Whether queues and receivers drop the packet undecoded (R13).
+    pub fn is_stale(&self, current_slot: Slot) -> bool {
+        matches!(self.topic, Topic::Pieces | Topic::PieceControl) && self.slot + 1 < current_slot
+    }
+}
+
+/// A packet with its direct recipients. Delivery is best effort.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outgoing {
+    /// Never contains the sender.
+    pub recipients: Vec<NodeIndex>,
+    /// The packet.
+    pub packet: Packet,
+}
+
+impl Outgoing {
+    /// Addresses `packet` to one node.
+    pub fn to_node(recipient: NodeIndex, packet: Packet) -> Self {
+        Self { recipients: vec![recipient], packet }
+    }
+
+    /// Addresses `packet` to all `members` except `origin`: directly if they number at most
+    /// `fanout`, otherwise over the relay tree that `rotation` selects.
+    pub fn to_members(
+        origin: NodeIndex,
+        members: &Bitfield,
+        fanout: u32,
+        rotation: u32,
+        mut packet: Packet,
+    ) -> Self {
+        let mut members = members.clone();
+        members.remove(origin.to_usize());
+        let tree = RelayTree { origin, fanout, rotation, members };
+        let recipients = tree.get_children(origin);
+        if recipients.len() < tree.members.len() {
+            packet.relay = Some(Arc::new(tree));
+        }
+        Self { recipients, packet }
+    }
+}

@@ -1,0 +1,117 @@
+//! Payments, their ids and their outcomes.
+
+use serde::{Deserialize, Serialize};
+use ssz_derive::{Decode, Encode};
+
+use crate::{Hash, Slot, hash_parts, text::decimal};
+
+/// The signed message starts with the length of this namespace, then the namespace.
+pub const PAYMENT_NAMESPACE: &[u8; 18] = b"slotfin/payment/v1";
+/// A block of slot `s` may hold payments with `s <= expiry_slot <= s + MAX_EXPIRY_SLOTS`.
+pub const MAX_EXPIRY_SLOTS: u64 = 150;
+
+define_bytes! {
+    /// A wallet's Ed25519 public key.
+    AccountKey(32)
+}
+define_bytes! {
+    /// The payer's idempotency key or invoice number.
+    Reference(16)
+}
+define_bytes! {
+    /// An Ed25519 signature.
+    PaymentSignature(64)
+}
+define_bytes! {
+    /// The expiry slot (u32 BE), then the first 28 bytes of the signed message's SHA-256.
+    PaymentId(32)
+}
+
+impl PaymentId {
+    /// The last slot whose block may hold the payment.
+    pub fn get_expiry_slot(&self) -> Slot {
+        Slot(u32::from_be_bytes(std::array::from_fn(|index| self.0[index])).into())
+    }
+}
+
+/// A signed transfer. Its SSZ encoding has [`Payment::ENCODED_BYTES`] bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+pub struct Payment {
+    /// The payer.
+    pub sender: AccountKey,
+    /// The payee, which needs no prior account.
+    pub recipient: AccountKey,
+    /// At least 1.
+    #[serde(with = "decimal")]
+    pub amount: u64,
+    /// The last slot whose block may hold the payment.
+    pub expiry_slot: u32,
+    /// Distinguishes otherwise equal payments.
+    pub reference: Reference,
+    /// The sender's signature over [`Payment::encode_message`].
+    pub signature: PaymentSignature,
+}
+
+fn concatenate_parts<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
+    let (mut bytes, mut offset) = ([0; N], 0);
+    for part in parts {
+        bytes[offset..offset + part.len()].copy_from_slice(part);
+        offset += part.len();
+    }
+    bytes
+}
+
+impl Payment {
+    /// The size of the body and the signature.
+    pub const ENCODED_BYTES: usize = 156;
+
+    /// All fields except the signature.
+    pub fn encode_body(&self) -> [u8; 92] {
+        concatenate_parts(&[
+            &self.sender.0,
+            &self.recipient.0,
+            &self.amount.to_le_bytes(),
+            &self.expiry_slot.to_le_bytes(),
+            &self.reference.0,
+        ])
+    }
+
+    /// The bytes that the sender signs.
+    pub fn encode_message(&self, chain_id: &Hash) -> [u8; 143] {
+        concatenate_parts(&[
+            &[PAYMENT_NAMESPACE.len() as u8],
+            PAYMENT_NAMESPACE,
+            &chain_id.0,
+            &self.encode_body(),
+        ])
+    }
+
+    /// The id, which does not depend on the signature.
+    pub fn compute_id(&self, chain_id: &Hash) -> PaymentId {
+        let digest = hash_parts(&[&self.encode_message(chain_id)]);
+        PaymentId(concatenate_parts(&[&self.expiry_slot.to_be_bytes(), &digest.0[..28]]))
+    }
+
+    /// The payment's leaf under a block's `payments_root`.
+    pub fn compute_leaf(&self, outcome: Outcome) -> Hash {
+        let bytes: [u8; 158] =
+            concatenate_parts(&[&[0], &self.encode_body(), &self.signature.0, &[outcome as u8]]);
+        hash_parts(&[&bytes])
+    }
+
+    /// Whether a block of `slot` may hold the payment.
+    pub fn is_includable_at(&self, slot: Slot) -> bool {
+        (slot..=slot + MAX_EXPIRY_SLOTS).contains(&Slot(self.expiry_slot.into()))
+    }
+}
+
+/// The effect of a payment in its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+#[ssz(enum_behaviour = "tag")]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The money moved.
+    Paid,
+    /// Declined: the sender's balance was below the amount.
+    InsufficientFunds,
+}

@@ -1,0 +1,73 @@
+//! Text forms of bytes and amounts.
+
+use std::fmt;
+
+use serde::de::{self, Visitor};
+
+/// A string that is not the expected number of hex digits.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("expected {byte_count} bytes as {} hex digits, found {text:?}", byte_count * 2)]
+pub struct HexError {
+    byte_count: usize,
+    text: String,
+}
+
+const MAX_QUOTED_CHARS: usize = 200;
+
+/// Parses hex in either case, with or without `0x`.
+pub fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], HexError> {
+    let trimmed = text.trim();
+    hex::decode_to_array(trimmed.strip_prefix("0X").unwrap_or(trimmed)).map_err(|_| HexError {
+        byte_count: N,
+        text: text.chars().take(MAX_QUOTED_CHARS).collect(),
+    })
+}
+
+pub(crate) struct HexVisitor<const N: usize>;
+
+impl<const N: usize> Visitor<'_> for HexVisitor<N> {
+    type Value = [u8; N];
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "a hex string of {N} bytes")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
+        parse_hex(text).map_err(E::custom)
+    }
+}
+
+/// Serde adapter for amounts and stake: writes a decimal string, reads a string or an integer.
+pub mod decimal {
+    use super::{MAX_QUOTED_CHARS, Visitor, de, fmt};
+
+    /// Writes `value` as a decimal string.
+    pub fn serialize<S: serde::Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(value)
+    }
+
+    /// Reads a decimal string or an unsigned integer.
+    pub fn deserialize<'de, D: de::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        deserializer.deserialize_any(DecimalVisitor)
+    }
+
+    struct DecimalVisitor;
+
+    impl Visitor<'_> for DecimalVisitor {
+        type Value = u64;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("an unsigned 64-bit integer, as a number or a decimal string")
+        }
+
+        fn visit_u64<E: de::Error>(self, value: u64) -> Result<u64, E> {
+            Ok(value)
+        }
+
+        fn visit_str<E: de::Error>(self, text: &str) -> Result<u64, E> {
+            text.trim().parse().map_err(|_| {
+                E::invalid_value(de::Unexpected::Str(&format!("{text:.MAX_QUOTED_CHARS$}")), &self)
+            })
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Checkpoints, votes and signing watermarks.
+
+use serde::{Deserialize, Serialize};
+use ssz::Encode as _;
+use ssz_derive::{Decode, Encode};
+
+use crate::{Hash, Round, Slot, hash_parts};
+
+define_bytes! {
+    /// A validator's compressed BLS12-381 public key (G2).
+    BlsPublicKey(96)
+}
+define_bytes! {
+    /// A compressed BLS12-381 signature (G1), single or aggregated.
+    BlsSignature(48)
+}
+define_bytes! {
+    /// The Ed25519 public key that authenticates a node's connections.
+    NodeIdentity(32)
+}
+
+/// A block at a round. The block may be older than the round's slot. Ordered by round first.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Encode,
+    Decode,
+    Serialize,
+    Deserialize,
+)]
+pub struct Checkpoint {
+    /// The round.
+    pub round: Round,
+    /// The block's root.
+    pub root: Hash,
+}
+
+/// The message that validators sign. Its slot is that of the target round, and its head is the
+/// target block.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize, Deserialize,
+)]
+pub struct Vote {
+    /// The signer's lock.
+    pub source: Checkpoint,
+    /// The checkpoint to justify.
+    pub target: Checkpoint,
+}
+
+impl Vote {
+    /// The slot in which the vote is cast.
+    pub fn get_slot(&self) -> Slot {
+        self.target.round.to_slot()
+    }
+
+    /// Whether the vote has the form of R1 or of R2.
+    pub fn is_well_formed(&self) -> bool {
+        let Self { source, target } = self;
+        if target.round.is_confirm() {
+            source.round == target.round - 1 && source.root == target.root
+        } else {
+            !source.round.is_confirm() && source.round < target.round
+        }
+    }
+
+    /// Whether a quorum for this vote finalizes its source (R4).
+    pub fn is_finalizing(&self) -> bool {
+        self.is_well_formed() && self.target.round <= self.source.round + 2
+    }
+
+    /// The digest that each validator signs.
+    pub fn compute_signing_root(&self, chain_id: &Hash) -> Hash {
+        hash_parts(&[
+            b"slotfin/vote/v1",
+            &chain_id.0,
+            &self.get_slot().0.to_le_bytes(),
+            &self.target.root.0,
+            &self.as_ssz_bytes(),
+        ])
+    }
+}
+
+/// The highest values that any of a node's validators may have signed (R5).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode, Serialize)]
+pub struct Watermarks {
+    /// Later votes have a source round of at least this.
+    pub source_round: Round,
+    /// Later votes have a target round above this.
+    pub target_round: Round,
+    /// Later proposals have a slot above this.
+    pub proposal_slot: Slot,
+}
