@@ -1,3 +1,36 @@
-//! The `slotfin` command line. Each subcommand is one module of `commands`.
+//! The `slotfin` command line: process-wide settings, then one subcommand.
 
-fn main() {}
+mod commands;
+mod logging;
+
+use std::process::ExitCode;
+
+use anyhow::Context as _;
+use clap::Parser;
+
+/// jemalloc's background threads return freed pages, so resident memory falls after a burst.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// A validator network that finalizes payments inside their own 4-second slot.
+#[derive(Parser)]
+#[command(name = "slotfin", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+    #[command(flatten)]
+    logging: logging::Args,
+}
+
+fn run_command(command_line: CommandLine) -> anyhow::Result<ExitCode> {
+    logging::install_subscriber(&command_line.logging)?;
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
+    command_line.command.run()
+}
+
+fn main() -> ExitCode {
+    run_command(CommandLine::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

@@ -1,1 +1,5 @@
-//! The `network` crate of slotfin.
+//! The transport between nodes.
+
+mod fault;
+
+pub use fault::LinkFault;

@@ -1,1 +1,12 @@
-//! The `node` crate of slotfin.
+//! One node as a process: wires the pure cores to threads, the clock, sockets and the disk.
+
+mod clock;
+mod config;
+mod fatal;
+mod faults;
+
+pub use clock::Clock;
+pub use config::{ApiConfig, NetworkConfig, NodeConfig, PeerConfig};
+pub use fatal::{exit_with_error, spawn_core_thread};
+pub use faults::FaultSettings;
+pub use slotfin_network::LinkFault;

@@ -1,0 +1,47 @@
+//! `slotfin node`: runs one node from its configuration file.
+
+use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
+
+use slotfin_node::NodeConfig;
+
+/// A flag overrides its environment variable, which overrides the file.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The TOML configuration file
+    #[arg(long, env = "SLOTFIN_CONFIG", value_name = "FILE")]
+    config: PathBuf,
+    /// Overrides genesis_file
+    #[arg(long, env = "SLOTFIN_GENESIS_FILE", value_name = "FILE")]
+    genesis_file: Option<PathBuf>,
+    /// Overrides accounts_file
+    #[arg(long, env = "SLOTFIN_ACCOUNTS_FILE", value_name = "FILE")]
+    accounts_file: Option<PathBuf>,
+    /// Overrides key_file
+    #[arg(long, env = "SLOTFIN_KEY_FILE", value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    /// Overrides data_dir
+    #[arg(long, env = "SLOTFIN_DATA_DIR", value_name = "DIRECTORY")]
+    data_dir: Option<PathBuf>,
+    /// Overrides audit_log
+    #[arg(long, env = "SLOTFIN_AUDIT_LOG", value_name = "FILE")]
+    audit_log: Option<PathBuf>,
+    /// Overrides network.listen
+    #[arg(long, env = "SLOTFIN_NETWORK_LISTEN", value_name = "IP:PORT")]
+    network_listen: Option<SocketAddr>,
+    /// Overrides api.listen
+    #[arg(long, env = "SLOTFIN_API_LISTEN", value_name = "IP:PORT")]
+    api_listen: Option<SocketAddr>,
+}
+
+/// Runs the node until SIGTERM or SIGINT.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let mut config = NodeConfig::read_file(&args.config)?;
+    config.genesis_file = args.genesis_file.unwrap_or(config.genesis_file);
+    config.accounts_file = args.accounts_file.unwrap_or(config.accounts_file);
+    config.key_file = args.key_file.unwrap_or(config.key_file);
+    config.data_dir = args.data_dir.unwrap_or(config.data_dir);
+    config.audit_log = args.audit_log.or(config.audit_log);
+    config.network.listen = args.network_listen.unwrap_or(config.network.listen);
+    config.api.listen = args.api_listen.unwrap_or(config.api.listen);
+    anyhow::bail!("cannot run a node in {}: not implemented yet", config.data_dir.display())
+}

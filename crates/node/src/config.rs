@@ -1,0 +1,201 @@
+//! The node's TOML configuration. `docs/configuration.md` describes each key.
+
+use std::{
+    collections::HashSet,
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context as _, ensure};
+use serde::{Deserialize, Serialize};
+use slotfin_replica::ProtocolConfig;
+use slotfin_types::NodeIdentity;
+
+/// The largest number of entries in `network.observers`.
+const MAX_OBSERVERS: usize = 1_024;
+
+/// The configuration of one node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The chain's `genesis.json`.
+    pub genesis_file: PathBuf,
+    /// The opening balances that genesis commits to.
+    pub accounts_file: PathBuf,
+    /// The node's secret keys, readable by the owner only.
+    pub key_file: PathBuf,
+    /// The directory of blocks, snapshots and signing watermarks.
+    pub data_dir: PathBuf,
+    /// The file to which a line is appended before each release of signatures.
+    pub audit_log: Option<PathBuf>,
+    /// The file of injected faults. Refused unless the node has a derived devnet key.
+    pub fault_file: Option<PathBuf>,
+    /// Connections to other nodes.
+    #[serde(default)]
+    pub network: NetworkConfig,
+    /// The HTTP server.
+    #[serde(default)]
+    pub api: ApiConfig,
+    /// Protocol settings that do not affect safety.
+    #[serde(default)]
+    pub protocol: ProtocolConfig,
+}
+
+/// The `[network]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkConfig {
+    /// The address that accepts connections of peers.
+    pub listen: SocketAddr,
+    /// The genesis nodes that this node dials. An entry for the node itself is ignored.
+    pub peers: Vec<PeerConfig>,
+    /// The nodes outside genesis that may connect.
+    pub observers: Vec<NodeIdentity>,
+}
+
+impl Default for NetworkConfig {
+    fn default() -> Self {
+        let listen = (Ipv4Addr::LOCALHOST, 9100).into();
+        Self { listen, peers: Vec::new(), observers: Vec::new() }
+    }
+}
+
+/// The address of a genesis node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerConfig {
+    /// The node's identity in genesis.
+    pub identity: NodeIdentity,
+    /// `host:port`. A host name is resolved again for each connection.
+    pub address: String,
+}
+
+/// The `[api]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    /// The address of the HTTP server.
+    pub listen: SocketAddr,
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        Self { listen: (Ipv4Addr::LOCALHOST, 8100).into() }
+    }
+}
+
+impl NodeConfig {
+    /// Reads and validates the file at `path`. Relative paths in it are relative to its directory.
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read the configuration file {}", path.display()))?;
+        let mut config = Self::parse_toml(&text)
+            .with_context(|| format!("invalid configuration file {}", path.display()))?;
+        config.resolve_paths(path.parent().unwrap_or(Path::new("")));
+        Ok(config)
+    }
+
+    fn parse_toml(text: &str) -> anyhow::Result<Self> {
+        let deserializer = toml::Deserializer::parse(text.trim_start_matches('\u{feff}'))?;
+        let config: Self = serde_path_to_error::deserialize(deserializer)?;
+        config.network.validate_lists()?;
+        Ok(config)
+    }
+
+    fn resolve_paths(&mut self, base_directory: &Path) {
+        let required = [
+            &mut self.genesis_file,
+            &mut self.accounts_file,
+            &mut self.key_file,
+            &mut self.data_dir,
+        ];
+        for path in required.into_iter().chain(&mut self.audit_log).chain(&mut self.fault_file) {
+            *path = base_directory.join(&path);
+        }
+    }
+}
+
+impl NetworkConfig {
+    fn validate_lists(&self) -> anyhow::Result<()> {
+        let mut identities = HashSet::new();
+        for (index, PeerConfig { identity, address }) in self.peers.iter().enumerate() {
+            ensure!(
+                identities.insert(identity),
+                "network.peers[{index}].identity {identity} repeats an earlier entry's"
+            );
+            ensure!(
+                is_host_and_port(address),
+                "network.peers[{index}].address is {address:?}, expected host:port"
+            );
+        }
+        ensure!(
+            self.observers.len() <= MAX_OBSERVERS,
+            "network.observers has {} entries, expected at most {MAX_OBSERVERS}",
+            self.observers.len()
+        );
+        for (index, identity) in self.observers.iter().enumerate() {
+            ensure!(
+                identities.insert(identity),
+                "network.observers[{index}] {identity} repeats a peer or an earlier observer"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn is_host_and_port(address: &str) -> bool {
+    address.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty()
+            && !host.contains(['/', ' '])
+            && port.parse::<u16>().is_ok_and(|port| port > 0)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const REQUIRED_KEYS: &str =
+        "genesis_file = 'g'\naccounts_file = 'a'\nkey_file = '/k'\ndata_dir = 'd'\n";
+
+    fn get_error(extra_text: &str) -> String {
+        format!(
+            "{:#}",
+            NodeConfig::parse_toml(&format!("{REQUIRED_KEYS}{extra_text}")).unwrap_err()
+        )
+    }
+
+    #[test]
+    fn defaults_bind_to_loopback_and_round_trip() {
+        let text = format!("\u{feff}{}", REQUIRED_KEYS.replace('\n', "\r\n"));
+        let config = NodeConfig::parse_toml(&text).unwrap();
+        assert!(config.api.listen.ip().is_loopback() && config.network.listen.ip().is_loopback());
+        assert_eq!(NodeConfig::parse_toml(&toml::to_string(&config).unwrap()).unwrap(), config);
+    }
+
+    #[test]
+    fn relative_paths_are_relative_to_the_file() {
+        let mut config = NodeConfig::parse_toml(REQUIRED_KEYS).unwrap();
+        config.resolve_paths(Path::new("/etc/slotfin"));
+        assert_eq!(config.data_dir, Path::new("/etc/slotfin/d"));
+        assert_eq!(config.key_file, Path::new("/k"));
+    }
+
+    #[test]
+    fn errors_name_the_key() {
+        let identity = "AB".repeat(32);
+        let peer = |address| format!("{{ identity = '0x{identity}', address = '{address}' }}");
+        for (text, expected) in [
+            ("[api]\nlisten = 'nowhere'".to_owned(), "api.listen"),
+            ("[network]\nlisen = '127.0.0.1:1'".to_owned(), "lisen"),
+            ("[network]\nobservers = ['12']".to_owned(), "network.observers[0]"),
+            (format!("[network]\npeers = [{}]", peer("localhost")), "network.peers[0].address"),
+            (
+                format!("[network]\npeers = [{0}, {0}]", peer("localhost:1")),
+                "network.peers[1].identity",
+            ),
+        ] {
+            assert!(get_error(&text).contains(expected), "{}", get_error(&text));
+        }
+    }
+}
