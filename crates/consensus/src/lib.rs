@@ -1,1 +1,24 @@
-//! The `consensus` crate of slotfin.
+//! The rules that carry the safety promises, each as a small state machine without I/O.
+//!
+//! | Rule | Type |
+//! |---|---|
+//! | R1, R2, R5 | [`SigningGuard`] |
+//! | R3, R4 | [`Tally`], over [`slotfin_types::Certificate`] |
+//! | R6 | [`Witness`] |
+//! | R7 | [`Recovery`] |
+//!
+//! The `replica` crate decides when to apply them. `docs/protocol.md` states the rules.
+
+mod fork_choice;
+mod guard;
+mod ranking;
+mod recovery;
+mod tally;
+mod witness;
+
+pub use fork_choice::ForkChoice;
+pub use guard::{SigningGuard, SigningRefusal};
+pub use ranking::rank_proposers;
+pub use recovery::Recovery;
+pub use tally::Tally;
+pub use witness::Witness;

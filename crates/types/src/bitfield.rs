@@ -126,3 +126,10 @@ impl std::fmt::Debug for Bitfield {
         }
     }
 }
+
+impl std::hash::Hash for Bitfield {
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        let word_count = self.0.iter().rposition(|word| *word != 0).map_or(0, |index| index + 1);
+        self.0[..word_count].hash(hasher);
+    }
+}
