@@ -1,1 +1,26 @@
-//! The `storage` crate of slotfin.
+//! Everything that a node keeps on disk: signing watermarks (R5), the lock, the finalized chain
+//! (R8) with its payment index (R14), state snapshots and the intake log.
+//!
+//! Start with [`DataDirectory`]. All calls block and no thread is started, so the simulator runs
+//! the same code on a [`MemoryDisk`]. `docs/storage.md` describes the formats.
+
+mod chain;
+mod data_directory;
+mod disk;
+mod double_buffer;
+mod error;
+mod intake;
+mod record;
+mod snapshot;
+mod watermarks;
+
+pub use chain::{
+    CertifiedCheckpoint, ChainReader, ChainStore, HistoryError, MissingRange, PaymentLocation,
+    PaymentLookup, ProofPath, StoredChain,
+};
+pub use data_directory::DataDirectory;
+pub use disk::{Disk, DiskFile, DiskLock, MemoryDisk, OpenMode, RealDisk};
+pub use error::{Result, StorageError};
+pub use intake::IntakeLog;
+pub use snapshot::{Snapshot, SnapshotStore, SnapshotWriter};
+pub use watermarks::WatermarkFile;

@@ -1,0 +1,184 @@
+//! The file of one block, and its names before and after finalization.
+//!
+//! Its records are the summary, the SSZ block, the payment index and, optionally, a finality
+//! proof. Every offset follows from the payment count in the summary.
+
+use slotfin_types::{Block, BlockHeader, Hash, Height, Outcome, Payment, PaymentId, Slot};
+use ssz::Encode;
+use ssz_derive::{Decode, Encode};
+
+use super::{
+    CertifiedCheckpoint,
+    payment_index::{self, RunLayout},
+};
+use crate::{Disk, DiskFile, OpenMode, Result, StorageError, record};
+
+pub(crate) const STAGED_DIRECTORY: &str = "staged";
+pub(crate) const BLOCK_SUFFIX: &str = ".block";
+/// The number of heights in one segment, a subdirectory of `blocks/`.
+pub(crate) const SEGMENT_HEIGHT_COUNT: u64 = 10_000;
+
+pub(crate) fn format_staged_path(root: &Hash) -> String {
+    format!("{STAGED_DIRECTORY}/{root}{BLOCK_SUFFIX}")
+}
+
+pub(crate) fn format_segment_path(height: Height) -> String {
+    format!("blocks/{:08}", height.0 / SEGMENT_HEIGHT_COUNT)
+}
+
+pub(crate) fn format_finalized_path(height: Height) -> String {
+    format!("{}/{height:012}{BLOCK_SUFFIX}", format_segment_path(height))
+}
+
+/// Moves a staged block into its segment. No fsync follows: recovery repeats a lost rename.
+pub(crate) fn move_to_segment(disk: &dyn Disk, root: &Hash, height: Height) -> Result<()> {
+    disk.create_directory(&format_segment_path(height))?;
+    disk.rename_file(&format_staged_path(root), &format_finalized_path(height))
+}
+
+/// What a payment look-up needs in order to skip a block.
+#[derive(Clone, Copy, Encode, Decode)]
+pub(crate) struct BlockSummary {
+    pub header: BlockHeader,
+    /// Has bit `expiry_slot % 256` set for each payment.
+    expiry_bits: [u8; 32],
+}
+
+impl BlockSummary {
+    fn new(block: &Block) -> Self {
+        let mut expiry_bits = [0; 32];
+        for payment in &block.payments {
+            expiry_bits[payment.expiry_slot as usize / 8 % 32] |= 1 << (payment.expiry_slot % 8);
+        }
+        Self { header: block.header, expiry_bits }
+    }
+
+    pub(crate) fn may_contain_expiry(&self, expiry_slot: Slot) -> bool {
+        self.expiry_bits[expiry_slot.0 as usize / 8 % 32] & 1 << (expiry_slot.0 % 8) != 0
+    }
+
+    fn get_block_offset(&self) -> u64 {
+        record::get_record_bytes(<Self as Encode>::ssz_fixed_len())
+    }
+
+    /// The offset in the SSZ block, which starts with the header and two list offsets.
+    fn get_payment_offset(payment_index: u32) -> usize {
+        <BlockHeader as Encode>::ssz_fixed_len()
+            + 2 * ssz::BYTES_PER_LENGTH_OFFSET
+            + payment_index as usize * Payment::ENCODED_BYTES
+    }
+
+    /// The size of the SSZ block, which ends with one byte for each outcome.
+    fn get_block_bytes(&self) -> usize {
+        Self::get_payment_offset(self.header.payment_count) + self.header.payment_count as usize
+    }
+
+    pub(crate) fn get_run_layout(&self) -> RunLayout {
+        RunLayout {
+            offset: self.get_block_offset() + record::get_record_bytes(self.get_block_bytes()),
+            entry_count: self.header.payment_count as usize,
+        }
+    }
+}
+
+/// The content of the file of `block`, without a proof.
+pub(crate) fn encode_block_file(block: &Block, chain_id: &Hash) -> Result<Vec<u8>> {
+    let BlockHeader { height, payment_count, .. } = block.header;
+    let lengths = [block.payments.len(), block.outcomes.len()];
+    if lengths != [payment_count as usize; 2] {
+        return Err(StorageError::InvalidRequest(format!(
+            "block {height} has payment_count {payment_count} but {lengths:?} payments and outcomes"
+        )));
+    }
+    let summary = BlockSummary::new(block);
+    let mut bytes = Vec::with_capacity(summary.get_run_layout().get_end_offset() as usize);
+    record::append_record(&mut bytes, |output| summary.ssz_append(output));
+    record::append_record(&mut bytes, |output| block.ssz_append(output));
+    payment_index::append_run(&mut bytes, block, chain_id);
+    Ok(bytes)
+}
+
+/// An open block file. Every read is verified.
+pub(crate) struct BlockFile {
+    pub file: Box<dyn DiskFile>,
+    pub summary: BlockSummary,
+}
+
+impl BlockFile {
+    pub(crate) fn open(disk: &dyn Disk, path: &str, mode: OpenMode) -> Result<Self> {
+        let file = disk.open_file(path, mode)?;
+        Ok(Self { summary: record::read_value(&*file, 0)?, file })
+    }
+
+    pub(crate) fn open_finalized(disk: &dyn Disk, height: Height, mode: OpenMode) -> Result<Self> {
+        let opened = Self::open(disk, &format_finalized_path(height), mode)?;
+        let found = opened.summary.header.height;
+        if found != height {
+            let defect = format!("has height {found}, expected {height}");
+            return Err(record::make_corruption_error(&*opened.file, 0, &defect));
+        }
+        Ok(opened)
+    }
+
+    pub(crate) fn read_block_bytes(&self) -> Result<Vec<u8>> {
+        let Self { file, summary } = self;
+        record::read_sized_payload(&**file, summary.get_block_offset(), summary.get_block_bytes())
+    }
+
+    pub(crate) fn read_block(&self) -> Result<Block> {
+        let bytes = self.read_block_bytes()?;
+        record::decode_payload(&*self.file, self.summary.get_block_offset(), &bytes)
+    }
+
+    /// The index and outcome of the payment with `id`, if the block holds it.
+    pub(crate) fn find_payment(
+        &self,
+        id: &PaymentId,
+        page_keys: &[u64],
+        chain_id: &Hash,
+    ) -> Result<Option<(u32, Outcome)>> {
+        let (file, key) = (&*self.file, payment_index::get_key(id));
+        for (index, outcome) in self.summary.get_run_layout().find_entries(file, page_keys, key)? {
+            let block_offset = self.summary.get_block_offset();
+            let offset = block_offset
+                + record::PAYLOAD_OFFSET
+                + BlockSummary::get_payment_offset(index) as u64;
+            let bytes = file.read_at(offset, Payment::ENCODED_BYTES)?;
+            let found =
+                record::decode_payload::<Payment>(file, offset, &bytes)?.compute_id(chain_id);
+            if found == *id {
+                return Ok(Some((index, outcome)));
+            }
+            // The key serves as the checksum of this partial read.
+            if payment_index::get_key(&found) != key {
+                let defect = format!("has a corrupt payment at index {index}");
+                return Err(record::make_corruption_error(file, block_offset, &defect));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(crate) fn read_proof(&self) -> Result<Option<CertifiedCheckpoint>> {
+        let offset = self.summary.get_run_layout().get_end_offset();
+        let has_proof = self.file.get_length()? > offset;
+        has_proof.then(|| record::read_value(&*self.file, offset)).transpose()
+    }
+
+    /// Adds or replaces the proof. No fsync follows: a descendant's proof also proves this block,
+    /// and that of the tip is durable in the commit record.
+    pub(crate) fn write_proof(&self, proof: &CertifiedCheckpoint) -> Result<()> {
+        let offset = self.summary.get_run_layout().get_end_offset();
+        let bytes = record::encode_value(proof);
+        self.file.write_at(offset, &bytes)?;
+        self.file.set_length(offset + bytes.len() as u64)
+    }
+
+    /// Recomputes the payment index from the block, fsyncs the file and returns the block.
+    pub(crate) fn rebuild_index(&self, chain_id: &Hash) -> Result<Block> {
+        let (block, mut bytes) = (self.read_block()?, Vec::new());
+        payment_index::append_run(&mut bytes, &block, chain_id);
+        self.file.write_at(self.summary.get_run_layout().offset, &bytes)?;
+        self.file.sync_data()?;
+        Ok(block)
+    }
+}

@@ -1,0 +1,115 @@
+//! The commit record of the finalized chain: its tip, and which heights below it are stored.
+
+use std::ops::RangeInclusive;
+
+use serde::Serialize;
+use slotfin_types::{BlockHeader, Hash, Height};
+use ssz_derive::{Decode, Encode};
+
+use super::CertifiedCheckpoint;
+
+/// Why the finalized chain cannot answer a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HistoryError {
+    /// The height is above the finalized tip.
+    #[error("the block is not finalized")]
+    NotFinalized,
+    /// A needed block awaits backfill or repair.
+    #[error("this node has not yet fetched or repaired the needed history")]
+    Missing,
+    /// A needed block was pruned.
+    #[error("this node has pruned the needed history")]
+    Pruned,
+}
+
+/// Consecutive finalized blocks that must be fetched from peers, from the last one down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize)]
+pub struct MissingRange {
+    /// The lowest missing height.
+    pub first: Height,
+    /// The highest missing height.
+    pub last: Height,
+    /// The root of the block at `last`.
+    pub last_root: Hash,
+}
+
+#[derive(Clone, Encode, Decode)]
+pub(crate) struct History {
+    pub tip: BlockHeader,
+    /// Blocks below this height, except genesis, were pruned.
+    pub first_retained_height: Height,
+    pub finality: Option<CertifiedCheckpoint>,
+    /// Ascending, disjoint, not adjacent, and within `first_retained_height..=tip.height`.
+    pub missing_ranges: Vec<MissingRange>,
+}
+
+impl History {
+    pub(crate) fn new(genesis_header: BlockHeader) -> Self {
+        Self {
+            tip: genesis_header,
+            first_retained_height: Height(0),
+            finality: None,
+            missing_ranges: Vec::new(),
+        }
+    }
+
+    pub(crate) fn find_missing_range(&self, height: Height) -> Option<&MissingRange> {
+        self.missing_ranges.iter().find(|range| (range.first..=range.last).contains(&height))
+    }
+
+    /// Succeeds if the block at `height` is expected on disk.
+    pub(crate) fn check_stored(&self, height: Height) -> Result<(), HistoryError> {
+        if height > self.tip.height {
+            Err(HistoryError::NotFinalized)
+        } else if height < self.first_retained_height {
+            Err(HistoryError::Pruned)
+        } else {
+            self.find_missing_range(height).map_or(Ok(()), |_| Err(HistoryError::Missing))
+        }
+    }
+
+    /// The maximal ranges of heights that have a block file, ascending.
+    pub(crate) fn list_stored_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        let (mut ranges, mut first) = (Vec::new(), self.first_retained_height.0.max(1));
+        for missing in &self.missing_ranges {
+            ranges.push(first..=(missing.first - 1).0);
+            first = (missing.last + 1).0;
+        }
+        ranges.push(first..=self.tip.height.0);
+        ranges.retain(|range| !range.is_empty());
+        ranges
+    }
+
+    pub(crate) fn add_missing_range(&mut self, added: MissingRange) {
+        self.missing_ranges.push(added);
+        self.missing_ranges.sort_by_key(|range| range.first);
+        self.missing_ranges.dedup_by(|upper, lower| {
+            let is_mergeable = upper.first <= lower.last + 1;
+            if is_mergeable && upper.last > lower.last {
+                *lower = MissingRange { first: lower.first, ..*upper };
+            }
+            is_mergeable
+        });
+        self.trim_missing_ranges();
+    }
+
+    /// Records that the block of `header`, the last of a missing range, is stored.
+    pub(crate) fn mark_backfilled(&mut self, header: &BlockHeader) {
+        for range in self.missing_ranges.iter_mut().filter(|range| range.last == header.height) {
+            (range.last, range.last_root) = (header.height - 1, header.parent_root);
+        }
+        self.trim_missing_ranges();
+    }
+
+    pub(crate) fn mark_pruned_below(&mut self, height: Height) {
+        self.first_retained_height = self.first_retained_height.max(height);
+        self.trim_missing_ranges();
+    }
+
+    fn trim_missing_ranges(&mut self) {
+        self.missing_ranges.retain_mut(|range| {
+            range.first = range.first.max(self.first_retained_height);
+            range.first <= range.last
+        });
+    }
+}

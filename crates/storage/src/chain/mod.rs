@@ -1,0 +1,48 @@
+//! The chain on disk. Read [`ChainStore`] first.
+//!
+//! A block is written once, with its payment index, to a file under `staged/`. Saving a lock or
+//! finalizing then fsyncs one small record, and finalization renames the file into `blocks/`.
+
+pub(crate) mod block_file;
+pub(crate) mod history;
+mod lookup;
+pub(crate) mod payment_index;
+mod reader;
+mod recovery;
+mod store;
+
+use std::sync::Arc;
+
+pub use history::{HistoryError, MissingRange};
+pub use lookup::{PaymentLocation, PaymentLookup};
+pub use reader::{ChainReader, ProofPath};
+use slotfin_types::{Block, BlockHeader, Certificate, Checkpoint};
+use ssz_derive::{Decode, Encode};
+pub use store::ChainStore;
+
+/// The name of the double buffer that holds the [`history::History`].
+pub(crate) const TIP_NAME: &str = "tip";
+/// The name of the double buffer that holds the lock.
+pub(crate) const LOCK_NAME: &str = "lock";
+
+/// A checkpoint with the certificate that justifies it (a lock) or finalizes it (a proof).
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct CertifiedCheckpoint {
+    /// The checkpoint.
+    pub checkpoint: Checkpoint,
+    /// The certificate. It is stored without wire padding.
+    pub certificate: Arc<Certificate>,
+}
+
+/// What [`ChainStore::open`] found. All of it is durable.
+#[derive(Clone, Debug)]
+pub struct StoredChain {
+    /// The finalized tip; the genesis header on an empty disk.
+    pub finalized_header: BlockHeader,
+    /// The highest finalized checkpoint, whose block is the tip.
+    pub finality: Option<CertifiedCheckpoint>,
+    /// The last saved lock, if its block is the tip or in `unfinalized_blocks`.
+    pub lock: Option<CertifiedCheckpoint>,
+    /// The staged descendants of the tip, parents first.
+    pub unfinalized_blocks: Vec<Arc<Block>>,
+}

@@ -1,0 +1,145 @@
+//! The payment index of one block: an immutable sorted run from id to position.
+//!
+//! An id names its expiry slot, so only the blocks of 151 slots can hold it. A run for each block
+//! therefore needs no compaction, and is backfilled, repaired and pruned with its block.
+//!
+//! A run is these records: a Bloom filter, the first key of each page, and the pages. A key is
+//! only 8 bytes of the id, so the reader confirms a match against the payment itself.
+
+use slotfin_types::{Block, Hash, Outcome, PaymentId};
+use ssz::Encode as _;
+
+use crate::{DiskFile, Result, record};
+
+/// `key (u64 LE) || 2 * payment index + outcome (u32 LE)`.
+const ENTRY_BYTES: usize = 12;
+const PAGE_ENTRY_COUNT: usize = 128;
+const FILTER_BITS_PER_ENTRY: usize = 12;
+
+/// The part of `id` by which a run is sorted.
+pub(crate) fn get_key(id: &PaymentId) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| id.0[4 + index]))
+}
+
+/// A Bloom filter with all bits of a key in one word, so that a probe is one cache miss.
+pub(crate) struct BloomFilter(Vec<u64>);
+
+impl BloomFilter {
+    fn get_word_count(entry_count: usize) -> usize {
+        entry_count * FILTER_BITS_PER_ENTRY / 64 + 1
+    }
+
+    /// The word index and the bit mask of `key`.
+    fn locate_key(&self, key: u64) -> (usize, u64) {
+        let word_index = ((key >> 32) * self.0.len() as u64) >> 32;
+        (word_index as usize, (0..5).fold(0, |mask, probe| mask | 1 << (key >> (6 * probe) & 63)))
+    }
+
+    pub(crate) fn may_contain(&self, key: u64) -> bool {
+        let (word_index, mask) = self.locate_key(key);
+        self.0[word_index] & mask == mask
+    }
+}
+
+/// Appends the run of `block` to `output`.
+pub(crate) fn append_run(output: &mut Vec<u8>, block: &Block, chain_id: &Hash) {
+    let mut entries: Vec<(u64, u32)> = (block.payments.iter().zip(&block.outcomes).zip(0u32..))
+        .map(|((payment, outcome), index)| {
+            let outcome_bit = match outcome {
+                Outcome::Paid => 0,
+                Outcome::InsufficientFunds => 1,
+            };
+            (get_key(&payment.compute_id(chain_id)), 2 * index + outcome_bit)
+        })
+        .collect();
+    entries.sort_by_key(|(key, _)| *key);
+
+    let mut filter = BloomFilter(vec![0; BloomFilter::get_word_count(entries.len())]);
+    for (key, _) in &entries {
+        let (word_index, mask) = filter.locate_key(*key);
+        filter.0[word_index] |= mask;
+    }
+    record::append_record(output, |output| filter.0.ssz_append(output));
+    record::append_record(output, |output| {
+        output.extend(entries.chunks(PAGE_ENTRY_COUNT).flat_map(|page| page[0].0.to_le_bytes()));
+    });
+    for page in entries.chunks(PAGE_ENTRY_COUNT) {
+        record::append_record(output, |output| {
+            for (key, value) in page {
+                output.extend(key.to_le_bytes());
+                output.extend(value.to_le_bytes());
+            }
+        });
+    }
+}
+
+/// The position of a run in a file. All sizes follow from `entry_count`.
+#[derive(Clone, Copy)]
+pub(crate) struct RunLayout {
+    pub offset: u64,
+    pub entry_count: usize,
+}
+
+fn read_words(file: &dyn DiskFile, offset: u64, word_count: usize) -> Result<Vec<u64>> {
+    let payload = record::read_sized_payload(file, offset, 8 * word_count)?;
+    Ok(payload.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
+}
+
+impl RunLayout {
+    fn get_page_count(&self) -> usize {
+        self.entry_count.div_ceil(PAGE_ENTRY_COUNT)
+    }
+
+    fn get_page_keys_offset(&self) -> u64 {
+        self.offset + record::get_record_bytes(8 * BloomFilter::get_word_count(self.entry_count))
+    }
+
+    /// The offset of the page at `page_index`, or of the run's end for the page count.
+    fn get_page_offset(&self, page_index: usize) -> u64 {
+        let preceding_entry_count = self.entry_count.min(page_index * PAGE_ENTRY_COUNT);
+        self.get_page_keys_offset()
+            + record::get_record_bytes(8 * self.get_page_count())
+            + record::get_record_bytes(0) * page_index as u64
+            + (ENTRY_BYTES * preceding_entry_count) as u64
+    }
+
+    pub(crate) fn get_end_offset(&self) -> u64 {
+        self.get_page_offset(self.get_page_count())
+    }
+
+    pub(crate) fn read_filter(&self, file: &dyn DiskFile) -> Result<BloomFilter> {
+        read_words(file, self.offset, BloomFilter::get_word_count(self.entry_count))
+            .map(BloomFilter)
+    }
+
+    /// The first key of each page.
+    pub(crate) fn read_page_keys(&self, file: &dyn DiskFile) -> Result<Vec<u64>> {
+        read_words(file, self.get_page_keys_offset(), self.get_page_count())
+    }
+
+    /// The payment index and outcome of each entry with `key`.
+    pub(crate) fn find_entries(
+        &self,
+        file: &dyn DiskFile,
+        page_keys: &[u64],
+        key: u64,
+    ) -> Result<Vec<(u32, Outcome)>> {
+        // Equal keys may span pages.
+        let first_page = page_keys.partition_point(|first| *first < key).saturating_sub(1);
+        let end_page = page_keys.partition_point(|first| *first <= key);
+        let mut matches = Vec::new();
+        for page_index in first_page..end_page {
+            let count = PAGE_ENTRY_COUNT.min(self.entry_count - page_index * PAGE_ENTRY_COUNT);
+            let offset = self.get_page_offset(page_index);
+            let page = record::read_sized_payload(file, offset, ENTRY_BYTES * count)?;
+            for entry in page.as_chunks::<ENTRY_BYTES>().0 {
+                if entry[..8] == key.to_le_bytes() {
+                    let value = u32::from_le_bytes(std::array::from_fn(|index| entry[8 + index]));
+                    let outcome = [Outcome::Paid, Outcome::InsufficientFunds][value as usize % 2];
+                    matches.push((value / 2, outcome));
+                }
+            }
+        }
+        Ok(matches)
+    }
+}

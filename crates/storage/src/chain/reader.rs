@@ -1,0 +1,184 @@
+//! Concurrent reads of the finalized chain.
+//!
+//! A query takes one immutable [`View`] and then reads files without any lock, so it is consistent
+//! and never delays the writer. A read that finds lost data records a [`MissingRange`].
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use parking_lot::{Mutex, RwLock};
+use slotfin_types::{Block, BlockHeader, Height};
+use ssz::Encode as _;
+
+use super::{
+    CertifiedCheckpoint, HistoryError, MissingRange, block_file::BlockFile, history::History,
+    lookup::IndexCache,
+};
+use crate::{DataDirectory, OpenMode, Result, StorageError};
+
+/// The number of blocks below the tip whose filters and page keys stay in memory once read.
+const CACHED_BLOCK_COUNT: usize = 256;
+
+/// The finalized chain at one instant.
+#[derive(Clone)]
+pub(super) struct View {
+    pub history: History,
+    /// Element `i` belongs to the height `i` below the tip.
+    pub index_caches: VecDeque<Arc<IndexCache>>,
+}
+
+/// A finality proof with the headers that link a block to it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProofPath {
+    /// The requested block's header, then those of its descendants up to the proved block.
+    pub headers: Vec<BlockHeader>,
+    /// Finalizes the last of `headers`.
+    pub finality: CertifiedCheckpoint,
+}
+
+/// Read access to the finalized chain. It holds no file open between calls.
+#[derive(Clone)]
+pub struct ChainReader {
+    pub(super) directory: DataDirectory,
+    view: Arc<RwLock<Arc<View>>>,
+    /// The heights whose payment index the writer has to rebuild.
+    pub(super) corrupt_indexes: Arc<Mutex<BTreeSet<Height>>>,
+}
+
+impl ChainReader {
+    pub(super) fn new(directory: DataDirectory, history: History) -> Self {
+        let cache_count = CACHED_BLOCK_COUNT.min(history.tip.height.0 as usize);
+        let index_caches = (0..cache_count).map(|_| Arc::default()).collect();
+        let view = Arc::new(RwLock::new(Arc::new(View { history, index_caches })));
+        Self { directory, view, corrupt_indexes: Arc::default() }
+    }
+
+    /// The header of the finalized tip.
+    pub fn get_tip(&self) -> BlockHeader {
+        self.view.read().history.tip
+    }
+
+    /// The highest finalized checkpoint with its proof; `None` until the first finalization.
+    pub fn get_finality(&self) -> Option<CertifiedCheckpoint> {
+        self.view.read().history.finality.clone()
+    }
+
+    /// The height below which blocks were pruned; 0 if none were.
+    pub fn get_first_retained_height(&self) -> Height {
+        self.view.read().history.first_retained_height
+    }
+
+    /// The gaps left by snapshot sync and the corruption that reads have found, ascending.
+    pub fn get_missing_ranges(&self) -> Vec<MissingRange> {
+        self.view.read().history.missing_ranges.clone()
+    }
+
+    /// The header of the finalized block at `height`.
+    pub fn read_header(&self, height: Height) -> Result<BlockHeader, HistoryError> {
+        let known_headers = [self.directory.genesis_header, self.get_tip()];
+        match known_headers.into_iter().find(|header| header.height == height) {
+            Some(header) => Ok(header),
+            None => self.read_file(height, |file| Ok(file.summary.header)),
+        }
+    }
+
+    /// The finalized block at `height`.
+    pub fn read_block(&self, height: Height) -> Result<Block, HistoryError> {
+        if height == Height(0) {
+            return Ok(Block { header: self.directory.genesis_header, ..Block::default() });
+        }
+        self.read_file(height, BlockFile::read_block)
+    }
+
+    /// The SSZ encoding of the finalized block at `height`.
+    pub fn read_block_bytes(&self, height: Height) -> Result<Vec<u8>, HistoryError> {
+        if height == Height(0) {
+            return Ok(self.read_block(height)?.as_ssz_bytes());
+        }
+        self.read_file(height, BlockFile::read_block_bytes)
+    }
+
+    /// The proof that finalizes a checkpoint of the block at `height` itself, if one is stored.
+    pub fn read_own_proof(&self, height: Height) -> Option<CertifiedCheckpoint> {
+        let history = &self.get_view().history;
+        if height == history.tip.height {
+            return history.finality.clone();
+        }
+        if height == Height(0) {
+            return None;
+        }
+        // A torn proof is not lost data: that of a descendant takes its place.
+        self.read_file(height, |file| Ok(file.read_proof().ok().flatten())).ok()?
+    }
+
+    /// The nearest finality proof at or above `height`, with the headers up to it.
+    pub fn find_proof(&self, mut height: Height) -> Result<ProofPath, HistoryError> {
+        let mut headers = Vec::new();
+        loop {
+            headers.push(self.read_header(height)?);
+            if let Some(finality) = self.read_own_proof(height) {
+                return Ok(ProofPath { headers, finality });
+            }
+            height = height + 1;
+        }
+    }
+
+    pub(super) fn get_view(&self) -> Arc<View> {
+        self.view.read().clone()
+    }
+
+    /// Publishes a new view. `update` runs under the lock, so it must not do I/O.
+    pub(super) fn update_history(&self, update: impl FnOnce(&mut History)) {
+        let mut guard = self.view.write();
+        let View { history, index_caches } = Arc::make_mut(&mut guard);
+        let old_height = history.tip.height;
+        update(history);
+        for _ in (old_height.0..history.tip.height.0).take(CACHED_BLOCK_COUNT) {
+            index_caches.push_front(Arc::default());
+        }
+        index_caches.truncate(CACHED_BLOCK_COUNT);
+    }
+
+    pub(super) fn read_file<T>(
+        &self,
+        height: Height,
+        read: impl FnOnce(&BlockFile) -> Result<T>,
+    ) -> Result<T, HistoryError> {
+        self.view.read().history.check_stored(height)?;
+        let result = self.open_file(height).and_then(|file| read(&file));
+        result.map_err(|error| self.handle_read_error(height, &error))
+    }
+
+    /// Records that the block at `height` is missing, if `error` shows that.
+    pub(super) fn handle_read_error(&self, height: Height, error: &StorageError) -> HistoryError {
+        let view = self.get_view();
+        if let Err(reason) = view.history.check_stored(height) {
+            return reason;
+        }
+        tracing::warn!(%error, %height, "a finalized block is unreadable");
+        if error.is_data_loss() {
+            let range = self.delimit_missing_range(&view.history, height);
+            self.update_history(|history| history.add_missing_range(range));
+        }
+        HistoryError::Missing
+    }
+
+    /// Extends a range upwards from `first` until the root of its last block is known.
+    fn delimit_missing_range(&self, history: &History, first: Height) -> MissingRange {
+        for last in (first.0..history.tip.height.0).map(Height) {
+            if let Some(upper) = history.find_missing_range(last + 1) {
+                return MissingRange { first, ..*upper };
+            }
+            if let Ok(child) = self.open_file(last + 1) {
+                return MissingRange { first, last, last_root: child.summary.header.parent_root };
+            }
+        }
+        MissingRange { first, last: history.tip.height, last_root: history.tip.compute_root() }
+    }
+
+    fn open_file(&self, height: Height) -> Result<BlockFile> {
+        BlockFile::open_finalized(&*self.directory.disk, height, OpenMode::Read)
+    }
+}

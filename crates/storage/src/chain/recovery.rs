@@ -1,0 +1,85 @@
+//! Reconciles the staged blocks with the commit record at start-up. The work depends on the number
+//! of staged blocks, never on the length of the chain.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use slotfin_types::{Block, BlockHeader, Hash};
+
+use super::block_file::{
+    BLOCK_SUFFIX, BlockFile, STAGED_DIRECTORY, format_staged_path, move_to_segment,
+};
+use crate::{DataDirectory, Disk, OpenMode, Result, error::tolerate_data_loss};
+
+/// Completes interrupted finalizations, removes torn files and dead forks, and returns the staged
+/// descendants of `tip`, parents first.
+pub(super) fn recover_staged_blocks(
+    directory: &DataDirectory,
+    tip: &BlockHeader,
+) -> Result<Vec<Arc<Block>>> {
+    let disk = &*directory.disk;
+    let mut headers = read_staged_headers(disk)?;
+    headers.sort_by_key(|header| header.height);
+    let (lower, upper) =
+        headers.split_at(headers.partition_point(|header| header.height <= tip.height));
+    for header in lower.iter().rev() {
+        let root = header.compute_root();
+        if find_finalized_root(disk, tip, header)? == Some(root)
+            && load_block(directory, &root)?.is_some()
+        {
+            move_to_segment(disk, &root, header.height)?;
+        } else {
+            disk.remove_file(&format_staged_path(&root))?;
+        }
+    }
+    let (mut blocks, mut linked_roots) = (Vec::new(), BTreeSet::from([tip.compute_root()]));
+    for header in upper {
+        let root = header.compute_root();
+        if linked_roots.contains(&header.parent_root)
+            && let Some(block) = load_block(directory, &root)?
+        {
+            linked_roots.insert(root);
+            blocks.push(Arc::new(block));
+        } else {
+            disk.remove_file(&format_staged_path(&root))?;
+        }
+    }
+    disk.sync_directory(STAGED_DIRECTORY)?;
+    Ok(blocks)
+}
+
+/// The headers of the staged files. Files without a valid one are removed.
+fn read_staged_headers(disk: &dyn Disk) -> Result<Vec<BlockHeader>> {
+    let mut headers = Vec::new();
+    let names = disk.list_directory(STAGED_DIRECTORY)?;
+    for name in names.iter().filter(|name| name.ends_with(BLOCK_SUFFIX)) {
+        let path = format!("{STAGED_DIRECTORY}/{name}");
+        let file = tolerate_data_loss(BlockFile::open(disk, &path, OpenMode::Read))?;
+        match file.map(|file| file.summary.header) {
+            Some(header) if format_staged_path(&header.compute_root()) == path => {
+                headers.push(header)
+            }
+            _ => disk.remove_file(&path)?,
+        }
+    }
+    Ok(headers)
+}
+
+/// The root of the finalized block at the height of `staged`, if the tip or its child names it.
+fn find_finalized_root(
+    disk: &dyn Disk,
+    tip: &BlockHeader,
+    staged: &BlockHeader,
+) -> Result<Option<Hash>> {
+    if staged.height == tip.height {
+        return Ok(Some(tip.compute_root()));
+    }
+    let child = BlockFile::open_finalized(disk, staged.height + 1, OpenMode::Read);
+    Ok(tolerate_data_loss(child)?.map(|child| child.summary.header.parent_root))
+}
+
+/// Reads a staged block and makes its file complete and durable, because the process may have
+/// ended before the file's fsync.
+fn load_block(directory: &DataDirectory, root: &Hash) -> Result<Option<Block>> {
+    let file = BlockFile::open(&*directory.disk, &format_staged_path(root), OpenMode::Update);
+    tolerate_data_loss(file.and_then(|file| file.rebuild_index(&directory.chain_id)))
+}

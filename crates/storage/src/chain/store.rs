@@ -1,0 +1,325 @@
+//! The single writer of the chain: staging, the lock, finalization (R8), backfill and pruning.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use slotfin_types::{Block, BlockHeader, Hash, Height, MAX_EXPIRY_SLOTS};
+
+use super::{
+    CertifiedCheckpoint, ChainReader, LOCK_NAME, MissingRange, StoredChain, TIP_NAME,
+    block_file::{self, BLOCK_SUFFIX, BlockFile, SEGMENT_HEIGHT_COUNT, STAGED_DIRECTORY},
+    history::History,
+    recovery,
+};
+use crate::{
+    DataDirectory, Disk, OpenMode, Result, SnapshotStore, StorageError, disk::parse_numbered_name,
+    double_buffer::DoubleBuffer,
+};
+
+/// A root proof for a block further below the tip is ignored.
+const MAX_ROOT_PROOF_DEPTH: usize = 8;
+/// Bounds the time for which one call of `prune_below` occupies the writer.
+const MAX_PRUNED_BLOCKS_PER_CALL: usize = 256;
+/// `rebuild_indexes` returns once it has indexed this many payments or blocks.
+const MAX_REBUILT_PAYMENTS_PER_CALL: u32 = 100_000;
+const MAX_REBUILT_BLOCKS_PER_CALL: usize = 16;
+
+/// Writes the chain. When a method returns, its [`ChainReader`]s see the effect.
+pub struct ChainStore {
+    disk: Arc<dyn Disk>,
+    reader: ChainReader,
+    history_buffer: DoubleBuffer<History>,
+    lock_buffer: DoubleBuffer<CertifiedCheckpoint>,
+    lock_root: Hash,
+    /// The durable unfinalized blocks by root.
+    staged_headers: BTreeMap<Hash, BlockHeader>,
+}
+
+impl ChainStore {
+    /// Recovers the chain. Of the finalized blocks it reads only the tip.
+    pub fn open(directory: &DataDirectory) -> Result<(Self, StoredChain)> {
+        let disk = directory.disk.clone();
+        disk.create_directory(STAGED_DIRECTORY)?;
+        let (history_buffer, history) = DoubleBuffer::open(&*disk, TIP_NAME)?;
+        let (lock_buffer, lock) = DoubleBuffer::<CertifiedCheckpoint>::open(&*disk, LOCK_NAME)?;
+        let history = history.unwrap_or_else(|| History::new(directory.genesis_header));
+        let (tip, finality) = (history.tip, history.finality.clone());
+        let unfinalized_blocks = recovery::recover_staged_blocks(directory, &tip)?;
+        let headers = unfinalized_blocks.iter().map(|block| block.header);
+        let staged_headers: BTreeMap<_, _> =
+            headers.map(|header| (header.compute_root(), header)).collect();
+        let lock_root = lock.as_ref().map(|lock| lock.checkpoint.root).unwrap_or_default();
+        let has_lock_block =
+            lock_root == tip.compute_root() || staged_headers.contains_key(&lock_root);
+        let lock = lock.filter(|_| has_lock_block);
+
+        let reader = ChainReader::new(directory.clone(), history);
+        // A failure records the tip as a missing range.
+        let _ = reader.read_block_bytes(tip.height);
+        let store = Self { disk, reader, history_buffer, lock_buffer, lock_root, staged_headers };
+        Ok((store, StoredChain { finalized_header: tip, finality, lock, unfinalized_blocks }))
+    }
+
+    /// A handle for other threads.
+    pub fn get_reader(&self) -> ChainReader {
+        self.reader.clone()
+    }
+
+    /// Makes an imported block and its payment index durable ahead of time, so that `save_lock`
+    /// and `finalize` each cost one small fsync. Idempotent. Being off the critical path, it also
+    /// calls [`ChainStore::rebuild_indexes`].
+    pub fn stage_block(&mut self, block: &Block) -> Result<()> {
+        self.ensure_staged(block)?;
+        self.rebuild_indexes()
+    }
+
+    /// Removes an evicted block, unless the saved lock needs it.
+    pub fn discard_block(&mut self, root: &Hash) -> Result<()> {
+        let lock_chain = self.collect_staged_chain(self.lock_root);
+        if lock_chain.iter().any(|(needed, _)| needed == root) {
+            return Ok(());
+        }
+        self.remove_staged(root)
+    }
+
+    /// Makes `lock` durable with its block and all ancestors. `blocks` must include those of them
+    /// that are neither staged nor finalized.
+    pub fn save_lock(&mut self, lock: &CertifiedCheckpoint, blocks: &[Arc<Block>]) -> Result<()> {
+        self.stage_chain(lock.checkpoint.root, blocks, false)?;
+        self.lock_buffer.save_value(lock)?;
+        self.lock_root = lock.checkpoint.root;
+        Ok(())
+    }
+
+    /// Durably finalizes the block of `finality`, the tip or a descendant, and removes dead forks.
+    /// `blocks` must include its ancestors, and itself, if they are neither staged nor finalized.
+    pub fn finalize(
+        &mut self,
+        finality: &CertifiedCheckpoint,
+        blocks: &[Arc<Block>],
+    ) -> Result<()> {
+        let chain = self.stage_chain(finality.checkpoint.root, blocks, false)?;
+        self.commit_chain(finality, &chain)
+    }
+
+    /// Like [`ChainStore::finalize`], for snapshot sync: the heights between the tip and the first
+    /// of `blocks` become a [`MissingRange`].
+    pub fn finalize_after_gap(
+        &mut self,
+        finality: &CertifiedCheckpoint,
+        blocks: &[Arc<Block>],
+    ) -> Result<()> {
+        let chain = self.stage_chain(finality.checkpoint.root, blocks, true)?;
+        self.commit_chain(finality, &chain)
+    }
+
+    /// Replaces the stored proof of a recently finalized block with `proof`.
+    pub fn save_root_proof(&mut self, proof: &CertifiedCheckpoint) -> Result<()> {
+        if self.reader.get_finality().is_some_and(|stored| stored.checkpoint == proof.checkpoint) {
+            // It reaches the tip's file when the next block is finalized.
+            self.reader.update_history(|history| history.finality = Some(proof.clone()));
+            return Ok(());
+        }
+        let heights = (2..=self.reader.get_tip().height.0).rev().take(MAX_ROOT_PROOF_DEPTH);
+        let mut headers = heights.map_while(|height| self.reader.read_header(Height(height)).ok());
+        match headers.find(|header| header.parent_root == proof.checkpoint.root) {
+            Some(child) => self.update_file(child.height - 1, |file| file.write_proof(proof)),
+            None => Ok(()),
+        }
+    }
+
+    /// Stores `block` if it is the last of a [`MissingRange`], and returns whether it is. The
+    /// caller has checked the body against the header, and that `proof` finalizes the block.
+    pub fn backfill_block(
+        &mut self,
+        block: &Block,
+        proof: Option<&CertifiedCheckpoint>,
+    ) -> Result<bool> {
+        let (root, height) = (block.header.compute_root(), block.header.height);
+        let ranges = self.reader.get_missing_ranges();
+        if !ranges.iter().any(|range| (range.last_root, range.last) == (root, height)) {
+            return Ok(false);
+        }
+        self.write_staged_file(&root, block)?;
+        block_file::move_to_segment(&*self.disk, &root, height)?;
+        // The next finalization makes this durable; until then a restart fetches the block again.
+        self.reader.update_history(|history| history.mark_backfilled(&block.header));
+        if let Some(proof) = proof.filter(|proof| proof.checkpoint.root == root) {
+            self.update_file(height, |file| file.write_proof(proof))?;
+        }
+        Ok(true)
+    }
+
+    /// Rebuilds a bounded number of the payment indexes that look-ups found corrupt.
+    pub fn rebuild_indexes(&mut self) -> Result<()> {
+        let mut payment_count = 0;
+        for _ in 0..MAX_REBUILT_BLOCKS_PER_CALL {
+            let Some(height) = self.reader.corrupt_indexes.lock().last().copied() else { break };
+            self.update_file(height, |file| {
+                payment_count += file.summary.header.payment_count;
+                file.rebuild_index(&self.reader.directory.chain_id).map(drop)
+            })?;
+            self.reader.corrupt_indexes.lock().remove(&height);
+            if payment_count >= MAX_REBUILT_PAYMENTS_PER_CALL {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes up to 256 blocks below `height`. It keeps the last 151 blocks, and those from the
+    /// oldest snapshot on, which a restart may replay; without a snapshot it removes nothing.
+    pub fn prune_below(&mut self, height: Height) -> Result<()> {
+        let snapshots = SnapshotStore { directory: self.reader.directory.clone() };
+        let oldest_snapshot = snapshots.list_heights()?.pop().unwrap_or_default();
+        let mut limit =
+            height.min(oldest_snapshot).min(self.reader.get_tip().height - MAX_EXPIRY_SLOTS);
+        let mut first = self.reader.get_first_retained_height();
+        let mut heights = Vec::new();
+        while first < limit && heights.len() <= MAX_PRUNED_BLOCKS_PER_CALL {
+            let names = self.disk.list_directory(&block_file::format_segment_path(first))?;
+            let stored = names.iter().filter_map(|name| parse_numbered_name(name, BLOCK_SUFFIX));
+            heights.extend(stored.map(Height).filter(|height| *height < limit));
+            first = Height((first.0 + 1).next_multiple_of(SEGMENT_HEIGHT_COUNT));
+        }
+        limit = heights.get(MAX_PRUNED_BLOCKS_PER_CALL).copied().unwrap_or(limit);
+        heights.truncate(MAX_PRUNED_BLOCKS_PER_CALL);
+        // The limit is durable first, so that a removed block is never taken for a lost one.
+        self.reader.update_history(|history| history.mark_pruned_below(limit));
+        if !heights.is_empty() {
+            self.history_buffer.save_value(&self.reader.get_view().history)?;
+        }
+        let mut paths = heights.into_iter().map(block_file::format_finalized_path);
+        paths.try_for_each(|path| self.disk.remove_file(&path))
+    }
+
+    fn write_staged_file(&self, root: &Hash, block: &Block) -> Result<()> {
+        let bytes = block_file::encode_block_file(block, &self.reader.directory.chain_id)?;
+        let file = self.disk.open_file(&block_file::format_staged_path(root), OpenMode::Create)?;
+        file.write_at(0, &bytes)?;
+        file.sync_data()?;
+        self.disk.sync_directory(STAGED_DIRECTORY)
+    }
+
+    fn ensure_staged(&mut self, block: &Block) -> Result<()> {
+        let root = block.header.compute_root();
+        if block.header.height > self.reader.get_tip().height
+            && !self.staged_headers.contains_key(&root)
+        {
+            self.write_staged_file(&root, block)?;
+            self.staged_headers.insert(root, block.header);
+        }
+        Ok(())
+    }
+
+    fn remove_staged(&mut self, root: &Hash) -> Result<()> {
+        match self.staged_headers.remove(root) {
+            Some(_) => self.disk.remove_file(&block_file::format_staged_path(root)),
+            None => Ok(()),
+        }
+    }
+
+    /// The staged block with `root` and its consecutive staged ancestors, parents first.
+    fn collect_staged_chain(&self, mut root: Hash) -> Vec<(Hash, BlockHeader)> {
+        let mut chain = Vec::new();
+        while let Some(header) = self.staged_headers.get(&root) {
+            chain.push((root, *header));
+            root = header.parent_root;
+        }
+        chain.reverse();
+        chain
+    }
+
+    /// Stages `blocks`, and returns the staged chain that leads from the tip to `root`.
+    fn stage_chain(
+        &mut self,
+        root: Hash,
+        blocks: &[Arc<Block>],
+        is_gap_allowed: bool,
+    ) -> Result<Vec<(Hash, BlockHeader)>> {
+        blocks.iter().try_for_each(|block| self.ensure_staged(block))?;
+        let (chain, tip) = (self.collect_staged_chain(root), self.reader.get_tip());
+        let base_root = chain.first().map_or(root, |(_, header)| header.parent_root);
+        let has_gap = chain.first().is_some_and(|(_, header)| header.height > tip.height + 1);
+        if base_root == tip.compute_root() || (has_gap && is_gap_allowed) {
+            return Ok(chain);
+        }
+        Err(StorageError::InvalidRequest(format!(
+            "the chain of block {root} needs block {base_root}, which is neither staged nor the \
+             finalized tip at height {}",
+            tip.height
+        )))
+    }
+
+    fn commit_chain(
+        &mut self,
+        finality: &CertifiedCheckpoint,
+        chain: &[(Hash, BlockHeader)],
+    ) -> Result<()> {
+        let old = self.reader.get_view().history.clone();
+        let advance_history = |history: &mut History| {
+            history.finality = Some(finality.clone());
+            if let Some(((_, first), (_, last))) = chain.first().zip(chain.last()) {
+                history.tip = *last;
+                // The range is empty, and dropped, unless there is a gap.
+                history.add_missing_range(MissingRange {
+                    first: old.tip.height + 1,
+                    last: first.height - 1,
+                    last_root: first.parent_root,
+                });
+            }
+        };
+        let mut new = old.clone();
+        advance_history(&mut new);
+        // The commit point (R8). Recovery repeats or tolerates the loss of everything after it.
+        self.history_buffer.save_value(&new)?;
+        for (root, header) in chain {
+            block_file::move_to_segment(&*self.disk, root, header.height)?;
+            self.staged_headers.remove(root);
+        }
+        if let Some(proof) = &old.finality
+            && !chain.is_empty()
+        {
+            self.update_file(old.tip.height, |file| file.write_proof(proof))?;
+        }
+        // Applied again, not assigned, because a reader may have added a missing range meanwhile.
+        self.reader.update_history(advance_history);
+        self.remove_dead_forks(&new.tip)
+    }
+
+    /// Removes the staged blocks that conflict with `tip`.
+    fn remove_dead_forks(&mut self, tip: &BlockHeader) -> Result<()> {
+        let mut staged: Vec<_> = self.staged_headers.clone().into_iter().collect();
+        staged.sort_by_key(|(_, header)| header.height);
+        let mut live_roots = BTreeSet::from([tip.compute_root()]);
+        for (root, header) in staged {
+            if live_roots.contains(&header.parent_root) {
+                live_roots.insert(root);
+            } else {
+                self.remove_staged(&root)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies `update` to the file of the finalized block at `height`, unless that is lost.
+    fn update_file(
+        &self,
+        height: Height,
+        update: impl FnOnce(&BlockFile) -> Result<()>,
+    ) -> Result<()> {
+        if height == Height(0) || self.reader.get_view().history.check_stored(height).is_err() {
+            return Ok(());
+        }
+        let file = BlockFile::open_finalized(&*self.disk, height, OpenMode::Update);
+        match file.and_then(|file| update(&file)) {
+            Err(error) if error.is_data_loss() => {
+                self.reader.handle_read_error(height, &error);
+                Ok(())
+            }
+            result => result,
+        }
+    }
+}

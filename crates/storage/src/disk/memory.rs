@@ -1,0 +1,297 @@
+//! A deterministic in-memory [`Disk`] with power loss and injected failures.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+    sync::{Arc, Weak},
+};
+
+use parking_lot::{Mutex, MutexGuard};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Disk, DiskFile, DiskLock, OpenMode, split_path};
+use crate::{Result, StorageError};
+
+/// The unit in which unsynced writes survive; far below a real sector, so that small records tear.
+const SECTOR_BYTES: usize = 16;
+/// Models the kernel's periodic writeback: at this interval everything becomes durable.
+const WRITEBACK_INTERVAL_OPERATIONS: u64 = 1024;
+
+/// An in-memory disk. Clones share their state.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+#[derive(Clone, Default)]
+struct Content {
+    visible: Arc<Vec<u8>>,
+    durable: Arc<Vec<u8>>,
+}
+
+type Inode = Arc<Mutex<Content>>;
+type Namespace = BTreeMap<String, Inode>;
+
+/// An atomic change of the namespace: a create, a remove or, with both fields, a rename.
+struct EntryChange {
+    removed: Option<String>,
+    added: Option<(String, Inode)>,
+}
+
+#[derive(Default)]
+struct State {
+    visible: Namespace,
+    durable: Namespace,
+    unsynced_changes: Vec<EntryChange>,
+    lock: Weak<()>,
+    operation_count: u64,
+    sync_count: u64,
+    first_failing_operation: Option<u64>,
+}
+
+struct MemoryFile {
+    disk: MemoryDisk,
+    inode: Inode,
+    path: String,
+}
+
+impl EntryChange {
+    fn apply_to(&self, namespace: &mut Namespace) {
+        if let Some(path) = &self.removed {
+            namespace.remove(path);
+        }
+        namespace.extend(self.added.clone());
+    }
+
+    fn is_in_directory(&self, directory: &str) -> bool {
+        let mut paths = self.removed.iter().chain(self.added.iter().map(|(path, _)| path));
+        paths.any(|path| split_path(path).0 == directory)
+    }
+}
+
+impl Content {
+    /// The bytes after a power loss: the old ones, the new ones, or a mixture of sectors.
+    fn draw_surviving_bytes(&self, random: &mut ChaCha8Rng) -> Arc<Vec<u8>> {
+        let Self { visible, durable } = self;
+        if Arc::ptr_eq(visible, durable) || random.random_ratio(1, 3) {
+            return durable.clone();
+        }
+        if random.random() {
+            return visible.clone();
+        }
+        let lengths = visible.len().min(durable.len())..=visible.len().max(durable.len());
+        let length = if random.random() { visible.len() } else { random.random_range(lengths) };
+        let survival_probability = if random.random() { 0.5 } else { 0.99 };
+        let mut bytes = durable.to_vec();
+        bytes.resize(length, 0);
+        for (old, new) in bytes.chunks_mut(SECTOR_BYTES).zip(visible.chunks(SECTOR_BYTES)) {
+            if random.random_bool(survival_probability) {
+                old.iter_mut().zip(new).for_each(|(old, new)| *old = *new);
+            }
+        }
+        Arc::new(bytes)
+    }
+}
+
+impl State {
+    /// A fully synced state with the paths of `namespace` and the bytes that `get_bytes` selects.
+    fn from_namespace(
+        namespace: &Namespace,
+        mut get_bytes: impl FnMut(&Content) -> Arc<Vec<u8>>,
+    ) -> Self {
+        let mut files = namespace.clone();
+        for inode in files.values_mut() {
+            let bytes = get_bytes(&inode.lock());
+            *inode = Arc::new(Mutex::new(Content { visible: bytes.clone(), durable: bytes }));
+        }
+        Self { visible: files.clone(), durable: files, ..Self::default() }
+    }
+
+    fn change_entry(&mut self, change: EntryChange) {
+        change.apply_to(&mut self.visible);
+        self.unsynced_changes.push(change);
+    }
+
+    fn persist_changes(&mut self, mut is_selected: impl FnMut(&EntryChange) -> bool) {
+        for change in self.unsynced_changes.extract_if(.., |change| is_selected(change)) {
+            change.apply_to(&mut self.durable);
+        }
+    }
+
+    fn find_inode(&self, operation: &'static str, path: &str) -> Result<Inode> {
+        let inode = self.visible.get(path).cloned();
+        inode.ok_or_else(|| make_error(operation, path, ErrorKind::NotFound))
+    }
+}
+
+fn make_error(operation: &'static str, path: &str, kind: ErrorKind) -> StorageError {
+    StorageError::Io { operation, path: path.into(), cause: io::Error::from(kind) }
+}
+
+fn persist_content(inode: &Inode) {
+    let mut content = inode.lock();
+    content.durable = content.visible.clone();
+}
+
+impl MemoryDisk {
+    /// Drops, keeps or tears each unsynced change, as `seed` decides, and releases the lock.
+    /// Everything that was opened on the disk must be opened again.
+    pub fn lose_power(&self, seed: u64) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut state = self.0.lock();
+        state.persist_changes(|_| random.random());
+        let restarted = State::from_namespace(&state.durable, |content| {
+            content.draw_surviving_bytes(&mut random)
+        });
+        *state = State { sync_count: state.sync_count, ..restarted };
+    }
+
+    /// An independent, unlocked, fully synced disk with the files as they are visible now.
+    pub fn copy_deep(&self) -> Self {
+        let copy = State::from_namespace(&self.0.lock().visible, |content| content.visible.clone());
+        Self(Arc::new(Mutex::new(copy)))
+    }
+
+    /// Lets `operation_count` more writes, fsyncs and directory changes succeed. All later ones
+    /// fail as on a full disk, until the next call or power loss.
+    pub fn fail_after(&self, operation_count: u64) {
+        let mut state = self.0.lock();
+        state.first_failing_operation = state.operation_count.checked_add(operation_count);
+    }
+
+    /// The number of fsyncs so far, from which a simulator derives disk time.
+    pub fn get_sync_count(&self) -> u64 {
+        self.0.lock().sync_count
+    }
+
+    /// The total size of all files.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.0.lock().visible.values().map(|inode| inode.lock().visible.len() as u64).sum()
+    }
+
+    /// The sorted paths of all files.
+    pub fn list_paths(&self) -> Vec<String> {
+        self.0.lock().visible.keys().cloned().collect()
+    }
+
+    fn begin_operation(
+        &self,
+        operation: &'static str,
+        path: &str,
+    ) -> Result<MutexGuard<'_, State>> {
+        let mut state = self.0.lock();
+        if state.first_failing_operation == Some(state.operation_count) {
+            return Err(make_error(operation, path, ErrorKind::StorageFull));
+        }
+        state.operation_count += 1;
+        if state.operation_count.is_multiple_of(WRITEBACK_INTERVAL_OPERATIONS) {
+            state.persist_changes(|_| true);
+            state.visible.values().for_each(persist_content);
+        }
+        Ok(state)
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn resolve_path(&self, path: &str) -> PathBuf {
+        path.into()
+    }
+
+    fn acquire_lock(&self) -> Result<DiskLock> {
+        let mut state = self.0.lock();
+        if state.lock.strong_count() > 0 {
+            return Err(StorageError::InUse(PathBuf::new()));
+        }
+        let lock = Arc::new(());
+        state.lock = Arc::downgrade(&lock);
+        Ok(Box::new(lock))
+    }
+
+    fn open_file(&self, path: &str, mode: OpenMode) -> Result<Box<dyn DiskFile>> {
+        if mode == OpenMode::Create {
+            let mut state = self.begin_operation("create", path)?;
+            if let Some(inode) = state.visible.get(path) {
+                inode.lock().visible = Arc::default();
+            } else {
+                let added = Some((path.into(), Inode::default()));
+                state.change_entry(EntryChange { removed: None, added });
+            }
+        }
+        let inode = self.0.lock().find_inode("open", path)?;
+        Ok(Box::new(MemoryFile { disk: self.clone(), inode, path: path.into() }))
+    }
+
+    fn rename_file(&self, source: &str, target: &str) -> Result<()> {
+        let mut state = self.begin_operation("rename", source)?;
+        let added = Some((target.into(), state.find_inode("rename", source)?));
+        state.change_entry(EntryChange { removed: Some(source.into()), added });
+        Ok(())
+    }
+
+    fn remove_file(&self, path: &str) -> Result<()> {
+        let change = EntryChange { removed: Some(path.into()), added: None };
+        self.begin_operation("remove", path)?.change_entry(change);
+        Ok(())
+    }
+
+    /// Directories are implicit in the paths of files.
+    fn create_directory(&self, _path: &str) -> Result<()> {
+        Ok(())
+    }
+
+    fn list_directory(&self, path: &str) -> Result<Vec<String>> {
+        let prefix = if path.is_empty() { String::new() } else { format!("{path}/") };
+        let state = self.0.lock();
+        let entries = state.visible.range(prefix.clone()..);
+        let suffixes = entries.map_while(|(path, _)| path.strip_prefix(&prefix));
+        let names: BTreeSet<_> = suffixes.filter_map(|suffix| suffix.split('/').next()).collect();
+        Ok(names.into_iter().map(String::from).collect())
+    }
+
+    fn sync_directory(&self, path: &str) -> Result<()> {
+        let mut state = self.begin_operation("fsync", path)?;
+        state.sync_count += 1;
+        state.persist_changes(|change| change.is_in_directory(path));
+        Ok(())
+    }
+}
+
+impl DiskFile for MemoryFile {
+    fn get_path(&self) -> &Path {
+        Path::new(&self.path)
+    }
+
+    fn get_length(&self) -> Result<u64> {
+        Ok(self.inode.lock().visible.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let content = self.inode.lock();
+        match content.visible.get(offset as usize..).and_then(|suffix| suffix.get(..length)) {
+            Some(bytes) => Ok(bytes.to_vec()),
+            None => Err(make_error("read", &self.path, ErrorKind::UnexpectedEof)),
+        }
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let _state = self.disk.begin_operation("write", &self.path)?;
+        let mut content = self.inode.lock();
+        let visible = Arc::make_mut(&mut content.visible);
+        let range = offset as usize..offset as usize + bytes.len();
+        visible.resize(visible.len().max(range.end), 0);
+        visible[range].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn set_length(&self, length: u64) -> Result<()> {
+        let _state = self.disk.begin_operation("truncate", &self.path)?;
+        Arc::make_mut(&mut self.inode.lock().visible).resize(length as usize, 0);
+        Ok(())
+    }
+
+    fn sync_data(&self) -> Result<()> {
+        self.disk.begin_operation("fsync", &self.path)?.sync_count += 1;
+        persist_content(&self.inode);
+        Ok(())
+    }
+}

@@ -1,0 +1,74 @@
+//! The file operations that storage needs, so that it runs on a real or a simulated disk.
+
+mod memory;
+mod real;
+
+use std::path::{Path, PathBuf};
+
+pub use memory::MemoryDisk;
+pub use real::RealDisk;
+
+use crate::Result;
+
+/// Holds the exclusive lock of a disk until it is dropped.
+pub type DiskLock = Box<dyn Send + Sync>;
+
+/// How [`Disk::open_file`] opens a file. Every mode allows reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMode {
+    /// An existing file, read-only.
+    Read,
+    /// An existing file, writable.
+    Update,
+    /// A new or truncated file, writable.
+    Create,
+}
+
+/// A directory tree. Paths are relative to its root, which is `""`, and use `/`.
+///
+/// A created, renamed or removed entry is durable only after [`Disk::sync_directory`].
+pub trait Disk: Send + Sync {
+    /// The full form of `path`, for messages.
+    fn resolve_path(&self, path: &str) -> PathBuf;
+    /// Takes the exclusive lock, or fails at once.
+    fn acquire_lock(&self) -> Result<DiskLock>;
+    /// Opens the file at `path`.
+    fn open_file(&self, path: &str, mode: OpenMode) -> Result<Box<dyn DiskFile>>;
+    /// Replaces `target` with `source`. After a power loss the file has one of the two names.
+    fn rename_file(&self, source: &str, target: &str) -> Result<()>;
+    /// Removes the file at `path` if it exists. Open handles stay readable.
+    fn remove_file(&self, path: &str) -> Result<()>;
+    /// Durably creates the directory at `path` and its ancestors, unless they exist.
+    fn create_directory(&self, path: &str) -> Result<()>;
+    /// The sorted names in the directory at `path`; none if it does not exist.
+    fn list_directory(&self, path: &str) -> Result<Vec<String>>;
+    /// Makes the entries of the directory at `path` durable.
+    fn sync_directory(&self, path: &str) -> Result<()>;
+}
+
+/// An open file. Changes are durable only after [`DiskFile::sync_data`].
+pub trait DiskFile: Send + Sync {
+    /// The full path, for messages.
+    fn get_path(&self) -> &Path;
+    /// The size in bytes.
+    fn get_length(&self) -> Result<u64>;
+    /// Reads exactly `length` bytes at `offset`.
+    fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>>;
+    /// Writes all of `bytes` at `offset`.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()>;
+    /// Truncates or zero-extends the file to `length` bytes.
+    fn set_length(&self, length: u64) -> Result<()>;
+    /// Makes the content and the length durable.
+    fn sync_data(&self) -> Result<()>;
+}
+
+/// Splits `path` into its directory and its last component.
+fn split_path(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or(("", path))
+}
+
+/// The number in a file name that consists of 12 digits and `suffix`.
+pub(crate) fn parse_numbered_name(name: &str, suffix: &str) -> Option<u64> {
+    let digits = name.strip_suffix(suffix)?;
+    digits.parse().ok().filter(|number| format!("{number:012}") == digits)
+}

@@ -1,0 +1,132 @@
+//! [`Disk`] on the operating system's file system.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use super::{Disk, DiskFile, DiskLock, OpenMode};
+use crate::{Result, StorageError};
+
+/// A directory of the local file system.
+#[derive(Clone, Debug)]
+pub struct RealDisk {
+    root: PathBuf,
+}
+
+struct RealFile {
+    file: File,
+    path: PathBuf,
+}
+
+fn add_context<T>(result: io::Result<T>, operation: &'static str, path: &Path) -> Result<T> {
+    result.map_err(|cause| StorageError::Io { operation, path: path.into(), cause })
+}
+
+fn create_directory_durably(absolute_path: &Path) -> io::Result<()> {
+    let Some(parent) = absolute_path.parent().filter(|_| !absolute_path.is_dir()) else {
+        return Ok(());
+    };
+    create_directory_durably(parent)?;
+    // Unlike `create_dir`, this tolerates another node creating a shared ancestor concurrently.
+    fs::create_dir_all(absolute_path)?;
+    File::open(parent)?.sync_all()
+}
+
+impl RealDisk {
+    /// A disk under `root`, which need not exist yet.
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into() }
+    }
+}
+
+impl Disk for RealDisk {
+    fn resolve_path(&self, path: &str) -> PathBuf {
+        if path.is_empty() { self.root.clone() } else { self.root.join(path) }
+    }
+
+    /// Locks the directory itself, so that deleting its files does not release the lock.
+    fn acquire_lock(&self) -> Result<DiskLock> {
+        let directory = add_context(File::open(&self.root), "open", &self.root)?;
+        match directory.try_lock() {
+            Ok(()) => Ok(Box::new(directory)),
+            Err(TryLockError::WouldBlock) => Err(StorageError::InUse(self.root.clone())),
+            Err(TryLockError::Error(cause)) => add_context(Err(cause), "lock", &self.root),
+        }
+    }
+
+    fn open_file(&self, path: &str, mode: OpenMode) -> Result<Box<dyn DiskFile>> {
+        let path = self.resolve_path(path);
+        let is_new = mode == OpenMode::Create;
+        let mut options = File::options();
+        options.read(true).write(mode != OpenMode::Read).create(is_new).truncate(is_new);
+        let file = add_context(options.open(&path), if is_new { "create" } else { "open" }, &path)?;
+        Ok(Box::new(RealFile { file, path }))
+    }
+
+    fn rename_file(&self, source: &str, target: &str) -> Result<()> {
+        let source = self.resolve_path(source);
+        add_context(fs::rename(&source, self.resolve_path(target)), "rename", &source)
+    }
+
+    fn remove_file(&self, path: &str) -> Result<()> {
+        let path = self.resolve_path(path);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => add_context(result, "remove", &path),
+        }
+    }
+
+    fn create_directory(&self, path: &str) -> Result<()> {
+        let path = self.resolve_path(path);
+        let result = std::path::absolute(&path).and_then(|path| create_directory_durably(&path));
+        add_context(result, "create directory", &path)
+    }
+
+    fn list_directory(&self, path: &str) -> Result<Vec<String>> {
+        let path = self.resolve_path(path);
+        let entries = match fs::read_dir(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            result => add_context(result, "list", &path)?,
+        };
+        let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        let mut names: Vec<String> = add_context(names.collect(), "list", &path)?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_directory(&self, path: &str) -> Result<()> {
+        let path = self.resolve_path(path);
+        add_context(File::open(&path).and_then(|directory| directory.sync_all()), "fsync", &path)
+    }
+}
+
+impl DiskFile for RealFile {
+    fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    fn get_length(&self) -> Result<u64> {
+        Ok(add_context(self.file.metadata(), "stat", &self.path)?.len())
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        add_context(self.file.read_exact_at(&mut bytes, offset), "read", &self.path)?;
+        Ok(bytes)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        add_context(self.file.write_all_at(bytes, offset), "write", &self.path)
+    }
+
+    fn set_length(&self, length: u64) -> Result<()> {
+        add_context(self.file.set_len(length), "truncate", &self.path)
+    }
+
+    fn sync_data(&self) -> Result<()> {
+        add_context(self.file.sync_data(), "fsync", &self.path)
+    }
+}

@@ -1,0 +1,65 @@
+//! A small value that is replaced atomically with one write and one fsync.
+//!
+//! Saves alternate between the files `<name>.0` and `<name>.1`, so a torn write damages only the
+//! copy that is being replaced. Each holds one record: `sequence number (u64 LE) || SSZ value`.
+
+use std::marker::PhantomData;
+
+use ssz::{Decode, Encode};
+
+use crate::{Disk, DiskFile, OpenMode, Result, error::tolerate_data_loss, record};
+
+pub(crate) struct DoubleBuffer<T> {
+    /// The copy that the next save overwrites, then the newest copy.
+    files: [Box<dyn DiskFile>; 2],
+    sequence_number: u64,
+    value_type: PhantomData<T>,
+}
+
+/// The sequence number and the value in `file`; `None` if it was never written.
+pub(crate) fn read_copy<T: Decode>(file: &dyn DiskFile) -> Result<Option<(u64, T)>> {
+    if file.get_length()? == 0 {
+        return Ok(None);
+    }
+    let payload = record::read_payload(file, 0)?;
+    let (number, value) = payload.split_at(payload.len().min(8));
+    Ok(Some((record::decode_payload(file, 0, number)?, record::decode_payload(file, 0, value)?)))
+}
+
+impl<T: Encode + Decode> DoubleBuffer<T> {
+    /// Opens or creates both files, and returns the newest intact value.
+    pub(crate) fn open(disk: &dyn Disk, name: &str) -> Result<(Self, Option<T>)> {
+        let open_copy = |path: String| match disk.open_file(&path, OpenMode::Update) {
+            Err(error) if error.is_not_found() => disk.open_file(&path, OpenMode::Create),
+            result => result,
+        };
+        let mut files = [open_copy(format!("{name}.0"))?, open_copy(format!("{name}.1"))?];
+        disk.sync_directory("")?;
+        let (mut sequence_number, mut newest_value, mut newest_index) = (0, None, 1);
+        for (index, file) in files.iter().enumerate() {
+            if let Some((number, value)) = tolerate_data_loss(read_copy(&**file))?.flatten()
+                && number > sequence_number
+            {
+                (sequence_number, newest_value, newest_index) = (number, Some(value), index);
+            }
+        }
+        files.swap(newest_index, 1);
+        // A process killed between its write and its fsync leaves a value that is not durable.
+        files[1].sync_data()?;
+        Ok((Self { files, sequence_number, value_type: PhantomData }, newest_value))
+    }
+
+    /// Makes `value` durable.
+    pub(crate) fn save_value(&mut self, value: &T) -> Result<()> {
+        self.sequence_number += 1;
+        let mut bytes = Vec::new();
+        record::append_record(&mut bytes, |output| {
+            self.sequence_number.ssz_append(output);
+            value.ssz_append(output);
+        });
+        self.files[0].write_at(0, &bytes)?;
+        self.files[0].sync_data()?;
+        self.files.swap(0, 1);
+        Ok(())
+    }
+}

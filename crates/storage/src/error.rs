@@ -1,0 +1,85 @@
+//! The failures of storage. The caller stops on each: after a failed write or fsync the kernel
+//! may have dropped the data, so a retry that succeeds proves nothing.
+
+use std::{
+    io::{self, ErrorKind},
+    path::PathBuf,
+};
+
+use slotfin_types::Hash;
+
+/// The result of a storage operation.
+pub type Result<T, E = StorageError> = std::result::Result<T, E>;
+
+/// A fatal storage failure.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// A file operation failed, or a file's content is corrupt.
+    #[error("cannot {operation} {path}: {cause}")]
+    Io {
+        /// The operation, as a verb.
+        operation: &'static str,
+        /// The file or directory.
+        path: PathBuf,
+        /// The underlying error.
+        cause: io::Error,
+    },
+    /// Another process holds the directory's lock.
+    #[error("data directory {0} is in use by another process")]
+    InUse(PathBuf),
+    /// The directory was created for another genesis.
+    #[error("data directory {path} belongs to chain {found}, but genesis has chain id {expected}")]
+    ChainMismatch {
+        /// The data directory.
+        path: PathBuf,
+        /// The directory's chain id.
+        found: Hash,
+        /// The chain id of genesis.
+        expected: Hash,
+    },
+    /// The directory was written by an incompatible release.
+    #[error("data directory {path} has format version {found}, but this release reads {expected}")]
+    UnsupportedVersion {
+        /// The data directory.
+        path: PathBuf,
+        /// The directory's format version.
+        found: u32,
+        /// The format version of this release.
+        expected: u32,
+    },
+    /// The caller violated a precondition.
+    #[error("invalid storage request: {0}")]
+    InvalidRequest(String),
+}
+
+impl StorageError {
+    pub(crate) fn from_corruption(path: impl Into<PathBuf>, description: String) -> Self {
+        let cause = io::Error::new(ErrorKind::InvalidData, description);
+        Self::Io { operation: "read", path: path.into(), cause }
+    }
+
+    pub(crate) fn is_not_found(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if cause.kind() == ErrorKind::NotFound)
+    }
+
+    /// Whether stored data is absent, truncated, corrupt or on an unreadable sector, as opposed to
+    /// a failure of the environment such as a permission or a descriptor limit.
+    pub(crate) fn is_data_loss(&self) -> bool {
+        const EIO: i32 = 5;
+        let Self::Io { operation: "open" | "read", cause, .. } = self else { return false };
+        self.is_not_found()
+            || matches!(cause.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+            || cause.raw_os_error() == Some(EIO)
+    }
+}
+
+/// Maps lost data to `None`, and keeps every other error.
+pub(crate) fn tolerate_data_loss<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_data_loss() => {
+            tracing::warn!(%error, "ignoring a torn or corrupt record");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}

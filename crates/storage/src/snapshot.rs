@@ -1,0 +1,175 @@
+//! State snapshots as files of opaque chunks; the ledger defines their content.
+//!
+//! A file has one record for each chunk, then the table of contents, then the table's offset.
+//! It gets its name by a rename after its fsync, so a partial snapshot is never visible.
+
+use slotfin_types::Height;
+use ssz_derive::{Decode, Encode};
+
+use crate::{DataDirectory, DiskFile, OpenMode, Result, disk::parse_numbered_name, record};
+
+const SNAPSHOT_DIRECTORY: &str = "snapshots";
+const RETAINED_SNAPSHOT_COUNT: usize = 2;
+/// Bounds the dirty pages of a snapshot, for which a consensus fsync might have to wait.
+const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
+
+#[derive(Encode, Decode)]
+struct TableOfContents {
+    height: Height,
+    chunk_offsets: Vec<u64>,
+    metadata: Vec<u8>,
+}
+
+/// The snapshots of a data directory. It keeps the two highest.
+#[derive(Clone)]
+pub struct SnapshotStore {
+    pub(crate) directory: DataDirectory,
+}
+
+/// A snapshot that is being written. Without a commit it is removed by a later start or commit.
+pub struct SnapshotWriter {
+    store: SnapshotStore,
+    file: Box<dyn DiskFile>,
+    table: TableOfContents,
+    length: u64,
+    synced_length: u64,
+}
+
+/// An open snapshot. It stays readable after it is removed from the store.
+pub struct Snapshot {
+    store: SnapshotStore,
+    file: Box<dyn DiskFile>,
+    table: TableOfContents,
+}
+
+fn format_snapshot_path(height: Height) -> String {
+    format!("{SNAPSHOT_DIRECTORY}/{height:012}.snapshot")
+}
+
+fn format_partial_path(height: Height) -> String {
+    format!("{SNAPSHOT_DIRECTORY}/{height:012}.partial")
+}
+
+impl SnapshotStore {
+    /// Opens the store and removes partial snapshots.
+    pub fn open(directory: &DataDirectory) -> Result<Self> {
+        directory.disk.create_directory(SNAPSHOT_DIRECTORY)?;
+        let store = Self { directory: directory.clone() };
+        store.remove_partial_files_below(Height(u64::MAX))?;
+        Ok(store)
+    }
+
+    /// The heights of the stored snapshots, highest first.
+    pub fn list_heights(&self) -> Result<Vec<Height>> {
+        self.list_heights_with_suffix(".snapshot")
+    }
+
+    /// Starts the snapshot of the state at `height`.
+    pub fn create_snapshot(&self, height: Height) -> Result<SnapshotWriter> {
+        let file = self.directory.disk.open_file(&format_partial_path(height), OpenMode::Create)?;
+        let table = TableOfContents { height, chunk_offsets: Vec::new(), metadata: Vec::new() };
+        Ok(SnapshotWriter { store: self.clone(), file, table, length: 0, synced_length: 0 })
+    }
+
+    /// Opens the snapshot at `height`; `None` if it is absent or corrupt. A corrupt one is removed.
+    pub fn open_snapshot(&self, height: Height) -> Option<Snapshot> {
+        self.remove_if_corrupt(height, self.try_open_snapshot(height))
+    }
+
+    /// Removes the snapshot at `height`, if there is one.
+    pub fn remove_snapshot(&self, height: Height) -> Result<()> {
+        self.directory.disk.remove_file(&format_snapshot_path(height))
+    }
+
+    pub(crate) fn try_open_snapshot(&self, height: Height) -> Result<Snapshot> {
+        let file = self.directory.disk.open_file(&format_snapshot_path(height), OpenMode::Read)?;
+        let footer_offset = file.get_length()?.saturating_sub(record::get_record_bytes(8));
+        let table_offset = record::read_value(&*file, footer_offset)?;
+        let table: TableOfContents = record::read_value(&*file, table_offset)?;
+        if table.height != height {
+            let defect = format!("has height {}, expected {height}", table.height);
+            return Err(record::make_corruption_error(&*file, table_offset, &defect));
+        }
+        Ok(Snapshot { store: self.clone(), file, table })
+    }
+
+    fn list_heights_with_suffix(&self, suffix: &str) -> Result<Vec<Height>> {
+        let names = self.directory.disk.list_directory(SNAPSHOT_DIRECTORY)?;
+        let numbers = names.iter().rev().filter_map(|name| parse_numbered_name(name, suffix));
+        Ok(numbers.map(Height).collect())
+    }
+
+    fn remove_partial_files_below(&self, limit: Height) -> Result<()> {
+        let heights = self.list_heights_with_suffix(".partial")?;
+        let mut paths =
+            heights.into_iter().filter(|height| *height < limit).map(format_partial_path);
+        paths.try_for_each(|path| self.directory.disk.remove_file(&path))
+    }
+
+    fn remove_if_corrupt<T>(&self, height: Height, read_result: Result<T>) -> Option<T> {
+        if let Err(error) = &read_result
+            && !error.is_not_found()
+        {
+            tracing::warn!(%error, %height, "a snapshot is unreadable");
+            if error.is_data_loss()
+                && let Err(error) = self.remove_snapshot(height)
+            {
+                tracing::error!(%error, %height, "a corrupt snapshot stays on disk");
+            }
+        }
+        read_result.ok()
+    }
+}
+
+impl SnapshotWriter {
+    /// Appends the next chunk.
+    pub fn append_chunk(&mut self, chunk: &[u8]) -> Result<()> {
+        let mut bytes = Vec::with_capacity(record::get_record_bytes(chunk.len()) as usize);
+        record::append_record(&mut bytes, |output| output.extend_from_slice(chunk));
+        self.file.write_at(self.length, &bytes)?;
+        self.table.chunk_offsets.push(self.length);
+        self.length += bytes.len() as u64;
+        if self.length - self.synced_length >= SYNC_INTERVAL_BYTES {
+            self.file.sync_data()?;
+            self.synced_length = self.length;
+        }
+        Ok(())
+    }
+
+    /// Makes the snapshot durable and visible with `metadata`, then removes superseded ones.
+    pub fn commit(self, metadata: &[u8]) -> Result<()> {
+        let Self { store, file, mut table, length, .. } = self;
+        table.metadata = metadata.to_vec();
+        file.write_at(
+            length,
+            &[record::encode_value(&table), record::encode_value(&length)].concat(),
+        )?;
+        file.sync_data()?;
+        let disk = &store.directory.disk;
+        disk.rename_file(&format_partial_path(table.height), &format_snapshot_path(table.height))?;
+        disk.sync_directory(SNAPSHOT_DIRECTORY)?;
+        for height in store.list_heights()?.into_iter().skip(RETAINED_SNAPSHOT_COUNT) {
+            store.remove_snapshot(height)?;
+            store.remove_partial_files_below(height)?;
+        }
+        Ok(())
+    }
+}
+
+impl Snapshot {
+    /// The `metadata` of the commit.
+    pub fn get_metadata(&self) -> &[u8] {
+        &self.table.metadata
+    }
+
+    /// The number of chunks.
+    pub fn get_chunk_count(&self) -> usize {
+        self.table.chunk_offsets.len()
+    }
+
+    /// The chunk at `index`; `None` if it is out of range, or corrupt, which removes the snapshot.
+    pub fn read_chunk(&self, index: usize) -> Option<Vec<u8>> {
+        let result = record::read_payload(&*self.file, *self.table.chunk_offsets.get(index)?);
+        self.store.remove_if_corrupt(self.table.height, result)
+    }
+}
