@@ -1,10 +1,12 @@
 //! Sets of validator or node indexes.
 
 use ssz_derive::{Decode, Encode};
+use utoipa::ToSchema;
 
 /// A set of small indexes that grows on insertion.
-#[derive(Clone, Default, Encode, Decode)]
+#[derive(Clone, Default, Encode, Decode, ToSchema)]
 #[ssz(struct_behaviour = "transparent")]
+#[schema(value_type = String, description = "Hex: index `i` is bit `i % 8` of byte `i / 8`.")]
 pub struct Bitfield(Vec<u64>);
 
 impl Bitfield {
@@ -115,6 +117,22 @@ impl FromIterator<usize> for Bitfield {
             set.insert(index);
         }
         set
+    }
+}
+
+/// Hex, in which index `i` is bit `i % 8` of byte `i / 8`.
+impl serde::Serialize for Bitfield {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&hex::encode(ssz::Encode::as_ssz_bytes(self)))
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for Bitfield {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        hex::decode(String::deserialize(deserializer)?)
+            .ok()
+            .and_then(|bytes| ssz::Decode::from_ssz_bytes(&bytes).ok())
+            .ok_or_else(|| serde::de::Error::custom("expected a multiple of 8 bytes in hex"))
     }
 }
 

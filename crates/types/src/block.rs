@@ -3,13 +3,16 @@
 use serde::{Deserialize, Serialize};
 use ssz::Encode as _;
 use ssz_derive::{Decode, Encode};
+use utoipa::ToSchema;
 
 use crate::{
     BlsSignature, Checkpoint, Hash, Height, NodeIndex, Outcome, Payment, Slot, hash_parts, merkle,
 };
 
 /// What a block root commits to.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema,
+)]
 pub struct BlockHeader {
     /// Above the parent's slot.
     pub slot: Slot,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use ssz_derive::{Decode, Encode};
+use utoipa::ToSchema;
 
 use crate::{
     Bitfield, BlsSignature, Checkpoint, JobShape, Membership, PROOF_BYTES, ProverProfile,
@@ -34,7 +35,7 @@ impl<T> std::ops::Deref for Verified<T> {
 }
 
 /// A signer that an aggregate contains more than once, because its children overlapped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema)]
 pub struct Repeat {
     /// The signer.
     pub validator: ValidatorIndex,
@@ -43,7 +44,7 @@ pub struct Repeat {
 }
 
 /// The output of a proving job.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema)]
 pub struct Proof {
     /// 0 for a leaf, otherwise one more than the deepest child.
     pub depth: u8,
@@ -54,7 +55,7 @@ pub struct Proof {
 }
 
 /// What shows that a piece's signers signed.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema)]
 #[ssz(enum_behaviour = "union")]
 #[serde(rename_all = "snake_case")]
 pub enum Evidence {
@@ -65,7 +66,7 @@ pub enum Evidence {
 }
 
 /// One vote message with a set of its signers: raw votes or a proof.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema)]
 pub struct Piece {
     /// The signed message.
     pub vote: Vote,
@@ -154,7 +155,9 @@ pub enum CertificateError {
 /// before it. A certificate that finalizes a checkpoint is a *finality proof*.
 ///
 /// The methods here do not check signatures.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema,
+)]
 pub struct Certificate {
     /// The pieces.
     pub pieces: Vec<Piece>,

@@ -6,6 +6,7 @@
 #[macro_use]
 mod macros;
 
+pub mod api;
 mod bitfield;
 mod block;
 mod certificate;
@@ -20,6 +21,7 @@ mod packet;
 mod payment;
 mod profile;
 mod quantities;
+mod receipt;
 mod relay;
 pub mod text;
 mod vote;
@@ -40,5 +42,6 @@ pub use payment::{
 };
 pub use profile::{JobShape, PROOF_BYTES, ProverProfile, RAW_VOTE_BYTES};
 pub use quantities::{Height, NodeIndex, Round, Slot, Stake, ValidatorIndex};
+pub use receipt::{Receipt, ReceiptError};
 pub use relay::RelayTree;
 pub use vote::{BlsPublicKey, BlsSignature, Checkpoint, NodeIdentity, Vote, Watermarks};

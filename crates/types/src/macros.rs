@@ -6,6 +6,7 @@ macro_rules! define_quantity {
         $(#[$attribute])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(serde::Serialize, serde::Deserialize, ssz_derive::Encode, ssz_derive::Decode)]
+        #[derive(utoipa::ToSchema)]
         #[ssz(struct_behaviour = "transparent")]
         pub struct $name(pub $inner);
 
@@ -66,6 +67,14 @@ macro_rules! define_bytes {
                 $crate::text::parse_hex(text).map(Self)
             }
         }
+
+        impl utoipa::PartialSchema for $name {
+            fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+                $crate::text::build_hex_schema($length).into()
+            }
+        }
+
+        impl utoipa::ToSchema for $name {}
 
         impl serde::Serialize for $name {
             fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use ssz_derive::{Decode, Encode};
+use utoipa::ToSchema;
+use utoipa::openapi::schema::{ObjectBuilder, SchemaType, Type};
 
 use crate::{Hash, Slot, hash_parts, text::decimal};
 
@@ -35,7 +37,9 @@ impl PaymentId {
 }
 
 /// A signed transfer. Its SSZ encoding has [`Payment::ENCODED_BYTES`] bytes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema,
+)]
 pub struct Payment {
     /// The payer.
     pub sender: AccountKey,
@@ -43,6 +47,7 @@ pub struct Payment {
     pub recipient: AccountKey,
     /// At least 1.
     #[serde(with = "decimal")]
+    #[schema(schema_with = build_amount_schema)]
     pub amount: u64,
     /// The last slot whose block may hold the payment.
     pub expiry_slot: u32,
@@ -50,6 +55,15 @@ pub struct Payment {
     pub reference: Reference,
     /// The sender's signature over [`Payment::encode_message`].
     pub signature: PaymentSignature,
+}
+
+fn build_amount_schema() -> ObjectBuilder {
+    ObjectBuilder::new()
+        .schema_type(SchemaType::from_iter([Type::String, Type::Integer]))
+        .description(Some("1 to 2^64 - 1. Responses use a decimal string."))
+        .pattern(Some(r"^\s*\+?0*[1-9][0-9]{0,19}\s*$"))
+        .minimum(Some(1))
+        .maximum(Some(u64::MAX))
 }
 
 fn concatenate_parts<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
@@ -106,7 +120,7 @@ impl Payment {
 }
 
 /// The effect of a payment in its block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema)]
 #[ssz(enum_behaviour = "tag")]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::de::{self, Visitor};
+use utoipa::openapi::{ObjectBuilder, Type};
 
 /// A string that is not the expected number of hex digits.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -21,6 +22,14 @@ pub fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], HexError> {
         byte_count: N,
         text: text.chars().take(MAX_QUOTED_CHARS).collect(),
     })
+}
+
+/// The JSON schema of `byte_count` bytes in hex.
+pub(crate) fn build_hex_schema(byte_count: usize) -> ObjectBuilder {
+    ObjectBuilder::new()
+        .schema_type(Type::String)
+        .description(Some(format!("{byte_count} bytes in hex. Responses use lower case, no `0x`.")))
+        .pattern(Some(format!(r"^\s*(0[xX])?[0-9a-fA-F]{{{}}}\s*$", byte_count * 2)))
 }
 
 pub(crate) struct HexVisitor<const N: usize>;

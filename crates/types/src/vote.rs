@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use ssz::Encode as _;
 use ssz_derive::{Decode, Encode};
+use utoipa::ToSchema;
 
 use crate::{Hash, Round, Slot, hash_parts};
 
@@ -34,6 +35,7 @@ define_bytes! {
     Decode,
     Serialize,
     Deserialize,
+    ToSchema,
 )]
 pub struct Checkpoint {
     /// The round.
@@ -45,7 +47,19 @@ pub struct Checkpoint {
 /// The message that validators sign. Its slot is that of the target round, and its head is the
 /// target block.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Encode,
+    Decode,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 pub struct Vote {
     /// The signer's lock.

@@ -1,0 +1,102 @@
+//! Receipts: the evidence that a payment is in the finalized chain, checkable offline against
+//! genesis. This module checks the hashes and the quorum; the `crypto` crate checks signatures.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{BlockHeader, Certificate, ChainSpec, Hash, Outcome, Payment, PaymentId, merkle};
+
+/// A payment with its outcome, its inclusion proof and a finality proof.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    /// The version of this format: 1.
+    pub version: u32,
+    /// The chain that finalized the payment.
+    pub chain_id: Hash,
+    /// The payment's id.
+    pub id: PaymentId,
+    /// The payment.
+    pub payment: Payment,
+    /// Only `paid` means that the money moved.
+    pub outcome: Outcome,
+    /// The payment's index in its block.
+    pub payment_index: u32,
+    /// The siblings from the payment's leaf to `headers[0].payments_root`, lowest first.
+    pub merkle_branch: Vec<Hash>,
+    /// The header of the payment's block, then its descendants up to the proven checkpoint.
+    pub headers: Vec<BlockHeader>,
+    /// Finalizes the block of the last header.
+    pub finality_proof: Certificate,
+}
+
+/// Why a receipt proves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReceiptError {
+    /// The receipt's version.
+    #[error("version is {0}, expected {expected}", expected = Receipt::VERSION)]
+    UnsupportedVersion(u32),
+    /// The receipt's chain id and that of genesis.
+    #[error("chain_id is {0}, but genesis has chain id {1}")]
+    WrongChain(Hash, Hash),
+    /// The receipt's id and the computed one.
+    #[error("id is {0}, but the payment has id {1}")]
+    WrongId(PaymentId, PaymentId),
+    /// There is no header.
+    #[error("headers is empty, expected at least the header of the payment's block")]
+    NoHeaders,
+    /// The inclusion proof fails.
+    #[error("merkle_branch does not place payment and outcome under headers[0].payments_root")]
+    NotIncluded,
+    /// The header at this index is not a child of the one before it.
+    #[error("headers[{0}].parent_root is not the root of the preceding header")]
+    UnlinkedHeader(usize),
+    /// The proof has no quorum for a finalizing vote.
+    #[error("finality_proof has no finalizing vote by two thirds of stake")]
+    NotFinalizing,
+    /// The root that the proof finalizes and the root of the last header.
+    #[error("finality_proof finalizes block {0}, but the last header has root {1}")]
+    WrongBlock(Hash, Hash),
+}
+
+impl Receipt {
+    /// The version of the JSON format.
+    pub const VERSION: u32 = 1;
+
+    /// Checks everything except the signatures in `finality_proof`, and returns the header of the
+    /// payment's block. A receipt shows that money moved only if this passes, those signatures
+    /// verify, and `outcome` is [`Outcome::Paid`].
+    pub fn check_structure(&self, spec: &ChainSpec) -> Result<&BlockHeader, ReceiptError> {
+        if self.version != Self::VERSION {
+            return Err(ReceiptError::UnsupportedVersion(self.version));
+        }
+        if self.chain_id != spec.chain_id {
+            return Err(ReceiptError::WrongChain(self.chain_id, spec.chain_id));
+        }
+        let computed_id = self.payment.compute_id(&spec.chain_id);
+        if self.id != computed_id {
+            return Err(ReceiptError::WrongId(self.id, computed_id));
+        }
+        let header = self.headers.first().ok_or(ReceiptError::NoHeaders)?;
+        if !merkle::verify_branch(
+            self.payment.compute_leaf(self.outcome),
+            self.payment_index as usize,
+            header.payment_count as usize,
+            &self.merkle_branch,
+            header.payments_root,
+        ) {
+            return Err(ReceiptError::NotIncluded);
+        }
+        let mut last_root = header.compute_root();
+        for (index, descendant) in self.headers.iter().enumerate().skip(1) {
+            if descendant.parent_root != last_root {
+                return Err(ReceiptError::UnlinkedHeader(index));
+            }
+            last_root = descendant.compute_root();
+        }
+        match self.finality_proof.get_finalized(&spec.membership) {
+            Some(checkpoint) if checkpoint.root == last_root => Ok(header),
+            Some(checkpoint) => Err(ReceiptError::WrongBlock(checkpoint.root, last_root)),
+            None => Err(ReceiptError::NotFinalizing),
+        }
+    }
+}
