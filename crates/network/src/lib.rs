@@ -1,5 +1,33 @@
-//! The transport between nodes.
+//! The transport between nodes: best-effort delivery of [`slotfin_types::Packet`]s over mutually
+//! authenticated TLS 1.3, with one connection and one bounded queue for each peer and traffic class.
+//!
+//! It owns sockets, framing, quotas, relaying, reconnection and the boot id guard of R9. It never
+//! decodes a packet's body, and leaves retries to the protocol cores. Read [`Network`] first.
 
+mod boot_registry;
+mod class;
+mod connection;
+mod dialer;
+mod error;
 mod fault;
+mod frame;
+mod handle;
+mod handshake;
+mod inbox;
+mod listener;
+mod liveness;
+mod reader;
+mod send_queue;
+mod session;
+mod state;
+mod statistics;
+mod tls;
+mod writer;
 
-pub use fault::LinkFault;
+pub use class::CONNECTIONS_PER_PEER;
+pub use error::{ServiceError, SetupError};
+pub use fault::{LinkFault, NetworkFaults};
+pub use handle::{Network, NetworkService, NetworkSetup};
+pub use inbox::{ControlEvent, Delivery, Inboxes};
+pub use statistics::NetworkStatistics;
+pub use tls::derive_identity;

@@ -1,5 +1,13 @@
 //! Network faults that test networks inject on the sending side.
 
+mod delay_line;
+mod link;
+mod upload_cap;
+
+pub(crate) use delay_line::DelayLine;
+pub(crate) use link::{Link, TRANSPORT_HANDSHAKE_FLIGHTS};
+pub(crate) use upload_cap::UploadCap;
+
 use serde::{Deserialize, Serialize};
 use slotfin_types::NodeIndex;
 
@@ -21,4 +29,15 @@ pub struct LinkFault {
     /// The share of TCP segments that need a retransmission.
     #[serde(default)]
     pub loss_percent: f64,
+}
+
+/// All injected faults of a transport. The default is none.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct NetworkFaults {
+    /// The conditions of what this node sends to each peer.
+    pub links: Vec<LinkFault>,
+    /// The cap on the total upload.
+    pub upload_mbit_s: Option<f64>,
+    /// The node relays nothing, and sends no packet of topic `Blocks` or `Sync`.
+    pub is_withholding: bool,
 }

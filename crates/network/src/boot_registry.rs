@@ -1,0 +1,176 @@
+//! The identity guard of R9: a node accepts one process for each peer, and a process learns from
+//! its peers that a newer one has its keys.
+
+use std::{collections::VecDeque, time::Duration};
+
+use slotfin_types::{Bitfield, Membership, NodeIndex};
+use ssz_derive::{Decode, Encode};
+use tokio::time::Instant;
+
+const MAX_SUPERSEDED_BOOTS: usize = 64;
+/// Longer than a session with a dead process can last: the keepalive interval plus the longest
+/// stall timeout.
+pub(crate) const CONTENTION_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// One run of a node's process. Ordered by start time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub(crate) struct Boot {
+    pub start_time_ms: u64,
+    pub boot_id: u64,
+}
+
+/// One side's answer to the other's hello.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[ssz(enum_behaviour = "tag")]
+pub(crate) enum Verdict {
+    Accepted,
+    /// The receiver may try again.
+    Deferred,
+    /// The receiver's boot id is refused permanently.
+    Superseded,
+}
+
+/// The processes that have presented one peer's identity.
+#[derive(Default)]
+pub(crate) struct BootRegistry {
+    /// The accepted process, and when it was first seen.
+    current: Option<(Boot, Instant)>,
+    /// A process with an earlier start time than `current`, and when it was first seen.
+    contender: Option<(Boot, Instant)>,
+    superseded: VecDeque<Boot>,
+}
+
+impl BootRegistry {
+    pub fn is_current(&self, boot: Boot) -> bool {
+        self.current.is_some_and(|(current, _)| current == boot)
+    }
+
+    /// Decides on `boot`, which TLS proved to be running at some time after `handshake_start`.
+    /// `is_connected` says whether the accepted process has a session.
+    pub fn admit_boot(
+        &mut self,
+        boot: Boot,
+        handshake_start: Instant,
+        now: Instant,
+        is_connected: bool,
+    ) -> Verdict {
+        match self.current {
+            _ if self.superseded.contains(&boot) => return Verdict::Superseded,
+            Some((current, _)) if current == boot => return Verdict::Accepted,
+            // This may be the delayed hello of a process that died before `current` started.
+            Some((_, first_seen)) if handshake_start <= first_seen => return Verdict::Deferred,
+            Some((current, _)) if boot > current => self.supersede_boot(current),
+            Some(_) if is_connected => return self.handle_contender(boot, handshake_start, now),
+            // With an earlier start time, this is a restart after the clock was set back.
+            _ => {}
+        }
+        (self.current, self.contender) = (Some((boot, now)), None);
+        Verdict::Accepted
+    }
+
+    /// `boot` is either an older process, or a restart whose predecessor's session has not timed
+    /// out yet. Only in the first case does that session outlast the timeout.
+    fn handle_contender(&mut self, boot: Boot, handshake_start: Instant, now: Instant) -> Verdict {
+        self.contender.take_if(|(contender, _)| *contender != boot);
+        let (_, first_seen) = *self.contender.get_or_insert((boot, now));
+        if handshake_start < first_seen + CONTENTION_TIMEOUT {
+            return Verdict::Deferred;
+        }
+        self.supersede_boot(boot);
+        Verdict::Superseded
+    }
+
+    fn supersede_boot(&mut self, boot: Boot) {
+        self.superseded.truncate(MAX_SUPERSEDED_BOOTS - 1);
+        self.superseded.push_front(boot);
+    }
+}
+
+/// Whether the `reporters` that answered [`Verdict::Superseded`] include an honest node: they hold
+/// more than a third of stake, and are at least two unless `node` has only one peer.
+pub(crate) fn is_supersession_proven(
+    membership: &Membership,
+    node: NodeIndex,
+    reporters: &Bitfield,
+) -> bool {
+    let peer_count = membership.iter_nodes().filter(|peer| *peer != node).count();
+    let reporter_stake = u128::from(membership.sum_node_stake(reporters).0);
+    reporters.count_below(membership.node_count()) >= peer_count.min(2)
+        && 3 * reporter_stake > u128::from(membership.total_stake().0)
+}
+
+#[cfg(test)]
+mod tests {
+    use slotfin_types::{ChainSpec, Genesis};
+
+    use super::{Verdict::*, *};
+
+    const EARLY: Boot = Boot { start_time_ms: 1, boot_id: 9 };
+    const LATE: Boot = Boot { start_time_ms: 2, boot_id: 3 };
+
+    /// Each step has a boot, its handshake's start and end in seconds, and `is_connected`.
+    fn assert_verdicts(steps: &[(Boot, u64, u64, bool, Verdict)]) {
+        let (mut registry, origin) = (BootRegistry::default(), Instant::now());
+        for (index, &(boot, start_s, end_s, is_connected, expected)) in steps.iter().enumerate() {
+            let [start, end] =
+                [start_s, end_s].map(|seconds| origin + Duration::from_secs(seconds));
+            assert_eq!(
+                registry.admit_boot(boot, start, end, is_connected),
+                expected,
+                "step {index}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_later_process_supersedes_an_earlier_one_permanently() {
+        assert_verdicts(&[
+            (EARLY, 0, 1, false, Accepted),
+            (LATE, 2, 3, true, Accepted),
+            (EARLY, 4, 5, true, Superseded),
+            (EARLY, 90, 91, false, Superseded),
+        ]);
+    }
+
+    #[test]
+    fn an_earlier_process_that_is_seen_second_does_not_displace_the_later_one() {
+        assert_verdicts(&[
+            (LATE, 0, 1, false, Accepted),
+            (EARLY, 2, 3, true, Deferred),
+            (EARLY, 20, 21, true, Superseded),
+            (LATE, 22, 23, false, Accepted),
+        ]);
+        assert_verdicts(&[
+            (LATE, 0, 1, false, Accepted),
+            (EARLY, 2, 3, false, Accepted),
+            (LATE, 4, 5, true, Accepted),
+            (EARLY, 6, 7, true, Superseded),
+        ]);
+    }
+
+    #[test]
+    fn a_restart_with_the_clock_set_back_survives_its_predecessors_session_and_hello() {
+        assert_verdicts(&[
+            (LATE, 0, 1, false, Accepted),
+            (EARLY, 3, 4, true, Deferred),
+            (EARLY, 5, 6, false, Accepted),
+            (LATE, 2, 7, true, Deferred),
+            (EARLY, 8, 9, false, Accepted),
+        ]);
+    }
+
+    #[test]
+    fn neither_one_peer_nor_a_third_of_stake_proves_supersession() {
+        let stakes = (0..).map(NodeIndex).zip([20, 40, 15, 15]);
+        let spec = ChainSpec::new(Genesis::without_keys(4, stakes)).unwrap();
+        for (reporters, expected) in
+            [(vec![1], false), (vec![1, 4], false), (vec![2, 3], false), (vec![1, 2], true)]
+        {
+            let reporters = reporters.into_iter().collect();
+            assert_eq!(
+                is_supersession_proven(&spec.membership, NodeIndex(0), &reporters),
+                expected
+            );
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! An established connection: its reader, its writer and its stall detector, which end together.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use tokio::time::Instant;
+
+use crate::{
+    boot_registry::Boot,
+    error::ConnectionError,
+    handshake::Purpose,
+    liveness::Liveness,
+    reader::Reader,
+    state::{NetworkState, Peer},
+    tls::TlsStream,
+    writer,
+};
+
+/// What the handshake established.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ConnectionInfo {
+    pub purpose: Purpose,
+    pub peer_boot: Boot,
+    pub is_dialer: bool,
+    pub handshake_start: Instant,
+    pub round_trip: Duration,
+}
+
+/// An authenticated connection that carries one traffic class in both directions.
+pub(crate) struct Connection {
+    pub info: ConnectionInfo,
+    state: Arc<NetworkState>,
+    peer: Arc<Peer>,
+    stream: Box<TlsStream>,
+}
+
+impl Connection {
+    pub fn new(
+        state: Arc<NetworkState>,
+        peer: Arc<Peer>,
+        stream: TlsStream,
+        info: ConnectionInfo,
+    ) -> Self {
+        state.counters.connections_opened.add_count(1);
+        Self { info, state, peer, stream: Box::new(stream) }
+    }
+
+    /// Transfers packets until the connection fails.
+    pub async fn transfer_packets(mut self) -> ConnectionError {
+        let (state, peer, class) = (&*self.state, &*self.peer, self.info.purpose.class);
+        let liveness = Liveness::new(class, self.info.round_trip);
+        let (input, output) = tokio::io::split(&mut self.stream);
+        let reader = Reader { input, state, peer, class, liveness: &liveness };
+        let Err(error): Result<Infallible, _> = tokio::select! {
+            result = reader.read_frames() => result,
+            result = writer::write_frames(output, state, peer, class, &liveness) => result,
+            () = liveness.wait_for_stall() => Err(ConnectionError::Timeout("an acknowledgement")),
+        };
+        tracing::debug!(peer = %peer.node, ?class, %error, "connection closed");
+        error
+    }
+}
+
+impl Drop for Connection {
+    /// An injected partition is silent, so a duplicate keeps the socket open until the heal.
+    fn drop(&mut self) {
+        if self.peer.link.is_blocked()
+            && let Ok(socket) = socket2::SockRef::from(self.stream.get_ref().0).try_clone()
+        {
+            self.peer.link.close_after_heal(socket);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Opens connections to a peer, with attempts frequent enough to notice a heal within a second.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::{
+    net::TcpStream,
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    connection::Connection,
+    error::{ConnectionError, run_with_timeout},
+    fault::TRANSPORT_HANDSHAKE_FLIGHTS,
+    handshake::{HANDSHAKE_TIMEOUT, Purpose, exchange_hellos},
+    state::{NetworkState, Peer},
+    tls,
+};
+
+/// The kernel repeats a SYN after 1 s and after 3 s. A new attempt at 2 s makes that one a second.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_millis(800);
+
+/// Dials one peer for one traffic class. The back-off runs from the start of one attempt to the
+/// start of the next, and persists across connections that fail at once.
+pub(crate) struct Dialer {
+    state: Arc<NetworkState>,
+    peer: Arc<Peer>,
+    backoff: Duration,
+    next_attempt: Instant,
+    /// Selects among the addresses of a host name.
+    failure_count: usize,
+}
+
+impl Dialer {
+    pub fn new(state: Arc<NetworkState>, peer: Arc<Peer>) -> Self {
+        Self { state, peer, backoff: MIN_BACKOFF, next_attempt: Instant::now(), failure_count: 0 }
+    }
+
+    /// Retries until a connection is established. Never returns if the peer has no address.
+    pub async fn dial_peer(&mut self, purpose: Purpose) -> Connection {
+        let Some(address) = self.peer.address.clone() else { return std::future::pending().await };
+        if self.next_attempt.elapsed() > MAX_BACKOFF {
+            self.backoff = MIN_BACKOFF;
+        }
+        loop {
+            sleep_until(self.next_attempt).await;
+            self.next_attempt = Instant::now() + self.backoff.mul_f64(rand::random_range(0.5..1.0));
+            self.backoff = (2 * self.backoff).min(MAX_BACKOFF);
+            // Boxed, so that the handshake's state is not part of the long-lived task.
+            match Box::pin(self.attempt_connection(&address, purpose)).await {
+                Ok(connection) => return connection,
+                Err(error) => self.peer.log_handshake_failure(&error),
+            }
+            self.failure_count += 1;
+        }
+    }
+
+    async fn attempt_connection(
+        &self,
+        address: &str,
+        purpose: Purpose,
+    ) -> Result<Connection, ConnectionError> {
+        self.peer.link.delay_handshake(TRANSPORT_HANDSHAKE_FLIGHTS).await;
+        let resolved = tokio::net::lookup_host(address).await;
+        let mut addresses: Vec<_> = resolved.map_err(ConnectionError::Resolution)?.collect();
+        let first_index = self.failure_count % addresses.len().max(1);
+        addresses.rotate_left(first_index);
+        let connect = TcpStream::connect(addresses.as_slice());
+        let socket = run_with_timeout(CONNECT_TIMEOUT, "the TCP connection", connect).await?;
+        run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", async {
+            let start = Instant::now();
+            let stream = self.state.tls.connect_stream(socket).await?;
+            if tls::get_peer_identity(&stream) != Some(self.peer.identity) {
+                return Err(ConnectionError::UnexpectedIdentity);
+            }
+            exchange_hellos(&self.state, &self.peer, stream, Some(purpose), start).await
+        })
+        .await
+    }
+}

@@ -1,0 +1,84 @@
+//! Why the transport cannot start, and why a connection ended.
+
+use slotfin_types::{Hash, NodeIdentity};
+
+use crate::frame::FrameError;
+
+/// A [`crate::NetworkSetup`] from which no transport can start.
+#[derive(Debug, thiserror::Error)]
+pub enum SetupError {
+    /// An address belongs to no genesis node.
+    #[error("peers[{0}].identity {1} is not a node in genesis")]
+    UnknownPeer(usize, NodeIdentity),
+    /// An observer's identity is already in use.
+    #[error("observers[{0}] {1} is a node in genesis or repeats an earlier observer")]
+    DuplicateObserver(usize, NodeIdentity),
+    /// Nobody dials an observer, so it needs an address to dial.
+    #[error("identity {0} is not in genesis, and an observer needs at least one entry in peers")]
+    ObserverWithoutPeers(NodeIdentity),
+    /// The TLS library refused the identity key.
+    #[error("cannot configure TLS: {0}")]
+    Tls(#[from] rustls::Error),
+}
+
+/// Why the transport stopped.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ServiceError {
+    /// The nodes with these indexes have accepted a newer process with this node's identity (R9).
+    #[error("superseded: nodes {0:?} report a newer process with this node's keys")]
+    Superseded(Vec<usize>),
+    /// A task panicked.
+    #[error("a network task failed")]
+    TaskFailed,
+}
+
+/// The reason for the end of a connection or of a handshake.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ConnectionError {
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error("cannot resolve the address: {0}")]
+    Resolution(std::io::Error),
+    #[error("timeout while waiting for {0}")]
+    Timeout(&'static str),
+    #[error("the peer's identity is not the expected one")]
+    UnexpectedIdentity,
+    #[error("the peer's handshake message is malformed")]
+    MalformedHandshake,
+    #[error("the peer's wire version is {found}, expected {expected}")]
+    WireVersion { found: u32, expected: u32 },
+    #[error("the peer's chain id is {found}, expected {expected}: the genesis files differ")]
+    ChainId { found: Hash, expected: Hash },
+    #[error("the peer knows a newer process with this node's identity")]
+    LocalProcessSuperseded,
+    #[error("a newer process has the peer's identity")]
+    PeerProcessSuperseded,
+    #[error("the handshake was deferred until an earlier session has ended")]
+    Deferred,
+    #[error("a newer connection replaced it")]
+    Replaced,
+}
+
+impl ConnectionError {
+    /// Whether an operator has to act: the cause is not an outage.
+    pub fn needs_operator(&self) -> bool {
+        match self {
+            // rustls reports refused keys and other TLS alerts with this kind.
+            Self::Io(error) => error.kind() == std::io::ErrorKind::InvalidData,
+            Self::Timeout(_) | Self::Deferred | Self::Replaced => false,
+            _ => true,
+        }
+    }
+}
+
+/// Runs `operation`, and fails with a timeout that names `awaited` after `duration`.
+pub(crate) async fn run_with_timeout<T, E: Into<ConnectionError>>(
+    duration: std::time::Duration,
+    awaited: &'static str,
+    operation: impl Future<Output = Result<T, E>>,
+) -> Result<T, ConnectionError> {
+    let result = tokio::time::timeout(duration, operation).await;
+    result.map_err(|_| ConnectionError::Timeout(awaited))?.map_err(Into::into)
+}

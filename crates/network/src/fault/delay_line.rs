@@ -1,0 +1,50 @@
+//! Holds a connection's chunks for their injected transit time, in order and pipelined, so that
+//! delay does not limit throughput more than a TCP window would.
+
+use std::collections::VecDeque;
+
+use tokio::time::{Instant, sleep_until};
+
+use super::Link;
+
+/// Linux's default limit on a socket's send buffer.
+const WINDOW_BYTES: usize = 4 << 20;
+
+pub(crate) struct DelayLine<'a> {
+    link: &'a Link,
+    chunks: VecDeque<(Instant, Vec<u8>)>,
+    byte_count: usize,
+}
+
+impl<'a> DelayLine<'a> {
+    pub fn new(link: &'a Link) -> Self {
+        Self { link, chunks: VecDeque::new(), byte_count: 0 }
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.byte_count < WINDOW_BYTES
+    }
+
+    /// Returns `chunk` if it can be written at once: the link has no fault and no backlog.
+    pub fn pass_or_hold_chunk(&mut self, chunk: Vec<u8>) -> Option<Vec<u8>> {
+        let delay = self.link.sample_delay(chunk.len());
+        if delay.is_none() && self.chunks.is_empty() {
+            return Some(chunk);
+        }
+        self.byte_count += chunk.len();
+        self.chunks.push_back((Instant::now() + delay.unwrap_or_default(), chunk));
+        None
+    }
+
+    /// Waits until the oldest chunk is due; without one, forever. Safe to cancel.
+    pub async fn release_chunk(&mut self) -> Vec<u8> {
+        let Some(&(due_time, _)) = self.chunks.front() else { return std::future::pending().await };
+        if due_time > Instant::now() {
+            sleep_until(due_time).await;
+        }
+        self.link.wait_until_unblocked().await;
+        let chunk = self.chunks.pop_front().map(|(_, chunk)| chunk).unwrap_or_default();
+        self.byte_count -= chunk.len();
+        chunk
+    }
+}

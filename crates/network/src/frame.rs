@@ -1,0 +1,226 @@
+//! The wire format after the handshake. A frame is a header, a relay tree, a body and padding.
+//! The header alone decides whether a frame is too large or stale.
+
+use bytes::{Buf as _, BufMut as _};
+use slotfin_types::{Genesis, PROOF_BYTES, Packet, RAW_VOTE_BYTES, RelayTree, Slot, Topic};
+use ssz::{Decode as _, Encode as _};
+
+/// Kind (u8), slot (u64), then the sizes of the relay tree, body and padding (u32), little-endian.
+pub(crate) const HEADER_BYTES: usize = 21;
+
+const MAX_RELAY_BYTES: usize = 64 + Genesis::MAX_NODES / 8;
+/// Bounds the upload that one received packet can cause.
+const MAX_RELAY_FANOUT: u32 = 128;
+
+/// A packet's kind is the index of its topic here.
+const TOPICS: [Topic; 7] = [
+    Topic::Control,
+    Topic::PieceControl,
+    Topic::Pieces,
+    Topic::Certificates,
+    Topic::Payments,
+    Topic::Blocks,
+    Topic::Sync,
+];
+
+/// A frame without a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Signal {
+    /// Shows that bytes arrived. It needs no answer.
+    Acknowledgement = 0xfe,
+    /// Requests an answer on an idle connection.
+    Keepalive = 0xff,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Header {
+    Signal(Signal),
+    /// `packet` still lacks its relay tree and body.
+    Packet {
+        packet: Packet,
+        relay_bytes: usize,
+        body_bytes: usize,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum FrameError {
+    #[error("unknown frame kind {0}")]
+    UnknownKind(u8),
+    #[error("the {part} of a {topic:?} packet has {size} bytes, expected at most {limit}")]
+    TooLarge { topic: Topic, part: &'static str, size: usize, limit: usize },
+    #[error("the relay tree is malformed or names a node outside genesis")]
+    InvalidRelayTree,
+    #[error("the sender is not this node's parent in the relay tree")]
+    WrongRelayParent,
+    #[error("a {0:?} packet arrived on the connection of another traffic class")]
+    WrongClass(Topic),
+}
+
+fn check_sizes(packet: &Packet, relay_bytes: usize, body_bytes: usize) -> Result<(), FrameError> {
+    let (max_body_bytes, max_padding_bytes) = match packet.topic {
+        Topic::Control => (2 << 20, PROOF_BYTES),
+        Topic::PieceControl => (1 << 20, 0),
+        Topic::Pieces | Topic::Certificates => {
+            (Packet::MAX_BODY_BYTES, Genesis::MAX_VALIDATORS * RAW_VOTE_BYTES)
+        }
+        Topic::Payments => (Packet::MAX_BODY_BYTES, 0),
+        Topic::Blocks | Topic::Sync => (Packet::MAX_BODY_BYTES, 64 << 20),
+    };
+    [
+        ("relay tree", relay_bytes, MAX_RELAY_BYTES),
+        ("body", body_bytes, max_body_bytes),
+        ("padding", packet.padding_bytes as usize, max_padding_bytes),
+    ]
+    .into_iter()
+    .find(|(_, size, limit)| size > limit)
+    .map_or(Ok(()), |(part, size, limit)| {
+        Err(FrameError::TooLarge { topic: packet.topic, part, size, limit })
+    })
+}
+
+fn count_relay_bytes(packet: &Packet) -> usize {
+    packet.relay.as_ref().map_or(0, |tree| tree.ssz_bytes_len())
+}
+
+/// Checks that a receiver accepts the sizes of `packet`.
+pub(crate) fn check_packet(packet: &Packet) -> Result<(), FrameError> {
+    check_sizes(packet, count_relay_bytes(packet), packet.body.len())
+}
+
+/// Appends the header and the relay tree of a packet that passed [`check_packet`].
+pub(crate) fn encode_prefix(packet: &Packet, buffer: &mut Vec<u8>) {
+    buffer.put_u8(packet.topic as u8);
+    buffer.put_u64_le(packet.slot.0);
+    buffer.put_u32_le(count_relay_bytes(packet) as u32);
+    buffer.put_u32_le(packet.body.len() as u32);
+    buffer.put_u32_le(packet.padding_bytes);
+    if let Some(tree) = &packet.relay {
+        tree.ssz_append(buffer);
+    }
+}
+
+pub(crate) fn encode_signal(signal: Signal) -> Vec<u8> {
+    let mut frame = vec![signal as u8];
+    frame.resize(HEADER_BYTES, 0);
+    frame
+}
+
+pub(crate) fn decode_header(bytes: &[u8; HEADER_BYTES]) -> Result<Header, FrameError> {
+    let mut fields = bytes.as_slice();
+    let kind = fields.get_u8();
+    let signals = [Signal::Acknowledgement, Signal::Keepalive];
+    if let Some(signal) = signals.into_iter().find(|signal| *signal as u8 == kind) {
+        return Ok(Header::Signal(signal));
+    }
+    let topic = *TOPICS.get(usize::from(kind)).ok_or(FrameError::UnknownKind(kind))?;
+    let slot = Slot(fields.get_u64_le());
+    let (relay_bytes, body_bytes) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
+    let padding_bytes = fields.get_u32_le();
+    let packet = Packet { topic, slot, body: Default::default(), padding_bytes, relay: None };
+    check_sizes(&packet, relay_bytes, body_bytes)?;
+    Ok(Header::Packet { packet, relay_bytes, body_bytes })
+}
+
+/// Decodes a tree over the `node_count` genesis nodes.
+pub(crate) fn decode_relay_tree(bytes: &[u8], node_count: usize) -> Result<RelayTree, FrameError> {
+    RelayTree::from_ssz_bytes(bytes)
+        .ok()
+        .filter(|tree| {
+            (1..=MAX_RELAY_FANOUT).contains(&tree.fanout)
+                && tree.origin.to_usize() < node_count
+                && !tree.members.contains(tree.origin.to_usize())
+                && tree.members.iter().all(|member| member < node_count)
+        })
+        .ok_or(FrameError::InvalidRelayTree)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::{Rng as _, SeedableRng as _};
+    use rand_chacha::ChaCha8Rng;
+    use slotfin_types::NodeIndex;
+
+    use super::*;
+
+    const NODE_COUNT: usize = 40;
+
+    fn make_packet(random: &mut ChaCha8Rng) -> Packet {
+        let topic = TOPICS[random.random_range(0..TOPICS.len())];
+        let tree = RelayTree {
+            origin: NodeIndex(0),
+            fanout: random.random_range(1..9),
+            rotation: random.random(),
+            members: (1..NODE_COUNT).filter(|_| random.random()).collect(),
+        };
+        Packet {
+            topic,
+            slot: Slot(random.random()),
+            body: (0..random.random_range(0..50)).map(|_| random.random::<u8>()).collect(),
+            padding_bytes: if topic == Topic::Pieces { random.random_range(0..1 << 20) } else { 0 },
+            relay: random.random::<bool>().then(|| Arc::new(tree)),
+        }
+    }
+
+    fn encode_frame(packet: &Packet) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        encode_prefix(packet, &mut bytes);
+        [&bytes, &packet.body[..]].concat()
+    }
+
+    fn decode_frame(bytes: &[u8]) -> Option<Packet> {
+        let (header, rest) = bytes.split_first_chunk()?;
+        let Header::Packet { mut packet, relay_bytes, body_bytes } = decode_header(header).ok()?
+        else {
+            return None;
+        };
+        let (relay, rest) = rest.split_at_checked(relay_bytes)?;
+        if !relay.is_empty() {
+            packet.relay = Some(Arc::new(decode_relay_tree(relay, NODE_COUNT).ok()?));
+        }
+        packet.body = rest.get(..body_bytes)?.to_vec().into();
+        Some(packet)
+    }
+
+    #[test]
+    fn frames_round_trip() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..2_000 {
+            let packet = make_packet(&mut random);
+            assert_eq!(decode_frame(&encode_frame(&packet)), Some(packet));
+        }
+        for signal in [Signal::Acknowledgement, Signal::Keepalive] {
+            let header = encode_signal(signal).try_into().unwrap();
+            assert_eq!(decode_header(&header), Ok(Header::Signal(signal)));
+        }
+    }
+
+    #[test]
+    fn mutated_frames_are_refused_or_within_limits() {
+        let mut random = ChaCha8Rng::seed_from_u64(2);
+        for iteration in 0..30_000 {
+            let mut bytes = encode_frame(&make_packet(&mut random));
+            for _ in 0..[1, 3, 200][iteration % 3] {
+                let index = random.random_range(0..bytes.len());
+                bytes[index] = random.random();
+            }
+            let Some(packet) = decode_frame(&bytes) else { continue };
+            assert_eq!(check_packet(&packet), Ok(()));
+            let Some(tree) = packet.relay else { continue };
+            let node = NodeIndex(random.random_range(0..NODE_COUNT as u32));
+            for child in tree.get_children(node) {
+                assert!(child.to_usize() < NODE_COUNT);
+                assert_eq!(tree.get_parent(child), Some(node));
+            }
+        }
+    }
+
+    #[test]
+    fn an_oversized_body_is_refused_by_its_header() {
+        let mut header = [0; HEADER_BYTES];
+        header[13..17].copy_from_slice(&u32::MAX.to_le_bytes());
+        assert!(matches!(decode_header(&header), Err(FrameError::TooLarge { part: "body", .. })));
+    }
+}

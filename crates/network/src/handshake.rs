@@ -1,0 +1,144 @@
+//! The exchange that follows TLS. Each side sends its wire version and a hello, then its verdict
+//! on the other's hello.
+
+use std::{sync::Arc, time::Duration};
+
+use slotfin_types::Hash;
+use ssz::{Decode, Encode};
+use ssz_derive::{Decode, Encode};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt as _, AsyncWriteExt as _},
+    time::Instant,
+};
+
+use crate::{
+    boot_registry::{Boot, Verdict},
+    class::TrafficClass,
+    connection::{Connection, ConnectionInfo},
+    error::ConnectionError,
+    state::{NetworkState, Peer},
+    tls::TlsStream,
+};
+
+/// Covers the handshake, the frames and the encodings of all packet bodies.
+const WIRE_VERSION: u32 = 1;
+/// Covers TLS and the exchange of hellos and verdicts.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a connection is for. The dialer chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Purpose {
+    pub class: TrafficClass,
+    /// A random number that the connections of one session share.
+    pub session_id: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+struct Hello {
+    chain_id: Hash,
+    boot: Boot,
+    /// Ignored in the listener's hello.
+    purpose: Purpose,
+}
+
+/// Completes a connection whose TLS handshake began at `start`. Only a dialer passes `purpose`.
+pub(crate) async fn exchange_hellos(
+    state: &Arc<NetworkState>,
+    peer: &Arc<Peer>,
+    mut stream: TlsStream,
+    purpose: Option<Purpose>,
+    start: Instant,
+) -> Result<Connection, ConnectionError> {
+    let exchange_start = Instant::now();
+    let local_hello = Hello {
+        chain_id: state.spec.chain_id,
+        boot: state.boot,
+        purpose: purpose.unwrap_or(Purpose { class: TrafficClass::Control, session_id: 0 }),
+    };
+    write_message(&mut stream, peer, (WIRE_VERSION, local_hello)).await?;
+    let hello = read_hello(&mut stream, state.spec.chain_id).await?;
+
+    let verdict =
+        peer.boots.lock().admit_boot(hello.boot, start, Instant::now(), peer.is_connected());
+    write_message(&mut stream, peer, verdict).await?;
+    let peer_verdict = read_message(&mut stream).await?;
+    state.record_verdict(peer.node, peer_verdict);
+    match (verdict, peer_verdict) {
+        (Verdict::Accepted, Verdict::Accepted) => {}
+        (_, Verdict::Superseded) => return Err(ConnectionError::LocalProcessSuperseded),
+        (Verdict::Superseded, _) => return Err(ConnectionError::PeerProcessSuperseded),
+        _ => return Err(ConnectionError::Deferred),
+    }
+    let info = ConnectionInfo {
+        purpose: purpose.unwrap_or(hello.purpose),
+        peer_boot: hello.boot,
+        is_dialer: purpose.is_some(),
+        handshake_start: start,
+        round_trip: exchange_start.elapsed(),
+    };
+    Ok(Connection::new(state.clone(), peer.clone(), stream, info))
+}
+
+async fn write_message(
+    stream: &mut TlsStream,
+    peer: &Peer,
+    message: impl Encode,
+) -> std::io::Result<()> {
+    peer.link.delay_handshake(1).await;
+    stream.write_all(&message.as_ssz_bytes()).await?;
+    stream.flush().await
+}
+
+async fn read_message<T: Decode>(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> Result<T, ConnectionError> {
+    let mut bytes = vec![0; T::ssz_fixed_len()];
+    stream.read_exact(&mut bytes).await?;
+    T::from_ssz_bytes(&bytes).map_err(|_| ConnectionError::MalformedHandshake)
+}
+
+async fn read_hello(
+    stream: &mut (impl AsyncRead + Unpin),
+    chain_id: Hash,
+) -> Result<Hello, ConnectionError> {
+    let version = read_message(stream).await?;
+    if version != WIRE_VERSION {
+        return Err(ConnectionError::WireVersion { found: version, expected: WIRE_VERSION });
+    }
+    let hello: Hello = read_message(stream).await?;
+    if hello.chain_id != chain_id {
+        return Err(ConnectionError::ChainId { found: hello.chain_id, expected: chain_id });
+    }
+    Ok(hello)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng as _, SeedableRng as _};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_mutated_or_truncated_hello_is_refused_or_decoded_exactly() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..5_000 {
+            let hello = Hello {
+                chain_id: Hash(random.random()),
+                boot: Boot { start_time_ms: random.random(), boot_id: random.random() },
+                purpose: Purpose { class: TrafficClass::Sync, session_id: random.random() },
+            };
+            let mut bytes = (WIRE_VERSION, hello).as_ssz_bytes();
+            assert_eq!(read_hello(&mut &bytes[..], hello.chain_id).await.unwrap(), hello);
+            let index = random.random_range(0..bytes.len());
+            assert!(read_hello(&mut &bytes[..index], hello.chain_id).await.is_err());
+            bytes[index] ^= random.random_range(1..=u8::MAX);
+            match (index, read_hello(&mut &bytes[..], hello.chain_id).await) {
+                (0..4, Err(ConnectionError::WireVersion { .. }))
+                | (4..36, Err(ConnectionError::ChainId { .. }))
+                | (52, Err(ConnectionError::MalformedHandshake)) => {}
+                (36.., Ok(decoded)) => assert_eq!((WIRE_VERSION, decoded).as_ssz_bytes(), bytes),
+                unexpected => panic!("{unexpected:?}"),
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! The queues from the transport to the drivers. They are bounded in bytes by quotas: a packet
+//! holds its share until the driver drops it, and a peer without quota is not read.
+
+use std::sync::Arc;
+
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use slotfin_types::{NodeIndex, Packet, Topic};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Charged for each packet, which bounds the number of small ones.
+const PACKET_OVERHEAD_BYTES: usize = 4 << 10;
+
+type QuotaPermit = Option<OwnedSemaphorePermit>;
+
+/// A received packet. It counts against its sender's quota until it is dropped.
+#[derive(Debug)]
+pub struct Delivery {
+    /// The authenticated peer; for a relayed packet, this node's parent in the tree.
+    pub sender: NodeIndex,
+    /// The packet.
+    pub packet: Packet,
+    _permits: [QuotaPermit; 2],
+}
+
+impl Delivery {
+    pub(crate) fn new(sender: NodeIndex, packet: Packet, permits: [QuotaPermit; 2]) -> Self {
+        Self { sender, packet, _permits: permits }
+    }
+}
+
+/// An event of a control connection. A peer's packets lie between its `Connected` and its
+/// `Disconnected`, which alternate.
+#[derive(Debug)]
+pub enum ControlEvent {
+    /// A session began. Packets of all classes can be sent from now on.
+    Connected(NodeIndex),
+    /// The session ended, and its unsent packets were dropped.
+    Disconnected(NodeIndex),
+    /// A packet of topic `Control` or `PieceControl`.
+    Packet(Delivery),
+}
+
+/// The receiving ends, one for each consumer and priority.
+pub struct Inboxes {
+    /// Topics `Control` and `PieceControl`, and the sessions' events.
+    pub control: Receiver<ControlEvent>,
+    /// Topics `Pieces` and `Certificates`.
+    pub consensus: Receiver<Delivery>,
+    /// Topic `Payments`.
+    pub payments: Receiver<Delivery>,
+    /// Topic `Blocks`.
+    pub blocks: Receiver<Delivery>,
+    /// Topic `Sync`.
+    pub sync: Receiver<Delivery>,
+}
+
+/// The sending ends of [`Inboxes`]. What is sent to a dropped receiver is discarded.
+pub(crate) struct InboxSenders {
+    control: Sender<ControlEvent>,
+    consensus: Sender<Delivery>,
+    payments: Sender<Delivery>,
+    blocks: Sender<Delivery>,
+    sync: Sender<Delivery>,
+}
+
+pub(crate) fn create_inboxes() -> (InboxSenders, Inboxes) {
+    let control = unbounded();
+    let [consensus, payments, blocks, sync] = std::array::from_fn(|_| unbounded());
+    (
+        InboxSenders {
+            control: control.0,
+            consensus: consensus.0,
+            payments: payments.0,
+            blocks: blocks.0,
+            sync: sync.0,
+        },
+        Inboxes {
+            control: control.1,
+            consensus: consensus.1,
+            payments: payments.1,
+            blocks: blocks.1,
+            sync: sync.1,
+        },
+    )
+}
+
+impl InboxSenders {
+    pub fn deliver_event(&self, event: ControlEvent) {
+        self.control.send(event).ok();
+    }
+
+    pub fn deliver_packet(&self, delivery: Delivery) {
+        let inbox = match delivery.packet.topic {
+            Topic::Control | Topic::PieceControl => {
+                return self.deliver_event(ControlEvent::Packet(delivery));
+            }
+            Topic::Pieces | Topic::Certificates => &self.consensus,
+            Topic::Payments => &self.payments,
+            Topic::Blocks => &self.blocks,
+            Topic::Sync => &self.sync,
+        };
+        inbox.send(delivery).ok();
+    }
+}
+
+/// A limit on received bytes that no driver has processed yet.
+pub(crate) struct Quota {
+    capacity_bytes: usize,
+    semaphore: Arc<Semaphore>,
+}
+
+impl Quota {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self { capacity_bytes, semaphore: Arc::new(Semaphore::new(capacity_bytes)) }
+    }
+
+    /// Waits for quota, first come first served. A packet above the capacity takes all of it.
+    pub async fn acquire_bytes(&self, wire_bytes: usize) -> QuotaPermit {
+        let cost = (wire_bytes + PACKET_OVERHEAD_BYTES).min(self.capacity_bytes);
+        self.semaphore.clone().acquire_many_owned(cost as u32).await.ok()
+    }
+}

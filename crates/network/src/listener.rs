@@ -1,0 +1,76 @@
+//! Accepts connections, authenticates them, and passes each to its peer's session task.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use tokio::{
+    net::{TcpListener, TcpStream},
+    task::{AbortHandle, JoinSet},
+    time::{Instant, sleep},
+};
+
+use crate::{
+    class::CONNECTIONS_PER_PEER,
+    error::{ConnectionError, run_with_timeout},
+    fault::TRANSPORT_HANDSHAKE_FLIGHTS,
+    handshake::{HANDSHAKE_TIMEOUT, exchange_hellos},
+    state::NetworkState,
+    tls,
+};
+
+/// Concurrent handshakes beyond those that all peers together can need. On overflow the oldest is
+/// dropped, so idle sockets cannot lock peers out.
+const SPARE_HANDSHAKES: usize = 128;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+pub(crate) async fn accept_connections(state: Arc<NetworkState>, listener: TcpListener) {
+    let max_handshakes = SPARE_HANDSHAKES + CONNECTIONS_PER_PEER * state.peers.len();
+    let (mut tasks, mut handshakes) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
+    loop {
+        let (socket, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a peer connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        while tasks.try_join_next().is_some() {}
+        handshakes.retain(|handshake| !handshake.is_finished());
+        if handshakes.len() >= max_handshakes
+            && let Some(oldest) = handshakes.pop_front()
+        {
+            oldest.abort();
+        }
+        let state = state.clone();
+        handshakes.push_back(tasks.spawn(async move {
+            let handshake = authenticate_socket(&state, socket);
+            if let Err(error) =
+                run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", handshake).await
+            {
+                tracing::debug!(%address, %error, "refused a connection");
+            }
+        }));
+    }
+}
+
+async fn authenticate_socket(
+    state: &Arc<NetworkState>,
+    socket: TcpStream,
+) -> Result<(), ConnectionError> {
+    let start = Instant::now();
+    let stream = state.tls.accept_stream(socket).await?;
+    let peer = tls::get_peer_identity(&stream)
+        .and_then(|identity| state.find_peer(identity))
+        .ok_or(ConnectionError::UnexpectedIdentity)?;
+    if peer.link.is_blocked() {
+        // Across a real partition this attempt would not have passed TCP's handshake.
+        peer.link.wait_until_unblocked().await;
+        return Ok(());
+    }
+    peer.link.delay_handshake(TRANSPORT_HANDSHAKE_FLIGHTS).await;
+    match exchange_hellos(state, peer, stream, None, start).await {
+        Ok(connection) => drop(peer.accepted_connections.send(connection).await),
+        Err(error) => peer.log_handshake_failure(&error),
+    }
+    Ok(())
+}

@@ -1,0 +1,150 @@
+//! Keeps one session with a peer. A session lasts as long as its control connection, which either
+//! side may dial; that side also dials the connections of the other classes.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until},
+};
+
+use crate::{
+    class::{PerClass, TrafficClass},
+    connection::{Connection, ConnectionInfo},
+    dialer::Dialer,
+    error::ConnectionError,
+    handshake::Purpose,
+    inbox::ControlEvent,
+    state::{NetworkState, Peer},
+};
+
+/// How long the side that is not the preferred dialer waits, which makes crossed dials rare.
+const SECOND_DIALER_DELAY: Duration = Duration::from_millis(150);
+/// A dial that began less than this after a session's start is taken to have crossed it.
+const CROSSED_DIAL_WINDOW: Duration = Duration::from_millis(500);
+/// Limits the rate of events that a peer can cause by reconnecting.
+const MIN_SESSION_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(crate) struct SessionTask {
+    pub state: Arc<NetworkState>,
+    pub peer: Arc<Peer>,
+    pub accepted_connections: mpsc::Receiver<Connection>,
+}
+
+impl SessionTask {
+    pub async fn maintain_sessions(mut self) {
+        let mut dialer = self.create_dialer();
+        let (node, mut replacement) = (self.peer.node, None);
+        loop {
+            let control = match replacement.take() {
+                Some(control) => control,
+                None => self.establish_control(&mut dialer).await,
+            };
+            if !self.peer.boots.lock().is_current(control.info.peer_boot) {
+                continue;
+            }
+            let start = Instant::now();
+            tracing::info!(peer = %node, "peer connected");
+            self.peer.set_connected(true);
+            self.state.inboxes.deliver_event(ControlEvent::Connected(node));
+
+            let mut data_tasks = PerClass::default();
+            let reason;
+            (reason, replacement) = self.run_session(control, &mut data_tasks).await;
+
+            self.peer.set_connected(false);
+            for class in TrafficClass::ALL {
+                data_tasks[class].shutdown().await;
+            }
+            self.state.inboxes.deliver_event(ControlEvent::Disconnected(node));
+            tracing::info!(peer = %node, %reason, "peer disconnected");
+            sleep_until(start + MIN_SESSION_INTERVAL).await;
+        }
+    }
+
+    fn create_dialer(&self) -> Dialer {
+        Dialer::new(self.state.clone(), self.peer.clone())
+    }
+
+    /// Both sides agree on this, because an observer's index is above all genesis nodes' on both.
+    fn is_preferred_dialer(&self) -> bool {
+        self.state.node > self.peer.node
+    }
+
+    async fn establish_control(&mut self, dialer: &mut Dialer) -> Connection {
+        let is_preferred_dialer = self.is_preferred_dialer();
+        let mut dial = pin!(async {
+            if !is_preferred_dialer {
+                sleep(SECOND_DIALER_DELAY).await;
+            }
+            dialer
+                .dial_peer(Purpose { class: TrafficClass::Control, session_id: rand::random() })
+                .await
+        });
+        loop {
+            tokio::select! {
+                connection = &mut dial => return connection,
+                Some(connection) = self.accepted_connections.recv() => {
+                    if connection.info.purpose.class == TrafficClass::Control {
+                        return connection;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns why the session ended, and the control connection that replaces it, if any.
+    async fn run_session(
+        &mut self,
+        control: Connection,
+        data_tasks: &mut PerClass<JoinSet<ConnectionError>>,
+    ) -> (ConnectionError, Option<Connection>) {
+        let (session, start) = (control.info, Instant::now());
+        if session.is_dialer {
+            for class in
+                TrafficClass::ALL.into_iter().filter(|class| *class != TrafficClass::Control)
+            {
+                let purpose = Purpose { class, ..session.purpose };
+                data_tasks[class].spawn(redial_forever(self.create_dialer(), purpose));
+            }
+        }
+        let mut transfer = pin!(control.transfer_packets());
+        loop {
+            let connection = tokio::select! {
+                error = &mut transfer => return (error, None),
+                Some(connection) = self.accepted_connections.recv() => connection,
+            };
+            let Purpose { class, session_id } = connection.info.purpose;
+            if class == TrafficClass::Control {
+                if !self.is_losing_crossed_dial(&connection.info, &session, start) {
+                    return (ConnectionError::Replaced, Some(connection));
+                }
+            } else if !session.is_dialer && session_id == session.purpose.session_id {
+                // A queue has one consumer at a time.
+                data_tasks[class].shutdown().await;
+                data_tasks[class].spawn(connection.transfer_packets());
+            }
+        }
+    }
+
+    /// Of two crossed dials, both sides keep the preferred dialer's. Any other new control
+    /// connection means that the peer has lost the session.
+    fn is_losing_crossed_dial(
+        &self,
+        accepted: &ConnectionInfo,
+        session: &ConnectionInfo,
+        session_start: Instant,
+    ) -> bool {
+        session.is_dialer
+            && self.is_preferred_dialer()
+            && accepted.peer_boot == session.peer_boot
+            && accepted.handshake_start < session_start + CROSSED_DIAL_WINDOW
+    }
+}
+
+async fn redial_forever(mut dialer: Dialer, purpose: Purpose) -> ConnectionError {
+    loop {
+        dialer.dial_peer(purpose).await.transfer_packets().await;
+    }
+}

@@ -1,0 +1,145 @@
+//! What the handle and all connection tasks share: the table of peers and the node-wide limits.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use slotfin_types::{Bitfield, ChainSpec, NodeIdentity, NodeIndex, Packet, Slot, UnixMs};
+use tokio::{
+    sync::{mpsc, watch},
+    time::Instant,
+};
+
+use crate::{
+    boot_registry::{Boot, BootRegistry, Verdict},
+    class::{CONNECTIONS_PER_PEER, PerClass, TrafficClass},
+    connection::Connection,
+    error::ConnectionError,
+    fault::{Link, UploadCap},
+    inbox::{InboxSenders, Quota},
+    send_queue::SendQueue,
+    statistics::Counters,
+    tls::TlsEndpoint,
+};
+
+/// The shortest time between two warnings about one peer's handshakes.
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Another node. This outlives its connections and its processes.
+pub(crate) struct Peer {
+    pub node: NodeIndex,
+    pub identity: NodeIdentity,
+    pub address: Option<String>,
+    pub queues: PerClass<SendQueue>,
+    pub quotas: PerClass<Quota>,
+    pub boots: Mutex<BootRegistry>,
+    pub link: Link,
+    /// Passes connections from the listener to the peer's session task.
+    pub accepted_connections: mpsc::Sender<Connection>,
+    is_connected: AtomicBool,
+    last_warning: Mutex<Option<Instant>>,
+}
+
+impl Peer {
+    pub fn new(
+        node: NodeIndex,
+        identity: NodeIdentity,
+        address: Option<String>,
+    ) -> (Arc<Self>, mpsc::Receiver<Connection>) {
+        let (accepted_connections, receiver) = mpsc::channel(CONNECTIONS_PER_PEER);
+        let peer = Self {
+            node,
+            identity,
+            address,
+            queues: PerClass::from_fn(|class| SendQueue::new(class.get_limits().send_queue_bytes)),
+            quotas: PerClass::from_fn(|class| Quota::new(class.get_limits().peer_quota_bytes)),
+            boots: Mutex::default(),
+            link: Link::default(),
+            accepted_connections,
+            is_connected: AtomicBool::new(false),
+            last_warning: Mutex::default(),
+        };
+        (Arc::new(peer), receiver)
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.is_connected.load(Ordering::Relaxed)
+    }
+
+    pub fn set_connected(&self, is_connected: bool) {
+        self.queues.iter().for_each(|queue| queue.reset_contents(is_connected));
+        self.is_connected.store(is_connected, Ordering::Relaxed);
+    }
+
+    pub fn log_handshake_failure(&self, error: &ConnectionError) {
+        let (peer, address) = (self.node, self.address.as_deref());
+        let mut last_warning = self.last_warning.lock();
+        if error.needs_operator()
+            && last_warning.is_none_or(|time| time.elapsed() > WARNING_INTERVAL)
+        {
+            *last_warning = Some(Instant::now());
+            tracing::warn!(%peer, address, %error, "cannot connect to peer");
+        } else {
+            tracing::debug!(%peer, address, %error, "cannot connect to peer");
+        }
+    }
+}
+
+pub(crate) struct NetworkState {
+    pub spec: Arc<ChainSpec>,
+    pub node: NodeIndex,
+    pub boot: Boot,
+    pub tls: TlsEndpoint,
+    /// All genesis nodes and allow-listed observers, except this node.
+    pub peers: HashMap<NodeIndex, Arc<Peer>>,
+    pub node_indexes: HashMap<NodeIdentity, NodeIndex>,
+    pub inboxes: InboxSenders,
+    pub total_quotas: PerClass<Quota>,
+    pub read_clock: Box<dyn Fn() -> UnixMs + Send + Sync>,
+    /// The peers whose last verdict on this process was `Superseded`.
+    pub supersession_reporters: watch::Sender<Bitfield>,
+    pub upload_cap: UploadCap,
+    pub is_withholding: AtomicBool,
+    pub counters: Counters,
+}
+
+impl NetworkState {
+    pub fn get_current_slot(&self) -> Slot {
+        self.spec.clock.get_slot((self.read_clock)())
+    }
+
+    pub fn find_peer(&self, identity: NodeIdentity) -> Option<&Arc<Peer>> {
+        self.peers.get(self.node_indexes.get(&identity)?)
+    }
+
+    /// Queues a received packet for this node's children in its relay tree, if it has one.
+    pub fn forward_packet(&self, packet: &Packet) {
+        let Some(tree) = &packet.relay else { return };
+        if self.is_withholding.load(Ordering::Relaxed) {
+            return;
+        }
+        for child in tree.get_children(self.node).iter().filter_map(|node| self.peers.get(node)) {
+            let queue = &child.queues[TrafficClass::from_topic(packet.topic)];
+            let dropped_count =
+                if queue.has_relay_capacity(packet) { queue.push_packet(packet) } else { 1 };
+            self.counters.dropped_packets.add_count(dropped_count);
+        }
+    }
+
+    /// Records what `peer` answered to this process's hello.
+    pub fn record_verdict(&self, peer: NodeIndex, verdict: Verdict) {
+        self.supersession_reporters.send_modify(|reporters| {
+            if verdict == Verdict::Superseded {
+                reporters.insert(peer.to_usize());
+            } else {
+                reporters.remove(peer.to_usize());
+            }
+        });
+    }
+}

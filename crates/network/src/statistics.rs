@@ -1,0 +1,45 @@
+//! The transport's counters, for metrics.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+/// Totals since the start of the process, and current levels.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NetworkStatistics {
+    /// Frame bytes written, padding included.
+    pub sent_bytes: u64,
+    /// Frame bytes read, padding included.
+    pub received_bytes: u64,
+    /// Packets that were too large, met a full queue, or were addressed to a disconnected peer.
+    pub dropped_packets: u64,
+    /// Packets dropped by age, on either side (R13).
+    pub stale_packets: u64,
+    /// Bytes now in the send queues.
+    pub queued_bytes: u64,
+    /// Peers that now have a session.
+    pub connected_peers: u64,
+    /// Completed handshakes.
+    pub connections_opened: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add_count(&self, count: usize) {
+        self.0.fetch_add(count as u64, Ordering::Relaxed);
+    }
+
+    pub fn get_total(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+/// The totals in [`NetworkStatistics`].
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub sent_bytes: Counter,
+    pub received_bytes: Counter,
+    pub dropped_packets: Counter,
+    pub stale_packets: Counter,
+    pub connections_opened: Counter,
+}
