@@ -1,1 +1,22 @@
-//! The `crypto` crate of slotfin.
+//! Keys, signatures and the stand-in prover.
+//!
+//! Validators sign with BLS12-381 ([`NodeSecrets`], [`ValidatorKeys`]), a [`Prover`] merges their
+//! votes at a modelled CPU cost, and wallets sign with Ed25519 ([`WalletKey`],
+//! [`verify_payments`]). The rules about *what* may be signed belong to the `consensus` crate.
+
+mod bisection;
+mod bls;
+mod cpu_time;
+mod ed25519;
+mod key_file;
+mod merge;
+mod prover;
+mod secrets;
+mod validator_keys;
+
+pub use cpu_time::get_thread_cpu_time;
+pub use ed25519::{DEVNET_WALLET_BALANCE, WalletKey, verify_payment, verify_payments};
+pub use key_file::{KeyFileError, read_secret_file, write_secret_file};
+pub use prover::{Prover, StandInProver};
+pub use secrets::{NodeSecrets, is_devnet_identity};
+pub use validator_keys::{KeyError, ValidatorKeys};

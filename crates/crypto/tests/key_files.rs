@@ -1,0 +1,53 @@
+//! Key files: round trip, permissions and error messages.
+#![cfg(test)]
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use slotfin_crypto::{KeyFileError, NodeSecrets, is_devnet_identity};
+use slotfin_types::{NodeIndex, ValidatorIndex};
+
+#[test]
+fn a_key_file_round_trips_and_stays_private() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("node.key.json");
+    let secrets = NodeSecrets::generate(2);
+    secrets.write_file(&path).unwrap();
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(NodeSecrets::generate(1).write_file(&path).is_err());
+
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    let loaded = NodeSecrets::read_file(&path).unwrap();
+    assert_eq!(loaded.get_identity(), secrets.get_identity());
+    assert_eq!(loaded.compute_public_keys(), secrets.compute_public_keys());
+    assert!(!format!("{loaded:?}").contains("seed"));
+
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+    assert!(matches!(NodeSecrets::read_file(&path), Err(KeyFileError::InsecureMode(_, 0o640))));
+}
+
+#[test]
+fn errors_for_mutated_files_never_quote_a_secret() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("node.key.json");
+    NodeSecrets::derive_devnet(NodeIndex(0), &[ValidatorIndex(0)]).write_file(&path).unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    let secrets: Vec<_> = text.split('"').filter(|part| part.len() == 64).collect();
+    assert_eq!(secrets.len(), 2);
+    let mut generator = StdRng::seed_from_u64(1);
+    for _ in 0..1_000 {
+        let mut bytes = text.clone().into_bytes();
+        bytes[generator.random_range(0..text.len())] = generator.random();
+        fs::write(&path, bytes).unwrap();
+        let message = format!("{:?}", NodeSecrets::read_file(&path));
+        assert!(secrets.iter().all(|secret| !message.contains(&secret[..16])), "{message}");
+    }
+}
+
+#[test]
+fn only_derived_identities_count_as_devnet_keys() {
+    let identity = NodeSecrets::derive_devnet(NodeIndex(3), &[]).get_identity();
+    assert!(is_devnet_identity(NodeIndex(3), &identity));
+    assert!(!is_devnet_identity(NodeIndex(3), &NodeSecrets::generate(0).get_identity()));
+}

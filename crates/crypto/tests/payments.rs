@@ -1,0 +1,131 @@
+//! Payment signatures: the published test vector, and agreement with `ed25519-zebra`.
+#![cfg(test)]
+
+use curve25519_dalek::{
+    EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY,
+};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use sha2::{Digest, Sha512};
+use slotfin_crypto::{WalletKey, verify_payment, verify_payments};
+use slotfin_types::{AccountKey, Hash, Payment, Reference};
+
+const CHAIN_ID: Hash = Hash([0x11; 32]);
+
+fn create_payment(wallet_index: u64) -> Payment {
+    let recipient = WalletKey::derive_devnet(1).get_account();
+    let sender = WalletKey::derive_devnet(wallet_index);
+    sender.sign_payment(&CHAIN_ID, recipient, 1250, 1042, Reference([0x22; 16]))
+}
+
+fn verify_with_zebra(payment: &Payment) -> bool {
+    let message = payment.encode_message(&CHAIN_ID);
+    ed25519_zebra::VerificationKey::try_from(payment.sender.0)
+        .and_then(|key| key.verify(&payment.signature.0.into(), &message))
+        .is_ok()
+}
+
+/// Returns the number of valid payments.
+fn assert_agreement(payments: &[Payment]) -> usize {
+    let expected: Vec<_> = payments.iter().map(verify_with_zebra).collect();
+    let separate: Vec<_> = payments.iter().map(|item| verify_payment(&CHAIN_ID, item)).collect();
+    assert_eq!(separate, expected);
+    assert_eq!(verify_payments(&CHAIN_ID, payments), expected);
+    expected.iter().filter(|is_valid| **is_valid).count()
+}
+
+/// The 14 encodings of small-order points, the non-canonical ones included.
+fn list_small_order_encodings() -> Vec<[u8; 32]> {
+    let unreduced = (0xed..=0xff).map(|low_byte| {
+        std::array::from_fn(|index| if index == 0 { low_byte } else { 0xff })
+    });
+    let mut encodings = std::collections::BTreeSet::new();
+    for mut bytes in EIGHT_TORSION.iter().map(|point| point.compress().0).chain(unreduced) {
+        encodings.insert(bytes);
+        bytes[31] ^= 0x80;
+        encodings.insert(bytes);
+    }
+    encodings.retain(|bytes| {
+        CompressedEdwardsY(*bytes).decompress().is_some_and(|point| point.is_small_order())
+    });
+    assert_eq!(encodings.len(), 14);
+    encodings.into_iter().collect()
+}
+
+/// A signature with the nonce 0, whose commitment is the small-order point `commitment`.
+fn sign_with_commitment(secret: Scalar, sender: [u8; 32], commitment: [u8; 32]) -> Payment {
+    let mut payment = Payment { sender: AccountKey(sender), ..create_payment(0) };
+    let input = [&commitment[..], &sender, &payment.encode_message(&CHAIN_ID)].concat();
+    let challenge = Scalar::from_bytes_mod_order_wide(&Sha512::digest(input).into());
+    payment.signature.0.copy_from_slice(&[commitment, (challenge * secret).to_bytes()].concat());
+    payment
+}
+
+#[test]
+fn the_published_test_vector_is_reproduced() {
+    let payment = create_payment(0);
+    assert_eq!(
+        payment.sender.to_string(),
+        "edca06ce79ae502f8e46dd286b8ef61428be947684896f0e508571f1195be7f7"
+    );
+    assert_eq!(
+        payment.compute_id(&CHAIN_ID).to_string(),
+        "00000412628c538877cda9058eab430ab993c68027d377865ad243cfaf4c31c0"
+    );
+    assert_eq!(
+        payment.signature.to_string(),
+        "39df25ab70a3bd498fd7dcb2a5ecaeb81b0d0f011ab81b6b5a6a054bb66703ab\
+         3053b8831dbb43132a19b1ad3393069d7e7d9ada97b38e1d03ec10ac4b686d0a"
+    );
+    assert!(verify_payment(&CHAIN_ID, &payment));
+    assert!(!verify_payment(&Hash([0x12; 32]), &payment));
+}
+
+#[test]
+fn mutated_payments_are_judged_as_by_zebra() {
+    let mut generator = StdRng::seed_from_u64(1);
+    let mut payments: Vec<_> = (0..1_500).map(create_payment).collect();
+    for payment in &mut payments {
+        let mask = 1u8 << generator.random_range(0..8);
+        match generator.random_range(0..12) {
+            0 => payment.sender.0[generator.random_range(0..32)] ^= mask,
+            1 => payment.signature.0[generator.random_range(0..64)] ^= mask,
+            2 => payment.amount ^= u64::from(mask),
+            _ => {}
+        }
+    }
+    assert!((1_000..1_250).contains(&assert_agreement(&payments)));
+    assert_eq!(assert_agreement(&[]), 0);
+}
+
+#[test]
+fn torsion_components_and_non_canonical_commitments_are_valid() {
+    let secret = Scalar::from(123_456_789u64);
+    let mut payments = Vec::new();
+    for torsion in EIGHT_TORSION {
+        let sender = (EdwardsPoint::mul_base(&secret) + torsion).compress().0;
+        for commitment in list_small_order_encodings() {
+            payments.push(sign_with_commitment(secret, sender, commitment));
+        }
+    }
+    assert_eq!(assert_agreement(&payments), payments.len());
+}
+
+#[test]
+fn an_unreduced_scalar_is_invalid() {
+    let mut payment = create_payment(0);
+    let mut carry = 1;
+    for (byte, added) in payment.signature.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
+        [*byte, carry] = (u16::from(*byte) + u16::from(added) + u16::from(carry)).to_le_bytes();
+    }
+    assert_eq!(assert_agreement(&[payment; 8]), 0);
+}
+
+#[test]
+fn small_order_senders_are_refused_although_zip_215_accepts_them() {
+    let payments: Vec<_> = (list_small_order_encodings().into_iter())
+        .map(|encoding| sign_with_commitment(Scalar::ZERO, encoding, encoding))
+        .collect();
+    assert!(payments.iter().all(verify_with_zebra));
+    assert!(!payments.iter().any(|payment| verify_payment(&CHAIN_ID, payment)));
+    assert_eq!(verify_payments(&CHAIN_ID, &payments), [false; 14]);
+}
