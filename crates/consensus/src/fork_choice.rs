@@ -40,11 +40,8 @@ impl ForkChoice {
     /// Keeps only `finalized` and its descendants.
     pub fn prune_to(&mut self, finalized: BlockHeader) {
         self.add_block(finalized);
-        let kept: BTreeSet<_> = self
-            .list_subtree(finalized.compute_root(), Slot(u64::MAX))
-            .iter()
-            .map(|(root, _)| **root)
-            .collect();
+        let kept: BTreeSet<_> =
+            self.list_subtree(finalized.compute_root()).iter().map(|(root, _)| **root).collect();
         self.blocks.retain(|root, _| kept.contains(root));
     }
 
@@ -75,16 +72,13 @@ impl ForkChoice {
         }
     }
 
-    /// `start` and its descendants up to `max_slot`, parents first.
-    fn list_subtree(&self, start: Hash, max_slot: Slot) -> Vec<(&Hash, &BlockHeader)> {
+    /// `start` and its descendants, parents first.
+    fn list_subtree(&self, start: Hash) -> Vec<(&Hash, &BlockHeader)> {
         let mut blocks: Vec<_> = self.blocks.iter().collect();
         blocks.sort_by_key(|(_, header)| header.height);
         let mut roots = BTreeSet::from([start]);
         blocks.retain(|(root, header)| {
-            **root == start
-                || (header.slot <= max_slot
-                    && roots.contains(&header.parent_root)
-                    && roots.insert(**root))
+            **root == start || (roots.contains(&header.parent_root) && roots.insert(**root))
         });
         blocks
     }
@@ -92,9 +86,14 @@ impl ForkChoice {
     /// The head among the descendants of `lock_root` up to `max_slot`. Between subtrees of equal
     /// stake, the later slot wins, then the higher root.
     pub fn find_head(&self, membership: &Membership, lock_root: Hash, max_slot: Slot) -> Hash {
-        let subtree = self.list_subtree(lock_root, max_slot);
-        if subtree.is_sorted_by(|(_, parent), (_, child)| parent.height < child.height) {
-            return subtree.last().map_or(lock_root, |(root, _)| **root);
+        let subtree = self.list_subtree(lock_root);
+        let is_unforked =
+            subtree.is_sorted_by(|(_, parent), (_, child)| parent.height < child.height);
+        if is_unforked {
+            return subtree
+                .iter()
+                .rfind(|(_, header)| header.slot <= max_slot)
+                .map_or(lock_root, |(root, _)| **root);
         }
         let mut weights = BTreeMap::<Hash, u64>::new();
         for (target, voters) in &self.latest_votes {
@@ -104,8 +103,10 @@ impl ForkChoice {
         for (root, header) in subtree.into_iter().rev() {
             let weight = weights.get(root).copied().unwrap_or(0);
             *weights.entry(header.parent_root).or_default() += weight;
-            let best_child = best_children.entry(header.parent_root).or_default();
-            *best_child = (*best_child).max((weight, header.slot, *root));
+            if header.slot <= max_slot {
+                let best_child = best_children.entry(header.parent_root).or_default();
+                *best_child = (*best_child).max((weight, header.slot, *root));
+            }
         }
         let mut head = lock_root;
         while let Some((_, _, child)) = best_children.get(&head) {

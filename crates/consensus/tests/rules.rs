@@ -1,0 +1,203 @@
+//! Each consensus rule at its boundary.
+#![expect(clippy::unwrap_used, reason = "test helpers")]
+
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use slotfin_consensus::*;
+use slotfin_types::*;
+
+/// One validator on each node.
+fn build_spec(stakes: &[u64]) -> ChainSpec {
+    ChainSpec::new(Genesis::without_keys(
+        stakes.len(),
+        (0..).map(NodeIndex).zip(stakes.iter().copied()),
+    ))
+    .unwrap()
+}
+
+fn build_vote(source_round: u64, target_round: u64, root: Hash) -> Vote {
+    Vote {
+        source: Checkpoint { round: Round(source_round), root },
+        target: Checkpoint { round: Round(target_round), root },
+    }
+}
+
+fn build_piece(vote: Vote, signers: &[usize]) -> Verified<Piece> {
+    let evidence = Evidence::Raw(vec![BlsSignature::default(); signers.len()]);
+    Verified::assume_verified(Piece { vote, signers: signers.iter().copied().collect(), evidence })
+}
+
+fn build_child(parent: &BlockHeader, slot: u64) -> BlockHeader {
+    BlockHeader {
+        slot: Slot(slot),
+        height: parent.height + 1,
+        parent_root: parent.compute_root(),
+        ..BlockHeader::default()
+    }
+}
+
+const ROOT: Hash = Hash([7; 32]);
+
+#[test]
+fn guard_never_approves_a_double_or_surround_vote() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..200 {
+        let mut guard = SigningGuard::new(Watermarks::default());
+        let approved: Vec<_> = (0..200)
+            .map(|_| build_vote(random.random_range(0..40), random.random_range(0..40), ROOT))
+            .filter(|vote| guard.approve_vote(vote).is_ok())
+            .collect();
+        assert!(!approved.is_empty());
+        assert!(approved.is_sorted_by(|earlier, later| earlier.source.round <= later.source.round
+            && earlier.target.round < later.target.round));
+    }
+}
+
+#[test]
+fn guard_refuses_every_duty_of_a_skipped_slot() {
+    let mut guard = SigningGuard::new(Watermarks::default());
+    guard.skip_through(Slot(5));
+    assert_eq!(
+        guard.approve_vote(&build_vote(10, 11, ROOT)),
+        Err(SigningRefusal::TargetRound(Round(11)))
+    );
+    assert_eq!(guard.approve_proposal(Slot(5)), Err(SigningRefusal::ProposalSlot(Slot(5))));
+    assert!(guard.approve_vote(&build_vote(10, 12, ROOT)).is_ok());
+    assert!(guard.approve_proposal(Slot(6)).is_ok());
+    assert!(guard.approve_proposal(Slot(6)).is_err());
+}
+
+#[test]
+fn exactly_two_thirds_justify_and_overlaps_count_once() {
+    let membership = &build_spec(&[1, 1, 1]).membership;
+    let (mut tally, vote) = (Tally::default(), build_vote(0, 6, ROOT));
+    assert_eq!(tally.add_piece(membership, build_piece(vote, &[0])), None);
+    assert_eq!(tally.add_piece(membership, build_piece(vote, &[0])), None);
+    let certificate = tally.add_piece(membership, build_piece(vote, &[2])).unwrap();
+    assert_eq!(certificate.get_justified(membership), Ok(vote.target));
+    assert_eq!(certificate.get_finalized(membership), None);
+}
+
+#[test]
+fn only_a_successor_round_finalizes() {
+    let membership = &build_spec(&[1, 1, 1]).membership;
+    for (target_round, is_final) in [(3, true), (4, true), (6, false)] {
+        let vote = build_vote(2, target_round, ROOT);
+        let certificate =
+            Tally::default().add_piece(membership, build_piece(vote, &[0, 1])).unwrap();
+        assert_eq!(certificate.get_finalized(membership), is_final.then_some(vote.source));
+    }
+}
+
+#[test]
+fn mixed_sources_justify_but_finalize_only_with_a_quorum_for_one() {
+    let membership = &build_spec(&[1, 1, 1]).membership;
+    let (mut tally, vote) = (Tally::default(), build_vote(2, 4, ROOT));
+    tally.add_piece(membership, build_piece(build_vote(0, 4, ROOT), &[0]));
+    let mixed = tally.add_piece(membership, build_piece(vote, &[1])).unwrap();
+    assert_eq!(mixed.get_finalized(membership), None);
+    let uniform = tally.add_piece(membership, build_piece(vote, &[2])).unwrap();
+    assert_eq!(uniform.get_finalized(membership), Some(vote.source));
+}
+
+#[test]
+fn tally_finds_splits_and_conflicting_votes() {
+    let membership = &build_spec(&[1, 1, 1]).membership;
+    let mut tally = Tally::default();
+    tally.add_piece(membership, build_piece(build_vote(2, 4, ROOT), &[0]));
+    assert!(!tally.is_split(membership, Round(4)));
+    let other_vote = build_vote(2, 4, Hash([8; 32]));
+    assert!(tally.find_conflict(&build_piece(other_vote, &[0])).is_some());
+    assert!(tally.find_conflict(&build_piece(build_vote(0, 6, ROOT), &[0])).is_some());
+    assert!(tally.find_conflict(&build_piece(build_vote(2, 6, ROOT), &[0])).is_none());
+    assert!(tally.find_conflict(&build_piece(other_vote, &[1])).is_none());
+    tally.add_piece(membership, build_piece(other_vote, &[1]));
+    assert!(tally.is_split(membership, Round(4)));
+}
+
+#[test]
+fn witness_needs_a_report_and_a_later_answer_from_one_boot() {
+    let membership = &build_spec(&[1, 1, 1]).membership;
+    let (peer, late_peer) = (NodeIndex(1), NodeIndex(2));
+    let mut witness = Witness::new(membership, NodeIndex(0));
+    witness.raise_lock(membership, Round(2));
+    assert!(!witness.is_witnessed() && !witness.needs_challenge(membership));
+    witness.record_report(membership, peer, 10, Round(2));
+    assert!(!witness.is_witnessed() && witness.needs_challenge(membership));
+    witness.open_challenge(membership, 5);
+
+    witness.record_answer(membership, peer, 10, 4);
+    assert!(!witness.is_witnessed(), "the probe preceded the challenge");
+    witness.record_report(membership, late_peer, 20, Round(2));
+    witness.record_answer(membership, late_peer, 20, 5);
+    assert!(!witness.is_witnessed(), "the report followed the challenge");
+    witness.record_report(membership, peer, 11, Round(2));
+    witness.record_answer(membership, peer, 11, 5);
+    assert!(!witness.is_witnessed(), "the peer restarted in between");
+
+    witness.open_challenge(membership, 6);
+    witness.record_answer(membership, peer, 11, 6);
+    assert!(witness.is_witnessed());
+}
+
+#[test]
+fn recovery_needs_more_than_two_thirds_and_their_locks() {
+    let membership = &build_spec(&[1, 1, 1]).membership;
+    let mut recovery = Recovery::new(membership, NodeIndex(0));
+    recovery.record_answer(NodeIndex(1), Round(2));
+    assert!(!recovery.is_complete(membership, Round(8)));
+    recovery.record_answer(NodeIndex(2), Round(4));
+    recovery.record_answer(NodeIndex(2), Round(6));
+    assert!(!recovery.is_complete(membership, Round(2)));
+    assert!(recovery.is_complete(membership, Round(4)));
+}
+
+#[test]
+fn ranking_covers_every_node_and_follows_stake() {
+    let spec = build_spec(&[10, 20, 30, 15, 25]);
+    let mut first_counts = [0u64; 5];
+    for slot in 0..10_000 {
+        let mut ranking = rank_proposers(&spec, Slot(slot));
+        first_counts[ranking[0].to_usize()] += 1;
+        ranking.sort();
+        assert!(ranking.into_iter().eq(spec.membership.iter_nodes()));
+    }
+    for (count, expected) in first_counts.into_iter().zip([1_000, 2_000, 3_000, 1_500, 2_500]) {
+        assert!(count.abs_diff(expected) < 150, "{first_counts:?}");
+    }
+    assert_eq!(rank_proposers(&build_spec(&[1]), Slot(1)), [NodeIndex(0)]);
+}
+
+#[test]
+fn head_follows_the_latest_stake_in_any_arrival_order() {
+    let spec = build_spec(&[5, 2, 2, 2]);
+    let genesis = spec.genesis_header;
+    let (left, right) = (build_child(&genesis, 1), build_child(&genesis, 2));
+    let (first_child, second_child) = (build_child(&left, 3), build_child(&left, 4));
+    let mut pieces = [
+        build_piece(build_vote(0, 8, right.compute_root()), &[0]),
+        build_piece(build_vote(0, 4, right.compute_root()), &[1, 2]),
+        build_piece(build_vote(0, 8, first_child.compute_root()), &[1, 2, 3]),
+        // Validator 3 equivocates.
+        build_piece(build_vote(0, 8, second_child.compute_root()), &[3]),
+    ];
+    let mut random = ChaCha8Rng::seed_from_u64(2);
+    for _ in 0..50 {
+        let mut fork_choice = ForkChoice::new(genesis);
+        [left, right, first_child, second_child]
+            .into_iter()
+            .for_each(|header| fork_choice.add_block(header));
+        pieces.shuffle(&mut random);
+        pieces.iter().for_each(|piece| fork_choice.add_votes(piece));
+        let find_head = |lock: &BlockHeader, max_slot| {
+            fork_choice.find_head(&spec.membership, lock.compute_root(), Slot(max_slot))
+        };
+        assert_eq!(find_head(&genesis, 9), first_child.compute_root());
+        assert_eq!(find_head(&genesis, 2), left.compute_root());
+        assert_eq!(find_head(&right, 9), right.compute_root());
+
+        fork_choice.prune_to(left);
+        assert_eq!(fork_choice.get_header(&right.compute_root()), None);
+        assert!(fork_choice.descends_from(second_child.compute_root(), left.compute_root()));
+    }
+}

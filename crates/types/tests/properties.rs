@@ -1,0 +1,141 @@
+//! Seeded property tests of the shared types and their decoders.
+
+use std::collections::BTreeSet;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use slotfin_types::*;
+use ssz::{Decode, Encode};
+
+#[test]
+fn bitfield_agrees_with_a_btree_set() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..500 {
+        let mut draw_set = || -> BTreeSet<usize> {
+            (0..random.random_range(0..40)).map(|_| random.random_range(0..200)).collect()
+        };
+        let (left, right) = (draw_set(), draw_set());
+        let [left_bits, right_bits] =
+            [&left, &right].map(|set| set.iter().copied().collect::<Bitfield>());
+        assert!(left_bits.difference(&right_bits).iter().eq(left.difference(&right).copied()));
+        assert!(left_bits.intersection(&right_bits).iter().eq(left.intersection(&right).copied()));
+        assert_eq!(left_bits.is_subset(&right_bits), left.is_subset(&right));
+        for (rank, index) in left.iter().enumerate() {
+            assert_eq!(
+                (left_bits.count_below(*index), left_bits.find_nth(rank)),
+                (rank, Some(*index))
+            );
+        }
+        if let Some(last) = left.last() {
+            assert!(left_bits.fits_within(last + 1) && !left_bits.fits_within(*last));
+        }
+    }
+}
+
+#[test]
+fn merkle_branch_verifies_only_for_its_leaf_and_index() {
+    for leaf_count in 1..40 {
+        let leaves: Vec<_> = (0..leaf_count).map(|index| hash_parts(&[&[index as u8]])).collect();
+        let root = merkle::compute_root(leaves.clone());
+        for (index, leaf) in leaves.iter().enumerate() {
+            let branch = merkle::build_branch(leaves.clone(), index);
+            assert!(merkle::verify_branch(*leaf, index, leaf_count, &branch, root));
+            assert!(!merkle::verify_branch(*leaf, index + 1, leaf_count, &branch, root));
+            assert!(!merkle::verify_branch(Hash::default(), index, leaf_count, &branch, root));
+        }
+    }
+}
+
+#[test]
+fn relay_tree_reaches_each_member_once() {
+    let mut random = ChaCha8Rng::seed_from_u64(2);
+    for _ in 0..200 {
+        let members: Bitfield =
+            (1..random.random_range(1..150)).filter(|_| random.random_bool(0.7)).collect();
+        let tree = RelayTree {
+            origin: NodeIndex(0),
+            fanout: random.random_range(1..6),
+            rotation: random.random(),
+            members,
+        };
+        let (mut senders, mut reached) = (vec![tree.origin], Bitfield::default());
+        while let Some(sender) = senders.pop() {
+            for child in tree.get_children(sender) {
+                assert_eq!(tree.get_parent(child), Some(sender));
+                assert!(reached.insert(child.to_usize()));
+                senders.push(child);
+            }
+        }
+        assert_eq!(reached, tree.members);
+    }
+}
+
+#[test]
+fn mutated_certificates_decode_canonically_or_fail() {
+    let spec = ChainSpec::new(Genesis::without_keys(1, [(NodeIndex(0), 1); 6])).unwrap();
+    let vote = Vote {
+        source: Checkpoint::default(),
+        target: Checkpoint { round: Round(2), root: Hash([1; 32]) },
+    };
+    let repeats = vec![Repeat { validator: ValidatorIndex(1), extra_count: 1 }];
+    let proof = Evidence::Proof(Proof { depth: 1, signature: BlsSignature::default(), repeats });
+    let raw = Evidence::Raw(vec![BlsSignature::default()]);
+    let pieces = vec![
+        Piece { vote, signers: (0..3).collect(), evidence: proof },
+        Piece { vote, signers: (3..4).collect(), evidence: raw },
+    ];
+    let original = Certificate { pieces };
+    assert_eq!(original.get_finalized(&spec.membership), Some(vote.source));
+
+    let mut random = ChaCha8Rng::seed_from_u64(3);
+    for _ in 0..20_000 {
+        let mut bytes = original.as_ssz_bytes();
+        let index = random.random_range(0..bytes.len());
+        if random.random_bool(0.9) {
+            bytes[index] = random.random()
+        } else {
+            bytes.truncate(index)
+        }
+        if let Ok(certificate) = Certificate::from_ssz_bytes(&bytes) {
+            assert_eq!(certificate.as_ssz_bytes(), bytes);
+            if certificate.get_finalized(&spec.membership).is_some() {
+                let signers: BTreeSet<_> =
+                    certificate.pieces.iter().flat_map(|piece| piece.signers.iter()).collect();
+                assert!(signers.len() >= 4 && signers.iter().all(|signer| *signer < 6));
+            }
+        }
+    }
+}
+
+#[test]
+fn hex_accepts_case_and_prefix_and_names_a_bad_value() {
+    for text in
+        ["ab".repeat(16), format!("0x{}", "AB".repeat(16)), format!(" 0X{}\r\n", "aB".repeat(16))]
+    {
+        assert_eq!(text.parse(), Ok(Reference([0xab; 16])));
+    }
+    assert_eq!(
+        "abc".parse::<Reference>().unwrap_err().to_string(),
+        "expected 16 bytes as 32 hex digits, found \"abc\""
+    );
+}
+
+#[test]
+fn every_consensus_parameter_changes_the_chain_id() {
+    let edits: [fn(&mut Genesis); 8] = [
+        |_| {},
+        |genesis| genesis.genesis_time_ms += 1,
+        |genesis| genesis.prover_profile = ProverProfile::LeanVm,
+        |genesis| genesis.max_block_payments += 1,
+        |genesis| genesis.accounts_hash.0[0] ^= 1,
+        |genesis| genesis.nodes[0].identity.0[9] ^= 1,
+        |genesis| genesis.validators[0].stake += 1,
+        |genesis| genesis.validators[0].node = NodeIndex(1),
+    ];
+    let chain_ids = edits.map(|edit| {
+        let mut genesis = Genesis::without_keys(2, [(NodeIndex(0), 1)]);
+        edit(&mut genesis);
+        ChainSpec::new(genesis).unwrap().chain_id
+    });
+    assert_eq!(BTreeSet::from(chain_ids).len(), edits.len());
+}
