@@ -10,8 +10,10 @@ mod disk;
 mod double_buffer;
 mod error;
 mod intake;
+pub mod interchange;
 mod record;
 mod snapshot;
+mod verify;
 mod watermarks;
 
 pub use chain::{
@@ -23,4 +25,5 @@ pub use disk::{Disk, DiskFile, DiskLock, MemoryDisk, OpenMode, RealDisk};
 pub use error::{Result, StorageError};
 pub use intake::IntakeLog;
 pub use snapshot::{Snapshot, SnapshotStore, SnapshotWriter};
+pub use verify::{VerificationReport, verify_directory};
 pub use watermarks::WatermarkFile;

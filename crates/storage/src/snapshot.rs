@@ -172,4 +172,9 @@ impl Snapshot {
         let result = record::read_payload(&*self.file, *self.table.chunk_offsets.get(index)?);
         self.store.remove_if_corrupt(self.table.height, result)
     }
+
+    pub(crate) fn verify_chunks(&self) -> Result<()> {
+        let mut offsets = self.table.chunk_offsets.iter();
+        offsets.try_for_each(|offset| record::read_payload(&*self.file, *offset).map(drop))
+    }
 }

@@ -1,0 +1,226 @@
+//! The read-only, offline check of a whole data directory.
+
+use serde::Serialize;
+use slotfin_types::{Block, BlockHeader, Height, Watermarks};
+use ssz::Decode;
+
+use crate::{
+    CertifiedCheckpoint, DataDirectory, MissingRange, OpenMode, Result, SnapshotStore,
+    StorageError,
+    chain::{
+        LOCK_NAME, TIP_NAME,
+        block_file::{self, BlockFile, STAGED_DIRECTORY},
+        history::History,
+    },
+    double_buffer,
+    intake::{self, INTAKE_DIRECTORY},
+    watermarks::WATERMARKS_NAME,
+};
+
+/// Further defects are only counted.
+const MAX_LISTED_DEFECTS: usize = 100;
+
+/// The result of [`verify_directory`].
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct VerificationReport {
+    /// The height of the finalized tip.
+    pub finalized_height: Height,
+    /// The height below which blocks were pruned.
+    pub first_retained_height: Height,
+    /// The gaps that the node knows about and fetches from peers. They are not defects.
+    pub missing_ranges: Vec<MissingRange>,
+    /// The number of intact finalized blocks.
+    pub block_count: u64,
+    /// The number of payments in them.
+    pub payment_count: u64,
+    /// The number of valid finality proofs.
+    pub proof_count: u64,
+    /// The heights of the intact snapshots.
+    pub snapshot_heights: Vec<Height>,
+    /// The number of readable payments in the intake log.
+    pub intake_payment_count: u64,
+    /// The signing watermarks.
+    pub watermarks: Watermarks,
+    /// The number of defects.
+    pub defect_count: u64,
+    /// The first 100 defects, each with its path.
+    pub defects: Vec<String>,
+}
+
+/// Checks every checksum, the links and payment roots of the finalized blocks, their payment
+/// indexes and, with `is_proof_valid`, their finality proofs. `report_progress` gets each height,
+/// from the tip down.
+pub fn verify_directory(
+    directory: &DataDirectory,
+    is_proof_valid: &dyn Fn(&CertifiedCheckpoint) -> bool,
+    report_progress: &mut dyn FnMut(Height),
+) -> Result<VerificationReport> {
+    let mut verifier = Verifier { directory, is_proof_valid, report: Default::default() };
+    verifier.report.watermarks = verifier.verify_buffer(WATERMARKS_NAME)?.unwrap_or_default();
+    verifier.verify_buffer::<CertifiedCheckpoint>(LOCK_NAME)?;
+    match verifier.verify_buffer(TIP_NAME)? {
+        Some(history) => verifier.verify_history(&history, report_progress)?,
+        None if directory.disk.list_directory("blocks")?.is_empty() => {}
+        None => verifier.add_defect_at(TIP_NAME, "there are finalized blocks but no commit record"),
+    }
+    verifier.verify_staged_blocks()?;
+    verifier.verify_snapshots()?;
+    verifier.verify_intake_log()?;
+    Ok(verifier.report)
+}
+
+struct Verifier<'a> {
+    directory: &'a DataDirectory,
+    is_proof_valid: &'a dyn Fn(&CertifiedCheckpoint) -> bool,
+    report: VerificationReport,
+}
+
+impl Verifier<'_> {
+    fn add_defect(&mut self, defect: String) {
+        self.report.defect_count += 1;
+        if self.report.defects.len() < MAX_LISTED_DEFECTS {
+            self.report.defects.push(defect);
+        }
+    }
+
+    fn add_defect_at(&mut self, path: &str, defect: &str) {
+        self.add_defect(format!("{}: {defect}", self.directory.disk.resolve_path(path).display()));
+    }
+
+    /// Records lost data as a defect, and keeps every other error.
+    fn record_data_loss<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(ref error @ StorageError::Io { ref path, ref cause, .. })
+                if error.is_data_loss() =>
+            {
+                self.add_defect(format!("{}: {cause}", path.display()));
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// The newest intact value of the double buffer `name`.
+    fn verify_buffer<T: Decode>(&mut self, name: &str) -> Result<Option<T>> {
+        let mut copies = Vec::new();
+        for index in 0..2 {
+            match self.directory.disk.open_file(&format!("{name}.{index}"), OpenMode::Read) {
+                Err(error) if error.is_not_found() => {}
+                file => {
+                    let copy = double_buffer::read_copy(&*file?);
+                    copies.extend(self.record_data_loss(copy)?.flatten());
+                }
+            }
+        }
+        Ok(copies.into_iter().max_by_key(|(number, _)| *number).map(|(_, value)| value))
+    }
+
+    fn verify_history(
+        &mut self,
+        history: &History,
+        report_progress: &mut dyn FnMut(Height),
+    ) -> Result<()> {
+        self.report.finalized_height = history.tip.height;
+        self.report.first_retained_height = history.first_retained_height;
+        self.report.missing_ranges = history.missing_ranges.clone();
+        if let Some(proof) = &history.finality {
+            self.verify_proof(TIP_NAME, proof, &history.tip);
+        }
+        for range in history.list_stored_ranges().into_iter().rev() {
+            let mut expected_root =
+                (*range.end() == history.tip.height.0).then(|| history.tip.compute_root());
+            for height in range.rev().map(Height) {
+                report_progress(height);
+                // After a crash, a finalized block may still have its staged name.
+                let path = expected_root
+                    .map(|root| block_file::format_staged_path(&root))
+                    .filter(|path| self.directory.disk.open_file(path, OpenMode::Read).is_ok())
+                    .unwrap_or_else(|| block_file::format_finalized_path(height));
+                let header = self.verify_block_file(&path)?;
+                if let Some(header) = header
+                    && (header.height != height
+                        || expected_root.is_some_and(|root| root != header.compute_root())
+                        || height == Height(1)
+                            && header.parent_root != self.directory.genesis_header.compute_root())
+                {
+                    self.add_defect_at(&path, &format!("it is not the chain's block {height}"));
+                    expected_root = None;
+                } else {
+                    expected_root = header.map(|header| header.parent_root);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the header, if that is readable.
+    fn verify_block_file(&mut self, path: &str) -> Result<Option<BlockHeader>> {
+        let file = BlockFile::open(&*self.directory.disk, path, OpenMode::Read);
+        let Some(file) = self.record_data_loss(file)? else { return Ok(None) };
+        if let Some(block) = self.record_data_loss(file.read_block())? {
+            self.verify_block(path, &file, &block)?;
+        }
+        if let Some(proof) = self.record_data_loss(file.read_proof())?.flatten() {
+            self.verify_proof(path, &proof, &file.summary.header);
+        }
+        Ok(Some(file.summary.header))
+    }
+
+    fn verify_block(&mut self, path: &str, file: &BlockFile, block: &Block) -> Result<()> {
+        if !block.has_committed_body() {
+            self.add_defect_at(path, "the payments do not match payments_root");
+            return Ok(());
+        }
+        self.report.block_count += 1;
+        self.report.payment_count += u64::from(block.header.payment_count);
+        let expected = block_file::encode_block_file(block, &self.directory.chain_id)?;
+        let stored = self.record_data_loss(file.file.read_at(0, expected.len()))?;
+        if stored.is_some_and(|stored| stored != expected) {
+            self.add_defect_at(path, "the payment index does not match the payments");
+        }
+        Ok(())
+    }
+
+    fn verify_proof(&mut self, path: &str, proof: &CertifiedCheckpoint, header: &BlockHeader) {
+        if proof.checkpoint.root == header.compute_root() && (self.is_proof_valid)(proof) {
+            self.report.proof_count += 1;
+        } else {
+            self.add_defect_at(
+                path,
+                &format!("the proof does not finalize block {}", header.height),
+            );
+        }
+    }
+
+    fn verify_staged_blocks(&mut self) -> Result<()> {
+        let finalized_counts = (self.report.block_count, self.report.payment_count);
+        for name in self.directory.disk.list_directory(STAGED_DIRECTORY)? {
+            self.verify_block_file(&format!("{STAGED_DIRECTORY}/{name}"))?;
+        }
+        (self.report.block_count, self.report.payment_count) = finalized_counts;
+        Ok(())
+    }
+
+    fn verify_snapshots(&mut self) -> Result<()> {
+        let store = SnapshotStore { directory: self.directory.clone() };
+        for height in store.list_heights()? {
+            let result =
+                store.try_open_snapshot(height).and_then(|snapshot| snapshot.verify_chunks());
+            if self.record_data_loss(result)?.is_some() {
+                self.report.snapshot_heights.push(height);
+            }
+        }
+        Ok(())
+    }
+
+    fn verify_intake_log(&mut self) -> Result<()> {
+        let disk = &self.directory.disk;
+        for name in disk.list_directory(INTAKE_DIRECTORY)? {
+            let file = disk.open_file(&format!("{INTAKE_DIRECTORY}/{name}"), OpenMode::Read)?;
+            let count = &mut self.report.intake_payment_count;
+            let result = intake::read_segment(&*file, |payments| *count += payments.len() as u64);
+            self.record_data_loss(result)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! The guards of a data directory, on the real file system.
+
+use std::{fs, path::Path, sync::Arc};
+
+use slotfin_storage::*;
+use slotfin_types::*;
+
+use crate::fixtures::*;
+
+fn open_path(path: &Path, spec: &ChainSpec) -> Result<DataDirectory> {
+    DataDirectory::open(Arc::new(RealDisk::new(path)), spec)
+}
+
+#[test]
+fn a_directory_is_locked_while_any_of_its_stores_is_open() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("nested/data");
+    let watermarks = WatermarkFile::open(&open_path(&path, &make_spec()).unwrap()).unwrap();
+    assert!(matches!(open_path(&path, &make_spec()), Err(StorageError::InUse(_))));
+    drop(watermarks);
+    assert!(open_path(&path, &make_spec()).is_ok());
+}
+
+#[test]
+fn foreign_directories_are_refused_and_left_unchanged() {
+    let (root, spec) = (tempfile::tempdir().unwrap(), make_spec());
+    let disk = RealDisk::new(root.path());
+    assert!(DataDirectory::open_existing(Arc::new(disk.clone()), &spec).is_err());
+    WatermarkFile::open(&open_path(root.path(), &spec).unwrap()).unwrap();
+    let assert_refused = |spec: &ChainSpec, expected: &str| {
+        let names = disk.list_directory("").unwrap();
+        let message = open_path(root.path(), spec).err().unwrap().to_string();
+        assert!(message.contains(expected), "{message}");
+        assert_eq!(disk.list_directory("").unwrap(), names);
+    };
+    let other_spec = ChainSpec::new(Genesis { genesis_time_ms: 1, ..spec.genesis.clone() });
+    assert_refused(&other_spec.unwrap(), &format!("belongs to chain {}", spec.chain_id));
+
+    let [current, future] =
+        [1, 2].map(|version| format!("format-{version}-chain-{}", spec.chain_id));
+    disk.rename_file(&current, &future).unwrap();
+    assert_refused(&spec, "has format version 2");
+    disk.remove_file(&future).unwrap();
+    assert_refused(&spec, &format!("create an empty file {current}"));
+}
+
+#[test]
+fn an_io_error_names_the_path_and_the_cause() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("data");
+    fs::write(&path, "").unwrap();
+    let message = open_path(&path, &make_spec()).err().unwrap().to_string();
+    assert!(message.contains(&format!("{}: File exists", path.display())), "{message}");
+}
