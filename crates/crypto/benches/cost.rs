@@ -73,7 +73,10 @@ fn measure_payments() {
             batch.iter_mut().take(invalid_count).for_each(|payment| payment.amount += 1);
             measure_cpu_ms(|| verify_payments(&chain_id, batch)).1
         });
-        print_cost(&format!("verify batches of {batch_size}, {invalid_count} invalid"), costs.sum());
+        print_cost(
+            &format!("verify batches of {batch_size}, {invalid_count} invalid"),
+            costs.sum(),
+        );
     }
 }
 

@@ -62,15 +62,30 @@ impl ValidatorKeys {
             PublicKey::key_validate(&validator.public_key.0)
                 .map_err(|_| KeyError::InvalidPublicKey(index, validator.public_key))
         });
+        Ok(Self::from_keys(spec, keys.collect::<Result<_, _>>()?))
+    }
+
+    /// The chain id and the uncompressed keys, for [`ValidatorKeys::from_cache`].
+    pub fn encode_cache(&self) -> Vec<u8> {
+        self.chain_id.0.into_iter().chain(self.keys.iter().flat_map(PublicKey::serialize)).collect()
+    }
+
+    /// Restores a table that [`ValidatorKeys::new`] accepted, without square roots, subgroup checks
+    /// or pairings. `None` unless `cache` has the chain id and exactly the keys of `spec`.
+    pub fn from_cache(spec: &ChainSpec, cache: &[u8]) -> Option<Self> {
+        let (records, _) = cache.strip_prefix(&spec.chain_id.0)?.as_chunks::<192>();
+        let keys = spec.genesis.validators.par_iter().enumerate().map(|(index, validator)| {
+            let key = PublicKey::deserialize(records.get(index)?).ok()?;
+            (key.compress() == validator.public_key.0).then_some(key)
+        });
+        Some(Self::from_keys(spec, keys.collect::<Option<_>>()?))
+    }
+
+    fn from_keys(spec: &ChainSpec, keys: Vec<PublicKey>) -> Self {
         let membership = &spec.membership;
-        Ok(Self {
-            chain_id: spec.chain_id,
-            keys: keys.collect::<Result<_, _>>()?,
-            proposal_signers: membership
-                .iter_nodes()
-                .map(|node| membership.get_validators(node).first().copied())
-                .collect(),
-        })
+        let signers =
+            membership.iter_nodes().map(|node| membership.get_validators(node).first().copied());
+        Self { chain_id: spec.chain_id, keys, proposal_signers: signers.collect() }
     }
 
     /// Checks the signature of the proposer's first validator.

@@ -35,9 +35,8 @@ fn assert_agreement(payments: &[Payment]) -> usize {
 
 /// The 14 encodings of small-order points, the non-canonical ones included.
 fn list_small_order_encodings() -> Vec<[u8; 32]> {
-    let unreduced = (0xed..=0xff).map(|low_byte| {
-        std::array::from_fn(|index| if index == 0 { low_byte } else { 0xff })
-    });
+    let unreduced = (0xed..=0xff)
+        .map(|low_byte| std::array::from_fn(|index| if index == 0 { low_byte } else { 0xff }));
     let mut encodings = std::collections::BTreeSet::new();
     for mut bytes in EIGHT_TORSION.iter().map(|point| point.compress().0).chain(unreduced) {
         encodings.insert(bytes);

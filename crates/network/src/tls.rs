@@ -10,7 +10,7 @@ use rustls::{
         AlwaysResolvesClientRawPublicKeys, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
-    crypto::{WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key},
+    crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key},
     pki_types::{CertificateDer, ServerName, UnixTime},
     server::{
         AlwaysResolvesServerRawPublicKeys,
@@ -32,7 +32,7 @@ const PRIVATE_KEY_PREFIX: &[u8] =
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
 fn load_key(seed: &[u8; 32]) -> Result<CertifiedKey, Error> {
-    let key = ring::sign::any_eddsa_type(&[PRIVATE_KEY_PREFIX, seed].concat().into())?;
+    let key = aws_lc_rs::sign::any_eddsa_type(&[PRIVATE_KEY_PREFIX, seed].concat().into())?;
     let public_key = key.public_key().ok_or(CertificateError::BadEncoding)?.to_vec();
     Ok(CertifiedKey::new(vec![public_key.into()], key))
 }
@@ -60,7 +60,7 @@ pub(crate) struct TlsEndpoint {
 impl TlsEndpoint {
     /// Sessions are never resumed, so each connection proves possession of the key anew.
     pub fn new(seed: &[u8; 32], allowed_identities: HashSet<NodeIdentity>) -> Result<Self, Error> {
-        let provider = Arc::new(ring::default_provider());
+        let provider = Arc::new(aws_lc_rs::default_provider());
         let algorithms = provider.signature_verification_algorithms;
         let verifier = Arc::new(IdentityVerifier { allowed_identities, algorithms });
         let key = Arc::new(load_key(seed)?);

@@ -11,7 +11,7 @@ use std::{
 use slotfin_types::UnixMs;
 
 /// The longest sleep of a driver, which bounds how late it notices a clock step.
-const MAX_SLEEP_MS: u64 = 100;
+pub(crate) const MAX_SLEEP_MS: u64 = 100;
 
 /// The system clock plus the injected skew.
 #[derive(Clone, Debug, Default)]

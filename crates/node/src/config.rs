@@ -12,7 +12,7 @@ use slotfin_replica::ProtocolConfig;
 use slotfin_types::NodeIdentity;
 
 /// The largest number of entries in `network.observers`.
-const MAX_OBSERVERS: usize = 1_024;
+pub(crate) const MAX_OBSERVERS: usize = 1_024;
 
 /// The configuration of one node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

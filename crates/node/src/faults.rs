@@ -1,8 +1,21 @@
 //! The fault file, through which a test injects faults into a running devnet node.
 
+use std::{
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context as _, ensure};
 use serde::{Deserialize, Serialize};
-use slotfin_network::LinkFault;
-use slotfin_types::Misbehavior;
+use slotfin_crypto::is_devnet_identity;
+use slotfin_network::{LinkFault, Network, NetworkFaults};
+use slotfin_types::{Misbehavior, NodeIdentity};
+use tokio::sync::watch;
+
+use crate::{Clock, config::MAX_OBSERVERS, spawn_core_thread};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The contents of the fault file. An absent file or key means no fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +41,112 @@ impl Default for FaultSettings {
             clock_skew_ms: 0,
             prover_slowdown: 1.0,
             misbehavior: None,
+        }
+    }
+}
+
+impl FaultSettings {
+    fn read_file(path: &Path) -> anyhow::Result<Self> {
+        match std::fs::read_to_string(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
+            Err(error) => Err(error.into()),
+            Ok(text) => Self::parse_json(&text),
+        }
+        .with_context(|| format!("cannot load fault_file {}", path.display()))
+    }
+
+    fn parse_json(text: &str) -> anyhow::Result<Self> {
+        let mut deserializer =
+            serde_json::Deserializer::from_str(text.trim_start_matches('\u{feff}'));
+        let settings: Self = serde_path_to_error::deserialize(&mut deserializer)?;
+        let slowdown = settings.prover_slowdown;
+        ensure!(
+            (1.0..=1e3).contains(&slowdown),
+            "prover_slowdown is {slowdown}, expected 1 to 1000"
+        );
+        if let Some(rate) = settings.upload_mbit_s {
+            ensure!(rate >= 0.01, "upload_mbit_s is {rate}, expected at least 0.01");
+        }
+        for (index, LinkFault { loss_percent, .. }) in settings.links.iter().enumerate() {
+            ensure!(
+                (0.0..=100.0).contains(loss_percent),
+                "links[{index}].loss_percent is {loss_percent}, expected 0 to 100"
+            );
+        }
+        Ok(settings)
+    }
+
+    fn apply_faults(&self, clock: &Clock, network: &Network) {
+        clock.set_skew_ms(self.clock_skew_ms);
+        network.set_faults(&NetworkFaults {
+            links: self.links.clone(),
+            upload_mbit_s: self.upload_mbit_s,
+            is_withholding: self.misbehavior == Some(Misbehavior::Withhold),
+        });
+        tracing::info!(
+            blocked_links = self.links.iter().filter(|link| link.blocked).count(),
+            clock_skew_ms = self.clock_skew_ms,
+            prover_slowdown = self.prover_slowdown,
+            misbehavior = ?self.misbehavior,
+            "applied injected faults"
+        );
+    }
+}
+
+/// Applies the fault file at `path` now and whenever it changes, and publishes its contents.
+pub(crate) fn watch_fault_file(
+    path: Option<PathBuf>,
+    identity: NodeIdentity,
+    clock: Clock,
+    network: Network,
+) -> anyhow::Result<watch::Receiver<FaultSettings>> {
+    let Some(path) = path else { return Ok(watch::channel(FaultSettings::default()).1) };
+    // An observer's key may be derived from any index after the genesis nodes.
+    let mut indexes = (0..MAX_OBSERVERS as u32).map(|offset| network.get_node_index() + offset);
+    ensure!(
+        indexes.any(|node| is_devnet_identity(node, &identity)),
+        "fault_file is set, but identity {identity} is not a devnet key: faults cannot be injected \
+         into a real network"
+    );
+    let (sender, receiver) = watch::channel(FaultSettings::read_file(&path)?);
+    receiver.borrow().apply_faults(&clock, &network);
+    let mut was_readable = true;
+    spawn_core_thread("faults", move || {
+        loop {
+            std::thread::sleep(POLL_INTERVAL);
+            let result = FaultSettings::read_file(&path);
+            let is_readable = result.is_ok();
+            match result {
+                Ok(settings) if settings != *sender.borrow() => {
+                    settings.apply_faults(&clock, &network);
+                    sender.send_replace(settings);
+                }
+                Err(error) if was_readable => {
+                    tracing::warn!("keeping the previous faults: {error:#}")
+                }
+                _ => {}
+            }
+            was_readable = is_readable;
+        }
+    });
+    Ok(receiver)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn absent_keys_mean_no_fault_and_errors_name_the_key() {
+        assert_eq!(FaultSettings::parse_json("\u{feff}{}\r\n").unwrap(), FaultSettings::default());
+        for (text, expected) in [
+            (r#"{"prover_slowdown": 0.5}"#, "prover_slowdown is 0.5"),
+            (r#"{"upload_mbit_s": 0}"#, "upload_mbit_s is 0"),
+            (r#"{"links": [{"peer": 1, "loss_percent": 101}]}"#, "links[0].loss_percent is 101"),
+            (r#"{"links": [{"peer": 1, "delay_ms": -1}]}"#, "links[0].delay_ms"),
+        ] {
+            let error = FaultSettings::parse_json(text).unwrap_err().to_string();
+            assert!(error.contains(expected), "{error}");
         }
     }
 }

@@ -2,11 +2,13 @@
 
 mod clock;
 mod config;
+mod context;
 mod fatal;
 mod faults;
 
 pub use clock::Clock;
 pub use config::{ApiConfig, NetworkConfig, NodeConfig, PeerConfig};
+pub use context::DriverContext;
 pub use fatal::{exit_with_error, spawn_core_thread};
 pub use faults::FaultSettings;
 pub use slotfin_network::LinkFault;

@@ -14,6 +14,7 @@ pub mod interchange;
 mod record;
 mod snapshot;
 mod verify;
+mod value_file;
 mod watermarks;
 
 pub use chain::{
@@ -26,4 +27,5 @@ pub use error::{Result, StorageError};
 pub use intake::IntakeLog;
 pub use snapshot::{Snapshot, SnapshotStore, SnapshotWriter};
 pub use verify::{VerificationReport, verify_directory};
+pub use value_file::ValueFile;
 pub use watermarks::WatermarkFile;

@@ -17,7 +17,8 @@ pub struct Network {
 
 impl Network {
     pub fn new(node_count: u32, validators_per_node: u32) -> Self {
-        let validators: Vec<_> = (0..node_count * validators_per_node).map(ValidatorIndex).collect();
+        let validators: Vec<_> =
+            (0..node_count * validators_per_node).map(ValidatorIndex).collect();
         let secrets: Vec<_> = (0..)
             .zip(validators.chunks(validators_per_node as usize))
             .map(|(node, hosted)| NodeSecrets::derive_devnet(NodeIndex(node), hosted))

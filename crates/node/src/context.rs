@@ -1,0 +1,28 @@
+//! What every driver of a node needs.
+
+use std::sync::Arc;
+
+use slotfin_network::Network;
+use slotfin_types::{ChainSpec, NodeIndex};
+use tokio::sync::watch;
+
+use crate::{Clock, FaultSettings, NodeConfig};
+
+/// The parameters and shared services of one node.
+#[derive(Clone)]
+pub struct DriverContext {
+    /// The chain's parameters.
+    pub spec: Arc<ChainSpec>,
+    /// This node. An observer's index is the number of genesis nodes.
+    pub node: NodeIndex,
+    /// A random number that is new for each start of the process.
+    pub boot_id: u64,
+    /// The configuration, with overrides applied.
+    pub config: Arc<NodeConfig>,
+    /// The transport.
+    pub network: Network,
+    /// The clock.
+    pub clock: Clock,
+    /// The injected faults.
+    pub faults: watch::Receiver<FaultSettings>,
+}

@@ -1,0 +1,112 @@
+//! Publishes the replica's state, so that the API reads it without touching the replica's thread.
+
+use std::sync::Arc;
+
+use slotfin_aggregation::AggregationReport;
+use slotfin_replica::{Equivocation, PeerReport, Replica, ReplicaStatus, SigningBlocker, SlotRecord};
+use slotfin_types::UnixMs;
+use tokio::sync::watch;
+
+use super::EvidenceStore;
+
+const REPORT_INTERVAL_MS: u64 = 200;
+
+/// The replica's detailed state, renewed five times a second and with each finalized checkpoint.
+#[derive(Clone, Debug)]
+pub struct ReplicaReports {
+    /// The most recent slots.
+    pub slots: Vec<SlotRecord>,
+    /// The peers.
+    pub peers: Vec<PeerReport>,
+    /// The plans, jobs and counters of the aggregator.
+    pub aggregation: AggregationReport,
+    /// The evidence of equivocation, including what earlier runs of the node found.
+    pub equivocations: Arc<Vec<Equivocation>>,
+}
+
+/// Read access to the replica's published state.
+#[derive(Clone)]
+pub struct ReplicaHandle {
+    status: watch::Receiver<ReplicaStatus>,
+    reports: watch::Receiver<Arc<ReplicaReports>>,
+}
+
+impl ReplicaHandle {
+    /// The current status.
+    pub fn get_status(&self) -> ReplicaStatus {
+        *self.status.borrow()
+    }
+
+    /// A receiver that is notified of each change of the status.
+    pub fn subscribe_status(&self) -> watch::Receiver<ReplicaStatus> {
+        self.status.clone()
+    }
+
+    /// The latest reports.
+    pub fn get_reports(&self) -> Arc<ReplicaReports> {
+        self.reports.borrow().clone()
+    }
+}
+
+pub(super) struct Publisher {
+    status: watch::Sender<ReplicaStatus>,
+    reports: watch::Sender<Arc<ReplicaReports>>,
+    evidence: EvidenceStore,
+    last_report: UnixMs,
+}
+
+impl Publisher {
+    pub fn new(replica: &Replica, mut evidence: EvidenceStore) -> (Self, ReplicaHandle) {
+        let status = watch::Sender::new(replica.get_status());
+        let reports = watch::Sender::new(collect_reports(replica, &mut evidence));
+        let handle = ReplicaHandle { status: status.subscribe(), reports: reports.subscribe() };
+        (Self { status, reports, evidence, last_report: 0 }, handle)
+    }
+
+    pub fn publish_state(&mut self, replica: &Replica, now: UnixMs) {
+        let (previous, status) = (*self.status.borrow(), replica.get_status());
+        if status.finalized != previous.finalized || now.abs_diff(self.last_report) >= REPORT_INTERVAL_MS {
+            self.last_report = now;
+            self.reports.send_replace(collect_reports(replica, &mut self.evidence));
+        }
+        if status != previous {
+            self.status.send_replace(status);
+            log_changes(&previous, &status);
+        }
+    }
+}
+
+fn collect_reports(replica: &Replica, evidence: &mut EvidenceStore) -> Arc<ReplicaReports> {
+    Arc::new(ReplicaReports {
+        slots: replica.get_slot_records(),
+        peers: replica.get_peer_reports(),
+        aggregation: replica.get_aggregation_report(),
+        equivocations: evidence.merge_equivocations(replica.get_equivocations()),
+    })
+}
+
+fn log_changes(previous: &ReplicaStatus, status: &ReplicaStatus) {
+    if status.finalized != previous.finalized {
+        tracing::info!(
+            checkpoint_slot = status.finalized.round.to_slot().0,
+            height = status.finalized_header.height.0,
+            payments = status.finalized_header.payment_count,
+            root = ?status.finalized.root,
+            "finalized"
+        );
+    }
+    if status.sync_state != previous.sync_state {
+        tracing::info!(sync_state = ?status.sync_state, "sync state changed");
+    }
+    match status.signing_blocker {
+        blocker if blocker == previous.signing_blocker => {}
+        None => tracing::info!("signing is enabled"),
+        Some(SigningBlocker::NoValidators) => {}
+        Some(reason) => tracing::warn!(
+            ?reason,
+            live_stake = status.live_stake.0,
+            clock_offset_ms = status.clock_offset_ms,
+            "signing is blocked"
+        ),
+    }
+}
