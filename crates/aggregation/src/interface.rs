@@ -1,17 +1,6 @@
 //! The inputs and outputs of the aggregator.
 
-use serde::{Deserialize, Serialize};
-use slotfin_types::{
-    Bitfield, NodeIndex, Outgoing, Pacing, Packet, Piece, Roster, Round, Slot, Verified,
-};
-
-/// Settings of the aggregator. All nodes of a network should use the same.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct AggregationConfig {
-    /// When a step starts.
-    pub pacing: Pacing,
-}
+use slotfin_types::{Bitfield, NodeIndex, Outgoing, Packet, Piece, Roster, Round, Slot, Verified};
 
 /// CPU work that the driver runs outside the core. Each task gets exactly one [`TaskResult`].
 #[derive(Clone, Debug)]
@@ -31,6 +20,7 @@ pub enum Task {
         inputs: Vec<Verified<Piece>>,
     },
     /// Burns the cost of the proof of a block's signature, one raw vote, on the prover lane.
+    /// The same job measures the speed of a slow prover that has no other work.
     ProveProposal {
         /// Returned in the result.
         task_id: u64,

@@ -1,5 +1,25 @@
-//! The `aggregation` crate of slotfin.
+//! Turns the votes of a round into a certificate of a few proofs, inside the slot (R10 to R13).
+//!
+//! The [`Planner`] derives a proof tree from a roster. The [`Aggregator`] is the pure state machine
+//! that runs one node's part of that tree, with its failovers and fallbacks. Proving, verifying,
+//! sending and the tally of certificates belong to the caller.
 
+mod aggregator;
+mod config;
+mod context;
 mod interface;
+mod job;
+mod lane;
+mod message;
+mod plan;
+mod planner;
+mod report;
+mod round;
 
+pub use aggregator::Aggregator;
+pub use config::{AggregationConfig, BackupPolicy, TreeShape};
 pub use interface::*;
+pub use message::encode_counted_piece;
+pub use plan::{Plan, Plans};
+pub use planner::Planner;
+pub use report::*;

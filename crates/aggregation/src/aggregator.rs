@@ -1,0 +1,303 @@
+//! The aggregator's entry point: it keeps the rounds of the current slots (R13), dispatches inputs
+//! to them, and offers the prover lane to the job classes in order of priority (R12).
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use slotfin_types::{
+    Bitfield, ChainSpec, INTERVAL_MS, NodeIndex, Packet, Roster, Round, SLOT_MS, Slot, UnixMs,
+};
+
+use crate::{
+    AggregationConfig, AggregationReport, AggregatorInput, AggregatorOutput, JobClass, Planner,
+    Plans, TaskResult,
+    context::Context,
+    job::make_leaf_shape,
+    lane::{Admission, Lane, quantize_percent},
+    message::Message,
+    round::RoundState,
+};
+
+/// A position with more inputs than this relies on its timeout instead of probing the senders.
+const MAX_WATCHED_INPUTS: usize = 8;
+
+/// One node's part in turning votes into certificates and root proofs.
+pub struct Aggregator {
+    context: Context,
+    planner: Planner,
+    /// The plans of the latest roster.
+    plans: Plans,
+    /// The slot of the latest roster.
+    roster_slot: Option<Slot>,
+    /// The neighbors of this node in `plans`.
+    planned_peers: Bitfield,
+    /// Only rounds of the previous, the current and the next slot.
+    rounds: BTreeMap<Round, RoundState>,
+    certified_round: Round,
+    lane: Lane,
+    /// The slot at whose start the lane is reserved for a proposal.
+    reserved_slot: Option<Slot>,
+    /// The slot whose proposal job has yet to start.
+    proposed_slot: Option<Slot>,
+}
+
+impl Aggregator {
+    /// The aggregator of `node`. It assumes that all nodes are live until it is told otherwise.
+    pub fn new(spec: Arc<ChainSpec>, node: NodeIndex, config: AggregationConfig) -> Self {
+        let mut planner = Planner::new(spec.clone(), config.clone());
+        let plans = planner.get_plans(&Roster::default());
+        Self {
+            lane: Lane::new(spec.genesis.prover_profile),
+            context: Context::new(spec, node, config),
+            planned_peers: list_planned_peers(&plans, node),
+            planner,
+            plans,
+            roster_slot: None,
+            rounds: BTreeMap::new(),
+            certified_round: Round(0),
+            reserved_slot: None,
+            proposed_slot: None,
+        }
+    }
+
+    /// Processes `input` at the time `now`.
+    pub fn handle_input(&mut self, now: UnixMs, input: AggregatorInput) {
+        let previous_time = std::mem::replace(&mut self.context.now, now);
+        self.context.next_wakeup = UnixMs::MAX;
+        self.lane.advance_time(&mut self.context, previous_time);
+        let current_slot = self.get_current_slot();
+        self.rounds.retain(|round, _| is_adjacent(round.to_slot(), current_slot));
+        match input {
+            AggregatorInput::Tick => {}
+            AggregatorInput::Roster(slot, roster) => self.handle_roster(slot, &roster),
+            AggregatorInput::LiveNodes(live_nodes) => {
+                self.context.live_nodes = live_nodes;
+                for state in self.rounds.values_mut() {
+                    state.handle_liveness_change(&mut self.context);
+                }
+            }
+            AggregatorInput::ReserveProposal(slot) => self.reserved_slot = Some(slot),
+            AggregatorInput::Proposed(slot) => self.proposed_slot = Some(slot),
+            AggregatorInput::OwnVotes(votes) => {
+                if let Some((state, context)) = self.open_round(votes.vote.target.round) {
+                    state.handle_own_votes(context, &votes);
+                }
+            }
+            AggregatorInput::Packet(sender, packet) => self.handle_packet(sender, &packet),
+            AggregatorInput::TaskDone(result) => self.handle_task_result(result),
+            AggregatorInput::RoundCertified(round) => {
+                self.certified_round = self.certified_round.max(round);
+                for (_, state) in self.rounds.range_mut(..=round) {
+                    state.mark_certified(now);
+                }
+            }
+        }
+        self.advance_rounds();
+    }
+
+    /// The next action for the caller to perform.
+    pub fn poll_output(&mut self) -> Option<AggregatorOutput> {
+        self.context.outputs.pop_front()
+    }
+
+    /// The time of the next [`AggregatorInput::Tick`], at most one interval after `now`.
+    pub fn get_next_wakeup(&self, now: UnixMs) -> UnixMs {
+        self.context.next_wakeup.clamp(now, now.saturating_add(INTERVAL_MS))
+    }
+
+    /// The nodes that this one sends pieces to, waits for, or replaces as the root prover.
+    pub fn get_watched_peers(&self) -> Bitfield {
+        let mut peers = self.planned_peers.clone();
+        for recipient in self.rounds.values().flat_map(RoundState::iter_recipients) {
+            peers.insert(recipient.to_usize());
+        }
+        peers.remove(self.context.node.to_usize());
+        peers
+    }
+
+    /// This node's measured job time as a percentage of the modelled time, in coarse steps.
+    pub fn get_job_time_percent(&self) -> u16 {
+        quantize_percent(self.lane.get_measured_cost().job_time_percent)
+    }
+
+    /// The current plans, recent jobs and counters.
+    pub fn get_report(&self) -> AggregationReport {
+        AggregationReport {
+            slot: self.get_current_slot(),
+            vote_plan: self.plans.vote.to_report(),
+            confirm_plan: self.plans.confirm.to_report(),
+            recent_jobs: self.lane.recent_jobs.iter().cloned().collect(),
+            job_time_percent: self.get_job_time_percent(),
+            counters: self.context.counters,
+        }
+    }
+
+    fn get_current_slot(&self) -> Slot {
+        self.context.spec.clock.get_slot(self.context.now)
+    }
+
+    /// The state of `round`, created on first use; `None` if it is too old or too far ahead.
+    fn open_round(&mut self, round: Round) -> Option<(&mut RoundState, &mut Context)> {
+        if !is_adjacent(round.to_slot(), self.get_current_slot()) {
+            return None;
+        }
+        let state = self
+            .rounds
+            .entry(round)
+            .or_insert_with(|| RoundState::new(round, self.plans.get_plan(round).clone()));
+        if round <= self.certified_round {
+            state.mark_certified(self.context.now);
+        }
+        Some((state, &mut self.context))
+    }
+
+    fn handle_roster(&mut self, slot: Slot, roster: &Roster) {
+        if !is_adjacent(slot, self.get_current_slot()) {
+            return;
+        }
+        // Even a roster that does not stand is planned: peers may address pieces by its plan.
+        let plans = self.planner.get_plans(roster);
+        let has_voted = self.rounds.get(&slot.to_vote_round()).is_some_and(RoundState::has_voted);
+        if self.roster_slot == Some(slot + 1) || has_voted && self.roster_slot == Some(slot) {
+            return;
+        }
+        self.roster_slot = Some(slot);
+        for round in [slot.to_vote_round(), slot.to_confirm_round()] {
+            if let Some((state, _)) = self.open_round(round) {
+                state.set_plan(plans.get_plan(round).clone());
+            }
+        }
+        if plans.vote.id != self.plans.vote.id {
+            self.planned_peers = list_planned_peers(&plans, self.context.node);
+            self.plans = plans;
+        }
+    }
+
+    fn handle_packet(&mut self, sender: NodeIndex, packet: &Packet) {
+        if !is_adjacent(packet.slot, self.get_current_slot()) {
+            self.context.counters.stale_packet_count += 1;
+            return;
+        }
+        let membership = &self.context.spec.membership;
+        let origin = packet.relay.as_ref().map_or(sender, |relay| relay.origin);
+        let message = Some(packet)
+            .filter(|_| sender.max(origin).to_usize() < membership.node_count())
+            .and_then(|packet| Message::from_packet(packet, membership.validator_count()));
+        let Some(message) = message else {
+            self.context.counters.refused_packet_count += 1;
+            if origin == sender {
+                self.context.report_fault(sender);
+            }
+            return;
+        };
+        if let Some((state, context)) = self.open_round(message.get_round()) {
+            state.handle_message(context, sender, origin, message, &packet.body);
+        }
+    }
+
+    fn handle_task_result(&mut self, result: TaskResult) {
+        let context = &mut self.context;
+        if let Some(round) = self.lane.finish_job(context, result.task_id) {
+            if let Some(state) = self.rounds.get_mut(&round) {
+                state.handle_proof(context, result);
+            }
+        } else if let Some(state) =
+            self.rounds.values_mut().find(|state| state.is_verifying(result.task_id))
+        {
+            state.handle_verification(context, result);
+        }
+    }
+
+    /// Does all work that is due. The order of the steps is the priority of the job classes.
+    fn advance_rounds(&mut self) {
+        self.start_proposal_job();
+        for is_confirm in [false, true] {
+            let rounds = self.rounds.iter_mut();
+            for (round, state) in rounds.filter(|(round, _)| round.is_confirm() == is_confirm) {
+                let is_next_slot_reserved = self.reserved_slot == Some(round.to_slot() + 1);
+                let deadline = state.get_job_deadline(&self.context, is_next_slot_reserved);
+                state.advance(&mut self.context, &self.planner, &mut self.lane, deadline);
+            }
+        }
+        self.start_root_job();
+        self.start_background_job();
+        self.lane.schedule_wakeup(&mut self.context);
+    }
+
+    fn start_proposal_job(&mut self) {
+        let Some(slot) = self.proposed_slot else { return };
+        let context = &mut self.context;
+        let deadline = context.spec.clock.get_slot_start(slot + 1);
+        match self.lane.admit_job(context, make_leaf_shape(1), deadline) {
+            Admission::Wait => return,
+            Admission::Shed => context.counters.shed_job_count += 1,
+            Admission::Start => {
+                self.lane.start_job(context, slot.to_vote_round(), JobClass::Proposal, Vec::new());
+            }
+        }
+        self.proposed_slot = None;
+    }
+
+    /// Merges toward the current slot's root, unless the lane is reserved for its confirm round.
+    fn start_root_job(&mut self) {
+        let slot = self.get_current_slot();
+        let context = &mut self.context;
+        let Some(certified_time) = self
+            .rounds
+            .get(&slot.to_vote_round())
+            .filter(|state| state.is_building_root(context))
+            .and_then(RoundState::get_certified_time)
+        else {
+            return;
+        };
+        let reservation_end = self
+            .open_round(slot.to_confirm_round())
+            .and_then(|(state, context)| state.find_reservation_end(context, certified_time));
+        if reservation_end.is_none_or(|end| self.context.poll_deadline(end))
+            && let Some(state) = self.rounds.get_mut(&slot.to_vote_round())
+        {
+            state.start_root_job(&mut self.context, &mut self.lane);
+        }
+    }
+
+    /// Measures a slow prover that gets no jobs, so that plans use it again once it recovers.
+    fn start_background_job(&mut self) {
+        let Some(idle_ms) = self.lane.get_idle_ms().filter(|_| self.get_job_time_percent() > 100)
+        else {
+            return;
+        };
+        let has_planned_job = [&self.plans.vote, &self.plans.confirm]
+            .iter()
+            .any(|plan| plan.find_last_job_end_ms(self.context.node).is_some());
+        let period_ms = if has_planned_job { SLOT_MS } else { INTERVAL_MS };
+        if self.context.poll_deadline(self.context.now + period_ms.saturating_sub(idle_ms)) {
+            let round = self.get_current_slot().to_vote_round();
+            self.lane.start_job(&mut self.context, round, JobClass::Background, Vec::new());
+        }
+    }
+}
+
+/// Whether `slot` is the previous, the current or the next slot. Peers' clocks may be ahead.
+fn is_adjacent(slot: Slot, current_slot: Slot) -> bool {
+    slot.0.abs_diff(current_slot.0) <= 1
+}
+
+fn list_planned_peers(plans: &Plans, node: NodeIndex) -> Bitfield {
+    let mut peers = Bitfield::default();
+    for plan in [&plans.vote, &plans.confirm] {
+        for (route, source) in plan.iter_sources() {
+            let (sender, position) =
+                (plan.get_sender(source), &plan.positions[route.position_index]);
+            if sender == node {
+                peers.insert(position.node.to_usize());
+            } else if position.node == node && position.inputs.len() <= MAX_WATCHED_INPUTS {
+                peers.insert(sender.to_usize());
+            }
+        }
+    }
+    if let [root_prover, backup, ..] = plans.vote.provers[..]
+        && backup == node
+    {
+        peers.insert(root_prover.to_usize());
+    }
+    peers
+}

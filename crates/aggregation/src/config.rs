@@ -1,0 +1,66 @@
+//! The operator's choices about pacing and the shape of proof trees.
+
+use std::num::NonZeroU32;
+
+use serde::{Deserialize, Serialize};
+use slotfin_types::Pacing;
+
+/// When the backup of a merge position receives the position's inputs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BackupPolicy {
+    /// Once the sender considers the planned prover dead.
+    #[default]
+    OnSuspicion,
+    /// Always, so that both run the job.
+    Parallel,
+}
+
+/// Which votes a tree proves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TreeShape {
+    /// Votes with little stake stay in reserve while the others exceed a quorum by a margin.
+    #[default]
+    StakeAware,
+    /// All live votes. This gains a larger margin: with skewed stake, the slot in which many nodes
+    /// fail needs no raw votes. It is off because every other slot is slower; turn it on if links
+    /// cannot carry a slot of raw votes. See `journal/aggregation-alternatives.md`.
+    Uniform,
+}
+
+/// Settings of the aggregator. All nodes of a network should use the same: nodes with different
+/// settings derive different plans, and their pieces are broadcast unmerged.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AggregationConfig {
+    /// When a step starts.
+    pub pacing: Pacing,
+    /// The largest planned number of pieces in a vote round's certificate; 0 selects raw votes.
+    /// The planner exceeds it if no such tree ends in time.
+    pub vote_piece_limit: usize,
+    /// The same limit for a confirm round.
+    pub confirm_piece_limit: usize,
+    /// When backup provers start.
+    pub backups: BackupPolicy,
+    /// Which votes a tree proves.
+    pub tree_shape: TreeShape,
+    /// The upload rate of a node that the planner assumes.
+    pub link_mbit_s: NonZeroU32,
+    /// The number of proofs that the planner assumes a node to verify in parallel.
+    pub verifier_core_count: NonZeroU32,
+}
+
+impl Default for AggregationConfig {
+    fn default() -> Self {
+        Self {
+            pacing: Pacing::default(),
+            vote_piece_limit: 4,
+            confirm_piece_limit: 16,
+            backups: BackupPolicy::default(),
+            tree_shape: TreeShape::default(),
+            link_mbit_s: const { NonZeroU32::new(1_000).unwrap() },
+            verifier_core_count: const { NonZeroU32::new(2).unwrap() },
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! What all parts of the aggregator share while they handle one input: the node's view, the
+//! current time, and the queues of outputs and timers.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use slotfin_types::{Bitfield, ChainSpec, NodeIndex, Outgoing, Packet, Piece, UnixMs};
+
+use crate::{AggregationConfig, AggregationCounters, AggregatorOutput, LevelCounts, Task};
+
+pub(crate) struct Context {
+    pub spec: Arc<ChainSpec>,
+    pub node: NodeIndex,
+    pub config: AggregationConfig,
+    pub live_nodes: Bitfield,
+    pub now: UnixMs,
+    /// The earliest pending deadline that `poll_deadline` saw during the latest input.
+    pub next_wakeup: UnixMs,
+    pub outputs: VecDeque<AggregatorOutput>,
+    pub counters: AggregationCounters,
+    task_count: u64,
+}
+
+impl Context {
+    pub fn new(spec: Arc<ChainSpec>, node: NodeIndex, config: AggregationConfig) -> Self {
+        Self {
+            live_nodes: (0..spec.membership.node_count()).collect(),
+            spec,
+            node,
+            config,
+            now: 0,
+            next_wakeup: UnixMs::MAX,
+            outputs: VecDeque::new(),
+            counters: AggregationCounters::default(),
+            task_count: 0,
+        }
+    }
+
+    /// Whether `deadline` has passed. If not, the aggregator wakes up then.
+    pub fn poll_deadline(&mut self, deadline: UnixMs) -> bool {
+        if self.now < deadline {
+            self.next_wakeup = self.next_wakeup.min(deadline);
+        }
+        self.now >= deadline
+    }
+
+    pub fn is_live(&self, node: NodeIndex) -> bool {
+        self.live_nodes.contains(node.to_usize())
+    }
+
+    /// Whether `piece` is a proof of a vote round whose signers alone are a quorum.
+    pub fn is_root(&self, piece: &Piece) -> bool {
+        let membership = &self.spec.membership;
+        piece.get_depth().is_some()
+            && !piece.vote.target.round.is_confirm()
+            && membership.is_quorum(membership.sum_validator_stake(&piece.signers))
+    }
+
+    pub fn send_packet(&mut self, recipient: NodeIndex, packet: Packet) {
+        self.outputs.push_back(AggregatorOutput::Send(Outgoing::to_node(recipient, packet)));
+    }
+
+    pub fn report_fault(&mut self, peer: NodeIndex) {
+        self.outputs.push_back(AggregatorOutput::PeerFault(peer));
+    }
+
+    /// Emits the task that `make_task` builds from a new task id, and returns that id.
+    pub fn start_task(&mut self, make_task: impl FnOnce(u64) -> Task) -> u64 {
+        self.task_count += 1;
+        self.outputs.push_back(AggregatorOutput::Run(make_task(self.task_count)));
+        self.task_count
+    }
+
+    pub fn start_verification(&mut self, piece: Piece) -> u64 {
+        self.counters.verification_count += 1;
+        self.start_task(|task_id| Task::Verify { task_id, piece })
+    }
+
+    /// Adds `piece` at its level to the counts that `select_counts` returns.
+    pub fn record_level(
+        &mut self,
+        piece: &Piece,
+        select_counts: impl FnOnce(&mut AggregationCounters) -> &mut LevelCounts,
+    ) {
+        let is_root = self.is_root(piece);
+        let counts = select_counts(&mut self.counters);
+        *match piece.get_depth() {
+            _ if is_root => &mut counts.roots,
+            None => &mut counts.raw_votes,
+            Some(0) => &mut counts.leaves,
+            Some(_) => &mut counts.merged_proofs,
+        } += 1;
+    }
+}

@@ -1,0 +1,205 @@
+//! A proof tree with its placement and predicted times. A plan is a hint, never a validity rule.
+//!
+//! Times are milliseconds after the round's votes are signed. Votes that no leaf contains are the
+//! *reserve*: their host broadcasts them raw if the quorum needs them.
+
+use std::{ops::Range, sync::Arc};
+
+use slotfin_types::{Bitfield, JobShape, NodeIndex, Round, Stake};
+
+use crate::{PlanReport, PositionReport, job::RootJob};
+
+/// Where an input of a position comes from.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Source {
+    /// The validators of `host` that have these `ranks` in descending order of stake.
+    Votes { host: NodeIndex, ranks: Range<usize>, stake: Stake },
+    /// The proof of the position with this index.
+    Child(usize),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct PlannedInput {
+    pub source: Source,
+    pub arrival_ms: f64,
+}
+
+/// One input of one position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    pub position_index: usize,
+    pub input_index: usize,
+}
+
+/// One job of the tree.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Position {
+    pub node: NodeIndex,
+    /// A prover that is idle during this job and backs up no other position.
+    pub backup: Option<NodeIndex>,
+    /// `None` for a top position, whose proof is broadcast.
+    pub parent: Option<Route>,
+    pub inputs: Vec<PlannedInput>,
+    pub shape: JobShape,
+    pub stake: Stake,
+    pub start_ms: f64,
+    pub end_ms: f64,
+}
+
+/// The merge of a certificate's pieces into the root proof, on the first of the plan's provers.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct RootPlan {
+    pub jobs: Vec<RootJob>,
+    pub start_ms: f64,
+    pub verified_ms: f64,
+}
+
+/// The proof tree of one round.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Plan {
+    /// Equal on all nodes that derived this plan.
+    pub(crate) id: u64,
+    pub(crate) hop_ms: u64,
+    /// Children precede their parents.
+    pub(crate) positions: Vec<Position>,
+    /// The usable provers, in ascending order of stake.
+    pub(crate) provers: Vec<NodeIndex>,
+    /// The indexes of the top positions that are predicted to make the certificate.
+    pub(crate) certificate_positions: Vec<usize>,
+    pub(crate) certificate_ms: f64,
+    pub(crate) root: Option<RootPlan>,
+}
+
+/// The trees of a slot's two rounds.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Plans {
+    /// The tree of the vote round.
+    pub vote: Arc<Plan>,
+    /// The tree of the confirm round.
+    pub confirm: Arc<Plan>,
+}
+
+impl Plans {
+    pub(crate) fn get_plan(&self, round: Round) -> &Arc<Plan> {
+        if round.is_confirm() { &self.confirm } else { &self.vote }
+    }
+}
+
+impl Plan {
+    /// The assumed time from the slot's start to signed votes, and from a certificate to signed
+    /// confirm votes: message exchanges, an fsync and the signatures.
+    pub fn get_signing_delay_ms(&self) -> u64 {
+        80 + 2 * self.hop_ms
+    }
+
+    /// The predicted number of proofs in the certificate; 0 if it consists of raw votes.
+    pub fn get_piece_count(&self) -> usize {
+        self.certificate_positions.len()
+    }
+
+    /// The smallest depth among the certificate's proofs; `None` if it consists of raw votes.
+    pub fn get_certificate_depth(&self) -> Option<u8> {
+        self.certificate_positions.iter().map(|index| self.positions[*index].shape.depth).min()
+    }
+
+    /// How long a position waits for a live input beyond its planned arrival.
+    pub(crate) fn get_input_timeout_ms(&self) -> u64 {
+        300 + 2 * self.hop_ms
+    }
+
+    pub(crate) fn get_input(&self, route: Route) -> Option<&PlannedInput> {
+        self.positions.get(route.position_index)?.inputs.get(route.input_index)
+    }
+
+    /// The provers that may take a position, best first.
+    pub(crate) fn iter_candidates(&self, position_index: usize) -> impl Iterator<Item = NodeIndex> {
+        let position = &self.positions[position_index];
+        let (last, first) = self.provers.split_at(position_index % self.provers.len());
+        [position.node].into_iter().chain(position.backup).chain(first.iter().chain(last).copied())
+    }
+
+    pub(crate) fn iter_sources(&self) -> impl Iterator<Item = (Route, &Source)> {
+        self.positions.iter().enumerate().flat_map(|(position_index, position)| {
+            position.inputs.iter().enumerate().map(move |(input_index, input)| {
+                (Route { position_index, input_index }, &input.source)
+            })
+        })
+    }
+
+    /// The node that is planned to send `source`.
+    pub(crate) fn get_sender(&self, source: &Source) -> NodeIndex {
+        match source {
+            Source::Votes { host, .. } => *host,
+            Source::Child(index) => self.positions[*index].node,
+        }
+    }
+
+    /// Whether `source` contains votes of a host that satisfies `predicate`.
+    pub(crate) fn has_host(&self, source: &Source, predicate: &impl Fn(NodeIndex) -> bool) -> bool {
+        match source {
+            Source::Votes { host, .. } => predicate(*host),
+            Source::Child(index) => self.positions[*index]
+                .inputs
+                .iter()
+                .any(|input| self.has_host(&input.source, predicate)),
+        }
+    }
+
+    /// The stake of the votes that the leaves take from `hosts`.
+    pub(crate) fn sum_planned_stake(&self, hosts: &Bitfield) -> Stake {
+        self.iter_sources()
+            .filter_map(|(_, source)| match source {
+                Source::Votes { host, stake, .. } if hosts.contains(host.to_usize()) => {
+                    Some(*stake)
+                }
+                _ => None,
+            })
+            .sum()
+    }
+
+    /// The planned end of the last job of `node`; `None` if it has no job.
+    pub(crate) fn find_last_job_end_ms(&self, node: NodeIndex) -> Option<f64> {
+        self.positions.iter().rfind(|position| position.node == node).map(|last| last.end_ms)
+    }
+
+    /// The tree, followed by the jobs that build the root proof.
+    pub fn to_report(&self) -> PlanReport {
+        let mut positions: Vec<_> = self
+            .positions
+            .iter()
+            .map(|position| PositionReport {
+                node: position.node,
+                parent: position.parent.map(|route| route.position_index),
+                is_top: position.parent.is_none(),
+                shape: position.shape,
+                start_ms: position.start_ms as u64,
+                end_ms: position.end_ms as u64,
+            })
+            .collect();
+        if let (Some(root), Some(node)) = (&self.root, self.provers.first()) {
+            let mut input_positions = self.certificate_positions.clone();
+            let mut start_ms = root.start_ms;
+            for job in &root.jobs {
+                let index = positions.len();
+                for input_index in &job.input_indexes {
+                    positions[input_positions[*input_index]].parent = Some(index);
+                }
+                input_positions.push(index);
+                positions.push(PositionReport {
+                    node: *node,
+                    parent: None,
+                    is_top: false,
+                    shape: job.shape,
+                    start_ms: start_ms as u64,
+                    end_ms: (start_ms + job.duration_ms) as u64,
+                });
+                start_ms += job.duration_ms;
+            }
+        }
+        PlanReport {
+            positions,
+            predicted_certificate_ms: self.certificate_ms as u64,
+            predicted_root_ms: self.root.as_ref().map(|root| root.verified_ms as u64),
+        }
+    }
+}

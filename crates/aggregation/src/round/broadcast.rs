@@ -1,0 +1,122 @@
+//! Sends a piece to all live nodes, and repairs losses: the origin announces the piece to every
+//! node directly, and a node that still needs it after a timeout pulls it.
+
+use std::collections::BTreeMap;
+
+use slotfin_types::{
+    Bitfield, Hash, NodeIndex, Outgoing, Packet, Piece, UnixMs, Verified, hash_parts,
+};
+
+use super::RoundState;
+use crate::{
+    AggregatorOutput,
+    context::Context,
+    message::{Announcement, Message, PieceId},
+};
+
+/// With more validators than this, raw confirm votes are shed instead of broadcast: their bytes
+/// would delay the next vote round, which finalizes the same block.
+pub(crate) const MAX_RAW_CONFIRM_VOTES: usize = 8_192;
+/// Up to this many peers, sending each its own copy is faster than a second hop.
+const MAX_DIRECT_PEERS: usize = 20;
+const RELAY_FANOUT: usize = 8;
+/// The number of nodes that may pull one piece. The others pull the certificate from those.
+const MAX_PULLS_PER_PIECE: usize = 32;
+/// The rate of a slow link (200 Mbit/s), so that a piece that is only queued is not pulled.
+const SLOW_LINK_BYTES_PER_MS: usize = 25_000;
+const MIN_PULL_TIMEOUT_MS: u64 = 150;
+const MAX_PULL_TIMEOUT_MS: u16 = 2_000;
+
+/// The number of nodes to which one node sends a piece that is broadcast to `peer_count` peers.
+pub(crate) fn choose_fanout(peer_count: usize) -> usize {
+    if peer_count <= MAX_DIRECT_PEERS { peer_count } else { RELAY_FANOUT }
+}
+
+struct PendingPull {
+    origin: NodeIndex,
+    announcement: Announcement,
+    due_time: UnixMs,
+}
+
+#[derive(Default)]
+pub(super) struct Broadcasts {
+    /// This node's broadcasts by digest, each with the nodes that pulled it.
+    sent: BTreeMap<Hash, (Packet, Bitfield)>,
+    sent_bytes: usize,
+    pending_pulls: Vec<PendingPull>,
+}
+
+impl Broadcasts {
+    pub fn add_announcement(&mut self, now: UnixMs, origin: NodeIndex, announcement: Announcement) {
+        let due_time = now + u64::from(announcement.timeout_ms.min(MAX_PULL_TIMEOUT_MS));
+        self.pending_pulls.push(PendingPull { origin, announcement, due_time });
+    }
+
+    pub fn serve_pull(&mut self, context: &mut Context, peer: NodeIndex, digest: Hash) {
+        if let Some((packet, served_peers)) = self.sent.get_mut(&digest)
+            && served_peers.len() < MAX_PULLS_PER_PIECE
+            && served_peers.insert(peer.to_usize())
+        {
+            context.send_packet(peer, packet.clone());
+        }
+    }
+}
+
+impl RoundState {
+    /// Sends `piece` to all nodes, and counts it here.
+    pub(super) fn broadcast_piece(&mut self, context: &mut Context, piece: Verified<Piece>) {
+        let membership = &context.spec.membership;
+        if self.round.is_confirm()
+            && piece.get_depth().is_none()
+            && membership.validator_count() > MAX_RAW_CONFIRM_VOTES
+            && context.config.confirm_piece_limit > 0
+        {
+            return;
+        }
+        let packet = Message::Broadcast((*piece).clone()).to_packet();
+        let digest = hash_parts(&[&packet.body]);
+        let peer_count = context.live_nodes.len() - usize::from(context.is_live(context.node));
+        let outgoing = Outgoing::to_members(
+            context.node,
+            &context.live_nodes,
+            choose_fanout(peer_count) as u32,
+            u32::from_le_bytes(std::array::from_fn(|index| digest.0[index])),
+            packet.clone(),
+        );
+        self.broadcasts.sent_bytes += packet.get_wire_bytes() * outgoing.recipients.len();
+        self.broadcasts.sent.insert(digest, (packet, Bitfield::default()));
+
+        let hop_count = if outgoing.packet.relay.is_some() { 3 } else { 1 };
+        let transfer_ms = (self.broadcasts.sent_bytes / SLOW_LINK_BYTES_PER_MS) as u64;
+        let timeout_ms = MIN_PULL_TIMEOUT_MS + hop_count * (self.plan.hop_ms + transfer_ms);
+        let announcement = Message::Announce(Announcement {
+            id: PieceId { round: self.round, digest },
+            is_root: context.is_root(&piece),
+            timeout_ms: timeout_ms.try_into().unwrap_or(u16::MAX),
+        });
+        let recipients = membership.iter_nodes().filter(|node| *node != context.node).collect();
+        for outgoing in [outgoing, Outgoing { recipients, packet: announcement.to_packet() }] {
+            if !outgoing.recipients.is_empty() {
+                context.outputs.push_back(AggregatorOutput::Send(outgoing));
+            }
+        }
+        self.tally.count_piece(context, piece);
+    }
+
+    pub(super) fn pull_missing_pieces(&mut self, context: &mut Context) {
+        self.broadcasts.pending_pulls.retain(|pull| {
+            let Announcement { id, is_root, .. } = pull.announcement;
+            let is_needed =
+                if is_root { !self.tally.has_root } else { self.certified_time.is_none() };
+            if !is_needed || self.received_digests.contains(&id.digest) {
+                return false;
+            }
+            let is_due = context.poll_deadline(pull.due_time);
+            if is_due {
+                context.counters.pull_count += 1;
+                context.send_packet(pull.origin, Message::Pull(id).to_packet());
+            }
+            !is_due
+        });
+    }
+}

@@ -1,0 +1,222 @@
+//! One node's state for one round.
+//!
+//! A piece travels up the tree as a *submission* ([`submission`]) to the node that holds the parent
+//! *position* ([`position`]). Top pieces and fallback pieces are broadcast ([`broadcast`]); each
+//! node verifies as many of them as a quorum needs ([`tally`]), and one node merges those into the
+//! root proof ([`root`]). [`quota`] bounds what a peer can cost.
+
+mod broadcast;
+mod position;
+mod quota;
+mod root;
+mod submission;
+mod tally;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use slotfin_types::{
+    Hash, Interval, NodeIndex, Pacing, Piece, Round, UnixMs, Verified, hash_parts,
+};
+
+pub(crate) use self::broadcast::{MAX_RAW_CONFIRM_VOTES, choose_fanout};
+use self::{
+    broadcast::Broadcasts, position::HeldPosition, quota::Quotas, root::RootMerge,
+    submission::Submission, tally::Tally,
+};
+use crate::{
+    Plan, Planner, TaskResult,
+    context::Context,
+    lane::Lane,
+    message::{Address, AddressedPiece, Message},
+};
+
+/// A verified input from a peer, until this node knows the plan that it is addressed by.
+struct UnroutedInput {
+    address: Address,
+    piece: Verified<Piece>,
+    arrival_time: UnixMs,
+}
+
+pub(crate) struct RoundState {
+    round: Round,
+    /// Routes this node's own votes and sets its timeouts. Held positions keep their own plans.
+    plan: Arc<Plan>,
+    vote_time: Option<UnixMs>,
+    certified_time: Option<UnixMs>,
+    /// The digests of the received packets that carry pieces.
+    received_digests: BTreeSet<Hash>,
+    /// The senders and addresses of the inputs under verification, by task id.
+    verifying_inputs: BTreeMap<u64, (NodeIndex, Address)>,
+    unrouted_inputs: Vec<UnroutedInput>,
+    /// By position index and plan id, so that children precede their parents.
+    positions: BTreeMap<(usize, u64), HeldPosition>,
+    /// The number of jobs that this node started for positions of other provers.
+    backup_job_count: usize,
+    submissions: Vec<Submission>,
+    /// Holders of top positions that had not broadcast this node's input by the cut-off time.
+    suspects: BTreeSet<NodeIndex>,
+    broadcasts: Broadcasts,
+    tally: Tally,
+    root_merge: RootMerge,
+    quotas: Quotas,
+}
+
+impl RoundState {
+    pub fn new(round: Round, plan: Arc<Plan>) -> Self {
+        Self {
+            round,
+            plan,
+            vote_time: None,
+            certified_time: None,
+            received_digests: BTreeSet::new(),
+            verifying_inputs: BTreeMap::new(),
+            unrouted_inputs: Vec::new(),
+            positions: BTreeMap::new(),
+            backup_job_count: 0,
+            submissions: Vec::new(),
+            suspects: BTreeSet::new(),
+            broadcasts: Broadcasts::default(),
+            tally: Tally::default(),
+            root_merge: RootMerge::default(),
+            quotas: Quotas::default(),
+        }
+    }
+
+    pub fn set_plan(&mut self, plan: Arc<Plan>) {
+        self.plan = plan;
+    }
+
+    pub fn has_voted(&self) -> bool {
+        self.vote_time.is_some()
+    }
+
+    pub fn get_certified_time(&self) -> Option<UnixMs> {
+        self.certified_time
+    }
+
+    /// Ends failovers and fallbacks, and cancels the jobs that have not started.
+    pub fn mark_certified(&mut self, now: UnixMs) {
+        self.certified_time.get_or_insert(now);
+        self.submissions.clear();
+        self.unrouted_inputs.clear();
+        self.positions.retain(|_, position| position.is_proving());
+    }
+
+    /// The time by which this round's jobs must end. A confirm round yields the lane to the next
+    /// slot's proposal if that is reserved, and otherwise to the next slot's votes (R12).
+    pub fn get_job_deadline(&self, context: &Context, is_next_slot_reserved: bool) -> UnixMs {
+        if self.round.is_confirm() && !is_next_slot_reserved {
+            self.get_end_time(context) + self.plan.get_signing_delay_ms()
+        } else {
+            self.get_end_time(context)
+        }
+    }
+
+    /// The end of the interval in which the round should have its certificate.
+    fn get_end_time(&self, context: &Context) -> UnixMs {
+        let interval = if self.round.is_confirm() { Interval::Confirm } else { Interval::Merge };
+        context.spec.clock.get_interval_end(self.round.to_slot(), interval)
+    }
+
+    /// The time at which the tree counts as failed if the round has no certificate (R11).
+    fn get_cutoff_time(&self, context: &Context) -> UnixMs {
+        let end_time = self.get_end_time(context);
+        let timeout_ms =
+            (1.35 * self.plan.certificate_ms) as u64 + self.plan.get_input_timeout_ms();
+        match self.vote_time {
+            Some(vote_time) if self.round.is_confirm() => vote_time + timeout_ms,
+            Some(vote_time) if context.config.pacing == Pacing::Eager => {
+                end_time.min(vote_time + timeout_ms)
+            }
+            _ => end_time,
+        }
+    }
+
+    /// Handles a well-formed `message`, decoded from `body`, that `sender` relayed from `origin`
+    /// or sent itself.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        sender: NodeIndex,
+        origin: NodeIndex,
+        message: Message,
+        body: &[u8],
+    ) {
+        if !self.quotas.admit_message(context, sender, body.len()) {
+            context.counters.refused_packet_count += 1;
+            return;
+        }
+        match message {
+            Message::Announce(announcement) => {
+                self.broadcasts.add_announcement(context.now, sender, announcement);
+            }
+            Message::Pull(id) => self.broadcasts.serve_pull(context, sender, id.digest),
+            _ if !self.received_digests.insert(hash_parts(&[body])) => {}
+            Message::Broadcast(piece) => self.tally.add_candidate(context, sender, origin, piece),
+            Message::Submit(AddressedPiece { address, piece }) => {
+                if self.certified_time.is_none()
+                    && sender == origin
+                    && self.quotas.admit_verification(context, sender, &piece)
+                {
+                    let task_id = context.start_verification(piece);
+                    self.verifying_inputs.insert(task_id, (sender, address));
+                }
+            }
+        }
+    }
+
+    pub fn is_verifying(&self, task_id: u64) -> bool {
+        self.verifying_inputs.contains_key(&task_id) || self.tally.is_verifying(task_id)
+    }
+
+    pub fn handle_verification(&mut self, context: &mut Context, result: TaskResult) {
+        let Some((sender, address)) = self.verifying_inputs.remove(&result.task_id) else {
+            return self.tally.handle_verification(context, &mut self.quotas, result);
+        };
+        match result.piece {
+            None => self.quotas.record_invalid_piece(context, sender, sender),
+            Some(_) if self.certified_time.is_some() => {}
+            Some(piece) => {
+                let arrival_time = context.now;
+                self.unrouted_inputs.push(UnroutedInput { address, piece, arrival_time });
+            }
+        }
+    }
+
+    /// Handles the end of a lane job of this round.
+    pub fn handle_proof(&mut self, context: &mut Context, result: TaskResult) {
+        if self.root_merge.is_proving(result.task_id) {
+            self.handle_root_proof(context, result.piece);
+        } else {
+            self.handle_position_proof(context, result);
+        }
+    }
+
+    /// Does the work that is due. Jobs must end by `job_deadline`.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        planner: &Planner,
+        lane: &mut Lane,
+        job_deadline: UnixMs,
+    ) {
+        self.route_inputs(context, planner);
+        self.advance_positions(context, lane, job_deadline);
+
+        let is_certified = self.certified_time.is_some();
+        let is_past_cutoff = !is_certified && context.poll_deadline(self.get_cutoff_time(context));
+        let demand = tally::Demand {
+            is_quorum_needed: !is_certified || self.is_building_root(context),
+            min_eager_depth: self.plan.get_certificate_depth().filter(|_| !is_past_cutoff),
+        };
+        self.tally.start_verifications(context, &mut self.quotas, demand);
+        if is_past_cutoff {
+            self.broadcast_uncovered_submissions(context);
+        }
+        self.pull_missing_pieces(context);
+        self.report_withholding(context);
+    }
+}

@@ -1,0 +1,214 @@
+//! The sender's side of the tree (R11). A node stays responsible for each piece that it passes up:
+//! it sends the piece again if the recipient dies, and broadcasts it if the round has no
+//! certificate at the cut-off time and no broadcast piece covers it.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use slotfin_types::{
+    Bitfield, Evidence, INTERVAL_MS, NodeIndex, Piece, UnixMs, ValidatorIndex, Verified,
+};
+
+use super::RoundState;
+use crate::{
+    BackupPolicy, Plan,
+    context::Context,
+    message::{Address, AddressedPiece, Message},
+    plan::{Route, Source},
+};
+
+/// The most reserve votes in one packet, about 1.1 MiB on the wire.
+const MAX_RESERVE_BATCH_SIZE: usize = 512;
+/// The time between fallback levels, in which the previous level is sent and verified.
+const FALLBACK_STEP_MS: u64 = 200;
+
+/// The input of a position that a piece is meant for.
+#[derive(Clone)]
+pub(super) struct Destination {
+    pub plan: Arc<Plan>,
+    pub route: Route,
+    /// Whether the position need not wait for further pieces of this input.
+    pub is_last: bool,
+}
+
+pub(super) struct Submission {
+    piece: Verified<Piece>,
+    /// `None` for reserve votes.
+    destination: Option<Destination>,
+    recipients: Vec<NodeIndex>,
+    send_time: UnixMs,
+}
+
+/// The raw votes of `signers` in `piece`; a proof cannot be split, and is returned whole. `None`
+/// if `piece` contains none of `signers`.
+fn select_signers(piece: &Verified<Piece>, signers: &Bitfield) -> Option<Verified<Piece>> {
+    let signers = Some(piece.signers.intersection(signers)).filter(|common| !common.is_empty())?;
+    let Evidence::Raw(signatures) = &piece.evidence else { return Some(piece.clone()) };
+    let selected = std::iter::zip(piece.signers.iter(), signatures)
+        .filter_map(|(signer, signature)| signers.contains(signer).then_some(*signature));
+    let evidence = Evidence::Raw(selected.collect());
+    Some(Verified::assume_verified(Piece { vote: piece.vote, signers, evidence }))
+}
+
+impl RoundState {
+    /// Sends this node's votes to their leaves, and keeps the others in reserve.
+    pub fn handle_own_votes(&mut self, context: &mut Context, votes: &Verified<Piece>) {
+        self.vote_time.get_or_insert(context.now);
+        if self.certified_time.is_some() {
+            return;
+        }
+        let membership = &context.spec.membership;
+        let mut ranked = membership.get_validators(context.node).to_vec();
+        ranked.sort_by_key(|validator| Reverse(membership.get_validator_stake(*validator)));
+        let select_votes = |validators: &[ValidatorIndex]| {
+            select_signers(votes, &validators.iter().map(|index| index.to_usize()).collect())
+        };
+        let (plan, mut planned_count) = (self.plan.clone(), 0);
+        for (route, source) in plan.iter_sources() {
+            if let Source::Votes { host, ranks, .. } = source
+                && *host == context.node
+            {
+                planned_count += ranks.len();
+                if let Some(piece) = select_votes(&ranked[ranks.clone()]) {
+                    let destination = Destination { plan: plan.clone(), route, is_last: true };
+                    self.submit_piece(context, piece, Some(destination));
+                }
+            }
+        }
+        let reserve = ranked[planned_count..].chunks(MAX_RESERVE_BATCH_SIZE);
+        for piece in reserve.filter_map(select_votes) {
+            self.submit_piece(context, piece, None);
+        }
+        self.release_needed_reserve(context);
+    }
+
+    pub(super) fn submit_piece(
+        &mut self,
+        context: &mut Context,
+        piece: Verified<Piece>,
+        destination: Option<Destination>,
+    ) {
+        let mut submission =
+            Submission { piece, destination, recipients: Vec::new(), send_time: context.now };
+        self.send_submission(context, &mut submission);
+        self.submissions.push(submission);
+    }
+
+    /// Sends `submission` to the first live candidate for its position, unless that has it.
+    fn send_submission(&mut self, context: &mut Context, submission: &mut Submission) {
+        let Some(destination) = &submission.destination else { return };
+        let Destination { plan, route, is_last } = destination;
+        let is_parallel = context.config.backups == BackupPolicy::Parallel
+            && plan.positions[route.position_index].backup.is_some();
+        let mut recipients: Vec<_> = plan
+            .iter_candidates(route.position_index)
+            .chain([context.node])
+            .filter(|node| *node == context.node || context.is_live(*node))
+            .take(1 + usize::from(is_parallel))
+            .collect();
+        recipients.dedup();
+        for recipient in recipients.iter().filter(|node| !submission.recipients.contains(node)) {
+            submission.send_time = context.now;
+            if *recipient == context.node {
+                self.add_input(context, destination, submission.piece.clone());
+            } else {
+                let address = Address {
+                    plan_id: plan.id,
+                    position_index: route.position_index as u32,
+                    input_index: route.input_index as u32,
+                    is_last: *is_last,
+                };
+                let piece = (*submission.piece).clone();
+                let message = Message::Submit(AddressedPiece { address, piece });
+                context.send_packet(*recipient, message.to_packet());
+            }
+        }
+        submission.recipients = recipients;
+    }
+
+    /// The nodes that hold this node's submissions.
+    pub fn iter_recipients(&self) -> impl Iterator<Item = NodeIndex> {
+        self.submissions.iter().flat_map(|submission| submission.recipients.iter().copied())
+    }
+
+    /// Sends the pieces whose recipient died to the next candidate.
+    pub fn handle_liveness_change(&mut self, context: &mut Context) {
+        let mut submissions = std::mem::take(&mut self.submissions);
+        for submission in &mut submissions {
+            let is_dead = |node: &NodeIndex| *node != context.node && !context.is_live(*node);
+            if submission.recipients.iter().any(is_dead)
+                && !self.tally.find_uncovered_signers(&submission.piece).is_empty()
+            {
+                context.counters.failover_count += 1;
+                self.send_submission(context, submission);
+            }
+        }
+        self.submissions = submissions;
+        self.release_needed_reserve(context);
+    }
+
+    /// Broadcasts the reserve votes if the planned votes of the live hosts are not a quorum.
+    fn release_needed_reserve(&mut self, context: &mut Context) {
+        let is_reserve = |submission: &Submission| submission.destination.is_none();
+        if self.submissions.iter().any(is_reserve)
+            && !context.spec.membership.is_quorum(self.plan.sum_planned_stake(&context.live_nodes))
+        {
+            let reserve: Vec<_> =
+                self.submissions.extract_if(.., |submission| is_reserve(submission)).collect();
+            for submission in reserve {
+                self.broadcast_fallback(context, submission.piece);
+            }
+        }
+    }
+
+    fn broadcast_fallback(&mut self, context: &mut Context, piece: Verified<Piece>) {
+        context.record_level(&piece, |counters| &mut counters.fallback_broadcasts);
+        self.broadcast_piece(context, piece);
+    }
+
+    /// Falls back one tree level at a time, so that a proof spares the bytes of its inputs.
+    pub(super) fn broadcast_uncovered_submissions(&mut self, context: &mut Context) {
+        let cutoff_time = self.get_cutoff_time(context);
+        let step_ms = FALLBACK_STEP_MS + self.plan.hop_ms;
+        let top_depth = self.plan.get_certificate_depth().unwrap_or(0);
+        self.submissions.sort_by_key(|submission| Reverse(submission.piece.get_depth()));
+        for submission in std::mem::take(&mut self.submissions) {
+            let piece = &submission.piece;
+            let parent_depth = piece.get_depth().map_or(0, |depth| depth.saturating_add(1));
+            let delay_ms = step_ms * u64::from(top_depth.saturating_sub(parent_depth));
+            if context.poll_deadline(cutoff_time + delay_ms)
+                && let Some(piece) =
+                    select_signers(piece, &self.tally.find_uncovered_signers(piece))
+            {
+                self.record_suspects(context, &submission);
+                self.broadcast_fallback(context, piece);
+            } else {
+                self.submissions.push(submission);
+            }
+        }
+    }
+
+    /// Suspects the holder of a top position that had the time to broadcast `submission`. Below
+    /// the top, the sender cannot tell which ancestor failed.
+    fn record_suspects(&mut self, context: &Context, submission: &Submission) {
+        if let Some(Destination { plan, route, .. }) = &submission.destination
+            && plan.positions[route.position_index].parent.is_none()
+            && context.now >= submission.send_time + INTERVAL_MS
+        {
+            self.suspects
+                .extend(submission.recipients.iter().filter(|node| **node != context.node));
+        }
+    }
+
+    /// Reports the suspects that are live but broadcast nothing, even one interval late.
+    pub(super) fn report_withholding(&mut self, context: &mut Context) {
+        if !self.suspects.is_empty()
+            && context.poll_deadline(self.get_end_time(context) + INTERVAL_MS)
+        {
+            for suspect in std::mem::take(&mut self.suspects) {
+                if context.is_live(suspect) && !self.tally.origins.contains(suspect.to_usize()) {
+                    context.report_fault(suspect);
+                }
+            }
+        }
+    }
+}
