@@ -1,0 +1,295 @@
+//! The tree of executed blocks above the finalized tip, and the validity rules of a block.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use slotfin_types::{
+    Block, BlockHeader, ChainSpec, Hash, MAX_EXPIRY_SLOTS, NodeIndex, PaymentId, Slot,
+};
+
+use crate::execution::{Execution, ParentState, execute_candidates};
+use crate::pool::{Candidates, PaymentPool};
+use crate::prepared::{PreparedPayment, prepare_payments};
+use crate::snapshot::Snapshot;
+use crate::state::{FinalizedState, Overlay, StateReader, StateVersion};
+
+/// A valid block whose overlay the ledger holds.
+#[derive(Clone, Debug)]
+pub struct ExecutedBlock {
+    /// The root of the header.
+    pub root: Hash,
+    /// The header and the body.
+    pub block: Arc<Block>,
+    /// The id of each payment.
+    pub ids: Arc<Vec<PaymentId>>,
+}
+
+/// Why a block was not executed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BlockError {
+    /// The ledger does not hold the block's parent.
+    #[error("parent_root is neither the finalized tip nor an imported block")]
+    UnknownParent,
+    /// The supplied payments are wrong. The block itself may be valid.
+    #[error("the payments do not match payment_count and payments_root")]
+    BodyMismatch,
+    /// No body makes this header valid.
+    #[error("invalid block: {0}")]
+    Invalid(String),
+}
+
+/// Whether [`Ledger::import_block`] verifies signatures.
+#[derive(Clone, Copy)]
+pub enum SignatureCheck<'a> {
+    /// Verifies the signatures that the pool has not already verified.
+    Verify(&'a PaymentPool),
+    /// For a block that this node validated earlier, or that a finality proof covers.
+    Skip,
+}
+
+/// The finalized state, and an overlay for each imported descendant of the finalized tip.
+pub struct Ledger {
+    spec: Arc<ChainSpec>,
+    finalized: StateReader,
+    finalized_root: Hash,
+    overlays: BTreeMap<Hash, Overlay>,
+}
+
+impl Ledger {
+    /// A ledger without unfinalized blocks.
+    pub fn new(spec: Arc<ChainSpec>, state: FinalizedState) -> Self {
+        let finalized_root = state.get_header().compute_root();
+        Self { spec, finalized: StateReader::new(state), finalized_root, overlays: BTreeMap::new() }
+    }
+
+    /// Replaces the finalized state with a later one, and drops all unfinalized blocks.
+    pub fn install_state(&mut self, state: FinalizedState) {
+        self.overlays.clear();
+        self.finalized_root = state.get_header().compute_root();
+        let previous_state = std::mem::replace(&mut *self.finalized.lock_state_mut(), state);
+        drop(previous_state);
+    }
+
+    /// A reader that follows the finalized tip.
+    pub fn get_reader(&self) -> StateReader {
+        self.finalized.clone()
+    }
+
+    /// The header of the finalized tip.
+    pub fn get_finalized_header(&self) -> BlockHeader {
+        self.finalized.get_finalized_header()
+    }
+
+    /// The state at the finalized tip. Takes constant time.
+    pub fn take_snapshot(&self) -> Snapshot {
+        Snapshot::new(self.finalized.lock_state().version.clone())
+    }
+
+    /// The state root after the finalized tip or an imported block. The result is cached.
+    pub fn compute_state_root(&self, root: &Hash) -> Option<Hash> {
+        self.get_version(root).ok().map(|version| version.compute_root())
+    }
+
+    /// Builds and imports a block from the pool's oldest batches. Returns it with its manifest.
+    pub fn build_block(
+        &mut self,
+        pool: &PaymentPool,
+        slot: Slot,
+        proposer: NodeIndex,
+        parent_root: Hash,
+    ) -> Result<(ExecutedBlock, Vec<u8>), BlockError> {
+        let parent = self.get_version(&parent_root)?;
+        let header = BlockHeader {
+            slot,
+            height: parent.header.height + 1,
+            parent_root,
+            proposer,
+            parent_state_root: parent.compute_root(),
+            ..BlockHeader::default()
+        };
+        self.check_header(&header)?;
+        let max_count = self.spec.genesis.max_block_payments as usize;
+        // R15: without finality, more payments would only grow the unfinalized chain.
+        let has_backlog = self.iter_nonempty_overlays(&parent_root).count() >= 3;
+        let mut candidates = if has_backlog { Candidates::default() } else { pool.list_batches() };
+        let execution = self.with_parent_state(&header, &parent, |state| {
+            candidates.select_oldest(max_count, |prepared| state.is_includable(slot, prepared));
+            execute_candidates(state, slot, &candidates.to_groups(), max_count)
+        });
+        let manifest = pool.create_manifest(slot, &candidates, &execution.used_groups);
+        let header = BlockHeader {
+            payment_count: execution.payments.len() as u32,
+            payments_root: execution.payments_root,
+            ..header
+        };
+        Ok((self.insert_overlay(header, execution, parent), manifest))
+    }
+
+    /// Imports a block whose manifest resolved to `candidates`.
+    pub fn import_candidates(
+        &mut self,
+        header: &BlockHeader,
+        candidates: &Candidates,
+    ) -> Result<ExecutedBlock, BlockError> {
+        let parent = self.check_header(header)?;
+        let execution = self.execute_body(header, &parent, &candidates.to_groups());
+        if !is_committed(header, &execution) {
+            return Err(BlockError::BodyMismatch);
+        }
+        Ok(self.insert_overlay(*header, execution, parent))
+    }
+
+    /// Imports a block from its full body.
+    pub fn import_block(
+        &mut self,
+        block: Arc<Block>,
+        signatures: SignatureCheck,
+    ) -> Result<ExecutedBlock, BlockError> {
+        let header = block.header;
+        let parent = self.check_header(&header)?;
+        if block.payments.len() != header.payment_count as usize {
+            return Err(BlockError::BodyMismatch);
+        }
+        let payments = prepare_payments(&self.spec.chain_id, &self.finalized, &block.payments);
+        let execution = self.execute_body(&header, &parent, &[&payments]);
+        if !is_committed(&header, &execution) || execution.outcomes != block.outcomes {
+            return Err(match block.has_committed_body() {
+                true => BlockError::Invalid(describe_violation(&block, &execution)),
+                false => BlockError::BodyMismatch,
+            });
+        }
+        if let SignatureCheck::Verify(pool) = signatures
+            && let Some(index) = pool.verify_signatures(&payments).iter().position(|valid| !valid)
+        {
+            return Err(BlockError::Invalid(format!("payments[{index}].signature is invalid")));
+        }
+        Ok(self.insert_overlay(header, execution, parent))
+    }
+
+    /// Drops an imported block, and its descendants if it has any.
+    pub fn remove_block(&mut self, root: &Hash) {
+        self.overlays.remove(root);
+        self.remove_detached_overlays();
+    }
+
+    /// Makes an imported child of the finalized tip the new tip, and drops the other forks.
+    pub fn finalize_block(&mut self, root: &Hash) -> Result<(), BlockError> {
+        let is_child = |overlay: &&Overlay| overlay.header.parent_root == self.finalized_root;
+        let overlay = self.overlays.get(root).filter(is_child).ok_or(BlockError::UnknownParent)?;
+        // The new version is derived before the write lock, and the old one dropped after it.
+        overlay.get_version();
+        let previous_version = self.finalized.lock_state_mut().apply_overlay(overlay);
+        drop(previous_version);
+        self.finalized_root = *root;
+        self.remove_block(root);
+        Ok(())
+    }
+
+    fn remove_detached_overlays(&mut self) {
+        let mut links: Vec<_> = self
+            .overlays
+            .iter()
+            .map(|(root, overlay)| (overlay.header.height, *root, overlay.header.parent_root))
+            .collect();
+        links.sort_unstable();
+        for (_, root, parent_root) in links {
+            if parent_root != self.finalized_root && !self.overlays.contains_key(&parent_root) {
+                self.overlays.remove(&root);
+            }
+        }
+    }
+
+    fn get_version(&self, root: &Hash) -> Result<Arc<StateVersion>, BlockError> {
+        if *root == self.finalized_root {
+            return Ok(self.finalized.lock_state().version.clone());
+        }
+        let overlay = self.overlays.get(root).ok_or(BlockError::UnknownParent)?;
+        Ok(overlay.get_version().clone())
+    }
+
+    /// Checks the rules that need no body. Returns the parent's state.
+    fn check_header(&self, header: &BlockHeader) -> Result<Arc<StateVersion>, BlockError> {
+        let parent = self.get_version(&header.parent_root)?;
+        let BlockHeader { slot, height, payment_count, parent_state_root, .. } = *header;
+        let max_count = self.spec.genesis.max_block_payments;
+        Err(BlockError::Invalid(if slot <= parent.header.slot {
+            format!("slot is {slot}, expected more than the parent's {}", parent.header.slot)
+        } else if height != parent.header.height + 1 {
+            format!("height is {height}, expected {}", parent.header.height + 1)
+        } else if payment_count > max_count {
+            format!("payment_count is {payment_count}, expected at most {max_count}")
+        } else if parent_state_root != parent.compute_root() {
+            format!("parent_state_root is {parent_state_root}, expected {}", parent.compute_root())
+        } else {
+            return Ok(parent);
+        }))
+    }
+
+    /// The overlays with payments among `root` and its ancestors.
+    fn iter_nonempty_overlays(&self, root: &Hash) -> impl Iterator<Item = &Overlay> {
+        let get_parent = |overlay: &&Overlay| self.overlays.get(&overlay.header.parent_root);
+        std::iter::successors(self.overlays.get(root), get_parent)
+            .filter(|overlay| overlay.header.payment_count > 0)
+    }
+
+    fn with_parent_state<T>(
+        &self,
+        header: &BlockHeader,
+        version: &StateVersion,
+        action: impl FnOnce(&ParentState) -> T,
+    ) -> T {
+        // Only the ledger writes the state, so holding the read lock delays no other thread.
+        let finalized = self.finalized.lock_state();
+        let overlays = self.iter_nonempty_overlays(&header.parent_root).collect();
+        action(&ParentState { version, finalized: &finalized, overlays })
+    }
+
+    fn execute_body(
+        &self,
+        header: &BlockHeader,
+        parent: &StateVersion,
+        groups: &[&[PreparedPayment]],
+    ) -> Execution {
+        self.with_parent_state(header, parent, |state| {
+            execute_candidates(state, header.slot, groups, header.payment_count as usize)
+        })
+    }
+
+    fn insert_overlay(
+        &mut self,
+        header: BlockHeader,
+        execution: Execution,
+        parent: Arc<StateVersion>,
+    ) -> ExecutedBlock {
+        let Execution { payments, outcomes, effects, .. } = execution;
+        let (root, ids) = (header.compute_root(), effects.ids.clone());
+        self.overlays.entry(root).or_insert_with(|| Overlay::new(header, effects, parent));
+        ExecutedBlock { root, block: Arc::new(Block { header, payments, outcomes }), ids }
+    }
+}
+
+fn is_committed(header: &BlockHeader, execution: &Execution) -> bool {
+    execution.payments.len() == header.payment_count as usize
+        && execution.payments_root == header.payments_root
+}
+
+/// Names the first payment that `execution` skipped, or else the first wrong outcome.
+fn describe_violation(block: &Block, execution: &Execution) -> String {
+    fn count_equal<T: PartialEq>(left: &[T], right: &[T]) -> usize {
+        left.iter().zip(right).take_while(|(left, right)| left == right).count()
+    }
+    let (index, slot) = (count_equal(&block.payments, &execution.payments), block.header.slot);
+    match block.payments.get(index) {
+        Some(payment) if payment.amount == 0 => format!("payments[{index}].amount is 0"),
+        Some(payment) if !payment.is_includable_at(slot) => format!(
+            "payments[{index}].expiry_slot is {}, expected {slot} to {}",
+            payment.expiry_slot,
+            slot + MAX_EXPIRY_SLOTS
+        ),
+        Some(_) => format!("payments[{index}] repeats an id of this block or of an ancestor"),
+        None => format!(
+            "outcomes[{}] is not the result of execution",
+            count_equal(&block.outcomes, &execution.outcomes)
+        ),
+    }
+}

@@ -1,0 +1,77 @@
+//! The answers to a submission.
+
+use slotfin_types::{PaymentId, Slot};
+
+/// Identifies a submitter, such as a hash of its IP address, for fairness under overload.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+/// A payment that this node holds, or that a finalized block holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Admission {
+    /// The payment's id.
+    pub id: PaymentId,
+    /// Whether a finalized block holds the id. Otherwise the payment is pending.
+    pub is_included: bool,
+}
+
+/// Why a submission had no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant")]
+pub enum Refusal {
+    #[error("signature is not valid for this sender, these fields and this chain_id")]
+    BadSignature,
+    #[error("amount is 0, expected at least 1")]
+    ZeroAmount,
+    #[error("amount {amount} exceeds the sender's finalized balance of {balance}")]
+    InsufficientFunds { amount: u64, balance: u64 },
+    #[error("expiry_slot {expiry_slot} is before the current slot {current_slot}")]
+    Expired { expiry_slot: Slot, current_slot: Slot },
+    #[error("expiry_slot is {expiry_slot}, expected at most {max_expiry_slot}")]
+    ExpiryTooFar { expiry_slot: Slot, max_expiry_slot: Slot },
+    #[error("overloaded: {0}")]
+    Overloaded(#[from] Overload),
+    #[error("no finality: {0}")]
+    NoFinality(#[from] FinalityLoss),
+}
+
+impl Refusal {
+    /// The error code of the HTTP API.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::BadSignature => "bad_signature",
+            Self::ZeroAmount => "malformed",
+            Self::InsufficientFunds { .. } => "insufficient_funds",
+            Self::Expired { .. } => "expired",
+            Self::ExpiryTooFar { .. } => "expiry_too_far",
+            Self::Overloaded(_) => "overloaded",
+            Self::NoFinality(_) => "no_finality",
+        }
+    }
+}
+
+/// The limit that a submission exceeded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant")]
+pub enum Overload {
+    #[error("the next block is full, and this sender has used its share")]
+    SenderShare,
+    #[error("the next block is full, and this client has used its share")]
+    ClientShare,
+    #[error("the backlog cannot be finalized within two slots")]
+    Backlog,
+    #[error("this node's submission queue is full")]
+    Queue,
+}
+
+/// Why this node does not expect a new payment to be finalized soon.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant")]
+pub enum FinalityLoss {
+    #[error("this node reaches less than two thirds of stake")]
+    NoQuorum,
+    #[error(
+        "the finalized checkpoint is at slot {checkpoint_slot}, the clock at slot {current_slot}"
+    )]
+    Lag { checkpoint_slot: Slot, current_slot: Slot },
+}

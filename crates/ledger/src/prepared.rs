@@ -1,0 +1,51 @@
+//! The work on a payment that does not depend on its block. It is done on arrival, so that
+//! building and validating a block hashes no payment and looks up almost no account key.
+
+use slotfin_types::{Hash, Outcome, Payment, PaymentId};
+
+use crate::state::{AccountIndex, StateReader};
+
+/// The number of payments handled for each acquisition of a shared lock.
+pub(crate) const PAYMENTS_PER_LOCK: usize = 2_048;
+
+#[derive(Clone, Copy)]
+pub(crate) struct PreparedPayment {
+    pub payment: Payment,
+    pub id: PaymentId,
+    /// The Merkle leaf for [`Outcome::Paid`].
+    pub paid_leaf: Hash,
+    /// `None` if the account was not finalized on arrival. A finalized index never changes.
+    pub sender: Option<AccountIndex>,
+    pub recipient: Option<AccountIndex>,
+}
+
+impl PreparedPayment {
+    /// A payment without account indexes; see [`resolve_accounts`].
+    pub fn new(payment: Payment, id: PaymentId) -> Self {
+        let paid_leaf = payment.compute_leaf(Outcome::Paid);
+        Self { payment, id, paid_leaf, sender: None, recipient: None }
+    }
+}
+
+pub(crate) fn resolve_accounts(state: &StateReader, payments: &mut [PreparedPayment]) {
+    for chunk in payments.chunks_mut(PAYMENTS_PER_LOCK) {
+        let state = state.lock_state();
+        for prepared in chunk {
+            prepared.sender = state.find_account(&prepared.payment.sender);
+            prepared.recipient = state.find_account(&prepared.payment.recipient);
+        }
+    }
+}
+
+pub(crate) fn prepare_payments(
+    chain_id: &Hash,
+    state: &StateReader,
+    payments: &[Payment],
+) -> Vec<PreparedPayment> {
+    let mut prepared: Vec<_> = payments
+        .iter()
+        .map(|payment| PreparedPayment::new(*payment, payment.compute_id(chain_id)))
+        .collect();
+    resolve_accounts(state, &mut prepared);
+    prepared
+}

@@ -1,0 +1,60 @@
+//! The state at one finalized block as a list of chunks, for the disk and for syncing peers.
+
+mod loader;
+mod summary;
+
+use std::sync::{Arc, OnceLock};
+
+use slotfin_types::{BlockHeader, Hash};
+use ssz::Encode as _;
+
+pub use loader::{SnapshotError, SnapshotLoader};
+pub(crate) use summary::StateSummary;
+
+use crate::state::StateVersion;
+use summary::Chunk;
+
+/// An immutable view of a finalized state. It shares memory with the ledger, and any thread may
+/// encode it. Holding it retains only the balances and ids that the ledger has since replaced.
+#[derive(Clone)]
+pub struct Snapshot {
+    version: Arc<StateVersion>,
+    chunks: Arc<OnceLock<Vec<Chunk>>>,
+}
+
+impl Snapshot {
+    pub(crate) fn new(version: Arc<StateVersion>) -> Self {
+        Self { version, chunks: Arc::default() }
+    }
+
+    /// The header of the last block in this state.
+    pub fn get_header(&self) -> BlockHeader {
+        self.version.header
+    }
+
+    /// The `parent_state_root` of that block's children.
+    pub fn compute_state_root(&self) -> Hash {
+        self.version.compute_root()
+    }
+
+    /// The number of chunks, at least 1.
+    pub fn get_chunk_count(&self) -> u32 {
+        self.list_chunks().len() as u32
+    }
+
+    /// A chunk of at most about 1 MiB. Chunk 0 is the summary, which hashes to the state root.
+    pub fn encode_chunk(&self, index: u32) -> Option<Vec<u8>> {
+        Some(match self.list_chunks().get(index as usize)? {
+            Chunk::Summary => StateSummary::new(&self.version).as_ssz_bytes(),
+            Chunk::Accounts(page) => self.version.accounts.pages[*page].encode_records(),
+            Chunk::Ids(range) => {
+                let segments = self.version.id_segments[range.clone()].iter();
+                segments.map(|segment| segment.ids.as_flattened()).collect::<Vec<_>>().concat()
+            }
+        })
+    }
+
+    fn list_chunks(&self) -> &[Chunk] {
+        self.chunks.get_or_init(|| StateSummary::new(&self.version).list_chunks())
+    }
+}

@@ -1,0 +1,100 @@
+//! One version of all accounts, in order of creation. A clone shares all pages.
+
+use std::sync::{Arc, OnceLock};
+
+use slotfin_types::{AccountKey, Hash, hash_parts};
+
+use super::balance_tree::{BalancePage, Subtree as _, group_changes};
+
+/// An account's position in order of creation: the accounts file first, then new recipients.
+pub(crate) type AccountIndex = u32;
+
+/// The number of accounts in a page, which is also a snapshot chunk.
+pub(crate) const PAGE_ACCOUNTS: usize = BalancePage::CAPACITY;
+/// The size of a key (32 bytes) with its balance (u64 LE).
+pub(crate) const RECORD_BYTES: usize = 40;
+
+#[derive(Clone, Default)]
+struct KeyPage {
+    keys: Vec<[u8; 32]>,
+    hash: OnceLock<Hash>,
+}
+
+/// Keys never change, so they are hashed apart from the balances.
+#[derive(Clone, Default)]
+pub(crate) struct AccountPage {
+    keys: Arc<KeyPage>,
+    balances: Arc<BalancePage>,
+}
+
+impl AccountPage {
+    /// `records` has at most [`PAGE_ACCOUNTS`] elements.
+    pub fn from_records(records: &[[u8; RECORD_BYTES]]) -> Self {
+        let keys = records.iter().map(|record| std::array::from_fn(|index| record[index]));
+        let changes: Vec<_> = (0..).zip(records.iter().map(read_balance)).collect();
+        let mut balances = BalancePage::default();
+        balances.set_balances(&changes);
+        let keys = KeyPage { keys: keys.collect(), hash: OnceLock::new() };
+        Self { keys: Arc::new(keys), balances: Arc::new(balances) }
+    }
+
+    pub fn encode_records(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(self.get_keys().len() * RECORD_BYTES);
+        for (offset, key) in self.get_keys().iter().enumerate() {
+            bytes.extend_from_slice(key);
+            bytes.extend_from_slice(&self.balances.get_balance(offset).to_le_bytes());
+        }
+        bytes
+    }
+
+    pub fn get_keys(&self) -> &[[u8; 32]] {
+        &self.keys.keys
+    }
+
+    pub fn compute_hash(&self) -> Hash {
+        let keys = self.keys.hash.get_or_init(|| hash_parts(&[self.get_keys().as_flattened()]));
+        hash_parts(&[&keys.0, &self.balances.compute_hash().0])
+    }
+}
+
+pub(super) fn read_balance(record: &[u8; RECORD_BYTES]) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| record[32 + index]))
+}
+
+/// All pages but the last are full.
+#[derive(Clone, Default)]
+pub(crate) struct Accounts {
+    pub pages: Vec<AccountPage>,
+}
+
+impl Accounts {
+    pub fn get_count(&self) -> usize {
+        let Some((last, full_pages)) = self.pages.split_last() else { return 0 };
+        full_pages.len() * PAGE_ACCOUNTS + last.get_keys().len()
+    }
+
+    pub fn get_key(&self, account: AccountIndex) -> &[u8; 32] {
+        &self.pages[account as usize / PAGE_ACCOUNTS].get_keys()[account as usize % PAGE_ACCOUNTS]
+    }
+
+    /// 0 for an account that this version does not have.
+    pub fn get_balance(&self, account: AccountIndex) -> u64 {
+        let page = self.pages.get(account as usize / PAGE_ACCOUNTS);
+        page.map_or(0, |page| page.balances.get_balance(account as usize))
+    }
+
+    /// Appends `new_keys`, then applies `changes`, which are sorted and cover every new account.
+    pub fn apply_changes(&mut self, new_keys: &[AccountKey], changes: &[(AccountIndex, u64)]) {
+        for key in new_keys {
+            let page_index = self.get_count() / PAGE_ACCOUNTS;
+            self.pages.resize_with(page_index + 1, AccountPage::default);
+            let page = Arc::make_mut(&mut self.pages[page_index].keys);
+            page.keys.push(key.0);
+            page.hash.take();
+        }
+        for group in group_changes(changes, PAGE_ACCOUNTS) {
+            let page = &mut self.pages[group[0].0 as usize / PAGE_ACCOUNTS];
+            Arc::make_mut(&mut page.balances).set_balances(group);
+        }
+    }
+}

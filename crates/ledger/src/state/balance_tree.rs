@@ -1,0 +1,102 @@
+//! The balances of one page of accounts, as a persistent Merkle tree. Versions share unchanged
+//! subtrees, and a hash is computed on first use, so only changed paths are copied and rehashed.
+
+use std::sync::{Arc, OnceLock};
+
+use slotfin_types::{Hash, hash_parts};
+
+const LEAF_BALANCES: usize = 64;
+const BRANCH_CHILDREN: usize = 16;
+
+pub(super) type BalancePage = Branch<Branch<Leaf>>;
+
+/// A tree of fixed depth over `CAPACITY` balances. Offsets are taken modulo `CAPACITY`.
+pub(super) trait Subtree: Clone + Default {
+    const CAPACITY: usize;
+
+    fn get_balance(&self, offset: usize) -> u64;
+
+    /// `changes` are pairs of an offset and a balance, sorted by offset.
+    fn set_balances(&mut self, changes: &[(u32, u64)]);
+
+    fn compute_hash(&self) -> Hash;
+}
+
+#[derive(Clone)]
+pub(super) struct Leaf {
+    balances: [[u8; 8]; LEAF_BALANCES],
+    hash: OnceLock<Hash>,
+}
+
+impl Default for Leaf {
+    fn default() -> Self {
+        Self { balances: [[0; 8]; LEAF_BALANCES], hash: OnceLock::new() }
+    }
+}
+
+impl Subtree for Leaf {
+    const CAPACITY: usize = LEAF_BALANCES;
+
+    fn get_balance(&self, offset: usize) -> u64 {
+        u64::from_le_bytes(self.balances[offset % LEAF_BALANCES])
+    }
+
+    fn set_balances(&mut self, changes: &[(u32, u64)]) {
+        self.hash.take();
+        for (offset, balance) in changes {
+            self.balances[*offset as usize % LEAF_BALANCES] = balance.to_le_bytes();
+        }
+    }
+
+    fn compute_hash(&self) -> Hash {
+        *self.hash.get_or_init(|| hash_parts(&[self.balances.as_flattened()]))
+    }
+}
+
+/// A child exists once it has an account. An absent child has an all-zero hash.
+#[derive(Clone, Default)]
+pub(super) struct Branch<Child> {
+    children: [Option<Arc<Child>>; BRANCH_CHILDREN],
+    hash: OnceLock<Hash>,
+}
+
+impl<Child: Subtree> Branch<Child> {
+    fn get_child_index(offset: usize) -> usize {
+        offset / Child::CAPACITY % BRANCH_CHILDREN
+    }
+}
+
+impl<Child: Subtree> Subtree for Branch<Child> {
+    const CAPACITY: usize = Child::CAPACITY * BRANCH_CHILDREN;
+
+    fn get_balance(&self, offset: usize) -> u64 {
+        let child = self.children[Self::get_child_index(offset)].as_ref();
+        child.map_or(0, |child| child.get_balance(offset))
+    }
+
+    fn set_balances(&mut self, changes: &[(u32, u64)]) {
+        self.hash.take();
+        for group in group_changes(changes, Child::CAPACITY) {
+            let child = &mut self.children[Self::get_child_index(group[0].0 as usize)];
+            Arc::make_mut(child.get_or_insert_default()).set_balances(group);
+        }
+    }
+
+    fn compute_hash(&self) -> Hash {
+        *self.hash.get_or_init(|| {
+            let hashes = self
+                .children
+                .each_ref()
+                .map(|child| child.as_ref().map_or([0; 32], |child| child.compute_hash().0));
+            hash_parts(&[hashes.as_flattened()])
+        })
+    }
+}
+
+/// Splits sorted `changes` into non-empty groups, one for each subtree of `capacity` balances.
+pub(super) fn group_changes(
+    changes: &[(u32, u64)],
+    capacity: usize,
+) -> impl Iterator<Item = &[(u32, u64)]> {
+    changes.chunk_by(move |left, right| left.0 as usize / capacity == right.0 as usize / capacity)
+}

@@ -1,0 +1,86 @@
+//! Reads the accounts file into the state at height 0, one page at a time.
+
+use std::io::{self, Read};
+
+use sha2::{Digest as _, Sha256};
+use slotfin_types::{AccountKey, ChainSpec, Hash};
+
+use super::accounts::read_balance;
+use super::{
+    AccountIndex, AccountPage, Accounts, FinalizedState, Indexes, PAGE_ACCOUNTS, RECORD_BYTES,
+    StateVersion,
+};
+use crate::Seed;
+
+/// An accounts file that cannot start the chain. Records are counted from 0.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant")]
+pub enum AccountsError {
+    #[error("cannot read the accounts file: {0}")]
+    Io(#[from] io::Error),
+    #[error(
+        "the accounts file has {byte_count} bytes, but genesis has account_count {account_count} \
+         and a record has {RECORD_BYTES} bytes"
+    )]
+    WrongLength { byte_count: u64, account_count: u64 },
+    #[error("the accounts file has the hash {actual}, but genesis has accounts_hash {expected}")]
+    WrongHash { actual: Hash, expected: Hash },
+    #[error("record {record} of the accounts file repeats the key {key} of record {first_record}")]
+    DuplicateKey { record: u32, first_record: u32, key: AccountKey },
+    #[error("the balances of the accounts file sum to {total}, expected at most {}", u64::MAX)]
+    SupplyOverflow { total: u128 },
+}
+
+impl FinalizedState {
+    /// The state at height 0. `accounts_file` holds the records that `spec` commits to.
+    pub fn from_genesis(
+        spec: &ChainSpec,
+        accounts_file: impl Read,
+        seed: Seed,
+    ) -> Result<Self, AccountsError> {
+        let accounts = read_accounts(spec, accounts_file)?;
+        let mut indexes = Indexes::new(&seed, accounts.get_count());
+        for record in 0..accounts.get_count() as AccountIndex {
+            let key = AccountKey(*accounts.get_key(record));
+            if let Some(first_record) = indexes.find_account(&accounts, &key) {
+                return Err(AccountsError::DuplicateKey { record, first_record, key });
+            }
+            indexes.insert_account(&key.0, record);
+        }
+        let version = StateVersion::new(spec.genesis_header, accounts, Vec::new());
+        // Hashing all accounts now keeps it out of the first block's propose interval.
+        version.compute_root();
+        Ok(Self { version, indexes })
+    }
+}
+
+fn read_accounts(spec: &ChainSpec, mut file: impl Read) -> Result<Accounts, AccountsError> {
+    let account_count = spec.genesis.account_count;
+    let expected_bytes = account_count.saturating_mul(RECORD_BYTES as u64);
+    let (mut accounts, mut hasher, mut bytes) = (Accounts::default(), Sha256::new(), Vec::new());
+    let (mut byte_count, mut total) = (0u64, 0u128);
+    loop {
+        bytes.clear();
+        let page_bytes = (expected_bytes - byte_count).min((PAGE_ACCOUNTS * RECORD_BYTES) as u64);
+        if file.by_ref().take(page_bytes).read_to_end(&mut bytes)? == 0 {
+            break;
+        }
+        byte_count += bytes.len() as u64;
+        hasher.update(&bytes);
+        let records = bytes.as_chunks().0;
+        total += records.iter().map(|record| u128::from(read_balance(record))).sum::<u128>();
+        accounts.pages.push(AccountPage::from_records(records));
+    }
+    byte_count += io::copy(&mut file, &mut io::sink())?;
+    if byte_count != expected_bytes {
+        return Err(AccountsError::WrongLength { byte_count, account_count });
+    }
+    let (actual, expected) = (Hash(hasher.finalize().into()), spec.genesis.accounts_hash);
+    if actual != expected {
+        return Err(AccountsError::WrongHash { actual, expected });
+    }
+    if total > u128::from(u64::MAX) {
+        return Err(AccountsError::SupplyOverflow { total });
+    }
+    Ok(accounts)
+}
