@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use slotfin_crypto::{KeyError, Prover, StandInProver, ValidatorKeys, get_thread_cpu_time};
 use slotfin_types::{
     BlockHeader, BlsSignature, Certificate, ChainSpec, Evidence, NodeIndex, Piece, Proof, Proposal,
-    ProverProfile, Roster, Round,
+    ProverProfile, Roster, Round, Verified,
 };
 use support::{Network, VOTE};
 
