@@ -4,9 +4,10 @@ use serde::Serialize;
 use slotfin_types::{
     BlockHeader, Checkpoint, NodeIndex, Piece, Round, SignedProposal, Slot, Stake,
 };
+use utoipa::ToSchema;
 
 /// Whether the node answers data requests, or why not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SyncState {
     /// It waits for fresh statuses from more than two thirds of stake (R7).
@@ -18,7 +19,7 @@ pub enum SyncState {
 }
 
 /// Why the node signs nothing at present.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SigningBlocker {
     /// It hosts no validators.
@@ -32,7 +33,7 @@ pub enum SigningBlocker {
 }
 
 /// The replica's current state. Cheap to produce.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub struct ReplicaStatus {
     /// Readiness.
     pub sync_state: SyncState,
@@ -53,7 +54,7 @@ pub struct ReplicaStatus {
 }
 
 /// The least merged kind of piece in a certificate: its fallback level (R11).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum CertificateLevel {
     /// It needs raw votes.
@@ -65,7 +66,7 @@ pub enum CertificateLevel {
 }
 
 /// What this node saw of one slot. Times are milliseconds after the slot's start.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct SlotRecord {
     /// The slot.
     pub slot: Slot,
@@ -94,7 +95,7 @@ pub struct SlotRecord {
 }
 
 /// What this node knows of a peer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub struct PeerReport {
     /// The peer.
     pub node: NodeIndex,

@@ -8,7 +8,7 @@ pub const PROOF_BYTES: usize = 230 * 1024;
 pub const RAW_VOTE_BYTES: usize = 2_264;
 
 /// The quantities that determine the cost of a proving job.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, utoipa::ToSchema)]
 pub struct JobShape {
     /// Raw votes among the inputs.
     pub raw_votes: usize,
