@@ -45,6 +45,7 @@ impl From<&Record> for Equivocation {
 pub(crate) struct EvidenceStore {
     equivocations: Arc<Vec<Equivocation>>,
     byte_count: usize,
+    merged_count: usize,
     /// Carries at most `MAX_EQUIVOCATIONS` records in the life of the process.
     new_records: Sender<Record>,
 }
@@ -63,12 +64,12 @@ impl EvidenceStore {
                 file.save_value(&records)?;
             }
         });
-        Ok(Self { equivocations, byte_count, new_records })
+        Ok(Self { equivocations, byte_count, merged_count: 0, new_records })
     }
 
-    /// Stores the new items among `found`, and returns all that are stored.
+    /// Stores the new items of the append-only list `found`, and returns all that are stored.
     pub fn merge_equivocations(&mut self, found: &[Equivocation]) -> Arc<Vec<Equivocation>> {
-        for equivocation in found {
+        for equivocation in found.iter().skip(std::mem::replace(&mut self.merged_count, found.len())) {
             if self.equivocations.len() < MAX_EQUIVOCATIONS
                 && self.byte_count < MAX_EVIDENCE_BYTES
                 && !self.equivocations.contains(equivocation)
@@ -77,7 +78,6 @@ impl EvidenceStore {
                 self.byte_count += record.ssz_bytes_len();
                 self.new_records.send(record).ok();
                 Arc::make_mut(&mut self.equivocations).push(equivocation.clone());
-                tracing::warn!("found an equivocation; see /v1/evidence");
             }
         }
         self.equivocations.clone()

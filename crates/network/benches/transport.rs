@@ -1,0 +1,133 @@
+//! Measures the transport over loopback on Linux: memory and idle CPU with 250 peers, throughput,
+//! round trips, the accuracy of the upload cap, and the time from a heal to the first packet.
+
+#![allow(clippy::unwrap_used, reason = "a failed step fails the benchmark")]
+
+#[allow(dead_code, reason = "the tests use the rest")]
+#[path = "../tests/transport/harness.rs"]
+mod harness;
+
+use std::{
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use harness::{TestNode, make_packet, make_spec, start_mesh, wait_until};
+use slotfin_network::{CONNECTIONS_PER_PEER, LinkFault, NetworkFaults};
+use slotfin_types::{NodeIndex, PROOF_BYTES, Packet, Topic};
+
+fn read_process_field(file_name: &str, index: usize) -> f64 {
+    let text = std::fs::read_to_string(format!("/proc/self/{file_name}")).unwrap();
+    text.split(' ').nth(index).unwrap().parse().unwrap()
+}
+
+fn read_resident_kib() -> f64 {
+    4.0 * read_process_field("statm", 1)
+}
+
+fn read_cpu_seconds() -> f64 {
+    (read_process_field("stat", 13) + read_process_field("stat", 14)) / 100.0
+}
+
+/// Both ends of each connection are in this process, so the totals are halved.
+fn measure_many_peers() {
+    const PEER_COUNT: usize = 250;
+    let spec = make_spec(PEER_COUNT + 1);
+    let peers: Vec<_> = (0..PEER_COUNT).map(|node| TestNode::start_node(&spec, node, [])).collect();
+    sleep(Duration::from_secs(1));
+    let (resident_kib, start) = (read_resident_kib(), Instant::now());
+    let node = TestNode::start_node(&spec, PEER_COUNT, &peers);
+    let connection_count = (CONNECTIONS_PER_PEER * PEER_COUNT) as u64;
+    wait_until(|| node.network.get_statistics().connections_opened >= connection_count);
+    println!("connect to {PEER_COUNT} peers: {:.0?}", start.elapsed());
+    for (index, peer) in (0..).zip(&peers) {
+        for topic in [Topic::Pieces, Topic::Payments, Topic::Sync] {
+            node.send_packet(index, &make_packet(topic, 0, PROOF_BYTES));
+            peer.receive_packet(topic);
+        }
+    }
+    let kib_per_peer = (read_resident_kib() - resident_kib) / 2.0 / PEER_COUNT as f64;
+    let cpu_seconds = read_cpu_seconds();
+    sleep(Duration::from_secs(8));
+    let idle_cores = (read_cpu_seconds() - cpu_seconds) / 2.0 / 8.0;
+    println!("memory: {kib_per_peer:.0} KiB for each peer; idle: {idle_cores:.4} cores");
+}
+
+fn measure_throughput(name: &str, packet: &Packet, batch_size: usize, upload_mbit_s: Option<f64>) {
+    let nodes = start_mesh(2);
+    nodes[0].network.set_faults(&NetworkFaults { upload_mbit_s, ..NetworkFaults::default() });
+    let (cpu_seconds, start, mut packet_count) = (read_cpu_seconds(), Instant::now(), 0);
+    while start.elapsed() < Duration::from_secs(2) {
+        (0..batch_size).for_each(|_| nodes[0].send_packet(1, packet));
+        packet_count +=
+            (0..batch_size).filter(|_| nodes[1].receive_packet(packet.topic) == *packet).count();
+    }
+    let mbit_s =
+        (packet_count * packet.get_wire_bytes()) as f64 * 8e-6 / start.elapsed().as_secs_f64();
+    let cpu_us = (read_cpu_seconds() - cpu_seconds) * 1e6 / packet_count as f64;
+    println!("{name}: {mbit_s:.0} Mbit/s, {cpu_us:.1} us of CPU for each packet, both ends");
+}
+
+fn measure_round_trips() {
+    let (nodes, packet) = (start_mesh(2), make_packet(Topic::Control, 0, 100));
+    let measure_round_trip = |_| {
+        let start = Instant::now();
+        for (sender, recipient) in [(0, 1), (1, 0)] {
+            nodes[sender].send_packet(recipient, &packet);
+            nodes[recipient as usize].receive_packet(Topic::Control);
+        }
+        start.elapsed()
+    };
+    let mut times: Vec<_> = (0..900).map(measure_round_trip).collect();
+    times.sort();
+    println!("round trip: p50 {:.0?}, p99 {:.0?}", times[450], times[891]);
+}
+
+fn measure_heal(delay_ms: u64, outage: Duration) {
+    let nodes = start_mesh(2);
+    let set_blocked = |blocked| {
+        for (node, peer) in nodes.iter().zip([NodeIndex(1), NodeIndex(0)]) {
+            node.set_link_fault(LinkFault { peer, blocked, delay_ms, ..LinkFault::default() });
+        }
+    };
+    let send_packets = || {
+        for topic in [Topic::Control, Topic::Pieces] {
+            nodes[0].send_packet(1, &make_packet(topic, 0, 100));
+        }
+    };
+    set_blocked(true);
+    let start = Instant::now();
+    wait_until(|| {
+        send_packets();
+        start.elapsed() > outage
+    });
+    set_blocked(false);
+    let heal = Instant::now();
+    wait_until(|| {
+        send_packets();
+        !nodes[1].inboxes.consensus.is_empty()
+    });
+    println!(
+        "first piece after {outage:?} of partition, {delay_ms} ms each way: {:.0?}",
+        heal.elapsed()
+    );
+}
+
+fn main() {
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    measure_many_peers();
+    let proof = make_packet(Topic::Pieces, 0, 700).pad_to(PROOF_BYTES);
+    measure_throughput("proofs", &proof, 64, None);
+    measure_throughput("proofs under a cap of 1,000 Mbit/s", &proof, 64, Some(1_000.0));
+    measure_throughput(
+        "256-byte packets, batched",
+        &make_packet(Topic::Payments, 0, 256),
+        1_000,
+        None,
+    );
+    measure_throughput("256-byte packets, singly", &make_packet(Topic::Payments, 0, 256), 1, None);
+    measure_round_trips();
+    for (delay_ms, outage_s) in [(0, 1), (0, 3), (0, 12), (100, 12)] {
+        measure_heal(delay_ms, Duration::from_secs(outage_s));
+    }
+}

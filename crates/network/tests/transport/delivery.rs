@@ -1,0 +1,138 @@
+//! What arrives, in which order, and what is dropped.
+
+use std::sync::atomic::Ordering;
+
+use slotfin_network::{LinkFault, NetworkFaults};
+use slotfin_types::{NodeIndex, Outgoing, PROOF_BYTES, Packet, SLOT_MS, Topic};
+
+use crate::harness::{make_packet, receive_item, start_mesh, wait_until};
+
+#[test]
+fn each_topic_arrives_intact_in_both_directions() {
+    let nodes = start_mesh(2);
+    let topics = [
+        Topic::Control,
+        Topic::PieceControl,
+        Topic::Pieces,
+        Topic::Certificates,
+        Topic::Payments,
+        Topic::Blocks,
+        Topic::Sync,
+    ];
+    let packets = topics
+        .into_iter()
+        .flat_map(|topic| [0, 1, 100_000].map(|size| make_packet(topic, 7, size)));
+    for packet in packets.chain([make_packet(Topic::Sync, 0, Packet::MAX_BODY_BYTES)]) {
+        for (sender, recipient) in [(0, 1), (1, 0)] {
+            nodes[sender].send_packet(recipient, &packet);
+            assert_eq!(nodes[recipient as usize].receive_packet(packet.topic), packet);
+        }
+    }
+}
+
+#[test]
+fn padding_crosses_the_socket() {
+    let nodes = start_mesh(2);
+    let packet = make_packet(Topic::Pieces, 0, 100).pad_to(PROOF_BYTES);
+    nodes[0].send_packet(1, &packet);
+    assert_eq!(nodes[1].receive_packet(Topic::Pieces), packet);
+    assert!(nodes[0].network.get_statistics().sent_bytes > PROOF_BYTES as u64);
+    assert!(nodes[1].network.get_statistics().received_bytes > PROOF_BYTES as u64);
+}
+
+#[test]
+fn sender_and_receiver_each_drop_stale_pieces() {
+    for advanced_node in 0..2 {
+        let nodes = start_mesh(2);
+        nodes[advanced_node].clock_ms.store(10 * SLOT_MS, Ordering::Relaxed);
+        for slot in [8, 9] {
+            nodes[0].send_packet(1, &make_packet(Topic::Pieces, slot, 50_000).pad_to(PROOF_BYTES));
+        }
+        assert_eq!(nodes[1].receive_packet(Topic::Pieces).slot.0, 9);
+        assert_eq!(nodes[advanced_node].network.get_statistics().stale_packets, 1);
+    }
+}
+
+#[test]
+fn an_oversized_packet_is_dropped_without_ending_the_session() {
+    let nodes = start_mesh(2);
+    nodes[0].send_packet(1, &make_packet(Topic::Control, 1, 3 << 20));
+    nodes[0].send_packet(1, &make_packet(Topic::Control, 2, 10));
+    assert_eq!(nodes[1].receive_packet(Topic::Control).slot.0, 2);
+    assert_eq!(nodes[0].network.get_statistics().dropped_packets, 1);
+}
+
+#[test]
+fn a_relayed_packet_reaches_each_member_from_its_parent_unless_that_withholds() {
+    let nodes = start_mesh(7);
+    let broadcast_packet = |slot| {
+        let packet = make_packet(Topic::Pieces, slot, 100).pad_to(PROOF_BYTES);
+        nodes[0].network.send(Outgoing::to_members(NodeIndex(0), &(0..7).collect(), 2, 0, packet));
+    };
+    broadcast_packet(1);
+    for (node, expected_parent) in nodes[1..].iter().zip([0, 0, 1, 1, 2, 2]) {
+        assert_eq!(receive_item(&node.inboxes.consensus).sender, NodeIndex(expected_parent));
+    }
+    assert!(nodes[0].network.get_statistics().sent_bytes < 3 * PROOF_BYTES as u64);
+
+    nodes[1]
+        .network
+        .set_faults(&NetworkFaults { is_withholding: true, ..NetworkFaults::default() });
+    broadcast_packet(2);
+    for receiver in [1, 2, 5, 6] {
+        assert_eq!(nodes[receiver].receive_packet(Topic::Pieces).slot.0, 2);
+    }
+    nodes[1].send_packet(3, &make_packet(Topic::Pieces, 3, 1));
+    assert_eq!(nodes[3].receive_packet(Topic::Pieces).slot.0, 3);
+}
+
+#[test]
+fn a_peer_that_never_consumes_costs_bounded_memory_and_delays_nothing_else() {
+    let nodes = start_mesh(3);
+    let (large_packet, control_packet) =
+        (make_packet(Topic::Sync, 0, 1 << 20), make_packet(Topic::Control, 0, 8));
+    for _ in 0..100 {
+        nodes[0].send_packet(1, &large_packet);
+        nodes[0].send_packet(1, &control_packet);
+        nodes[0].send_packet(2, &large_packet);
+        assert_eq!(nodes[1].receive_packet(Topic::Control), control_packet);
+        assert_eq!(nodes[2].receive_packet(Topic::Sync), large_packet);
+    }
+    let statistics = nodes[0].network.get_statistics();
+    assert!(
+        statistics.dropped_packets > 0 && statistics.queued_bytes <= 32 << 20,
+        "{statistics:?}"
+    );
+    assert!(nodes[1].inboxes.sync.len() <= 16);
+
+    // Delivery resumes with the consumer.
+    wait_until(|| {
+        nodes[0].send_packet(1, &make_packet(Topic::Sync, 1, 1));
+        nodes[1].inboxes.sync.try_iter().any(|delivery| delivery.packet.slot.0 == 1)
+    });
+}
+
+#[test]
+fn delay_jitter_loss_and_a_cap_neither_lose_nor_reorder_packets() {
+    let nodes = start_mesh(2);
+    let link = LinkFault {
+        peer: NodeIndex(1),
+        blocked: false,
+        delay_ms: 30,
+        jitter_ms: 30,
+        loss_percent: 1.0,
+    };
+    nodes[0].network.set_faults(&NetworkFaults {
+        links: vec![link],
+        upload_mbit_s: Some(40.0),
+        is_withholding: false,
+    });
+    let packets: Vec<_> = (0..100).map(|slot| make_packet(Topic::Payments, slot, 20_000)).collect();
+    packets.iter().for_each(|packet| nodes[0].send_packet(1, packet));
+    for (index, packet) in packets.iter().enumerate() {
+        assert_eq!(nodes[1].receive_packet(Topic::Payments), *packet);
+        if index == 50 {
+            nodes[0].network.set_faults(&NetworkFaults::default());
+        }
+    }
+}

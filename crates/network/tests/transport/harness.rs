@@ -1,0 +1,173 @@
+//! Starts transports on loopback ports, and waits for what they deliver.
+
+use std::{
+    net::{SocketAddr, TcpListener},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use crossbeam_channel::Receiver;
+use slotfin_network::{
+    CONNECTIONS_PER_PEER, ControlEvent, Inboxes, LinkFault, Network, NetworkFaults, NetworkSetup,
+    ServiceError, derive_identity,
+};
+use slotfin_types::{ChainSpec, Genesis, NodeIdentity, NodeIndex, Outgoing, Packet, Slot, Topic};
+use tokio::runtime::Runtime;
+
+/// Only bounds a failing test.
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub fn get_identity(node: usize) -> NodeIdentity {
+    derive_identity(&[node as u8; 32]).unwrap()
+}
+
+pub fn bind_listener() -> TcpListener {
+    TcpListener::bind("127.0.0.1:0").unwrap()
+}
+
+pub fn make_spec(node_count: usize) -> ChainSpec {
+    let mut genesis =
+        Genesis::without_keys(node_count, (0..node_count as u32).map(|node| (NodeIndex(node), 1)));
+    for (index, node) in genesis.nodes.iter_mut().enumerate() {
+        node.identity = get_identity(index);
+    }
+    ChainSpec::new(genesis).unwrap()
+}
+
+pub fn make_packet(topic: Topic, slot: u64, body_bytes: usize) -> Packet {
+    let body = (0..body_bytes).map(|index| (index % 251) as u8).collect();
+    Packet { topic, slot: Slot(slot), body, padding_bytes: 0, relay: None }
+}
+
+#[track_caller]
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < TIMEOUT, "the condition did not become true");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[track_caller]
+pub fn receive_item<T>(inbox: &Receiver<T>) -> T {
+    inbox.recv_timeout(TIMEOUT).unwrap()
+}
+
+/// One transport. Dropping it closes its sockets, as the end of a process does.
+pub struct TestNode {
+    pub network: Network,
+    pub inboxes: Inboxes,
+    pub clock_ms: Arc<AtomicU64>,
+    pub service_errors: Receiver<ServiceError>,
+    pub address: SocketAddr,
+    identity: NodeIdentity,
+    _runtime: Runtime,
+}
+
+impl TestNode {
+    /// Starts the identity with index `node`, which dials `peers`. The identity after the genesis
+    /// nodes' is an allowed observer.
+    pub fn start_node<'a>(
+        spec: &ChainSpec,
+        node: usize,
+        peers: impl IntoIterator<Item = &'a Self>,
+    ) -> Self {
+        let peers = peers.into_iter().map(|peer| (peer.identity, peer.address)).collect();
+        Self::start_on_listener(spec, node, bind_listener(), peers)
+    }
+
+    pub fn start_on_listener(
+        spec: &ChainSpec,
+        node: usize,
+        listener: TcpListener,
+        peers: Vec<(NodeIdentity, SocketAddr)>,
+    ) -> Self {
+        static START_TIME_MS: AtomicU64 = AtomicU64::new(0);
+        let clock_ms = Arc::new(AtomicU64::new(0));
+        let clock = clock_ms.clone();
+        let (network, inboxes, service) = Network::new(NetworkSetup {
+            spec: Arc::new(spec.clone()),
+            identity_seed: [node as u8; 32],
+            boot_id: rand::random(),
+            start_time_ms: START_TIME_MS.fetch_add(1, Ordering::Relaxed),
+            peers: peers
+                .into_iter()
+                .map(|(identity, address)| (identity, format!("localhost:{}", address.port())))
+                .collect(),
+            observers: vec![get_identity(spec.genesis.nodes.len())],
+            read_clock: Box::new(move || clock.load(Ordering::Relaxed)),
+        })
+        .unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let address = listener.local_addr().unwrap();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()
+            .unwrap();
+        let (error_sender, service_errors) = crossbeam_channel::bounded(1);
+        runtime.spawn(async move {
+            error_sender.send(service.serve_peers(listener.try_into().unwrap()).await)
+        });
+        Self {
+            network,
+            inboxes,
+            clock_ms,
+            service_errors,
+            address,
+            identity: get_identity(node),
+            _runtime: runtime,
+        }
+    }
+
+    pub fn send_packet(&self, recipient: u32, packet: &Packet) {
+        self.network.send(Outgoing::to_node(NodeIndex(recipient), packet.clone()));
+    }
+
+    pub fn set_link_fault(&self, link: LinkFault) {
+        self.network.set_faults(&NetworkFaults { links: vec![link], ..NetworkFaults::default() });
+    }
+
+    /// Asserts that the next control events have these debug forms.
+    #[track_caller]
+    pub fn assert_events(&self, expected: &[&str]) {
+        for expected_event in expected {
+            assert_eq!(format!("{:?}", receive_item(&self.inboxes.control)), *expected_event);
+        }
+    }
+
+    /// The next packet in the inbox of `topic`.
+    #[track_caller]
+    pub fn receive_packet(&self, topic: Topic) -> Packet {
+        let inbox = match topic {
+            Topic::Control | Topic::PieceControl => match receive_item(&self.inboxes.control) {
+                ControlEvent::Packet(delivery) => return delivery.packet,
+                event => panic!("expected a packet, found {event:?}"),
+            },
+            Topic::Pieces | Topic::Certificates => &self.inboxes.consensus,
+            Topic::Payments => &self.inboxes.payments,
+            Topic::Blocks => &self.inboxes.blocks,
+            Topic::Sync => &self.inboxes.sync,
+        };
+        receive_item(inbox).packet
+    }
+}
+
+/// Starts a full mesh, and consumes its `Connected` events.
+pub fn start_mesh(node_count: usize) -> Vec<TestNode> {
+    let (spec, mut nodes) = (make_spec(node_count), Vec::new());
+    for index in 0..node_count {
+        nodes.push(TestNode::start_node(&spec, index, &nodes));
+    }
+    let connection_count = (CONNECTIONS_PER_PEER * (node_count - 1)) as u64;
+    for node in &nodes {
+        wait_until(|| node.network.get_statistics().connections_opened >= connection_count);
+        for _ in 1..node_count {
+            assert!(matches!(receive_item(&node.inboxes.control), ControlEvent::Connected(_)));
+        }
+    }
+    nodes
+}

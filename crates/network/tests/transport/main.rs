@@ -1,0 +1,7 @@
+//! Tests of the transport over loopback sockets.
+
+#![allow(clippy::unwrap_used, reason = "a failed setup step fails the test")]
+
+mod delivery;
+mod harness;
+mod sessions;

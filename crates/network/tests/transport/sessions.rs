@@ -1,0 +1,113 @@
+//! Who may connect, and how sessions end and resume.
+
+use std::{io::Write as _, net::TcpStream};
+
+use slotfin_network::{LinkFault, NetworkFaults, ServiceError};
+use slotfin_types::{ChainSpec, NodeIndex, Topic};
+
+use crate::harness::{
+    TestNode, bind_listener, get_identity, make_packet, make_spec, receive_item, start_mesh,
+    wait_until,
+};
+
+fn assert_delivery(sender: &TestNode, recipient: &TestNode) {
+    let packet = make_packet(Topic::Blocks, 5, 1_000);
+    sender.send_packet(recipient.network.get_node_index().0, &packet);
+    assert_eq!(recipient.receive_packet(Topic::Blocks), packet);
+}
+
+#[test]
+fn a_one_way_partition_ends_the_session_by_timeout_and_a_heal_restores_it() {
+    let nodes = start_mesh(2);
+    for (sender, recipient) in [(0, 1), (1, 0)] {
+        nodes[sender].set_link_fault(LinkFault {
+            peer: NodeIndex(recipient),
+            blocked: true,
+            ..LinkFault::default()
+        });
+        nodes[sender].send_packet(recipient, &make_packet(Topic::Control, 0, 8));
+        // The other direction works until the timeout, so the onset closed nothing.
+        assert_delivery(&nodes[recipient as usize], &nodes[sender]);
+        nodes[0].assert_events(&["Disconnected(NodeIndex(1))"]);
+        nodes[1].assert_events(&["Disconnected(NodeIndex(0))"]);
+        nodes[sender].network.set_faults(&NetworkFaults::default());
+        nodes[0].assert_events(&["Connected(NodeIndex(1))"]);
+        nodes[1].assert_events(&["Connected(NodeIndex(0))"]);
+        assert_delivery(&nodes[sender], &nodes[recipient as usize]);
+    }
+}
+
+#[test]
+fn crossed_dials_end_in_one_working_session() {
+    let spec = make_spec(2);
+    for delay_ms in [0, 20, 30, 40, 80] {
+        let listeners = [bind_listener(), bind_listener()];
+        let peers: Vec<_> = (0..2)
+            .map(|node| (get_identity(node), listeners[node].local_addr().unwrap()))
+            .collect();
+        let start_node = |(index, listener)| {
+            let node = TestNode::start_on_listener(&spec, index, listener, peers.clone());
+            node.set_link_fault(LinkFault {
+                peer: NodeIndex(1 - index as u32),
+                delay_ms,
+                ..LinkFault::default()
+            });
+            node
+        };
+        let nodes: Vec<_> = listeners.into_iter().enumerate().map(start_node).collect();
+        wait_until(|| {
+            nodes[0].send_packet(1, &make_packet(Topic::Sync, 0, 8));
+            nodes[1].send_packet(0, &make_packet(Topic::Sync, 0, 8));
+            nodes.iter().all(|node| !node.inboxes.sync.is_empty())
+        });
+    }
+}
+
+#[test]
+fn a_node_that_restarts_at_a_new_address_reconnects() {
+    let mut nodes = start_mesh(2);
+    drop(nodes.remove(0));
+    let restarted = TestNode::start_node(&make_spec(2), 0, &nodes);
+    nodes[0].assert_events(&["Disconnected(NodeIndex(0))", "Connected(NodeIndex(0))"]);
+    assert_delivery(&nodes[0], &restarted);
+    assert!(restarted.service_errors.is_empty());
+}
+
+#[test]
+fn the_earlier_of_two_processes_with_one_identity_stops() {
+    // Node 0 dials nobody and node 3 dials everybody, so both roles learn the verdict.
+    for cloned_node in [0, 3] {
+        let nodes = start_mesh(4);
+        let clone = TestNode::start_node(&make_spec(4), cloned_node, &nodes);
+        wait_until(|| clone.network.get_statistics().connected_peers == 3);
+        assert!(clone.service_errors.is_empty());
+        drop(clone);
+        assert!(matches!(
+            receive_item(&nodes[cloned_node].service_errors),
+            ServiceError::Superseded(_)
+        ));
+    }
+}
+
+#[test]
+fn an_observer_connects_despite_idle_sockets_and_no_unlisted_or_foreign_node_does() {
+    let spec = make_spec(2);
+    let node = TestNode::start_node(&spec, 0, []);
+    let mut sockets: Vec<_> = (0..200).map(|_| TcpStream::connect(node.address).unwrap()).collect();
+    sockets[199].write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    let mut foreign_genesis = spec.genesis.clone();
+    foreign_genesis.validators[1].stake += 1;
+    let refused = [
+        TestNode::start_node(&ChainSpec::new(foreign_genesis).unwrap(), 1, [&node]),
+        TestNode::start_node(&spec, 3, [&node]),
+    ];
+
+    let observer = TestNode::start_node(&spec, 2, [&node]);
+    node.assert_events(&["Connected(NodeIndex(2))"]);
+    observer.assert_events(&["Connected(NodeIndex(0))"]);
+    assert_delivery(&node, &observer);
+    assert_delivery(&observer, &node);
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    assert!(node.inboxes.control.is_empty());
+    assert!(refused.iter().all(|node| node.network.get_statistics().connections_opened == 0));
+}
