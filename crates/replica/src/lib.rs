@@ -1,7 +1,24 @@
-//! The `replica` crate of slotfin.
+//! One node's part in the protocol, as a state machine without I/O: inputs and time in, outputs out.
+//!
+//! [`Replica`] applies the rules of the `consensus` crate at the right moments, runs the
+//! aggregator, watches its peers and pulls the certificates that it lacks. Block bodies belong to
+//! the chain, which it reaches through [`slotfin_types::ChainCommand`].
 
+mod certificates;
+mod evidence;
+mod fault_injection;
 mod interface;
+mod message;
+mod peers;
+mod probes;
+mod proposals;
+mod pulls;
+mod readiness;
+mod replica;
 mod report;
+mod slot_log;
+mod votes;
 
 pub use interface::*;
+pub use replica::Replica;
 pub use report::*;

@@ -1,0 +1,56 @@
+//! The messages of `Topic::Control`. A packet of `Topic::Certificates` holds one `Certificate`.
+
+use slotfin_types::{Round, SignedProposal, Slot, UnixMs};
+use ssz_derive::{Decode, Encode};
+
+/// The rounds of a node's lock and of its finalized checkpoint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Progress {
+    pub lock_round: Round,
+    pub finalized_round: Round,
+}
+
+impl Progress {
+    /// Whether either round is above that of `other`.
+    pub fn exceeds(self, other: Self) -> bool {
+        self.lock_round > other.lock_round || self.finalized_round > other.finalized_round
+    }
+}
+
+/// What a node claims about itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Status {
+    pub boot_id: u64,
+    pub progress: Progress,
+    /// The node does its duties from this slot on; the largest slot while it cannot sign.
+    pub first_duty_slot: Slot,
+    pub job_time_percent: u16,
+}
+
+/// A request for a fresh status. The boot id and the nonce together are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Probe {
+    pub boot_id: u64,
+    pub nonce: u64,
+    pub sent_at: UnixMs,
+}
+
+/// A status that is bound to a probe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Answer {
+    pub probe: Probe,
+    pub clock: UnixMs,
+    pub status: Status,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[ssz(enum_behaviour = "union")]
+#[expect(clippy::large_enum_variant, reason = "a message is handled at once, never stored")]
+pub(crate) enum ControlMessage {
+    Status(Status),
+    Probe(Probe),
+    Answer(Answer),
+    Proposal(SignedProposal),
+    /// Asks for the certificates above the sender's progress.
+    Pull(Progress),
+}
