@@ -2,9 +2,10 @@
 
 use serde::Serialize;
 use slotfin_types::{JobShape, NodeIndex, Slot};
+use utoipa::ToSchema;
 
 /// The priority of a job on the prover lane, highest first (R12).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum JobClass {
     /// The proof of this node's block signature.
@@ -20,7 +21,7 @@ pub enum JobClass {
 }
 
 /// One position of a plan. Times are milliseconds after the round's votes are signed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub struct PositionReport {
     /// The planned prover.
     pub node: NodeIndex,
@@ -37,7 +38,7 @@ pub struct PositionReport {
 }
 
 /// The proof tree of one round. Times are milliseconds after the round's votes are signed.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct PlanReport {
     /// Children precede their parents. Empty if the certificate consists of raw votes.
     pub positions: Vec<PositionReport>,
@@ -48,7 +49,7 @@ pub struct PlanReport {
 }
 
 /// A completed job of this node. Times are milliseconds after the start of `slot`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub struct JobReport {
     /// The slot that the job belongs to.
     pub slot: Slot,
@@ -65,7 +66,7 @@ pub struct JobReport {
 }
 
 /// Numbers of pieces by fallback level (R11).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct LevelCounts {
     /// Root proofs.
     pub roots: u64,
@@ -78,7 +79,7 @@ pub struct LevelCounts {
 }
 
 /// Totals since the start of the process.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct AggregationCounters {
     /// Pieces that this node counted.
     pub counted: LevelCounts,
@@ -111,7 +112,7 @@ pub struct AggregationCounters {
 }
 
 /// A snapshot of the aggregator.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct AggregationReport {
     /// The current slot.
     pub slot: Slot,

@@ -1,1 +1,29 @@
-//! The `api` crate of slotfin.
+//! A node's HTTP interface: the JSON routes, the event stream, metrics, the OpenAPI description
+//! and the dashboard.
+//!
+//! [`ApiServer`] runs on its own threads and reaches the node only through [`Backend`], so HTTP
+//! load never runs on a consensus thread. A request passes `connection` (socket limits), `limits`
+//! (body size and rate) and then a handler in `routes`.
+
+mod backend;
+mod block_cache;
+mod block_json;
+mod blocking;
+mod config;
+mod connection;
+mod error;
+mod latency;
+mod limits;
+mod metrics;
+mod parameters;
+mod routes;
+mod samples;
+mod server;
+mod state;
+mod streaming;
+
+pub use backend::{Admission, Backend, FinalizedBlock};
+pub use config::ApiConfig;
+pub use error::{ApiError, ApiResult};
+pub use metrics::Sample;
+pub use server::ApiServer;

@@ -1,0 +1,81 @@
+//! What the HTTP server needs from a node.
+
+use std::{net::IpAddr, sync::Arc};
+
+use futures_util::future::BoxFuture;
+use slotfin_aggregation::AggregationReport;
+use slotfin_replica::{Equivocation, PeerReport, ReplicaStatus, SlotRecord};
+use slotfin_types::{
+    AccountKey, Block, BlockHeader, ChainSpec, Height, NodeIndex, Payment, PaymentId, Receipt,
+    UnixMs,
+    api::{AccountResponse, PaymentResponse, SyncProgress},
+};
+use tokio::sync::watch;
+
+use crate::{ApiResult, Sample};
+
+/// A payment that the node holds durably.
+#[derive(Clone, Copy, Debug)]
+pub struct Admission {
+    /// The payment's id.
+    pub id: PaymentId,
+    /// Whether it is already in a finalized block.
+    pub is_included: bool,
+}
+
+/// A block of the finalized chain.
+#[derive(Clone, Debug)]
+pub struct FinalizedBlock {
+    /// The block.
+    pub block: Arc<Block>,
+    /// One id for each payment.
+    pub payment_ids: Arc<[PaymentId]>,
+}
+
+/// A node, as its API sees it. Methods named `read_*` may wait for the disk, and are called from
+/// blocking threads; all others return within microseconds.
+pub trait Backend: Send + Sync + 'static {
+    /// The chain's parameters.
+    fn get_spec(&self) -> &ChainSpec;
+    /// The node's own index.
+    fn get_node_index(&self) -> NodeIndex;
+    /// The node's clock.
+    fn get_time_ms(&self) -> UnixMs;
+    /// The replica's status.
+    fn subscribe_status(&self) -> watch::Receiver<ReplicaStatus>;
+    /// The finalized tip. The queries below see a block before it is published here.
+    fn subscribe_tip(&self) -> watch::Receiver<BlockHeader>;
+    /// What the node is fetching from peers, if anything.
+    fn get_sync_progress(&self) -> Option<SyncProgress>;
+
+    /// Offers payments to the pool. The future gives one result for each, in order, after the
+    /// admitted ones are durable.
+    fn submit_payments(
+        &self,
+        client: IpAddr,
+        payments: Vec<Payment>,
+    ) -> BoxFuture<'_, Vec<ApiResult<Admission>>>;
+    /// The status of a payment; `None` if only [`Backend::read_payment`] can tell.
+    fn find_recent_payment(&self, id: &PaymentId) -> Option<ApiResult<PaymentResponse>>;
+    /// The status of a payment of any age.
+    fn read_payment(&self, id: &PaymentId) -> ApiResult<PaymentResponse>;
+    /// The receipt of a payment; `None` if it is in no finalized block.
+    fn read_receipt(&self, id: &PaymentId) -> ApiResult<Option<Receipt>>;
+    /// An account at the finalized tip.
+    fn get_account(&self, key: &AccountKey) -> AccountResponse;
+    /// The header of a finalized block.
+    fn read_header(&self, height: Height) -> ApiResult<BlockHeader>;
+    /// A finalized block.
+    fn read_block(&self, height: Height) -> ApiResult<FinalizedBlock>;
+
+    /// The timings of recent slots, oldest first.
+    fn get_slot_records(&self) -> Vec<SlotRecord>;
+    /// The state of each peer.
+    fn get_peer_reports(&self) -> Vec<PeerReport>;
+    /// The proof trees and the prover's recent jobs.
+    fn get_aggregation_report(&self) -> AggregationReport;
+    /// The evidence of equivocation that the node holds.
+    fn get_equivocations(&self) -> Arc<Vec<Equivocation>>;
+    /// The metrics of the components that have no method above: network, pool and chain.
+    fn collect_samples(&self) -> Vec<Sample>;
+}

@@ -1,0 +1,54 @@
+//! The `[api]` table of a node's configuration.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    num::NonZeroU32,
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+
+/// The address and the limits of the HTTP server. A client is one IP address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    /// The address of the server. It has no TLS and no authentication.
+    pub listen: SocketAddr,
+    /// The largest number of threads that serve requests; never more than there are cores.
+    pub max_threads: NonZeroU32,
+    /// Open connections of all clients.
+    pub max_connections: NonZeroU32,
+    /// Open connections of one client.
+    pub max_connections_per_client: NonZeroU32,
+    /// Open event streams of all clients.
+    pub max_event_streams: u32,
+    /// The sustained request rate of one client, and the size of its burst.
+    pub max_requests_per_second_per_client: NonZeroU32,
+    /// Closes a connection that has not sent complete request headers, an idle one included.
+    pub header_timeout_ms: NonZeroU32,
+    /// Refuses a request whose body has not arrived.
+    pub body_timeout_ms: NonZeroU32,
+    /// Closes a connection whose client has not read one block, or reads nothing.
+    pub send_timeout_ms: NonZeroU32,
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        let to_nonzero = |value| NonZeroU32::new(value).expect("each default limit is positive");
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 8100).into(),
+            max_threads: to_nonzero(4),
+            max_connections: to_nonzero(16_384),
+            max_connections_per_client: to_nonzero(12_288),
+            max_event_streams: 8_192,
+            max_requests_per_second_per_client: to_nonzero(500_000),
+            header_timeout_ms: to_nonzero(30_000),
+            body_timeout_ms: to_nonzero(10_000),
+            send_timeout_ms: to_nonzero(30_000),
+        }
+    }
+}
+
+pub(crate) fn to_duration(milliseconds: NonZeroU32) -> Duration {
+    Duration::from_millis(milliseconds.get().into())
+}

@@ -1,0 +1,154 @@
+//! Accepts TCP connections and serves HTTP/1.1 on them, within the limits.
+
+use std::{convert::Infallible, net::IpAddr, pin::Pin, sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    body::Body,
+    http::{HeaderValue, Request, header::CONNECTION},
+    response::{IntoResponse, Response},
+};
+use futures_util::FutureExt;
+use hyper::{
+    body::Incoming,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use slotfin_types::api::ErrorCode;
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+};
+use tokio_io_timeout::TimeoutWriter;
+
+use crate::{
+    ApiError,
+    config::to_duration,
+    error::RETRY_AFTER_SECONDS,
+    limits::ConnectionPermit,
+    routes::build_router,
+    state::{ApiState, SharedState},
+};
+
+/// Connections over the limit that are being sent their 429. Further ones are closed at once.
+const MAX_REFUSED_CONNECTIONS: usize = 128;
+/// The read buffer and the write buffer of a connection, and so the largest request head.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+type RouterService = TowerToHyperService<Router>;
+
+/// Accepts connections until the future is dropped.
+pub(crate) async fn accept_connections(state: &SharedState, listener: TcpListener) {
+    let router = TowerToHyperService::new(build_router(state.clone()));
+    let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS));
+    loop {
+        let (socket, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an API connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        match state.limits.admit_connection(address.ip().to_canonical()) {
+            Ok(permit) => {
+                tokio::spawn(serve_connection(state.clone(), router.clone(), socket, permit));
+            }
+            Err(error) => {
+                state.metrics.count_response(Some(error.0.code));
+                if let Ok(permit) = refusal_permits.clone().try_acquire_owned() {
+                    tokio::spawn(async move {
+                        close_socket(socket, encode_refusal(error).as_bytes()).await;
+                        drop(permit);
+                    });
+                }
+            }
+        }
+    }
+}
+
+async fn serve_connection(
+    state: SharedState,
+    router: RouterService,
+    mut socket: TcpStream,
+    permit: ConnectionPermit,
+) {
+    if socket.set_nodelay(true).is_err() {
+        return;
+    }
+    let mut writer = TimeoutWriter::new(&mut socket);
+    writer.set_timeout(Some(to_duration(state.config.send_timeout_ms)));
+    let service = service_fn(|request| async {
+        let response = handle_request(&state, &router, permit.client, request).await;
+        state.metrics.count_response(response.extensions().get::<ErrorCode>().copied());
+        Ok::<_, Infallible>(response)
+    });
+    let mut connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(to_duration(state.config.header_timeout_ms))
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(Box::pin(writer)), service);
+    // The server waits at shutdown until all such receivers are dropped.
+    let mut is_stopping = state.is_stopping.subscribe();
+    let result = tokio::select! {
+        result = &mut connection => result,
+        () = is_stopping.wait_for(|is_stopping| *is_stopping).map(drop) => {
+            Pin::new(&mut connection).graceful_shutdown();
+            (&mut connection).await
+        }
+    };
+    drop(connection);
+    if let Err(error) = result {
+        tracing::debug!(%error, client = %permit.client, "an API connection failed");
+    }
+    close_socket(socket, &[]).await;
+}
+
+async fn handle_request(
+    state: &ApiState,
+    router: &RouterService,
+    client: IpAddr,
+    request: Request<Incoming>,
+) -> Response {
+    let (mut parts, body) = request.into_parts();
+    // The body is read before any other refusal, so that the connection stays usable after one.
+    let body = match state.limits.read_body(Body::new(body)).await {
+        Ok(body) => body,
+        Err(error) => {
+            return ([(CONNECTION, HeaderValue::from_static("close"))], error).into_response();
+        }
+    };
+    if let Err(error) = state.limits.check_request_rate(client) {
+        return error.into_response();
+    }
+    parts.extensions.insert(client);
+    router.call(Request::from_parts(parts, Body::from(body.bytes.clone()))).await.into_response()
+}
+
+/// The response to a connection whose request is never parsed.
+fn encode_refusal(error: ApiError) -> String {
+    let body = serde_json::json!(error.into_body()).to_string();
+    format!(
+        "HTTP/1.1 429 Too Many Requests\r\ncontent-type: application/json\r\nconnection: close\r\n\
+         retry-after: {RETRY_AFTER_SECONDS}\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    )
+}
+
+/// Sends `last_bytes` and discards input until the client closes. Closing with unread input would
+/// reset the connection, and a client that is still sending would never see its 413 or 429.
+async fn close_socket(mut socket: TcpStream, last_bytes: &[u8]) {
+    let linger = async {
+        socket.write_all(last_bytes).await?;
+        socket.shutdown().await?;
+        tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
+    };
+    let _ = tokio::time::timeout(LINGER_TIMEOUT, linger).await;
+}

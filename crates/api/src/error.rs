@@ -1,0 +1,48 @@
+//! The one form in which the server refuses a request.
+
+use axum::{
+    Json,
+    http::{HeaderValue, StatusCode, header::RETRY_AFTER},
+    response::{IntoResponse, Response},
+};
+use slotfin_types::api::{ErrorCode, ErrorDetail, ErrorResponse};
+
+/// Messages quote the client's input, so their length is capped.
+const MAX_MESSAGE_BYTES: usize = 512;
+/// The `Retry-After` of retryable errors, in seconds.
+pub(crate) const RETRY_AFTER_SECONDS: &str = "1";
+
+/// A refusal.
+#[derive(Clone, Debug)]
+pub struct ApiError(pub(crate) ErrorDetail);
+
+/// A value or a refusal.
+pub type ApiResult<T> = Result<T, ApiError>;
+
+impl ApiError {
+    /// `message` names the offending field and its value.
+    pub fn new(code: ErrorCode, mut message: String) -> Self {
+        message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
+        Self(ErrorDetail { code, message })
+    }
+
+    pub(crate) fn into_body(self) -> ErrorResponse {
+        ErrorResponse { error: self.0 }
+    }
+}
+
+/// The response carries its [`ErrorCode`] as an extension, from which errors are counted.
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let code = self.0.code;
+        let status = StatusCode::from_u16(code.to_http_status()).expect("each code has a status");
+        let mut response = (status, Json(self.into_body())).into_response();
+        if code.is_retryable() {
+            response
+                .headers_mut()
+                .insert(RETRY_AFTER, HeaderValue::from_static(RETRY_AFTER_SECONDS));
+        }
+        response.extensions_mut().insert(code);
+        response
+    }
+}

@@ -1,0 +1,69 @@
+//! Extractors for path segments and query parameters, whose errors name the field and the value.
+
+use std::{fmt::Display, str::FromStr};
+
+use axum::{
+    extract::{FromRequestParts, Query, RawPathParams},
+    http::{Uri, request::Parts},
+};
+use slotfin_types::api::ErrorCode;
+
+use crate::{ApiError, ApiResult};
+
+/// Parses the value `text` of the parameter `name`.
+pub(crate) fn parse_parameter<T: FromStr<Err: Display>>(name: &str, text: &str) -> ApiResult<T> {
+    text.trim().parse().map_err(|cause| {
+        let quoted = format!("{text:.140}");
+        ApiError::new(ErrorCode::Malformed, format!("{name} {quoted:?} is invalid: {cause}"))
+    })
+}
+
+/// The only variable segment of a route's path.
+pub(crate) struct PathSegment<T>(pub(crate) T);
+
+impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for PathSegment<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        let segments = RawPathParams::from_request_parts(parts, state).await.map_err(|cause| {
+            let message = format!("path {:?} is invalid: {}", parts.uri.path(), cause.body_text());
+            ApiError::new(ErrorCode::Malformed, message)
+        })?;
+        let (name, text) = segments.iter().next().unwrap_or_default();
+        parse_parameter(name, text).map(Self)
+    }
+}
+
+/// The decoded query of a request.
+pub(crate) struct QueryParameters(Vec<(String, String)>);
+
+impl QueryParameters {
+    /// Refuses unknown and repeated names, because a misspelled `recipient` that was ignored
+    /// would show a merchant the payments to all recipients.
+    pub(crate) fn from_uri(uri: &Uri, known_names: &[&str]) -> ApiResult<Self> {
+        let refuse = |message| ApiError::new(ErrorCode::Malformed, message);
+        let Query(pairs) = Query::<Vec<(String, String)>>::try_from_uri(uri)
+            .map_err(|cause| refuse(format!("the query of {uri} is invalid: {cause}")))?;
+        for (index, (name, value)) in pairs.iter().enumerate() {
+            if !known_names.contains(&name.as_str()) {
+                return Err(refuse(format!(
+                    "query parameter {name:?} is unknown, expected {}",
+                    known_names.join(" or ")
+                )));
+            }
+            if pairs[..index].iter().any(|(earlier_name, _)| earlier_name == name) {
+                return Err(refuse(format!("{name} is repeated, with value {value:?}")));
+            }
+        }
+        Ok(Self(pairs))
+    }
+
+    /// The value of `name`, if present. Letter case is ignored.
+    pub(crate) fn parse_value<T: FromStr<Err: Display>>(&self, name: &str) -> ApiResult<Option<T>> {
+        let Some((_, value)) = self.0.iter().find(|(candidate, _)| candidate == name) else {
+            return Ok(None);
+        };
+        // The second attempt makes the error quote the value as it was sent.
+        value.to_ascii_lowercase().parse().or_else(|_| parse_parameter(name, value)).map(Some)
+    }
+}

@@ -1,0 +1,65 @@
+//! Accounts and finalized blocks.
+
+use axum::{
+    Json,
+    extract::State,
+    http::{Uri, header::CONTENT_TYPE},
+    response::{IntoResponse, Response},
+};
+use slotfin_types::{
+    AccountKey, Height,
+    api::{AccountResponse, BlockResponse, ErrorResponse},
+};
+
+use super::DataRouteErrors;
+use crate::{
+    ApiResult,
+    block_json::describe_header,
+    config::to_duration,
+    parameters::{PathSegment, QueryParameters},
+    state::SharedState,
+    streaming::spawn_body,
+};
+
+/// The balance of an account at the finalized tip.
+#[utoipa::path(get, path = "/v1/accounts/{key}", tag = "chain",
+    params(("key" = AccountKey, Path)),
+    responses((status = 200, description = "The account.", body = AccountResponse), DataRouteErrors)
+)]
+pub(super) async fn get_account(
+    State(state): State<SharedState>,
+    PathSegment(key): PathSegment<AccountKey>,
+) -> ApiResult<Json<AccountResponse>> {
+    state.check_ready()?;
+    Ok(Json(state.backend.get_account(&key)))
+}
+
+/// A finalized block.
+#[utoipa::path(get, path = "/v1/blocks/{height}", tag = "chain",
+    params(
+        ("height" = u64, Path, description = "Genesis is height 0."),
+        ("payments" = Option<bool>, Query, description = "`false` omits the list of payments."),
+    ),
+    responses(
+        (status = 200, description = "The block.", body = BlockResponse),
+        (status = 404, description = "`not_found`: above the finalized tip.", body = ErrorResponse),
+        DataRouteErrors,
+    )
+)]
+pub(super) async fn get_block(
+    State(state): State<SharedState>,
+    PathSegment(height): PathSegment<u64>,
+    uri: Uri,
+) -> ApiResult<Response> {
+    let has_payments = QueryParameters::from_uri(&uri, &["payments"])?.parse_value("payments")?;
+    state.check_ready()?;
+    if has_payments == Some(false) {
+        let header = state.blocks.read_header(Height(height)).await?;
+        return Ok(Json(describe_header(&header)).into_response());
+    }
+    let block = state.blocks.read_block(Height(height), state.get_tip_height()).await?;
+    let body = spawn_body(to_duration(state.config.send_timeout_ms), |sender| async move {
+        sender.send_chunks(block.iter_chunks(None)).await
+    });
+    Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
+}

@@ -1,0 +1,95 @@
+//! The node's status and readiness.
+
+use std::time::Duration;
+
+use axum::{Json, extract::State};
+use serde::Serialize;
+use slotfin_types::{
+    SLOT_MS,
+    api::{
+        ErrorResponse, FinalizedStatus, HeadStatus, JustifiedStatus, READY_SYNC_STATE,
+        StatusResponse,
+    },
+};
+use utoipa::ToSchema;
+
+use crate::{
+    ApiResult,
+    state::{ApiState, SharedState},
+};
+
+const REPLICA_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct HealthResponse {
+    /// Always `ready`.
+    status: &'static str,
+}
+
+/// The state of the node and of its chain. It is answered while the node is not ready, too.
+#[utoipa::path(get, path = "/v1/status", tag = "node",
+    responses((status = 200, description = "The status.", body = StatusResponse)))]
+pub(super) async fn get_status(State(state): State<SharedState>) -> Json<StatusResponse> {
+    // The other routes see a new tip just before the replica does. A client that has seen a
+    // finalized height there must not get a lower one here.
+    let (tip_height, mut status) = (state.get_tip_height(), state.status.clone());
+    if state.check_ready().is_ok() {
+        let caught_up = status.wait_for(|status| status.finalized_header.height >= tip_height);
+        let _ = tokio::time::timeout(REPLICA_CATCH_UP_TIMEOUT, caught_up).await;
+    }
+    Json(describe_status(&state))
+}
+
+/// Whether the node answers data requests.
+#[utoipa::path(get, path = "/health", tag = "node", responses(
+    (status = 200, description = "The node is ready.", body = HealthResponse),
+    (status = 503, description = "`syncing`: the message says why.", body = ErrorResponse),
+))]
+pub(super) async fn get_health(
+    State(state): State<SharedState>,
+) -> ApiResult<Json<HealthResponse>> {
+    state.check_ready().map(|()| Json(HealthResponse { status: READY_SYNC_STATE }))
+}
+
+pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
+    let (status, backend) = (*state.status.borrow(), &state.backend);
+    let (spec, time_ms) = (backend.get_spec(), backend.get_time_ms());
+    let node_count = spec.membership.node_count();
+    StatusResponse {
+        chain_id: spec.chain_id,
+        genesis_time_ms: spec.clock.genesis_time_ms,
+        slot_duration_ms: SLOT_MS,
+        validator_count: spec.membership.validator_count(),
+        node_count,
+        prover_profile: spec.genesis.prover_profile,
+        time_ms,
+        current_slot: spec.clock.get_slot(time_ms),
+        sync_state: get_variant_name(status.sync_state),
+        sync_progress: backend.get_sync_progress(),
+        head: HeadStatus {
+            slot: status.head.slot,
+            height: status.head.height,
+            root: status.head.compute_root(),
+        },
+        justified: JustifiedStatus {
+            checkpoint_slot: status.justified.round.to_slot(),
+            root: status.justified.root,
+        },
+        finalized: FinalizedStatus {
+            checkpoint_slot: status.finalized.round.to_slot(),
+            slot: status.finalized_header.slot,
+            height: status.finalized_header.height,
+            root: status.finalized.root,
+        },
+        node_index: Some(backend.get_node_index()).filter(|node| node.to_usize() < node_count),
+        signing_blocker: status.signing_blocker.map(get_variant_name),
+        live_stake: status.live_stake.0,
+        total_stake: spec.membership.total_stake().0,
+        clock_offset_ms: status.clock_offset_ms,
+    }
+}
+
+/// The serialized name of a unit variant.
+fn get_variant_name(variant: impl Serialize) -> String {
+    std::fmt::from_fn(|formatter| variant.serialize(formatter)).to_string()
+}

@@ -1,0 +1,170 @@
+//! Submission of payments, singly and in batches. The `Content-Type` of a body is ignored.
+
+use std::{net::IpAddr, time::Instant};
+
+use axum::{Extension, Json, extract::State, http::StatusCode};
+use bytes::Bytes;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use slotfin_types::{
+    Payment,
+    api::{
+        BatchItem, ErrorCode, ErrorResponse, MAX_BATCH_PAYMENTS, PaymentResponse, PaymentStatus,
+    },
+};
+
+use super::DataRouteErrors;
+use crate::{
+    Admission, ApiError, ApiResult,
+    limits::{MAX_PAYMENT_BODY_BYTES, check_body_size},
+    state::{ApiState, SharedState},
+};
+
+/// Submits a payment.
+///
+/// Submitting one id again, to any node, moves money at most once. A refusal means that this
+/// request had no effect.
+#[utoipa::path(post, path = "/v1/payments", tag = "payments", request_body = Payment, responses(
+    (status = 202, description = "Admitted, or already known.", body = PaymentResponse),
+    (status = 413, description = "`too_large`: over 8 KiB.", body = ErrorResponse),
+    (status = 422, description = "`insufficient_funds`, `expired` or `expiry_too_far`.",
+        body = ErrorResponse),
+    DataRouteErrors,
+))]
+pub(super) async fn submit_payment(
+    State(state): State<SharedState>,
+    Extension(client): Extension<IpAddr>,
+    body: Bytes,
+) -> ApiResult<(StatusCode, Json<PaymentResponse>)> {
+    let payment = state
+        .check_ready()
+        .and_then(|()| check_body_size(body.len(), MAX_PAYMENT_BODY_BYTES))
+        .and_then(|()| parse_body(&body, "a JSON object"))
+        .and_then(parse_payment);
+    let result = submit_items(&state, client, vec![payment]).await.remove(0);
+    Ok((StatusCode::ACCEPTED, Json(result?)))
+}
+
+/// Submits up to 1,000 payments.
+///
+/// Each item is admitted or refused by itself, a malformed one included.
+#[utoipa::path(post, path = "/v1/payments/batch", tag = "payments", request_body = Vec<Payment>,
+    responses(
+        (status = 200, description = "One result for each item, in order.", body = Vec<BatchItem>),
+        (status = 413, description = "`too_large`: over 1,000 items or 1 MiB.", body = ErrorResponse),
+        DataRouteErrors,
+    )
+)]
+pub(super) async fn submit_batch(
+    State(state): State<SharedState>,
+    Extension(client): Extension<IpAddr>,
+    body: Bytes,
+) -> ApiResult<Json<Vec<BatchItem>>> {
+    let items = parse_body::<Vec<&RawValue>>(&body, "a JSON array of payments");
+    let item_count = items.as_ref().map_or(1, Vec::len);
+    let items = state
+        .check_ready()
+        .and(check_batch_size(item_count))
+        .and(items)
+        .inspect_err(|error| state.metrics.count_refused_payments(error.0.code, item_count))?;
+    let results =
+        submit_items(&state, client, items.into_iter().map(parse_payment).collect()).await;
+    let to_item = |result: ApiResult<_>| {
+        result.map_or_else(|error| BatchItem::Refused(error.into_body()), BatchItem::Accepted)
+    };
+    Ok(Json(results.into_iter().map(to_item).collect()))
+}
+
+fn check_batch_size(item_count: usize) -> ApiResult<()> {
+    if item_count <= MAX_BATCH_PAYMENTS {
+        return Ok(());
+    }
+    let message = format!("body has {item_count} payments, expected at most {MAX_BATCH_PAYMENTS}");
+    Err(ApiError::new(ErrorCode::TooLarge, message))
+}
+
+fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8], expected_form: &str) -> ApiResult<T> {
+    let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    serde_json::from_slice(json).map_err(|cause| {
+        let start = String::from_utf8_lossy(&json[..json.len().min(40)]);
+        let message = format!("body starting with {start:?} is not {expected_form}: {cause}");
+        ApiError::new(ErrorCode::Malformed, message)
+    })
+}
+
+fn parse_payment(item: &RawValue) -> ApiResult<Payment> {
+    let json = item.get();
+    let refuse = |message| ApiError::new(ErrorCode::Malformed, message);
+    if !json.starts_with('{') {
+        return Err(refuse(format!("payment is {json:.80}, expected a JSON object")));
+    }
+    // Tracking the field's name allocates for each field, so only a failed parse repeats with it.
+    serde_json::from_str(json)
+        .or_else(|_| {
+            serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_str(json))
+        })
+        .map_err(|cause| refuse(cause.to_string()))
+}
+
+/// Submits the well-formed payments among `items`, and gives one result for each item.
+async fn submit_items(
+    state: &ApiState,
+    client: IpAddr,
+    items: Vec<ApiResult<Payment>>,
+) -> Vec<ApiResult<PaymentResponse>> {
+    let arrival_time = Instant::now();
+    let payments: Vec<Payment> = items.iter().flatten().copied().collect();
+    let mut admissions = Vec::new().into_iter();
+    if !payments.is_empty() {
+        admissions = state.backend.submit_payments(client, payments).await.into_iter();
+    }
+    let mut results = Vec::with_capacity(items.len());
+    for item in items {
+        results.push(match item {
+            Ok(payment) => {
+                let admission = admissions.next().expect("the backend answers each payment");
+                resolve_admission(state, &payment, admission).await
+            }
+            Err(error) => Err(error),
+        });
+    }
+    record_results(state, &results, arrival_time);
+    results
+}
+
+/// A known id gives its current status, even where the pool would refuse it as a new payment:
+/// a client that retries a finalized payment after its expiry slot must not be told `expired`.
+async fn resolve_admission(
+    state: &ApiState,
+    payment: &Payment,
+    admission: ApiResult<Admission>,
+) -> ApiResult<PaymentResponse> {
+    let refusal = match admission {
+        Ok(Admission { id, is_included: true }) => return state.find_payment(id).await,
+        Ok(Admission { id, .. }) => {
+            return Ok(PaymentResponse::without_block(id, PaymentStatus::Pending));
+        }
+        Err(refusal) => refusal,
+    };
+    if matches!(refusal.0.code, ErrorCode::Malformed | ErrorCode::BadSignature) {
+        return Err(refusal);
+    }
+    let known = state.find_payment(payment.compute_id(&state.backend.get_spec().chain_id)).await?;
+    match known.status {
+        PaymentStatus::Unknown | PaymentStatus::Expired => Err(refusal),
+        PaymentStatus::Pending | PaymentStatus::Finalized | PaymentStatus::Declined => Ok(known),
+    }
+}
+
+fn record_results(state: &ApiState, results: &[ApiResult<PaymentResponse>], arrival_time: Instant) {
+    let get_code = |result: &ApiResult<_>| result.as_ref().err().map(|error| error.0.code);
+    for run in results.chunk_by(|left, right| get_code(left) == get_code(right)) {
+        match get_code(&run[0]) {
+            Some(code) => state.metrics.count_refused_payments(code, run.len()),
+            None => state.metrics.accepted_payments.inc_by(run.len() as u64),
+        }
+    }
+    if let Some(payment) = results.iter().flatten().find(|payment| !payment.status.is_terminal()) {
+        state.latency.offer_sample(payment.id, arrival_time);
+    }
+}

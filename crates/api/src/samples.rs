@@ -1,0 +1,144 @@
+//! Names the metrics that are derived from the node's reports at each scrape. Names that start
+//! with `lean_` are those of leanMetrics.
+
+use slotfin_aggregation::{AggregationReport, LevelCounts};
+use slotfin_replica::{CertificateLevel, SlotRecord};
+use slotfin_types::{INTERVAL_MS, SLOT_MS, Slot, api::StatusResponse};
+
+use crate::{Sample, routes::describe_status, state::ApiState};
+
+pub(crate) fn collect_samples(state: &ApiState) -> Vec<Sample> {
+    let status = describe_status(state);
+    let mut samples = state.backend.collect_samples();
+    samples.extend(collect_node_samples(state, &status));
+    samples.extend(collect_consensus_samples(&status));
+    samples.extend(collect_slot_samples(state.backend.get_slot_records(), status.current_slot));
+    samples.extend(collect_aggregation_samples(&state.backend.get_aggregation_report()));
+    samples
+}
+
+fn to_seconds(milliseconds: u64) -> f64 {
+    milliseconds as f64 / 1e3
+}
+
+fn collect_node_samples(state: &ApiState, status: &StatusResponse) -> Vec<Sample> {
+    let backend = &state.backend;
+    let validators = backend.get_spec().membership.get_validators(backend.get_node_index());
+    let peer_count = backend.get_peer_reports().iter().filter(|peer| peer.is_reachable).count();
+    let stream_count =
+        state.config.max_event_streams as usize - state.stream_permits.available_permits();
+    let start_time = to_seconds(state.metrics.start_time_ms);
+    let body_bytes = state.limits.get_buffered_body_bytes() as u64;
+    let blocker = status.signing_blocker.as_deref();
+    vec![
+        Sample::new("lean_node_info", "Node information", 1)
+            .with_label("name", "slotfin")
+            .with_label("version", env!("CARGO_PKG_VERSION")),
+        Sample::from_float("lean_node_start_time_seconds", "Start time of the node", start_time),
+        Sample::new("lean_validators_count", "Validators on this node", validators.len() as u64),
+        Sample::new("lean_connected_peers", "Peers that answer probes", peer_count as u64)
+            .with_label("client", "slotfin"),
+        Sample::new("slotfin_ready", "1 if sync_state is ready", status.is_ready().into()),
+        Sample::new("slotfin_signing_blocked", "1 if signing is blocked", blocker.is_some().into())
+            .with_label("reason", blocker.unwrap_or("none")),
+        Sample::new(
+            "slotfin_equivocations",
+            "Held pairs of conflicting signed messages",
+            backend.get_equivocations().len() as u64,
+        ),
+        Sample::new(
+            "slotfin_http_connections",
+            "Open HTTP connections",
+            state.limits.get_connection_count().into(),
+        ),
+        Sample::new("slotfin_http_event_streams", "Open event streams", stream_count as u64),
+        Sample::new("slotfin_http_buffered_body_bytes", "Bytes of batches in progress", body_bytes),
+    ]
+}
+
+fn collect_consensus_samples(status: &StatusResponse) -> Vec<Sample> {
+    let StatusResponse { current_slot, head, justified, finalized, .. } = status;
+    let lag = head.slot - finalized.slot.0;
+    let clock_lag = *current_slot - finalized.checkpoint_slot.0;
+    let live_ratio = status.live_stake as f64 / status.total_stake as f64;
+    let clock_offset = status.clock_offset_ms as f64 / 1e3;
+    vec![
+        Sample::new("lean_current_slot", "Slot on this node's clock", current_slot.0),
+        Sample::new("lean_head_slot", "Slot of the head block", head.slot.0),
+        Sample::new("lean_latest_justified_slot", "Justified slot", justified.checkpoint_slot.0),
+        Sample::new("lean_latest_finalized_slot", "Finalized slot", finalized.checkpoint_slot.0),
+        Sample::new("slotfin_finalized_height", "Height of the finalized tip", finalized.height.0),
+        Sample::new("slotfin_finality_lag_slots", "Head slot minus finalized block slot", lag.0),
+        Sample::new("slotfin_clock_lag_slots", "Current slot minus finalized slot", clock_lag.0),
+        Sample::from_float("slotfin_live_stake_ratio", "Share of stake that is live", live_ratio),
+        Sample::from_float("slotfin_clock_offset_seconds", "Clock minus peer median", clock_offset),
+    ]
+}
+
+fn collect_slot_samples(mut records: Vec<SlotRecord>, current_slot: Slot) -> Vec<Sample> {
+    records.retain(|record| record.slot < current_slot);
+    let count_slots = |outcome: &str, has_outcome: &dyn Fn(&SlotRecord) -> bool| {
+        let slot_count = records.iter().filter(|record| has_outcome(record)).count() as u64;
+        Sample::new("slotfin_recent_slots", "Ended slots among the last 64", slot_count)
+            .with_label("outcome", outcome)
+    };
+    let count_justified =
+        |outcome, level| count_slots(outcome, &|slot| slot.justified_on == Some(level));
+    let root_deadline_ms = SLOT_MS - INTERVAL_MS;
+    vec![
+        count_slots("any", &|_| true),
+        count_slots("with_block", &|slot| slot.proposer.is_some()),
+        count_justified("justified_on_merged_proofs", CertificateLevel::MergedProofs),
+        count_justified("justified_on_leaves", CertificateLevel::Leaves),
+        count_justified("justified_on_raw_votes", CertificateLevel::RawVotes),
+        count_slots("root_by_deadline", &|slot| {
+            slot.root_ms.is_some_and(|time| time <= root_deadline_ms)
+        }),
+        count_slots("finalized_in_slot", &|slot| {
+            slot.finalized_ms.is_some_and(|time| time <= SLOT_MS)
+        }),
+    ]
+}
+
+fn collect_aggregation_samples(report: &AggregationReport) -> Vec<Sample> {
+    let counters = &report.counters;
+    let speed_ratio = f64::from(report.job_time_percent) / 100.0;
+    let mut samples = vec![
+        Sample::new("lean_pq_sig_aggregated_signatures_total", "Proving jobs", counters.job_count),
+        Sample::from_float(
+            "slotfin_prover_busy_seconds_total",
+            "Time that the prover lane ran jobs",
+            to_seconds(counters.job_time_ms),
+        ),
+        Sample::from_float(
+            "slotfin_prover_longest_job_seconds",
+            "Longest measured proving job",
+            to_seconds(counters.longest_job_ms),
+        ),
+        Sample::from_float("slotfin_prover_job_time_ratio", "Measured over modelled", speed_ratio),
+        Sample::new("slotfin_prover_shed_jobs_total", "Jobs not started", counters.shed_job_count),
+        Sample::new("slotfin_prover_overrun_jobs_total", "Late jobs", counters.overrun_job_count),
+        Sample::new("slotfin_pieces_resent_total", "Aggregator failovers", counters.failover_count),
+        Sample::new("slotfin_pieces_verified_total", "Verifications", counters.verification_count),
+        Sample::new("slotfin_pieces_pulled_total", "Requests for pieces", counters.pull_count),
+        Sample::new("slotfin_pieces_stale_total", "Dropped by age", counters.stale_packet_count),
+        Sample::new(
+            "slotfin_pieces_refused_total",
+            "Dropped as malformed or over quota",
+            counters.refused_packet_count,
+        ),
+    ];
+    for (name, help, counts) in [
+        ("slotfin_pieces_counted_total", "Counted toward certificates", counters.counted),
+        ("slotfin_pieces_fallback_total", "Broadcast at a cut-off", counters.fallback_broadcasts),
+        ("slotfin_pieces_unmerged_total", "Forwarded unmerged", counters.forwarded_unmerged),
+    ] {
+        let LevelCounts { roots, merged_proofs, leaves, raw_votes } = counts;
+        let levels =
+            [("root", roots), ("merged", merged_proofs), ("leaf", leaves), ("raw", raw_votes)];
+        samples.extend(
+            levels.map(|(level, count)| Sample::new(name, help, count).with_label("level", level)),
+        );
+    }
+    samples
+}
