@@ -22,11 +22,14 @@ pub enum SetupError {
 }
 
 /// Why the transport stopped.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, thiserror::Error)]
 pub enum ServiceError {
     /// The nodes with these indexes have accepted a newer process with this node's identity (R9).
     #[error("superseded: nodes {0:?} report a newer process with this node's keys")]
     Superseded(Vec<usize>),
+    /// The operating system refused the listening socket.
+    #[error("cannot listen for peers: {0}")]
+    Listener(std::io::Error),
     /// A task panicked.
     #[error("a network task failed")]
     TaskFailed,

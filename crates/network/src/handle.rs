@@ -6,7 +6,7 @@ use std::{
 };
 
 use slotfin_types::{ChainSpec, NodeIdentity, NodeIndex, Outgoing, Topic, UnixMs};
-use tokio::{net::TcpListener, task::JoinSet};
+use tokio::task::JoinSet;
 
 use crate::{
     boot_registry::{Boot, is_supersession_proven},
@@ -15,7 +15,7 @@ use crate::{
     fault::NetworkFaults,
     frame,
     inbox::{Inboxes, Quota, create_inboxes},
-    listener::accept_connections,
+    listener::{accept_connections, register_listener},
     session::SessionTask,
     state::{NetworkState, Peer},
     statistics::NetworkStatistics,
@@ -171,7 +171,11 @@ pub struct NetworkService {
 impl NetworkService {
     /// Accepts and dials peers. The process must exit when this returns. Dropping the future
     /// closes all connections.
-    pub async fn serve_peers(self, listener: TcpListener) -> ServiceError {
+    pub async fn serve_peers(self, listener: std::net::TcpListener) -> ServiceError {
+        let listener = match register_listener(listener) {
+            Ok(listener) => listener,
+            Err(error) => return ServiceError::Listener(error),
+        };
         let Self { state, sessions } = self;
         let mut tasks: JoinSet<()> =
             sessions.into_iter().map(SessionTask::maintain_sessions).collect();

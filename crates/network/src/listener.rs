@@ -21,6 +21,15 @@ use crate::{
 /// dropped, so idle sockets cannot lock peers out.
 const SPARE_HANDSHAKES: usize = 128;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// After a heal all peers dial at once, and a SYN beyond the backlog costs its sender a second.
+const LISTEN_BACKLOG: i32 = 4_096;
+
+/// Registers a bound socket with the current runtime.
+pub(crate) fn register_listener(listener: std::net::TcpListener) -> std::io::Result<TcpListener> {
+    socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+    listener.set_nonblocking(true)?;
+    listener.try_into()
+}
 
 pub(crate) async fn accept_connections(state: Arc<NetworkState>, listener: TcpListener) {
     let max_handshakes = SPARE_HANDSHAKES + CONNECTIONS_PER_PEER * state.peers.len();

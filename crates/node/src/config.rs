@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context as _, ensure};
 use serde::{Deserialize, Serialize};
+pub use slotfin_api::ApiConfig;
 use slotfin_replica::ProtocolConfig;
 use slotfin_types::NodeIdentity;
 
@@ -70,17 +71,10 @@ pub struct PeerConfig {
     pub address: String,
 }
 
-/// The `[api]` table.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ApiConfig {
-    /// The address of the HTTP server.
-    pub listen: SocketAddr,
-}
-
-impl Default for ApiConfig {
-    fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 8100).into() }
+impl PeerConfig {
+    pub(crate) fn is_loopback(&self) -> bool {
+        self.address.starts_with("localhost:")
+            || self.address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
     }
 }
 

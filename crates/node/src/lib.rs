@@ -5,10 +5,14 @@ mod config;
 mod context;
 mod fatal;
 mod faults;
+mod key_cache;
+mod replica_driver;
+mod threads;
 
 pub use clock::Clock;
 pub use config::{ApiConfig, NetworkConfig, NodeConfig, PeerConfig};
 pub use context::DriverContext;
 pub use fatal::{exit_with_error, spawn_core_thread};
 pub use faults::FaultSettings;
+pub use replica_driver::{ReplicaHandle, ReplicaReports};
 pub use slotfin_network::LinkFault;

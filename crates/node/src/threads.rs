@@ -2,6 +2,9 @@
 //! affinity and cgroup quotas apply, and they are capped because idle work-stealing threads cost
 //! CPU when several nodes share a machine.
 
+use anyhow::Context as _;
+use tokio::runtime::{self, Runtime};
+
 /// The number of threads in each pool.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ThreadCounts {
@@ -24,5 +27,20 @@ impl ThreadCounts {
             verification: core_count.min(4),
             compute: core_count.min(8),
         }
+    }
+
+    /// Starts the global rayon pool, and returns the network's runtime.
+    pub fn start_shared_pools(self) -> anyhow::Result<Runtime> {
+        rayon::ThreadPoolBuilder::new()
+            .num_threads(self.compute)
+            .thread_name(|_| "compute".into())
+            .build_global()
+            .context("cannot start the compute threads")?;
+        runtime::Builder::new_multi_thread()
+            .worker_threads(self.network)
+            .thread_name("network")
+            .enable_all()
+            .build()
+            .context("cannot start the network threads")
     }
 }

@@ -101,7 +101,6 @@ impl TestNode {
             read_clock: Box::new(move || clock.load(Ordering::Relaxed)),
         })
         .unwrap();
-        listener.set_nonblocking(true).unwrap();
         let address = listener.local_addr().unwrap();
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
@@ -109,9 +108,7 @@ impl TestNode {
             .build()
             .unwrap();
         let (error_sender, service_errors) = crossbeam_channel::bounded(1);
-        runtime.spawn(async move {
-            error_sender.send(service.serve_peers(listener.try_into().unwrap()).await)
-        });
+        runtime.spawn(async move { error_sender.send(service.serve_peers(listener).await) });
         Self {
             network,
             inboxes,

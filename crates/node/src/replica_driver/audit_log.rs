@@ -24,12 +24,17 @@ pub(super) struct AuditLog {
 
 impl AuditLog {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
-        let file = open_file(path).with_context(|| format!("cannot open audit_log {}", path.display()))?;
+        let file =
+            open_file(path).with_context(|| format!("cannot open audit_log {}", path.display()))?;
         Ok(Self { path: path.into(), file })
     }
 
     /// Records that `validators`, or for a proposal the first of them, sign `request`.
-    pub fn append_line(&mut self, validators: &[ValidatorIndex], request: &SignRequest) -> anyhow::Result<()> {
+    pub fn append_line(
+        &mut self,
+        validators: &[ValidatorIndex],
+        request: &SignRequest,
+    ) -> anyhow::Result<()> {
         let entry = match request {
             SignRequest::Vote(vote) => json!({
                 "kind": "vote",

@@ -69,7 +69,9 @@ impl EvidenceStore {
 
     /// Stores the new items of the append-only list `found`, and returns all that are stored.
     pub fn merge_equivocations(&mut self, found: &[Equivocation]) -> Arc<Vec<Equivocation>> {
-        for equivocation in found.iter().skip(std::mem::replace(&mut self.merged_count, found.len())) {
+        for equivocation in
+            found.iter().skip(std::mem::replace(&mut self.merged_count, found.len()))
+        {
             if self.equivocations.len() < MAX_EQUIVOCATIONS
                 && self.byte_count < MAX_EVIDENCE_BYTES
                 && !self.equivocations.contains(equivocation)

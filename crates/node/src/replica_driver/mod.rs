@@ -144,8 +144,15 @@ impl ReplicaDriver {
         while let Some(output) = self.replica.poll_output() {
             match output {
                 ReplicaOutput::Send(outgoing) => self.context.network.send(outgoing),
-                ReplicaOutput::Chain(command) => self.queues.chain_commands.try_send(command).context("cannot queue a chain command")?,
-                ReplicaOutput::Sign(watermarks, request) => self.sign_requests.try_send((watermarks, request)).context("cannot queue a signing request")?,
+                ReplicaOutput::Chain(command) => self
+                    .queues
+                    .chain_commands
+                    .try_send(command)
+                    .context("cannot queue a chain command")?,
+                ReplicaOutput::Sign(watermarks, request) => self
+                    .sign_requests
+                    .try_send((watermarks, request))
+                    .context("cannot queue a signing request")?,
                 ReplicaOutput::VerifyProposal(proposal) => self.workers.submit_proposal(*proposal),
                 ReplicaOutput::Run(task) => self.workers.submit_task(task)?,
             }

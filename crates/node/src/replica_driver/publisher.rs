@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use slotfin_aggregation::AggregationReport;
-use slotfin_replica::{Equivocation, PeerReport, Replica, ReplicaStatus, SigningBlocker, SlotRecord};
+use slotfin_replica::{
+    Equivocation, PeerReport, Replica, ReplicaStatus, SigningBlocker, SlotRecord,
+};
 use slotfin_types::UnixMs;
 use tokio::sync::watch;
 
@@ -65,7 +67,9 @@ impl Publisher {
 
     pub fn publish_state(&mut self, replica: &Replica, now: UnixMs) {
         let (previous, status) = (*self.status.borrow(), replica.get_status());
-        if status.finalized != previous.finalized || now.abs_diff(self.last_report) >= REPORT_INTERVAL_MS {
+        if status.finalized != previous.finalized
+            || now.abs_diff(self.last_report) >= REPORT_INTERVAL_MS
+        {
             self.last_report = now;
             self.reports.send_replace(collect_reports(replica, &mut self.evidence));
         }

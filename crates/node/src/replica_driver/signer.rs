@@ -50,7 +50,10 @@ impl Signer {
     }
 
     /// Starts the thread that answers requests in order.
-    pub fn start_thread(mut self, results: Sender<ReplicaInput>) -> Sender<(Watermarks, SignRequest)> {
+    pub fn start_thread(
+        mut self,
+        results: Sender<ReplicaInput>,
+    ) -> Sender<(Watermarks, SignRequest)> {
         let (sender, requests) = bounded(MAX_QUEUED_REQUESTS);
         spawn_core_thread("signer", move || {
             loop {
@@ -62,12 +65,18 @@ impl Signer {
     }
 
     /// Computes the signatures while the fsync is in progress.
-    fn sign_request(&mut self, watermarks: Watermarks, request: &SignRequest) -> anyhow::Result<ReplicaInput> {
+    fn sign_request(
+        &mut self,
+        watermarks: Watermarks,
+        request: &SignRequest,
+    ) -> anyhow::Result<ReplicaInput> {
         ensure!(is_covered(request, watermarks), "{watermarks:?} do not cover the signing request");
         let mut signed = None;
         self.thread_pool
             .in_place_scope(|scope| {
-                scope.spawn(|_| signed = compute_signatures(&self.spec, self.node, &self.secrets, request));
+                scope.spawn(|_| {
+                    signed = compute_signatures(&self.spec, self.node, &self.secrets, request)
+                });
                 self.watermark_file.save(watermarks)
             })
             .context("cannot save the signing watermarks")?;
@@ -81,15 +90,23 @@ impl Signer {
 fn is_covered(request: &SignRequest, watermarks: Watermarks) -> bool {
     match request {
         SignRequest::Vote(vote) => {
-            vote.source.round <= watermarks.source_round && vote.target.round <= watermarks.target_round
+            vote.source.round <= watermarks.source_round
+                && vote.target.round <= watermarks.target_round
         }
         SignRequest::Proposal(proposal) => proposal.header.slot <= watermarks.proposal_slot,
     }
 }
 
-fn compute_signatures(spec: &ChainSpec, node: NodeIndex, secrets: &NodeSecrets, request: &SignRequest) -> Option<ReplicaInput> {
+fn compute_signatures(
+    spec: &ChainSpec,
+    node: NodeIndex,
+    secrets: &NodeSecrets,
+    request: &SignRequest,
+) -> Option<ReplicaInput> {
     match request.clone() {
-        SignRequest::Vote(vote) => Some(ReplicaInput::VotesSigned(secrets.sign_votes(spec, node, vote))),
+        SignRequest::Vote(vote) => {
+            Some(ReplicaInput::VotesSigned(secrets.sign_votes(spec, node, vote)))
+        }
         SignRequest::Proposal(proposal) => secrets
             .sign_proposal(&spec.chain_id, *proposal)
             .map(|signed| ReplicaInput::ProposalSigned(Box::new(signed))),
@@ -103,7 +120,8 @@ mod tests {
 
     use super::*;
 
-    const WATERMARKS: Watermarks = Watermarks { source_round: Round(4), target_round: Round(6), proposal_slot: Slot(0) };
+    const WATERMARKS: Watermarks =
+        Watermarks { source_round: Round(4), target_round: Round(6), proposal_slot: Slot(0) };
     const REQUEST: SignRequest = SignRequest::Vote(Vote {
         source: Checkpoint { round: Round(4), root: Hash([1; 32]) },
         target: Checkpoint { round: Round(6), root: Hash([2; 32]) },
@@ -141,9 +159,12 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("audit.jsonl");
         std::fs::write(&path, "{}\n{\"kind\":\"vo").unwrap();
-        open_signer(&MemoryDisk::default(), Some(&path)).sign_request(WATERMARKS, &REQUEST).unwrap();
+        open_signer(&MemoryDisk::default(), Some(&path))
+            .sign_request(WATERMARKS, &REQUEST)
+            .unwrap();
         let text = std::fs::read_to_string(&path).unwrap();
-        let line: serde_json::Value = serde_json::from_str(text.strip_prefix("{}\n").unwrap()).unwrap();
+        let line: serde_json::Value =
+            serde_json::from_str(text.strip_prefix("{}\n").unwrap()).unwrap();
         let (source_root, target_root) = ("01".repeat(32), "02".repeat(32));
         let expected = serde_json::json!({
             "kind": "vote", "validators": [0], "slot": 3, "head": target_root,

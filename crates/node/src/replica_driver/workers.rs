@@ -23,7 +23,12 @@ pub(super) struct Workers {
 }
 
 impl Workers {
-    pub fn start_threads(context: &DriverContext, keys: Arc<ValidatorKeys>, verifier_count: usize, results: &Sender<ReplicaInput>) -> Self {
+    pub fn start_threads(
+        context: &DriverContext,
+        keys: Arc<ValidatorKeys>,
+        verifier_count: usize,
+        results: &Sender<ReplicaInput>,
+    ) -> Self {
         let prover = StandInProver::new(keys.clone(), context.spec.genesis.prover_profile);
         let start_pool = |name, thread_count| {
             let (sender, tasks) = unbounded();
@@ -60,7 +65,10 @@ impl Workers {
     }
 }
 
-fn start_proposal_verifier(keys: Arc<ValidatorKeys>, results: Sender<ReplicaInput>) -> Sender<SignedProposal> {
+fn start_proposal_verifier(
+    keys: Arc<ValidatorKeys>,
+    results: Sender<ReplicaInput>,
+) -> Sender<SignedProposal> {
     let (sender, proposals) = bounded(MAX_QUEUED_PROPOSALS);
     spawn_core_thread("proposals", move || {
         loop {
@@ -74,8 +82,12 @@ fn start_proposal_verifier(keys: Arc<ValidatorKeys>, results: Sender<ReplicaInpu
 
 fn run_task(prover: &impl Prover, task: Task, slowdown: f64) -> TaskResult {
     match task {
-        Task::Verify { task_id, piece } => TaskResult { task_id, piece: prover.verify_piece(piece) },
-        Task::Prove { task_id, inputs } => TaskResult { task_id, piece: prover.prove_votes(&inputs, slowdown) },
+        Task::Verify { task_id, piece } => {
+            TaskResult { task_id, piece: prover.verify_piece(piece) }
+        }
+        Task::Prove { task_id, inputs } => {
+            TaskResult { task_id, piece: prover.prove_votes(&inputs, slowdown) }
+        }
         Task::ProveProposal { task_id } => {
             prover.prove_proposal(slowdown);
             TaskResult { task_id, piece: None }

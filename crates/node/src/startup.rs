@@ -1,0 +1,181 @@
+//! The life of a node's process. Everything that can refuse a start comes before the first
+//! connection, so a failed start never supersedes a running process with the same keys.
+
+use std::{
+    net::{SocketAddr, TcpListener},
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context as _, ensure};
+use crossbeam_channel::{bounded, unbounded};
+use slotfin_api::ApiServer;
+use slotfin_crypto::NodeSecrets;
+use slotfin_network::{CONNECTIONS_PER_PEER, Inboxes, Network, NetworkService, NetworkSetup, ServiceError};
+use slotfin_storage::{DataDirectory, RealDisk};
+use slotfin_types::ChainSpec;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{
+    Clock, DriverContext, NodeConfig, backend, chain_driver,
+    faults::watch_fault_file,
+    key_cache::load_validator_keys,
+    payment_driver,
+    replica_driver::{EvidenceStore, ReplicaQueues, Signer, start_replica},
+    threads::ThreadCounts,
+};
+
+/// Descriptors for storage, the runtimes and a few API clients.
+const BASE_DESCRIPTOR_COUNT: usize = 256;
+/// Hours of commands, so the queue fills, and the node stops, only if the chain's thread hangs.
+const MAX_QUEUED_CHAIN_COMMANDS: usize = 16_384;
+/// Lets the last acknowledged payments leave in a batch before the connections close.
+const SHUTDOWN_FLUSH_DELAY: Duration = Duration::from_millis(200);
+
+/// Why a node stopped without a failure of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StopReason {
+    /// It received SIGTERM or SIGINT.
+    Signal,
+    /// A newer process has its keys (R9). It must not be restarted automatically.
+    Superseded,
+}
+
+/// Runs a node. The process must exit when this returns, because the node's threads never end.
+pub fn run_node(config: NodeConfig) -> anyhow::Result<StopReason> {
+    let start = Instant::now();
+    let runtime = ThreadCounts::from_available_cores().start_shared_pools()?;
+    let spec = Arc::new(read_genesis(&config.genesis_file)?);
+    let secrets = NodeSecrets::read_file(&config.key_file).context("cannot load key_file")?;
+    let (context, inboxes, service) = create_context(config, spec, &secrets)?;
+    let DriverContext { config, spec, .. } = &context;
+    check_descriptor_limit(spec.membership.node_count() + config.network.observers.len())?;
+
+    let disk = Arc::new(RealDisk::new(&config.data_dir));
+    let directory = DataDirectory::open(disk, spec).context("cannot open data_dir")?;
+    let peer_listener = bind_listener("network.listen", config.network.listen)?;
+    let api_listener = bind_listener("api.listen", config.api.listen)?;
+    let api_server = start_drivers(&context, secrets, &directory, inboxes, api_listener)?;
+    tracing::info!(
+        network = %peer_listener.local_addr()?,
+        api = %config.api.listen,
+        elapsed_ms = start.elapsed().as_millis() as u64,
+        "started"
+    );
+    let result = runtime.block_on(serve_until_stopped(service, peer_listener, api_server));
+    // Does not wait for a pending host name lookup.
+    runtime.shutdown_background();
+    result
+}
+
+fn read_genesis(path: &Path) -> anyhow::Result<ChainSpec> {
+    let describe_failure = || format!("cannot load genesis_file {}", path.display());
+    let text = std::fs::read_to_string(path).with_context(describe_failure)?;
+    ChainSpec::from_json(&text).with_context(describe_failure)
+}
+
+fn check_descriptor_limit(peer_count: usize) -> anyhow::Result<()> {
+    let limit = rlimit::Resource::NOFILE.get_soft()?;
+    let required = (BASE_DESCRIPTOR_COUNT + CONNECTIONS_PER_PEER * peer_count) as u64;
+    ensure!(
+        limit >= required,
+        "the open-file limit is {limit}, expected at least {required} for {peer_count} nodes: raise \
+         it with ulimit -n or LimitNOFILE"
+    );
+    Ok(())
+}
+
+fn bind_listener(key: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
+    TcpListener::bind(address).with_context(|| format!("cannot bind {key} {address}"))
+}
+
+fn create_context(config: NodeConfig, spec: Arc<ChainSpec>, secrets: &NodeSecrets) -> anyhow::Result<(DriverContext, Inboxes, NetworkService)> {
+    let (clock, boot_id, identity) = (Clock::default(), rand::random(), secrets.get_identity());
+    let network_clock = clock.clone();
+    let (network, inboxes, service) = Network::new(NetworkSetup {
+        spec: spec.clone(),
+        identity_seed: *secrets.get_identity_seed(),
+        boot_id,
+        start_time_ms: clock.read_ms(),
+        peers: config.network.peers.iter().map(|peer| (peer.identity, peer.address.clone())).collect(),
+        observers: config.network.observers.clone(),
+        read_clock: Box::new(move || network_clock.read_ms()),
+    })
+    .context("invalid [network] table")?;
+    let node = network.get_node_index();
+    let is_observer = node.to_usize() >= spec.membership.node_count();
+    secrets.check_validators(&spec, node).map_err(anyhow::Error::msg).with_context(|| {
+        let role = if is_observer { "not in genesis".into() } else { format!("node {node}") };
+        format!("key_file {} (identity {identity}, {role}) does not match genesis", config.key_file.display())
+    })?;
+    tracing::info!(
+        version = env!("CARGO_PKG_VERSION"),
+        chain_id = %spec.chain_id,
+        %node,
+        %identity,
+        is_observer,
+        validators = spec.membership.get_validators(node).len(),
+        "starting"
+    );
+    if config.network.listen.ip().is_loopback() && !config.network.peers.iter().all(|peer| peer.is_loopback()) {
+        tracing::warn!(listen = %config.network.listen, "network.listen is a loopback address, so remote peers cannot dial this node");
+    }
+    let faults = watch_fault_file(config.fault_file.clone(), identity, clock.clone(), network.clone())?;
+    let config = Arc::new(config);
+    Ok((DriverContext { spec, node, boot_id, config, network, clock, faults }, inboxes, service))
+}
+
+/// Loads the node's state, and starts the chain, the payment pool, the replica and the API.
+fn start_drivers(
+    context: &DriverContext,
+    secrets: NodeSecrets,
+    directory: &DataDirectory,
+    inboxes: Inboxes,
+    api_listener: TcpListener,
+) -> anyhow::Result<ApiServer> {
+    let Inboxes { control, consensus, payments, blocks, sync } = inboxes;
+    let audit_path = context.config.audit_log.as_deref();
+    let signer = Signer::open(context.spec.clone(), context.node, secrets, directory, audit_path)?;
+    let keys = Arc::new(load_validator_keys(&context.spec, directory)?);
+
+    tracing::info!("loading the chain");
+    let chain_keys = keys.clone();
+    let verify_certificate = Arc::new(move |proof: &_| chain_keys.verify_certificate_signatures(proof));
+    let (chain, restored) = chain_driver::open_chain(context, directory.clone(), verify_certificate)?;
+    let payment_handle = payment_driver::start_payment_driver(context, directory, chain.get_pool(), payments, chain.get_batch_notifier())?;
+    let evidence = EvidenceStore::open(directory)?;
+
+    let (chain_commands, command_receiver) = bounded(MAX_QUEUED_CHAIN_COMMANDS);
+    // The replica never blocks, and takes these events before any packet.
+    let (event_sender, chain_events) = unbounded();
+    let chain_view = chain.start(command_receiver, event_sender, blocks, sync);
+    let queues = ReplicaQueues { control, consensus, chain_commands, chain_events };
+    let replica = start_replica(context, signer, evidence, keys, restored, queues);
+    backend::start_api(context, api_listener, replica, chain_view, payment_handle).context("cannot start the API")
+}
+
+/// Whatever a node confirms is already durable, so a stop has nothing to save.
+async fn serve_until_stopped(service: NetworkService, listener: TcpListener, api_server: ApiServer) -> anyhow::Result<StopReason> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let stop_on_signal = async {
+        tokio::select! {
+            _ = terminate.recv() => tracing::info!("received SIGTERM"),
+            _ = interrupt.recv() => tracing::info!("received SIGINT"),
+        }
+        tokio::task::spawn_blocking(move || drop(api_server)).await?;
+        tokio::time::sleep(SHUTDOWN_FLUSH_DELAY).await;
+        tracing::info!("stopped");
+        Ok(StopReason::Signal)
+    };
+    tokio::select! {
+        result = stop_on_signal => result,
+        error = service.serve_peers(listener) => match error {
+            ServiceError::Superseded(_) => {
+                tracing::error!("stopping the node: {error}");
+                Ok(StopReason::Superseded)
+            }
+            error => Err(error.into()),
+        },
+    }
+}
