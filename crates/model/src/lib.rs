@@ -1,1 +1,59 @@
-//! The `model` crate of slotfin.
+//! An exhaustive bounded check of rules R1 to R7, run on the types of the `consensus` crate.
+//!
+//! One model of both votes and messages is too large to explore, so the argument has two parts.
+//! [`LockTransferModel`] has every message of R6 and R7, and shows that a node which signed from a
+//! lock regains that lock after any disk loss. [`VotingModel`] assumes that result, and shows that
+//! no conflicting blocks are finalized.
+
+mod lock_transfer;
+mod voting;
+
+use std::{fmt::Debug, hash::Hash};
+
+pub use lock_transfer::{LockTransferAblation, LockTransferModel};
+use slotfin_types::{ChainSpec, Genesis, Membership, NodeIndex};
+use stateright::{Checker, HasDiscoveries, Model};
+pub use voting::{VotingAblation, VotingModel};
+
+/// The invariant of each model.
+const SAFETY: &str = "safety";
+/// A state that each model must reach, so that its invariant does not hold vacuously.
+const PROGRESS: &str = "progress";
+
+/// The result of exploring a model.
+#[derive(Debug)]
+pub struct Verdict {
+    /// The number of distinct states visited.
+    pub state_count: usize,
+    /// The actions that lead to a violation, if there is one.
+    pub counterexample: Option<Vec<String>>,
+    /// Whether the model reached a state in which its invariant constrains something.
+    pub has_progress: bool,
+}
+
+/// Explores every state of `model`, or stops at the first violation.
+pub fn check_model<M>(model: M) -> Verdict
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Hash + Clone + PartialEq + Send + Sync + 'static,
+    M::Action: Debug + Clone + PartialEq,
+{
+    let checker = (model.checker())
+        .threads(std::thread::available_parallelism().map_or(1, usize::from))
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_dfs()
+        .join();
+    Verdict {
+        state_count: checker.unique_state_count(),
+        counterexample: (checker.discovery(SAFETY))
+            .map(|path| path.into_actions().iter().map(|action| format!("{action:?}")).collect()),
+        has_progress: checker.discovery(PROGRESS).is_some(),
+    }
+}
+
+/// One validator on each node.
+fn build_membership(stakes: &[u64]) -> Membership {
+    let genesis =
+        Genesis::without_keys(stakes.len(), (0..).map(NodeIndex).zip(stakes.iter().copied()));
+    ChainSpec::new(genesis).expect("the stakes of a model are positive").membership
+}

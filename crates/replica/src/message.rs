@@ -45,7 +45,6 @@ pub(crate) struct Answer {
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[ssz(enum_behaviour = "union")]
-#[expect(clippy::large_enum_variant, reason = "a message is handled at once, never stored")]
 pub(crate) enum ControlMessage {
     Status(Status),
     Probe(Probe),

@@ -35,7 +35,7 @@ impl Peer {
     pub fn is_live(&self, slot: Slot, settled_lock_round: Round) -> bool {
         self.is_reachable
             && self.round_trip_ms <= MAX_LIVE_ROUND_TRIP_MS
-            && self.status.first_duty_slot.max(self.excluded_until) <= slot
+            && self.status.first_duty_slot <= slot
             && self.status.progress.lock_round >= settled_lock_round
     }
 

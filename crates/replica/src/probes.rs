@@ -1,7 +1,7 @@
 //! Statuses, probes and their answers, which feed the failure detector, R6 and R7.
 
 use slotfin_aggregation::AggregatorInput;
-use slotfin_types::{ChainCommand, NodeIndex, Slot, UnixMs};
+use slotfin_types::{Bitfield, ChainCommand, NodeIndex, Slot, UnixMs};
 
 use crate::{
     Replica, ReplicaOutput,
@@ -126,6 +126,18 @@ impl Replica {
         self.request_scan();
     }
 
+    fn find_live_nodes(&self) -> Bitfield {
+        let membership = &self.spec.membership;
+        let settled_lock_round = self.certificates.get_settled_lock_round(self.now);
+        let live_peers = self.peers.select(|peer| peer.is_live(self.slot, settled_lock_round));
+        let live: Bitfield = (live_peers.iter().filter(|index| *index < membership.node_count()))
+            .chain(self.can_sign().then_some(self.node.to_usize()))
+            .collect();
+        let trusted = live.difference(&self.peers.select(|peer| peer.excluded_until > self.slot));
+        // An exclusion can be mistaken, so it never takes away the quorum.
+        if membership.is_quorum(membership.sum_node_stake(&trusted)) { trusted } else { live }
+    }
+
     /// The work that is linear in the number of peers. It runs on a timer, not for each input.
     pub(crate) fn scan_peers(&mut self) {
         let membership = &self.spec.membership;
@@ -142,12 +154,7 @@ impl Replica {
                 .push_back(ReplicaOutput::Chain(ChainCommand::SetReachablePeers(reachable)));
         }
 
-        let settled_lock_round = self.certificates.get_settled_lock_round(self.now);
-        let mut live = self.peers.select(|peer| peer.is_live(self.slot, settled_lock_round));
-        live = live.iter().filter(|index| *index < membership.node_count()).collect();
-        if self.can_sign() {
-            live.insert(self.node.to_usize());
-        }
+        let live = self.find_live_nodes();
         if live != self.live_nodes {
             tracing::debug!(?live, "live nodes changed");
             self.live_stake = membership.sum_node_stake(&live);

@@ -1,0 +1,48 @@
+//! Explores the models at their largest bounds, and prints a counterexample for each ablation.
+
+use slotfin_model::*;
+use slotfin_types::NodeIndex;
+
+fn print_verdict(name: &str, verdict: &Verdict) {
+    match &verdict.counterexample {
+        None => println!("{name}: no violation in {} states", verdict.state_count),
+        Some(actions) => {
+            println!("{name}: violation in {} steps\n  {}", actions.len(), actions.join("\n  "))
+        }
+    }
+}
+
+fn main() {
+    use {LockTransferAblation::*, VotingAblation::*};
+    for ablation in [NoWitness, PlainReports, NoBootIds, NoLockTransfer, StaleStatuses] {
+        print_verdict(
+            &format!("{ablation:?}"),
+            &check_model(LockTransferModel::new(&[1; 4], None, 2, Some(ablation))),
+        );
+    }
+    for (ablation, last_slot, byzantine_count, max_wipes) in [
+        (NoSourceMonotonicity, 2, 1, 0),
+        (DistantSuccessor, 4, 1, 0),
+        (ForgottenLock, 2, 0, 2),
+        (NoSkippedSlots, 1, 0, 4),
+    ] {
+        print_verdict(
+            &format!("{ablation:?}"),
+            &check_model(VotingModel::new(last_slot, byzantine_count, max_wipes, Some(ablation))),
+        );
+    }
+    print_verdict("6 slots, 1 Byzantine node", &check_model(VotingModel::new(6, 1, 0, None)));
+    print_verdict("4 slots, 3 wipes", &check_model(VotingModel::new(4, 0, 3, None)));
+    print_verdict(
+        "messages, 1 liar, 2 wipes",
+        &check_model(LockTransferModel::new(&[1, 1, 2, 3], Some(NodeIndex(1)), 2, None)),
+    );
+    print_verdict(
+        "messages, 2 wipes",
+        &check_model(LockTransferModel::new(&[1; 4], None, 2, None)),
+    );
+    print_verdict(
+        "messages, 3 wipes",
+        &check_model(LockTransferModel::new(&[1; 4], None, 3, None)),
+    );
+}
