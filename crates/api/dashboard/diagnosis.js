@@ -1,0 +1,102 @@
+// Names the state of finality and its cause, for the banner.
+
+import { formatCount, formatIdentifier, formatStakeShare } from "./dom.js";
+
+const MAX_LAG_SLOTS = 3;
+const MAX_NAMED_PEERS = 8;
+const SLOW_PROVER_PERCENT = 200;
+
+/** @param {NodeStatus} status */
+export function hasQuorum(status) {
+  return 3n * BigInt(status.live_stake) >= 2n * BigInt(status.total_stake);
+}
+
+/** @param {string} label @param {Peer[]} peers */
+function listPeers(label, peers) {
+  const names = peers.filter((peer) => peer.stake !== "0").map((peer) => peer.name);
+  if (names.length === 0) return "";
+  const omitted = names.splice(MAX_NAMED_PEERS);
+  return ` ${label}: ${names.join(", ")}${omitted.length ? ` and ${omitted.length} more` : ""}.`;
+}
+
+/** @param {Snapshot} snapshot */
+function describeParticipation({ status, peers }) {
+  const unreachable = peers.filter((peer) => !peer.is_reachable);
+  const inactive = peers.filter((peer) => peer.is_reachable && !peer.is_live);
+  return (
+    `This node sees ${formatStakeShare(status, status.live_stake)} of stake live; ` +
+    `finality needs 66.7%.${listPeers("Unreachable", unreachable)}` +
+    listPeers("Reachable but not voting", inactive)
+  );
+}
+
+/** @param {Snapshot} snapshot @returns {Diagnosis | null} */
+function diagnoseNode(snapshot) {
+  const { status } = snapshot;
+  if (status.time_ms < status.genesis_time_ms) {
+    const detail = `Slot 0 starts in ${formatCount((status.genesis_time_ms - status.time_ms) / 1000)} s.`;
+    return { severity: "warning", title: "Waiting for genesis", detail };
+  }
+  if (status.signing_blocker === "clock_skew") {
+    const direction = status.clock_offset_ms > 0 ? "ahead of" : "behind";
+    const offset = `${formatCount(Math.abs(status.clock_offset_ms))} ms ${direction}`;
+    const detail = `It is ${offset} its peers' median, so the node signs nothing. Check NTP.`;
+    return { severity: "critical", title: "This node's clock is wrong", detail };
+  }
+  if (status.sync_state === "recovering") {
+    const detail = `It waits for more than two thirds of stake to answer. ${describeParticipation(snapshot)}`;
+    return { severity: "warning", title: "This node is recovering after a start", detail };
+  }
+  if (status.sync_state !== "ready" && hasQuorum(status)) {
+    const progress = status.sync_progress;
+    const detail = progress
+      ? `Stage "${progress.stage}": ${progress.completed_count} of ${progress.total_count}.`
+      : "It answers data requests once it has finalized a new checkpoint.";
+    return { severity: "warning", title: "This node is syncing", detail };
+  }
+  return null;
+}
+
+/** The first step that failed in the last slot although a quorum is live. @param {Snapshot} snapshot */
+function findFailedStep({ status, slots, peers }) {
+  const record = slots.findLast(({ slot }) => slot < status.current_slot);
+  const recentRound = 2 * (status.current_slot - MAX_LAG_SLOTS);
+  if (peers.some((peer) => peer.is_live && peer.finalized_round >= recentRound)) {
+    return "this node is behind its peers";
+  }
+  if (record?.justified_ms != null) return "checkpoints are justified but not confirmed";
+  if (record?.voted_ms != null) return "votes do not reach a certificate";
+  return record?.proposer == null ? "no block is proposed" : "this node does not vote";
+}
+
+/** @param {Snapshot} snapshot @returns {Diagnosis | null} */
+function diagnoseStall(snapshot) {
+  const { status } = snapshot;
+  const clockLag = status.current_slot - status.finalized.checkpoint_slot;
+  if (hasQuorum(status) && clockLag <= MAX_LAG_SLOTS) return null;
+  const cause = hasQuorum(status) ? findFailedStep(snapshot) : "no quorum is connected";
+  return { severity: "critical", title: `Finality is stalled: ${cause}`, detail: describeParticipation(snapshot) };
+}
+
+/** @param {Snapshot} snapshot @returns {Diagnosis} */
+function diagnoseProgress(snapshot) {
+  const { status, slots, peers } = snapshot;
+  if (status.live_stake !== status.total_stake) {
+    return { severity: "warning", title: "Finalizing with reduced stake", detail: describeParticipation(snapshot) };
+  }
+  const record = slots.findLast((candidate) => candidate.finalized_ms !== null);
+  const detail = record?.justified_on
+    ? `Slot ${formatCount(record.slot)} was justified on ${formatIdentifier(record.justified_on)} ` +
+      `and finalized ${formatCount(record.finalized_ms ?? 0)} ms after its start.`
+    : "";
+  const slowPeers = peers.filter((peer) => peer.job_time_percent >= SLOW_PROVER_PERCENT);
+  const slowProvers = listPeers("Proving at half speed or less", slowPeers);
+  return slowProvers
+    ? { severity: "warning", title: "Finalizing with slow provers", detail: detail + slowProvers }
+    : { severity: "healthy", title: "Finalizing normally", detail };
+}
+
+/** @param {Snapshot} snapshot */
+export function diagnoseFinality(snapshot) {
+  return diagnoseNode(snapshot) ?? diagnoseStall(snapshot) ?? diagnoseProgress(snapshot);
+}

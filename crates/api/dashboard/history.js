@@ -1,0 +1,56 @@
+// Draws a stacked bar for each recent slot: the times to its vote, justification and finality.
+
+import { createSvg, findElement, formatCount } from "./dom.js";
+
+const SLOT_COUNT = 32;
+const LABEL_PERIOD_SLOTS = 8;
+const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [600, 190, 30, 8, 170];
+const COLUMN_WIDTH = (WIDTH - LEFT) / SLOT_COUNT;
+
+/** @param {(timeMs: number) => number} toY @param {number} x @param {SlotRecord} record */
+function drawSlot(toY, x, record) {
+  const { slot, payment_count, voted_ms, justified_ms, finalized_ms } = record;
+  const segments = {
+    failed: finalized_ms === null ? Infinity : null,
+    confirm: finalized_ms,
+    leaf: justified_ms,
+    other: voted_ms,
+  };
+  const bars = Object.entries(segments).flatMap(([className, timeMs]) => {
+    if (timeMs === null) return [];
+    const [y, width] = [toY(timeMs), COLUMN_WIDTH - 4];
+    return [createSvg("rect", { class: `bar ${className}`, x, y, width, height: BOTTOM - y })];
+  });
+  const outcome = finalized_ms === null ? "not finalized" : `finalized at ${finalized_ms} ms`;
+  const tooltip = `Slot ${slot}: ${formatCount(payment_count)} payments, ${outcome}`;
+  const group = createSvg("g", {}, createSvg("title", {}, tooltip), ...bars);
+  if (slot % LABEL_PERIOD_SLOTS === 0) {
+    const position = { x: x + COLUMN_WIDTH - 4, y: HEIGHT - 4, "text-anchor": "end" };
+    group.append(createSvg("text", position, formatCount(slot)));
+  }
+  return group;
+}
+
+/** @param {Snapshot} snapshot */
+export function renderHistory({ status, slots }) {
+  const firstSlot = status.current_slot - SLOT_COUNT;
+  const records = slots.filter(({ slot }) => firstSlot <= slot && slot < status.current_slot);
+  const slotMs = status.slot_duration_ms;
+  const maxMs = records.some((record) => (record.finalized_ms ?? 0) > slotMs) ? 2 * slotMs : slotMs;
+  /** @param {number} timeMs */
+  const toY = (timeMs) => BOTTOM - (BOTTOM - TOP) * Math.min(1, timeMs / maxMs);
+  const axis = [0, 0.25, 0.5, 0.75, 1].flatMap((fraction) => {
+    const timeMs = fraction * maxMs;
+    const [y, className] = [toY(timeMs), timeMs === slotMs ? "deadline" : "grid"];
+    return [
+      createSvg("line", { class: className, x1: LEFT, x2: WIDTH, y1: y, y2: y }),
+      createSvg("text", { x: LEFT - 6, y: y + 4, "text-anchor": "end" }, `${timeMs / 1000} s`),
+    ];
+  });
+  const chart = findElement("#history");
+  chart.setAttribute("viewBox", `0 0 ${WIDTH} ${HEIGHT}`);
+  chart.replaceChildren(
+    ...axis,
+    ...records.map((record) => drawSlot(toY, LEFT + 2 + (record.slot - firstSlot) * COLUMN_WIDTH, record)),
+  );
+}

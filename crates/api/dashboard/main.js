@@ -1,0 +1,69 @@
+// Polls the node's public routes and renders each panel.
+
+import { diagnoseFinality } from "./diagnosis.js";
+import { findElement, formatCount } from "./dom.js";
+import { renderHistory } from "./history.js";
+import { attachLookupForm } from "./lookup.js";
+import { MetricsWindow } from "./metrics.js";
+import { renderPeers } from "./peers.js";
+import { renderTiles } from "./tiles.js";
+import { renderTimeline } from "./timeline.js";
+
+const POLL_PERIOD_MS = 1000;
+const REQUEST_TIMEOUT_MS = 3000;
+
+const metrics = new MetricsWindow();
+
+/** @param {string} path */
+async function fetchText(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  if (!response.ok) throw new Error(`GET /${path} returned status ${response.status}`);
+  return response.text();
+}
+
+/** @returns {Promise<Snapshot>} */
+async function fetchSnapshot() {
+  const paths = ["metrics", "v1/status", "v1/slots", "v1/peers", "v1/aggregation"];
+  const [metricsText, ...bodies] = await Promise.all(paths.map(fetchText));
+  metrics.addScrape(metricsText, performance.now());
+  const [status, { slots }, { peers }, aggregation] = bodies.map((body) => JSON.parse(body));
+  return { status, slots, peers, aggregation };
+}
+
+/** @param {Diagnosis} diagnosis */
+function renderBanner({ severity, title, detail }) {
+  findElement("#banner").dataset.severity = severity;
+  findElement("#banner-title").textContent = title;
+  findElement("#banner-detail").textContent = detail;
+}
+
+/** @param {NodeStatus} status */
+function renderIdentity(status) {
+  findElement("#identity").textContent = [
+    status.node_index === null ? "observer" : `node ${status.node_index}`,
+    `${formatCount(status.validator_count)} validators on ${formatCount(status.node_count)} nodes`,
+    `${status.prover_profile} prover`,
+    `chain ${status.chain_id.slice(0, 10)}`,
+    `slot ${formatCount(status.current_slot)}`,
+  ].join(" · ");
+}
+
+async function refreshPage() {
+  const snapshot = await fetchSnapshot().catch((error) => {
+    const detail = `${error.message}. The figures below are out of date.`;
+    renderBanner({ severity: "critical", title: "This node does not answer", detail });
+    return null;
+  });
+  setTimeout(refreshPage, POLL_PERIOD_MS);
+  findElement("main").classList.toggle("stale", snapshot === null);
+  if (snapshot === null) return;
+  renderBanner(diagnoseFinality(snapshot));
+  renderIdentity(snapshot.status);
+  renderTiles(snapshot, metrics);
+  renderTimeline(snapshot);
+  renderHistory(snapshot);
+  renderPeers(snapshot);
+}
+
+attachLookupForm();
+await refreshPage();

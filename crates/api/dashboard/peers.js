@@ -1,0 +1,57 @@
+// The live stake against the quorum, and the state of each node.
+
+import { hasQuorum } from "./diagnosis.js";
+import { createHtml, findElement, formatIdentifier, formatStakeShare } from "./dom.js";
+
+/** @typedef {{name: string, stake: string, severity: Severity, state: string, tooltip: string}} Entry */
+
+const SEVERITY_ORDER = ["critical", "warning", "healthy"];
+
+/** @param {Peer} peer @returns {Entry} */
+function describePeer(peer) {
+  const entry = {
+    name: peer.name ?? `observer ${peer.node}`,
+    stake: peer.stake,
+    tooltip:
+      `Node ${peer.node}: finalized slot ${Math.floor(peer.finalized_round / 2)}, ` +
+      `clock offset ${peer.clock_offset_ms} ms, proving time ${peer.job_time_percent}% of the model`,
+  };
+  if (!peer.is_reachable) return { ...entry, severity: "critical", state: "unreachable" };
+  if (!peer.is_live && peer.stake !== "0") return { ...entry, severity: "warning", state: "not voting" };
+  return { ...entry, severity: "healthy", state: `round trip ${peer.round_trip_ms} ms` };
+}
+
+/** @param {Snapshot} snapshot @returns {Entry} */
+function describeOwnNode({ status, peers }) {
+  const stake = peers.reduce((rest, peer) => rest - BigInt(peer.stake), BigInt(status.total_stake));
+  const blocker = status.signing_blocker;
+  return {
+    name: "this node",
+    stake: `${stake}`,
+    severity: blocker === null || blocker === "no_validators" ? "healthy" : "warning",
+    state: formatIdentifier(blocker ?? "voting"),
+    tooltip: `Clock offset ${status.clock_offset_ms} ms`,
+  };
+}
+
+/** @param {Snapshot} snapshot */
+export function renderPeers(snapshot) {
+  const { status, peers } = snapshot;
+  const liveShare = formatStakeShare(status, status.live_stake);
+  findElement("#participation").textContent = `${liveShare} of stake is live · quorum at 66.7%`;
+  const fill = findElement("#stake-fill");
+  fill.style.width = liveShare;
+  fill.dataset.severity = hasQuorum(status) ? "healthy" : "critical";
+  const entries = peers.map(describePeer);
+  const sortedEntries = SEVERITY_ORDER.flatMap((severity) => entries.filter((entry) => entry.severity === severity));
+  const items = [describeOwnNode(snapshot), ...sortedEntries].map((entry) =>
+    createHtml(
+      "li",
+      { "data-severity": entry.severity, title: entry.tooltip },
+      createHtml("strong", {}, entry.name),
+      createHtml("p", { class: "note" }, `${formatStakeShare(status, entry.stake)} of stake`),
+      createHtml("p", { class: "note" }, entry.state),
+    ),
+  );
+  findElement("#peers").replaceChildren(...items);
+}

@@ -1,0 +1,80 @@
+// The fields of the API's responses that the dashboard reads. Only the type checker uses this file.
+
+type Severity = "healthy" | "warning" | "critical";
+
+interface NodeStatus {
+  chain_id: string;
+  genesis_time_ms: number;
+  slot_duration_ms: number;
+  validator_count: number;
+  node_count: number;
+  prover_profile: string;
+  time_ms: number;
+  current_slot: number;
+  sync_state: string;
+  sync_progress: { stage: string; completed_count: number; total_count: number } | null;
+  head: { slot: number; height: number; root: string };
+  justified: { checkpoint_slot: number; root: string };
+  finalized: { checkpoint_slot: number; slot: number; height: number; root: string };
+  node_index: number | null;
+  signing_blocker: string | null;
+  live_stake: string;
+  total_stake: string;
+  clock_offset_ms: number;
+}
+
+interface SlotRecord {
+  slot: number;
+  proposer: number | null;
+  payment_count: number;
+  validated_ms: number | null;
+  voted_ms: number | null;
+  justified_ms: number | null;
+  justified_on: string | null;
+  confirmed_ms: number | null;
+  root_ms: number | null;
+  finalized_ms: number | null;
+}
+
+interface Peer {
+  node: number;
+  name: string | null;
+  stake: string;
+  is_reachable: boolean;
+  is_live: boolean;
+  round_trip_ms: number;
+  clock_offset_ms: number;
+  finalized_round: number;
+  job_time_percent: number;
+}
+
+interface ProvingJob {
+  shape: { raw_votes: number; children: number; signers_in_children: number; depth: number };
+  start_ms: number;
+  end_ms: number;
+}
+
+interface PlanPosition extends ProvingJob {
+  node: number;
+  parent: number | null;
+  is_top: boolean;
+}
+
+interface AggregationReport {
+  vote_plan: { positions: PlanPosition[] };
+  confirm_plan: { positions: PlanPosition[] };
+  recent_jobs: (ProvingJob & { slot: number; class: string })[];
+}
+
+interface Snapshot {
+  status: NodeStatus;
+  slots: SlotRecord[];
+  peers: Peer[];
+  aggregation: AggregationReport;
+}
+
+interface Diagnosis {
+  severity: Severity;
+  title: string;
+  detail: string;
+}
