@@ -294,11 +294,11 @@ pub struct FinalizedStatus {
 /// What a node is fetching from its peers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SyncProgress {
-    /// `blocks`, `snapshot` or `backfill`.
+    /// `headers`, `blocks`, `snapshot` or `backfill`.
     pub stage: String,
-    /// The blocks or snapshot chunks that the node has.
+    /// The headers, blocks or snapshot chunks that the node has.
     pub completed_count: u64,
-    /// The blocks or snapshot chunks that the node has at the end of the stage.
+    /// The headers, blocks or snapshot chunks that the node has at the end of the stage.
     pub total_count: u64,
 }
 
@@ -322,7 +322,7 @@ pub struct StatusResponse {
     pub time_ms: u64,
     /// The slot on that clock.
     pub current_slot: Slot,
-    /// `ready`, or why not: `starting`, `recovering` or `syncing`.
+    /// `ready`, or why not: `recovering` or `syncing`.
     pub sync_state: String,
     /// Null unless the node is fetching blocks or a snapshot.
     pub sync_progress: Option<SyncProgress>,

@@ -4,7 +4,9 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{BlockHeader, Certificate, ChainSpec, Hash, Outcome, Payment, PaymentId, merkle};
+use crate::{
+    Block, BlockHeader, Certificate, ChainSpec, Hash, Outcome, Payment, PaymentId, merkle,
+};
 
 /// A payment with its outcome, its inclusion proof and a finality proof.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -61,6 +63,28 @@ pub enum ReceiptError {
 impl Receipt {
     /// The version of the JSON format.
     pub const VERSION: u32 = 1;
+
+    /// The receipt of the payment at `payment_index` in `block`; `None` if there is no such index.
+    pub fn from_block(
+        chain_id: Hash,
+        block: &Block,
+        payment_index: u32,
+        headers: Vec<BlockHeader>,
+        finality_proof: Certificate,
+    ) -> Option<Self> {
+        let payment = *block.payments.get(payment_index as usize)?;
+        Some(Self {
+            version: Self::VERSION,
+            chain_id,
+            id: payment.compute_id(&chain_id),
+            payment,
+            outcome: *block.outcomes.get(payment_index as usize)?,
+            payment_index,
+            merkle_branch: merkle::build_branch(block.compute_leaves(), payment_index as usize),
+            headers,
+            finality_proof,
+        })
+    }
 
     /// Checks everything except the signatures in `finality_proof`, and returns the header of the
     /// payment's block. A receipt shows that money moved only if this passes, those signatures

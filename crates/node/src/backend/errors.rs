@@ -1,0 +1,31 @@
+//! Gives the refusals of the pool and of the chain their API error codes.
+
+use std::fmt::Display;
+
+use slotfin_api::ApiError;
+use slotfin_ledger::Refusal;
+use slotfin_storage::HistoryError;
+use slotfin_types::api::ErrorCode;
+
+pub(super) fn convert_refusal(refusal: Refusal) -> ApiError {
+    let code = match refusal {
+        Refusal::BadSignature => ErrorCode::BadSignature,
+        Refusal::ZeroAmount => ErrorCode::Malformed,
+        Refusal::InsufficientFunds { .. } => ErrorCode::InsufficientFunds,
+        Refusal::Expired { .. } => ErrorCode::Expired,
+        Refusal::ExpiryTooFar { .. } => ErrorCode::ExpiryTooFar,
+        Refusal::Overloaded(_) => ErrorCode::Overloaded,
+        Refusal::NoFinality(_) => ErrorCode::NoFinality,
+    };
+    ApiError::new(code, refusal.to_string())
+}
+
+/// `field` and `value` are the parameter of the query that failed.
+pub(super) fn convert_history_error(error: HistoryError, field: &str, value: impl Display) -> ApiError {
+    let code = match error {
+        HistoryError::NotFinalized => ErrorCode::NotFound,
+        HistoryError::Missing => ErrorCode::Syncing,
+        HistoryError::Pruned => ErrorCode::Pruned,
+    };
+    ApiError::new(code, format!("{field} {value}: {error}"))
+}

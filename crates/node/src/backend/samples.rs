@@ -1,0 +1,49 @@
+//! Names the metrics of the transport, the pool and the chain.
+
+use slotfin_api::Sample;
+use slotfin_chain::ChainProgress;
+use slotfin_ledger::PoolStats;
+use slotfin_network::NetworkStatistics;
+
+fn create_samples(prefix: &str, rows: &[(&str, &str, u64)]) -> Vec<Sample> {
+    rows.iter().map(|(name, help, value)| Sample::new(&format!("{prefix}_{name}"), help, *value)).collect()
+}
+
+pub(super) fn describe_network(network: &NetworkStatistics) -> Vec<Sample> {
+    let rows = [
+        ("sent_bytes_total", "Bytes sent to peers", network.sent_bytes),
+        ("received_bytes_total", "Bytes received from peers", network.received_bytes),
+        ("dropped_packets_total", "Packets that could not be queued", network.dropped_packets),
+        ("stale_packets_total", "Packets dropped by age", network.stale_packets),
+        ("connections_total", "Completed handshakes", network.connections_opened),
+        ("queued_bytes", "Bytes in the send queues", network.queued_bytes),
+        ("sessions", "Peers with an open session", network.connected_peers),
+    ];
+    create_samples("slotfin_network", &rows)
+}
+
+pub(super) fn describe_pool(pool: &PoolStats) -> Vec<Sample> {
+    let counters = &pool.counters;
+    let rows = [
+        ("pending_payments", "Payments without a terminal status", pool.pending_payments as u64),
+        ("waiting_payments", "Pending payments that no block holds", pool.waiting_payments as u64),
+        ("stored_bytes", "Memory of the stored batches", pool.stored_bytes as u64),
+        ("admitted_payments_total", "New payments from clients", counters.admitted_payments),
+        ("verified_signatures_total", "Signature checks", counters.verified_signatures),
+        ("discarded_payments_total", "Unusable payments from peers", counters.discarded_payments),
+        ("sent_batches_total", "Batches sent for the first time", counters.sealed_batches),
+        ("resent_batches_total", "Batches sent again", counters.respread_batches),
+        ("received_batches_total", "Batches stored for peers", counters.received_batches),
+        ("requested_batches_total", "Batches pulled from peers", counters.requested_batches),
+        ("dropped_packets_total", "Unusable packets from peers", counters.dropped_packets),
+    ];
+    create_samples("slotfin_pool", &rows)
+}
+
+pub(super) fn describe_chain(chain: &ChainProgress) -> Vec<Sample> {
+    let rows = [
+        ("missing_blocks", "Finalized blocks to backfill or repair", chain.missing_block_count),
+        ("unfinalized_blocks", "Held blocks above the tip", chain.unfinalized_block_count),
+    ];
+    create_samples("slotfin_chain", &rows)
+}
