@@ -1,6 +1,6 @@
 //! Accepts TCP connections and serves HTTP/1.1 on them, within the limits.
 
-use std::{convert::Infallible, net::IpAddr, pin::Pin, sync::Arc, time::Duration};
+use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -100,7 +100,7 @@ async fn serve_connection(
     let result = tokio::select! {
         result = &mut connection => result,
         () = is_stopping.wait_for(|is_stopping| *is_stopping).map(drop) => {
-            Pin::new(&mut connection).graceful_shutdown();
+            std::pin::Pin::new(&mut connection).graceful_shutdown();
             (&mut connection).await
         }
     };

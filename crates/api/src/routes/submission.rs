@@ -146,7 +146,11 @@ async fn resolve_admission(
         }
         Err(refusal) => refusal,
     };
-    if matches!(refusal.0.code, ErrorCode::Malformed | ErrorCode::BadSignature) {
+    // A refusal under overload must stay cheap, and says nothing about the payment.
+    if matches!(
+        refusal.0.code,
+        ErrorCode::Malformed | ErrorCode::BadSignature | ErrorCode::Overloaded
+    ) {
         return Err(refusal);
     }
     let known = state.find_payment(payment.compute_id(&state.backend.get_spec().chain_id)).await?;

@@ -1,0 +1,224 @@
+//! An in-memory backend whose chain and readiness a test controls.
+
+use std::{
+    collections::{HashMap, HashSet},
+    net::IpAddr,
+    sync::Arc,
+};
+
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use slotfin_aggregation::AggregationReport;
+use slotfin_api::{Admission, ApiError, ApiResult, Backend, FinalizedBlock, Sample};
+use slotfin_replica::{Equivocation, PeerReport, ReplicaStatus, SlotRecord, SyncState};
+use slotfin_types::{api::*, *};
+use tokio::sync::watch;
+
+#[derive(Default)]
+pub struct FakeState {
+    pub blocks: Vec<FinalizedBlock>,
+    pub pending_ids: HashSet<PaymentId>,
+    /// The pool's answer to every payment, if it admits none.
+    pub refusal: Option<ErrorCode>,
+    pub unavailable_heights: HashMap<Height, ErrorCode>,
+    pub block_read_count: usize,
+    pub payment_read_count: usize,
+}
+
+pub struct FakeNode {
+    pub spec: ChainSpec,
+    pub state: Mutex<FakeState>,
+    pub status: watch::Sender<ReplicaStatus>,
+    tip: watch::Sender<BlockHeader>,
+}
+
+pub fn create_account(index: u64) -> AccountKey {
+    AccountKey(hash_parts(&[&index.to_le_bytes()]).0)
+}
+
+pub fn create_payment(amount: u64, recipient_index: u64) -> Payment {
+    let recipient = create_account(recipient_index);
+    Payment { recipient, amount, expiry_slot: 20, ..Payment::default() }
+}
+
+fn create_error(code: ErrorCode) -> ApiError {
+    ApiError::new(code, "refused by the fake node".to_owned())
+}
+
+impl FakeNode {
+    pub fn new() -> Self {
+        let spec = ChainSpec::new(Genesis::without_keys(1, [(NodeIndex(0), 1); 3])).unwrap();
+        let header = spec.genesis_header;
+        let checkpoint = Checkpoint { round: Round(0), root: header.compute_root() };
+        let genesis = FinalizedBlock {
+            block: Arc::new(Block { header, ..Block::default() }),
+            payment_ids: Arc::default(),
+        };
+        let status = watch::Sender::new(ReplicaStatus {
+            sync_state: SyncState::Ready,
+            signing_blocker: None,
+            head: header,
+            justified: checkpoint,
+            finalized: checkpoint,
+            finalized_header: header,
+            live_stake: Stake(3),
+            clock_offset_ms: 0,
+        });
+        let state = Mutex::new(FakeState { blocks: vec![genesis], ..FakeState::default() });
+        Self { spec, state, status, tip: watch::Sender::new(header) }
+    }
+
+    /// Finalizes a block, in which each payment whose amount is a multiple of 7 is declined.
+    pub fn finalize_block(&self, payments: Vec<Payment>) {
+        let decide_outcome = |payment: &Payment| match payment.amount % 7 {
+            0 => Outcome::InsufficientFunds,
+            _ => Outcome::Paid,
+        };
+        let payment_ids = payments.iter().map(|payment| self.compute_id(payment)).collect();
+        let outcomes = payments.iter().map(decide_outcome).collect();
+        let parent = *self.tip.borrow();
+        let body = Block { header: parent, payments, outcomes };
+        let header = BlockHeader {
+            slot: parent.slot + 2,
+            height: parent.height + 1,
+            parent_root: parent.compute_root(),
+            payment_count: body.payments.len() as u32,
+            payments_root: merkle::compute_root(body.compute_leaves()),
+            ..parent
+        };
+        let block = Arc::new(Block { header, ..body });
+        self.state.lock().blocks.push(FinalizedBlock { block, payment_ids });
+        self.tip.send_replace(header);
+        self.status.send_modify(|status| status.finalized_header = header);
+    }
+
+    pub fn compute_id(&self, payment: &Payment) -> PaymentId {
+        payment.compute_id(&self.spec.chain_id)
+    }
+
+    fn locate_payment(&self, id: &PaymentId) -> Option<(Arc<Block>, usize)> {
+        self.state.lock().blocks.iter().find_map(|finalized| {
+            let index = finalized.payment_ids.iter().position(|candidate| candidate == id)?;
+            Some((finalized.block.clone(), index))
+        })
+    }
+
+    fn get_block(&self, height: Height) -> ApiResult<FinalizedBlock> {
+        let state = self.state.lock();
+        if let Some(code) = state.unavailable_heights.get(&height) {
+            return Err(create_error(*code));
+        }
+        state.blocks.get(height.0 as usize).cloned().ok_or(create_error(ErrorCode::NotFound))
+    }
+}
+
+impl Backend for FakeNode {
+    fn get_spec(&self) -> &ChainSpec {
+        &self.spec
+    }
+
+    fn get_node_index(&self) -> NodeIndex {
+        NodeIndex(0)
+    }
+
+    fn get_time_ms(&self) -> UnixMs {
+        10 * SLOT_MS
+    }
+
+    fn subscribe_status(&self) -> watch::Receiver<ReplicaStatus> {
+        self.status.subscribe()
+    }
+
+    fn subscribe_tip(&self) -> watch::Receiver<BlockHeader> {
+        self.tip.subscribe()
+    }
+
+    fn get_sync_progress(&self) -> Option<SyncProgress> {
+        None
+    }
+
+    fn submit_payments(
+        &self,
+        _client: IpAddr,
+        payments: Vec<Payment>,
+    ) -> BoxFuture<'_, Vec<ApiResult<Admission>>> {
+        let admit_payment = move |payment| {
+            if let Some(code) = self.state.lock().refusal {
+                return Err(create_error(code));
+            }
+            let id = self.compute_id(&payment);
+            self.state.lock().pending_ids.insert(id);
+            Ok(Admission { id, is_included: self.locate_payment(&id).is_some() })
+        };
+        Box::pin(async move { payments.into_iter().map(admit_payment).collect() })
+    }
+
+    fn find_recent_payment(&self, _id: &PaymentId) -> Option<ApiResult<PaymentResponse>> {
+        None
+    }
+
+    fn read_payment(&self, id: &PaymentId) -> ApiResult<PaymentResponse> {
+        if let Some((block, index)) = self.locate_payment(id) {
+            let BlockHeader { slot, height, .. } = block.header;
+            let root = block.header.compute_root();
+            return Ok(PaymentResponse::with_block(*id, block.outcomes[index], slot, height, root));
+        }
+        let mut state = self.state.lock();
+        state.payment_read_count += 1;
+        if let Some(code) = state.unavailable_heights.values().next() {
+            return Err(create_error(*code));
+        }
+        let is_pending = state.pending_ids.contains(id);
+        let status = if is_pending { PaymentStatus::Pending } else { PaymentStatus::Unknown };
+        Ok(PaymentResponse::without_block(*id, status))
+    }
+
+    /// The proof finalizes the tip, with placeholder signatures of two of the three validators.
+    fn read_receipt(&self, id: &PaymentId) -> ApiResult<Option<Receipt>> {
+        let Some((block, index)) = self.locate_payment(id) else { return Ok(None) };
+        let tip = *self.tip.borrow();
+        let source = Checkpoint { round: tip.slot.to_vote_round(), root: tip.compute_root() };
+        let pieces = vec![Piece {
+            vote: Vote { source, target: Checkpoint { round: source.round + 1, ..source } },
+            signers: (0..2).collect(),
+            evidence: Evidence::Raw(vec![BlsSignature::default(); 2]),
+        }];
+        let blocks = &self.state.lock().blocks[block.header.height.0 as usize..];
+        let headers = blocks.iter().map(|finalized| finalized.block.header).collect();
+        let proof = Certificate { pieces };
+        Ok(Receipt::from_block(self.spec.chain_id, &block, index as u32, headers, proof))
+    }
+
+    fn get_account(&self, _key: &AccountKey) -> AccountResponse {
+        AccountResponse { balance: u64::MAX, height: self.tip.borrow().height }
+    }
+
+    fn read_header(&self, height: Height) -> ApiResult<BlockHeader> {
+        Ok(self.get_block(height)?.block.header)
+    }
+
+    fn read_block(&self, height: Height) -> ApiResult<FinalizedBlock> {
+        self.state.lock().block_read_count += 1;
+        self.get_block(height)
+    }
+
+    fn get_slot_records(&self) -> Vec<SlotRecord> {
+        vec![SlotRecord::default()]
+    }
+
+    fn get_peer_reports(&self) -> Vec<PeerReport> {
+        Vec::new()
+    }
+
+    fn get_aggregation_report(&self) -> AggregationReport {
+        AggregationReport::default()
+    }
+
+    fn get_equivocations(&self) -> Arc<Vec<Equivocation>> {
+        Arc::default()
+    }
+
+    fn collect_samples(&self) -> Vec<Sample> {
+        Vec::new()
+    }
+}

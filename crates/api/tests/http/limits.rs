@@ -1,0 +1,109 @@
+//! Size, rate, connection and time limits.
+
+use std::num::NonZeroU32;
+
+use slotfin_api::ApiConfig;
+use slotfin_types::api::ErrorCode;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::{
+    client::{TestServer, assert_error, wait_until},
+    fake_node::create_payment,
+};
+
+const SHORT_TIMEOUT_MS: NonZeroU32 = NonZeroU32::new(100).unwrap();
+
+async fn send_bytes(server: &TestServer, request: &[u8]) -> TcpStream {
+    let mut socket = TcpStream::connect(server.address).await.unwrap();
+    socket.write_all(request).await.unwrap();
+    socket
+}
+
+async fn read_until_closed(mut socket: TcpStream) -> String {
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    response
+}
+
+#[tokio::test]
+async fn a_client_that_sends_a_whole_oversized_body_still_reads_its_413() {
+    let server = TestServer::start();
+    let response = server.post("/v1/payments", vec![b' '; 8_193]).await;
+    assert_error(response, 413, ErrorCode::TooLarge, &["8193", "8192"]).await;
+    for framing in
+        ["content-length: 8388608\r\n\r\n", "transfer-encoding: chunked\r\n\r\n800000\r\n"]
+    {
+        let request =
+            format!("POST /v1/payments/batch HTTP/1.1\r\n{framing}{}", " ".repeat(8 << 20));
+        let response = read_until_closed(send_bytes(&server, request.as_bytes()).await).await;
+        assert!(
+            response.starts_with("HTTP/1.1 413") && response.contains("too_large"),
+            "{response}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn closes_a_connection_whose_headers_or_body_never_arrive() {
+    let server = TestServer::with_config(ApiConfig {
+        header_timeout_ms: SHORT_TIMEOUT_MS,
+        ..ApiConfig::default()
+    });
+    assert_eq!(read_until_closed(send_bytes(&server, b"GET /health HT").await).await, "");
+    let server = TestServer::with_config(ApiConfig {
+        body_timeout_ms: SHORT_TIMEOUT_MS,
+        ..ApiConfig::default()
+    });
+    let request = b"POST /v1/payments HTTP/1.1\r\ncontent-length: 9\r\n\r\n{";
+    let response = read_until_closed(send_bytes(&server, request).await).await;
+    assert!(
+        response.starts_with("HTTP/1.1 408") && response.contains("body_timeout_ms"),
+        "{response}"
+    );
+}
+
+#[tokio::test]
+async fn refuses_over_a_limit_and_admits_again_after_a_disconnect() {
+    for (key, config) in [
+        ("max_event_streams", ApiConfig { max_event_streams: 1, ..ApiConfig::default() }),
+        ("max_connections", ApiConfig { max_connections: NonZeroU32::MIN, ..ApiConfig::default() }),
+        (
+            "max_connections_per_client",
+            ApiConfig { max_connections_per_client: NonZeroU32::MIN, ..ApiConfig::default() },
+        ),
+    ] {
+        let server = TestServer::with_config(config);
+        let stream = server.get("/v1/events").await;
+        assert_error(server.get("/v1/events").await, 429, ErrorCode::Overloaded, &[key]).await;
+        drop(stream);
+        wait_until(async || server.get("/v1/events").await.status() == 200).await;
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_client_over_its_request_rate() {
+    let config =
+        ApiConfig { max_requests_per_second_per_client: NonZeroU32::MIN, ..ApiConfig::default() };
+    let server = TestServer::with_config(config);
+    let requests = "GET /health HTTP/1.1\r\n\r\n".repeat(50) + "GET /health HTTP/1.0\r\n\r\n";
+    let responses = read_until_closed(send_bytes(&server, requests.as_bytes()).await).await;
+    assert!(responses.starts_with("HTTP/1.1 200"), "{responses}");
+    assert!(responses.contains("api.max_requests_per_second_per_client (1)"), "{responses}");
+}
+
+#[tokio::test]
+async fn drops_a_stream_whose_client_reads_nothing() {
+    let server = TestServer::with_config(ApiConfig {
+        send_timeout_ms: SHORT_TIMEOUT_MS,
+        ..ApiConfig::default()
+    });
+    let _socket = send_bytes(&server, b"GET /v1/events HTTP/1.1\r\n\r\n").await;
+    wait_until(async || server.has_metric_line("slotfin_http_event_streams 1").await).await;
+    // Its JSON exceeds the socket buffers.
+    server.node.finalize_block(vec![create_payment(1, 0); 100_000]);
+    wait_until(async || server.has_metric_line("slotfin_http_event_streams 0").await).await;
+    wait_until(async || server.has_metric_line("slotfin_http_connections 1").await).await;
+}

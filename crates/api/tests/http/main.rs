@@ -1,0 +1,11 @@
+//! Tests the server over loopback sockets, against an in-memory node.
+
+#![expect(clippy::unwrap_used, reason = "test helpers fail by panicking")]
+
+mod client;
+mod events;
+mod fake_node;
+mod limits;
+mod queries;
+mod receipts;
+mod submission;
