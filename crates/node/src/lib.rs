@@ -5,6 +5,7 @@ mod config;
 mod context;
 mod fatal;
 mod faults;
+pub mod payment_driver;
 mod key_cache;
 mod replica_driver;
 mod threads;

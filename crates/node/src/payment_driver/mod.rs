@@ -1,0 +1,115 @@
+//! Runs the payment pool on threads: submissions, peers' packets, the intake log and the timer.
+//!
+//! ```text
+//! HTTP task -> queue -> submission workers -> intake log thread -> acknowledgement
+//!                       (check, verify, admit)  (group commit)
+//! ```
+//!
+//! A payment is spread as soon as it is admitted, so the intake log's fsync delays only its
+//! acknowledgement, never its finality.
+
+mod group_commit;
+mod queue_quota;
+mod submission;
+
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use crossbeam_channel::{Receiver, Sender};
+use rayon::prelude::*;
+use slotfin_crypto::verify_payments;
+use slotfin_ledger::{PaymentPool, PaymentVerifier};
+use slotfin_network::Delivery;
+use slotfin_storage::{DataDirectory, IntakeLog};
+use slotfin_types::Hash;
+
+pub use submission::PaymentHandle;
+
+use crate::{DriverContext, spawn_core_thread};
+use submission::SubmissionWorker;
+
+/// The largest number of threads that verify submissions, and of those that verify peers' batches.
+const MAX_WORKER_COUNT: usize = 4;
+/// More signatures than this, which only a full block body has, are verified in parallel.
+const MAX_SEQUENTIAL_SIGNATURES: usize = 2_048;
+
+/// The signature verifier for a node's pool.
+pub fn create_verifier(chain_id: Hash) -> PaymentVerifier {
+    Arc::new(move |payments| {
+        if payments.len() <= MAX_SEQUENTIAL_SIGNATURES {
+            return verify_payments(&chain_id, payments);
+        }
+        let chunks = payments.par_chunks(MAX_SEQUENTIAL_SIGNATURES / 2);
+        chunks.flat_map_iter(|chunk| verify_payments(&chain_id, chunk)).collect()
+    })
+}
+
+/// Replays the intake log into `pool` and starts the threads. `deliveries` carries
+/// `Topic::Payments`. `batch_notifier`, a bounded channel, is signalled after each packet.
+pub fn start_payment_driver(
+    context: &DriverContext,
+    directory: &DataDirectory,
+    pool: PaymentPool,
+    deliveries: Receiver<Delivery>,
+    batch_notifier: Sender<()>,
+) -> anyhow::Result<PaymentHandle> {
+    let finalized_slot = pool.get_state_reader().get_finalized_header().slot;
+    let log =
+        IntakeLog::open(directory, finalized_slot, |payments| pool.restore_payments(&payments))
+            .context("cannot open the intake log")?;
+
+    let (timer_notifier, timer_signals) = crossbeam_channel::bounded(1);
+    let (handle, worker, commits) =
+        SubmissionWorker::create_pipeline(pool.clone(), context.clock.clone(), timer_notifier);
+    let state = pool.get_state_reader().clone();
+    spawn_core_thread("intake-log", move || group_commit::run_commits(log, &state, &commits));
+
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    for index in 0..core_count.min(MAX_WORKER_COUNT) {
+        let worker = worker.clone();
+        spawn_core_thread(&format!("submissions-{index}"), move || worker.run_batches());
+        let (context, pool) = (context.clone(), pool.clone());
+        let (deliveries, batch_notifier) = (deliveries.clone(), batch_notifier.clone());
+        spawn_core_thread(&format!("batches-{index}"), move || {
+            handle_deliveries(&context, &pool, &deliveries, &batch_notifier)
+        });
+    }
+
+    // The timer's handle keeps the queue open, and so the workers alive, after the API has stopped.
+    let (context, timer_handle) = (context.clone(), handle.clone());
+    spawn_core_thread("pool-timer", move || {
+        run_timer(&context, timer_handle.get_pool(), &timer_signals)
+    });
+    Ok(handle)
+}
+
+fn handle_deliveries(
+    context: &DriverContext,
+    pool: &PaymentPool,
+    deliveries: &Receiver<Delivery>,
+    batch_notifier: &Sender<()>,
+) -> anyhow::Result<()> {
+    for delivery in deliveries {
+        let answers =
+            pool.handle_packet(context.clock.read_ms(), delivery.sender, &delivery.packet);
+        answers.into_iter().for_each(|answer| context.network.send(answer));
+        // A full channel already holds a signal.
+        let _ = batch_notifier.try_send(());
+    }
+    Ok(())
+}
+
+fn run_timer(
+    context: &DriverContext,
+    pool: &PaymentPool,
+    signals: &Receiver<()>,
+) -> anyhow::Result<()> {
+    loop {
+        let now = context.clock.read_ms();
+        pool.handle_tick(now).into_iter().for_each(|outgoing| context.network.send(outgoing));
+        crossbeam_channel::select! {
+            recv(signals) -> signal => signal?,
+            default(context.clock.compute_timeout(pool.get_next_wakeup(now))) => {}
+        }
+    }
+}

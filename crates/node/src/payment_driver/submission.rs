@@ -1,0 +1,156 @@
+//! Joins concurrent submissions into micro-batches, which share one signature check.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use crossbeam_channel::{Receiver, Sender};
+use parking_lot::Mutex;
+use slotfin_ledger::{Admission, ClientId, Overload, PaymentPool, Refusal};
+use slotfin_types::Payment;
+use tokio::sync::oneshot;
+
+use super::queue_quota::{QueuePermit, QueueQuota};
+use crate::Clock;
+
+/// A micro-batch takes no further request once it has this many payments.
+const MAX_BATCH_PAYMENTS: usize = 512;
+/// A smaller micro-batch waits `BATCHING_DELAY` once for further requests.
+const MIN_BATCH_PAYMENTS: usize = 64;
+const BATCHING_DELAY: Duration = Duration::from_millis(1);
+
+type Results = Vec<Result<Admission, Refusal>>;
+
+struct Request {
+    client: ClientId,
+    payments: Vec<Payment>,
+    reply: oneshot::Sender<Results>,
+    _permit: QueuePermit,
+}
+
+/// A request with its results, which are sent once its pending payments are durable.
+pub(super) struct DecidedRequest {
+    request: Request,
+    results: Results,
+}
+
+impl DecidedRequest {
+    /// This includes a payment that was pending before, because its first copy may not be durable.
+    pub fn iter_pending(&self) -> impl Iterator<Item = &Payment> {
+        let entries = self.request.payments.iter().zip(&self.results);
+        entries
+            .filter(|(_, result)| result.is_ok_and(|admission| !admission.is_included))
+            .map(|(payment, _)| payment)
+    }
+
+    pub fn send_results(self) {
+        // The client may have disconnected.
+        let _ = self.request.reply.send(self.results);
+    }
+}
+
+/// Submits payments to a running node.
+#[derive(Clone)]
+pub struct PaymentHandle {
+    pool: PaymentPool,
+    quota: QueueQuota,
+    requests: Sender<Request>,
+}
+
+impl PaymentHandle {
+    /// The node's pool.
+    pub fn get_pool(&self) -> &PaymentPool {
+        &self.pool
+    }
+
+    /// One result for each payment, in order. It returns once the admitted payments are durable.
+    pub async fn submit_payments(&self, client: ClientId, payments: Vec<Payment>) -> Results {
+        if payments.is_empty() {
+            return Vec::new();
+        }
+        let Some(permit) = self.quota.acquire_permit(client, payments.len()) else {
+            return vec![Err(Overload::Queue.into()); payments.len()];
+        };
+        let (reply, results) = oneshot::channel();
+        let _ = self.requests.send(Request { client, payments, reply, _permit: permit });
+        match results.await {
+            Ok(results) => results,
+            // A thread has failed and the process is exiting. The payments may have been spread,
+            // so neither an acknowledgement nor a refusal would be true.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct SubmissionWorker {
+    pool: PaymentPool,
+    clock: Clock,
+    /// One worker at a time collects, so that idle workers do not split a micro-batch.
+    requests: Arc<Mutex<Receiver<Request>>>,
+    commits: Sender<DecidedRequest>,
+    timer_notifier: Sender<()>,
+}
+
+impl SubmissionWorker {
+    /// Creates the queues before and after the workers. [`QueueQuota`] bounds both.
+    pub fn create_pipeline(
+        pool: PaymentPool,
+        clock: Clock,
+        timer_notifier: Sender<()>,
+    ) -> (PaymentHandle, Self, Receiver<DecidedRequest>) {
+        let (request_sender, requests) = crossbeam_channel::unbounded();
+        let (commits, commit_receiver) = crossbeam_channel::unbounded();
+        let quota = QueueQuota::default();
+        let handle = PaymentHandle { pool: pool.clone(), quota, requests: request_sender };
+        let requests = Arc::new(Mutex::new(requests));
+        (handle, Self { pool, clock, requests, commits, timer_notifier }, commit_receiver)
+    }
+
+    /// Returns when all handles are dropped.
+    pub fn run_batches(&self) -> anyhow::Result<()> {
+        while let Some(requests) = self.collect_requests() {
+            let mut results = self.submit_requests(&requests).into_iter();
+            for request in requests {
+                let results = results.by_ref().take(request.payments.len()).collect();
+                let decided = DecidedRequest { request, results };
+                if decided.iter_pending().next().is_none() {
+                    decided.send_results();
+                } else {
+                    self.commits.send(decided).ok().context("the intake log has stopped")?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn collect_requests(&self) -> Option<Vec<Request>> {
+        let queue = self.requests.lock();
+        let mut requests = vec![queue.recv().ok()?];
+        let (mut payment_count, mut has_waited) = (requests[0].payments.len(), false);
+        while payment_count < MAX_BATCH_PAYMENTS {
+            if let Ok(request) = queue.try_recv() {
+                payment_count += request.payments.len();
+                requests.push(request);
+            } else if payment_count < MIN_BATCH_PAYMENTS && !has_waited {
+                std::thread::sleep(BATCHING_DELAY);
+                has_waited = true;
+            } else {
+                break;
+            }
+        }
+        Some(requests)
+    }
+
+    fn submit_requests(&self, requests: &[Request]) -> Results {
+        let submissions: Vec<_> = requests
+            .iter()
+            .flat_map(|request| request.payments.iter().map(|payment| (request.client, *payment)))
+            .collect();
+        let results = self.pool.submit_payments(self.clock.read_ms(), &submissions);
+        // A new batch may need sealing before the timer's next wakeup. A full channel already
+        // holds a signal.
+        let _ = self.timer_notifier.try_send(());
+        results
+    }
+}
