@@ -1,6 +1,9 @@
 //! The subcommands. Each module has its clap `Args` and a `run` function.
 
+mod data_options;
 mod node;
+mod verify_data;
+mod watermarks;
 
 use std::process::ExitCode;
 
@@ -9,6 +12,10 @@ use std::process::ExitCode;
 pub enum Command {
     /// Run one node
     Node(node::Args),
+    /// Check the data directory of a stopped node
+    VerifyData(verify_data::Args),
+    /// Export or import signing watermarks in the EIP-3076 format
+    Watermarks(watermarks::Args),
 }
 
 impl Command {
@@ -16,6 +23,8 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Node(args) => node::run(args),
+            Self::VerifyData(args) => verify_data::run(args),
+            Self::Watermarks(args) => watermarks::run(args),
         }
     }
 }

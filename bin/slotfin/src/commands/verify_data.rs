@@ -1,0 +1,69 @@
+//! `slotfin verify-data`: checks a stopped node's data directory without changing it.
+
+use std::{
+    process::ExitCode,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use slotfin_crypto::ValidatorKeys;
+use slotfin_storage::{
+    CertifiedCheckpoint, DataDirectory, RealDisk, VerificationReport, verify_directory,
+};
+
+use super::data_options::DataOptions;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Exits with 1 if it finds a defect.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    data: DataOptions,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// Verifies the directory and prints the report.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (config, spec) = args.data.load_config()?;
+    let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(config.data_dir)), &spec)?;
+    let keys = ValidatorKeys::from_trusted_genesis(&spec)?;
+    let is_proof_valid = |proof: &CertifiedCheckpoint| {
+        proof.certificate.get_finalized(&spec.membership) == Some(proof.checkpoint)
+            && keys.verify_certificate_signatures(&proof.certificate)
+    };
+    let mut last_progress = Instant::now();
+    let report = verify_directory(&directory, &is_proof_valid, &mut |height| {
+        if last_progress.elapsed() >= PROGRESS_INTERVAL {
+            last_progress = Instant::now();
+            eprintln!("verified down to height {height}");
+        }
+    })?;
+    if args.json {
+        println!("{}", serde_json::to_string_pretty(&report)?);
+    } else {
+        print_report(&report);
+    }
+    Ok(if report.defect_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn print_report(report: &VerificationReport) {
+    println!(
+        "finalized height {}: {} blocks, {} payments, {} finality proofs and {} snapshots are intact",
+        report.finalized_height,
+        report.block_count,
+        report.payment_count,
+        report.proof_count,
+        report.snapshot_heights.len()
+    );
+    if report.first_retained_height.0 > 0 {
+        println!("blocks below height {} are pruned", report.first_retained_height);
+    }
+    for range in &report.missing_ranges {
+        println!("heights {} to {} await backfill from peers", range.first, range.last);
+    }
+    report.defects.iter().for_each(|defect| println!("defect: {defect}"));
+    println!("defects found: {}", report.defect_count);
+}

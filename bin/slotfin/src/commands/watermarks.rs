@@ -1,0 +1,112 @@
+//! `slotfin watermarks`: moves a stopped node's signing watermarks in the EIP-3076 format.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{self, Write as _},
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+};
+
+use anyhow::Context as _;
+use slotfin_crypto::NodeSecrets;
+use slotfin_node::{Clock, NodeConfig};
+use slotfin_storage::{DataDirectory, RealDisk, WatermarkFile, interchange};
+use slotfin_types::{BlsPublicKey, ChainSpec, Watermarks};
+
+use super::data_options::DataOptions;
+
+/// One hour. Watermarks cannot be lowered, so one far ahead of the clock would disable signing.
+const MAX_SLOTS_AHEAD: u64 = 900;
+
+/// The epoch fields of the format hold rounds.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Write the watermarks of a stopped node
+    Export {
+        /// The file to write [default: standard output]
+        file: Option<PathBuf>,
+        #[command(flatten)]
+        data: DataOptions,
+    },
+    /// Raise the watermarks of a stopped node to those in a file; never lowers them
+    Import {
+        /// The file to read
+        file: PathBuf,
+        #[command(flatten)]
+        data: DataOptions,
+    },
+}
+
+/// Runs the export or the import.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let Watermarks { source_round, target_round, proposal_slot } = match args.action {
+        Action::Export { file, data } => export_watermarks(file.as_deref(), data)?,
+        Action::Import { file, data } => import_watermarks(&file, data)
+            .with_context(|| format!("cannot import {}", file.display()))?,
+    };
+    eprintln!(
+        "stored watermarks: source round {source_round}, target round {target_round}, \
+         proposal slot {proposal_slot}"
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+fn export_watermarks(path: Option<&Path>, data: DataOptions) -> anyhow::Result<Watermarks> {
+    let (config, spec) = data.load_config()?;
+    let public_keys = find_public_keys(&config, &spec)?;
+    let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(config.data_dir)), &spec)?;
+    let watermarks = WatermarkFile::open(&directory)?.get_watermarks();
+    let text = interchange::encode_watermarks(spec.chain_id, &public_keys, watermarks)? + "\n";
+    match path {
+        Some(path) => {
+            fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?
+        }
+        None => io::stdout().write_all(text.as_bytes())?,
+    }
+    Ok(watermarks)
+}
+
+fn import_watermarks(path: &Path, data: DataOptions) -> anyhow::Result<Watermarks> {
+    let (config, spec) = data.load_config()?;
+    let public_keys = find_public_keys(&config, &spec)?;
+    let imported =
+        interchange::decode_watermarks(spec.chain_id, &public_keys, &fs::read_to_string(path)?)?;
+    let Watermarks { source_round, target_round, proposal_slot } = imported.watermarks;
+    let highest_slot = source_round.max(target_round).to_slot().max(proposal_slot);
+    let current_slot = spec.clock.get_slot(Clock::default().read_ms());
+    anyhow::ensure!(
+        highest_slot <= current_slot + MAX_SLOTS_AHEAD,
+        "it has a signature of slot {highest_slot}, more than {MAX_SLOTS_AHEAD} slots after the \
+         current slot {current_slot}; check the file and this machine's clock"
+    );
+    if imported.validator_count < public_keys.len() {
+        let (found, expected) = (imported.validator_count, public_keys.len());
+        eprintln!("warning: the file has records for {found} of this node's {expected} validators");
+    }
+    let directory = DataDirectory::open(Arc::new(RealDisk::new(config.data_dir)), &spec)?;
+    let mut file = WatermarkFile::open(&directory)?;
+    file.save(imported.watermarks)?;
+    Ok(file.get_watermarks())
+}
+
+/// The keys of the validators that genesis assigns to the identity in `key_file`.
+fn find_public_keys(
+    config: &NodeConfig,
+    spec: &ChainSpec,
+) -> anyhow::Result<BTreeSet<BlsPublicKey>> {
+    let identity = NodeSecrets::read_file(&config.key_file)?.get_identity();
+    let Some(index) = spec.genesis.nodes.iter().position(|node| node.identity == identity) else {
+        anyhow::bail!("genesis assigns no validators to identity {identity} of key_file");
+    };
+    let validators = spec.genesis.validators.iter();
+    let hosted = validators.filter(|validator| validator.node.to_usize() == index);
+    Ok(hosted.map(|validator| validator.public_key).collect())
+}

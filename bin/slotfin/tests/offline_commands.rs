@@ -1,0 +1,79 @@
+//! `slotfin watermarks` and `slotfin verify-data`, run as an operator runs them.
+#![allow(clippy::unwrap_used)]
+
+use std::{fs, path::Path, process::Command, sync::Arc};
+
+use slotfin_crypto::NodeSecrets;
+use slotfin_storage::*;
+use slotfin_types::*;
+
+const CONFIG: &str = r#"
+genesis_file = "genesis.json"
+accounts_file = "accounts.bin"
+key_file = "key.json"
+data_dir = "data"
+"#;
+
+/// Writes the files of a node that has signed and finalized one block.
+fn create_node(root: &Path) -> DataDirectory {
+    let secrets = NodeSecrets::derive_devnet(NodeIndex(0), &[ValidatorIndex(0)]);
+    let mut genesis = Genesis::without_keys(1, [(NodeIndex(0), 1)]);
+    genesis.nodes[0].identity = secrets.get_identity();
+    let validator = &mut genesis.validators[0];
+    (validator.public_key, validator.proof_of_possession) = secrets.compute_public_keys()[0];
+    secrets.write_file(&root.join("key.json")).unwrap();
+    fs::write(root.join("genesis.json"), serde_json::to_string(&genesis).unwrap()).unwrap();
+    fs::write(root.join("node.toml"), CONFIG).unwrap();
+
+    let spec = ChainSpec::new(genesis).unwrap();
+    let directory = DataDirectory::open(Arc::new(RealDisk::new(root.join("data"))), &spec).unwrap();
+    let header = BlockHeader {
+        slot: Slot(3),
+        height: Height(1),
+        parent_root: spec.genesis_header.compute_root(),
+        payments_root: merkle::compute_root(Vec::new()),
+        ..BlockHeader::default()
+    };
+    let checkpoint = Checkpoint { round: Round(6), root: header.compute_root() };
+    let vote = Vote { source: checkpoint, target: Checkpoint { round: Round(7), ..checkpoint } };
+    let pieces = vec![secrets.sign_votes(&spec, NodeIndex(0), vote).into_inner()];
+    let finality =
+        CertifiedCheckpoint { checkpoint, certificate: Arc::new(Certificate { pieces }) };
+    let block = Arc::new(Block { header, ..Block::default() });
+    ChainStore::open(&directory).unwrap().0.finalize(&finality, &[block]).unwrap();
+    let watermarks =
+        Watermarks { source_round: Round(6), target_round: Round(7), proposal_slot: Slot(3) };
+    WatermarkFile::open(&directory).unwrap().save(watermarks).unwrap();
+    directory
+}
+
+#[test]
+fn an_operator_verifies_a_node_and_moves_its_watermarks() {
+    let root = tempfile::tempdir().unwrap();
+    let assert_command = |arguments: &str, exit_code: i32, expected: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_slotfin"));
+        command.current_dir(&root).args(arguments.split(' ')).args(["--config", "node.toml"]);
+        let output = command.output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert_eq!(output.status.code(), Some(exit_code), "{arguments}: {text}");
+        assert!(text.contains(expected), "{arguments}: {text}");
+    };
+    let running_node = create_node(root.path());
+    assert_command("watermarks export", 1, "in use by another process");
+    assert_command("verify-data", 1, "in use by another process");
+    drop(running_node);
+
+    let stored = "source round 6, target round 7, proposal slot 3";
+    assert_command("watermarks export export.json", 0, stored);
+    assert_command("watermarks export --data-dir new", 1, "cannot open new");
+    assert_command("watermarks import export.json --data-dir new", 0, stored);
+    let export = fs::read_to_string(root.path().join("export.json")).unwrap();
+    fs::write(root.path().join("older.json"), export.replace("\"7\"", "\"2\"")).unwrap();
+    assert_command("watermarks import older.json --data-dir new", 0, stored);
+    fs::write(root.path().join("future.json"), export.replace("\"7\"", "\"90000000000\"")).unwrap();
+    assert_command("watermarks import future.json", 1, "slot 45000000000");
+
+    assert_command("verify-data", 0, "1 blocks, 0 payments, 1 finality proofs");
+    fs::write(root.path().join("data/blocks/00000000/000000000001.block"), "corrupt").unwrap();
+    assert_command("verify-data --json", 1, "000000000001.block");
+}
