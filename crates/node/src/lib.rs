@@ -5,8 +5,8 @@ mod config;
 mod context;
 mod fatal;
 mod faults;
-pub mod payment_driver;
 mod key_cache;
+pub mod payment_driver;
 mod replica_driver;
 mod threads;
 

@@ -95,11 +95,10 @@ impl PoolState {
     }
 
     pub(super) fn check_client_load(&self, client: ClientId) -> Result<(), Overload> {
-        if self.is_within_reserve(self.node) {
-            Ok(())
-        } else if self.has_backlog_of(6) || !self.has_memory_for(self.node) {
+        let is_limited = !self.is_within_reserve(self.node);
+        if !self.has_memory_for(self.node) || (is_limited && self.has_backlog_of(6)) {
             Err(Overload::Backlog)
-        } else if self.has_backlog_of(5) && self.recent.exceeds_client_share(client) {
+        } else if is_limited && self.has_backlog_of(5) && self.recent.exceeds_client_share(client) {
             Err(Overload::ClientShare)
         } else {
             Ok(())
@@ -123,8 +122,8 @@ impl PoolState {
     /// An honest node admits at most 3 blocks of payments, and all together at most 3.5.
     pub(super) fn has_memory_for(&self, source: NodeIndex) -> bool {
         let block_bytes = self.get_block_bytes();
-        self.is_within_reserve(source)
-            || (self.store.get_source_bytes(source) < block_bytes * 7 / 2
-                && self.store.stored_bytes < block_bytes * 5)
+        let max_block_count = if self.is_within_reserve(source) { 6 } else { 5 };
+        self.store.get_source_bytes(source) < block_bytes * 7 / 2
+            && self.store.stored_bytes < block_bytes * max_block_count
     }
 }

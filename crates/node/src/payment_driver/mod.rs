@@ -11,6 +11,8 @@
 mod group_commit;
 mod queue_quota;
 mod submission;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

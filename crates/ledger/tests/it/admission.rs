@@ -1,0 +1,131 @@
+use slotfin_ledger::{Admission, ClientId, FinalityLoss, Overload, Refusal};
+use slotfin_types::{Payment, SLOT_MS, Slot};
+
+use crate::fixture::{BAD_SIGNATURE, OPENING_BALANCE, TestChain, TestNode, create_payment};
+use crate::network::TestNetwork;
+
+#[test]
+fn invalid_payments_are_refused_without_effect() {
+    let node = TestChain::new(1, 10, 100).start_node(0, 0);
+    let (now, valid) = (2 * SLOT_MS, create_payment(0, 1, OPENING_BALANCE, 0));
+    let mut forged = create_payment(99, 1, 1, 0);
+    forged.signature.0[0] = BAD_SIGNATURE;
+    for (payment, expected_code) in [
+        (forged, "bad_signature"),
+        (Payment { amount: 0, ..valid }, "malformed"),
+        (Payment { amount: OPENING_BALANCE + 1, ..valid }, "insufficient_funds"),
+        (create_payment(99, 1, 1, 0), "insufficient_funds"),
+        (Payment { expiry_slot: 1, ..valid }, "expired"),
+        (Payment { expiry_slot: 153, ..valid }, "expiry_too_far"),
+    ] {
+        assert_eq!(node.submit_payments(now, [payment])[0].unwrap_err().get_code(), expected_code);
+    }
+    assert_eq!(node.pool.get_stats().stored_bytes, 0);
+    let payments = [2, 152].map(|expiry_slot| Payment { expiry_slot, ..valid });
+    assert!(node.submit_payments(now, payments).iter().all(Result::is_ok));
+}
+
+#[test]
+fn a_known_id_gets_its_status_even_without_finality() {
+    let mut network = TestNetwork::new(2, 100);
+    let (payment, later) = (create_payment(0, 1, OPENING_BALANCE, 0), 10 * SLOT_MS);
+    let id = network.submit_payment(0, payment);
+    let results = network.nodes[0].submit_payments(later, [payment]);
+    assert_eq!(results, [Ok(Admission { id, is_included: false })]);
+    assert_eq!(*network.run_slot(1).0.ids, [id]);
+    for now in [network.now, later] {
+        let results = network.nodes[1].submit_payments(now, [payment]);
+        assert_eq!(results, [Ok(Admission { id, is_included: true })]);
+    }
+    assert_eq!(network.count_holders(&id), 0);
+}
+
+#[test]
+fn admission_follows_the_quorum_and_the_lag() {
+    let pool = TestChain::new(3, 10, 100).start_node(0, 0).pool;
+    let check_admission = |now| pool.check_admission(now, ClientId(0));
+    pool.set_reachable_peers(0, [1].into_iter().collect());
+    assert_eq!(check_admission(1_000), Ok(()), "exactly two thirds is a quorum");
+    pool.set_reachable_peers(1_000, [7].into_iter().collect());
+    assert_eq!(check_admission(1_100), Ok(()));
+    assert_eq!(check_admission(1_300), Err(FinalityLoss::NoQuorum.into()));
+    pool.set_reachable_peers(2_000, [1, 2].into_iter().collect());
+    assert_eq!(check_admission(4 * SLOT_MS - 1), Ok(()));
+    assert_eq!(check_admission(4 * SLOT_MS).unwrap_err().get_code(), "no_finality");
+    pool.set_finalized_checkpoint(Slot(900));
+    assert_eq!(check_admission(900 * SLOT_MS), Ok(()));
+    assert!(check_admission(0).is_err(), "the clock is an hour behind");
+}
+
+/// The number of admitted payments, and the last result.
+fn submit_flood(
+    node: &TestNode,
+    client: u64,
+    payments: impl Iterator<Item = Payment>,
+) -> (usize, Option<Refusal>) {
+    let submissions: Vec<_> = payments.map(|payment| (ClientId(client), payment)).collect();
+    let results = node.pool.submit_payments(0, &submissions);
+    (results.iter().flatten().count(), results.last().unwrap().err())
+}
+
+#[test]
+fn a_busy_sender_client_or_node_does_not_exclude_the_others() {
+    let mut network = TestNetwork::new(2, 400);
+    let node = &network.nodes[0];
+    let create_flood =
+        |reference| (1..1_000).map(move |sender| create_payment(sender, 0, 1, reference));
+    let one_sender = (0..1_000).map(|reference| create_payment(0, 1, 1, reference));
+    assert_eq!(submit_flood(node, 1, one_sender), (400, Some(Overload::SenderShare.into())));
+    assert_eq!(submit_flood(node, 1, create_flood(1)), (100, Some(Overload::ClientShare.into())));
+    assert_eq!(submit_flood(node, 2, create_flood(2)), (100, Some(Overload::Backlog.into())));
+
+    let verified_count = node.pool.get_stats().counters.verified_signatures;
+    assert_eq!(submit_flood(node, 3, create_flood(3)).0, 0);
+    assert_eq!(node.pool.get_stats().counters.verified_signatures, verified_count);
+
+    network.advance_clock(100);
+    assert_eq!(network.nodes[1].pool.get_stats().waiting_payments, 600);
+    assert!((50..=100).contains(&submit_flood(&network.nodes[1], 3, create_flood(3)).0));
+}
+
+#[test]
+fn under_overload_blocks_stay_full_and_a_payment_waits_at_most_two_blocks() {
+    let mut network = TestNetwork::new(4, 1_000);
+    let (mut reference, mut previous_ids) = (0, Vec::new());
+    for slot in 0..8 {
+        let mut admitted_ids = Vec::new();
+        for step in 0..39 {
+            let payments = (reference..reference + 100)
+                .map(|index| create_payment(index % 1_000, 0, 1, index));
+            let results = network.nodes[step % 4].submit_payments(network.now, payments);
+            admitted_ids.extend(results.iter().flatten().map(|admission| admission.id));
+            network.advance_clock(network.now + 100);
+            reference += 100;
+        }
+        assert!(network.run_slot(slot % 4).0.ids.len() > 900);
+        assert!(previous_ids.iter().all(|id| network.count_holders(id) == 0));
+        previous_ids = admitted_ids;
+    }
+    assert_eq!(network.full_body_count, 0);
+    assert_eq!(network.nodes[0].pool.get_stats().counters.respread_batches, 0);
+}
+
+#[test]
+fn a_flooding_peer_is_limited_to_its_memory_quota() {
+    let chain = TestChain::new(3, 1_000, 1_024);
+    let receiver = chain.start_node(0, 0);
+    let send_flood = |origin: u32, boot_count: u8| {
+        let origin = chain.start_node(origin, boot_count);
+        origin.submit_payments(
+            0,
+            (0..1_000).map(|sender| create_payment(sender, 0, 1, boot_count.into())),
+        );
+        for outgoing in origin.pool.handle_tick(100) {
+            receiver.pool.handle_packet(100, origin.index, &outgoing.packet);
+        }
+        receiver.pool.get_stats().pending_payments
+    };
+    let flood_count = (0..20).map(|boot_count| send_flood(1, boot_count)).max().unwrap();
+    assert!(flood_count < 4 * 1_024, "{flood_count}");
+    assert_eq!(send_flood(2, 99), flood_count + 1_000);
+}

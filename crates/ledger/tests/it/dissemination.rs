@@ -1,0 +1,143 @@
+use slotfin_ledger::SignatureCheck;
+use slotfin_types::{Outcome, Payment, SLOT_MS};
+
+use crate::fixture::{BAD_SIGNATURE, OPENING_BALANCE, create_payment};
+use crate::network::TestNetwork;
+
+#[test]
+fn duplicates_are_verified_and_included_once_and_a_double_spend_is_declined() {
+    let mut network = TestNetwork::new(12, 1_000);
+    for node in 0..12 {
+        network.submit_payment(node, create_payment(0, 1, 5, 0));
+    }
+    network.submit_payment(0, create_payment(2, 3, OPENING_BALANCE, 0));
+    network.submit_payment(1, create_payment(2, 4, OPENING_BALANCE, 0));
+    let (built, _) = network.run_slot(5);
+    assert_eq!(built.block.outcomes, [Outcome::Paid, Outcome::Paid, Outcome::InsufficientFunds]);
+    assert_eq!(network.full_body_count, 0);
+    for stats in network.nodes.iter().map(|node| node.pool.get_stats()) {
+        assert_eq!((stats.counters.verified_signatures, stats.stored_bytes), (3, 0));
+    }
+}
+
+#[test]
+fn a_manifest_has_one_range_for_each_origin_and_upload_is_bounded() {
+    let mut network = TestNetwork::new(80, 1_000);
+    for step in 0..4 {
+        for node in 0..80 {
+            network.submit_payment(node, create_payment(node as u64, 1, 5, step));
+        }
+        let batches = network.nodes[0].pool.handle_tick(network.now + 200);
+        assert_eq!(batches[0].recipients.len(), 16);
+        network.deliver_packets(network.nodes[0].index, batches);
+        network.advance_clock(network.now + 500);
+    }
+    let (built, manifest) = network.run_slot(7);
+    assert_eq!((built.ids.len(), manifest.len(), network.full_body_count), (320, 80 * 14, 0));
+    assert!(network.nodes.iter().all(|node| node.pool.get_stats().counters.requested_batches == 0));
+}
+
+#[test]
+fn a_payment_just_before_the_slot_boundary_is_in_the_next_block() {
+    let mut network = TestNetwork::new(2, 1_000);
+    for time in SLOT_MS - 100..SLOT_MS {
+        network.advance_clock(time);
+        network.submit_payment(0, create_payment(0, 1, 5, time));
+    }
+    assert_eq!(network.run_slot(1).0.ids.len(), 100);
+    assert!(network.nodes[0].pool.get_stats().counters.sealed_batches < 16);
+}
+
+#[test]
+fn a_batch_that_reached_one_peer_reaches_all_without_its_origin() {
+    let mut network = TestNetwork::new(8, 1_000);
+    network.isolated_nodes = (2..8).collect();
+    let id = network.submit_payment(0, create_payment(0, 1, 5, 0));
+    network.advance_clock(100);
+    assert_eq!(network.count_holders(&id), 2);
+    network.isolated_nodes = [0].into();
+    network.advance_clock(2 * SLOT_MS);
+    assert_eq!(network.count_holders(&id), 8);
+}
+
+#[test]
+fn missing_batches_of_a_manifest_come_from_the_proposer() {
+    let mut network = TestNetwork::new(3, 1_000);
+    network.isolated_nodes = [2].into();
+    let id = network.submit_payment(0, create_payment(0, 1, 5, 0));
+    network.advance_clock(SLOT_MS);
+    network.isolated_nodes = [0].into();
+    assert_eq!(network.count_holders(&id), 2);
+    assert_eq!(*network.run_slot(1).0.ids, [id]);
+    assert_eq!(network.full_body_count, 0);
+}
+
+#[test]
+fn a_bad_signature_in_a_batch_is_discarded_alone() {
+    let mut network = TestNetwork::new(2, 1_000);
+    let [valid_id, _] =
+        [0, 1].map(|sender| network.submit_payment(0, create_payment(sender, 1, 5, 0)));
+    let mut batches = network.nodes[0].pool.handle_tick(100);
+    let mut body = batches[0].packet.body.to_vec();
+    *body.iter_mut().nth_back(63).unwrap() = BAD_SIGNATURE;
+    batches[0].packet.body = body.into();
+    network.deliver_packets(network.nodes[0].index, batches);
+    assert_eq!(*network.run_slot(1).0.ids, [valid_id]);
+}
+
+#[test]
+fn two_batches_with_one_name_cost_only_time() {
+    let mut network = TestNetwork::new(3, 1_000);
+    let clone = network.chain.start_node(0, 0);
+    let first_id = clone.submit_payments(0, [create_payment(0, 1, 5, 0)])[0].unwrap().id;
+    network.deliver_packets(clone.index, clone.pool.handle_tick(100));
+    let second_id = network.submit_payment(0, create_payment(0, 1, 5, 1));
+    assert_eq!(*network.run_slot(1).0.ids, [first_id]);
+    assert_eq!(network.full_body_count, 1);
+    assert_eq!(*network.run_slot(2).0.ids, []);
+    assert_eq!(*network.run_slot(1).0.ids, [second_id]);
+}
+
+#[test]
+fn restored_payments_are_spread_unless_they_were_finalized() {
+    let mut network = TestNetwork::new(2, 1_000);
+    let payments = [0, 1].map(|reference| create_payment(0, 1, 5, reference));
+    network.submit_payment(0, payments[0]);
+    let (finalized, _) = network.run_slot(1);
+    let unsent_id = network.submit_payment(0, payments[1]);
+
+    let mut restarted = network.chain.start_node(0, 1);
+    restarted.pool.restore_payments(&payments);
+    assert!(restarted.pool.is_pending(&unsent_id));
+    restarted.ledger.import_block(finalized.block.clone(), SignatureCheck::Skip).unwrap();
+    restarted.finalize_block(&finalized);
+    network.nodes[0] = restarted;
+    assert_eq!(*network.run_slot(1).0.ids, [unsent_id]);
+    assert_eq!((network.full_body_count, network.nodes[0].pool.get_stats().stored_bytes), (0, 0));
+}
+
+#[test]
+fn an_orphaned_block_returns_its_payments_although_their_origin_is_gone() {
+    let mut network = TestNetwork::new(3, 1_000);
+    let mut lost_node = network.chain.start_node(0, 1);
+    let id = lost_node.submit_payments(0, [create_payment(0, 1, 5, 0)])[0].unwrap().id;
+    lost_node.pool.handle_tick(100);
+    let (orphan, witness) = (lost_node.build_on_tip(1).0, &mut network.nodes[1]);
+    let imported = witness.ledger.import_block(orphan.block, SignatureCheck::Verify(&witness.pool));
+    witness.pool.add_block(&imported.unwrap());
+    assert_eq!(*network.run_slot(2).0.ids, []);
+    assert_eq!(network.count_holders(&id), 1);
+    assert_eq!(*network.run_slot(2).0.ids, [id]);
+}
+
+#[test]
+fn a_payment_stays_pending_until_a_block_of_its_expiry_slot_is_finalized() {
+    let mut network = TestNetwork::new(3, 1_000);
+    network.isolated_nodes = [0].into();
+    let id = network.submit_payment(0, Payment { expiry_slot: 2, ..create_payment(0, 1, 5, 0) });
+    network.run_slot(1);
+    network.advance_clock(10 * SLOT_MS);
+    assert_eq!(network.count_holders(&id), 1);
+    assert_eq!(*network.run_slot(0).0.ids, []);
+    assert_eq!(network.count_holders(&id), 0);
+}

@@ -1,0 +1,116 @@
+//! A chain with funded wallets. A signature is valid unless its first byte is `BAD_SIGNATURE`.
+
+use std::sync::Arc;
+
+use slotfin_ledger::{
+    Admission, BlockError, ClientId, ExecutedBlock, FinalizedState, Ledger, PaymentPool, PoolSetup,
+    Refusal, Resolution,
+};
+use slotfin_types::{
+    AccountKey, ChainSpec, Genesis, Hash, NodeIndex, Payment, Reference, Slot, UnixMs, hash_parts,
+};
+
+pub const OPENING_BALANCE: u64 = 1_000_000;
+pub const BAD_SIGNATURE: u8 = 0xff;
+
+pub fn derive_key(wallet: u64) -> AccountKey {
+    AccountKey(hash_parts(&[&wallet.to_le_bytes()]).0)
+}
+
+pub fn encode_accounts(balances: impl IntoIterator<Item = (u64, u64)>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for (wallet, balance) in balances {
+        bytes.extend(derive_key(wallet).0);
+        bytes.extend(balance.to_le_bytes());
+    }
+    bytes
+}
+
+/// A payment that expires in slot 20.
+pub fn create_payment(sender: u64, recipient: u64, amount: u64, reference: u64) -> Payment {
+    Payment {
+        sender: derive_key(sender),
+        recipient: derive_key(recipient),
+        amount,
+        expiry_slot: 20,
+        reference: Reference(u128::from(reference).to_le_bytes()),
+        ..Payment::default()
+    }
+}
+
+pub struct TestChain {
+    pub spec: Arc<ChainSpec>,
+    pub accounts_file: Vec<u8>,
+}
+
+impl TestChain {
+    pub fn new(node_count: u32, wallet_count: u64, max_block_payments: u32) -> Self {
+        let file = encode_accounts((0..wallet_count).map(|wallet| (wallet, OPENING_BALANCE)));
+        Self::from_accounts(node_count, file, max_block_payments)
+    }
+
+    pub fn from_accounts(node_count: u32, accounts_file: Vec<u8>, max_block_payments: u32) -> Self {
+        let validators = (0..node_count).map(|node| (NodeIndex(node), 1));
+        let genesis = Genesis {
+            max_block_payments,
+            account_count: accounts_file.len() as u64 / 40,
+            accounts_hash: hash_parts(&[&accounts_file]),
+            ..Genesis::without_keys(node_count as usize, validators)
+        };
+        Self { spec: Arc::new(ChainSpec::new(genesis).unwrap()), accounts_file }
+    }
+
+    pub fn start_node(&self, index: u32, boot_count: u8) -> TestNode {
+        let (spec, node) = (self.spec.clone(), NodeIndex(index));
+        let seed = hash_parts(&[&index.to_le_bytes(), &[boot_count]]).0;
+        let state = FinalizedState::from_genesis(&spec, &self.accounts_file[..], seed).unwrap();
+        let ledger = Ledger::new(spec.clone(), state);
+        let verifier = Arc::new(|payments: &[Payment]| {
+            payments.iter().map(|payment| payment.signature.0[0] != BAD_SIGNATURE).collect()
+        });
+        let setup = PoolSetup { spec, node, state: ledger.get_reader(), verifier, seed };
+        TestNode { index: node, ledger, pool: PaymentPool::new(setup) }
+    }
+}
+
+pub struct TestNode {
+    pub index: NodeIndex,
+    pub ledger: Ledger,
+    pub pool: PaymentPool,
+}
+
+impl TestNode {
+    pub fn get_tip_root(&self) -> Hash {
+        self.ledger.get_finalized_header().compute_root()
+    }
+
+    pub fn submit_payments(
+        &self,
+        now: UnixMs,
+        payments: impl IntoIterator<Item = Payment>,
+    ) -> Vec<Result<Admission, Refusal>> {
+        let submissions: Vec<_> = payments.into_iter().map(|item| (ClientId(0), item)).collect();
+        self.pool.submit_payments(now, &submissions)
+    }
+
+    pub fn build_on_tip(&mut self, slot: u64) -> (ExecutedBlock, Vec<u8>) {
+        self.ledger.build_block(&self.pool, Slot(slot), self.index, self.get_tip_root()).unwrap()
+    }
+
+    pub fn import_manifest(
+        &mut self,
+        (built, manifest): &(ExecutedBlock, Vec<u8>),
+    ) -> Result<ExecutedBlock, BlockError> {
+        let header = &built.block.header;
+        let Resolution::Ready(candidates) = self.pool.resolve_manifest(0, header, manifest) else {
+            panic!("node {} cannot resolve the manifest of slot {}", self.index, header.slot);
+        };
+        self.ledger.import_candidates(header, &candidates)
+    }
+
+    pub fn finalize_block(&mut self, block: &ExecutedBlock) {
+        self.ledger.finalize_block(&block.root).unwrap();
+        self.pool.remove_finalized(block);
+        self.pool.set_finalized_checkpoint(block.block.header.slot);
+    }
+}

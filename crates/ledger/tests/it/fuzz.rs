@@ -1,0 +1,72 @@
+use rand::seq::IndexedRandom as _;
+use rand::{Rng as _, SeedableRng as _};
+use rand_chacha::ChaCha8Rng;
+use slotfin_ledger::{Resolution, SignatureCheck};
+use slotfin_types::{NodeIndex, Packet};
+
+use crate::fixture::{TestChain, create_payment};
+
+/// Truncates, extends, overwrites or replaces `original`.
+pub fn mutate_bytes(rng: &mut ChaCha8Rng, original: &[u8]) -> Vec<u8> {
+    let mut bytes = original.to_vec();
+    let (offset, length) = (rng.random_range(0..bytes.len()), rng.random_range(1..60));
+    match rng.random_range(0..5) {
+        0 => bytes.truncate(offset),
+        1 => bytes.extend(rng.random_iter::<u8>().take(length)),
+        2 => bytes[offset] ^= 1 << rng.random_range(0..8),
+        3 => bytes.iter_mut().skip(offset).take(length % 9).for_each(|byte| *byte = 0xff),
+        _ => bytes = rng.random_iter().take(length).collect(),
+    }
+    bytes
+}
+
+#[test]
+fn mutated_packets_leave_only_valid_payments_and_no_memory() {
+    let chain = TestChain::new(3, 10, 100_000);
+    let [origin, mut receiver, mut validator] = [0, 1, 2].map(|index| chain.start_node(index, 0));
+    origin.submit_payments(0, (0..3).map(|sender| create_payment(sender, 1, 5, 0)));
+    let batch = origin.pool.handle_tick(100).remove(0).packet;
+    let announcement = origin.pool.handle_tick(1_000).remove(0).packet;
+    let request = receiver.pool.handle_packet(1_000, origin.index, &announcement).remove(0).packet;
+    let (packets, mut rng) = ([batch, announcement, request], ChaCha8Rng::seed_from_u64(2));
+    for now in 1_000..11_000 {
+        let packet = packets.choose(&mut rng).unwrap();
+        let packet = Packet { body: mutate_bytes(&mut rng, &packet.body).into(), ..packet.clone() };
+        receiver.pool.handle_packet(now, NodeIndex(2 * rng.random_range(0..3)), &packet);
+        receiver.pool.handle_tick(now);
+    }
+    assert!(receiver.pool.get_stats().batch_count > 8);
+    for slot in [3, 200] {
+        let (built, _) = receiver.build_on_tip(slot);
+        let signatures = SignatureCheck::Verify(&validator.pool);
+        validator.ledger.import_block(built.block.clone(), signatures).unwrap();
+        [&mut receiver, &mut validator].into_iter().for_each(|node| node.finalize_block(&built));
+    }
+    let stats = receiver.pool.get_stats();
+    assert_eq!((stats.pending_payments, stats.waiting_payments, stats.stored_bytes), (0, 0, 0));
+}
+
+#[test]
+fn a_mutated_manifest_never_yields_another_body() {
+    let mut node = TestChain::new(2, 10, 100).start_node(0, 0);
+    for index in 0..6 {
+        node.submit_payments(index * 100, [0, 1].map(|sender| create_payment(sender, 1, 5, index)));
+        node.pool.handle_tick(index * 100 + 50);
+    }
+    let ((built, manifest), mut rng) = (node.build_on_tip(1), ChaCha8Rng::seed_from_u64(3));
+    let (header, mut result_counts) = (built.block.header, [0; 3]);
+    for _ in 0..5_000 {
+        match node.pool.resolve_manifest(4_000, &header, &mutate_bytes(&mut rng, &manifest)) {
+            Resolution::Ready(candidates) => {
+                let result = node.ledger.import_candidates(&header, &candidates);
+                assert!(result.ok().is_none_or(|executed| executed.block == built.block));
+                result_counts[0] += 1;
+            }
+            Resolution::Missing(_) => result_counts[1] += 1,
+            Resolution::Malformed => result_counts[2] += 1,
+        }
+    }
+    assert!(!result_counts.contains(&0), "{result_counts:?}");
+    let resolution = node.pool.resolve_manifest(4_000, &header, &manifest.repeat(2));
+    assert!(matches!(resolution, Resolution::Malformed));
+}
