@@ -1,1 +1,30 @@
-//! The `chain` crate of slotfin.
+//! The chain core: builds, imports, fetches, saves, finalizes and syncs blocks. The replica decides
+//! which blocks count, and talks to it through `ChainCommand` and `ChainEvent`.
+//!
+//! Start with [`open_chain`]. The [`Chain`] that it returns owns no clock, thread or socket. Disk
+//! access, signature checks and serving leave it as [`Job`]s, which a driver passes to
+//! [`ChainExecutor::run_job`]. Other threads query the finalized chain through a [`ChainView`].
+//! `docs/sync.md` describes the behavior and its limits.
+
+mod block_tree;
+mod chain;
+mod config;
+mod context;
+mod download;
+mod executor;
+mod interface;
+mod job;
+mod message;
+mod request_queue;
+mod restore;
+mod snapshot_schedule;
+mod view;
+
+pub use chain::Chain;
+pub use config::ChainConfig;
+pub use executor::ChainExecutor;
+pub use interface::{CertificateVerifier, ChainError, ChainInput, ChainOutput, ChainSetup};
+pub use job::{Job, JobLane, JobResult};
+pub use restore::{OpenedChain, open_chain};
+pub use slotfin_storage::{CertifiedCheckpoint, HistoryError, PaymentLocation, ProofPath};
+pub use view::{ChainProgress, ChainView, FinalizedBlock, PaymentStatus, SyncStage};

@@ -40,6 +40,9 @@ pub struct NodeConfig {
     /// Protocol settings that do not affect safety.
     #[serde(default)]
     pub protocol: ProtocolConfig,
+    /// Snapshots and pruning.
+    #[serde(default)]
+    pub chain: slotfin_chain::ChainConfig,
 }
 
 /// The `[network]` table.

@@ -1,5 +1,6 @@
 //! One node as a process: wires the pure cores to threads, the clock, sockets and the disk.
 
+mod chain_driver;
 mod clock;
 mod config;
 mod context;

@@ -217,6 +217,13 @@ impl PaymentPool {
         }
     }
 
+    /// Whether all signatures of a block body are valid, for a caller outside the ledger's thread.
+    pub fn has_valid_signatures(&self, payments: &[Payment]) -> bool {
+        let PoolSetup { spec, state, .. } = &self.0.setup;
+        let payments = crate::prepared::prepare_payments(&spec.chain_id, state, payments);
+        !self.verify_signatures(&payments).contains(&false)
+    }
+
     /// Whether each signature is valid. One that a pending copy has is not verified again.
     pub(crate) fn verify_signatures(&self, payments: &[PreparedPayment]) -> Vec<bool> {
         let (mut validity, mut unverified) = (Vec::with_capacity(payments.len()), Vec::new());

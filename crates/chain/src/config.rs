@@ -1,0 +1,31 @@
+//! The `[chain]` table of the node configuration.
+
+use std::num::NonZeroU64;
+
+use serde::{Deserialize, Serialize};
+
+/// Local settings of snapshots and history. Nodes of one network may differ in them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ChainConfig {
+    /// A snapshot is written after this many finalized blocks.
+    pub snapshot_interval_blocks: NonZeroU64,
+    /// A snapshot is also written after this many finalized payments. The default is half the
+    /// number of genesis accounts and at least 1,000,000, so that snapshots write fewer bytes than
+    /// blocks do.
+    pub snapshot_interval_payments: Option<NonZeroU64>,
+    /// Deletes finalized blocks that are more than this many below the tip, which bounds disk use.
+    /// It is off because the node can then serve neither their receipts and statuses nor a peer's
+    /// backfill. Turn it on only where other nodes keep the history. See `journal/chain-sync.md`.
+    pub retained_blocks: Option<u64>,
+}
+
+impl Default for ChainConfig {
+    fn default() -> Self {
+        Self {
+            snapshot_interval_blocks: const { NonZeroU64::new(512).unwrap() },
+            snapshot_interval_payments: None,
+            retained_blocks: None,
+        }
+    }
+}

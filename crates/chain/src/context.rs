@@ -1,0 +1,55 @@
+//! What every part of the core shares: the time of the last input, the peers and the output queue.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use slotfin_types::{ChainEvent, ChainSpec, NodeIndex, Outgoing, Slot, Topic, UnixMs};
+
+use crate::{
+    ChainError, ChainOutput,
+    download::PeerTable,
+    job::Task,
+    message::{Message, Request},
+};
+
+pub(crate) struct Context {
+    pub spec: Arc<ChainSpec>,
+    pub now: UnixMs,
+    pub peers: PeerTable,
+    pub outputs: VecDeque<ChainOutput>,
+}
+
+impl Context {
+    pub fn new(spec: Arc<ChainSpec>, node: NodeIndex) -> Self {
+        Self { spec, now: 0, peers: PeerTable::new(node), outputs: VecDeque::new() }
+    }
+
+    pub fn get_slot(&self) -> Slot {
+        self.spec.clock.get_slot(self.now)
+    }
+
+    /// Also true after the clock has stepped back by `duration_ms`.
+    pub fn has_elapsed(&self, start: UnixMs, duration_ms: u64) -> bool {
+        self.now.abs_diff(start) >= duration_ms
+    }
+
+    pub fn emit_event(&mut self, event: ChainEvent) {
+        self.outputs.push_back(ChainOutput::Event(event));
+    }
+
+    pub fn emit_error(&mut self, error: ChainError) {
+        self.outputs.push_back(ChainOutput::Fatal(error));
+    }
+
+    pub fn start_task(&mut self, task: Task) {
+        self.outputs.push_back(ChainOutput::Run(task.into()));
+    }
+
+    pub fn send_message(&mut self, peer: NodeIndex, topic: Topic, message: Message) {
+        let packet = message.into_packet(topic, self.get_slot());
+        self.outputs.push_back(ChainOutput::Send(Outgoing::to_node(peer, packet)));
+    }
+
+    pub fn send_request(&mut self, peer: NodeIndex, topic: Topic, request: Request) {
+        self.send_message(peer, topic, Message::Request(request));
+    }
+}

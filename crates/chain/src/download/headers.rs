@@ -1,0 +1,126 @@
+//! Downloads the headers below a trusted root in runs. Each is authenticated by its child's
+//! `parent_root`, so any peer's answer can be used.
+
+use std::collections::VecDeque;
+
+use slotfin_types::{BlockHeader, ChainSpec, Hash, Height, NodeIndex, Topic};
+
+use super::transfer::Transfer;
+use crate::{
+    context::Context,
+    message::{HeaderRun, HeadersRequest, Request},
+};
+
+/// Checks the validity rules that need neither the parent nor the body.
+pub(crate) fn check_header_limits(spec: &ChainSpec, header: &BlockHeader) -> Result<(), String> {
+    let BlockHeader { slot, height, proposer, payment_count, .. } = *header;
+    let (max_count, node_count) = (spec.genesis.max_block_payments, spec.membership.node_count());
+    if payment_count > max_count {
+        Err(format!("payment_count is {payment_count}, expected at most {max_count}"))
+    } else if proposer.to_usize() >= node_count {
+        Err(format!("proposer is {proposer}, expected less than {node_count}"))
+    } else if height.0 > slot.0 {
+        Err(format!("height is {height}, expected at most the slot {slot}"))
+    } else {
+        Ok(())
+    }
+}
+
+/// Consecutive headers that grow toward genesis.
+pub(crate) struct HeaderChain {
+    /// Roots and headers, parents first.
+    pub headers: VecDeque<(Hash, BlockHeader)>,
+    /// The block below `headers`.
+    pub next_root: Hash,
+    pub next_height: Option<Height>,
+    transfer: Transfer,
+}
+
+impl HeaderChain {
+    pub fn new(root: Hash, height: Option<Height>, holders: Vec<NodeIndex>) -> Self {
+        let transfer = Transfer::new(holders, 1, 0);
+        Self { headers: VecDeque::new(), next_root: root, next_height: height, transfer }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.transfer.is_stalled()
+    }
+
+    pub fn get_header(&self, height: Height) -> Option<&BlockHeader> {
+        let index = height.0.checked_sub(self.headers.front()?.1.height.0)?;
+        self.headers.get(usize::try_from(index).ok()?).map(|(_, header)| header)
+    }
+
+    /// Prepends `header`, whose root is `next_root`. An error means that the chain is invalid.
+    pub fn push_header(&mut self, spec: &ChainSpec, header: BlockHeader) -> Result<(), String> {
+        check_header_limits(spec, &header)?;
+        if let Some((_, child)) = self.headers.front()
+            && (child.height != header.height + 1 || child.slot <= header.slot)
+        {
+            return Err(format!(
+                "a block of height {} and slot {} has a parent of height {} and slot {}",
+                child.height, child.slot, header.height, header.slot
+            ));
+        }
+        self.headers.push_front((self.next_root, header));
+        (self.next_root, self.next_height) = (header.parent_root, Some(header.height - 1));
+        Ok(())
+    }
+
+    /// Removes the lowest headers while `is_removed` holds.
+    pub fn trim_headers(&mut self, is_removed: impl Fn(&Hash, &BlockHeader) -> bool) {
+        while let Some((root, header)) =
+            self.headers.pop_front_if(|(root, header)| is_removed(root, header))
+        {
+            (self.next_root, self.next_height) = (root, Some(header.height));
+        }
+    }
+
+    pub fn send_request(
+        &mut self,
+        context: &mut Context,
+        topic: Topic,
+        min_height: Height,
+        max_count: u32,
+    ) {
+        let (root, height) = (self.next_root, self.next_height);
+        let request = Request::Headers(HeadersRequest { root, height, min_height, max_count });
+        self.transfer.send_requests(context, topic, |_| request);
+    }
+
+    pub fn handle_unavailable(&mut self, sender: NodeIndex, request: &HeadersRequest) {
+        if request.root == self.next_root {
+            self.transfer.skip_peer(sender);
+        }
+    }
+
+    /// Prepends the headers of `run` down to the first root that `is_known`. Returns whether it
+    /// added any. An error means that the chain is invalid.
+    pub fn handle_run(
+        &mut self,
+        context: &mut Context,
+        sender: NodeIndex,
+        run: &HeaderRun,
+        is_known: impl Fn(&Hash) -> bool,
+    ) -> Result<bool, String> {
+        if run.request.root != self.next_root || is_known(&self.next_root) {
+            return Ok(false);
+        }
+        for header in &run.headers {
+            if is_known(&self.next_root) || header.compute_root() != self.next_root {
+                break;
+            }
+            self.push_header(&context.spec, *header)?;
+        }
+        let has_progress = run.request.root != self.next_root;
+        if has_progress {
+            // The next run comes from another peer, so one that sends short runs delays only once.
+            self.transfer.record_part(context.now, 0);
+            self.transfer.discard_parts();
+        } else {
+            context.peers.record_fault(context.now, sender);
+            self.transfer.skip_peer(sender);
+        }
+        Ok(has_progress)
+    }
+}

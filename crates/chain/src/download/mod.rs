@@ -1,0 +1,13 @@
+//! The requesting side of the protocol: gets headers, bodies and snapshots from peers that may be
+//! silent, lack the data or lie. Nothing here decides what to download.
+
+mod bodies;
+mod headers;
+mod peers;
+mod snapshot;
+mod transfer;
+
+pub(crate) use bodies::{BodyDownloads, BodyStatus, BodyWindow};
+pub(crate) use headers::{HeaderChain, check_header_limits};
+pub(crate) use peers::PeerTable;
+pub(crate) use snapshot::SnapshotDownload;

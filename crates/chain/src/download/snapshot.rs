@@ -1,0 +1,114 @@
+//! Downloads a peer's newest snapshot. Chunk 0 is verified against the `parent_state_root` of a
+//! finalized header, and every other chunk against chunk 0, each on arrival.
+
+use slotfin_ledger::{FinalizedState, Seed, SnapshotLoader};
+use slotfin_types::{Height, NodeIndex, Topic};
+
+use super::{HeaderChain, transfer::Transfer};
+use crate::{
+    context::Context,
+    message::{Request, SnapshotChunk, SnapshotRequest},
+};
+
+/// The typical size of a chunk.
+const CHUNK_BYTES: usize = 1 << 20;
+
+pub(crate) struct SnapshotDownload {
+    /// The acceptable heights. Chunk 0 narrows them to one.
+    min_height: Height,
+    max_height: Height,
+    transfer: Transfer,
+    loader: Option<SnapshotLoader>,
+    seed: Seed,
+}
+
+impl SnapshotDownload {
+    pub fn new(min_height: Height, max_height: Height, seed: Seed) -> Self {
+        let transfer = Transfer::new(Vec::new(), 1, 0);
+        Self { min_height, max_height, transfer, loader: None, seed }
+    }
+
+    /// Whether a peer has sent a valid chunk 0.
+    pub fn has_started(&self) -> bool {
+        self.loader.is_some()
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.transfer.is_stalled()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.loader.as_ref().is_some_and(SnapshotLoader::is_complete)
+    }
+
+    /// The received and the total number of chunks.
+    pub fn count_chunks(&self) -> (u32, u32) {
+        let total_count = self.loader.as_ref().map_or(0, SnapshotLoader::get_chunk_count);
+        (self.transfer.get_received_count(), total_count)
+    }
+
+    pub fn into_state(self) -> Option<FinalizedState> {
+        self.loader?.finish().ok()
+    }
+
+    pub fn send_requests(&mut self, context: &mut Context) {
+        let Self { min_height, max_height, .. } = *self;
+        self.transfer.send_requests(context, Topic::Sync, |chunk_index| {
+            Request::Snapshot(SnapshotRequest { min_height, max_height, chunk_index })
+        });
+    }
+
+    pub fn handle_unavailable(&mut self, sender: NodeIndex, request: &SnapshotRequest) {
+        if self.is_own_request(request) {
+            self.transfer.skip_peer(sender);
+        }
+    }
+
+    /// `finalized_chain` leads to a verified finality proof.
+    pub fn handle_chunk(
+        &mut self,
+        context: &mut Context,
+        sender: NodeIndex,
+        chunk: &SnapshotChunk,
+        finalized_chain: &HeaderChain,
+    ) {
+        let index = chunk.request.chunk_index;
+        if !self.is_own_request(&chunk.request) || !self.transfer.is_expected_part(sender, index) {
+            return;
+        }
+        let result = match &mut self.loader {
+            Some(loader) => loader.add_chunk(index, &chunk.bytes).ok(),
+            None => self.start_loader(sender, chunk, finalized_chain),
+        };
+        if result.is_some() {
+            self.transfer.record_part(context.now, index);
+        } else {
+            tracing::warn!(%sender, height = %chunk.height, index, "received a forged snapshot chunk");
+            context.peers.record_fault(context.now, sender);
+            self.transfer.skip_peer(sender);
+        }
+    }
+
+    fn is_own_request(&self, request: &SnapshotRequest) -> bool {
+        (request.min_height, request.max_height) == (self.min_height, self.max_height)
+    }
+
+    fn start_loader(
+        &mut self,
+        sender: NodeIndex,
+        chunk: &SnapshotChunk,
+        finalized_chain: &HeaderChain,
+    ) -> Option<()> {
+        if !(self.min_height..=self.max_height).contains(&chunk.height) {
+            return None;
+        }
+        let child = finalized_chain.get_header(chunk.height + 1)?;
+        let loader = SnapshotLoader::new(child.parent_state_root, &chunk.bytes, self.seed).ok()?;
+        let chunk_count = loader.get_chunk_count();
+        tracing::info!(%sender, height = %chunk.height, chunk_count, "downloading a snapshot");
+        (self.min_height, self.max_height) = (chunk.height, chunk.height);
+        self.transfer = Transfer::new(vec![sender], chunk_count, CHUNK_BYTES);
+        self.loader = Some(loader);
+        Some(())
+    }
+}

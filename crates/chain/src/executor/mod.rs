@@ -1,0 +1,142 @@
+//! Runs the core's jobs. The node's worker threads and the simulator call the same function.
+
+mod server;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use slotfin_ledger::{PaymentPool, Snapshot};
+use slotfin_storage::{CertifiedCheckpoint, ChainStore, SnapshotStore, StorageError};
+use slotfin_types::{ChainSpec, Hash};
+
+use crate::{
+    CertificateVerifier, ChainError, ChainSetup, Job, JobResult,
+    job::{BodyVerdict, FetchedBlock, Task, TaskOutput},
+};
+use server::Server;
+
+/// A cloneable handle that owns the chain's files.
+#[derive(Clone)]
+pub struct ChainExecutor(Arc<Resources>);
+
+struct Resources {
+    spec: Arc<ChainSpec>,
+    /// Only the store lane takes this lock.
+    store: Mutex<ChainStore>,
+    snapshots: SnapshotStore,
+    server: Server,
+    pool: PaymentPool,
+    verify_certificate: CertificateVerifier,
+}
+
+impl ChainExecutor {
+    pub(crate) fn new(
+        setup: &ChainSetup,
+        store: ChainStore,
+        snapshots: SnapshotStore,
+        pool: PaymentPool,
+    ) -> Self {
+        Self(Arc::new(Resources {
+            spec: setup.spec.clone(),
+            server: Server::new(store.get_reader(), snapshots.clone()),
+            store: Mutex::new(store),
+            snapshots,
+            pool,
+            verify_certificate: setup.verify_certificate.clone(),
+        }))
+    }
+
+    /// Runs `job` on the calling thread. The result goes back as `ChainInput::JobDone`.
+    pub fn run_job(&self, job: Job) -> JobResult {
+        JobResult(self.0.run_task(job.task))
+    }
+}
+
+impl Resources {
+    fn run_task(&self, task: Task) -> Result<TaskOutput, ChainError> {
+        match task {
+            Task::StageBlock(block) => self.store.lock().stage_block(&block)?,
+            Task::DiscardBlock(root) => self.store.lock().discard_block(&root)?,
+            Task::SaveRootProof(proof) => self.store.lock().save_root_proof(&proof)?,
+            Task::PruneBelow(height) => self.store.lock().prune_below(height)?,
+            Task::SaveLock(lock, blocks) => {
+                self.store.lock().save_lock(&lock, &blocks)?;
+                return Ok(TaskOutput::LockSaved(lock.checkpoint));
+            }
+            Task::Finalize { finality, blocks, has_gap } => {
+                match has_gap {
+                    true => self.store.lock().finalize_after_gap(&finality, &blocks)?,
+                    false => self.store.lock().finalize(&finality, &blocks)?,
+                }
+                self.server.clear_cache();
+                return Ok(TaskOutput::Finalized);
+            }
+            Task::Backfill(blocks) => {
+                blocks.iter().try_for_each(|fetched| self.backfill_block(fetched))?;
+                return Ok(TaskOutput::Backfilled);
+            }
+            Task::WriteSnapshot(snapshot) => {
+                self.write_snapshot(&snapshot)?;
+                return Ok(TaskOutput::SnapshotWritten);
+            }
+            Task::CheckBody { fetched, verifies_signatures } => {
+                let root = fetched.block.header.compute_root();
+                let verdict = self.check_body(root, fetched, verifies_signatures);
+                return Ok(TaskOutput::BodyChecked(root, verdict));
+            }
+            Task::Serve(task) => return Ok(self.server.serve_request(task)),
+        }
+        Ok(TaskOutput::None)
+    }
+
+    /// Snapshot sync skips the link to the old finalized chain, so it is checked here.
+    fn backfill_block(&self, fetched: &FetchedBlock) -> Result<(), ChainError> {
+        let (mut store, header) = (self.store.lock(), fetched.block.header);
+        if let Ok(parent) = store.get_reader().read_header(header.height - 1)
+            && parent.compute_root() != header.parent_root
+        {
+            return Err(ChainError::ConflictingFinality {
+                root: header.compute_root(),
+                local_root: parent.compute_root(),
+                local_height: parent.height,
+            });
+        }
+        store.backfill_block(&fetched.block, fetched.proof.as_ref())?;
+        Ok(())
+    }
+
+    /// The metadata of a snapshot is its state root.
+    fn write_snapshot(&self, snapshot: &Snapshot) -> Result<(), StorageError> {
+        let height = snapshot.get_header().height;
+        let mut writer = self.snapshots.create_snapshot(height)?;
+        for chunk in (0..).map_while(|index| snapshot.encode_chunk(index)) {
+            writer.append_chunk(&chunk)?;
+        }
+        writer.commit(&snapshot.compute_state_root().0)?;
+        tracing::info!(%height, chunk_count = snapshot.get_chunk_count(), "wrote a snapshot");
+        Ok(())
+    }
+
+    fn check_body(
+        &self,
+        root: Hash,
+        fetched: FetchedBlock,
+        verifies_signatures: bool,
+    ) -> BodyVerdict {
+        if !fetched.block.has_committed_body()
+            || fetched.proof.as_ref().is_some_and(|proof| !self.is_finality_proof(proof, root))
+        {
+            BodyVerdict::Forged
+        } else if verifies_signatures && !self.pool.has_valid_signatures(&fetched.block.payments) {
+            BodyVerdict::InvalidSignature
+        } else {
+            BodyVerdict::Valid(fetched)
+        }
+    }
+
+    fn is_finality_proof(&self, proof: &CertifiedCheckpoint, root: Hash) -> bool {
+        proof.checkpoint.root == root
+            && proof.certificate.get_finalized(&self.spec.membership) == Some(proof.checkpoint)
+            && (self.verify_certificate)(&proof.certificate)
+    }
+}

@@ -1,0 +1,119 @@
+//! Reads and encodes the answers to peers' requests, off the core's thread.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use parking_lot::Mutex;
+use slotfin_storage::{ChainReader, SnapshotStore};
+use slotfin_types::{Block, BlockHeader, Height, Payment};
+
+use crate::{
+    job::{ServeTask, TaskOutput},
+    message::{
+        BodyPart, BodyRequest, HeaderRun, HeadersRequest, MAX_HEADER_COUNT, Message, Request,
+        SnapshotChunk, SnapshotRequest, compute_part_range, count_parts,
+    },
+};
+
+/// What a job, and each header read from disk, count toward a peer's byte quota.
+const OPERATION_COST_BYTES: usize = 4_096;
+const CACHED_BLOCK_COUNT: usize = 4;
+
+pub(super) struct Server {
+    reader: ChainReader,
+    snapshots: SnapshotStore,
+    /// The last blocks read from disk, so that a block is read once for all of its parts.
+    cached_blocks: Mutex<VecDeque<Arc<Block>>>,
+}
+
+impl Server {
+    pub fn new(reader: ChainReader, snapshots: SnapshotStore) -> Self {
+        Self { reader, snapshots, cached_blocks: Mutex::default() }
+    }
+
+    pub fn clear_cache(&self) {
+        self.cached_blocks.lock().clear();
+    }
+
+    pub fn serve_request(&self, task: ServeTask) -> TaskOutput {
+        let mut read_bytes = 0;
+        let message = match task.request {
+            Request::Headers(request) => self.read_headers(request, task.headers, &mut read_bytes),
+            Request::Body(request) => self.read_body_part(request, task.block, &mut read_bytes),
+            Request::Snapshot(request) => self.read_snapshot_chunk(request),
+        };
+        let message = message.unwrap_or(Message::Unavailable(task.request));
+        let response = message.into_packet(task.topic, task.slot);
+        let cost_bytes = (OPERATION_COST_BYTES + response.get_wire_bytes().max(read_bytes)) as u64;
+        TaskOutput::Served { peer: task.peer, response, cost_bytes }
+    }
+
+    /// Continues `headers` with finalized ones.
+    fn read_headers(
+        &self,
+        request: HeadersRequest,
+        mut headers: Vec<BlockHeader>,
+        read_bytes: &mut usize,
+    ) -> Option<Message> {
+        while headers.len() < request.max_count.min(MAX_HEADER_COUNT) as usize {
+            let (root, height) = match headers.last() {
+                Some(child) => (child.parent_root, child.height - 1),
+                None => (request.root, request.height?),
+            };
+            if height < request.min_height {
+                break;
+            }
+            *read_bytes += OPERATION_COST_BYTES;
+            match self.reader.read_header(height) {
+                Ok(header) if header.compute_root() == root => headers.push(header),
+                _ => break,
+            }
+        }
+        (!headers.is_empty()).then_some(Message::Headers(HeaderRun { request, headers }))
+    }
+
+    fn read_body_part(
+        &self,
+        request: BodyRequest,
+        held_block: Option<Arc<Block>>,
+        read_bytes: &mut usize,
+    ) -> Option<Message> {
+        let block = held_block.or_else(|| self.read_block(request.height, read_bytes))?;
+        if block.header.compute_root() != request.root
+            || request.part_index >= count_parts(&block.header)
+        {
+            return None;
+        }
+        let range = compute_part_range(&block.header, request.part_index);
+        let proof = request.includes_proof.then(|| self.reader.read_own_proof(request.height));
+        Some(Message::Body(BodyPart {
+            request,
+            payments: block.payments.get(range.clone())?.to_vec(),
+            outcomes: block.outcomes.get(range)?.to_vec(),
+            proof: proof.flatten().filter(|proof| proof.checkpoint.root == request.root),
+        }))
+    }
+
+    fn read_block(&self, height: Height, read_bytes: &mut usize) -> Option<Arc<Block>> {
+        let is_match = |block: &&Arc<Block>| block.header.height == height;
+        if let Some(block) = self.cached_blocks.lock().iter().find(is_match) {
+            return Some(block.clone());
+        }
+        let block = Arc::new(self.reader.read_block(height).ok()?);
+        *read_bytes += block.payments.len() * Payment::ENCODED_BYTES;
+        if count_parts(&block.header) > 1 {
+            let mut cached_blocks = self.cached_blocks.lock();
+            cached_blocks.push_front(block.clone());
+            cached_blocks.truncate(CACHED_BLOCK_COUNT);
+        }
+        Some(block)
+    }
+
+    fn read_snapshot_chunk(&self, request: SnapshotRequest) -> Option<Message> {
+        let is_requested =
+            |height: &Height| (request.min_height..=request.max_height).contains(height);
+        let height = self.snapshots.list_heights().ok()?.into_iter().find(is_requested)?;
+        let bytes =
+            self.snapshots.open_snapshot(height)?.read_chunk(request.chunk_index as usize)?;
+        Some(Message::Snapshot(SnapshotChunk { request, height, bytes }))
+    }
+}

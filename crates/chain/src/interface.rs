@@ -1,0 +1,93 @@
+//! The inputs and outputs of the chain core, which the node and the simulator both drive.
+
+use std::sync::Arc;
+
+use slotfin_ledger::{PaymentVerifier, Seed};
+use slotfin_storage::{DataDirectory, StorageError};
+use slotfin_types::{
+    Certificate, ChainCommand, ChainEvent, ChainSpec, Hash, Height, NodeIndex, Outgoing, Packet,
+};
+
+use crate::{ChainConfig, Job, JobResult};
+
+/// Returns whether every signature in a certificate is valid. The chain checks the quorum itself.
+pub type CertificateVerifier = Arc<dyn Fn(&Certificate) -> bool + Send + Sync>;
+
+/// Everything that a chain starts from.
+#[derive(Clone)]
+pub struct ChainSetup {
+    /// The chain's parameters.
+    pub spec: Arc<ChainSpec>,
+    /// Snapshots and pruning.
+    pub config: ChainConfig,
+    /// This node. An observer has an index at or above the genesis node count.
+    pub node: NodeIndex,
+    /// The node's disk.
+    pub directory: DataDirectory,
+    /// Secret randomness that differs at each start.
+    pub seed: Seed,
+    /// Checks payment signatures.
+    pub verify_payments: PaymentVerifier,
+    /// Checks the finality proofs that peers attach to old blocks.
+    pub verify_certificate: CertificateVerifier,
+}
+
+/// An event for the chain.
+#[derive(Debug)]
+pub enum ChainInput {
+    /// Time passed.
+    Tick,
+    /// A request of the replica.
+    Command(ChainCommand),
+    /// A `Topic::Blocks` or `Topic::Sync` packet from the authenticated peer.
+    Packet(NodeIndex, Packet),
+    /// The pool stored new batches, for which a proposal may be waiting.
+    BatchesArrived,
+    /// A job ended.
+    JobDone(JobResult),
+}
+
+/// An action of the chain.
+#[derive(Debug)]
+pub enum ChainOutput {
+    /// Passes a notification to the replica.
+    Event(ChainEvent),
+    /// Sends a packet.
+    Send(Outgoing),
+    /// Runs a job on its lane.
+    Run(Job),
+    /// Stops the node. It is the last output.
+    Fatal(ChainError),
+}
+
+/// A failure after which the node must not continue.
+#[derive(Debug, thiserror::Error)]
+pub enum ChainError {
+    /// A write or an fsync failed.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// The opening balances are unavailable.
+    #[error("cannot load the genesis state: {0}")]
+    GenesisState(String),
+    /// Two finality proofs conflict.
+    #[error(
+        "finalized block {root} does not descend from this node's finalized block {local_root} at \
+         height {local_height}: at least a third of stake signed conflicting votes"
+    )]
+    ConflictingFinality {
+        /// The block under the new proof.
+        root: Hash,
+        /// The block that this node finalized.
+        local_root: Hash,
+        /// The height of `local_root`.
+        local_height: Height,
+    },
+    /// A quorum finalized a block that this node cannot execute.
+    #[error("finalized block {root} is invalid on this node: {reason}")]
+    InvalidFinalizedBlock {
+        /// The block's root.
+        root: Hash,
+        /// The violated rule.
+        reason: String,
+    },
+}

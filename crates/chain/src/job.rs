@@ -1,0 +1,140 @@
+//! The blocking work that the core hands to its driver, and the results that come back.
+
+use std::{fmt, sync::Arc};
+
+use slotfin_ledger::Snapshot;
+use slotfin_storage::CertifiedCheckpoint;
+use slotfin_types::{Block, BlockHeader, Checkpoint, Hash, Height, NodeIndex, Packet, Slot, Topic};
+
+use crate::{ChainError, message::Request};
+
+/// A class of jobs. No lane may wait for another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum JobLane {
+    /// Writes of the chain. They run one at a time, and their results return, in FIFO order.
+    Store,
+    /// Checks of downloaded bodies, in any order.
+    Verify,
+    /// Answers to peers, in any order.
+    Serve,
+    /// Periodic snapshots.
+    Background,
+}
+
+impl JobLane {
+    /// All lanes.
+    pub const ALL: [Self; 4] = [Self::Store, Self::Verify, Self::Serve, Self::Background];
+
+    /// The number of the lane's jobs that a driver runs at once.
+    pub const fn get_concurrency(self) -> usize {
+        match self {
+            Self::Store | Self::Background => 1,
+            Self::Verify => 2,
+            Self::Serve => 4,
+        }
+    }
+}
+
+/// The argument of `ChainExecutor::run_job`.
+pub struct Job {
+    pub(crate) lane: JobLane,
+    pub(crate) task: Task,
+}
+
+/// The result of `ChainExecutor::run_job`.
+#[derive(Debug)]
+pub struct JobResult(pub(crate) Result<TaskOutput, ChainError>);
+
+pub(crate) enum Task {
+    StageBlock(Arc<Block>),
+    DiscardBlock(Hash),
+    SaveLock(CertifiedCheckpoint, Vec<Arc<Block>>),
+    Finalize { finality: CertifiedCheckpoint, blocks: Vec<Arc<Block>>, has_gap: bool },
+    SaveRootProof(CertifiedCheckpoint),
+    Backfill(Vec<FetchedBlock>),
+    PruneBelow(Height),
+    WriteSnapshot(Snapshot),
+    CheckBody { fetched: FetchedBlock, verifies_signatures: bool },
+    Serve(ServeTask),
+}
+
+/// A downloaded block, with a proof that finalizes it if the peer attached one.
+#[derive(Clone, Debug)]
+pub(crate) struct FetchedBlock {
+    pub block: Arc<Block>,
+    pub proof: Option<CertifiedCheckpoint>,
+}
+
+/// A peer's request, with what the core holds of the answer in memory.
+pub(crate) struct ServeTask {
+    pub peer: NodeIndex,
+    pub topic: Topic,
+    pub slot: Slot,
+    pub request: Request,
+    /// The first of the requested headers.
+    pub headers: Vec<BlockHeader>,
+    pub block: Option<Arc<Block>>,
+}
+
+#[derive(Debug)]
+pub(crate) enum TaskOutput {
+    None,
+    LockSaved(Checkpoint),
+    Finalized,
+    Backfilled,
+    SnapshotWritten,
+    BodyChecked(Hash, BodyVerdict),
+    Served { peer: NodeIndex, response: Packet, cost_bytes: u64 },
+}
+
+#[derive(Debug)]
+pub(crate) enum BodyVerdict {
+    /// The body is the header's, and an attached proof finalizes the block.
+    Valid(FetchedBlock),
+    /// A peer sent wrong data. The block itself may be valid.
+    Forged,
+    /// The body is the header's, and has an invalid payment signature.
+    InvalidSignature,
+}
+
+impl Job {
+    /// The lane on which the job runs.
+    pub fn get_lane(&self) -> JobLane {
+        self.lane
+    }
+
+    /// A model of the job's duration with a local SSD, for drivers that run in virtual time.
+    pub fn estimate_duration_ms(&self) -> f64 {
+        const FSYNC_MS: f64 = 2.0;
+        let estimate_write_ms = |block: &Block| FSYNC_MS + 0.0005 * block.payments.len() as f64;
+        match &self.task {
+            Task::StageBlock(block) => estimate_write_ms(block),
+            Task::Backfill(run) => run.iter().map(|entry| estimate_write_ms(&entry.block)).sum(),
+            Task::SaveLock(..) | Task::Finalize { .. } | Task::PruneBelow(_) => FSYNC_MS,
+            Task::DiscardBlock(_) | Task::SaveRootProof(_) | Task::Serve(_) => 1.0,
+            Task::WriteSnapshot(snapshot) => 3.0 * f64::from(snapshot.get_chunk_count()),
+            Task::CheckBody { fetched, verifies_signatures } => {
+                let payment_ms = if *verifies_signatures { 0.002 } else { 0.0004 };
+                payment_ms * fetched.block.payments.len() as f64
+            }
+        }
+    }
+}
+
+impl From<Task> for Job {
+    fn from(task: Task) -> Self {
+        let lane = match task {
+            Task::WriteSnapshot(_) => JobLane::Background,
+            Task::CheckBody { .. } => JobLane::Verify,
+            Task::Serve(_) => JobLane::Serve,
+            _ => JobLane::Store,
+        };
+        Self { lane, task }
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Job").field("lane", &self.lane).finish_non_exhaustive()
+    }
+}

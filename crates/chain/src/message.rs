@@ -1,0 +1,111 @@
+//! The wire format of `Topic::Blocks` and `Topic::Sync`. Both carry the same requests; the topic
+//! selects only the traffic class. A response repeats its request, so neither side keeps sessions.
+
+use slotfin_storage::CertifiedCheckpoint;
+use slotfin_types::{BlockHeader, Hash, Height, Outcome, Packet, Payment, Slot, Topic};
+use ssz::Decode as _;
+use ssz_derive::{Decode, Encode};
+
+const FORMAT_VERSION: u8 = 1;
+/// The largest number of headers in a response (240 KiB).
+pub(crate) const MAX_HEADER_COUNT: u32 = 2_048;
+/// The number of payments in each part of a body but the last (1.2 MiB).
+pub(crate) const PART_PAYMENT_COUNT: u32 = 8_192;
+
+/// The number of parts of the body of `header`, at least 1.
+pub(crate) fn count_parts(header: &BlockHeader) -> u32 {
+    header.payment_count.div_ceil(PART_PAYMENT_COUNT).max(1)
+}
+
+/// The indexes of the payments in part `index` of the body of `header`.
+pub(crate) fn compute_part_range(header: &BlockHeader, index: u32) -> std::ops::Range<usize> {
+    let start = index.saturating_mul(PART_PAYMENT_COUNT).min(header.payment_count);
+    start as usize..start.saturating_add(PART_PAYMENT_COUNT).min(header.payment_count) as usize
+}
+
+/// Asks for the header of `root`, then those of its ancestors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct HeadersRequest {
+    pub root: Hash,
+    /// The height of `root`. Without it, only unfinalized and recent blocks are found.
+    pub height: Option<Height>,
+    pub min_height: Height,
+    pub max_count: u32,
+}
+
+/// Asks for one part of a body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct BodyRequest {
+    pub root: Hash,
+    pub height: Height,
+    pub part_index: u32,
+    /// Whether to attach the block's own finality proof, if one is stored.
+    pub includes_proof: bool,
+}
+
+/// Asks for one chunk of the highest snapshot in `min_height..=max_height`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct SnapshotRequest {
+    pub min_height: Height,
+    pub max_height: Height,
+    pub chunk_index: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[ssz(enum_behaviour = "union")]
+pub(crate) enum Request {
+    Headers(HeadersRequest),
+    Body(BodyRequest),
+    Snapshot(SnapshotRequest),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct HeaderRun {
+    pub request: HeadersRequest,
+    /// Children first.
+    pub headers: Vec<BlockHeader>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct BodyPart {
+    pub request: BodyRequest,
+    pub payments: Vec<Payment>,
+    pub outcomes: Vec<Outcome>,
+    pub proof: Option<CertifiedCheckpoint>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct SnapshotChunk {
+    pub request: SnapshotRequest,
+    pub height: Height,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[ssz(enum_behaviour = "union")]
+pub(crate) enum Message {
+    Request(Request),
+    /// The sender lacks the data, or its queue is full.
+    Unavailable(Request),
+    Headers(HeaderRun),
+    Body(BodyPart),
+    Snapshot(SnapshotChunk),
+}
+
+impl Message {
+    pub fn from_packet(packet: &Packet) -> Option<Self> {
+        let (version, message) = <(u8, Self)>::from_ssz_bytes(&packet.body).ok()?;
+        (version == FORMAT_VERSION).then_some(message)
+    }
+
+    /// An attached proof is padded to its modelled size.
+    pub fn into_packet(self, topic: Topic, slot: Slot) -> Packet {
+        let proof_bytes = match &self {
+            Self::Body(BodyPart { proof: Some(proof), .. }) => proof.certificate.get_wire_bytes(),
+            _ => 0,
+        };
+        let packet = Packet::new(topic, slot, &(FORMAT_VERSION, self));
+        let wire_bytes = packet.body.len() + proof_bytes;
+        packet.pad_to(wire_bytes)
+    }
+}

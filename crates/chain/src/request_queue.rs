@@ -1,0 +1,71 @@
+//! The quotas of serving: peers' requests of one topic wait here for a free job and for their
+//! sender's byte rate.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use slotfin_types::{NodeIndex, UnixMs};
+
+use crate::{JobLane, message::Request};
+
+/// Each of the two topics has half of the lane, so history never delays a current block.
+const MAX_RUNNING_COUNT: usize = JobLane::Serve.get_concurrency() / 2;
+const MAX_QUEUED_COUNT: usize = 1_024;
+pub(crate) const MAX_QUEUED_COUNT_PER_PEER: usize = 128;
+/// 64 MB/s, about half of a 1 Gbit/s link.
+const PEER_BYTES_PER_MS: u64 = 64_000;
+/// Half of the transport's send queue for a peer.
+const PEER_BURST_BYTES: u64 = 16 << 20;
+
+#[derive(Default)]
+pub(crate) struct RequestQueue {
+    requests: VecDeque<(NodeIndex, Request)>,
+    running_count: usize,
+    /// A leaky bucket for each recently served peer.
+    served_bytes: BTreeMap<NodeIndex, u64>,
+    leak_time: UnixMs,
+}
+
+impl RequestQueue {
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    /// Returns false if the queue, or the share of `peer`, is full.
+    pub fn push_request(&mut self, peer: NodeIndex, request: Request) -> bool {
+        if self.requests.contains(&(peer, request)) {
+            return true;
+        }
+        let peer_count = self.requests.iter().filter(|(sender, _)| *sender == peer).count();
+        let has_capacity =
+            self.requests.len() < MAX_QUEUED_COUNT && peer_count < MAX_QUEUED_COUNT_PER_PEER;
+        if has_capacity {
+            self.requests.push_back((peer, request));
+        }
+        has_capacity
+    }
+
+    /// Starts the oldest request of the peer that was served least.
+    pub fn start_request(&mut self, now: UnixMs) -> Option<(NodeIndex, Request)> {
+        if self.running_count >= MAX_RUNNING_COUNT || self.requests.is_empty() {
+            return None;
+        }
+        let elapsed_ms = now.abs_diff(std::mem::replace(&mut self.leak_time, now));
+        self.served_bytes.retain(|_, byte_count| {
+            *byte_count = byte_count.saturating_sub(elapsed_ms.saturating_mul(PEER_BYTES_PER_MS));
+            *byte_count > 0
+        });
+        let get_served_bytes = |peer| self.served_bytes.get(peer).copied().unwrap_or(0);
+        let (byte_count, index) =
+            self.requests.iter().map(|(peer, _)| get_served_bytes(peer)).zip(0..).min()?;
+        if byte_count >= PEER_BURST_BYTES {
+            return None;
+        }
+        self.running_count += 1;
+        self.requests.remove(index)
+    }
+
+    pub fn complete_request(&mut self, peer: NodeIndex, cost_bytes: u64) {
+        self.running_count = self.running_count.saturating_sub(1);
+        *self.served_bytes.entry(peer).or_default() += cost_bytes;
+    }
+}

@@ -1,0 +1,124 @@
+//! Runs the chain core on one thread, and its jobs on the threads of their lanes.
+
+mod workers;
+
+use std::{fs::File, io::BufReader};
+
+use anyhow::Context as _;
+use crossbeam_channel::{Receiver, Sender, select_biased};
+use slotfin_chain::{
+    CertificateVerifier, Chain, ChainExecutor, ChainInput, ChainOutput, ChainSetup, ChainView,
+    OpenedChain,
+};
+use slotfin_ledger::{FinalizedState, PaymentPool, Seed};
+use slotfin_network::Delivery;
+use slotfin_storage::DataDirectory;
+use slotfin_types::{ChainCommand, ChainEvent, RestoredChain};
+
+use crate::{DriverContext, payment_driver::create_verifier, spawn_core_thread};
+use workers::Workers;
+
+/// A restored chain whose threads have not started.
+pub(crate) struct ChainDriver {
+    context: DriverContext,
+    chain: Chain,
+    executor: ChainExecutor,
+    view: ChainView,
+    pool: PaymentPool,
+    batch_notifier: Sender<()>,
+    batch_signals: Receiver<()>,
+}
+
+/// Loads the newest snapshot, or the accounts file, and replays the blocks after it.
+pub(crate) fn open_chain(
+    context: &DriverContext,
+    directory: DataDirectory,
+    verify_certificate: CertificateVerifier,
+) -> anyhow::Result<(ChainDriver, RestoredChain)> {
+    let seed = rand::random();
+    let setup = ChainSetup {
+        spec: context.spec.clone(),
+        config: context.config.chain.clone(),
+        node: context.node,
+        directory,
+        seed,
+        verify_payments: create_verifier(context.spec.chain_id),
+        verify_certificate,
+    };
+    let OpenedChain { chain, executor, view, pool, restored } =
+        slotfin_chain::open_chain(setup, || load_genesis_state(context, seed))
+            .context("cannot restore the chain")?;
+    let (batch_notifier, batch_signals) = crossbeam_channel::bounded(1);
+    let context = context.clone();
+    Ok((
+        ChainDriver { context, chain, executor, view, pool, batch_notifier, batch_signals },
+        restored,
+    ))
+}
+
+fn load_genesis_state(context: &DriverContext, seed: Seed) -> Result<FinalizedState, String> {
+    let path = &context.config.accounts_file;
+    let load_state = || -> anyhow::Result<_> {
+        Ok(FinalizedState::from_genesis(&context.spec, BufReader::new(File::open(path)?), seed)?)
+    };
+    load_state().map_err(|error| format!("accounts_file {}: {error}", path.display()))
+}
+
+impl ChainDriver {
+    /// The node's payment pool.
+    pub fn get_pool(&self) -> PaymentPool {
+        self.pool.clone()
+    }
+
+    /// A channel of capacity 1 that is signalled after the pool has stored new batches.
+    pub fn get_batch_notifier(&self) -> Sender<()> {
+        self.batch_notifier.clone()
+    }
+
+    /// Starts the threads. `blocks` carries `Topic::Blocks`, and `sync` carries `Topic::Sync`.
+    pub fn start(
+        self,
+        commands: Receiver<ChainCommand>,
+        events: Sender<ChainEvent>,
+        blocks: Receiver<Delivery>,
+        sync: Receiver<Delivery>,
+    ) -> ChainView {
+        let view = self.view.clone();
+        spawn_core_thread("chain", move || self.run_core(&commands, &events, &blocks, &sync));
+        view
+    }
+
+    fn run_core(
+        mut self,
+        commands: &Receiver<ChainCommand>,
+        events: &Sender<ChainEvent>,
+        blocks: &Receiver<Delivery>,
+        sync: &Receiver<Delivery>,
+    ) -> anyhow::Result<()> {
+        let (workers, results) = Workers::start(&self.executor);
+        let clock = &self.context.clock;
+        let to_input =
+            |delivery: Delivery| ChainInput::Packet(delivery.sender, delivery.packet.clone());
+        loop {
+            let timeout = clock.compute_timeout(self.chain.get_next_wakeup(clock.read_ms()));
+            // In order of priority: a flood of packets never delays consensus.
+            let input = select_biased! {
+                recv(commands) -> command => ChainInput::Command(command?),
+                recv(results) -> result => ChainInput::JobDone(result?),
+                recv(self.batch_signals) -> _ => ChainInput::BatchesArrived,
+                recv(blocks) -> delivery => to_input(delivery?),
+                recv(sync) -> delivery => to_input(delivery?),
+                default(timeout) => ChainInput::Tick,
+            };
+            self.chain.handle_input(clock.read_ms(), input);
+            while let Some(output) = self.chain.poll_output() {
+                match output {
+                    ChainOutput::Event(event) => events.send(event)?,
+                    ChainOutput::Send(outgoing) => self.context.network.send(outgoing),
+                    ChainOutput::Run(job) => workers.submit_job(job)?,
+                    ChainOutput::Fatal(error) => return Err(error.into()),
+                }
+            }
+        }
+    }
+}
