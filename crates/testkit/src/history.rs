@@ -2,10 +2,13 @@
 //! and the checks read them. Times are on the observer's clock.
 
 use serde::{Deserialize, Serialize};
-use slotfin_types::{Hash, Height, NodeIndex, Round, Slot, UnixMs, ValidatorIndex};
+use slotfin_types::{
+    AccountKey, Hash, Height, NodeIndex, PaymentId, Reference, Round, Slot, UnixMs, ValidatorIndex,
+};
+use ssz_derive::{Decode, Encode};
 
 /// One answer of `GET /v1/status`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct StatusSample {
     /// The node that answered.
     pub node: NodeIndex,
@@ -114,4 +117,117 @@ pub enum AuditEntry {
         /// The block's root.
         root: Hash,
     },
+}
+
+/// What a client meant a payment to be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[ssz(enum_behaviour = "tag")]
+pub enum PaymentKind {
+    /// Funded and correctly signed.
+    #[default]
+    Valid,
+    /// One of two payments that together exceed their sender's balance.
+    DoubleSpend,
+    /// Its signature does not verify.
+    BadSignature,
+    /// Its sender has no account.
+    Unfunded,
+    /// Its expiry slot has passed.
+    Expired,
+}
+
+/// How a client's attempts ended, in ascending order of what the network may do with the payment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[ssz(enum_behaviour = "tag")]
+pub enum SubmissionOutcome {
+    /// Every attempt was refused, the last one because of the payment itself (400 or 422).
+    Rejected,
+    /// Every attempt was refused, or found no connection.
+    #[default]
+    Refused,
+    /// No attempt was acknowledged, but one got no answer and may have taken effect.
+    Indeterminate,
+    /// A node accepted the payment.
+    Acknowledged,
+}
+
+/// One client's attempts to submit a payment. A payment that is sent to two nodes has two.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Submission {
+    /// The payment.
+    pub id: PaymentId,
+    /// What it was meant to be.
+    pub kind: PaymentKind,
+    /// How the attempts ended.
+    pub outcome: SubmissionOutcome,
+    /// The node of the last attempt.
+    pub entry_node: NodeIndex,
+    /// The scheduled send time.
+    pub scheduled_ms: UnixMs,
+    /// From then to the start of the first attempt.
+    pub send_delay_ms: u32,
+    /// From then to the end of the last attempt.
+    pub answer_delay_ms: u32,
+}
+
+/// A payment in the list of a finalized block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct ChainPayment {
+    /// Its id, which starts with its expiry slot.
+    pub id: PaymentId,
+    /// The payer.
+    pub sender: AccountKey,
+    /// The payee.
+    pub recipient: AccountKey,
+    /// The amount.
+    pub amount: u64,
+    /// The payer's reference.
+    pub reference: Reference,
+    /// Whether its status is `finalized`, rather than `declined`.
+    pub is_paid: bool,
+}
+
+/// The status of a payment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[ssz(enum_behaviour = "tag")]
+pub enum PaymentState {
+    /// `pending` or `unknown`.
+    #[default]
+    Undecided,
+    /// `finalized`.
+    Finalized,
+    /// `declined`.
+    Declined,
+    /// `expired`.
+    Expired,
+}
+
+/// One answer of `GET /v1/payments/{id}`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct PaymentAnswer {
+    /// The payment.
+    pub id: PaymentId,
+    /// The node that answered.
+    pub node: NodeIndex,
+    /// A finalized height that the node had reported before the request.
+    pub node_height: Height,
+    /// `status`.
+    pub state: PaymentState,
+    /// `height`, or 0.
+    pub height: Height,
+    /// The first bytes of `block_root`, or zeros.
+    pub root_prefix: [u8; 4],
+}
+
+/// One answer of `GET /v1/accounts/{key}`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct BalanceSample {
+    /// The account.
+    pub account: AccountKey,
+    /// The node that answered.
+    pub node: NodeIndex,
+    /// `height`.
+    pub height: Height,
+    /// `balance`.
+    pub balance: u64,
 }

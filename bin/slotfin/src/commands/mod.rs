@@ -1,7 +1,11 @@
 //! The subcommands. Each module has its clap `Args` and a `run` function.
 
+mod check;
 mod data_options;
+mod devnet;
+mod load;
 mod node;
+mod scenario;
 mod verify_data;
 mod watermarks;
 
@@ -10,8 +14,16 @@ use std::process::ExitCode;
 /// A subcommand with its arguments.
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run a local network under load, and print a line for each slot
+    Devnet(devnet::Args),
     /// Run one node
     Node(node::Args),
+    /// Run a scenario file with faults on real processes
+    Scenario(scenario::Args),
+    /// Send a scenario's traffic to running nodes, and record their answers
+    Load(load::Args),
+    /// Check the records of a run against every promise, and write its reports
+    Check(check::Args),
     /// Check the data directory of a stopped node
     VerifyData(verify_data::Args),
     /// Export or import signing watermarks in the EIP-3076 format
@@ -22,7 +34,11 @@ impl Command {
     /// Runs the subcommand to completion.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Devnet(args) => devnet::run(args),
             Self::Node(args) => node::run(args),
+            Self::Scenario(args) => scenario::run(args),
+            Self::Load(args) => load::run(args),
+            Self::Check(args) => check::run(args),
             Self::VerifyData(args) => verify_data::run(args),
             Self::Watermarks(args) => watermarks::run(args),
         }

@@ -4,6 +4,8 @@
 mod agreement;
 mod durability;
 mod liveness;
+mod payments;
+mod replay;
 mod signatures;
 
 use serde::{Deserialize, Serialize};
@@ -11,10 +13,11 @@ use serde::{Deserialize, Serialize};
 pub use agreement::check_agreement;
 pub use durability::check_durability;
 pub use liveness::{Liveness, MAX_RESTART_SLOTS, check_liveness};
+pub use payments::{PaymentChecker, PaymentResult};
 pub use signatures::check_signatures;
 
 /// The number of violations that each check lists before it only counts them.
-const MAX_LISTED_VIOLATIONS: usize = 20;
+pub(crate) const MAX_LISTED_VIOLATIONS: usize = 20;
 
 /// The property that a violation breaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -106,6 +106,11 @@ impl FaultKind {
         matches!(self, Self::Kill {}) || self.is_disk_loss()
     }
 
+    /// Whether the process is killed or paused.
+    pub fn stops_process(&self) -> bool {
+        matches!(self, Self::Pause {}) || self.is_restart()
+    }
+
     /// Whether the node loses data that it had synced.
     pub fn is_disk_loss(&self) -> bool {
         matches!(self, Self::Wipe {} | Self::Rollback { .. })

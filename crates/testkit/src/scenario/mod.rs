@@ -219,6 +219,12 @@ impl Scenario {
         convert_to_ms(self.duration_s)
     }
 
+    /// The offered rate at `elapsed_ms` after time 0.
+    pub fn get_offered_tps(&self, elapsed_ms: u64) -> u32 {
+        let step = self.load_steps.iter().rfind(|step| convert_to_ms(step.at_s) <= elapsed_ms);
+        step.map_or(0, |step| step.tps)
+    }
+
     /// The number of payments that are scheduled in the first `elapsed_ms` of the run.
     pub fn count_scheduled_payments(&self, elapsed_ms: u64) -> u64 {
         let mut end_ms = elapsed_ms.min(self.get_duration_ms());

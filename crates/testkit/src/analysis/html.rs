@@ -1,0 +1,189 @@
+//! Builds `report.html`: one page without scripts or outside assets.
+
+use std::collections::BTreeMap;
+
+use html_escape::encode_text;
+use slotfin_types::UnixMs;
+
+use super::{
+    History, RunReport,
+    chart::{Bar, Charts, Series},
+    latency::Period,
+    usage::BYTES_PER_MIB,
+};
+use crate::{history::StatusSample, scenario::Target, timeline::MAX_LAG_SLOTS};
+
+const STYLE: &str = include_str!("report.css");
+/// Sampled measures are reduced to their maximum in each of this many buckets.
+const MAX_POINTS: u64 = 900;
+
+/// The largest value in each bucket of at least `min_bucket_ms`.
+fn reduce_to_maxima(
+    history: &History,
+    min_bucket_ms: u64,
+    samples: impl Iterator<Item = (UnixMs, f64)>,
+) -> Vec<(f64, f64)> {
+    let span = &history.timeline.run_span;
+    let bucket_ms = (span.end.saturating_sub(span.start) / MAX_POINTS).max(min_bucket_ms);
+    let mut maxima = BTreeMap::new();
+    for (time_ms, value) in samples.filter(|sample| span.contains(&sample.0)) {
+        let maximum = maxima.entry((time_ms - span.start) / bucket_ms).or_insert(value);
+        *maximum = value.max(*maximum);
+    }
+    maxima.into_iter().map(|(index, value)| ((index * bucket_ms) as f64 / 1e3, value)).collect()
+}
+
+fn list_lag_series(history: &History) -> [Series; 3] {
+    let History { timeline, statuses, .. } = history;
+    let build_series = |label, get_value: fn(&StatusSample) -> u64| {
+        let checked = statuses.iter().filter(|status| {
+            status.is_ready
+                && timeline.is_checked_between(status.node, status.time_ms, status.time_ms)
+        });
+        let samples = checked.map(|status| (status.time_ms, get_value(status) as f64));
+        Series { label, points: reduce_to_maxima(history, 200, samples) }
+    };
+    let limit = [0.0, f64::MAX].map(|time_s| (time_s, MAX_LAG_SLOTS as f64));
+    [
+        build_series("clock lag", StatusSample::get_clock_lag),
+        build_series("lag", StatusSample::get_lag),
+        Series { label: "limit", points: limit.to_vec() },
+    ]
+}
+
+fn list_bars(history: &History) -> Vec<Bar> {
+    let mut bars = Vec::new();
+    let mut add_bar = |label, lane, span_ms: [UnixMs; 2]| {
+        let span_s = span_ms.map(|time_ms| history.timeline.get_elapsed_s(time_ms)).into();
+        bars.push(Bar { lane, span_s, label });
+    };
+    /// A longer time between two ready statuses of a node is drawn.
+    const MAX_READY_GAP_MS: u64 = 1_000;
+    let span = &history.timeline.run_span;
+    let mut ready_times = BTreeMap::new();
+    let ready =
+        history.statuses.iter().filter(|item| item.is_ready && span.contains(&item.time_ms));
+    let ends = history.timeline.iter_nodes().map(|node| (node, span.end));
+    for (node, time_ms) in ready.map(|status| (status.node, status.time_ms)).chain(ends) {
+        let previous_ms = ready_times.insert(node, time_ms).unwrap_or(span.start);
+        if time_ms.saturating_sub(previous_ms) > MAX_READY_GAP_MS {
+            add_bar("not_ready", node.to_usize(), [previous_ms, time_ms]);
+        }
+    }
+    for window in &history.timeline.windows {
+        for node in &window.nodes {
+            add_bar(window.kind.get_name(), node.to_usize(), [window.start_ms, window.end_ms]);
+        }
+    }
+    bars
+}
+
+fn render_charts(history: &History, periods: &[Period]) -> String {
+    let build_latency = |label, get_value| Series {
+        label,
+        points: Period::iter_latency_points(periods, get_value).collect(),
+    };
+    let build_rate = |label, get_value: fn(&Period) -> f64| Series {
+        label,
+        points: periods.iter().map(|period| (period.time_s, get_value(period))).collect(),
+    };
+    let latencies = [build_latency("p50", |item| item.p50), build_latency("p99", |item| item.p99)];
+    let rates = [
+        build_rate("offered", |period| period.offered_tps),
+        build_rate("finalized", |period| period.finalized_tps),
+    ];
+    let usage = history.observations.usage.iter();
+    let memory = usage.map(|sample| (sample.time_ms, sample.rss_bytes / BYTES_PER_MIB));
+    let memory = Series { label: "largest node", points: reduce_to_maxima(history, 2_000, memory) };
+    let charts = Charts::new(&history.timeline);
+    [
+        charts.render_lines("Finality latency by scheduled send time (ms)", &latencies),
+        charts.render_lines("Largest lag of a checked node (slots)", &list_lag_series(history)),
+        charts.render_lanes("Faults and readiness by node", &list_bars(history)),
+        charts.render_lines("Payments by scheduled send time (tx/s)", &rates),
+        charts.render_lines("Resident memory (MiB)", &[memory]),
+    ]
+    .concat()
+}
+
+fn format_seconds(duration_ms: Option<u64>, absent_text: &str) -> String {
+    duration_ms.map_or(absent_text.to_owned(), |value_ms| format!("{:.2} s", value_ms as f64 / 1e3))
+}
+
+fn render_measures(report: &RunReport) -> String {
+    let summary = &report.summary;
+    let (payments, slots) = (summary.payments, summary.slots);
+    let absent_text = if payments.offered > 0 { "infinite" } else { "none" };
+    let recovery =
+        summary.max_recovery_slots.map_or("none".into(), |slots| format!("{slots} slots"));
+    let measures = [
+        ("p50 latency", format_seconds(summary.finality_latency_ms.p50, absent_text)),
+        ("p99 latency", format_seconds(summary.finality_latency_ms.p99, absent_text)),
+        ("finalized", format!("{:.0} tx/s", summary.finalized_tps)),
+        ("refused / expired", format!("{} / {}", payments.refused, payments.expired)),
+        ("lag / clock lag", format!("{} / {}", summary.max_lag_slots, summary.max_clock_lag_slots)),
+        ("recovery", recovery),
+        ("finalized in slot", format!("{} of {}", slots.finalized_in_slot, slots.total)),
+    ];
+    measures.map(|(name, value)| format!("<div><dt>{name}</dt><dd>{value}</dd></div>")).concat()
+}
+
+fn render_fault_table(report: &RunReport) -> String {
+    if report.faults.is_empty() {
+        return String::new();
+    }
+    let rows = report.faults.iter().map(|fault| {
+        let durations = [fault.ready_after_ms, fault.first_vote_after_ms, fault.finalized_after_ms];
+        format!(
+            "<tr><td>{}<td>{}<td>{} s<td>{} s<td>{}",
+            fault.kind.get_name(),
+            Target::Nodes(fault.nodes.clone()),
+            fault.start_s,
+            fault.end_s,
+            durations.map(|duration_ms| format_seconds(duration_ms, "never")).join("<td>")
+        )
+    });
+    format!(
+        "<table><tr><th>Fault<th>Target<th>Start<th>End<th>Ready after<th>First vote after\
+         <th>Finalized after{}</table>",
+        rows.collect::<String>()
+    )
+}
+
+pub(super) fn render_page(
+    report: &RunReport,
+    history: &History,
+    periods: &[Period],
+) -> serde_json::Result<String> {
+    let (name, network) = (encode_text(&report.summary.name), &report.network);
+    let verdict = if report.summary.passed { "passed" } else { "failed" };
+    let violations = report.summary.violations.iter();
+    let violations: String =
+        violations.map(|item| format!("<li>{}</li>", encode_text(&item.to_string()))).collect();
+    Ok(format!(
+        r#"<!doctype html>
+<html lang="en">
+<meta charset="utf-8">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<title>{name}: {verdict}</title>
+<style>{STYLE}</style>
+<h1>{name} <span class="{verdict}">{verdict}</span></h1>
+<p>{} nodes, {} validators, {} wallets, prover profile {}. Grey shading marks a fault, and red
+shading a window without a quorum.</p>
+<ul class="failed">{violations}</ul>
+<dl>{}</dl>
+{}
+{}
+<details><summary>report.json</summary><pre>{}</pre></details>
+</html>
+"#,
+        network.nodes,
+        network.validators,
+        network.wallets,
+        network.profile,
+        render_measures(report),
+        render_charts(history, periods),
+        render_fault_table(report),
+        encode_text(&serde_json::to_string_pretty(report)?)
+    ))
+}

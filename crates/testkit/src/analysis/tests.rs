@@ -1,0 +1,177 @@
+//! `check_run` on record files that the tests write.
+
+use rand::{Rng as _, SeedableRng as _};
+use serde_json::{Value, json};
+use slotfin_crypto::{DEVNET_WALLET_BALANCE, WalletKey};
+use slotfin_types::{Hash, Height, NodeIndex, Payment, Slot};
+use tempfile::TempDir;
+
+use super::*;
+use crate::{
+    history::{
+        BalanceSample, BlockSample, ChainPayment, PaymentAnswer, SlotSample, Submission,
+        SubmissionOutcome,
+    },
+    records::{FORMAT_VERSION, Observation, Recorder},
+    scenario::Scenario,
+};
+
+/// Two nodes for 8 s. One payment enters at node 0 and is finalized in slot 1; one is refused.
+fn record_history(recorder: &Recorder) {
+    let sender = WalletKey::derive_devnet(0).get_account();
+    let [id, refused_id] = [1, 2].map(|amount| {
+        Payment { sender, amount, expiry_slot: 9, ..Default::default() }
+            .compute_id(&Hash::default())
+    });
+    recorder.append_records([
+        Submission {
+            id,
+            scheduled_ms: 1_000,
+            outcome: SubmissionOutcome::Acknowledged,
+            ..Default::default()
+        },
+        Submission { id: refused_id, outcome: SubmissionOutcome::Refused, ..Default::default() },
+    ]);
+    recorder.append_records([ChainPayment {
+        id,
+        sender,
+        amount: 1,
+        is_paid: true,
+        ..Default::default()
+    }]);
+    recorder.append_records([PaymentAnswer { id, ..Default::default() }]);
+    recorder.append_records([BalanceSample {
+        account: sender,
+        balance: DEVNET_WALLET_BALANCE,
+        ..Default::default()
+    }]);
+    recorder.append_records([StatusSample { is_ready: true, ..Default::default() }]);
+    let block =
+        BlockSample { time_ms: 5_000, height: Height(1), slot: Slot(1), ..Default::default() };
+    for observation in [
+        Observation::ListedBlock { block, payment_count: 1 },
+        Observation::Block(BlockSample { node: NodeIndex(1), time_ms: 5_500, ..block }),
+        Observation::Slot(SlotSample {
+            slot: Slot(0),
+            finalized_ms: Some(4_001),
+            ..Default::default()
+        }),
+        Observation::Slot(SlotSample {
+            slot: Slot(1),
+            proposer_rank: Some(1),
+            finalized_ms: Some(1_000),
+            ..Default::default()
+        }),
+    ] {
+        recorder.append_observation(observation);
+    }
+}
+
+fn write_run(record: fn(&Recorder), edit: fn(&mut RunDescription)) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let records_directory = directory.path().join(RECORDS_DIRECTORY);
+    let recorder = Recorder::create(&records_directory).unwrap();
+    record(&recorder);
+    recorder.finish().unwrap();
+    let text = "name = '<script>'\nseed = 1\nduration_s = 8\nload = [{ tps = 1 }]\n\
+        network = { nodes = 2, validators = 2, wallets = 2 }";
+    let scenario = Scenario::from_toml(text).unwrap();
+    let mut run = RunDescription {
+        format_version: FORMAT_VERSION,
+        scenario,
+        capacity_tps: 1,
+        end_ms: 8_000,
+        ..Default::default()
+    };
+    edit(&mut run);
+    run.write_file(&records_directory).unwrap();
+    directory
+}
+
+fn check_directory(directory: &TempDir, audit_logs: AuditLogs) -> anyhow::Result<Value> {
+    check_run(&CheckOptions {
+        directory: directory.path().into(),
+        audit_logs,
+        fault_windows_file: None,
+    })?;
+    crate::files::read_json(&directory.path().join(JSON_REPORT_FILE))
+}
+
+#[test]
+fn latency_ends_at_another_node_and_a_refused_payment_is_infinite() {
+    let directory = write_run(record_history, |_| {});
+    let report = check_directory(&directory, AuditLogs::Skipped).unwrap();
+    assert_eq!((&report["passed"], &report["violations"]), (&json!(true), &json!([])));
+    assert_eq!(
+        report["finality_latency_ms"],
+        json!({ "p50": 4_500, "p99": null, "p999": null, "max": null })
+    );
+    let payments = json!({
+        "offered": 2, "acknowledged": 1, "refused": 1,
+        "finalized": 1, "declined": 0, "expired": 0, "unresolved": 0,
+    });
+    let slots = json!({
+        "total": 2, "with_block": 1, "finalized_in_slot": 1, "justified_on_merged_proofs": 0,
+        "root_by_deadline": 0, "missed_proposals": 1, "backup_proposals": 1,
+    });
+    assert_eq!((&report["payments"], &report["slots"]), (&payments, &slots));
+    let page = std::fs::read_to_string(directory.path().join(HTML_REPORT_FILE)).unwrap();
+    assert!(page.contains("&lt;script&gt;") && !page.contains("<script"));
+}
+
+#[test]
+fn refusals_above_the_capacity_are_reported_apart() {
+    let directory = write_run(record_history, |run| run.capacity_tps = 0);
+    let report = check_directory(&directory, AuditLogs::Skipped).unwrap();
+    assert_eq!(report["finality_latency_ms"]["max"], 4_500);
+    assert_eq!(report["refused_above_capacity"], 1);
+}
+
+#[test]
+fn missing_evidence_or_an_exit_fails_the_run() {
+    let empty_directory = tempfile::tempdir().unwrap();
+    let add_exit: fn(&mut RunDescription) = |run| run.exit_messages.push("node 1 exited".into());
+    for (directory, audit_logs, expected) in [
+        (write_run(|_| {}, |_| {}), AuditLogs::Skipped, "recorded no finalized block"),
+        (write_run(record_history, add_exit), AuditLogs::Skipped, "node 1 exited"),
+        (
+            write_run(record_history, |_| {}),
+            AuditLogs::Directory(empty_directory.path().into()),
+            "has no entries",
+        ),
+    ] {
+        let report = check_directory(&directory, audit_logs).unwrap();
+        assert_eq!(report["passed"], false);
+        assert!(report["violations"].to_string().contains(expected), "{report}");
+    }
+}
+
+#[test]
+fn another_format_version_is_refused() {
+    let directory = write_run(record_history, |run| run.format_version = 99);
+    let error = check_directory(&directory, AuditLogs::Skipped).unwrap_err();
+    assert!(error.to_string().contains("format_version 99"), "{error}");
+}
+
+#[test]
+fn corrupt_records_give_an_error_or_a_verdict() {
+    let directory = write_run(record_history, |_| {});
+    let entries = std::fs::read_dir(directory.path().join(RECORDS_DIRECTORY)).unwrap();
+    for path in entries.map(|entry| entry.unwrap().path()) {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let original = std::fs::read(&path).unwrap();
+        std::fs::write(&path, &original[..original.len() - 2]).unwrap();
+        assert!(check_directory(&directory, AuditLogs::Skipped).is_err(), "{path:?}");
+        for _ in 0..100 {
+            let mut bytes = original.clone();
+            let index = rng.random_range(0..bytes.len());
+            let value = [0xff, b'9', rng.random()][rng.random_range(0..3)];
+            bytes[index..].iter_mut().take(rng.random_range(1..12)).for_each(|byte| *byte = value);
+            std::fs::write(&path, bytes).unwrap();
+            if let Ok(report) = check_directory(&directory, AuditLogs::Skipped) {
+                assert_eq!(report["passed"], report["violations"] == json!([]));
+            }
+        }
+        std::fs::write(&path, original).unwrap();
+    }
+}

@@ -1,0 +1,143 @@
+//! Writes the key file and the configuration file of a devnet node.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    str::FromStr,
+};
+
+use anyhow::{Context as _, ensure};
+use slotfin_crypto::NodeSecrets;
+use slotfin_types::{ChainSpec, NodeIndex};
+use toml::{Table, Value};
+
+use super::Layout;
+use crate::files::{create_directory, ignore_not_found, replace_file};
+
+/// Where a node listens, and how others reach it.
+#[derive(Clone, Debug)]
+pub(crate) struct NodeAddresses {
+    pub(crate) host: String,
+    pub(crate) listen_ip: IpAddr,
+    pub(crate) peer_port: u16,
+    pub(crate) api_port: u16,
+}
+
+impl NodeAddresses {
+    pub(crate) fn get_api_url(&self) -> String {
+        format!("http://{}:{}", self.host, self.api_port)
+    }
+}
+
+/// A `table.key=value` setting for every node's configuration. A value that is not TOML is a
+/// string. The node validates the key.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Override {
+    keys: Vec<String>,
+    value: Value,
+}
+
+impl FromStr for Override {
+    type Err = anyhow::Error;
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (path, value) = text.split_once('=').unwrap_or_default();
+        let keys: Vec<_> = path.split('.').map(|key| key.trim().to_owned()).collect();
+        ensure!(
+            keys.len() > 1 && keys.iter().all(|key| !key.is_empty()),
+            "expected table.key=value, such as protocol.pacing=interval"
+        );
+        let value = value.trim();
+        Ok(Self { keys, value: value.parse().unwrap_or_else(|_| value.into()) })
+    }
+}
+
+impl std::fmt::Display for Override {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}={}", self.keys.join("."), self.value)
+    }
+}
+
+impl Override {
+    fn apply_to(&self, mut target: &mut Value) -> anyhow::Result<()> {
+        for key in &self.keys {
+            let table = target.as_table_mut();
+            let table =
+                table.with_context(|| format!("cannot set {self}: {key} is in no table"))?;
+            target = table.entry(key).or_insert_with(|| Table::new().into());
+        }
+        *target = self.value.clone();
+        Ok(())
+    }
+}
+
+fn format_config(
+    spec: &ChainSpec,
+    addresses: &[NodeAddresses],
+    index: usize,
+    overrides: &[Override],
+) -> anyhow::Result<String> {
+    let peers = spec.genesis.nodes.iter().zip(addresses).map(|(node, peer)| {
+        let address = format!("{}:{}", peer.host, peer.peer_port);
+        serde_json::json!({ "identity": node.identity, "address": address })
+    });
+    let NodeAddresses { listen_ip, peer_port, api_port, .. } = addresses[index];
+    let mut config = Value::try_from(serde_json::json!({
+        "genesis_file": Layout::GENESIS_FILE,
+        "accounts_file": Layout::ACCOUNTS_FILE,
+        "key_file": Layout::get_key_file(index),
+        "data_dir": Layout::get_data_directory(index),
+        "audit_log": format!("{}/{}", Layout::AUDIT_DIRECTORY, Layout::get_audit_file_name(index)),
+        "fault_file": Layout::get_fault_file(index),
+        "network": {
+            "listen": SocketAddr::new(listen_ip, peer_port),
+            "peers": peers.collect::<Vec<_>>(),
+        },
+        "api": { "listen": SocketAddr::new(listen_ip, api_port) },
+    }))?;
+    overrides.iter().try_for_each(|setting| setting.apply_to(&mut config))?;
+    Ok(toml::to_string(&config)?)
+}
+
+/// Writes all that node `index` needs besides genesis and the accounts. Both files are derived,
+/// so existing ones are replaced.
+pub(crate) fn write_node_files(
+    layout: &Layout,
+    spec: &ChainSpec,
+    addresses: &[NodeAddresses],
+    index: usize,
+    overrides: &[Override],
+) -> anyhow::Result<()> {
+    for name in Layout::SUBDIRECTORIES {
+        create_directory(&layout.resolve_path(name))?;
+    }
+    let node = NodeIndex(index as u32);
+    let key_path = layout.resolve_path(Layout::get_key_file(index));
+    ignore_not_found(std::fs::remove_file(&key_path))
+        .with_context(|| format!("cannot replace {}", key_path.display()))?;
+    NodeSecrets::derive_devnet(node, spec.membership.get_validators(node)).write_file(&key_path)?;
+    let config = format_config(spec, addresses, index, overrides)?;
+    let header = "# Generated at each launch. Change a value with --set table.key=value.\n";
+    replace_file(&layout.resolve_path(Layout::get_config_file(index)), &format!("{header}{config}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overrides_keep_their_types_and_create_tables() {
+        let mut config = Value::from(toml::toml! { data_dir = "d" });
+        for text in ["protocol.pacing=interval", "protocol.tree.pieces = 4", "api.flag=false"] {
+            text.parse::<Override>().unwrap().apply_to(&mut config).unwrap();
+        }
+        let expected = toml::toml! {
+            data_dir = "d"
+            api.flag = false
+            protocol = { pacing = "interval", tree = { pieces = 4 } }
+        };
+        assert_eq!(config, expected.into());
+        assert!("data_dir.key=1".parse::<Override>().unwrap().apply_to(&mut config).is_err());
+        for text in ["", "protocol.pacing", "pacing=interval", "protocol.=1"] {
+            assert!(text.parse::<Override>().is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! Generates a devnet's genesis and accounts, or reopens them. Equal settings and an equal
+//! genesis time give equal files on every machine.
+
+use std::{
+    fs::File,
+    io::Write as _,
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context as _, bail, ensure};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
+use slotfin_crypto::{DEVNET_WALLET_BALANCE, NodeSecrets, WalletKey};
+use slotfin_types::{
+    ChainSpec, Genesis, GenesisNode, GenesisValidator, Hash, NodeIndex, UnixMs, ValidatorIndex,
+};
+
+use super::Layout;
+use crate::{
+    files::{read_json, write_json},
+    fleet::Fleet,
+    runtime::read_clock_ms,
+    scenario::NetworkSettings,
+};
+
+const WALLETS_PER_CHUNK: u64 = 1 << 16;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What a devnet's genesis is derived from. Its file marks a directory as a devnet's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ChainSettings {
+    pub(crate) seed: u64,
+    pub(crate) network: NetworkSettings,
+}
+
+impl ChainSettings {
+    /// The settings of the chain in `layout`, if it has one.
+    pub(crate) fn read_existing(layout: &Layout) -> anyhow::Result<Option<Self>> {
+        let settings_path = layout.resolve_path(Layout::SETTINGS_FILE);
+        if settings_path.exists() {
+            let settings = read_json(&settings_path)?;
+            return Ok(layout.resolve_path(Layout::GENESIS_FILE).exists().then_some(settings));
+        }
+        let config_file = Layout::get_config_file(0);
+        let files = [Layout::GENESIS_FILE, Layout::ACCOUNTS_FILE, &config_file];
+        let mut names = files.into_iter().chain(Layout::SUBDIRECTORIES);
+        match names.find(|name| layout.resolve_path(name).exists()) {
+            Some(name) => bail!(
+                "{} contains {name:?}, which no devnet created; choose another directory",
+                layout.get_root().display()
+            ),
+            None => Ok(None),
+        }
+    }
+
+    /// The values that genesis depends on, as `slotfin devnet` takes them.
+    fn format_flags(&self) -> String {
+        let NetworkSettings { nodes, validators, wallets, stake, placement, profile, .. } =
+            self.network;
+        format!(
+            "--nodes {nodes} --validators {validators} --wallets {wallets} --stake {stake} \
+             --placement {placement} --profile {profile} --seed {}",
+            self.seed
+        )
+    }
+}
+
+/// Returns the chain in `layout`, which must match `settings`, or creates it. The default of
+/// `genesis_time_ms` is the time at which the generation ends.
+pub(crate) fn open_genesis(
+    layout: &Layout,
+    settings: &ChainSettings,
+    genesis_time_ms: Option<UnixMs>,
+) -> anyhow::Result<ChainSpec> {
+    settings.network.validate()?;
+    let genesis_path = layout.resolve_path(Layout::GENESIS_FILE);
+    if let Some(existing) = ChainSettings::read_existing(layout)? {
+        ensure!(
+            existing.format_flags() == settings.format_flags(),
+            "{} holds a chain with `{}`, not `{}`; choose another directory or remove that one",
+            layout.get_root().display(),
+            existing.format_flags(),
+            settings.format_flags()
+        );
+    } else {
+        write_json(&layout.resolve_path(Layout::SETTINGS_FILE), settings)?;
+        write_json(&genesis_path, &generate_genesis(layout, settings, genesis_time_ms)?)?;
+    }
+    let genesis: Genesis = read_json(&genesis_path)?;
+    if let Some(time_ms) = genesis_time_ms.filter(|&time_ms| time_ms != genesis.genesis_time_ms) {
+        let path = genesis_path.display();
+        bail!("{path} has genesis_time_ms {}, not {time_ms}", genesis.genesis_time_ms);
+    }
+    Ok(ChainSpec::new(genesis)?)
+}
+
+fn generate_genesis(
+    layout: &Layout,
+    ChainSettings { seed, network }: &ChainSettings,
+    genesis_time_ms: Option<UnixMs>,
+) -> anyhow::Result<Genesis> {
+    eprintln!("deriving {} validator keys and {} wallets", network.validators, network.wallets);
+    let validators = derive_validators(&Fleet::new(network, *seed));
+    let accounts_path = layout.resolve_path(Layout::ACCOUNTS_FILE);
+    let accounts_hash = write_accounts(&accounts_path, network.wallets)
+        .with_context(|| format!("cannot write {}", accounts_path.display()))?;
+    let nodes = (0..network.nodes as u32).map(|index| GenesisNode {
+        name: format!("node-{index}"),
+        identity: NodeSecrets::derive_devnet(NodeIndex(index), &[]).get_identity(),
+    });
+    Ok(Genesis {
+        format_version: Genesis::FORMAT_VERSION,
+        genesis_time_ms: genesis_time_ms.unwrap_or_else(read_clock_ms),
+        prover_profile: network.profile,
+        max_block_payments: Genesis::DEFAULT_MAX_BLOCK_PAYMENTS,
+        account_count: network.wallets,
+        accounts_hash,
+        nodes: nodes.collect(),
+        validators,
+    })
+}
+
+fn derive_validators(fleet: &Fleet) -> Vec<GenesisValidator> {
+    let validators = fleet.validators.par_iter().enumerate().map(|(index, &(node, stake))| {
+        let secrets = NodeSecrets::derive_devnet(node, &[ValidatorIndex(index as u32)]);
+        let (public_key, proof_of_possession) = secrets.compute_public_keys()[0];
+        GenesisValidator { public_key, proof_of_possession, stake, node }
+    });
+    validators.collect()
+}
+
+fn encode_account(wallet_index: u64) -> [u8; 40] {
+    let mut record = [0; 40];
+    record[..32].copy_from_slice(&WalletKey::derive_devnet(wallet_index).get_account().0);
+    record[32..].copy_from_slice(&DEVNET_WALLET_BALANCE.to_le_bytes());
+    record
+}
+
+fn write_accounts(path: &Path, wallet_count: u64) -> std::io::Result<Hash> {
+    let (mut file, mut hasher) = (File::create(path)?, Sha256::new());
+    let mut last_progress = Instant::now();
+    for start in (0..wallet_count).step_by(WALLETS_PER_CHUNK as usize) {
+        let end = wallet_count.min(start + WALLETS_PER_CHUNK);
+        let records: Vec<_> = (start..end).into_par_iter().map(encode_account).collect();
+        hasher.update(records.as_flattened());
+        file.write_all(records.as_flattened())?;
+        if last_progress.elapsed() >= PROGRESS_INTERVAL {
+            last_progress = Instant::now();
+            eprintln!("derived {end} of {wallet_count} wallets ({}%)", 100 * end / wallet_count);
+        }
+    }
+    file.sync_all()?;
+    Ok(Hash(hasher.finalize().into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_settings(wallets: u64) -> ChainSettings {
+        let network = NetworkSettings { nodes: 2, validators: 5, wallets, ..Default::default() };
+        ChainSettings { seed: 1, network }
+    }
+
+    #[test]
+    fn equal_settings_give_one_chain_and_other_settings_are_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let [first, second] =
+            ["first", "second"].map(|name| Layout::open(&directory.path().join(name)).unwrap());
+        let open = |layout, wallets, time_ms| {
+            open_genesis(layout, &create_settings(wallets), time_ms).map(|spec| spec.chain_id)
+        };
+        let chain_id = open(&first, 10, Some(7)).unwrap();
+        assert_eq!(open(&second, 10, Some(7)).unwrap(), chain_id);
+        assert!(open(&first, 11, None).unwrap_err().to_string().contains("--wallets 10"));
+        assert!(open(&first, 10, Some(8)).unwrap_err().to_string().contains("genesis_time_ms 7"));
+        assert_eq!(open(&first, 10, None).unwrap(), chain_id);
+    }
+
+    #[test]
+    fn foreign_files_and_a_second_launcher_are_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let layout = Layout::open(directory.path()).unwrap();
+        assert!(Layout::open(directory.path()).is_err());
+        let accounts_path = layout.resolve_path(Layout::ACCOUNTS_FILE);
+        std::fs::write(&accounts_path, "real balances").unwrap();
+        assert!(open_genesis(&layout, &create_settings(10), None).is_err());
+        assert_eq!(std::fs::read_to_string(accounts_path).unwrap(), "real balances");
+    }
+}

@@ -1,0 +1,14 @@
+//! A network of node processes with derived keys: its files, its ports and its processes.
+
+mod config;
+mod genesis;
+mod layout;
+mod ports;
+mod processes;
+
+pub use config::Override;
+pub(crate) use config::{NodeAddresses, write_node_files};
+pub(crate) use genesis::{ChainSettings, open_genesis};
+pub(crate) use layout::Layout;
+pub(crate) use ports::offset_port;
+pub(crate) use processes::{Cluster, ProcessState};

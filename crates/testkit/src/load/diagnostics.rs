@@ -1,0 +1,88 @@
+//! Samples what the nodes say about themselves: resource use, slot timings and proving jobs.
+//! These feed the report's measures, and none of the checks.
+
+use std::sync::Arc;
+
+use serde::Deserialize;
+use slotfin_types::{NodeIndex, SLOT_MS, Slot};
+
+use super::{
+    NodeSet,
+    nodes::{REQUEST_TIMEOUT, send_request},
+};
+use crate::{
+    history::SlotSample,
+    records::{LongestJob, Observation, UsageSample},
+    runtime::{create_interval, read_clock_ms},
+};
+
+const USAGE_INTERVAL_MS: u64 = 1_000;
+
+/// The body of `GET /v1/slots`.
+#[derive(Deserialize)]
+pub(crate) struct SlotsResponse<T> {
+    pub(crate) slots: Vec<T>,
+}
+
+#[derive(Deserialize)]
+struct AggregationResponse {
+    counters: LongestJob,
+}
+
+/// The sum of all series of the Prometheus metric `name`.
+fn sum_metric(text: &str, name: &str) -> f64 {
+    let series = text.lines().filter_map(|line| line.strip_prefix(name));
+    let values = series.filter(|rest| rest.starts_with([' ', '{']));
+    values.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).sum()
+}
+
+pub(super) async fn sample_usage(nodes: Arc<NodeSet>, node: NodeIndex) {
+    let mut interval = create_interval(USAGE_INTERVAL_MS);
+    loop {
+        interval.tick().await;
+        let request = nodes.build_get(node, "/metrics").timeout(REQUEST_TIMEOUT);
+        let Ok(response) = send_request(request).await else { continue };
+        let Ok(text) = response.text().await else { continue };
+        nodes.recorder.append_observation(Observation::Usage(UsageSample {
+            node,
+            time_ms: read_clock_ms(),
+            rss_bytes: sum_metric(&text, "process_resident_memory_bytes"),
+            cpu_seconds: sum_metric(&text, "process_cpu_seconds_total"),
+            open_files: sum_metric(&text, "process_open_fds"),
+            sent_bytes: sum_metric(&text, "slotfin_network_sent_bytes_total"),
+        }));
+    }
+}
+
+/// Records each slot record from `first_slot` on whenever it has changed.
+pub(super) async fn sample_slots(nodes: Arc<NodeSet>, node: NodeIndex, first_slot: Slot) {
+    let mut interval = create_interval(SLOT_MS);
+    let (mut previous_slots, mut previous_job) = (Vec::new(), LongestJob::default());
+    loop {
+        interval.tick().await;
+        let response = nodes.get_json(node, "/v1/slots", REQUEST_TIMEOUT).await;
+        let Some(SlotsResponse::<SlotSample> { slots }) = response else { continue };
+        for sample in &slots {
+            if sample.slot >= first_slot && !previous_slots.contains(sample) {
+                let sample = SlotSample { node, ..sample.clone() };
+                nodes.recorder.append_observation(Observation::Slot(sample));
+            }
+        }
+        previous_slots = slots;
+        if let Some(AggregationResponse { counters }) =
+            nodes.get_json(node, "/v1/aggregation", REQUEST_TIMEOUT).await
+            && std::mem::replace(&mut previous_job, counters) != counters
+        {
+            nodes.recorder.append_observation(Observation::LongestJob(counters));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_metric_is_summed_over_its_labels_only() {
+        let text = "# HELP sent 9\nsent{class=\"a b\"} 1.5\nsent 2e3\nsent_total 7\nsent x\n";
+        assert_eq!(super::sum_metric(text, "sent"), 2_001.5);
+    }
+}

@@ -1,0 +1,128 @@
+//! The end of a run: waits until every payment is decided, then reads each node's chain, a sample
+//! of statuses and the balances.
+
+use futures_util::{StreamExt as _, future::join_all, stream};
+use slotfin_crypto::WalletKey;
+use slotfin_types::{
+    AccountKey, Height, NodeIndex, PaymentId, SLOT_MS,
+    api::{AccountResponse, BlockResponse},
+};
+
+use super::{
+    NodeSet, Session,
+    nodes::{REQUEST_TIMEOUT, STATUS_INTERVAL_MS, create_block_sample},
+    queries::query_payment,
+    workload::EXPIRY_SLOTS,
+};
+use crate::{
+    check::{Check, MAX_RESTART_SLOTS},
+    history::BalanceSample,
+    records::Observation,
+    runtime::{read_clock_ms, sleep_until, wait_until},
+    timeline::MAX_RECOVERY_SLOTS,
+};
+
+/// The last slot's record is complete and sampled by then.
+const MIN_DRAIN_SLOTS: u64 = 2;
+/// Every node reports this many of the busiest accounts. One node reports each other account.
+const SHARED_ACCOUNT_COUNT: u64 = 100;
+const REQUESTS_PER_NODE: usize = 8;
+/// The longest wait for one more payment list.
+const LISTING_TIMEOUT_MS: u64 = 30_000;
+
+/// Returns when the load has ended, the recovery from each fault has been observed and every
+/// payment is decided, or when the limits of those have passed.
+pub(super) async fn drain_payments(session: &Session) {
+    let (run, load_end_ms) = (&session.run, session.run.get_load_end_ms());
+    let recovery_ends = run.scenario.faults.iter().map(|fault| {
+        run.start_ms + fault.get_span_ms(&run.scenario).end + (MAX_RECOVERY_SLOTS + 1) * SLOT_MS
+    });
+    sleep_until(recovery_ends.fold(load_end_ms + MIN_DRAIN_SLOTS * SLOT_MS, u64::max)).await;
+    let restart_deadline_ms = load_end_ms + (MAX_RESTART_SLOTS + 1) * SLOT_MS;
+    wait_until(restart_deadline_ms, || session.nodes.are_all_ready()).await;
+    let expiry_deadline_ms = load_end_ms + (EXPIRY_SLOTS + 2 * MAX_RECOVERY_SLOTS) * SLOT_MS;
+    let is_drained =
+        || session.queue.is_finished() && session.tracker.lock().count_undecided() == 0;
+    wait_until(expiry_deadline_ms, is_drained).await;
+    if !session.queue.is_finished() {
+        let message = "the load generator did not send all scheduled payments".to_owned();
+        session.nodes.report_violation(Check::Run, message);
+    }
+}
+
+pub(super) async fn read_final_state(session: &Session) {
+    let nodes = &session.nodes;
+    let (ids, accounts) = {
+        let tracker = session.tracker.lock();
+        (tracker.list_sampled_ids(), Vec::from_iter(tracker.accounts.iter().copied()))
+    };
+    let untouched_accounts = [WalletKey::derive_devnet(0), WalletKey::from_seed([0; 32])];
+    let shared_accounts: Vec<_> = (0..SHARED_ACCOUNT_COUNT)
+        .map(|rank| session.workload.get_account(rank))
+        .chain(untouched_accounts.iter().map(WalletKey::get_account))
+        .collect();
+    let ready_nodes = nodes.list_ready_nodes();
+    let reads = ready_nodes.iter().enumerate().map(|(index, &node)| {
+        let own_accounts = accounts.iter().skip(index).step_by(ready_nodes.len());
+        let accounts = shared_accounts.iter().chain(own_accounts).copied().collect();
+        read_node(nodes, node, &ids, accounts)
+    });
+    let answer_heights = join_all(reads).await;
+
+    // The recorded chain must reach every height on which an answer was based.
+    sleep_until(read_clock_ms() + 3 * STATUS_INTERVAL_MS).await;
+    let tips = nodes.iter_nodes().filter_map(|node| nodes.get_ready_height(node));
+    let tip_height = tips.chain(answer_heights).max().unwrap_or_default();
+    for height in (1..=tip_height.0).map(Height) {
+        let is_listed = || session.tracker.lock().listed_height >= height;
+        if !wait_until(read_clock_ms() + LISTING_TIMEOUT_MS, is_listed).await {
+            let message = format!("no node served the payments of finalized block {height}");
+            return nodes.report_violation(Check::Durability, message);
+        }
+    }
+}
+
+enum Resource {
+    Block(u64),
+    Payment(PaymentId),
+    Account(AccountKey),
+}
+
+/// Returns the largest height in an answer. Stops if the node is no longer ready.
+async fn read_node(
+    nodes: &NodeSet,
+    node: NodeIndex,
+    ids: &[PaymentId],
+    accounts: Vec<AccountKey>,
+) -> Height {
+    let resources = (0..=nodes.get_ready_height(node).unwrap_or_default().0)
+        .map(Resource::Block)
+        .chain(ids.iter().copied().map(Resource::Payment))
+        .chain(accounts.into_iter().map(Resource::Account))
+        .take_while(|_| nodes.get_ready_height(node).is_some());
+    let reads = stream::iter(resources).map(|resource| read_resource(nodes, node, resource));
+    let heights: Vec<_> = reads.buffer_unordered(REQUESTS_PER_NODE).collect().await;
+    heights.into_iter().flatten().max().unwrap_or_default()
+}
+
+/// Records the answer, and returns the height that it names.
+async fn read_resource(nodes: &NodeSet, node: NodeIndex, resource: Resource) -> Option<Height> {
+    match resource {
+        Resource::Block(height) => {
+            let path = format!("/v1/blocks/{height}?payments=false");
+            let block: BlockResponse = nodes.get_json(node, &path, REQUEST_TIMEOUT).await?;
+            nodes
+                .recorder
+                .append_observation(Observation::Block(create_block_sample(node, &block)));
+            Some(block.height)
+        }
+        Resource::Payment(id) => Some(query_payment(nodes, node, id, None).await?.height),
+        Resource::Account(account) => {
+            let path = format!("/v1/accounts/{account}");
+            let AccountResponse { balance, height } =
+                nodes.get_json(node, &path, REQUEST_TIMEOUT).await?;
+            nodes.recorder.append_records([BalanceSample { account, node, height, balance }]);
+            Some(height)
+        }
+    }
+}

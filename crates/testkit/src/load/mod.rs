@@ -1,0 +1,217 @@
+//! `slotfin load`: sends a scenario's traffic to running nodes, and records what they answer.
+
+mod attempt;
+mod diagnostics;
+mod drain;
+mod nodes;
+mod queries;
+mod sender;
+mod streams;
+mod tracker;
+mod workload;
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::{Context as _, ensure};
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom as _;
+use slotfin_crypto::WalletKey;
+use slotfin_types::{NodeIndex, SLOT_MS, UnixMs, api::AccountResponse};
+
+use crate::{
+    analysis::remove_reports,
+    fleet::Fleet,
+    records::{FORMAT_VERSION, RECORDS_DIRECTORY, Recorder, RunDescription},
+    runtime::{read_clock_ms, run_until_signal, sleep_until},
+    scenario::Scenario,
+};
+pub(crate) use diagnostics::SlotsResponse;
+pub(crate) use nodes::{NodeSet, REQUEST_TIMEOUT};
+use streams::EventFollower;
+
+/// The stated capacity. Where the offered rate is higher, refusals are reported apart instead of
+/// counting as infinite latency.
+pub const DEFAULT_CAPACITY_TPS: u32 = 50_000;
+const READY_TIMEOUT_MS: u64 = 300_000;
+const MAX_START_DELAY_MS: u64 = 86_400_000;
+const PROGRESS_INTERVAL_MS: u64 = 5 * SLOT_MS;
+/// The recipients, by rank, that a merchant follows with a filtered event stream.
+const FOLLOWED_RANKS: [u64; 4] = [10, 20, 100, 1_000];
+
+/// The arguments of [`run_load`].
+#[derive(Clone, Debug)]
+pub struct LoadOptions {
+    /// The traffic, and the network that the nodes were prepared from. Its faults are not injected.
+    pub scenario: Scenario,
+    /// The API of each node, in genesis order.
+    pub node_urls: Vec<String>,
+    /// Receives the `records` directory.
+    pub output_directory: PathBuf,
+    /// Time 0. The default is the start of the first slot after every node is ready.
+    pub start_time_ms: Option<UnixMs>,
+    /// A JSON array of the faults that something else injected. It is read after the run.
+    pub fault_windows_file: Option<PathBuf>,
+    /// See [`DEFAULT_CAPACITY_TPS`].
+    pub capacity_tps: u32,
+}
+
+/// Sends and records the load, for `slotfin check`.
+pub fn run_load(options: LoadOptions) -> anyhow::Result<()> {
+    let (url_count, node_count) = (options.node_urls.len(), options.scenario.network.nodes);
+    ensure!(
+        url_count == node_count,
+        "got {url_count} node URLs, but network.nodes is {node_count}"
+    );
+    let records_directory = options.output_directory.join(RECORDS_DIRECTORY);
+    remove_reports(&options.output_directory)?;
+    let run = run_until_signal(async {
+        let nodes = NodeSet::start(&options.node_urls, Recorder::create(&records_directory)?)?;
+        let LoadOptions { scenario, capacity_tps, start_time_ms, .. } = options;
+        let run = prepare_run(&nodes, scenario, capacity_tps, start_time_ms).await?;
+        record_run(nodes, run).await
+    })?;
+    let mut run = run.context("the load was interrupted by a signal")?;
+    run.write_file(&records_directory)?;
+    if let Some(path) = &options.fault_windows_file {
+        run.read_fault_windows(path)
+            .context("the records are complete, but `slotfin check` needs --fault-windows")?;
+        run.write_file(&records_directory)?;
+    }
+    Ok(())
+}
+
+/// The state that the tasks of one run share.
+struct Session {
+    run: RunDescription,
+    nodes: Arc<NodeSet>,
+    workload: workload::Workload,
+    queue: sender::SendQueue,
+    tracker: Mutex<tracker::Tracker>,
+    query_targets: Mutex<queries::QueryTargets>,
+}
+
+impl Session {
+    /// Starts to send the payments of `run`.
+    fn start(nodes: Arc<NodeSet>, run: RunDescription) -> anyhow::Result<Arc<Self>> {
+        let session = Arc::new(Self {
+            workload: workload::Workload::new(&run)?,
+            run,
+            nodes,
+            queue: sender::SendQueue::default(),
+            tracker: Mutex::default(),
+            query_targets: Mutex::default(),
+        });
+        sender::start_sending(&session).context("cannot start the signing threads")?;
+        Ok(session)
+    }
+
+    /// A random one of `ready_nodes` other than `node`, or else the node after `node`.
+    fn choose_other_node(&self, node: NodeIndex, ready_nodes: &[NodeIndex]) -> NodeIndex {
+        let other = ready_nodes.choose_multiple(&mut rand::rng(), 2).find(|&&other| other != node);
+        other.copied().unwrap_or(NodeIndex((node.0 + 1) % self.run.scenario.network.nodes as u32))
+    }
+}
+
+/// Sends the payments of `run` in the background, and observes nothing.
+pub(crate) fn start_traffic(nodes: Arc<NodeSet>, run: RunDescription) -> anyhow::Result<()> {
+    Session::start(nodes, run).map(drop)
+}
+
+/// Waits until every node is ready, checks that they are the scenario's network, and sets time 0.
+pub(crate) async fn prepare_run(
+    nodes: &NodeSet,
+    mut scenario: Scenario,
+    capacity_tps: u32,
+    start_time_ms: Option<UnixMs>,
+) -> anyhow::Result<RunDescription> {
+    nodes.wait_until_ready(READY_TIMEOUT_MS).await?;
+    let status = nodes.get_status(NodeIndex(0)).context("node 0 stopped answering")?;
+    for (node, other) in nodes.iter_nodes().filter_map(|node| Some((node, nodes.get_status(node)?)))
+    {
+        ensure!(
+            other.chain_id == status.chain_id && other.node_index == Some(node),
+            "node URL {node} is not node {node} of chain {}; list the URLs in genesis order",
+            status.chain_id
+        );
+    }
+    let network = &scenario.network;
+    let total_stake = Fleet::new(network, scenario.seed).node_stakes.iter().sum();
+    let expected = (network.nodes, network.validators, total_stake);
+    let actual = (status.node_count, status.validator_count, status.total_stake);
+    ensure!(
+        actual == expected,
+        "(nodes, validators, total stake) is {actual:?} in the network but {expected:?} in the scenario"
+    );
+    let path =
+        format!("/v1/accounts/{}", WalletKey::derive_devnet(network.wallets - 1).get_account());
+    let account: Option<AccountResponse> =
+        nodes.get_json(NodeIndex(0), &path, REQUEST_TIMEOUT).await;
+    ensure!(
+        account.is_none_or(|account| account.balance > 0),
+        "network.wallets is {}, but the last of those devnet wallets is unfunded",
+        network.wallets
+    );
+
+    scenario.network.profile = status.prover_profile;
+    let mut run = RunDescription {
+        format_version: FORMAT_VERSION,
+        scenario,
+        capacity_tps,
+        chain_id: status.chain_id,
+        genesis_time_ms: status.genesis_time_ms,
+        ..RunDescription::default()
+    };
+    let (clock, now_ms) = (run.get_clock(), read_clock_ms());
+    run.start_ms = start_time_ms.unwrap_or(clock.get_slot_start(clock.get_slot(now_ms) + 1));
+    ensure!(
+        (now_ms..now_ms + MAX_START_DELAY_MS).contains(&run.start_ms),
+        "the start time is {}, expected at most a day after {now_ms}, when every node was ready",
+        run.start_ms
+    );
+    Ok(run)
+}
+
+/// Runs the load, the drain phase and the final reads. The caller writes the returned description.
+pub(crate) async fn record_run(
+    nodes: Arc<NodeSet>,
+    mut run: RunDescription,
+) -> anyhow::Result<RunDescription> {
+    let first_slot = run.get_clock().get_slot(run.start_ms);
+    eprintln!("every node is ready; time 0 is {} ms, in slot {first_slot}", run.start_ms);
+    let session = Session::start(nodes.clone(), run.clone())?;
+    for node in nodes.iter_nodes() {
+        EventFollower::start(&nodes, node, None);
+        tokio::spawn(diagnostics::sample_usage(nodes.clone(), node));
+        tokio::spawn(diagnostics::sample_slots(nodes.clone(), node, first_slot));
+    }
+    for (node, rank) in nodes.iter_nodes().zip(FOLLOWED_RANKS) {
+        EventFollower::start(&nodes, node, Some(session.workload.get_account(rank)));
+    }
+    tokio::spawn(streams::list_blocks(session.clone()));
+    tokio::spawn(queries::send_queries(session.clone()));
+    tokio::spawn(print_progress(session.clone()));
+
+    drain::drain_payments(&session).await;
+    run.end_ms = read_clock_ms();
+    drain::read_final_state(&session).await;
+    run.failed_attempts = session.queue.count_failed_attempts();
+    nodes.recorder.finish()?;
+    Ok(run)
+}
+
+async fn print_progress(session: Arc<Session>) {
+    let Session { run, nodes, tracker, .. } = &*session;
+    for elapsed_ms in (1..).map(|count| count * PROGRESS_INTERVAL_MS) {
+        sleep_until(run.start_ms + elapsed_ms).await;
+        let phase = if elapsed_ms < run.scenario.get_duration_ms() { "load" } else { "drain" };
+        let undecided_count = tracker.lock().count_undecided();
+        let height = tracker.lock().listed_height;
+        eprintln!(
+            "{:>6.1} s  {phase}: finalized height {height}, {undecided_count} payments undecided, \
+             {} of {} nodes ready",
+            elapsed_ms as f64 / 1e3,
+            nodes.list_ready_nodes().len(),
+            nodes.iter_nodes().len()
+        );
+    }
+}

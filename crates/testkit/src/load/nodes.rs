@@ -1,0 +1,204 @@
+//! The HTTP client, and the latest status of each node.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context as _, bail, ensure};
+use parking_lot::Mutex;
+use reqwest::{RequestBuilder, StatusCode};
+use serde::de::DeserializeOwned;
+use slotfin_types::{
+    Height, NodeIndex,
+    api::{BlockResponse, StatusResponse},
+};
+
+use crate::{
+    check::{Check, Violation},
+    history::{BlockSample, StatusSample},
+    records::{Observation, Recorder},
+    runtime::{create_interval, read_clock_ms, wait_until},
+};
+
+pub(super) const STATUS_INTERVAL_MS: u64 = 100;
+/// After this long without an answer, a client tries another node.
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// Below the server's idle timeout, so that no request races with the closing of its connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const PROGRESS_INTERVAL_MS: u64 = 15_000;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum RequestError {
+    #[error("no answer")]
+    Transport(#[from] reqwest::Error),
+    #[error("HTTP status {0}")]
+    Status(StatusCode),
+    #[error("a malformed body: {0}")]
+    Body(#[from] serde_json::Error),
+}
+
+impl RequestError {
+    /// Whether a correct node may cause this error in a valid request.
+    pub(super) fn is_permitted(&self) -> bool {
+        match self {
+            Self::Transport(_) => true,
+            Self::Status(status) => matches!(status.as_u16(), 408 | 410 | 429 | 503),
+            Self::Body(_) => false,
+        }
+    }
+}
+
+/// The nodes of a network, as a client sees them.
+pub(crate) struct NodeSet {
+    pub(super) recorder: Recorder,
+    client: reqwest::Client,
+    urls: Vec<String>,
+    /// `None` if the last request failed.
+    statuses: Vec<Mutex<Option<Arc<StatusResponse>>>>,
+}
+
+pub(super) fn create_block_sample(node: NodeIndex, block: &BlockResponse) -> BlockSample {
+    let &BlockResponse { height, slot, root, parent_root, .. } = block;
+    BlockSample { node, time_ms: read_clock_ms(), height, slot, root, parent_root }
+}
+
+/// Fails unless the response has status 200.
+pub(super) async fn send_request(
+    request: RequestBuilder,
+) -> Result<reqwest::Response, RequestError> {
+    let response = request.send().await?;
+    let status = response.status();
+    if status == StatusCode::OK {
+        return Ok(response);
+    }
+    // Reading the body returns the connection to the pool.
+    response.bytes().await?;
+    Err(RequestError::Status(status))
+}
+
+fn normalize_url(text: &str) -> anyhow::Result<String> {
+    let text = text.trim();
+    let scheme = if text.contains("://") { "" } else { "http://" };
+    let url = reqwest::Url::parse(&format!("{scheme}{text}"))
+        .with_context(|| format!("node URL {text:?} is invalid"))?;
+    ensure!(url.scheme() == "http", "node URL {text:?} must start with http://");
+    Ok(url.as_str().trim_end_matches('/').to_owned())
+}
+
+impl NodeSet {
+    /// Starts to sample and record the status of each node. `urls` are in genesis order.
+    pub(crate) fn start(urls: &[String], recorder: Recorder) -> anyhow::Result<Arc<Self>> {
+        let client = reqwest::Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(REQUEST_TIMEOUT)
+            .pool_idle_timeout(IDLE_TIMEOUT);
+        let nodes = Arc::new(Self {
+            recorder,
+            client: client.build()?,
+            urls: urls.iter().map(|url| normalize_url(url)).collect::<Result<_, _>>()?,
+            statuses: urls.iter().map(|_| Mutex::default()).collect(),
+        });
+        for node in nodes.iter_nodes() {
+            tokio::spawn(nodes.clone().sample_status(node));
+        }
+        Ok(nodes)
+    }
+
+    async fn sample_status(self: Arc<Self>, node: NodeIndex) {
+        let mut interval = create_interval(STATUS_INTERVAL_MS);
+        loop {
+            interval.tick().await;
+            let status = self.get_json(node, "/v1/status", REQUEST_TIMEOUT).await;
+            let sample = status.as_ref().map(|status: &StatusResponse| StatusSample {
+                node,
+                time_ms: read_clock_ms(),
+                is_ready: status.is_ready(),
+                current_slot: status.current_slot,
+                head_slot: status.head.slot,
+                finalized_checkpoint_slot: status.finalized.checkpoint_slot,
+                finalized_slot: status.finalized.slot,
+                finalized_height: status.finalized.height,
+                finalized_root: status.finalized.root,
+            });
+            self.recorder.append_records(sample);
+            *self.statuses[node.to_usize()].lock() = status.map(Arc::new);
+        }
+    }
+
+    pub(crate) fn iter_nodes(&self) -> impl ExactSizeIterator<Item = NodeIndex> + use<> {
+        (0..self.urls.len() as u32).map(NodeIndex)
+    }
+
+    pub(crate) fn get_status(&self, node: NodeIndex) -> Option<Arc<StatusResponse>> {
+        self.statuses[node.to_usize()].lock().clone()
+    }
+
+    /// The finalized height of `node`, if it is ready.
+    pub(super) fn get_ready_height(&self, node: NodeIndex) -> Option<Height> {
+        self.get_status(node).filter(|status| status.is_ready()).map(|item| item.finalized.height)
+    }
+
+    pub(crate) fn list_ready_nodes(&self) -> Vec<NodeIndex> {
+        self.iter_nodes().filter(|&node| self.get_ready_height(node).is_some()).collect()
+    }
+
+    pub(super) fn are_all_ready(&self) -> bool {
+        self.list_ready_nodes().len() == self.urls.len()
+    }
+
+    /// Waits until every node is ready, and prints which ones are not.
+    pub(crate) async fn wait_until_ready(&self, timeout_ms: u64) -> anyhow::Result<()> {
+        let deadline_ms = read_clock_ms() + timeout_ms;
+        while !wait_until(read_clock_ms() + PROGRESS_INTERVAL_MS, || self.are_all_ready()).await {
+            let states = self.iter_nodes().filter_map(|node| match self.get_status(node) {
+                Some(status) if status.is_ready() => None,
+                Some(status) => Some(format!("{node} ({:?})", status.sync_state)),
+                None => Some(format!("{node} (no status at {})", self.urls[node.to_usize()])),
+            });
+            let states = states.collect::<Vec<_>>().join(", ");
+            if read_clock_ms() >= deadline_ms {
+                bail!("these nodes were not ready within {} s: {states}", timeout_ms / 1_000);
+            }
+            eprintln!("waiting for nodes {states}");
+        }
+        Ok(())
+    }
+
+    pub(super) fn build_get(&self, node: NodeIndex, path: &str) -> RequestBuilder {
+        self.client.get(format!("{}{path}", self.urls[node.to_usize()]))
+    }
+
+    pub(super) fn build_post(&self, node: NodeIndex, path: &str) -> RequestBuilder {
+        self.client.post(format!("{}{path}", self.urls[node.to_usize()]))
+    }
+
+    /// Reads a resource that must exist. Records an answer that no correct node gives.
+    pub(crate) async fn get_json<T: DeserializeOwned>(
+        &self,
+        node: NodeIndex,
+        path: &str,
+        timeout: Duration,
+    ) -> Option<T> {
+        /// Parsing a larger body would delay the other tasks of a worker thread.
+        const MAX_INLINE_BYTES: usize = 1 << 18;
+        let result = async {
+            let response = send_request(self.build_get(node, path).timeout(timeout)).await?;
+            let body = response.bytes().await?;
+            let parse_body = || serde_json::from_slice(&body).map_err(RequestError::from);
+            if body.len() <= MAX_INLINE_BYTES {
+                return parse_body();
+            }
+            tokio::task::block_in_place(parse_body)
+        };
+        result.await.inspect_err(|error| self.report_error(node, path, error)).ok()
+    }
+
+    pub(super) fn report_error(&self, node: NodeIndex, path: &str, error: &RequestError) {
+        if !error.is_permitted() {
+            self.report_violation(Check::Run, format!("node {node} answered {path} with {error}"));
+        }
+    }
+
+    pub(super) fn report_violation(&self, check: Check, message: String) {
+        self.recorder.append_observation(Observation::Violation(Violation { check, message }));
+    }
+}

@@ -1,0 +1,229 @@
+//! Sends payments at their scheduled times, whatever the nodes answer: the load is open-loop.
+//!
+//! Threads sign ahead of the schedule into one timer queue, which also holds the retries. Each
+//! tick sends what is due as one batch for each node.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
+    },
+};
+
+use parking_lot::Mutex;
+use serde::Deserialize;
+use slotfin_types::{
+    NodeIndex, PaymentId, UnixMs,
+    api::{ErrorCode, MAX_BATCH_PAYMENTS},
+};
+
+use super::{
+    Session,
+    attempt::{Attempt, AttemptResult},
+    nodes::REQUEST_TIMEOUT,
+    queries,
+};
+use crate::{
+    check::Check,
+    history::{PaymentKind, Submission},
+    runtime::{compute_timeout, count_cores, read_clock_ms, sleep_until},
+};
+
+/// A payment waits for the end of its tick, which counts toward its latency.
+const TICK_MS: u64 = 5;
+const SIGNING_LEAD_MS: u64 = 500;
+/// About half of what one core signs.
+const TPS_PER_SIGNER: u32 = 15_000;
+/// Bounds memory to about 250 MB. Beyond it, a failed attempt is not retried.
+const MAX_OPEN_SUBMISSIONS: usize = 1_000_000;
+
+#[derive(Default)]
+pub(super) struct SendQueue {
+    /// By the tick in which they are due.
+    attempts: Mutex<BTreeMap<u64, Vec<Attempt>>>,
+    next_unsigned_tick: AtomicU64,
+    signer_count: AtomicUsize,
+    open_count: AtomicUsize,
+    failure_counts: Mutex<BTreeMap<AttemptResult, u64>>,
+}
+
+impl SendQueue {
+    /// Whether every scheduled payment has a complete submission.
+    pub(super) fn is_finished(&self) -> bool {
+        self.signer_count.load(SeqCst) == 0 && self.open_count.load(SeqCst) == 0
+    }
+
+    pub(super) fn count_failed_attempts(&self) -> BTreeMap<String, u64> {
+        self.failure_counts
+            .lock()
+            .iter()
+            .map(|(result, &count)| (result.get_name(), count))
+            .collect()
+    }
+}
+
+/// Starts the signing threads and the dispatcher. They end with the async runtime.
+pub(super) fn start_sending(session: &Arc<Session>) -> std::io::Result<()> {
+    let max_tps = session.run.scenario.load_steps.iter().map(|step| step.tps).fold(0, u32::max);
+    let signer_count = count_cores().min(max_tps.div_ceil(TPS_PER_SIGNER) as usize);
+    session.queue.signer_count.store(signer_count, SeqCst);
+    let dispatcher = tokio::spawn(dispatch_ticks(session.clone()));
+    for _ in 0..signer_count {
+        let (session, dispatcher) = (session.clone(), dispatcher.abort_handle());
+        let builder = std::thread::Builder::new().name("signer".to_owned());
+        builder.spawn(move || sign_ticks(&session, &dispatcher))?;
+    }
+    Ok(())
+}
+
+fn sign_ticks(session: &Session, dispatcher: &tokio::task::AbortHandle) {
+    let Session { run, queue, .. } = session;
+    while !dispatcher.is_finished() {
+        let tick = queue.next_unsigned_tick.fetch_add(1, SeqCst);
+        let span_ms = tick * TICK_MS..(tick + 1) * TICK_MS;
+        if span_ms.start >= run.scenario.get_duration_ms() {
+            queue.signer_count.fetch_sub(1, SeqCst);
+            return;
+        }
+        std::thread::sleep(compute_timeout(
+            (run.start_ms + span_ms.start).saturating_sub(SIGNING_LEAD_MS),
+        ));
+        let payments = session.workload.generate_payments(span_ms);
+        if session.nodes.recorder.is_enabled() {
+            session.tracker.lock().add_payments(payments.iter().map(|item| item.1.id));
+        }
+        queue.open_count.fetch_add(payments.len(), SeqCst);
+        let attempts = payments.into_iter().map(|(payment, submission)| Attempt {
+            payment,
+            submission,
+            failure_count: 0,
+        });
+        queue.attempts.lock().entry(tick).or_default().extend(attempts);
+    }
+}
+
+fn get_tick(session: &Session, time_ms: UnixMs) -> u64 {
+    time_ms.saturating_sub(session.run.start_ms) / TICK_MS
+}
+
+async fn dispatch_ticks(session: Arc<Session>) {
+    loop {
+        let now_ms = read_clock_ms();
+        let tick = get_tick(&session, now_ms);
+        let due_attempts = {
+            let mut attempts = session.queue.attempts.lock();
+            let later_attempts = attempts.split_off(&tick);
+            std::mem::replace(&mut *attempts, later_attempts)
+        };
+        let mut ready_nodes = None;
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        for mut attempt in due_attempts.into_values().flatten() {
+            let node = &mut attempt.submission.entry_node;
+            if attempt.failure_count > 0 {
+                let ready_nodes =
+                    ready_nodes.get_or_insert_with(|| session.nodes.list_ready_nodes());
+                *node = session.choose_other_node(*node, ready_nodes);
+            }
+            let node = *node;
+            let batch = batches.entry(node).or_default();
+            batch.push(attempt);
+            if batch.len() == MAX_BATCH_PAYMENTS {
+                tokio::spawn(send_batch(session.clone(), node, std::mem::take(batch)));
+            }
+        }
+        for (node, batch) in batches.into_iter().filter(|(_, batch)| !batch.is_empty()) {
+            tokio::spawn(send_batch(session.clone(), node, batch));
+        }
+        sleep_until(session.run.start_ms + (tick + 1) * TICK_MS).await;
+    }
+}
+
+/// A batch item or an error response. It skips the fields that the client does not need.
+#[derive(Deserialize)]
+struct ResponseItem {
+    id: Option<PaymentId>,
+    error: Option<ResponseError>,
+}
+
+#[derive(Deserialize)]
+struct ResponseError {
+    code: ErrorCode,
+}
+
+/// `None` if the response is neither one item for each payment nor an error.
+fn parse_response(body: &[u8], is_success: bool, batch: &[Attempt]) -> Option<Vec<AttemptResult>> {
+    if !is_success {
+        let error = serde_json::from_slice::<ResponseItem>(body).ok()?.error?;
+        return Some(vec![AttemptResult::Refused(error.code); batch.len()]);
+    }
+    let items = serde_json::from_slice::<Vec<ResponseItem>>(body).ok();
+    let results = items.filter(|items| items.len() == batch.len())?.into_iter().zip(batch);
+    results
+        .map(|(item, attempt)| match item.error {
+            Some(error) => Some(AttemptResult::Refused(error.code)),
+            None => (item.id? == attempt.submission.id).then_some(AttemptResult::Acknowledged),
+        })
+        .collect()
+}
+
+async fn post_batch(
+    session: &Session,
+    node: NodeIndex,
+    batch: &[Attempt],
+) -> reqwest::Result<Vec<AttemptResult>> {
+    let payments: Vec<_> = batch.iter().map(|attempt| &attempt.payment).collect();
+    let request = session.nodes.build_post(node, "/v1/payments/batch").json(&payments);
+    let response = request.timeout(REQUEST_TIMEOUT).send().await?;
+    let status = response.status();
+    let body = response.bytes().await?;
+    Ok(parse_response(&body, status.is_success(), batch).unwrap_or_else(|| {
+        let text = String::from_utf8_lossy(&body[..body.len().min(200)]);
+        let message = format!("node {node} answered a batch with status {status} and {text:?}");
+        session.nodes.report_violation(Check::Payments, message);
+        vec![AttemptResult::NoAnswer; batch.len()]
+    }))
+}
+
+async fn send_batch(session: Arc<Session>, node: NodeIndex, mut batch: Vec<Attempt>) {
+    let start_ms = read_clock_ms();
+    for attempt in batch.iter_mut().filter(|attempt| attempt.failure_count == 0) {
+        attempt.submission.send_delay_ms = attempt.compute_delay_ms(start_ms);
+    }
+    let results = match post_batch(&session, node, &batch).await {
+        Ok(results) => results,
+        Err(error) if error.is_connect() => vec![AttemptResult::NoConnection; batch.len()],
+        Err(_) => vec![AttemptResult::NoAnswer; batch.len()],
+    };
+    let submissions = handle_results(&session, batch, results);
+    if session.nodes.recorder.is_enabled() {
+        session.tracker.lock().complete_submissions(&submissions);
+        queries::sample_submissions(&session, &submissions);
+    }
+    let submission_count = submissions.len();
+    session.nodes.recorder.append_records(submissions);
+    session.queue.open_count.fetch_sub(submission_count, SeqCst);
+}
+
+/// Queues the retries, and returns the complete submissions.
+fn handle_results(
+    session: &Session,
+    batch: Vec<Attempt>,
+    results: Vec<AttemptResult>,
+) -> Vec<Submission> {
+    let (queue, now_ms) = (&session.queue, read_clock_ms());
+    let may_retry = queue.open_count.load(SeqCst) <= MAX_OPEN_SUBMISSIONS;
+    let mut submissions = Vec::with_capacity(batch.len());
+    for (mut attempt, result) in batch.into_iter().zip(results) {
+        if result != AttemptResult::Acknowledged && attempt.submission.kind == PaymentKind::Valid {
+            *queue.failure_counts.lock().entry(result).or_default() += 1;
+        }
+        match attempt.handle_result(result, now_ms, &session.run).filter(|_| may_retry) {
+            Some(retry_ms) => {
+                queue.attempts.lock().entry(get_tick(session, retry_ms)).or_default().push(attempt);
+            }
+            None => submissions.push(attempt.submission),
+        }
+    }
+    submissions
+}

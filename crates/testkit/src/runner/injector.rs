@@ -1,0 +1,195 @@
+//! Injects a scenario's faults with signals, file operations and the nodes' fault files.
+//!
+//! A fault only opens and closes its window. Processes and fault files are then set from all open
+//! windows together, so faults may overlap in any way.
+
+use std::{cell::RefCell, path::Path, sync::Arc};
+
+use futures_util::future::try_join_all;
+use serde_json::json;
+use slotfin_types::{ChainSpec, NodeIndex, UnixMs};
+
+use super::duties::list_duty_holders;
+use crate::{
+    cluster::{Cluster, Layout, ProcessState},
+    conditions::{Conditions, FaultWindow, LinkConditions},
+    files::{copy_directory, create_directory, remove_directory, write_json},
+    load::NodeSet,
+    runtime::{create_interval, read_clock_ms, sleep_until},
+    scenario::{FaultKind, NetworkSettings, Scenario, Selection, Target, convert_to_ms},
+};
+
+const EXIT_POLL_INTERVAL_MS: u64 = 100;
+
+pub(super) struct Injector<'a> {
+    pub(super) nodes: Arc<NodeSet>,
+    scenario: &'a Scenario,
+    spec: &'a ChainSpec,
+    layout: &'a Layout,
+    cluster: RefCell<Cluster<'a>>,
+    windows: RefCell<Vec<FaultWindow>>,
+    /// Serializes the faults that copy or replace data directories.
+    disk_lock: tokio::sync::Mutex<()>,
+}
+
+fn build_fault_settings(
+    conditions: &Conditions,
+    network: &NetworkSettings,
+    node: NodeIndex,
+) -> serde_json::Value {
+    let peers = (0..network.nodes as u32).map(NodeIndex).filter(|&peer| peer != node);
+    let links = peers.filter_map(|peer| {
+        let link = conditions.get_link(network, node, peer);
+        (link != LinkConditions::default()).then(|| {
+            json!({
+                "peer": peer,
+                "blocked": link.is_blocked,
+                "delay_ms": link.impairment.delay_ms,
+                "jitter_ms": link.impairment.jitter_ms,
+                "loss_percent": link.impairment.loss_percent,
+            })
+        })
+    });
+    let state = conditions.get_node(node);
+    json!({
+        "links": links.collect::<Vec<_>>(),
+        "upload_mbit_s": network.node_mbit_s,
+        "clock_skew_ms": state.clock_skew_ms,
+        "prover_slowdown": state.prover_slowdown,
+        "misbehavior": state.misbehavior,
+    })
+}
+
+impl<'a> Injector<'a> {
+    /// Applies the sites and the upload caps, and starts every node.
+    pub(super) fn start(
+        cluster: Cluster<'a>,
+        scenario: &'a Scenario,
+        spec: &'a ChainSpec,
+        nodes: Arc<NodeSet>,
+    ) -> anyhow::Result<Self> {
+        let injector = Self {
+            nodes,
+            scenario,
+            spec,
+            layout: cluster.layout,
+            cluster: RefCell::new(cluster),
+            windows: RefCell::default(),
+            disk_lock: tokio::sync::Mutex::default(),
+        };
+        injector.apply_conditions(read_clock_ms())?;
+        Ok(injector)
+    }
+
+    fn apply_conditions(&self, time_ms: UnixMs) -> anyhow::Result<()> {
+        let windows = self.windows.borrow();
+        let conditions = Conditions::new(&windows, time_ms);
+        for node in self.nodes.iter_nodes() {
+            let path = self.layout.resolve_path(Layout::get_fault_file(node.to_usize()));
+            write_json(&path, &build_fault_settings(&conditions, &self.scenario.network, node))?;
+        }
+        self.cluster.borrow_mut().set_states(|index| {
+            match conditions.get_node(NodeIndex(index as u32)) {
+                node if node.is_down => ProcessState::Down,
+                node if node.is_paused => ProcessState::Paused,
+                _ => ProcessState::Running,
+            }
+        })
+    }
+
+    pub(super) fn take_exit_messages(&self) -> Vec<String> {
+        self.cluster.borrow_mut().take_exit_messages()
+    }
+
+    /// Describes the next exits that no fault caused.
+    pub(super) async fn wait_for_exit(&self) -> String {
+        let mut interval = create_interval(EXIT_POLL_INTERVAL_MS);
+        loop {
+            interval.tick().await;
+            let messages = self.take_exit_messages();
+            if !messages.is_empty() {
+                return messages.join("\n");
+            }
+        }
+    }
+
+    /// Runs every fault, with time 0 at `start_ms`, and returns what happened.
+    pub(super) async fn inject_faults(&self, start_ms: UnixMs) -> anyhow::Result<Vec<FaultWindow>> {
+        let indexes = 0..self.scenario.faults.len();
+        try_join_all(indexes.map(|index| self.inject_fault(index, start_ms))).await?;
+        Ok(self.windows.take())
+    }
+
+    async fn inject_fault(&self, fault_index: usize, run_start_ms: UnixMs) -> anyhow::Result<()> {
+        let fault = &self.scenario.faults[fault_index];
+        let span_ms = fault.get_span_ms(self.scenario);
+        let backup_root = self.layout.resolve_path(format!("backup-{fault_index}"));
+        if let FaultKind::Rollback { rollback_s } = fault.kind {
+            sleep_until(run_start_ms + span_ms.start.saturating_sub(convert_to_ms(rollback_s)))
+                .await;
+            let candidates = match fault.target {
+                Target::Share(Selection::NextDuty(_), _) => self.nodes.iter_nodes().collect(),
+                _ => self.resolve_target(fault_index).await?,
+            };
+            self.modify_disks(&candidates, &backup_root, copy_directory).await?;
+        }
+
+        sleep_until(run_start_ms + span_ms.start).await;
+        let nodes = self.resolve_target(fault_index).await?;
+        let apply_change = |verb: &str, time_ms: UnixMs| {
+            let elapsed_s = time_ms.saturating_sub(run_start_ms) as f64 / 1e3;
+            let (name, target) = (fault.kind.get_name(), Target::Nodes(nodes.clone()));
+            eprintln!("{elapsed_s:>6.1} s  {name} of {target} {verb}");
+            self.apply_conditions(time_ms)
+        };
+        let (start_ms, window_index) = (read_clock_ms(), self.windows.borrow().len());
+        let window =
+            FaultWindow { start_ms, end_ms: UnixMs::MAX, nodes: nodes.clone(), kind: fault.kind };
+        self.windows.borrow_mut().push(window);
+        apply_change("starts", start_ms)?;
+        if fault.kind.is_disk_loss() {
+            self.modify_disks(&nodes, &backup_root, restore_directory).await?;
+            remove_directory(&backup_root)?;
+        }
+
+        sleep_until(run_start_ms + span_ms.end).await;
+        let end_ms = read_clock_ms().max(start_ms + 1);
+        self.windows.borrow_mut()[window_index].end_ms = end_ms;
+        apply_change("ends", end_ms)
+    }
+
+    async fn resolve_target(&self, fault_index: usize) -> anyhow::Result<Vec<NodeIndex>> {
+        let duty_holders = match self.scenario.faults[fault_index].target {
+            Target::Share(Selection::NextDuty(duty), _) => {
+                list_duty_holders(duty, self.spec, &self.nodes).await
+            }
+            _ => Vec::new(),
+        };
+        let stakes =
+            self.nodes.iter_nodes().map(|node| self.spec.membership.get_node_stake(node).0);
+        Ok(self.scenario.resolve_target(fault_index, &Vec::from_iter(stakes), |_| duty_holders)?)
+    }
+
+    /// Calls `operation` with the data directory and the backup directory of each of `nodes`.
+    async fn modify_disks(
+        &self,
+        nodes: &[NodeIndex],
+        backup_root: &Path,
+        operation: fn(&Path, &Path) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let _guard = self.disk_lock.lock().await;
+        let tasks = nodes.iter().map(|node| {
+            let path = Layout::get_data_directory(node.to_usize());
+            let (data, backup) = (self.layout.resolve_path(&path), backup_root.join(&path));
+            tokio::task::spawn_blocking(move || operation(&data, &backup))
+        });
+        try_join_all(tasks).await?.into_iter().collect()
+    }
+}
+
+/// Replaces `data_directory` with its backup, which for a wipe is empty.
+fn restore_directory(data_directory: &Path, backup_directory: &Path) -> anyhow::Result<()> {
+    create_directory(backup_directory)?;
+    remove_directory(data_directory)?;
+    Ok(std::fs::rename(backup_directory, data_directory)?)
+}
