@@ -33,6 +33,8 @@ pub struct Aggregator {
     /// Only rounds of the previous, the current and the next slot.
     rounds: BTreeMap<Round, RoundState>,
     certified_round: Round,
+    /// The root prover that missed the last root. A second miss in a row is a fault.
+    root_suspect: Option<NodeIndex>,
     lane: Lane,
     /// The slot at whose start the lane is reserved for a proposal.
     reserved_slot: Option<Slot>,
@@ -54,6 +56,7 @@ impl Aggregator {
             roster_slot: None,
             rounds: BTreeMap::new(),
             certified_round: Round(0),
+            root_suspect: None,
             reserved_slot: None,
             proposed_slot: None,
         }
@@ -64,8 +67,7 @@ impl Aggregator {
         let previous_time = std::mem::replace(&mut self.context.now, now);
         self.context.next_wakeup = UnixMs::MAX;
         self.lane.advance_time(&mut self.context, previous_time);
-        let current_slot = self.get_current_slot();
-        self.rounds.retain(|round, _| is_adjacent(round.to_slot(), current_slot));
+        self.drop_stale_rounds();
         match input {
             AggregatorInput::Tick => {}
             AggregatorInput::Roster(slot, roster) => self.handle_roster(slot, &roster),
@@ -133,6 +135,20 @@ impl Aggregator {
 
     fn get_current_slot(&self) -> Slot {
         self.context.spec.clock.get_slot(self.context.now)
+    }
+
+    fn drop_stale_rounds(&mut self) {
+        let current_slot = self.get_current_slot();
+        let stale =
+            self.rounds.extract_if(.., |round, _| !is_adjacent(round.to_slot(), current_slot));
+        for (_, state) in stale.filter(|(round, _)| !round.is_confirm()) {
+            let suspect = state.find_root_withholder(&self.context);
+            if std::mem::replace(&mut self.root_suspect, suspect) == suspect
+                && let Some(peer) = self.root_suspect.take()
+            {
+                self.context.report_fault(peer);
+            }
+        }
     }
 
     /// The state of `round`, created on first use; `None` if it is too old or too far ahead.

@@ -55,7 +55,7 @@ impl Default for AggregationConfig {
     fn default() -> Self {
         Self {
             pacing: Pacing::default(),
-            vote_piece_limit: 4,
+            vote_piece_limit: 16,
             confirm_piece_limit: 16,
             backups: BackupPolicy::default(),
             tree_shape: TreeShape::default(),

@@ -49,7 +49,7 @@ pub(crate) enum Message {
 }
 
 impl Message {
-    fn get_piece(&self) -> Option<&Piece> {
+    pub fn get_piece(&self) -> Option<&Piece> {
         match self {
             Self::Submit(AddressedPiece { piece, .. }) | Self::Broadcast(piece) => Some(piece),
             Self::Announce(_) | Self::Pull(_) => None,

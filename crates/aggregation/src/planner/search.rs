@@ -14,6 +14,11 @@ use crate::{
     plan::{PlannedInput, Position, Route, Source},
 };
 
+/// The time that one piece fewer is worth: every node downloads and verifies each piece.
+const PIECE_COST_MS: f64 = 15.0;
+/// The time that it is worth for every leaf to depend on its own host alone.
+const REMOTE_VOTES_COST_MS: f64 = 30.0;
+
 /// What a round's tree should achieve. Among trees that achieve the same, the fastest wins.
 #[derive(Clone, Copy)]
 pub(super) struct Goal {
@@ -22,14 +27,17 @@ pub(super) struct Goal {
     pub piece_limit: usize,
     /// The time to a certificate beyond which `piece_limit` is not worth keeping.
     pub budget_ms: f64,
+    /// The time to a certificate beyond which `min_depth` is not worth keeping either.
+    pub deadline_ms: f64,
 }
 
 /// Lower is better; the fields are in descending order of priority.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 struct Score {
+    is_late: bool,
     is_too_shallow: bool,
     is_over_limit: bool,
-    certificate_ms: f64,
+    cost_ms: f64,
 }
 
 /// The end of the last planned job on each lane that has one.
@@ -41,16 +49,19 @@ pub(super) struct TreeSearch<'a> {
     goal: Goal,
     /// The tree under construction.
     positions: Vec<Position>,
+    has_remote_votes: bool,
     best: Option<(Score, Plan)>,
 }
 
 impl<'a> TreeSearch<'a> {
     pub fn new(votes: &'a LiveVotes<'a>, timing: &'a Timing, goal: Goal) -> Self {
-        Self { votes, timing, goal, positions: Vec::new(), best: None }
+        Self { votes, timing, goal, positions: Vec::new(), has_remote_votes: false, best: None }
     }
 
     /// Evaluates the trees whose leaves are `layout`.
     pub fn try_layout(&mut self, cost: JobCost, provers: &[NodeIndex], layout: Vec<Leaf>) {
+        self.has_remote_votes =
+            layout.iter().any(|leaf| leaf.segments.iter().any(|(host, _)| *host != leaf.node));
         let mut lane_ends = LaneEnds::new();
         self.positions =
             layout.into_iter().map(|leaf| self.place_leaf(cost, leaf, &mut lane_ends)).collect();
@@ -88,9 +99,10 @@ impl<'a> TreeSearch<'a> {
         });
         let earliest_end_ms = self.positions[tops[0]].end_ms;
         let bound = Score {
+            is_late: earliest_end_ms > self.goal.deadline_ms,
             is_too_shallow: false,
             is_over_limit: earliest_end_ms > self.goal.budget_ms,
-            certificate_ms: earliest_end_ms,
+            cost_ms: earliest_end_ms,
         };
         if !self.is_improvement(bound) {
             return;
@@ -116,10 +128,13 @@ impl<'a> TreeSearch<'a> {
         let (piece_count, certificate_ms) =
             self.timing.predict_certificate(top_positions, self.votes);
         let score = Score {
+            is_late: certificate_ms > self.goal.deadline_ms,
             is_too_shallow: self.positions[tops[0]].shape.depth < self.goal.min_depth,
             is_over_limit: piece_count > self.goal.piece_limit
                 || certificate_ms > self.goal.budget_ms,
-            certificate_ms,
+            cost_ms: certificate_ms
+                + PIECE_COST_MS * piece_count as f64
+                + REMOTE_VOTES_COST_MS * f64::from(self.has_remote_votes),
         };
         if self.is_improvement(score) {
             let plan = Plan {

@@ -19,6 +19,9 @@ use crate::{
 pub(crate) const MAX_RAW_CONFIRM_VOTES: usize = 8_192;
 /// Up to this many peers, sending each its own copy is faster than a second hop.
 const MAX_DIRECT_PEERS: usize = 20;
+/// Up to this many peers, fallback pieces avoid relays: the nodes that made the tree fail may be
+/// among them, and little time is left for a repair.
+const MAX_DIRECT_FALLBACK_PEERS: usize = 64;
 const RELAY_FANOUT: usize = 8;
 /// The number of nodes that may pull one piece. The others pull the certificate from those.
 const MAX_PULLS_PER_PIECE: usize = 32;
@@ -76,10 +79,16 @@ impl RoundState {
         let packet = Message::Broadcast((*piece).clone()).to_packet();
         let digest = hash_parts(&[&packet.body]);
         let peer_count = context.live_nodes.len() - usize::from(context.is_live(context.node));
+        let is_fallback = piece.get_depth() < self.plan.get_certificate_depth().or(Some(0));
+        let fanout = if is_fallback && peer_count <= MAX_DIRECT_FALLBACK_PEERS {
+            peer_count
+        } else {
+            choose_fanout(peer_count)
+        };
         let outgoing = Outgoing::to_members(
             context.node,
             &context.live_nodes,
-            choose_fanout(peer_count) as u32,
+            fanout as u32,
             u32::from_le_bytes(std::array::from_fn(|index| digest.0[index])),
             packet.clone(),
         );
@@ -88,7 +97,7 @@ impl RoundState {
 
         let hop_count = if outgoing.packet.relay.is_some() { 3 } else { 1 };
         let transfer_ms = (self.broadcasts.sent_bytes / SLOW_LINK_BYTES_PER_MS) as u64;
-        let timeout_ms = MIN_PULL_TIMEOUT_MS + hop_count * (self.plan.hop_ms + transfer_ms);
+        let timeout_ms = MIN_PULL_TIMEOUT_MS + hop_count * self.plan.hop_ms + transfer_ms;
         let announcement = Message::Announce(Announcement {
             id: PieceId { round: self.round, digest },
             is_root: context.is_root(&piece),

@@ -145,7 +145,7 @@ impl RoundState {
         message: Message,
         body: &[u8],
     ) {
-        if !self.quotas.admit_message(context, sender, body.len()) {
+        if !self.quotas.admit_message(context, sender, &message, body.len()) {
             context.counters.refused_packet_count += 1;
             return;
         }
@@ -157,10 +157,7 @@ impl RoundState {
             _ if !self.received_digests.insert(hash_parts(&[body])) => {}
             Message::Broadcast(piece) => self.tally.add_candidate(context, sender, origin, piece),
             Message::Submit(AddressedPiece { address, piece }) => {
-                if self.certified_time.is_none()
-                    && sender == origin
-                    && self.quotas.admit_verification(context, sender, &piece)
-                {
+                if self.certified_time.is_none() && sender == origin {
                     let task_id = context.start_verification(piece);
                     self.verifying_inputs.insert(task_id, (sender, address));
                 }
@@ -212,7 +209,7 @@ impl RoundState {
             is_quorum_needed: !is_certified || self.is_building_root(context),
             min_eager_depth: self.plan.get_certificate_depth().filter(|_| !is_past_cutoff),
         };
-        self.tally.start_verifications(context, &mut self.quotas, demand);
+        self.tally.start_verifications(context, &self.quotas, demand);
         if is_past_cutoff {
             self.broadcast_uncovered_submissions(context);
         }

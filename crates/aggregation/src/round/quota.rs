@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 
 use slotfin_types::{NodeIndex, Piece};
 
-use crate::context::Context;
+use crate::{context::Context, message::Message};
 
 const MAX_MESSAGE_COUNT: usize = 1_024;
 /// The limit on a peer's decoded bytes is this plus `BYTES_PER_VALIDATOR` for each validator.
 const BASE_BYTES: usize = 256 << 10;
 /// Two signatures: a peer may relay each raw vote, and forward it from its own positions.
 const BYTES_PER_VALIDATOR: usize = 96;
-/// The limit on proofs to verify. Raw votes cost little, and the byte limit bounds them.
+/// The limit on proofs. Raw votes cost little to verify, and the byte limit bounds them.
 const MAX_PROOF_COUNT: usize = 24;
-/// A relay forwards without verifying, so only this many invalid pieces silence it.
+/// A relay forwards without verifying, so only this many invalid pieces block it.
 const MAX_INVALID_COUNT: usize = 8;
 
 #[derive(Default)]
@@ -30,35 +30,29 @@ struct Usage {
 pub(super) struct Quotas(BTreeMap<NodeIndex, Usage>);
 
 impl Quotas {
-    /// Charges a message of `byte_count` bytes to `sender`; returns whether it is within the quota.
+    /// Charges `message` of `byte_count` bytes to `sender`; returns whether it is within the quota.
     pub fn admit_message(
         &mut self,
         context: &Context,
         sender: NodeIndex,
+        message: &Message,
         byte_count: usize,
     ) -> bool {
         let validator_count = context.spec.membership.validator_count();
+        let is_proof = message.get_piece().and_then(Piece::get_depth).is_some();
         let usage = self.0.entry(sender).or_default();
         usage.message_count += 1;
         usage.byte_count += byte_count;
+        usage.proof_count += usize::from(is_proof);
         usage.message_count <= MAX_MESSAGE_COUNT
             && usage.byte_count <= BASE_BYTES + BYTES_PER_VALIDATOR * validator_count
-            && usage.invalid_count < MAX_INVALID_COUNT
+            && (!is_proof || usage.proof_count <= MAX_PROOF_COUNT)
+            && !self.is_blocked(sender)
     }
 
-    /// Charges the verification of `piece` to `sender`; returns whether it is within the quota.
-    pub fn admit_verification(
-        &mut self,
-        context: &mut Context,
-        sender: NodeIndex,
-        piece: &Piece,
-    ) -> bool {
-        let usage = self.0.entry(sender).or_default();
-        usage.proof_count += usize::from(piece.get_depth().is_some());
-        let is_admitted =
-            usage.proof_count <= MAX_PROOF_COUNT && usage.invalid_count < MAX_INVALID_COUNT;
-        context.counters.refused_packet_count += u64::from(!is_admitted);
-        is_admitted
+    /// Whether `sender` has sent so many invalid pieces that its others are dropped unverified.
+    pub fn is_blocked(&self, sender: NodeIndex) -> bool {
+        self.0.get(&sender).is_some_and(|usage| usage.invalid_count >= MAX_INVALID_COUNT)
     }
 
     pub fn record_invalid_piece(

@@ -141,12 +141,7 @@ impl Tally {
         }
     }
 
-    pub fn start_verifications(
-        &mut self,
-        context: &mut Context,
-        quotas: &mut Quotas,
-        demand: Demand,
-    ) {
+    pub fn start_verifications(&mut self, context: &mut Context, quotas: &Quotas, demand: Demand) {
         if self.verifying.len() >= MAX_CONCURRENT_VERIFICATIONS
             || self.satisfied_demand.replace(demand) == Some(demand)
         {
@@ -162,7 +157,7 @@ impl Tally {
                 || !self.is_worth_verifying(&context.spec.membership, &candidate, demand)
             {
                 self.candidates.push(candidate);
-            } else if quotas.admit_verification(context, candidate.sender, &candidate.piece) {
+            } else if !quotas.is_blocked(candidate.sender) {
                 let message = self.messages.entry(candidate.piece.vote).or_default();
                 message.expected.insert_all(&context.spec.membership, &candidate.piece.signers);
                 let task_id = context.start_verification(candidate.piece.clone());

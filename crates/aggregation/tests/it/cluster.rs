@@ -1,0 +1,288 @@
+//! Aggregators on virtual time, with modelled provers and links and a minimal replica around each.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use slotfin_aggregation::{
+    AggregationConfig, AggregationCounters, Aggregator, AggregatorInput, AggregatorOutput, Task,
+    TaskResult,
+};
+use slotfin_types::{
+    Bitfield, ChainSpec, Checkpoint, JobShape, NodeIndex, Outgoing, Packet, Piece, Roster, Round,
+    SLOT_MS, Slot, Topic, UnixMs,
+};
+
+use crate::pieces::{make_vote, merge_pieces, sign_votes, verify_piece};
+
+/// The time from a slot's start or a certificate to signed votes.
+pub const SIGNING_MS: u64 = 80;
+
+/// The ways in which a test disturbs a node.
+#[derive(Clone, Default)]
+pub struct Faults {
+    pub is_down: bool,
+    /// Sends and relays no pieces.
+    pub is_withholding: bool,
+    pub is_not_relaying: bool,
+    pub is_not_voting: bool,
+    pub is_missing_rosters: bool,
+    pub vote_delay_ms: u64,
+    /// Selects the block that the node votes for.
+    pub fork: u8,
+    pub prover_slowdown: Option<f64>,
+}
+
+/// The first quorum that a node counted in a round.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Quorum {
+    /// After the slot's start.
+    pub time_ms: u64,
+    pub piece_count: usize,
+    pub min_depth: Option<u8>,
+}
+
+pub struct Node {
+    pub aggregator: Aggregator,
+    pub faults: Faults,
+    pub counted: BTreeMap<Checkpoint, Vec<Piece>>,
+    pub quorums: BTreeMap<Round, Quorum>,
+    /// After the slot's start.
+    pub root_times_ms: BTreeMap<Slot, u64>,
+    pub blamed_peers: Bitfield,
+    pub sent_bytes: usize,
+    wakeup: UnixMs,
+    upload_end_ms: f64,
+    verifier_ends: [UnixMs; 2],
+}
+
+pub struct Cluster {
+    pub spec: Arc<ChainSpec>,
+    pub nodes: Vec<Node>,
+    pub hop_ms: u64,
+    pub now: UnixMs,
+    pub sent_packets: Vec<Packet>,
+    /// By time and order of creation.
+    events: BTreeMap<(UnixMs, u64), (usize, AggregatorInput)>,
+    event_count: u64,
+    live_nodes: Bitfield,
+    next_slot: Slot,
+}
+
+impl Cluster {
+    /// The first slot with votes is slot 1.
+    pub fn new(spec: Arc<ChainSpec>, config: &AggregationConfig) -> Self {
+        let nodes = spec.membership.iter_nodes().map(|node| Node {
+            aggregator: Aggregator::new(spec.clone(), node, config.clone()),
+            faults: Faults::default(),
+            counted: BTreeMap::new(),
+            quorums: BTreeMap::new(),
+            root_times_ms: BTreeMap::new(),
+            blamed_peers: Bitfield::default(),
+            sent_bytes: 0,
+            wakeup: 0,
+            upload_end_ms: 0.0,
+            verifier_ends: [0; 2],
+        });
+        Self {
+            nodes: nodes.collect(),
+            live_nodes: (0..spec.membership.node_count()).collect(),
+            spec,
+            hop_ms: 1,
+            now: 0,
+            sent_packets: Vec::new(),
+            events: BTreeMap::new(),
+            event_count: 0,
+            next_slot: Slot(1),
+        }
+    }
+
+    pub fn schedule_input(&mut self, time: UnixMs, node_index: usize, input: AggregatorInput) {
+        self.event_count += 1;
+        self.events.insert((time, self.event_count), (node_index, input));
+    }
+
+    /// Stops `node_indexes` now. The others notice after `detection_ms`.
+    pub fn kill_nodes(&mut self, node_indexes: &[usize], detection_ms: u64) {
+        for index in node_indexes {
+            self.nodes[*index].faults.is_down = true;
+            self.live_nodes.remove(*index);
+        }
+        for index in 0..self.nodes.len() {
+            let input = AggregatorInput::LiveNodes(self.live_nodes.clone());
+            self.schedule_input(self.now + detection_ms, index, input);
+        }
+    }
+
+    /// Runs until `offset_ms` after the start of `slot`.
+    pub fn run_until(&mut self, slot: u64, offset_ms: u64) {
+        let end_time = slot * SLOT_MS + offset_ms;
+        loop {
+            let slot_start = self.next_slot.0 * SLOT_MS;
+            while let Some(event) = self.events.first_entry()
+                && event.key().0 < slot_start.min(end_time)
+            {
+                let ((time, _), (node_index, input)) = event.remove_entry();
+                self.now = time;
+                self.deliver_input(node_index, input);
+            }
+            self.now = slot_start.min(end_time);
+            if self.now == end_time {
+                return;
+            }
+            self.start_slot();
+        }
+    }
+
+    /// The worst time, size and depth among the quorums of the running nodes.
+    #[track_caller]
+    pub fn get_worst_quorum(&self, round: Round) -> Quorum {
+        let mut worst = Quorum { time_ms: 0, piece_count: 0, min_depth: Some(u8::MAX) };
+        for node in self.iter_running() {
+            let Some(quorum) = node.quorums.get(&round) else { panic!("round {round}: no quorum") };
+            worst.time_ms = worst.time_ms.max(quorum.time_ms);
+            worst.piece_count = worst.piece_count.max(quorum.piece_count);
+            worst.min_depth = worst.min_depth.min(quorum.min_depth);
+        }
+        worst
+    }
+
+    /// The time at which all running nodes had the root of `slot`; `u64::MAX` if one has none.
+    pub fn get_root_time_ms(&self, slot: Slot) -> u64 {
+        let get_time_ms = |node: &Node| *node.root_times_ms.get(&slot).unwrap_or(&u64::MAX);
+        self.iter_running().map(get_time_ms).max().expect("a node runs")
+    }
+
+    pub fn sum_counter(&self, get_count: impl Fn(AggregationCounters) -> u64) -> u64 {
+        self.nodes.iter().map(|node| get_count(node.aggregator.get_report().counters)).sum()
+    }
+
+    pub fn iter_running(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| !node.faults.is_down)
+    }
+
+    fn start_slot(&mut self) {
+        let slot = self.next_slot;
+        self.next_slot = slot + 1;
+        let percents = self.nodes.iter().map(|node| {
+            if node.faults.is_down { 0 } else { node.aggregator.get_job_time_percent() }
+        });
+        let roster = Roster { hop_ms: self.hop_ms as u16, job_time_percents: percents.collect() };
+        let proposer = slot.0 as usize % self.nodes.len();
+        self.schedule_input(self.now + 10, proposer, AggregatorInput::Proposed(slot));
+        for index in 0..self.nodes.len() {
+            let faults = self.nodes[index].faults.clone();
+            if !faults.is_missing_rosters {
+                let input = AggregatorInput::Roster(slot, roster.clone());
+                self.schedule_input(self.now + self.hop_ms, index, input);
+            }
+            self.schedule_votes(index, slot.to_vote_round(), faults.fork, faults.vote_delay_ms);
+        }
+    }
+
+    fn schedule_votes(&mut self, node_index: usize, round: Round, fork: u8, delay_ms: u64) {
+        let votes = sign_votes(&self.spec, node_index, make_vote(round, fork));
+        if !self.nodes[node_index].faults.is_not_voting && !votes.signers.is_empty() {
+            let time = self.now + SIGNING_MS + 2 * self.hop_ms + delay_ms;
+            self.schedule_input(time, node_index, AggregatorInput::OwnVotes(votes));
+        }
+    }
+
+    fn deliver_input(&mut self, index: usize, input: AggregatorInput) {
+        let node = &self.nodes[index];
+        let is_superseded = matches!(input, AggregatorInput::Tick) && node.wakeup != self.now;
+        if node.faults.is_down || is_superseded {
+            return;
+        }
+        if let AggregatorInput::Packet(_, packet) = &input
+            && let Some(relay) = packet.relay.as_ref().filter(|_| !node.faults.is_not_relaying)
+        {
+            let recipients = relay.get_children(NodeIndex(index as u32));
+            self.send_packet(index, &Outgoing { recipients, packet: packet.clone() });
+        }
+        self.nodes[index].aggregator.handle_input(self.now, input);
+        while let Some(output) = self.nodes[index].aggregator.poll_output() {
+            let node = &mut self.nodes[index];
+            match output {
+                AggregatorOutput::Send(outgoing) => self.send_packet(index, &outgoing),
+                AggregatorOutput::Run(task) => self.run_task(index, task),
+                AggregatorOutput::Counted(piece) => self.count_piece(index, piece.into_inner()),
+                AggregatorOutput::Root(root) => {
+                    let slot = root.vote.get_slot();
+                    node.root_times_ms.insert(slot, self.now.saturating_sub(slot.0 * SLOT_MS));
+                }
+                AggregatorOutput::PeerFault(peer) => _ = node.blamed_peers.insert(peer.to_usize()),
+            }
+        }
+        let node = &mut self.nodes[index];
+        let wakeup = node.aggregator.get_next_wakeup(self.now);
+        assert!(wakeup > self.now, "node {index} would spin at time {}", self.now);
+        if node.wakeup <= self.now || wakeup < node.wakeup {
+            node.wakeup = wakeup;
+            self.schedule_input(wakeup, index, AggregatorInput::Tick);
+        }
+    }
+
+    /// Links carry 1 Gbit/s.
+    fn send_packet(&mut self, sender: usize, Outgoing { recipients, packet }: &Outgoing) {
+        if self.nodes[sender].faults.is_withholding && packet.topic == Topic::Pieces {
+            return;
+        }
+        self.sent_packets.push(packet.clone());
+        for recipient in recipients {
+            assert_ne!(recipient.to_usize(), sender);
+            let node = &mut self.nodes[sender];
+            node.sent_bytes += packet.get_wire_bytes();
+            let mut sent_ms = self.now as f64;
+            if packet.topic == Topic::Pieces {
+                sent_ms = sent_ms.max(node.upload_end_ms) + packet.get_wire_bytes() as f64 / 125e3;
+                node.upload_end_ms = sent_ms;
+            }
+            let input = AggregatorInput::Packet(NodeIndex(sender as u32), packet.clone());
+            self.schedule_input(sent_ms as u64 + self.hop_ms, recipient.to_usize(), input);
+        }
+    }
+
+    fn run_task(&mut self, index: usize, task: Task) {
+        let (node, profile) = (&mut self.nodes[index], self.spec.genesis.prover_profile);
+        let slowdown = node.faults.prover_slowdown.unwrap_or(1.0);
+        let compute_job_end = |shape| self.now + (profile.estimate_job_ms(shape) * slowdown) as u64;
+        let (task_id, piece, end_time) = match task {
+            Task::Verify { task_id, piece } => {
+                node.verifier_ends.sort_unstable();
+                node.verifier_ends[0] = node.verifier_ends[0].max(self.now)
+                    + piece.estimate_verification_ms(profile) as u64;
+                (task_id, verify_piece(piece), node.verifier_ends[0])
+            }
+            Task::Prove { task_id, inputs } => {
+                let shape = JobShape::from_inputs(inputs.iter().map(|input| &**input));
+                assert!(profile.estimate_job_ms(shape) <= 800.0, "{shape:?} is too large");
+                (task_id, Some(merge_pieces(&inputs)), compute_job_end(shape))
+            }
+            Task::ProveProposal { task_id } => {
+                (task_id, None, compute_job_end(JobShape { raw_votes: 1, ..JobShape::default() }))
+            }
+        };
+        let result = TaskResult { task_id, piece };
+        self.schedule_input(end_time, index, AggregatorInput::TaskDone(result));
+    }
+
+    fn count_piece(&mut self, index: usize, piece: Piece) {
+        let (node, membership) = (&mut self.nodes[index], &self.spec.membership);
+        let Checkpoint { round, root } = piece.vote.target;
+        let pieces = node.counted.entry(piece.vote.target).or_default();
+        pieces.push(piece);
+        let mut signers = Bitfield::default();
+        pieces.iter().for_each(|piece| signers.insert_all(&piece.signers));
+        if node.quorums.contains_key(&round)
+            || !membership.is_quorum(membership.sum_validator_stake(&signers))
+        {
+            return;
+        }
+        let time_ms = self.now.saturating_sub(round.to_slot().0 * SLOT_MS);
+        let min_depth = pieces.iter().map(Piece::get_depth).min().flatten();
+        node.quorums.insert(round, Quorum { time_ms, piece_count: pieces.len(), min_depth });
+        self.schedule_input(self.now, index, AggregatorInput::RoundCertified(round));
+        if !round.is_confirm() {
+            self.schedule_votes(index, round + 1, root.0[0], 0);
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Tests of the planner, and of clusters of aggregators on virtual time.
+
+mod bad_input;
+mod cluster;
+mod failover;
+mod healthy;
+mod pieces;
+mod planner;
+mod slow_provers;

@@ -1,0 +1,87 @@
+//! Invariants of plans over random fleets and rosters.
+
+use std::collections::BTreeMap;
+
+use rand::{Rng as _, SeedableRng as _, seq::IndexedRandom as _};
+use rand_chacha::ChaCha8Rng;
+use slotfin_aggregation::{AggregationConfig, PlanReport, Planner, TreeShape};
+use slotfin_types::{ProverProfile, Roster};
+
+use crate::pieces::{make_even_spec, make_spec};
+
+fn check_plan(plan: &PlanReport, roster: &Roster, seed: u64) {
+    let mut lane_ends = BTreeMap::new();
+    for position in &plan.positions {
+        assert!(position.end_ms - position.start_ms <= 800, "seed {seed}: {position:?}");
+        assert_ne!(roster.job_time_percents.get(position.node.to_usize()), Some(&0), "seed {seed}");
+        let lane_end_ms = lane_ends.insert(position.node, position.end_ms);
+        assert!(lane_end_ms <= Some(position.start_ms), "seed {seed}: {position:?}");
+        if let Some(parent_index) = position.parent {
+            assert!(position.end_ms <= plan.positions[parent_index].start_ms, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn plans_use_live_lanes_one_short_job_at_a_time() {
+    use ProverProfile::{LeanMultisig, LeanVm, Reference, Test};
+    for seed in 0..300 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let node_count = 1 + random.random_range(0..300) / random.random_range(1..=30usize);
+        let profile = *[Reference, LeanVm, LeanMultisig, Test].choose(&mut random).unwrap();
+        let (host_skew, stake_skew) = (random.random_range(1..=6), random.random_range(0..=2));
+        let validators = (1..=random.random_range(1..=6_000u64)).map(|rank| {
+            let host = random.random::<f64>().powi(host_skew) * node_count as f64;
+            (host as usize, (1 << 50) / rank.pow(stake_skew))
+        });
+        let spec = make_spec(node_count, validators, profile);
+        let percents = [0, 1, 100, 100, 100, 160, 230, u16::MAX];
+        let roster = Roster {
+            hop_ms: random.random::<u16>() >> random.random_range(0..16),
+            job_time_percents: (0..random.random_range(0..2 * node_count))
+                .map(|_| *percents.choose(&mut random).unwrap())
+                .collect(),
+        };
+        let plans = Planner::new(spec.clone(), Default::default()).get_plans(&roster);
+        check_plan(&plans.vote.to_report(), &roster, seed);
+        check_plan(&plans.confirm.to_report(), &roster, seed);
+        assert!(plans == Planner::new(spec, Default::default()).get_plans(&roster), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_roster_without_live_nodes_selects_raw_votes() {
+    let mut planner = Planner::new(make_even_spec(64, 4), AggregationConfig::default());
+    let plans = planner.get_plans(&Roster { hop_ms: 0, job_time_percents: vec![0; 4] });
+    assert_eq!((plans.vote.get_piece_count(), plans.confirm.get_piece_count()), (0, 0));
+}
+
+#[test]
+fn measurement_noise_does_not_change_the_plan() {
+    let mut planner = Planner::new(make_even_spec(4_096, 16), AggregationConfig::default());
+    let noisy = Roster { hop_ms: 7, job_time_percents: (90..140).step_by(3).collect() };
+    assert!(planner.get_plans(&noisy) == planner.get_plans(&Roster::default()));
+}
+
+#[test]
+fn large_networks_justify_on_merged_proofs_within_three_intervals() {
+    for (validator_count, node_count) in [(4_096, 4_096), (16_384, 64), (65_536, 256)] {
+        let spec = make_even_spec(validator_count, node_count);
+        let vote = Planner::new(spec, Default::default()).get_plans(&Roster::default()).vote;
+        assert!(vote.get_certificate_depth() >= Some(1) && vote.get_piece_count() <= 16);
+        assert!(vote.to_report().predicted_certificate_ms <= 2_400);
+    }
+}
+
+#[test]
+fn stake_aware_trees_are_faster_under_skewed_stake() {
+    let validators = (0..4_096).map(|index| (index % 16, 1_000_000 / (index as u64 + 1)));
+    let spec = make_spec(16, validators, ProverProfile::Reference);
+    let [stake_aware_ms, uniform_ms] =
+        [TreeShape::StakeAware, TreeShape::Uniform].map(|tree_shape| {
+            let config = AggregationConfig { tree_shape, ..Default::default() };
+            let plans = Planner::new(spec.clone(), config).get_plans(&Roster::default());
+            plans.vote.to_report().predicted_certificate_ms
+        });
+    assert!(stake_aware_ms + 100 < uniform_ms, "{stake_aware_ms} ms against {uniform_ms} ms");
+}
