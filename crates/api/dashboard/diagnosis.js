@@ -75,14 +75,22 @@ function diagnoseStall(snapshot) {
   const clockLag = status.current_slot - status.finalized.checkpoint_slot;
   if (hasQuorum(status) && clockLag <= MAX_LAG_SLOTS) return null;
   const cause = hasQuorum(status) ? findFailedStep(snapshot) : "no quorum is connected";
-  return { severity: "critical", title: `Finality is stalled: ${cause}`, detail: describeParticipation(snapshot) };
+  return {
+    severity: "critical",
+    title: `Finality is stalled: ${cause}`,
+    detail: describeParticipation(snapshot),
+  };
 }
 
 /** @param {Snapshot} snapshot @returns {Diagnosis} */
 function diagnoseProgress(snapshot) {
   const { status, slots, peers } = snapshot;
   if (status.live_stake !== status.total_stake) {
-    return { severity: "warning", title: "Finalizing with reduced stake", detail: describeParticipation(snapshot) };
+    return {
+      severity: "warning",
+      title: "Finalizing with reduced stake",
+      detail: describeParticipation(snapshot),
+    };
   }
   const record = slots.findLast((candidate) => candidate.finalized_ms !== null);
   const detail = record?.justified_on

@@ -51,6 +51,8 @@ export function renderHistory({ status, slots }) {
   chart.setAttribute("viewBox", `0 0 ${WIDTH} ${HEIGHT}`);
   chart.replaceChildren(
     ...axis,
-    ...records.map((record) => drawSlot(toY, LEFT + 2 + (record.slot - firstSlot) * COLUMN_WIDTH, record)),
+    ...records.map((record) =>
+      drawSlot(toY, LEFT + 2 + (record.slot - firstSlot) * COLUMN_WIDTH, record),
+    ),
   );
 }

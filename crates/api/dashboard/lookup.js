@@ -22,7 +22,11 @@ async function describePayment(id) {
     createHtml("dt", {}, formatIdentifier(field)),
     createHtml("dd", {}, `${payment[field]}`),
   ]);
-  const receiptLink = createHtml("a", { href: `${path}/receipt`, download: `receipt-${payment.id}.json` }, "Download the receipt");
+  const receiptLink = createHtml(
+    "a",
+    { href: `${path}/receipt`, download: `receipt-${payment.id}.json` },
+    "Download the receipt",
+  );
   return [
     createHtml("p", { "data-severity": severity }, `${payment.status}: ${meaning}`),
     createHtml("dl", {}, ...details),

@@ -33,7 +33,10 @@ export class MetricsWindow {
     const oldest = this.#scrapes[0].values;
     return [...this.#scrapes[this.#scrapes.length - 1].values]
       .filter(([series]) => series.startsWith(`${name}{`))
-      .map(([series, value]) => ({ label: series.split('"')[1], count: value - (oldest.get(series) ?? 0) }));
+      .map(([series, value]) => ({
+        label: series.split('"')[1],
+        count: value - (oldest.get(series) ?? 0),
+      }));
   }
 
   /**

@@ -17,7 +17,8 @@ function describePeer(peer) {
       `clock offset ${peer.clock_offset_ms} ms, proving time ${peer.job_time_percent}% of the model`,
   };
   if (!peer.is_reachable) return { ...entry, severity: "critical", state: "unreachable" };
-  if (!peer.is_live && peer.stake !== "0") return { ...entry, severity: "warning", state: "not voting" };
+  if (!peer.is_live && peer.stake !== "0")
+    return { ...entry, severity: "warning", state: "not voting" };
   return { ...entry, severity: "healthy", state: `round trip ${peer.round_trip_ms} ms` };
 }
 
@@ -43,7 +44,9 @@ export function renderPeers(snapshot) {
   fill.style.width = liveShare;
   fill.dataset.severity = hasQuorum(status) ? "healthy" : "critical";
   const entries = peers.map(describePeer);
-  const sortedEntries = SEVERITY_ORDER.flatMap((severity) => entries.filter((entry) => entry.severity === severity));
+  const sortedEntries = SEVERITY_ORDER.flatMap((severity) =>
+    entries.filter((entry) => entry.severity === severity),
+  );
   const items = [describeOwnNode(snapshot), ...sortedEntries].map((entry) =>
     createHtml(
       "li",

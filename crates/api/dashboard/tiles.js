@@ -8,7 +8,13 @@ const THROUGHPUT_SLOT_COUNT = 5;
 
 /** @param {string} id @param {string} title @param {string} value @param {string} note */
 function createTile(id, title, value, note) {
-  return createHtml("div", { id, class: "tile" }, createHtml("h2", {}, title), createHtml("strong", {}, value), createHtml("p", { class: "note" }, note));
+  return createHtml(
+    "div",
+    { id, class: "tile" },
+    createHtml("h2", {}, title),
+    createHtml("strong", {}, value),
+    createHtml("p", { class: "note" }, note),
+  );
 }
 
 /** @param {NodeStatus} status */
@@ -19,7 +25,12 @@ function createChainTiles({ head, justified, finalized, current_slot }) {
   const formatSlot = (slot) => `slot ${formatCount(slot)}`;
   return [
     createTile("head", "Head", formatSlot(head.slot), `root ${head.root.slice(0, 10)}`),
-    createTile("justified", "Justified", formatSlot(justified.checkpoint_slot), `root ${justified.root.slice(0, 10)}`),
+    createTile(
+      "justified",
+      "Justified",
+      formatSlot(justified.checkpoint_slot),
+      `root ${justified.root.slice(0, 10)}`,
+    ),
     createTile("finalized", "Finalized", formatSlot(finalized.checkpoint_slot), finalizedNote),
   ];
 }
@@ -30,7 +41,12 @@ function createLatencyTile(metrics) {
     const seconds = metrics.estimateQuantile("slotfin_finality_latency_seconds", quantile);
     return seconds === null ? "–" : `${seconds.toFixed(1)} s`;
   });
-  return createTile("latency", "Finality latency, p50", median, `p99 ${tail} · ${metrics.describePeriod()}`);
+  return createTile(
+    "latency",
+    "Finality latency, p50",
+    median,
+    `p99 ${tail} · ${metrics.describePeriod()}`,
+  );
 }
 
 /** @param {Snapshot} snapshot */
@@ -41,15 +57,29 @@ function createThroughputTile({ status, slots }) {
     .filter(({ slot }) => lastSlot - THROUGHPUT_SLOT_COUNT < slot && slot <= status.finalized.slot)
     .reduce((total, record) => total + record.payment_count, 0);
   const seconds = (THROUGHPUT_SLOT_COUNT * status.slot_duration_ms) / 1000;
-  return createTile("throughput", "Throughput", `${formatCount(paymentCount / seconds)} tx/s`, `finalized · last ${seconds} s`);
+  return createTile(
+    "throughput",
+    "Throughput",
+    `${formatCount(paymentCount / seconds)} tx/s`,
+    `finalized · last ${seconds} s`,
+  );
 }
 
 /** @param {MetricsWindow} metrics */
 function createRefusalTile(metrics) {
-  const refusals = metrics.getIncreases("slotfin_payments_refused_total").filter(({ count }) => count > 0);
+  const refusals = metrics
+    .getIncreases("slotfin_payments_refused_total")
+    .filter(({ count }) => count > 0);
   const total = refusals.reduce((sum, { count }) => sum + count, 0);
-  const causes = refusals.map(({ label, count }) => `${formatCount(count)} ${formatIdentifier(label)}`);
-  return createTile("refusals", "Refused by this node", formatCount(total), [...causes, metrics.describePeriod()].join(" · "));
+  const causes = refusals.map(
+    ({ label, count }) => `${formatCount(count)} ${formatIdentifier(label)}`,
+  );
+  return createTile(
+    "refusals",
+    "Refused by this node",
+    formatCount(total),
+    [...causes, metrics.describePeriod()].join(" · "),
+  );
 }
 
 /** @param {Snapshot} snapshot @param {MetricsWindow} metrics */

@@ -32,7 +32,11 @@ function drawIntervals(toX, intervalMs, height) {
       ...(index % 2 ? [] : [createSvg("rect", { class: "band", x, width: endX - x, height })]),
       createSvg("line", { class: "deadline", x1: endX, x2: endX, y2: height }),
       createSvg("text", { class: "heading", x: x + 8, y: 16 }, name),
-      createSvg("text", { x: endX - 6, y: 16, "text-anchor": "end" }, `${formatCount(deadlineMs)} ms`),
+      createSvg(
+        "text",
+        { x: endX - 6, y: 16, "text-anchor": "end" },
+        `${formatCount(deadlineMs)} ms`,
+      ),
     ];
   });
 }
@@ -44,7 +48,8 @@ function drawMilestones(toX, intervalMs, record) {
     const severity = timeMs === null ? "critical" : timeMs > deadlineMs ? "warning" : "healthy";
     const label = `${name}: ${timeMs === null ? "none" : `${formatCount(timeMs)} ms`}`;
     const [x, y] = [toX(timeMs ?? deadlineMs), MILESTONES_TOP + (index % 3) * MILESTONE_ROW_HEIGHT];
-    const anchor = x > RIGHT - 140 ? { x: x - 6, "text-anchor": "end" } : { x: x + 6, "text-anchor": "start" };
+    const anchor =
+      x > RIGHT - 140 ? { x: x - 6, "text-anchor": "end" } : { x: x + 6, "text-anchor": "start" };
     return createSvg(
       "g",
       { "data-severity": severity },
@@ -62,7 +67,11 @@ function drawJob(toX, { shape, start_ms, end_ms }, className, centerY, height) {
   const [x, y] = [toX(start_ms), centerY - height / 2];
   const width = Math.max(1, toX(end_ms) - x - 1);
   const tooltip = `${shape.raw_votes} raw votes and ${shape.children} proofs in ${end_ms - start_ms} ms`;
-  return createSvg("rect", { class: `bar ${className}`, x, y, width, height, rx: 2 }, createSvg("title", {}, tooltip));
+  return createSvg(
+    "rect",
+    { class: `bar ${className}`, x, y, width, height, rx: 2 },
+    createSvg("title", {}, tooltip),
+  );
 }
 
 /** The indexes of the positions above the certificate's pieces. @param {PlanPosition[]} positions */
@@ -78,7 +87,9 @@ function findRootMerges(positions) {
 /** @param {string} jobClass @param {ProvingJob} job */
 function getClassName(jobClass, job) {
   const voteClassName = job.shape.depth === 0 ? "leaf" : "merge";
-  return { vote_round: voteClassName, confirm_round: "confirm", root_merge: "root" }[jobClass] ?? "other";
+  return (
+    { vote_round: voteClassName, confirm_round: "confirm", root_merge: "root" }[jobClass] ?? "other"
+  );
 }
 
 /**
@@ -109,7 +120,9 @@ function drawPlan(toX, record, aggregation) {
     { ...aggregation.confirm_plan, jobClass: "confirm_round", startMs: record.confirmed_ms },
   ];
   const nodes = new Set(rounds.flatMap(({ positions }) => positions.map(({ node }) => node)));
-  const rowIndexes = new Map([...nodes].sort((left, right) => left - right).map((node, index) => [node, index]));
+  const rowIndexes = new Map(
+    [...nodes].sort((left, right) => left - right).map((node, index) => [node, index]),
+  );
   const rowHeight = Math.min(MAX_ROW_HEIGHT, MAX_PLAN_HEIGHT / nodes.size);
   /** @param {number} node */
   const toY = (node) => PLAN_TOP + ((rowIndexes.get(node) ?? 0) + 0.5) * rowHeight;
@@ -132,7 +145,9 @@ export function renderTimeline({ status, slots, aggregation }) {
   const height = PLAN_TOP + plan.height + 4;
   const ownJobs = aggregation.recent_jobs.filter((job) => job.slot === record.slot);
   const block =
-    record.proposer === null ? "no block" : `${formatCount(record.payment_count)} payments, proposed by node ${record.proposer}`;
+    record.proposer === null
+      ? "no block"
+      : `${formatCount(record.payment_count)} payments, proposed by node ${record.proposer}`;
   findElement("#timeline-title").textContent = `Slot ${formatCount(record.slot)}: ${block}`;
   const chart = findElement("#timeline");
   chart.setAttribute("viewBox", `0 0 ${WIDTH} ${height}`);
