@@ -1,9 +1,10 @@
 //! Renders finalized blocks as `BlockResponse` JSON, in chunks.
 //!
 //! This is on the path from finality to the merchant, and a block has up to 262,144 payments. The
-//! first chunk is sent while later ones are still unrendered, and all readers share each chunk.
+//! first chunk is sent while later ones are still unrendered. Each reader renders its own chunks,
+//! which was faster than keeping shared ones (journal/block-json-and-event-streams.md).
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use slotfin_types::{AccountKey, BlockHeader, Outcome, api::BlockResponse};
@@ -28,12 +29,11 @@ pub(crate) fn describe_header(header: &BlockHeader) -> BlockResponse {
     }
 }
 
-/// A block with its JSON and its index by recipient, each built on first use.
+/// A block with its index by recipient, which is built on first use.
 pub(crate) struct BlockJson {
     source: FinalizedBlock,
     /// The JSON up to the first payment.
     prefix: Bytes,
-    chunks: Vec<OnceLock<Bytes>>,
     /// Pairs of a recipient's key prefix and a payment index, sorted.
     recipient_index: OnceCell<Vec<(u64, usize)>>,
     _memory_permit: Option<OwnedSemaphorePermit>,
@@ -48,7 +48,6 @@ impl BlockJson {
         prefix.extend_from_slice(br#","payments":["#);
         Self {
             prefix: prefix.into(),
-            chunks: vec![OnceLock::new(); source.block.payments.len().div_ceil(CHUNK_PAYMENTS)],
             source,
             recipient_index: OnceCell::new(),
             _memory_permit: memory_permit,
@@ -91,9 +90,7 @@ impl BlockJson {
             let range = start..payment_count.min(start + CHUNK_PAYMENTS);
             let chunk = match selected_indexes {
                 Some(indexes) => self.render_payments(indexes[range].iter().copied()),
-                None => self.chunks[start / CHUNK_PAYMENTS]
-                    .get_or_init(|| self.render_payments(range))
-                    .clone(),
+                None => self.render_payments(range),
             };
             if start == 0 { chunk.slice(1..) } else { chunk }
         });
