@@ -31,7 +31,7 @@ pub(super) struct ClientMeasures {
     cross_check: CrossCheck,
 }
 
-/// Real merchant clients. A delay is relative to the same node's unfiltered event stream.
+/// Real merchant clients. A delay is relative to the same node's stream without payments.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 struct CrossCheck {
     long_poll_count: usize,

@@ -64,9 +64,9 @@ impl EventFollower {
     }
 
     async fn read_stream(&mut self) -> Result<(), RequestError> {
-        let filter =
-            self.recipient.map_or("payments=false".into(), |key| format!("recipient={key}"));
-        let path = format!("/v1/events?from_height={}&{filter}", self.next_height);
+        // A filter by a key that nobody pays takes a merchant's code path and yields empty lists.
+        let recipient = self.recipient.unwrap_or_default();
+        let path = format!("/v1/events?from_height={}&recipient={recipient}", self.next_height);
         let request = send_request(self.nodes.build_get(self.node, &path));
         let Ok(response) = tokio::time::timeout(EVENT_TIMEOUT, request).await else {
             return Ok(());
