@@ -23,7 +23,10 @@ struct CommandLine {
 }
 
 fn run_command(command_line: CommandLine) -> anyhow::Result<ExitCode> {
-    logging::install_subscriber(&command_line.logging)?;
+    // Simulated nodes log in virtual time, and only with `--trace`.
+    if !matches!(command_line.command, commands::Command::Simulate(_)) {
+        logging::install_subscriber(&command_line.logging)?;
+    }
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
     command_line.command.run()
 }

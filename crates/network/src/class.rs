@@ -11,10 +11,14 @@ const MIB: usize = 1 << 20;
 /// In descending order of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[ssz(enum_behaviour = "tag")]
-pub(crate) enum TrafficClass {
+pub enum TrafficClass {
+    /// Probes, statuses, proposals and announcements.
     Control,
+    /// Votes, proofs and certificates.
     Consensus,
+    /// Payment batches and unfinalized blocks.
     Payments,
+    /// Finalized history and snapshots.
     Sync,
 }
 
@@ -29,9 +33,10 @@ pub(crate) struct ClassLimits {
 }
 
 impl TrafficClass {
-    pub const ALL: [Self; CONNECTIONS_PER_PEER] =
+    pub(crate) const ALL: [Self; CONNECTIONS_PER_PEER] =
         [Self::Control, Self::Consensus, Self::Payments, Self::Sync];
 
+    /// The class that carries `topic`.
     pub fn from_topic(topic: Topic) -> Self {
         match topic {
             Topic::Control | Topic::PieceControl => Self::Control,
@@ -41,7 +46,7 @@ impl TrafficClass {
         }
     }
 
-    pub fn get_limits(self) -> ClassLimits {
+    pub(crate) fn get_limits(self) -> ClassLimits {
         let (send_queue_mib, peer_quota_mib, total_quota_mib) = match self {
             Self::Control => (8, 2, 64),
             Self::Consensus => (64, 16, 256),

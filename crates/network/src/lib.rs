@@ -24,9 +24,9 @@ mod statistics;
 mod tls;
 mod writer;
 
-pub use class::CONNECTIONS_PER_PEER;
+pub use class::{CONNECTIONS_PER_PEER, TrafficClass};
 pub use error::{ServiceError, SetupError};
-pub use fault::{LinkFault, NetworkFaults};
+pub use fault::{LinkFault, NetworkFaults, sample_delay_ms};
 pub use handle::{Network, NetworkService, NetworkSetup};
 pub use inbox::{ControlEvent, Delivery, Inboxes};
 pub use statistics::NetworkStatistics;

@@ -1,1 +1,27 @@
-//! The `simulator` crate of slotfin.
+//! A seeded, deterministic simulator of a whole network in virtual time.
+//!
+//! It drives the real replica, chain, pool and storage code. Links, threads, disks and signatures
+//! are models. Scenarios, history checks and the report are those of `slotfin-testkit`. Read
+//! [`simulate_scenario`] first.
+
+mod clients;
+mod cluster;
+mod context;
+mod event_queue;
+mod faults;
+mod host;
+mod network;
+mod observer;
+mod options;
+mod process;
+mod random;
+mod report;
+mod seeds;
+mod signatures;
+mod simulation;
+
+pub use options::{Options, Overrides};
+pub use random::draw_scenario;
+pub use report::{SimulationReport, SlotUsage, Traffic};
+pub use seeds::{SeedOutcome, Verdict, simulate_seed};
+pub use simulation::simulate_scenario;

@@ -6,6 +6,7 @@ mod devnet;
 mod load;
 mod node;
 mod scenario;
+mod simulate;
 mod verify_data;
 mod watermarks;
 
@@ -18,6 +19,8 @@ pub enum Command {
     Devnet(devnet::Args),
     /// Run one node
     Node(node::Args),
+    /// Run a scenario file, or random scenarios, in virtual time
+    Simulate(simulate::Args),
     /// Run a scenario file with faults on real processes
     Scenario(scenario::Args),
     /// Send a scenario's traffic to running nodes, and record their answers
@@ -36,6 +39,7 @@ impl Command {
         match self {
             Self::Devnet(args) => devnet::run(args),
             Self::Node(args) => node::run(args),
+            Self::Simulate(args) => simulate::run(args),
             Self::Scenario(args) => scenario::run(args),
             Self::Load(args) => load::run(args),
             Self::Check(args) => check::run(args),

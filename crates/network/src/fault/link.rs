@@ -73,7 +73,7 @@ impl Link {
 /// A lost segment costs a round trip if later segments reveal the loss, and a retransmission
 /// timeout if it is the last. Each further loss of it costs a doubled timeout. The congestion
 /// window is not modelled.
-fn sample_delay_ms(fault: &LinkFault, byte_count: usize, random: &mut impl Rng) -> u64 {
+pub fn sample_delay_ms(fault: &LinkFault, byte_count: usize, random: &mut impl Rng) -> u64 {
     let delay_ms = fault.delay_ms.min(MAX_DELAY_MS);
     let jitter_ms = random.random_range(0..=fault.jitter_ms.min(MAX_DELAY_MS));
     let round_trip_ms = 2 * delay_ms;

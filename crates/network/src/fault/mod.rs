@@ -5,6 +5,7 @@ mod link;
 mod upload_cap;
 
 pub(crate) use delay_line::DelayLine;
+pub use link::sample_delay_ms;
 pub(crate) use link::{Link, TRANSPORT_HANDSHAKE_FLIGHTS};
 pub(crate) use upload_cap::UploadCap;
 

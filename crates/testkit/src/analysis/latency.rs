@@ -12,6 +12,7 @@ use super::History;
 use crate::{
     check::PaymentResult,
     history::{BlockSample, PaymentKind, PaymentState, Submission, SubmissionOutcome},
+    records::RunDescription,
     report::{Histogram, PaymentCounts, Percentiles},
     timeline::Timeline,
 };
@@ -135,9 +136,29 @@ fn count_payment(counts: &mut PaymentCounts, state: PaymentState, is_acknowledge
     }
 }
 
+/// The payment counts and the finality latency of a run in which nodes reported `blocks`.
+pub fn measure_finality(
+    run: &RunDescription,
+    timeline: &Timeline,
+    blocks: &[BlockSample],
+    results: &[PaymentResult],
+) -> (PaymentCounts, Percentiles) {
+    let measures = measure_results(run, &index_reports(blocks, timeline), results);
+    (measures.counts, measures.finality)
+}
+
 pub(super) fn measure_payments(history: &History, results: &[PaymentResult]) -> PaymentMeasures {
-    let run = &history.run;
     let reports = index_reports(&history.observations.blocks, &history.timeline);
+    let mut measures = measure_results(&history.run, &reports, results);
+    measures.clients.cross_check = measure_real_clients(history, &reports);
+    measures
+}
+
+fn measure_results(
+    run: &RunDescription,
+    reports: &BTreeMap<Height, BlockReports>,
+    results: &[PaymentResult],
+) -> PaymentMeasures {
     let duration_ms = run.scenario.get_duration_ms();
     let period_ms = duration_ms.div_ceil(MAX_PERIODS).next_multiple_of(SLOT_MS);
     let mut periods = vec![Period::default(); duration_ms.div_ceil(period_ms) as usize];
@@ -176,7 +197,7 @@ pub(super) fn measure_payments(history: &History, results: &[PaymentResult]) -> 
         send_delay_ms: send_delays.compute_percentiles(),
         refused_above_capacity: counts.offered - finality.get_count(),
         invalid_payments: results.len() as u64 - counts.offered,
-        cross_check: measure_real_clients(history, &reports),
+        cross_check: CrossCheck::default(),
     };
     PaymentMeasures { counts, finality: finality.compute_percentiles(), clients, periods }
 }

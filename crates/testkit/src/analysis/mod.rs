@@ -29,6 +29,7 @@ use crate::{
     timeline::Timeline,
 };
 pub use audit::AuditLogs;
+pub use latency::measure_finality;
 
 const JSON_REPORT_FILE: &str = "report.json";
 const HTML_REPORT_FILE: &str = "report.html";

@@ -15,8 +15,10 @@ const MAX_BACKOFF_MS: u64 = 4_000;
 
 /// How one request ended for one payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum AttemptResult {
+pub enum AttemptResult {
+    /// The node accepted the payment.
     Acknowledged,
+    /// The node answered with this error.
     Refused(ErrorCode),
     /// The request was not sent.
     NoConnection,
@@ -37,10 +39,13 @@ impl AttemptResult {
 
 /// A payment that no node has acknowledged to this client yet.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Attempt {
-    pub(super) payment: Payment,
-    pub(super) submission: Submission,
-    pub(super) failure_count: u32,
+pub struct Attempt {
+    /// The payment.
+    pub payment: Payment,
+    /// The record of the attempts so far.
+    pub submission: Submission,
+    /// The number of failed attempts.
+    pub failure_count: u32,
 }
 
 impl Attempt {
@@ -49,7 +54,7 @@ impl Attempt {
     }
 
     /// Returns the time of the next attempt, or `None` if the submission is complete.
-    pub(super) fn handle_result(
+    pub fn handle_result(
         &mut self,
         result: AttemptResult,
         now_ms: UnixMs,

@@ -18,16 +18,19 @@ use rand::seq::IndexedRandom as _;
 use slotfin_crypto::WalletKey;
 use slotfin_types::{NodeIndex, SLOT_MS, UnixMs, api::AccountResponse};
 
+pub use crate::records::RunDescription;
 use crate::{
     analysis::remove_reports,
     fleet::Fleet,
-    records::{FORMAT_VERSION, RECORDS_DIRECTORY, Recorder, RunDescription},
+    records::{FORMAT_VERSION, RECORDS_DIRECTORY, Recorder},
     runtime::{read_clock_ms, run_until_signal, sleep_until},
     scenario::Scenario,
 };
+pub use attempt::{Attempt, AttemptResult};
 pub(crate) use diagnostics::SlotsResponse;
 pub(crate) use nodes::{NodeSet, REQUEST_TIMEOUT};
 use streams::EventFollower;
+pub use workload::Workload;
 
 /// The stated capacity. Where the offered rate is higher, refusals are reported apart instead of
 /// counting as infinite latency.

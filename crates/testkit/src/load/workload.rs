@@ -25,7 +25,8 @@ const MAX_CACHED_KEYS: u64 = 1 << 17;
 /// A payment with its schedule and its first entry node.
 pub(super) type ScheduledPayment = (Payment, Submission);
 
-pub(super) struct Workload {
+/// The generator of a run's payments.
+pub struct Workload {
     run: RunDescription,
     sender_ranks: Zipf<f64>,
     recipient_ranks: Zipf<f64>,
@@ -49,7 +50,8 @@ fn draw_rank(ranks: &Zipf<f64>, rng: &mut ChaCha8Rng) -> u64 {
 }
 
 impl Workload {
-    pub(super) fn new(run: &RunDescription) -> anyhow::Result<Self> {
+    /// The workload of `run`.
+    pub fn new(run: &RunDescription) -> anyhow::Result<Self> {
         let (network, traffic) = (&run.scenario.network, &run.scenario.traffic);
         let untouched_count = MAX_UNTOUCHED_WALLETS.min(network.wallets / 10);
         let double_spender_count =
@@ -81,7 +83,7 @@ impl Workload {
 
     /// The payments of `span_ms`, which is relative to time 0. The seed and the span determine
     /// them, so any thread may generate any span.
-    pub(super) fn generate_payments(&self, span_ms: Range<u64>) -> Vec<ScheduledPayment> {
+    pub fn generate_payments(&self, span_ms: Range<u64>) -> Vec<ScheduledPayment> {
         let scenario = &self.run.scenario;
         let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
         rng.set_stream(!span_ms.start);

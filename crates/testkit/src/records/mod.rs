@@ -121,7 +121,7 @@ pub(crate) struct LongestJob {
 
 /// The contents of `run.json`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct RunDescription {
+pub struct RunDescription {
     pub(crate) format_version: u32,
     pub(crate) scenario: Scenario,
     pub(crate) overrides: Vec<String>,
@@ -142,6 +142,17 @@ pub(crate) struct RunDescription {
 }
 
 impl RunDescription {
+    /// A run of `scenario` on the chain of `spec`, whose time 0 is `start_ms`.
+    pub fn new(
+        scenario: Scenario,
+        spec: &slotfin_types::ChainSpec,
+        start_ms: UnixMs,
+        capacity_tps: u32,
+    ) -> Self {
+        let (chain_id, genesis_time_ms) = (spec.chain_id, spec.genesis.genesis_time_ms);
+        Self { scenario, capacity_tps, chain_id, genesis_time_ms, start_ms, ..Self::default() }
+    }
+
     pub(crate) fn write_file(&self, records_directory: &Path) -> anyhow::Result<()> {
         write_json(&records_directory.join(RUN_FILE), self)
     }

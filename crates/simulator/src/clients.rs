@@ -1,0 +1,180 @@
+//! The wallets and merchants: they submit the scenario's workload with the load generator's retry
+//! policy, and query statuses and balances. Their requests take no time.
+
+use rand::{Rng as _, SeedableRng as _, seq::IndexedRandom as _};
+use rand_chacha::ChaCha8Rng;
+use slotfin_chain::{ChainView, PaymentStatus};
+use slotfin_testkit::{
+    check::{PaymentChecker, PaymentResult, Violation},
+    history::{BalanceSample, ChainPayment, PaymentAnswer, PaymentState, Submission},
+    load::{Attempt, AttemptResult, RunDescription, Workload},
+};
+use slotfin_types::{AccountKey, Height, NodeIndex, Outcome, PaymentId, SLOT_MS, UnixMs};
+
+use crate::{
+    cluster::Cluster,
+    context::Context,
+    event_queue::EventQueue,
+    host::{Host, create_block_sample},
+};
+
+pub(crate) struct Clients<'a> {
+    context: &'a Context,
+    pub run: RunDescription,
+    start_ms: UnixMs,
+    workload: Workload,
+    rng: ChaCha8Rng,
+    attempts: EventQueue<Attempt>,
+    submissions: Vec<Submission>,
+    answers: Vec<PaymentAnswer>,
+    balances: Vec<BalanceSample>,
+}
+
+/// `None` if the node lacks the history to answer.
+fn query_status(node: NodeIndex, view: &ChainView, id: PaymentId) -> Option<PaymentAnswer> {
+    let mut answer =
+        PaymentAnswer { id, node, node_height: view.get_tip().height, ..Default::default() };
+    match view.find_payment(&id).ok()? {
+        PaymentStatus::Included(location) => {
+            answer.state = match location.outcome {
+                Outcome::Paid => PaymentState::Finalized,
+                Outcome::InsufficientFunds => PaymentState::Declined,
+            };
+            answer.height = location.height;
+            answer.root_prefix = *location.block_root.0.first_chunk()?;
+        }
+        PaymentStatus::Expired => answer.state = PaymentState::Expired,
+        PaymentStatus::InUnfinalizedBlock | PaymentStatus::Undecided => {}
+    }
+    Some(answer)
+}
+
+impl<'a> Clients<'a> {
+    /// `start_ms` is time 0 of the scenario.
+    pub fn new(context: &'a Context, start_ms: UnixMs) -> anyhow::Result<Self> {
+        let run = context.describe_run(start_ms);
+        Ok(Self {
+            context,
+            workload: Workload::new(&run)?,
+            rng: ChaCha8Rng::seed_from_u64(!context.scenario.seed),
+            start_ms,
+            run,
+            attempts: EventQueue::default(),
+            submissions: Vec::new(),
+            answers: Vec::new(),
+            balances: Vec::new(),
+        })
+    }
+
+    /// Schedules the payments of the slot that starts at `now`.
+    pub fn schedule_slot(&mut self, now: UnixMs) {
+        let elapsed_ms = now - self.start_ms;
+        for (payment, submission) in
+            self.workload.generate_payments(elapsed_ms..elapsed_ms + SLOT_MS)
+        {
+            let payment = crate::signatures::replace_payment_signature(payment, submission.kind);
+            let attempt = Attempt { payment, submission, ..Attempt::default() };
+            self.attempts.push_event(submission.scheduled_ms, attempt);
+        }
+    }
+
+    pub fn get_next_time(&self) -> Option<UnixMs> {
+        self.attempts.get_next_time()
+    }
+
+    pub fn submit_due_payments(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        let node_count = cluster.hosts.len() as u32;
+        while let Some((now, attempts)) = self.attempts.pop_due_events(cluster.now) {
+            for mut attempt in attempts {
+                let node = attempt.submission.entry_node;
+                let result =
+                    match cluster.hosts[node.to_usize()].submit_payment(now, attempt.payment) {
+                        None => AttemptResult::NoConnection,
+                        Some(Err(refusal)) => AttemptResult::Refused(serde_json::from_value(
+                            refusal.get_code().into(),
+                        )?),
+                        Some(Ok(_)) => {
+                            cluster.wake_host(node);
+                            AttemptResult::Acknowledged
+                        }
+                    };
+                if let Some(retry_ms) = attempt.handle_result(result, now, &self.run) {
+                    let offset = self.rng.random_range(1..node_count.max(2));
+                    attempt.submission.entry_node = NodeIndex((node.0 + offset) % node_count);
+                    self.attempts.push_event(retry_ms, attempt);
+                } else {
+                    self.submissions.push(attempt.submission);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks a random node for a recent payment, an earlier one and a balance.
+    pub fn send_random_queries(&mut self, hosts: &[Host]) {
+        let recent = &self.submissions[self.submissions.len() * 15 / 16..];
+        let choices = [recent, &self.submissions].map(|list| list.choose(&mut self.rng).copied());
+        for submission in choices.into_iter().flatten() {
+            self.query_payment(hosts, submission.id);
+        }
+        if let Some(account) = self.context.wallets.choose(&mut self.rng) {
+            self.query_balance(hosts, *account);
+        }
+    }
+
+    fn choose_ready_node<'h>(&mut self, hosts: &'h [Host]) -> Option<(NodeIndex, &'h ChainView)> {
+        let host = hosts.choose(&mut self.rng)?;
+        Some((host.node, &host.get_ready_process()?.view))
+    }
+
+    fn query_payment(&mut self, hosts: &[Host], id: PaymentId) {
+        let answer =
+            self.choose_ready_node(hosts).and_then(|(node, view)| query_status(node, view, id));
+        self.answers.extend(answer);
+    }
+
+    fn query_balance(&mut self, hosts: &[Host], account: AccountKey) {
+        if let Some((node, view)) = self.choose_ready_node(hosts)
+            && let Ok((balance, height)) = view.get_balance(&account)
+        {
+            self.balances.push(BalanceSample { account, node, height, balance });
+        }
+    }
+
+    /// Queries every payment and every balance once more, and compares all answers with a replay
+    /// of the finalized chain.
+    pub fn check_payments(&mut self, hosts: &[Host]) -> (Vec<PaymentResult>, Vec<Violation>) {
+        let (context, submissions) = (self.context, std::mem::take(&mut self.submissions));
+        submissions.iter().for_each(|submission| self.query_payment(hosts, submission.id));
+        context.wallets.iter().for_each(|account| self.query_balance(hosts, *account));
+        let get_opening_balance = |account: &AccountKey| context.get_opening_balance(account);
+        let balances = std::mem::take(&mut self.balances);
+        let mut checker =
+            PaymentChecker::new(context.spec.chain_id, submissions, balances, &get_opening_balance);
+        replay_chain(hosts, &mut checker);
+        self.answers.iter().for_each(|answer| checker.check_answer(answer));
+        checker.finish()
+    }
+}
+
+/// Passes each finalized block to `checker`, from the first node that holds it.
+fn replay_chain(hosts: &[Host], checker: &mut PaymentChecker) {
+    let read_block = |height| {
+        hosts.iter().find_map(|host| {
+            Some((host.node, host.get_running_process()?.view.read_block(Height(height)).ok()?))
+        })
+    };
+    for (node, finalized) in (1..).map_while(read_block) {
+        let block = &finalized.block;
+        let entries = block.payments.iter().zip(&block.outcomes).zip(finalized.payment_ids.iter());
+        let payments = entries.map(|((payment, outcome), id)| ChainPayment {
+            id: *id,
+            sender: payment.sender,
+            recipient: payment.recipient,
+            amount: payment.amount,
+            reference: payment.reference,
+            is_paid: *outcome == Outcome::Paid,
+        });
+        checker.add_block(&create_block_sample(node, 0, &block.header), &Vec::from_iter(payments));
+    }
+}

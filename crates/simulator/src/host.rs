@@ -1,0 +1,165 @@
+//! A node's machine: its disk and clock, and the process that faults start, pause and kill.
+
+use std::sync::Arc;
+
+use rand::{Rng as _, SeedableRng as _};
+use rand_chacha::ChaCha8Rng;
+use slotfin_ledger::{Admission, Refusal};
+use slotfin_replica::SyncState;
+use slotfin_storage::MemoryDisk;
+use slotfin_testkit::{
+    conditions::{Conditions, NodeConditions},
+    history::BlockSample,
+};
+use slotfin_types::{BlockHeader, Height, NodeIndex, Payment, SLOT_MS, UnixMs};
+
+use crate::{
+    context::{Context, GENESIS_TIME_MS},
+    network::TransportEvent,
+    process::{Effects, Process, ProcessTime},
+};
+
+pub(crate) struct Host {
+    context: Arc<Context>,
+    pub node: NodeIndex,
+    rng: ChaCha8Rng,
+    pub disk: MemoryDisk,
+    process: Option<Box<Process>>,
+    conditions: NodeConditions,
+    /// When `conditions` were last set.
+    conditions_time_ms: UnixMs,
+    paused_duration_ms: u64,
+    /// Events that the process has not read. During a pause, they are its backlog.
+    pub inbox: Vec<TransportEvent>,
+    pub effects: Effects,
+    /// The finalized height after the previous step.
+    finalized_height: Height,
+    /// The blocks that were finalized since the observer's last sample.
+    pub new_blocks: Vec<BlockSample>,
+    /// Why the process exited by itself, which no injected fault justifies. It is not restarted.
+    pub exit_error: Option<anyhow::Error>,
+}
+
+pub(crate) fn create_block_sample(
+    node: NodeIndex,
+    time_ms: UnixMs,
+    header: &BlockHeader,
+) -> BlockSample {
+    let BlockHeader { height, slot, parent_root, .. } = *header;
+    BlockSample { node, time_ms, height, slot, root: header.compute_root(), parent_root }
+}
+
+impl Host {
+    /// A machine with an empty disk. Its first step starts the process.
+    pub fn new(context: Arc<Context>, node: NodeIndex, seed: u64) -> Self {
+        Self {
+            context,
+            node,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            disk: MemoryDisk::default(),
+            process: None,
+            conditions: Conditions::new(&[], GENESIS_TIME_MS).get_node(node),
+            conditions_time_ms: GENESIS_TIME_MS,
+            paused_duration_ms: 0,
+            inbox: Vec::new(),
+            effects: Effects::default(),
+            finalized_height: Height(0),
+            new_blocks: Vec::new(),
+            exit_error: None,
+        }
+    }
+
+    pub fn read_clock(&self, now: UnixMs) -> UnixMs {
+        now.saturating_add_signed(self.conditions.clock_skew_ms)
+    }
+
+    /// The process, if it would answer a status request.
+    pub fn get_running_process(&self) -> Option<&Process> {
+        self.process.as_deref().filter(|_| !self.conditions.is_paused)
+    }
+
+    /// The process, if it would answer a data request.
+    pub fn get_ready_process(&self) -> Option<&Process> {
+        self.get_running_process()
+            .filter(|process| process.replica.get_status().sync_state == SyncState::Ready)
+    }
+
+    pub fn set_conditions(&mut self, now: UnixMs, conditions: NodeConditions) {
+        if self.conditions.is_paused {
+            self.paused_duration_ms += now - self.conditions_time_ms;
+        }
+        (self.conditions, self.conditions_time_ms) = (conditions, now);
+        if conditions.is_down {
+            self.lose_power();
+        }
+    }
+
+    /// Kills the process, and drops a random part of its unsynced writes.
+    pub fn lose_power(&mut self) {
+        self.inbox.clear();
+        if let Some(process) = self.process.take() {
+            process.lose_power(&self.disk);
+        }
+    }
+
+    /// Submits `payment`; `None` if the node is not ready. The host needs a step afterwards.
+    pub fn submit_payment(
+        &mut self,
+        now: UnixMs,
+        payment: Payment,
+    ) -> Option<Result<Admission, Refusal>> {
+        self.get_ready_process()?;
+        let clock_ms = self.read_clock(now);
+        let result = self.process.as_mut()?.submit_payment(clock_ms, payment);
+        self.exit_on_error(result)
+    }
+
+    /// Runs everything that is due at `now`, and returns when the next step is due.
+    pub fn run_step(&mut self, now: UnixMs) -> Option<UnixMs> {
+        if self.conditions.is_down || self.exit_error.is_some() {
+            self.inbox.clear();
+            return None;
+        }
+        if self.conditions.is_paused {
+            return None;
+        }
+        let elapsed_ms = now - GENESIS_TIME_MS;
+        let (slot, ms) = (elapsed_ms / SLOT_MS, elapsed_ms % SLOT_MS);
+        let _span = tracing::error_span!("at", slot, ms, node = self.node.0).entered();
+        let uptime_ms = elapsed_ms - self.paused_duration_ms;
+        let result = self.run_process(ProcessTime { clock_ms: self.read_clock(now), uptime_ms });
+        self.record_new_blocks(now);
+        self.exit_on_error(result).map(|wakeup_ms| now + (wakeup_ms - uptime_ms))
+    }
+
+    /// Blocks that the node skipped by snapshot sync are left out.
+    fn record_new_blocks(&mut self, now: UnixMs) {
+        let Some(process) = &self.process else { return };
+        let height = process.replica.get_status().finalized_header.height;
+        let heights = std::mem::replace(&mut self.finalized_height, height).0 + 1..=height.0;
+        let headers = heights.filter_map(|height| process.view.read_header(Height(height)).ok());
+        self.new_blocks.extend(headers.map(|header| create_block_sample(self.node, now, &header)));
+    }
+
+    fn run_process(&mut self, time: ProcessTime) -> anyhow::Result<u64> {
+        let process = match &mut self.process {
+            Some(process) => process,
+            None => {
+                let (context, seed) = (self.context.clone(), self.rng.random());
+                let process =
+                    Process::start(context, self.node, &self.disk, seed, time, self.conditions)?;
+                self.process.insert(Box::new(process))
+            }
+        };
+        process.run_step(time, self.conditions, self.inbox.drain(..), &mut self.effects)?;
+        Ok(process.get_next_wakeup())
+    }
+
+    fn exit_on_error<T>(&mut self, result: anyhow::Result<T>) -> Option<T> {
+        let record_error = |error| {
+            tracing::error!("the process exits: {error:#}");
+            (self.process, self.exit_error) = (None, Some(error));
+        };
+        result.map_err(record_error).ok()
+    }
+}

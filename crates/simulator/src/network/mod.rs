@@ -1,0 +1,159 @@
+//! The model of the transport: ordered streams for each peer and traffic class, behind an upload
+//! cap. As with TCP, loss and short partitions delay packets, and a disconnection drops them.
+
+mod sessions;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rand::SeedableRng as _;
+use rand_chacha::ChaCha8Rng;
+use slotfin_network::{CONNECTIONS_PER_PEER, LinkFault, TrafficClass, sample_delay_ms};
+use slotfin_testkit::{conditions::Conditions, scenario::Impairment};
+use slotfin_types::{NodeIndex, Outgoing, Packet, UnixMs};
+
+use crate::{context::Context, event_queue::EventQueue, report::TrafficCounters};
+use sessions::Sessions;
+
+/// The one-way delay inside a site. It also makes the nodes independent within a millisecond.
+const MIN_DELAY_MS: u64 = 1;
+/// The frame header and one TLS record's overhead.
+const FRAME_OVERHEAD_BYTES: u64 = 43;
+/// Stands for the bound on send queues: a packet that would wait longer is dropped.
+const MAX_QUEUE_DELAY_MS: u64 = 10_000;
+const NS_PER_MS: u64 = 1_000_000;
+
+/// What the transport reports to a node.
+pub(crate) enum TransportEvent {
+    Packet(NodeIndex, Arc<Packet>),
+    Connected(NodeIndex),
+    Disconnected(NodeIndex),
+}
+
+struct Transmission {
+    sender: NodeIndex,
+    receiver: NodeIndex,
+    packet: Arc<Packet>,
+}
+
+pub(crate) struct Network {
+    context: Arc<Context>,
+    rng: ChaCha8Rng,
+    sessions: Sessions,
+    in_transit: EventQueue<Transmission>,
+    /// Sent into a partition on a connection that has not timed out yet.
+    blocked: Vec<Transmission>,
+    /// For each node and class, when its bytes and those of the higher classes will have left.
+    upload_ends_ns: Vec<[u64; CONNECTIONS_PER_PEER]>,
+    /// The last arrival on each stream that has an injected delay, which keeps it in order.
+    stream_ends_ms: BTreeMap<(NodeIndex, NodeIndex, usize), UnixMs>,
+    pub sent_traffic: Vec<TrafficCounters>,
+}
+
+impl Network {
+    pub fn new(context: Arc<Context>, seed: u64) -> Self {
+        let node_count = context.scenario.network.nodes;
+        Self {
+            sessions: Sessions::new(context.clone(), !seed),
+            context,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            in_transit: EventQueue::default(),
+            blocked: Vec::new(),
+            upload_ends_ns: vec![Default::default(); node_count],
+            stream_ends_ms: BTreeMap::new(),
+            sent_traffic: vec![TrafficCounters::default(); node_count],
+        }
+    }
+
+    pub fn get_next_time(&self) -> Option<UnixMs> {
+        self.in_transit.get_next_time().into_iter().chain(self.sessions.get_next_time()).min()
+    }
+
+    /// Starts the timeouts and reconnections that follow from new `conditions`.
+    pub fn apply_conditions(&mut self, now: UnixMs, conditions: &Conditions) {
+        self.sessions.apply_conditions(now, conditions);
+        for transmission in std::mem::take(&mut self.blocked) {
+            self.transmit_packet(now, conditions, transmission);
+        }
+    }
+
+    /// The recipients share the upload, so all copies leave when the last one does.
+    pub fn send_packet(
+        &mut self,
+        now: UnixMs,
+        conditions: &Conditions,
+        sender: NodeIndex,
+        Outgoing { mut recipients, packet }: Outgoing,
+    ) {
+        assert!(!recipients.contains(&sender), "node {sender} sends {:?} to itself", packet.topic);
+        assert!(packet.body.len() <= Packet::MAX_BODY_BYTES, "oversized {:?}", packet.topic);
+        recipients.retain(|receiver| self.sessions.is_open(sender, *receiver));
+        let class = TrafficClass::from_topic(packet.topic) as usize;
+        let upload_ends_ns = &mut self.upload_ends_ns[sender.to_usize()];
+        let start_ms = now.max(upload_ends_ns[class] / NS_PER_MS);
+        let sender_clock =
+            start_ms.saturating_add_signed(conditions.get_node(sender).clock_skew_ms);
+        let is_stale = packet.is_stale(self.context.spec.clock.get_slot(sender_clock));
+        if recipients.is_empty() || is_stale || start_ms > now + MAX_QUEUE_DELAY_MS {
+            return;
+        }
+        let packet_bytes = self.context.scale_wire_bytes(&packet) + FRAME_OVERHEAD_BYTES;
+        let byte_count = packet_bytes * recipients.len() as u64;
+        let duration_ns = byte_count * 8_000 / self.context.scenario.network.node_mbit_s;
+        for end_ns in &mut upload_ends_ns[class..] {
+            *end_ns = (*end_ns).max(now * NS_PER_MS) + duration_ns;
+        }
+        let departure_ms = upload_ends_ns[class] / NS_PER_MS;
+        let traffic = &mut self.sent_traffic[sender.to_usize()];
+        traffic.record_packets(departure_ms, packet.topic, recipients.len() as u64, byte_count);
+        let packet = Arc::new(packet);
+        for receiver in recipients {
+            let transmission = Transmission { sender, receiver, packet: packet.clone() };
+            self.transmit_packet(departure_ms, conditions, transmission);
+        }
+    }
+
+    fn transmit_packet(
+        &mut self,
+        now: UnixMs,
+        conditions: &Conditions,
+        transmission: Transmission,
+    ) {
+        let Transmission { sender, receiver, .. } = transmission;
+        let settings = &self.context.scenario.network;
+        let link = conditions.get_link(settings, sender, receiver);
+        if link.is_blocked {
+            return self.blocked.push(transmission);
+        }
+        let Impairment { delay_ms, jitter_ms, loss_percent } = link.impairment;
+        let class = TrafficClass::from_topic(transmission.packet.topic);
+        let stream = (sender, receiver, class as usize);
+        let mut arrival_ms = (now + MIN_DELAY_MS + delay_ms)
+            .max(self.stream_ends_ms.get(&stream).copied().unwrap_or(0));
+        if link != Conditions::new(&[], now).get_link(settings, sender, receiver) {
+            let fault = LinkFault { delay_ms, jitter_ms, loss_percent, ..LinkFault::default() };
+            let byte_count = self.context.scale_wire_bytes(&transmission.packet) as usize;
+            let transit_ms = MIN_DELAY_MS + sample_delay_ms(&fault, byte_count, &mut self.rng);
+            arrival_ms = arrival_ms.max(now + transit_ms);
+            self.stream_ends_ms.insert(stream, arrival_ms);
+        }
+        self.in_transit.push_event(arrival_ms, transmission);
+    }
+
+    /// Passes each event that is due at `now` to `deliver_event`, with the node that it is for.
+    pub fn deliver_due_events(
+        &mut self,
+        now: UnixMs,
+        mut deliver_event: impl FnMut(NodeIndex, TransportEvent),
+    ) {
+        if self.sessions.run_due_transitions(now, &mut deliver_event) {
+            self.blocked.retain(|item| self.sessions.is_open(item.sender, item.receiver));
+        }
+        while let Some((_, transmissions)) = self.in_transit.pop_due_events(now) {
+            for Transmission { sender, receiver, packet } in transmissions {
+                if self.sessions.is_open(sender, receiver) {
+                    deliver_event(receiver, TransportEvent::Packet(sender, packet));
+                }
+            }
+        }
+    }
+}

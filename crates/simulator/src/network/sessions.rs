@@ -1,0 +1,145 @@
+//! When two nodes are connected. A session follows the state of its link with the delays of the
+//! real transport: a stall timeout before it closes, a back-off and a handshake before it opens.
+
+use std::{ops::Range, sync::Arc};
+
+use rand::{Rng as _, SeedableRng as _};
+use rand_chacha::ChaCha8Rng;
+use slotfin_testkit::conditions::Conditions;
+use slotfin_types::{NodeIndex, UnixMs};
+
+use super::{MIN_DELAY_MS, TransportEvent};
+use crate::{context::Context, event_queue::EventQueue};
+
+const STALL_TIMEOUT_MS: Range<u64> = 2_000..6_000;
+const RECONNECT_BACKOFF_MS: Range<u64> = 0..1_000;
+const HANDSHAKE_ROUND_TRIPS: u64 = 4;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum SessionState {
+    #[default]
+    Closed,
+    Open,
+    /// One side's process ended, and the other side has not noticed yet.
+    HalfOpen,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Session {
+    state: SessionState,
+    /// Both processes run, and packets pass in both directions.
+    is_usable: bool,
+    /// Counts the changes of conditions. A transition scheduled before the last one is void.
+    version: u16,
+}
+
+struct Transition {
+    nodes: [NodeIndex; 2],
+    version: u16,
+}
+
+pub(super) struct Sessions {
+    context: Arc<Context>,
+    rng: ChaCha8Rng,
+    /// The lower triangle of the node matrix.
+    sessions: Vec<Session>,
+    transitions: EventQueue<Transition>,
+}
+
+fn compute_pair_index(left: NodeIndex, right: NodeIndex) -> usize {
+    let (low, high) = (left.min(right).to_usize(), left.max(right).to_usize());
+    high * (high + 1) / 2 + low
+}
+
+impl Sessions {
+    pub fn new(context: Arc<Context>, seed: u64) -> Self {
+        let node_count = context.scenario.network.nodes;
+        Self {
+            context,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            sessions: vec![Session::default(); node_count * (node_count + 1) / 2],
+            transitions: EventQueue::default(),
+        }
+    }
+
+    pub fn is_open(&self, left: NodeIndex, right: NodeIndex) -> bool {
+        let session = self.sessions.get(compute_pair_index(left, right));
+        session.is_some_and(|session| session.state == SessionState::Open)
+    }
+
+    pub fn get_next_time(&self) -> Option<UnixMs> {
+        self.transitions.get_next_time()
+    }
+
+    pub fn apply_conditions(&mut self, now: UnixMs, conditions: &Conditions) {
+        let nodes = self.context.spec.membership.iter_nodes();
+        let states: Vec<_> = nodes.map(|node| (node, conditions.get_node(node))).collect();
+        for (left, left_state) in &states {
+            for (right, right_state) in &states[..left.to_usize()] {
+                let is_down = left_state.is_down || right_state.is_down;
+                let is_paused = left_state.is_paused || right_state.is_paused;
+                self.update_session(now, conditions, [*left, *right], is_down, is_paused);
+            }
+        }
+    }
+
+    fn update_session(
+        &mut self,
+        now: UnixMs,
+        conditions: &Conditions,
+        nodes @ [left, right]: [NodeIndex; 2],
+        is_down: bool,
+        is_paused: bool,
+    ) {
+        let settings = &self.context.scenario.network;
+        let links = [(left, right), (right, left)]
+            .map(|(sender, receiver)| conditions.get_link(settings, sender, receiver));
+        let is_blocked = links.iter().any(|link| link.is_blocked);
+        let is_usable = !(is_down || is_paused || is_blocked);
+        let session = &mut self.sessions[compute_pair_index(left, right)];
+        if is_down && session.state == SessionState::Open {
+            session.state = SessionState::HalfOpen;
+        }
+        if std::mem::replace(&mut session.is_usable, is_usable) == is_usable {
+            return;
+        }
+        let round_trip_ms: u64 =
+            links.iter().map(|link| MIN_DELAY_MS + link.impairment.delay_ms).sum();
+        // A killed process closes its sockets; a machine that loses power does not.
+        let delay_ms = if is_usable {
+            self.rng.random_range(RECONNECT_BACKOFF_MS) + HANDSHAKE_ROUND_TRIPS * round_trip_ms
+        } else if is_down && !is_blocked && self.rng.random() {
+            round_trip_ms / 2
+        } else {
+            self.rng.random_range(STALL_TIMEOUT_MS)
+        };
+        session.version = session.version.wrapping_add(1);
+        self.transitions.push_event(now + delay_ms, Transition { nodes, version: session.version });
+    }
+
+    /// Opens and closes the sessions that are due at `now`. Returns whether any was due.
+    pub fn run_due_transitions(
+        &mut self,
+        now: UnixMs,
+        mut deliver_event: impl FnMut(NodeIndex, TransportEvent),
+    ) -> bool {
+        let Some((_, transitions)) = self.transitions.pop_due_events(now) else { return false };
+        for Transition { nodes: [left, right], version } in transitions {
+            let session = &mut self.sessions[compute_pair_index(left, right)];
+            if session.version != version {
+                continue;
+            }
+            for (node, peer) in [(left, right), (right, left)] {
+                if session.state != SessionState::Closed {
+                    deliver_event(node, TransportEvent::Disconnected(peer));
+                }
+                if session.is_usable {
+                    deliver_event(node, TransportEvent::Connected(peer));
+                }
+            }
+            session.state =
+                if session.is_usable { SessionState::Open } else { SessionState::Closed };
+        }
+        true
+    }
+}

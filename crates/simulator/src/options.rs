@@ -1,0 +1,66 @@
+//! The settings of a simulation that a scenario file does not hold.
+
+use slotfin_replica::ProtocolConfig;
+use slotfin_testkit::scenario::{NetworkSettings, Scenario, ScenarioError};
+use slotfin_types::ProverProfile;
+
+/// How a scenario is simulated.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The protocol settings of every node.
+    pub protocol: ProtocolConfig,
+    /// The number of scenario payments that one simulated payment stands for. `None` selects the
+    /// smallest scale at which all nodes together process at most 4,000 payments a second.
+    pub payment_scale: Option<std::num::NonZeroU32>,
+    /// The cores with which a node signs and verifies, besides its prover lane.
+    pub verifier_cores: std::num::NonZeroUsize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            protocol: ProtocolConfig::default(),
+            payment_scale: None,
+            verifier_cores: const { std::num::NonZeroUsize::new(4).unwrap() },
+        }
+    }
+}
+
+impl Options {
+    pub(crate) fn get_payment_scale(&self, scenario: &Scenario) -> u32 {
+        const MAX_TOTAL_TPS: u64 = 4_000;
+        let peak_tps = scenario.load_steps.iter().map(|step| step.tps).fold(1, u32::max);
+        let total_tps = u64::from(peak_tps) * scenario.network.nodes as u64;
+        self.payment_scale.map_or(total_tps.div_ceil(MAX_TOTAL_TPS) as u32, u32::from)
+    }
+}
+
+/// Values that replace those of a scenario.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overrides {
+    /// `network.nodes`.
+    pub nodes: Option<usize>,
+    /// `network.validators`.
+    pub validators: Option<usize>,
+    /// `network.profile`.
+    pub profile: Option<ProverProfile>,
+    /// `duration_s`. Faults that would start later are removed.
+    pub duration_s: Option<f64>,
+}
+
+impl Overrides {
+    pub(crate) fn apply_to_network(&self, network: &mut NetworkSettings) {
+        network.nodes = self.nodes.unwrap_or(network.nodes);
+        network.validators = self.validators.unwrap_or(network.validators.max(network.nodes));
+        network.sites = network.sites.min(network.nodes);
+        network.profile = self.profile.unwrap_or(network.profile);
+    }
+
+    /// Replaces the values in `scenario`, and validates the result.
+    pub fn apply_to_scenario(&self, mut scenario: Scenario) -> Result<Scenario, ScenarioError> {
+        self.apply_to_network(&mut scenario.network);
+        scenario.duration_s = self.duration_s.unwrap_or(scenario.duration_s);
+        scenario.faults.retain(|fault| fault.at_s <= scenario.duration_s);
+        scenario.validate().map(|()| scenario)
+    }
+}

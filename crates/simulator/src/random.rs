@@ -1,0 +1,226 @@
+//! Draws a scenario from a seed: a fleet shape, links, a load and overlapping faults.
+//!
+//! No drawn scenario exceeds the assumption on which safety rests: lying stake and stake that
+//! recovers from disk loss stay below a third together (R7).
+
+use rand::{
+    Rng, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
+use rand_chacha::ChaCha8Rng;
+use slotfin_testkit::{
+    fleet::{Distribution, Fleet},
+    scenario::{
+        Duty, Fault, FaultKind, Impairment, LoadStep, NetworkSettings, Scenario, Selection, Target,
+        TrafficSettings,
+    },
+};
+use slotfin_types::{Misbehavior, NodeIndex, ProverProfile};
+
+use crate::Overrides;
+
+const DURATION_S: f64 = 100.0;
+/// Later faults would leave too little time to observe their effect.
+const LAST_FAULT_START_S: f64 = 60.0;
+/// Long enough for one set of nodes to recover before the next set loses its disks.
+const DISK_LOSS_INTERVAL_S: f64 = 24.0;
+
+fn choose_item<T: Clone>(rng: &mut ChaCha8Rng, items: &[T]) -> T {
+    items.choose(rng).expect("every list of choices has an item").clone()
+}
+
+/// A number of seconds below `max_s`, in whole milliseconds.
+fn draw_seconds(rng: &mut ChaCha8Rng, max_s: f64) -> f64 {
+    (rng.random_range(0.001..max_s) * 1e3).round() / 1e3
+}
+
+fn draw_network(rng: &mut ChaCha8Rng, overrides: &Overrides) -> NetworkSettings {
+    use Distribution::{Uniform, Zipf};
+    let (nodes, validators_per_node) = match rng.random_range(0..100) {
+        0..8 => (rng.random_range(1..=3), choose_item(rng, &[1, 16, 256])),
+        8..75 => (rng.random_range(4..=9), choose_item(rng, &[1, 4, 64, 256, 450])),
+        75..97 => (rng.random_range(10..=16), choose_item(rng, &[1, 16, 256])),
+        _ => (rng.random_range(17..=48), choose_item(rng, &[1, 1, 64])),
+    };
+    let mut network = NetworkSettings {
+        nodes,
+        validators: nodes * validators_per_node,
+        wallets: 256,
+        stake: choose_item(rng, &[Uniform, Uniform, Zipf(0.5), Zipf(1.1)]),
+        placement: choose_item(rng, &[Uniform, Uniform, Uniform, Zipf(0.7), Zipf(2.0)]),
+        sites: rng.random_range(1..=nodes.min(5)),
+        site_rtt_ms: choose_item(rng, &[0, 0, 20, 80, 120, 200]),
+        node_mbit_s: choose_item(rng, &[200, 1_000, 1_000, 10_000]),
+        profile: ProverProfile::Reference,
+    };
+    overrides.apply_to_network(&mut network);
+    network
+}
+
+struct FaultGenerator {
+    rng: ChaCha8Rng,
+    node_stakes: Vec<u64>,
+}
+
+impl FaultGenerator {
+    /// A maximal random set of nodes with less than a third of stake, or exactly a third if
+    /// `may_equal_third`. It may be empty.
+    fn draw_minority(&mut self, may_equal_third: bool) -> Vec<NodeIndex> {
+        let total_stake: u64 = self.node_stakes.iter().sum();
+        let mut spare_stake = (total_stake - u64::from(!may_equal_third)) / 3;
+        let mut nodes = self.list_nodes();
+        nodes.shuffle(&mut self.rng);
+        nodes.retain(|node| {
+            let remainder = spare_stake.checked_sub(self.node_stakes[node.to_usize()]);
+            spare_stake = remainder.unwrap_or(spare_stake);
+            remainder.is_some()
+        });
+        nodes
+    }
+
+    fn list_nodes(&self) -> Vec<NodeIndex> {
+        (0..self.node_stakes.len() as u32).map(NodeIndex).collect()
+    }
+
+    /// All of `nodes` or a random subset; `None` if there are none.
+    fn draw_subset(&mut self, nodes: &[NodeIndex], all_probability: f64) -> Option<Target> {
+        nodes.first()?;
+        let is_all = self.rng.random_bool(all_probability);
+        let count = if is_all { nodes.len() } else { self.rng.random_range(1..=nodes.len()) };
+        let mut subset: Vec<_> = nodes.choose_multiple(&mut self.rng, count).copied().collect();
+        subset.sort_unstable();
+        Some(Target::Nodes(subset))
+    }
+
+    fn draw_unrestricted_target(&mut self) -> Option<Target> {
+        const SHARE: f64 = 0.33;
+        let max_stake = self.node_stakes.iter().sum::<u64>() as f64 * SHARE;
+        let has_small_node = self.node_stakes.iter().any(|stake| (*stake as f64) < max_stake);
+        if !has_small_node || self.rng.random_bool(0.4) {
+            return self.draw_subset(&self.list_nodes(), 0.1);
+        }
+        let selections = [
+            Selection::Random,
+            Selection::Largest,
+            Selection::NextDuty(Duty::Proposer),
+            Selection::NextDuty(Duty::Aggregator),
+        ];
+        Some(Target::Share(choose_item(&mut self.rng, &selections), SHARE))
+    }
+
+    fn draw_disk_loss(&mut self) -> FaultKind {
+        let rollback_s = draw_seconds(&mut self.rng, 30.0);
+        choose_item(&mut self.rng, &[FaultKind::Wipe {}, FaultKind::Rollback { rollback_s }])
+    }
+
+    fn draw_kind(&mut self) -> FaultKind {
+        use Misbehavior::{Equivocate, FalseStatus, Invalid, Replay, Withhold};
+        let rng = &mut self.rng;
+        match rng.random_range(0..16) {
+            0..2 => FaultKind::Kill {},
+            2..4 => FaultKind::Pause {},
+            4..6 => self.draw_disk_loss(),
+            6..9 => FaultKind::Partition { one_way: rng.random_bool(0.3) },
+            9 => FaultKind::Delay(Impairment {
+                delay_ms: choose_item(rng, &[20, 100, 400, 1_500]),
+                jitter_ms: choose_item(rng, &[0, 50, 500]),
+                loss_percent: 0.0,
+            }),
+            10 => FaultKind::Loss(Impairment {
+                loss_percent: choose_item(rng, &[1.0, 5.0, 30.0]),
+                ..Impairment::default()
+            }),
+            11 => FaultKind::ClockSkew {
+                skew_ms: choose_item(rng, &[-1, 1])
+                    * choose_item(rng, &[100, 400, 900, 1_500, 5_000, 3_600_000]),
+            },
+            12 => FaultKind::SlowProver { slowdown: choose_item(rng, &[1.5, 3.0, 20.0]) },
+            _ => FaultKind::Byzantine {
+                behavior: choose_item(rng, &[Equivocate, Withhold, Invalid, Replay, FalseStatus]),
+            },
+        }
+    }
+
+    /// One minority after another loses its disks, which only R6 makes safe.
+    fn draw_sequential_disk_losses(&mut self) -> Vec<Fault> {
+        let faults = (0..4).filter_map(|index| {
+            let minority = self.draw_minority(false);
+            Some(Fault {
+                at_s: f64::from(index) * DISK_LOSS_INTERVAL_S + draw_seconds(&mut self.rng, 4.0),
+                duration_s: draw_seconds(&mut self.rng, 4.0),
+                target: self.draw_subset(&minority, 1.0)?,
+                kind: self.draw_disk_loss(),
+            })
+        });
+        faults.collect()
+    }
+
+    fn draw_overlapping_faults(&mut self) -> Vec<Fault> {
+        let is_within_fault_model = self.rng.random_bool(0.5);
+        let keeps_quorum = self.rng.random_bool(0.4);
+        let may_equal_third = keeps_quorum && self.rng.random_bool(0.3);
+        let minority = self.draw_minority(may_equal_third);
+        let faults = (0..self.rng.random_range(2..=8)).filter_map(|_| {
+            let kind = self.draw_kind();
+            let affects_safety = kind.is_disk_loss() || matches!(kind, FaultKind::Byzantine { .. });
+            if (is_within_fault_model && !is_in_fault_model(kind))
+                || (affects_safety && may_equal_third)
+            {
+                return None;
+            }
+            let target = if affects_safety || keeps_quorum {
+                self.draw_subset(&minority, 0.6)
+            } else {
+                self.draw_unrestricted_target()
+            }?;
+            let max_duration_s = choose_item(&mut self.rng, &[1.0, 8.0, 30.0, 70.0]);
+            Some(Fault {
+                at_s: draw_seconds(&mut self.rng, LAST_FAULT_START_S),
+                duration_s: draw_seconds(&mut self.rng, max_duration_s),
+                target,
+                kind,
+            })
+        });
+        faults.collect()
+    }
+}
+
+/// Whether the lag and recovery limits are promised under `kind`: crashes, pauses, restarts and
+/// partitions. Safety is promised under every kind.
+pub(crate) fn is_in_fault_model(kind: FaultKind) -> bool {
+    kind.is_restart() || matches!(kind, FaultKind::Pause {} | FaultKind::Partition { .. })
+}
+
+/// The scenario of `seed`. Its faults are drawn for the fleet after `overrides`.
+pub fn draw_scenario(
+    seed: u64,
+    overrides: &Overrides,
+) -> Result<Scenario, slotfin_testkit::scenario::ScenarioError> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let network = draw_network(&mut rng, overrides);
+    network.validate()?;
+    let tps = choose_item(&mut rng, &[1, 2, 5]);
+    let mut generator = FaultGenerator { rng, node_stakes: Fleet::new(&network, seed).node_stakes };
+    let mut faults = if generator.rng.random_bool(0.08) {
+        generator.draw_sequential_disk_losses()
+    } else {
+        generator.draw_overlapping_faults()
+    };
+    faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
+    overrides.apply_to_scenario(Scenario {
+        name: format!("random-{seed}"),
+        seed,
+        duration_s: DURATION_S,
+        network,
+        traffic: TrafficSettings {
+            sender_skew: 0.8,
+            entry_skew: 0.7,
+            duplicate_fraction: 0.1,
+            double_spend_fraction: 0.02,
+            invalid_fraction: 0.03,
+            ..TrafficSettings::default()
+        },
+        load_steps: vec![LoadStep { at_s: 0.0, tps }],
+        faults,
+    })
+}

@@ -1,0 +1,182 @@
+//! Checksums in place of signatures. They cost nanoseconds, and they are sound against the cores,
+//! which cannot call this module: a changed message or a claimed non-signer fails verification.
+
+use slotfin_testkit::history::PaymentKind;
+use slotfin_types::{
+    Bitfield, BlsSignature, Certificate, ChainSpec, Evidence, Hash, JobShape, NodeIndex, Payment,
+    PaymentSignature, Piece, Proof, Proposal, SignedProposal, Verified, Vote,
+};
+
+/// Part of every payment signature.
+const PAYMENT_MARKER: &[u8; 8] = b"#payment";
+
+/// The SplitMix64 finalizer.
+fn mix_bits(value: u64) -> u64 {
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+fn compute_checksum(bytes: &[u8]) -> u64 {
+    let words = bytes.as_chunks().0.iter().map(|word| u64::from(u32::from_le_bytes(*word)));
+    words.fold(1, |checksum, word| mix_bits(checksum ^ word))
+}
+
+fn pad_checksum<const N: usize>(checksum: u64) -> [u8; N] {
+    let mut bytes = [0; N];
+    bytes[..8].copy_from_slice(&checksum.to_le_bytes());
+    bytes
+}
+
+/// The signed message, reduced to a checksum.
+#[derive(Clone, Copy)]
+struct Message(u64);
+
+impl Message {
+    fn new(signing_root: Hash) -> Self {
+        Self(compute_checksum(&signing_root.0))
+    }
+
+    fn compute_signature(self, signers: impl IntoIterator<Item = usize>) -> BlsSignature {
+        let terms = signers.into_iter().map(|signer| mix_bits(self.0 ^ signer as u64));
+        BlsSignature(pad_checksum(terms.fold(0, u64::wrapping_add)))
+    }
+}
+
+fn build_raw_piece(message: Message, vote: Vote, signers: Bitfield) -> Verified<Piece> {
+    let signatures = signers.iter().map(|signer| message.compute_signature([signer])).collect();
+    Verified::assume_verified(Piece { vote, signers, evidence: Evidence::Raw(signatures) })
+}
+
+pub(crate) fn sign_votes(spec: &ChainSpec, node: NodeIndex, vote: Vote) -> Verified<Piece> {
+    let signers = spec.membership.get_validators(node).iter().map(|index| index.to_usize());
+    build_raw_piece(
+        Message::new(vote.compute_signing_root(&spec.chain_id)),
+        vote,
+        signers.collect(),
+    )
+}
+
+/// The counterpart of `Prover::prove_votes`.
+pub(crate) fn prove_votes(chain_id: &Hash, inputs: &[Verified<Piece>]) -> Option<Verified<Piece>> {
+    let vote = inputs.first()?.vote;
+    if inputs.iter().any(|input| input.vote != vote) {
+        return None;
+    }
+    let mut signers = Bitfield::default();
+    for input in inputs {
+        assert!(
+            is_entirely_valid(chain_id, input),
+            "a proving job has an invalid input for {vote:?}"
+        );
+        signers.insert_all(&input.signers);
+    }
+    let message = Message::new(vote.compute_signing_root(chain_id));
+    let evidence = Evidence::Proof(Proof {
+        depth: JobShape::from_inputs(inputs.iter().map(|input| &**input)).depth,
+        signature: message.compute_signature(signers.iter()),
+        repeats: Vec::new(),
+    });
+    Some(Verified::assume_verified(Piece { vote, signers, evidence }))
+}
+
+/// The counterpart of `Prover::verify_piece`.
+pub(crate) fn verify_piece(chain_id: &Hash, piece: Piece) -> Option<Verified<Piece>> {
+    let message = Message::new(piece.vote.compute_signing_root(chain_id));
+    match &piece.evidence {
+        Evidence::Raw(signatures) => {
+            let signers: Bitfield = (piece.signers.iter().zip(signatures))
+                .filter(|(signer, signature)| message.compute_signature([*signer]) == **signature)
+                .map(|(signer, _)| signer)
+                .collect();
+            (!signers.is_empty()).then(|| build_raw_piece(message, piece.vote, signers))
+        }
+        Evidence::Proof(proof) => {
+            let is_valid = proof.repeats.is_empty()
+                && proof.signature == message.compute_signature(piece.signers.iter());
+            is_valid.then(|| Verified::assume_verified(piece))
+        }
+    }
+}
+
+pub(crate) fn verify_certificate(chain_id: &Hash, certificate: &Certificate) -> bool {
+    certificate.pieces.iter().all(|piece| is_entirely_valid(chain_id, piece))
+}
+
+fn is_entirely_valid(chain_id: &Hash, piece: &Piece) -> bool {
+    verify_piece(chain_id, piece.clone()).is_some_and(|valid| valid.signers == piece.signers)
+}
+
+fn compute_proposal_signature(
+    chain_id: &Hash,
+    node: NodeIndex,
+    proposal: &Proposal,
+) -> BlsSignature {
+    Message::new(proposal.compute_signing_root(chain_id)).compute_signature([node.to_usize()])
+}
+
+pub(crate) fn sign_proposal(
+    chain_id: &Hash,
+    node: NodeIndex,
+    proposal: Proposal,
+) -> Verified<SignedProposal> {
+    let signature = compute_proposal_signature(chain_id, node, &proposal);
+    Verified::assume_verified(SignedProposal { proposal, signature })
+}
+
+pub(crate) fn verify_proposal(
+    chain_id: &Hash,
+    signed: SignedProposal,
+) -> Option<Verified<SignedProposal>> {
+    let proposer = signed.proposal.header.proposer;
+    (signed.signature == compute_proposal_signature(chain_id, proposer, &signed.proposal))
+        .then(|| Verified::assume_verified(signed))
+}
+
+/// Replaces the Ed25519 signature of `payment`, unless it is meant to be invalid.
+pub(crate) fn replace_payment_signature(mut payment: Payment, kind: PaymentKind) -> Payment {
+    if kind != PaymentKind::BadSignature {
+        payment.signature = compute_payment_signature(&payment);
+    }
+    payment
+}
+
+fn compute_payment_signature(payment: &Payment) -> PaymentSignature {
+    let mut bytes: [u8; 64] = pad_checksum(compute_checksum(&payment.encode_body()));
+    bytes[8..16].copy_from_slice(PAYMENT_MARKER);
+    PaymentSignature(bytes)
+}
+
+/// The number of signed payments in an encoded message of any format.
+pub(crate) fn count_payments(bytes: &[u8]) -> usize {
+    bytes.array_windows().filter(|window| *window == PAYMENT_MARKER).count()
+}
+
+pub(crate) fn verify_payments(payments: &[Payment]) -> Vec<bool> {
+    payments.iter().map(|item| item.signature == compute_payment_signature(item)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use slotfin_types::{Checkpoint, Genesis, Round};
+
+    use super::*;
+
+    #[test]
+    fn forged_pieces_fail_verification() {
+        let genesis = Genesis::without_keys(2, [0, 0, 1].map(|node| (NodeIndex(node), 1)));
+        let spec = ChainSpec::new(genesis).unwrap();
+        let source = Checkpoint::default();
+        let vote = Vote { source, target: Checkpoint { round: Round(2), ..source } };
+        let raw_votes = sign_votes(&spec, NodeIndex(0), vote);
+        let proof = prove_votes(&spec.chain_id, std::slice::from_ref(&raw_votes)).unwrap();
+        for piece in [raw_votes, proof] {
+            let [mut other_signers, mut other_vote] = [(); 2].map(|()| (*piece).clone());
+            other_signers.signers = [1, 2].into_iter().collect();
+            other_vote.vote.target.round = Round(4);
+            assert_eq!(verify_piece(&spec.chain_id, other_signers), None);
+            assert_eq!(verify_piece(&spec.chain_id, other_vote), None);
+            assert_eq!(verify_piece(&spec.chain_id, (*piece).clone()), Some(piece));
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! The course of one simulation: start-up, load and faults, a drain period, and the report.
+
+use std::sync::Arc;
+
+use anyhow::bail;
+use slotfin_testkit::{
+    analysis::measure_finality,
+    check::check_liveness,
+    report::{NodeUsage, Report, summarize_slots},
+    scenario::Scenario,
+    timeline::{MAX_RECOVERY_SLOTS, Timeline},
+};
+use slotfin_types::{SLOT_MS, UnixMs};
+
+use crate::{
+    Options, SimulationReport, clients::Clients, cluster::Cluster, context::Context,
+    faults::FaultInjector, host::Host, observer::Observer, process::Process,
+    report::TrafficCounters,
+};
+
+const SAMPLE_PERIOD_MS: u64 = 200;
+const MAX_STARTUP_SLOTS: u64 = 12;
+/// Long enough to check the recovery from a fault that ends with the load.
+const MIN_DRAIN_SLOTS: u64 = MAX_RECOVERY_SLOTS + 1;
+/// Long enough for every payment to expire.
+const MAX_DRAIN_SLOTS: u64 = 24;
+
+/// Runs `scenario` in virtual time. A broken promise is in the report; an error means that the
+/// scenario is invalid or that its network never became ready.
+pub fn simulate_scenario(
+    scenario: &Scenario,
+    options: &Options,
+) -> anyhow::Result<SimulationReport> {
+    let context = Arc::new(Context::new(scenario, options)?);
+    let mut cluster = Cluster::new(&context);
+    wait_until_ready(&mut cluster)?;
+    let mut simulation = Simulation {
+        context: &context,
+        start_ms: cluster.now,
+        injector: FaultInjector::new(&context, cluster.now),
+        clients: Clients::new(&context, cluster.now)?,
+        observer: Observer::new(context.spec.clock, &mut cluster),
+        cluster,
+    };
+    let load_slots = scenario.get_duration_ms().div_ceil(SLOT_MS);
+    for slot_count in 1..=load_slots + MAX_DRAIN_SLOTS {
+        simulation.run_slot()?;
+        if slot_count >= load_slots + MIN_DRAIN_SLOTS && simulation.is_drained() {
+            break;
+        }
+    }
+    Ok(simulation.build_report(load_slots))
+}
+
+fn find_unready_host(cluster: &Cluster) -> Option<&Host> {
+    cluster.hosts.iter().find(|host| host.get_ready_process().is_none())
+}
+
+/// Runs to the start of the first slot after every node is ready.
+fn wait_until_ready(cluster: &mut Cluster) -> anyhow::Result<()> {
+    let timeout_ms = cluster.now + MAX_STARTUP_SLOTS * SLOT_MS;
+    while let Some(host) = find_unready_host(cluster) {
+        if let Some(error) = &host.exit_error {
+            bail!("node {} exited during start-up: {error:#}", host.node);
+        }
+        if cluster.now >= timeout_ms {
+            bail!("node {} is not ready {MAX_STARTUP_SLOTS} slots after genesis", host.node);
+        }
+        cluster.run_until(cluster.now + SLOT_MS);
+    }
+    Ok(())
+}
+
+struct Simulation<'a> {
+    context: &'a Context,
+    /// Time 0 of the scenario.
+    start_ms: UnixMs,
+    cluster: Cluster,
+    injector: FaultInjector<'a>,
+    clients: Clients<'a>,
+    observer: Observer,
+}
+
+impl Simulation<'_> {
+    fn run_slot(&mut self) -> anyhow::Result<()> {
+        self.clients.schedule_slot(self.cluster.now);
+        for _ in 0..SLOT_MS / SAMPLE_PERIOD_MS {
+            let sample_ms = self.cluster.now + SAMPLE_PERIOD_MS;
+            while self.cluster.now < sample_ms {
+                let times = [self.injector.get_next_time(), self.clients.get_next_time()];
+                self.cluster.run_until(times.into_iter().flatten().fold(sample_ms, u64::min));
+                self.injector.run_due_steps(&mut self.cluster)?;
+                self.clients.submit_due_payments(&mut self.cluster)?;
+            }
+            self.observer.sample_nodes(&mut self.cluster)?;
+            self.clients.send_random_queries(&self.cluster.hosts);
+        }
+        Ok(())
+    }
+
+    fn is_drained(&self) -> bool {
+        let is_idle = |process: &Process| {
+            process.pool.get_stats().pending_payments == 0
+                && process.view.get_progress().missing_block_count == 0
+        };
+        self.clients.get_next_time().is_none()
+            && self.cluster.hosts.iter().all(|host| host.get_ready_process().is_some_and(is_idle))
+    }
+
+    fn compute_usage(&self) -> NodeUsage {
+        let busy_ms: u64 = self.observer.slot_usage.iter().map(|usage| usage.busy_ms).sum();
+        let node_ms = (self.cluster.now - self.start_ms) * self.cluster.hosts.len() as u64;
+        let uploads =
+            self.cluster.network.sent_traffic.iter().map(TrafficCounters::get_peak_mbit_s);
+        NodeUsage {
+            mean_cores: busy_ms as f64 / node_ms as f64,
+            max_upload_mbit_s: uploads.fold(0.0, f64::max),
+            ..NodeUsage::default()
+        }
+    }
+
+    fn build_report(self, load_slots: u64) -> SimulationReport {
+        let node = self.compute_usage();
+        let Self { context, start_ms, cluster, mut clients, observer, .. } = self;
+        let (clock, windows) = (context.spec.clock, cluster.fault_windows.clone());
+        let timeline = Timeline::new(clock, start_ms..cluster.now, &context.node_stakes, windows);
+        let liveness = check_liveness(&observer.statuses, &timeline);
+        let (results, payment_violations) = clients.check_payments(&cluster.hosts);
+        let (payments, finality_latency_ms) =
+            measure_finality(&clients.run, &timeline, &observer.blocks, &results);
+        let safety_violations = observer.check_safety(&cluster.hosts, &timeline);
+        let violations = [safety_violations, payment_violations, liveness.violations].concat();
+        let first_slot = clock.get_slot(start_ms);
+        let slots =
+            summarize_slots(&observer.slots, first_slot..first_slot + load_slots, &timeline);
+        let finalized_count = payments.finalized * u64::from(context.payment_scale);
+        let node_traffic = cluster.network.sent_traffic.iter().map(|counters| {
+            counters.by_topic.iter().map(|(topic, sent)| (format!("{topic:?}"), *sent)).collect()
+        });
+        SimulationReport {
+            summary: Report {
+                name: context.scenario.name.clone(),
+                passed: violations.is_empty(),
+                violations,
+                prover_profile: context.spec.genesis.prover_profile,
+                payments,
+                finality_latency_ms,
+                finalized_tps: finalized_count as f64 / context.scenario.duration_s,
+                max_lag_slots: liveness.max_lag_slots,
+                max_clock_lag_slots: liveness.max_clock_lag_slots,
+                max_recovery_slots: liveness.max_recovery_slots,
+                slots: slots.counts,
+                node,
+            },
+            payment_scale: context.payment_scale,
+            stages_ms: slots.stages,
+            node_traffic: node_traffic.collect(),
+            slot_usage: observer.slot_usage,
+        }
+    }
+}
