@@ -29,7 +29,7 @@ pub struct FinalizedBlock {
     /// The block.
     pub block: Arc<Block>,
     /// One id for each payment.
-    pub payment_ids: Arc<[PaymentId]>,
+    pub payment_ids: Arc<Vec<PaymentId>>,
 }
 
 /// A node, as its API sees it. Methods named `read_*` may wait for the disk, and are called from
@@ -62,7 +62,7 @@ pub trait Backend: Send + Sync + 'static {
     /// The receipt of a payment; `None` if it is in no finalized block.
     fn read_receipt(&self, id: &PaymentId) -> ApiResult<Option<Receipt>>;
     /// An account at the finalized tip.
-    fn get_account(&self, key: &AccountKey) -> AccountResponse;
+    fn get_account(&self, key: &AccountKey) -> ApiResult<AccountResponse>;
     /// The header of a finalized block.
     fn read_header(&self, height: Height) -> ApiResult<BlockHeader>;
     /// A finalized block.

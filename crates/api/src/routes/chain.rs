@@ -31,7 +31,7 @@ pub(super) async fn get_account(
     PathSegment(key): PathSegment<AccountKey>,
 ) -> ApiResult<Json<AccountResponse>> {
     state.check_ready()?;
-    Ok(Json(state.backend.get_account(&key)))
+    state.backend.get_account(&key).map(Json)
 }
 
 /// A finalized block.

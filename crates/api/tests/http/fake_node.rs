@@ -74,7 +74,8 @@ impl FakeNode {
             0 => Outcome::InsufficientFunds,
             _ => Outcome::Paid,
         };
-        let payment_ids = payments.iter().map(|payment| self.compute_id(payment)).collect();
+        let payment_ids =
+            Arc::new(payments.iter().map(|payment| self.compute_id(payment)).collect());
         let outcomes = payments.iter().map(decide_outcome).collect();
         let parent = *self.tip.borrow();
         let body = Block { header: parent, payments, outcomes };
@@ -189,8 +190,8 @@ impl Backend for FakeNode {
         Ok(Receipt::from_block(self.spec.chain_id, &block, index as u32, headers, proof))
     }
 
-    fn get_account(&self, _key: &AccountKey) -> AccountResponse {
-        AccountResponse { balance: u64::MAX, height: self.tip.borrow().height }
+    fn get_account(&self, _key: &AccountKey) -> ApiResult<AccountResponse> {
+        Ok(AccountResponse { balance: u64::MAX, height: self.tip.borrow().height })
     }
 
     fn read_header(&self, height: Height) -> ApiResult<BlockHeader> {

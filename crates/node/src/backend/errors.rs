@@ -21,7 +21,11 @@ pub(super) fn convert_refusal(refusal: Refusal) -> ApiError {
 }
 
 /// `field` and `value` are the parameter of the query that failed.
-pub(super) fn convert_history_error(error: HistoryError, field: &str, value: impl Display) -> ApiError {
+pub(super) fn convert_history_error(
+    error: HistoryError,
+    field: &str,
+    value: impl Display,
+) -> ApiError {
     let code = match error {
         HistoryError::NotFinalized => ErrorCode::NotFound,
         HistoryError::Missing => ErrorCode::Syncing,

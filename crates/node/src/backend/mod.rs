@@ -101,7 +101,8 @@ impl Backend for NodeBackend {
 
     fn get_sync_progress(&self) -> Option<SyncProgress> {
         let progress = self.chain.get_progress();
-        let (mut completed_count, mut total_count) = (progress.completed_count, progress.total_count);
+        let (mut completed_count, mut total_count) =
+            (progress.completed_count, progress.total_count);
         let stage = match progress.sync {
             SyncStage::Headers => "headers",
             SyncStage::Blocks => "blocks",
@@ -116,7 +117,11 @@ impl Backend for NodeBackend {
         Some(SyncProgress { stage: stage.to_owned(), completed_count, total_count })
     }
 
-    fn submit_payments(&self, client: IpAddr, payments: Vec<Payment>) -> BoxFuture<'_, Vec<ApiResult<Admission>>> {
+    fn submit_payments(
+        &self,
+        client: IpAddr,
+        payments: Vec<Payment>,
+    ) -> BoxFuture<'_, Vec<ApiResult<Admission>>> {
         let client = ClientId(self.client_hasher.hash_one(client));
         let convert_result = |result| match result {
             Ok(slotfin_ledger::Admission { id, is_included }) => Ok(Admission { id, is_included }),
@@ -137,7 +142,9 @@ impl Backend for NodeBackend {
         // A payment leaves the pool after the chain shows it, so this order cannot miss it in both.
         let is_in_pool = self.payments.get_pool().is_pending(id);
         let status = match self.find_in_chain(id)? {
-            ChainStatus::Included(PaymentLocation { outcome, slot, height, block_root, .. }) => {
+            ChainStatus::Included(PaymentLocation {
+                outcome, slot, height, block_root, ..
+            }) => {
                 return Ok(PaymentResponse::with_block(*id, outcome, slot, height, block_root));
             }
             ChainStatus::Expired => PaymentStatus::Expired,
@@ -150,23 +157,39 @@ impl Backend for NodeBackend {
     fn read_receipt(&self, id: &PaymentId) -> ApiResult<Option<Receipt>> {
         let ChainStatus::Included(location) = self.find_in_chain(id)? else { return Ok(None) };
         let block = self.read_block(location.height)?.block;
-        let path = self.chain.find_proof(location.height).map_err(|error| convert_history_error(error, "id", id))?;
+        let path = self
+            .chain
+            .find_proof(location.height)
+            .map_err(|error| convert_history_error(error, "id", id))?;
         let proof = Arc::unwrap_or_clone(path.finality.certificate);
-        Ok(Receipt::from_block(self.context.spec.chain_id, &block, location.index, path.headers, proof))
+        Ok(Receipt::from_block(
+            self.context.spec.chain_id,
+            &block,
+            location.index,
+            path.headers,
+            proof,
+        ))
     }
 
-    fn get_account(&self, key: &AccountKey) -> AccountResponse {
-        let (balance, height) = self.chain.get_balance(key);
-        AccountResponse { balance, height }
+    fn get_account(&self, key: &AccountKey) -> ApiResult<AccountResponse> {
+        let (balance, height) = self
+            .chain
+            .get_balance(key)
+            .map_err(|error| convert_history_error(error, "key", key))?;
+        Ok(AccountResponse { balance, height })
     }
 
     fn read_header(&self, height: Height) -> ApiResult<BlockHeader> {
-        self.chain.read_header(height).map_err(|error| convert_history_error(error, "height", height))
+        self.chain
+            .read_header(height)
+            .map_err(|error| convert_history_error(error, "height", height))
     }
 
     fn read_block(&self, height: Height) -> ApiResult<FinalizedBlock> {
-        let slotfin_chain::FinalizedBlock { block, payment_ids, .. } =
-            self.chain.read_block(height).map_err(|error| convert_history_error(error, "height", height))?;
+        let slotfin_chain::FinalizedBlock { block, payment_ids, .. } = self
+            .chain
+            .read_block(height)
+            .map_err(|error| convert_history_error(error, "height", height))?;
         Ok(FinalizedBlock { block, payment_ids })
     }
 

@@ -6,7 +6,9 @@ use slotfin_ledger::PoolStats;
 use slotfin_network::NetworkStatistics;
 
 fn create_samples(prefix: &str, rows: &[(&str, &str, u64)]) -> Vec<Sample> {
-    rows.iter().map(|(name, help, value)| Sample::new(&format!("{prefix}_{name}"), help, *value)).collect()
+    rows.iter()
+        .map(|(name, help, value)| Sample::new(&format!("{prefix}_{name}"), help, *value))
+        .collect()
 }
 
 pub(super) fn describe_network(network: &NetworkStatistics) -> Vec<Sample> {
