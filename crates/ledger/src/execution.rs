@@ -61,12 +61,8 @@ pub(crate) fn execute_candidates(
     max_count: usize,
 ) -> Execution {
     let selection = select_payments(parent, slot, groups, max_count);
-    let (mut balances, positions) = WorkingSet::load_accounts(parent, &selection.payments);
-    let (payments, outcomes): (Vec<_>, Vec<_>) = (selection.payments.iter().zip(positions))
-        .map(|(prepared, positions)| {
-            (prepared.payment, balances.apply_payment(&prepared.payment, positions))
-        })
-        .unzip();
+    let mut balances = WorkingSet::new(parent, selection.payments.len());
+    let outcomes = balances.apply_payments(&selection.payments);
     let leaves =
         selection.payments.iter().zip(&outcomes).map(|(prepared, outcome)| match outcome {
             Outcome::Paid => prepared.paid_leaf,
@@ -74,7 +70,7 @@ pub(crate) fn execute_candidates(
         });
     Execution {
         payments_root: merkle::compute_root(leaves.collect()),
-        payments,
+        payments: selection.payments.iter().map(|prepared| prepared.payment).collect(),
         outcomes,
         effects: BlockEffects {
             ids: Arc::new(selection.ids),
@@ -126,76 +122,75 @@ fn select_payments<'a>(
 }
 
 /// The accounts that a block uses, each with its current balance.
-struct WorkingSet {
-    /// Sorted by account.
+struct WorkingSet<'a> {
+    parent: &'a ParentState<'a>,
     entries: Vec<(AccountIndex, u64)>,
-    /// The number of accounts, new ones included.
-    account_count: AccountIndex,
+    positions: KeyedMap<AccountIndex, u32>,
     new_keys: Vec<AccountKey>,
     new_accounts: KeyedMap<AccountKey, AccountIndex>,
 }
 
-/// The positions of a payment's sender and recipient in [`WorkingSet::entries`]; `None` for an
-/// account that the parent state does not have.
-type EntryPositions = [Option<u32>; 2];
-
-impl WorkingSet {
-    /// Reads the balances that `payments` use. Sorting finds the repeated accounts, and makes the
-    /// reads walk the balance tree in order.
-    fn load_accounts(
-        parent: &ParentState,
-        payments: &[&PreparedPayment],
-    ) -> (Self, Vec<EntryPositions>) {
-        // Each element is an account in its high half and an index into `positions` in its low half.
-        let mut uses = Vec::<u64>::with_capacity(2 * payments.len());
-        let parties =
-            payments.iter().flat_map(|PreparedPayment { payment, sender, recipient, .. }| {
-                [(sender, &payment.sender), (recipient, &payment.recipient)]
-            });
-        for (index, (hint, key)) in (0..).zip(parties) {
-            let account = hint.or_else(|| parent.find_account(key));
-            uses.extend(account.map(|account| (u64::from(account) << 32) | index));
+impl<'a> WorkingSet<'a> {
+    fn new(parent: &'a ParentState<'a>, payment_count: usize) -> Self {
+        let hasher = &parent.finalized.indexes.hasher;
+        Self {
+            parent,
+            entries: Vec::with_capacity(2 * payment_count),
+            positions: KeyedMap::with_capacity_and_hasher(2 * payment_count, hasher.clone()),
+            new_keys: Vec::new(),
+            new_accounts: KeyedMap::with_hasher(hasher.clone()),
         }
-        uses.sort_unstable();
-        let mut entries = Vec::with_capacity(uses.len());
-        let mut positions = vec![[None; 2]; payments.len()];
-        for group in uses.chunk_by(|left, right| left >> 32 == right >> 32) {
-            for element in group {
-                positions.as_flattened_mut()[*element as u32 as usize] = Some(entries.len() as u32);
-            }
-            entries.push(((group[0] >> 32) as AccountIndex, 0));
-        }
-        for (account, balance) in &mut entries {
-            *balance = parent.version.accounts.get_balance(*account);
-        }
-        let account_count = parent.version.accounts.get_count() as AccountIndex;
-        let new_accounts = KeyedMap::with_hasher(parent.finalized.indexes.hasher.clone());
-        (Self { entries, account_count, new_keys: Vec::new(), new_accounts }, positions)
     }
 
-    fn apply_payment(&mut self, payment: &Payment, [sender, recipient]: EntryPositions) -> Outcome {
-        let sender = sender.or_else(|| self.find_new_entry(&payment.sender));
+    fn apply_payments(&mut self, payments: &[&PreparedPayment]) -> Vec<Outcome> {
+        let positions: Vec<[Option<u32>; 2]> = payments
+            .iter()
+            .map(|PreparedPayment { payment, sender, recipient, .. }| {
+                [(sender, &payment.sender), (recipient, &payment.recipient)].map(|(hint, key)| {
+                    let account = hint.or_else(|| self.parent.find_account(key));
+                    account.map(|account| self.insert_account(account))
+                })
+            })
+            .collect();
+        for (account, balance) in &mut self.entries {
+            *balance = self.parent.version.accounts.get_balance(*account);
+        }
+        payments
+            .iter()
+            .zip(positions)
+            .map(|(prepared, positions)| self.apply_payment(&prepared.payment, positions))
+            .collect()
+    }
+
+    /// The position of `account` in `entries`. A new entry has a balance of 0.
+    fn insert_account(&mut self, account: AccountIndex) -> u32 {
+        *self.positions.entry(account).or_insert_with(|| {
+            self.entries.push((account, 0));
+            self.entries.len() as u32 - 1
+        })
+    }
+
+    /// A position is `None` if the parent state does not have the account.
+    fn apply_payment(&mut self, payment: &Payment, positions: [Option<u32>; 2]) -> Outcome {
+        let [sender, recipient] = positions;
+        let sender = sender.or_else(|| {
+            let account = self.new_accounts.get(&payment.sender)?;
+            self.positions.get(account).copied()
+        });
         let is_funded = |position: &u32| self.entries[*position as usize].1 >= payment.amount;
         let Some(sender) = sender.filter(is_funded) else { return Outcome::InsufficientFunds };
-        let recipient = recipient
-            .or_else(|| self.find_new_entry(&payment.recipient))
-            .unwrap_or_else(|| self.create_account(payment.recipient));
+        let recipient = recipient.unwrap_or_else(|| self.create_account(payment.recipient));
         self.entries[sender as usize].1 -= payment.amount;
         // No overflow: genesis bounds the sum of all balances, and a payment conserves it.
         self.entries[recipient as usize].1 += payment.amount;
         Outcome::Paid
     }
 
-    /// The accounts that this block created are the last entries.
-    fn find_new_entry(&self, key: &AccountKey) -> Option<u32> {
-        Some(self.entries.len() as u32 - (self.account_count - self.new_accounts.get(key)?))
-    }
-
     fn create_account(&mut self, key: AccountKey) -> u32 {
-        self.new_keys.push(key);
-        self.new_accounts.insert(key, self.account_count);
-        self.entries.push((self.account_count, 0));
-        self.account_count += 1;
-        self.entries.len() as u32 - 1
+        let account = *self.new_accounts.entry(key).or_insert_with(|| {
+            self.new_keys.push(key);
+            (self.parent.version.accounts.get_count() + self.new_keys.len() - 1) as AccountIndex
+        });
+        self.insert_account(account)
     }
 }

@@ -15,7 +15,7 @@ pub(crate) struct BlockEffects {
     /// The accounts that the block created, in order of creation, and their indexes.
     pub new_keys: Vec<AccountKey>,
     pub new_accounts: KeyedMap<AccountKey, AccountIndex>,
-    /// The final balance of each account that the block used, sorted by account.
+    /// The final balance of each account that the block used.
     pub balances: Vec<(AccountIndex, u64)>,
 }
 
@@ -45,8 +45,10 @@ impl Overlay {
 
     pub fn get_version(&self) -> &Arc<StateVersion> {
         self.version.get_or_init(|| {
+            let mut changes = self.effects.balances.clone();
+            changes.sort_unstable_by_key(|(account, _)| *account);
             let mut accounts = self.parent.accounts.clone();
-            accounts.apply_changes(&self.effects.new_keys, &self.effects.balances);
+            accounts.apply_changes(&self.effects.new_keys, &changes);
             let segments = self.parent.id_segments.iter().chain(self.get_new_segments());
             let segments = segments.filter(|segment| segment.expiry_slot > self.header.slot);
             StateVersion::new(self.header, accounts, segments.cloned().collect())
