@@ -5,6 +5,7 @@ mod data_options;
 mod devnet;
 mod load;
 mod node;
+mod plan;
 mod scenario;
 mod simulate;
 mod verify_data;
@@ -21,6 +22,8 @@ pub enum Command {
     Node(node::Args),
     /// Run a scenario file, or random scenarios, in virtual time
     Simulate(simulate::Args),
+    /// Show the proof tree of a network, its timing, and how many provers it needs
+    Plan(plan::Args),
     /// Run a scenario file with faults on real processes
     Scenario(scenario::Args),
     /// Send a scenario's traffic to running nodes, and record their answers
@@ -40,6 +43,7 @@ impl Command {
             Self::Devnet(args) => devnet::run(args),
             Self::Node(args) => node::run(args),
             Self::Simulate(args) => simulate::run(args),
+            Self::Plan(args) => plan::run(args),
             Self::Scenario(args) => scenario::run(args),
             Self::Load(args) => load::run(args),
             Self::Check(args) => check::run(args),

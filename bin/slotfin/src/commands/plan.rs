@@ -1,0 +1,265 @@
+//! `slotfin plan`: which proof tree a network would use, how long it takes, and how many provers
+//! would be enough. It runs the planner that the nodes run.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, Write},
+    num::NonZeroU32,
+    process::ExitCode,
+    sync::Arc,
+};
+
+use clap::value_parser;
+use serde::Serialize;
+use slotfin_aggregation::{AggregationConfig, PlanReport, Planner, PositionReport};
+use slotfin_testkit::{
+    fleet::{Distribution, Fleet},
+    scenario::NetworkSettings,
+};
+use slotfin_types::{ChainSpec, Genesis, INTERVAL_MS, ProverProfile, Roster, SLOT_MS};
+
+/// The end of the merge interval, after the slot's start.
+const MERGE_DEADLINE_MS: u64 = 4 * INTERVAL_MS;
+
+/// The network to plan for.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Number of validators
+    #[arg(long, default_value_t = 4_096)]
+    #[arg(value_parser = value_parser!(u32).range(1..=Genesis::MAX_VALIDATORS as i64))]
+    validators: u32,
+    /// Number of nodes, each with one prover lane
+    #[arg(long, default_value_t = 16)]
+    #[arg(value_parser = value_parser!(u32).range(1..=Genesis::MAX_NODES as i64))]
+    provers: u32,
+    /// Cost model of proofs: reference, leanvm or leanmultisig
+    #[arg(long, default_value_t)]
+    profile: ProverProfile,
+    /// Stake over validators: equal or zipf:EXPONENT
+    #[arg(long, default_value = "equal")]
+    stake: Distribution,
+    /// Validators over nodes: even or zipf:EXPONENT
+    #[arg(long, default_value = "even")]
+    placement: Distribution,
+    /// Typical round-trip time between two nodes
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u16).range(..=400))]
+    rtt_ms: u16,
+    /// Upload rate of a node
+    #[arg(long, default_value_t = AggregationConfig::default().link_mbit_s)]
+    link_mbit_s: NonZeroU32,
+    /// Most pieces in a vote round's certificate
+    #[arg(long, default_value_t = AggregationConfig::default().vote_piece_limit as u32)]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    vote_piece_limit: u32,
+    /// Print JSON, with every position of both trees
+    #[arg(long)]
+    json: bool,
+}
+
+/// What the planner predicts for one number of provers.
+#[derive(Serialize)]
+struct Prediction {
+    /// From signed votes to a certificate of proofs, even if nodes would use raw votes instead.
+    predicted_certificate_ms: u64,
+    /// From signed votes to the root proof; `None` if it cannot be built within the slot.
+    predicted_root_ms: Option<u64>,
+    /// Whether proofs justify the slot by the end of the merge interval.
+    fits: bool,
+    /// The time from that certificate to the end of the merge interval.
+    slack_ms: i64,
+    /// The proofs in the certificate that nodes would use; 0 for raw votes.
+    piece_count: usize,
+    /// This and the next two times are after the slot's start.
+    justified_at_ms: u64,
+    finalized_at_ms: u64,
+    root_at_ms: Option<u64>,
+    vote_tree: PlanReport,
+    confirm_tree: PlanReport,
+}
+
+#[derive(Serialize)]
+struct Output {
+    validators: u32,
+    provers: u32,
+    profile: ProverProfile,
+    /// The fewest provers for which `fits` holds.
+    min_provers: Option<u32>,
+    /// The fewest provers that also finalize in the slot and have the root by the deadline.
+    recommended_provers: Option<u32>,
+    #[serde(flatten)]
+    prediction: Prediction,
+}
+
+/// Prints the plan.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let output = Output {
+        validators: args.validators,
+        provers: args.provers,
+        profile: args.profile,
+        min_provers: find_min_provers(&args, |prediction| prediction.fits)?,
+        recommended_provers: find_min_provers(&args, |prediction| {
+            prediction.finalized_at_ms <= SLOT_MS
+                && prediction.root_at_ms.is_some_and(|root_ms| root_ms <= MERGE_DEADLINE_MS)
+        })?,
+        prediction: predict_slot(&args, args.provers)?,
+    };
+    let mut stdout = io::stdout().lock();
+    if args.json {
+        writeln!(stdout, "{}", serde_json::to_string_pretty(&output)?)?;
+    } else {
+        write_text(&mut stdout, &output)?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn predict_slot(args: &Args, prover_count: u32) -> anyhow::Result<Prediction> {
+    let network = NetworkSettings {
+        nodes: prover_count.min(args.validators) as usize,
+        validators: args.validators as usize,
+        stake: args.stake,
+        placement: args.placement,
+        ..NetworkSettings::default()
+    };
+    let genesis = Genesis {
+        prover_profile: args.profile,
+        ..Genesis::without_keys(prover_count as usize, Fleet::new(&network, 0).validators)
+    };
+    let config = AggregationConfig {
+        link_mbit_s: args.link_mbit_s,
+        vote_piece_limit: args.vote_piece_limit as usize,
+        ..AggregationConfig::default()
+    };
+    let roster = Roster { hop_ms: args.rtt_ms / 2, ..Roster::default() };
+    let mut planner = Planner::new(Arc::new(ChainSpec::new(genesis)?), config);
+    let plans = planner.get_plans(&roster);
+    let (vote_tree, confirm_tree) = (plans.vote.to_report(), plans.confirm.to_report());
+    let piece_count = plans.vote.get_piece_count();
+    let late_tree = if piece_count == 0 { planner.plan_vote_tree(&roster) } else { None };
+    let certificate_ms =
+        late_tree.as_ref().unwrap_or(&plans.vote).to_report().predicted_certificate_ms;
+
+    let signing_ms = plans.vote.get_signing_delay_ms();
+    let justified_at_ms = signing_ms + vote_tree.predicted_certificate_ms;
+    let slack_ms = MERGE_DEADLINE_MS as i64 - (signing_ms + certificate_ms) as i64;
+    Ok(Prediction {
+        predicted_certificate_ms: certificate_ms,
+        predicted_root_ms: vote_tree.predicted_root_ms,
+        fits: piece_count > 0 && slack_ms >= 0,
+        slack_ms,
+        piece_count,
+        justified_at_ms,
+        finalized_at_ms: justified_at_ms + signing_ms + confirm_tree.predicted_certificate_ms,
+        root_at_ms: vote_tree.predicted_root_ms.map(|root_ms| signing_ms + root_ms),
+        vote_tree,
+        confirm_tree,
+    })
+}
+
+/// The fewest provers that satisfy `is_enough`, by doubling and then bisection.
+fn find_min_provers(
+    args: &Args,
+    is_enough: fn(&Prediction) -> bool,
+) -> anyhow::Result<Option<u32>> {
+    let mut upper_count = 1;
+    while !is_enough(&predict_slot(args, upper_count)?) {
+        upper_count *= 2;
+        if upper_count as usize > Genesis::MAX_NODES {
+            return Ok(None);
+        }
+    }
+    let mut lower_count = upper_count / 2;
+    while lower_count + 1 < upper_count {
+        let count = lower_count.midpoint(upper_count);
+        if is_enough(&predict_slot(args, count)?) {
+            upper_count = count;
+        } else {
+            lower_count = count;
+        }
+    }
+    Ok(Some(upper_count))
+}
+
+fn write_text(writer: &mut impl Write, output: &Output) -> io::Result<()> {
+    let Output { validators, provers, profile, prediction, .. } = output;
+    writeln!(writer, "{validators} validators on {provers} provers, profile {profile}")?;
+    write_tree(writer, "Vote round", &prediction.vote_tree)?;
+    write_tree(writer, "Confirm round", &prediction.confirm_tree)?;
+
+    writeln!(writer, "\nAfter the slot's start   time   deadline      slack")?;
+    for (event, time_ms, deadline_ms) in [
+        ("justified", Some(prediction.justified_at_ms), MERGE_DEADLINE_MS),
+        ("finalized", Some(prediction.finalized_at_ms), SLOT_MS),
+        ("root proof", prediction.root_at_ms, MERGE_DEADLINE_MS),
+    ] {
+        if let Some(time_ms) = time_ms {
+            let slack_ms = deadline_ms as i64 - time_ms as i64;
+            writeln!(writer, "  {event:<16}{time_ms:>8} ms{deadline_ms:>8} ms{slack_ms:>8} ms")?;
+        } else {
+            writeln!(writer, "  {event:<16}none fits; the certificate's pieces stand in for it")?;
+        }
+    }
+    if prediction.fits {
+        writeln!(writer, "\nFits: yes. Proofs in the certificate: {}", prediction.piece_count)?;
+    } else {
+        writeln!(writer, "\nFits: no. Proofs would be {} ms late", -prediction.slack_ms)?;
+    }
+    for (purpose, count) in [
+        ("to justify on proofs", output.min_provers),
+        ("for all three deadlines", output.recommended_provers),
+    ] {
+        let count = count.map_or("no number is enough".to_owned(), |count| count.to_string());
+        writeln!(writer, "Provers needed {purpose}: {count}")?;
+    }
+    Ok(())
+}
+
+/// Writes one row for each level of `tree`.
+fn write_tree(writer: &mut impl Write, title: &str, tree: &PlanReport) -> io::Result<()> {
+    let certificate_ms = tree.predicted_certificate_ms;
+    writeln!(writer, "\n{title}: certificate {certificate_ms} ms after the votes are signed")?;
+    let Some(last_top_index) = tree.positions.iter().rposition(|position| position.is_top) else {
+        return writeln!(writer, "  no proofs: every node broadcasts its raw votes");
+    };
+    let mut levels = BTreeMap::<(u8, &str), Vec<&PositionReport>>::new();
+    for (index, position) in tree.positions.iter().enumerate() {
+        let kind = match position.shape.depth {
+            _ if index > last_top_index => "root",
+            0 => "leaf",
+            _ => "merge",
+        };
+        levels.entry((position.shape.depth, kind)).or_default().push(position);
+    }
+    writeln!(writer, "  depth  kind   jobs  most inputs  longest job    last end")?;
+    for ((depth, kind), jobs) in levels {
+        let find_max = |get_value: fn(&PositionReport) -> u64| {
+            jobs.iter().map(|job| get_value(job)).max().unwrap_or(0)
+        };
+        writeln!(
+            writer,
+            "  {depth:>5}  {kind:<5}{:>6}{:>6} {:<6}{:>10} ms{:>9} ms",
+            jobs.len(),
+            find_max(|job| (job.shape.raw_votes + job.shape.children) as u64),
+            if depth == 0 { "votes" } else { "proofs" },
+            find_max(|job| job.end_ms - job.start_ms),
+            find_max(|job| job.end_ms),
+        )?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args as _, FromArgMatches as _};
+
+    use super::*;
+
+    #[test]
+    fn min_provers_is_the_boundary_of_fits() {
+        let matches = Args::augment_args(clap::Command::new("plan")).get_matches_from(["plan"]);
+        let args = Args::from_arg_matches(&matches).unwrap();
+        let count = find_min_provers(&args, |prediction| prediction.fits).unwrap().unwrap();
+        assert!(predict_slot(&args, count).unwrap().fits);
+        let too_few = predict_slot(&args, count - 1).unwrap();
+        assert!(!too_few.fits && too_few.slack_ms < 0 && too_few.piece_count == 0);
+    }
+}
