@@ -1,5 +1,6 @@
 //! One node as a process: wires the pure cores to threads, the clock, sockets and the disk.
 
+mod backend;
 mod chain_driver;
 mod clock;
 mod config;
@@ -7,8 +8,9 @@ mod context;
 mod fatal;
 mod faults;
 mod key_cache;
-pub mod payment_driver;
+mod payment_driver;
 mod replica_driver;
+mod startup;
 mod threads;
 
 pub use clock::Clock;
@@ -18,3 +20,4 @@ pub use fatal::{exit_with_error, spawn_core_thread};
 pub use faults::FaultSettings;
 pub use replica_driver::{ReplicaHandle, ReplicaReports};
 pub use slotfin_network::LinkFault;
+pub use startup::{StopReason, run_node};

@@ -2,7 +2,10 @@
 
 use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
 
-use slotfin_node::NodeConfig;
+use slotfin_node::{NodeConfig, StopReason, run_node};
+
+/// Tells a supervisor not to restart the node.
+const SUPERSEDED_EXIT_CODE: u8 = 3;
 
 /// A flag overrides its environment variable, which overrides the file.
 #[derive(clap::Args)]
@@ -43,5 +46,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     config.audit_log = args.audit_log.or(config.audit_log);
     config.network.listen = args.network_listen.unwrap_or(config.network.listen);
     config.api.listen = args.api_listen.unwrap_or(config.api.listen);
-    anyhow::bail!("cannot run a node in {}: not implemented yet", config.data_dir.display())
+    Ok(match run_node(config)? {
+        StopReason::Signal => ExitCode::SUCCESS,
+        StopReason::Superseded => SUPERSEDED_EXIT_CODE.into(),
+    })
 }
