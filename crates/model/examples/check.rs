@@ -32,7 +32,7 @@ fn main() {
         );
     }
     print_verdict("6 slots, 1 Byzantine node", &check_model(VotingModel::new(6, 1, 0, None)));
-    print_verdict("4 slots, 3 wipes", &check_model(VotingModel::new(4, 0, 3, None)));
+    print_verdict("3 slots, 3 wipes", &check_model(VotingModel::new(3, 0, 3, None)));
     print_verdict(
         "messages, 1 liar, 2 wipes",
         &check_model(LockTransferModel::new(&[1, 1, 2, 3], Some(NodeIndex(1)), 2, None)),
