@@ -6,7 +6,9 @@ use rand_chacha::ChaCha8Rng;
 use slotfin_chain::{ChainView, PaymentStatus};
 use slotfin_testkit::{
     check::{PaymentChecker, PaymentResult, Violation},
-    history::{BalanceSample, ChainPayment, PaymentAnswer, PaymentState, Submission},
+    history::{
+        BalanceSample, ChainPayment, PaymentAnswer, PaymentState, Submission, SubmissionOutcome,
+    },
     load::{Attempt, AttemptResult, RunDescription, Workload},
 };
 use slotfin_types::{AccountKey, Height, NodeIndex, Outcome, PaymentId, SLOT_MS, UnixMs};
@@ -108,6 +110,17 @@ impl<'a> Clients<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether no retry is pending, and `host` reports every acknowledged payment as terminal.
+    pub fn is_finished(&self, host: &Host) -> bool {
+        let Some(process) = host.get_ready_process() else { return false };
+        let is_resolved = |submission: &Submission| {
+            submission.outcome != SubmissionOutcome::Acknowledged
+                || query_status(host.node, &process.view, submission.id)
+                    .is_some_and(|answer| answer.state != PaymentState::Undecided)
+        };
+        self.get_next_time().is_none() && self.submissions.iter().rev().all(is_resolved)
     }
 
     /// Asks a random node for a recent payment, an earlier one and a balance.

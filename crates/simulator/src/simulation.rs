@@ -103,7 +103,7 @@ impl Simulation<'_> {
             process.pool.get_stats().pending_payments == 0
                 && process.view.get_progress().missing_block_count == 0
         };
-        self.clients.get_next_time().is_none()
+        self.clients.is_finished(&self.cluster.hosts[0])
             && self.cluster.hosts.iter().all(|host| host.get_ready_process().is_some_and(is_idle))
     }
 
