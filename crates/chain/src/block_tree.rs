@@ -9,7 +9,7 @@ use slotfin_ledger::ExecutedBlock;
 use slotfin_types::{BlockHeader, Hash, NodeIndex};
 
 /// The cap on the number of forks.
-pub(crate) const MAX_LEAF_COUNT: usize = 32;
+const MAX_LEAF_COUNT: usize = 32;
 /// The number of finalized headers that can be found by root alone.
 const RECENT_HEADER_COUNT: usize = 256;
 

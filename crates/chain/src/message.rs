@@ -109,3 +109,68 @@ impl Message {
         packet.pad_to(wire_bytes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng as _, SeedableRng as _};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    fn create_messages(rng: &mut ChaCha8Rng) -> Vec<Message> {
+        let (root, height, count) =
+            (Hash(rng.random()), Height(rng.random()), rng.random_range(0..4));
+        let headers = HeadersRequest {
+            root,
+            height: rng.random::<bool>().then_some(height),
+            min_height: height,
+            max_count: rng.random(),
+        };
+        let body =
+            BodyRequest { root, height, part_index: rng.random(), includes_proof: rng.random() };
+        let snapshot =
+            SnapshotRequest { min_height: height, max_height: height, chunk_index: rng.random() };
+        let proof =
+            CertifiedCheckpoint { checkpoint: Default::default(), certificate: Default::default() };
+        vec![
+            Message::Request(Request::Headers(headers)),
+            Message::Request(Request::Body(body)),
+            Message::Unavailable(Request::Snapshot(snapshot)),
+            Message::Headers(HeaderRun {
+                request: headers,
+                headers: vec![BlockHeader { height, ..Default::default() }; count],
+            }),
+            Message::Body(BodyPart {
+                request: body,
+                payments: vec![Payment { amount: rng.random(), ..Default::default() }; count],
+                outcomes: vec![Outcome::InsufficientFunds; count],
+                proof: body.includes_proof.then_some(proof),
+            }),
+            Message::Snapshot(SnapshotChunk {
+                request: snapshot,
+                height,
+                bytes: vec![rng.random(); count],
+            }),
+        ]
+    }
+
+    #[test]
+    fn decodes_only_canonical_encodings() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for message in (0..3_000).flat_map(|_| create_messages(&mut rng)).collect::<Vec<_>>() {
+            let mut packet = message.clone().into_packet(Topic::Sync, Slot(0));
+            assert_eq!(Message::from_packet(&packet), Some(message));
+            let (mut bytes, offset) =
+                (packet.body.to_vec(), rng.random_range(0..packet.body.len()));
+            match rng.random_range(0..3) {
+                0 => bytes[offset] = rng.random(),
+                1 => bytes.truncate(offset),
+                _ => rng.fill(&mut bytes[offset..]),
+            }
+            packet.body = bytes.into();
+            if let Some(decoded) = Message::from_packet(&packet) {
+                assert_eq!(decoded.into_packet(Topic::Sync, Slot(0)).body, packet.body);
+            }
+        }
+    }
+}

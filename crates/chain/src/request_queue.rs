@@ -10,7 +10,7 @@ use crate::{JobLane, message::Request};
 /// Each of the two topics has half of the lane, so history never delays a current block.
 const MAX_RUNNING_COUNT: usize = JobLane::Serve.get_concurrency() / 2;
 const MAX_QUEUED_COUNT: usize = 1_024;
-pub(crate) const MAX_QUEUED_COUNT_PER_PEER: usize = 128;
+const MAX_QUEUED_COUNT_PER_PEER: usize = 128;
 /// 64 MB/s, about half of a 1 Gbit/s link.
 const PEER_BYTES_PER_MS: u64 = 64_000;
 /// Half of the transport's send queue for a peer.
@@ -67,5 +67,42 @@ impl RequestQueue {
     pub fn complete_request(&mut self, peer: NodeIndex, cost_bytes: u64) {
         self.running_count = self.running_count.saturating_sub(1);
         *self.served_bytes.entry(peer).or_default() += cost_bytes;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotfin_types::Height;
+
+    use super::*;
+    use crate::message::SnapshotRequest;
+
+    fn create_request(chunk_index: u32) -> Request {
+        Request::Snapshot(SnapshotRequest {
+            min_height: Height(0),
+            max_height: Height(0),
+            chunk_index,
+        })
+    }
+
+    #[test]
+    fn limits_a_flooding_peer_without_delaying_another() {
+        let (mut queue, flooder, other) = (RequestQueue::default(), NodeIndex(1), NodeIndex(2));
+        let accepted =
+            (0..1_000).filter(|index| queue.push_request(flooder, create_request(*index)));
+        assert_eq!(accepted.count(), MAX_QUEUED_COUNT_PER_PEER);
+        let mut served_megabytes = 0;
+        for now in 0..=500 {
+            while queue.start_request(now).is_some() {
+                queue.complete_request(flooder, 1_000_000);
+                served_megabytes += 1;
+            }
+        }
+        assert_eq!(
+            served_megabytes,
+            (PEER_BURST_BYTES + 500 * PEER_BYTES_PER_MS).div_ceil(1_000_000)
+        );
+        assert!(queue.push_request(other, create_request(0)));
+        assert_eq!(queue.start_request(500), Some((other, create_request(0))));
     }
 }

@@ -140,11 +140,11 @@ impl Chain {
         let is_justified = fetch.is_justified;
         match link_chain(&mut fetch.chain, &self.tree) {
             Linkage::Unlinked => return false,
-            Linkage::BelowBase if self.tree.find_header(&fetch_root).is_none() => {
+            Linkage::BelowBase if !fetch.chain.headers.is_empty() => {
                 self.reject_block(fetch_root, "it does not descend from the finalized tip");
             }
             Linkage::BelowBase | Linkage::Complete => _ = self.fetches.remove(&fetch_root),
-            // A quorum's clocks outweigh this node's, so the slot rule rejects only this fetch.
+            // A quorum's clocks outweigh this node's, so the slot rule ends only this fetch.
             Linkage::Linked(root, header) => match self.check_slot(&header) {
                 Err(_) if !is_justified => _ = self.fetches.remove(&fetch_root),
                 _ => return self.import_fetched_block(root, &header),

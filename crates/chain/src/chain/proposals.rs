@@ -56,7 +56,8 @@ impl Chain {
         let mut proposal = self.proposals.remove(index);
         proposal.is_due = false;
         let is_obsolete = self.context.has_elapsed(proposal.arrival_time, ABANDON_MS)
-            || self.tree.find_header(&proposal.root).is_some();
+            || proposal.header.slot <= self.tree.base_header.slot
+            || self.tree.contains(&proposal.root);
         if !is_obsolete && !self.try_proposal(&mut proposal) {
             self.proposals.insert(index.min(self.proposals.len()), proposal);
         }

@@ -210,7 +210,7 @@ impl Chain {
 
     pub(super) fn request_sync_data(&mut self) -> BodyWindow {
         let mut window = BodyWindow::new(WINDOW_BLOCK_COUNT, WINDOW_PAYMENT_COUNT);
-        self.retry_snapshot();
+        self.switch_stalled_method();
         let Some(ActiveSync { chain, snapshot, holders, .. }) = &mut self.sync else {
             return window;
         };
@@ -225,17 +225,11 @@ impl Chain {
         window
     }
 
-    /// Falls back from blocks that no peer serves to a snapshot, from a snapshot whose peer has
-    /// failed to another, and from no snapshot to blocks.
-    fn retry_snapshot(&mut self) {
+    /// Falls back from a snapshot that no peer serves to blocks, and the reverse.
+    fn switch_stalled_method(&mut self) {
         let Some(sync) = &mut self.sync else { return };
-        let is_snapshot_due = match sync.snapshot.take_if(|snapshot| snapshot.is_stalled()) {
-            Some(failed) => failed.has_started(),
-            None => {
-                sync.snapshot.is_none() && !sync.has_tried_snapshot && sync.is_stalled(&self.bodies)
-            }
-        };
-        if is_snapshot_due {
+        sync.snapshot.take_if(|snapshot| snapshot.has_failed());
+        if sync.snapshot.is_none() && !sync.has_tried_snapshot && sync.is_stalled(&self.bodies) {
             self.start_snapshot();
         }
     }

@@ -159,9 +159,8 @@ impl BodyDownloads {
                 for sender in download.senders.drain(..) {
                     context.peers.record_fault(context.now, sender);
                 }
-                download.transfer.require_single_sender();
                 download.parts.clear();
-                download.transfer.discard_parts();
+                download.transfer.reject_parts();
             }
         }
     }

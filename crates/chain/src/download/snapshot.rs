@@ -12,47 +12,62 @@ use crate::{
 
 /// The typical size of a chunk.
 const CHUNK_BYTES: usize = 1 << 20;
+/// The number of snapshots that are started before the sync falls back to blocks.
+const MAX_ATTEMPT_COUNT: u32 = 3;
 
 pub(crate) struct SnapshotDownload {
-    /// The acceptable heights. Chunk 0 narrows them to one.
+    /// The acceptable heights.
     min_height: Height,
     max_height: Height,
     transfer: Transfer,
-    loader: Option<SnapshotLoader>,
+    attempt: Option<Attempt>,
+    failed_attempt_count: u32,
     seed: Seed,
+}
+
+/// A snapshot whose chunk 0 is valid.
+struct Attempt {
+    loader: SnapshotLoader,
+    /// The sender of chunk 0. Snapshots are staggered, so it is usually the only holder.
+    peer: NodeIndex,
 }
 
 impl SnapshotDownload {
     pub fn new(min_height: Height, max_height: Height, seed: Seed) -> Self {
         let transfer = Transfer::new(Vec::new(), 1, 0);
-        Self { min_height, max_height, transfer, loader: None, seed }
+        Self { min_height, max_height, transfer, attempt: None, failed_attempt_count: 0, seed }
     }
 
-    /// Whether a peer has sent a valid chunk 0.
-    pub fn has_started(&self) -> bool {
-        self.loader.is_some()
-    }
-
-    pub fn is_stalled(&self) -> bool {
-        self.transfer.is_stalled()
+    /// Whether no peer has an acceptable snapshot, or too many have failed to send theirs.
+    pub fn has_failed(&self) -> bool {
+        self.failed_attempt_count >= MAX_ATTEMPT_COUNT
+            || (self.attempt.is_none() && self.transfer.is_stalled())
     }
 
     pub fn is_complete(&self) -> bool {
-        self.loader.as_ref().is_some_and(SnapshotLoader::is_complete)
+        self.attempt.as_ref().is_some_and(|attempt| attempt.loader.is_complete())
     }
 
     /// The received and the total number of chunks.
     pub fn count_chunks(&self) -> (u32, u32) {
-        let total_count = self.loader.as_ref().map_or(0, SnapshotLoader::get_chunk_count);
+        let total_count =
+            self.attempt.as_ref().map_or(0, |attempt| attempt.loader.get_chunk_count());
         (self.transfer.get_received_count(), total_count)
     }
 
     pub fn into_state(self) -> Option<FinalizedState> {
-        self.loader?.finish().ok()
+        self.attempt?.loader.finish().ok()
     }
 
     pub fn send_requests(&mut self, context: &mut Context) {
-        let Self { min_height, max_height, .. } = *self;
+        // The second pass asks the holder again, so one lost packet does not discard the chunks.
+        if let Some(attempt) = self.attempt.take_if(|_| self.transfer.get_failed_pass_count() >= 2)
+        {
+            context.peers.record_fault(context.now, attempt.peer);
+            self.transfer = Transfer::new(Vec::new(), 1, 0);
+            self.failed_attempt_count += 1;
+        }
+        let (min_height, max_height) = self.get_requested_heights();
         self.transfer.send_requests(context, Topic::Sync, |chunk_index| {
             Request::Snapshot(SnapshotRequest { min_height, max_height, chunk_index })
         });
@@ -76,8 +91,8 @@ impl SnapshotDownload {
         if !self.is_own_request(&chunk.request) || !self.transfer.is_expected_part(sender, index) {
             return;
         }
-        let result = match &mut self.loader {
-            Some(loader) => loader.add_chunk(index, &chunk.bytes).ok(),
+        let result = match &mut self.attempt {
+            Some(attempt) => attempt.loader.add_chunk(index, &chunk.bytes).ok(),
             None => self.start_loader(sender, chunk, finalized_chain),
         };
         if result.is_some() {
@@ -90,7 +105,12 @@ impl SnapshotDownload {
     }
 
     fn is_own_request(&self, request: &SnapshotRequest) -> bool {
-        (request.min_height, request.max_height) == (self.min_height, self.max_height)
+        (request.min_height, request.max_height) == self.get_requested_heights()
+    }
+
+    fn get_requested_heights(&self) -> (Height, Height) {
+        let height = self.attempt.as_ref().map(|attempt| attempt.loader.get_header().height);
+        height.map_or((self.min_height, self.max_height), |height| (height, height))
     }
 
     fn start_loader(
@@ -106,9 +126,8 @@ impl SnapshotDownload {
         let loader = SnapshotLoader::new(child.parent_state_root, &chunk.bytes, self.seed).ok()?;
         let chunk_count = loader.get_chunk_count();
         tracing::info!(%sender, height = %chunk.height, chunk_count, "downloading a snapshot");
-        (self.min_height, self.max_height) = (chunk.height, chunk.height);
         self.transfer = Transfer::new(vec![sender], chunk_count, CHUNK_BYTES);
-        self.loader = Some(loader);
+        self.attempt = Some(Attempt { loader, peer: sender });
         Some(())
     }
 }

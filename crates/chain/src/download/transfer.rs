@@ -33,7 +33,8 @@ pub(super) struct Transfer {
     state: State,
     /// The peers of the current pass.
     tried_peers: Vec<NodeIndex>,
-    /// Passes since the last progress.
+    has_progress_in_pass: bool,
+    /// Consecutive passes without progress.
     failed_pass_count: u32,
     initial_timeout_ms: u64,
     timeout_factor: u64,
@@ -49,6 +50,7 @@ impl Transfer {
             outstanding_parts: Bitfield::default(),
             state: State::Idle,
             tried_peers: Vec::new(),
+            has_progress_in_pass: false,
             failed_pass_count: 0,
             initial_timeout_ms: BASE_TIMEOUT_MS + part_bytes as u64 / MIN_BYTES_PER_MS,
             timeout_factor: 1,
@@ -69,6 +71,10 @@ impl Transfer {
         self.failed_pass_count > 0
     }
 
+    pub fn get_failed_pass_count(&self) -> u32 {
+        self.failed_pass_count
+    }
+
     fn is_current_peer(&self, sender: NodeIndex) -> bool {
         matches!(self.state, State::Waiting { peer, .. } if peer == sender)
     }
@@ -81,16 +87,17 @@ impl Transfer {
             && (!self.is_single_sender || self.is_current_peer(sender))
     }
 
-    /// From now on all parts must come from one peer. Where parts cannot be checked one by one,
-    /// this keeps a liar from adding a wrong part to those of an honest peer.
-    pub fn require_single_sender(&mut self) {
-        self.is_single_sender = true;
+    /// Starts again after the parts failed a check together. From now on all of them must come from
+    /// one peer, so that a liar cannot add a wrong part to those of an honest peer.
+    pub fn reject_parts(&mut self) {
+        (self.is_single_sender, self.has_progress_in_pass) = (true, false);
+        self.discard_parts();
     }
 
     pub fn record_part(&mut self, now: UnixMs, index: u32) {
         self.received_parts.insert(index as usize);
         self.outstanding_parts.remove(index as usize);
-        self.failed_pass_count = 0;
+        (self.has_progress_in_pass, self.failed_pass_count) = (true, 0);
         if let State::Waiting { progress_time, .. } = &mut self.state {
             *progress_time = now;
         }
@@ -152,24 +159,37 @@ impl Transfer {
                 self.tried_peers.clear();
             }
         }
+        self.switch_peer(context);
+    }
+
+    fn switch_peer(&mut self, context: &mut Context) {
         self.outstanding_parts = Bitfield::default();
         if self.is_single_sender {
             self.received_parts = Bitfield::default();
         }
-        self.state = match context.peers.choose_peer(context.now, &self.holders, &self.tried_peers)
-        {
-            Some(peer) if self.tried_peers.len() < MAX_PEERS_PER_PASS => {
-                self.tried_peers.push(peer);
-                State::Waiting { peer, progress_time: context.now }
+        let mut peer = self.choose_untried_peer(context);
+        if peer.is_none() {
+            // A long list of holders must not fill every pass.
+            if self.holders.len() >= MAX_PEERS_PER_PASS {
+                self.holders.retain(|holder| !self.tried_peers.contains(holder));
             }
-            _ => {
-                // Holders that have failed a pass no longer precede the other peers.
-                if self.holders.len() >= MAX_PEERS_PER_PASS {
-                    self.holders.retain(|holder| !self.tried_peers.contains(holder));
-                }
+            if std::mem::take(&mut self.has_progress_in_pass) {
+                self.tried_peers.clear();
+                peer = self.choose_untried_peer(context);
+            }
+        }
+        self.tried_peers.extend(peer);
+        self.state = match peer {
+            Some(peer) => State::Waiting { peer, progress_time: context.now },
+            None => {
                 self.failed_pass_count = self.failed_pass_count.saturating_add(1);
                 State::BackingOff { start_time: context.now }
             }
         };
+    }
+
+    fn choose_untried_peer(&self, context: &mut Context) -> Option<NodeIndex> {
+        let peer = context.peers.choose_peer(context.now, &self.holders, &self.tried_peers);
+        peer.filter(|_| self.tried_peers.len() < MAX_PEERS_PER_PASS)
     }
 }

@@ -1,0 +1,182 @@
+//! Proposals, fetches and the cap on forks.
+
+use slotfin_types::{
+    BlockHeader, ChainCommand, ChainEvent, Checkpoint, Hash, Height, NodeIndex, PaymentSignature,
+    SLOT_MS, Slot,
+};
+
+use crate::{
+    harness::Cluster,
+    node::{Behavior, VALID_SIGNATURE},
+};
+
+/// Node 0 builds the block of slot 1 from the payments in its pool.
+fn build_first_block(cluster: &mut Cluster) -> (BlockHeader, Vec<u8>) {
+    cluster.run_for(SLOT_MS - cluster.now);
+    cluster.build_block(0, Slot(1), cluster.spec.genesis_header.compute_root())
+}
+
+#[test]
+fn imports_from_a_manifest_without_any_request() {
+    let mut cluster = Cluster::new(1, 2);
+    cluster.submit_payments(0, 50, VALID_SIGNATURE);
+    let (header, manifest) = build_first_block(&mut cluster);
+    assert_eq!(header.payment_count, 50);
+    cluster.send_command(1, ChainCommand::ImportProposal { header, manifest });
+    assert!(cluster.nodes[1].has_imported(header.compute_root()));
+    assert_eq!(cluster.nodes[1].sent_packet_count, 0);
+}
+
+#[test]
+fn falls_back_to_a_chunked_body_and_verifies_each_signature_once() {
+    let mut cluster = Cluster::new(2, 2);
+    cluster.submit_payments(0, 9_000, VALID_SIGNATURE);
+    cluster.run_for(1_000);
+    cluster.drops_batches = true;
+    let ids = cluster.submit_payments(0, 9_000, VALID_SIGNATURE);
+    let (header, manifest) = build_first_block(&mut cluster);
+    cluster.send_command(1, ChainCommand::ImportProposal { header, manifest });
+    cluster.run_for(500);
+    assert!(cluster.nodes[1].has_imported(header.compute_root()));
+    assert_eq!(cluster.nodes[1].get_verified_count(), 18_000);
+    assert!(cluster.nodes[1].process.as_ref().unwrap().pool.is_pending(&ids[0]));
+}
+
+#[test]
+fn fetches_the_body_at_once_after_a_malformed_manifest() {
+    let mut cluster = Cluster::new(3, 2);
+    cluster.submit_payments(0, 10, VALID_SIGNATURE);
+    let (header, _) = build_first_block(&mut cluster);
+    cluster.send_command(1, ChainCommand::ImportProposal { header, manifest: vec![1, 2, 3] });
+    cluster.run_for(80);
+    assert!(cluster.nodes[1].has_imported(header.compute_root()));
+}
+
+#[test]
+fn rejects_invalid_headers() {
+    let mut cluster = Cluster::new(4, 2);
+    let (valid, manifest) = build_first_block(&mut cluster);
+    for header in [
+        BlockHeader { slot: Slot(0), ..valid },
+        BlockHeader { slot: Slot(2), ..valid },
+        BlockHeader { slot: Slot(u64::MAX), height: Height(u64::MAX), ..valid },
+        BlockHeader { height: Height(0), ..valid },
+        BlockHeader { proposer: NodeIndex(2), ..valid },
+        BlockHeader { payment_count: u32::MAX, ..valid },
+        BlockHeader { parent_root: Hash([1; 32]), ..valid },
+        BlockHeader { payments_root: Hash([1; 32]), ..valid },
+        BlockHeader { parent_state_root: Hash([1; 32]), ..valid },
+    ] {
+        cluster
+            .send_command(1, ChainCommand::ImportProposal { header, manifest: manifest.clone() });
+        let root = header.compute_root();
+        assert!(
+            cluster.nodes[1].has_rejected(root) && !cluster.nodes[1].has_imported(root),
+            "{header:?}"
+        );
+    }
+}
+
+#[test]
+fn rejects_a_block_with_an_invalid_signature_and_its_descendant() {
+    let mut cluster = Cluster::new(5, 2);
+    cluster.nodes[0].skips_verification = true;
+    cluster.restart_node(0);
+    cluster.submit_payments(0, 3, PaymentSignature([2; 64]));
+    let parent_root = build_first_block(&mut cluster).0.compute_root();
+    cluster.run_for(SLOT_MS);
+    let (header, manifest) = cluster.build_block(0, Slot(2), parent_root);
+    cluster.send_command(1, ChainCommand::ImportProposal { header, manifest });
+    cluster.run_for(500);
+    assert!(cluster.nodes[1].has_rejected(parent_root));
+    assert!(cluster.nodes[1].has_rejected(header.compute_root()));
+}
+
+#[test]
+fn fetches_past_a_faulty_holder_with_few_requests() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, 3);
+        cluster.submit_payments(0, 20, VALID_SIGNATURE);
+        let (header, manifest) = build_first_block(&mut cluster);
+        cluster.send_command(1, ChainCommand::ImportProposal { header, manifest });
+        cluster.nodes[0].behavior = [Behavior::Silent, Behavior::Corrupting][seed as usize % 2];
+        for _ in 0..100 {
+            cluster.send_fetch(2, header.compute_root(), 0, false);
+            cluster.run_for(8);
+        }
+        assert!(cluster.nodes[2].has_imported(header.compute_root()), "seed {seed}");
+        assert!(cluster.nodes[2].sent_packet_count <= 4, "seed {seed}");
+    }
+}
+
+#[test]
+fn abandons_a_fetch_that_no_peer_serves() {
+    let mut cluster = Cluster::new(6, 3);
+    cluster.send_fetch(0, Hash([9; 32]), 1, true);
+    cluster.run_for(2 * SLOT_MS + 100);
+    let request_count = cluster.nodes[0].sent_packet_count;
+    assert!((2..40).contains(&request_count), "{request_count} requests");
+    cluster.run_for(2 * SLOT_MS);
+    assert_eq!(cluster.nodes[0].sent_packet_count, request_count);
+}
+
+#[test]
+fn imports_a_fork_of_1000_empty_blocks_in_two_round_trips() {
+    let mut cluster = Cluster::new(7, 2);
+    cluster.now = 1_002 * SLOT_MS;
+    let mut roots = [cluster.spec.genesis_header.compute_root(); 2];
+    for slot in (1..=1_000).map(Slot) {
+        roots = [0, 1].map(|index| cluster.build_block(index, slot, roots[index]).0.compute_root());
+    }
+    cluster.nodes[1].events.clear();
+    cluster.send_fetch(1, roots[0], 0, false);
+    cluster.run_for(120);
+    assert_eq!(cluster.nodes[1].sent_packet_count, 2);
+    let heights = cluster.nodes[1].events.iter().map(|event| match event {
+        ChainEvent::BlockImported(header) => header.height.0,
+        event => panic!("expected BlockImported, got {event:?}"),
+    });
+    assert!(heights.eq(1..=1_000));
+
+    cluster.send_finalize(1, Checkpoint { round: Slot(1_002).to_vote_round(), root: roots[0] });
+    cluster.run_for(100);
+    let view = cluster.nodes[1].get_view();
+    assert_eq!(
+        (view.get_tip().height, view.get_progress().unfinalized_block_count),
+        (Height(1_000), 0)
+    );
+}
+
+#[test]
+fn caps_the_forks_of_an_equivocating_proposer_and_admits_a_justified_one() {
+    let mut cluster = Cluster::new(8, 3);
+    cluster.now = 200 * SLOT_MS;
+    let genesis_root = cluster.spec.genesis_header.compute_root();
+    let mut roots = Vec::new();
+    for (proposer, slot) in [(2, 1)].into_iter().chain((1..=200).map(|slot| (0, slot))) {
+        let (header, manifest) = cluster.build_block(proposer, Slot(slot), genesis_root);
+        roots.push(header.compute_root());
+        cluster.send_command(1, ChainCommand::ImportProposal { header, manifest });
+        match (proposer, slot) {
+            (0, 1) => cluster.send_command(0, ChainCommand::SetHead(header.compute_root())),
+            (0, 2) => cluster.send_command(1, ChainCommand::SetHead(header.compute_root())),
+            _ => {}
+        }
+    }
+    let [honest_root, justified_root, head_root, ..] = roots[..] else { unreachable!() };
+    let node = &mut cluster.nodes[1];
+    assert_eq!(node.get_view().get_progress().unfinalized_block_count, 32);
+    assert!(
+        node.has_evicted(justified_root)
+            && !node.has_evicted(honest_root)
+            && !node.has_evicted(head_root)
+    );
+
+    node.events.clear();
+    cluster.send_fetch(1, justified_root, 0, true);
+    cluster.run_for(200);
+    assert!(
+        cluster.nodes[1].has_imported(justified_root)
+            && !cluster.nodes[1].has_evicted(justified_root)
+    );
+}

@@ -1,0 +1,11 @@
+//! Seeded multi-node tests of the chain core. The tests take the replica's role.
+
+#![allow(clippy::unwrap_used, reason = "the harness fails a test by panicking")]
+
+mod finality;
+mod harness;
+mod import;
+mod node;
+mod random_faults;
+mod restart;
+mod sync;

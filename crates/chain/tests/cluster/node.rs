@@ -1,0 +1,148 @@
+//! One test node: a chain core on a memory disk, with fake signatures.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
+
+use slotfin_chain::{ChainConfig, ChainError, ChainSetup, ChainView, OpenedChain, open_chain};
+use slotfin_ledger::{FinalizedState, Seed};
+use slotfin_storage::{DataDirectory, Disk as _, MemoryDisk, OpenMode};
+use slotfin_types::{
+    AccountKey, BlsSignature, Certificate, ChainEvent, ChainSpec, Checkpoint, Evidence, Genesis,
+    Hash, NodeIndex, Payment, PaymentSignature, Piece, Proof, UnixMs, Vote, hash_parts,
+};
+
+pub const ACCOUNT_COUNT: u64 = 200;
+pub const VALID_SIGNATURE: PaymentSignature = PaymentSignature([1; 64]);
+const VALID_EVIDENCE: Evidence =
+    Evidence::Proof(Proof { depth: 1, signature: BlsSignature([1; 48]), repeats: Vec::new() });
+
+pub fn derive_account(index: u64) -> AccountKey {
+    AccountKey(hash_parts(&[&index.to_le_bytes()]).0)
+}
+
+fn encode_accounts() -> Vec<u8> {
+    let encode_record = |index| [&derive_account(index).0[..], &100_000u64.to_le_bytes()].concat();
+    (0..ACCOUNT_COUNT).flat_map(encode_record).collect()
+}
+
+pub fn create_spec(node_count: usize) -> Arc<ChainSpec> {
+    let validators = (0..node_count as u32).map(|index| (NodeIndex(index), 1));
+    let genesis = Genesis {
+        account_count: ACCOUNT_COUNT,
+        accounts_hash: hash_parts(&[&encode_accounts()]),
+        ..Genesis::without_keys(node_count, validators)
+    };
+    Arc::new(ChainSpec::new(genesis).unwrap())
+}
+
+/// A certificate that justifies and finalizes `source`.
+pub fn create_proof(spec: &ChainSpec, source: Checkpoint) -> Arc<Certificate> {
+    let vote = Vote { source, target: Checkpoint { round: source.round + 1, ..source } };
+    let signers = (0..spec.membership.validator_count()).collect();
+    Arc::new(Certificate { pieces: vec![Piece { vote, signers, evidence: VALID_EVIDENCE }] })
+}
+
+/// What a node does to the packets that it sends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Behavior {
+    #[default]
+    Honest,
+    Silent,
+    /// Flips one bit in each packet.
+    Corrupting,
+}
+
+#[derive(Default)]
+pub struct Node {
+    pub disk: MemoryDisk,
+    pub config: ChainConfig,
+    pub process: Option<OpenedChain>,
+    pub boot_count: u64,
+    pub behavior: Behavior,
+    /// Accepts any payment signature.
+    pub skips_verification: bool,
+    /// Nodes exchange packets only within one partition.
+    pub partition: u8,
+    pub events: Vec<ChainEvent>,
+    pub error: Option<ChainError>,
+    pub wakeup_time: UnixMs,
+    pub store_idle_time: UnixMs,
+    pub sent_packet_count: usize,
+    verified_count: Arc<AtomicUsize>,
+}
+
+impl Node {
+    pub fn open_process(&mut self, spec: &Arc<ChainSpec>, node: NodeIndex, seed: Seed) {
+        self.process = None;
+        let (verified_count, skips_verification) =
+            (self.verified_count.clone(), self.skips_verification);
+        let setup = ChainSetup {
+            spec: spec.clone(),
+            config: self.config.clone(),
+            node,
+            directory: DataDirectory::open(Arc::new(self.disk.clone()), spec).unwrap(),
+            seed,
+            verify_payments: Arc::new(move |payments| {
+                verified_count.fetch_add(payments.len(), Ordering::Relaxed);
+                let is_valid =
+                    |payment: &Payment| skips_verification || payment.signature == VALID_SIGNATURE;
+                payments.iter().map(is_valid).collect()
+            }),
+            verify_certificate: Arc::new(|proof| {
+                proof.pieces.iter().all(|piece| piece.evidence == VALID_EVIDENCE)
+            }),
+        };
+        let load_state =
+            || Ok(FinalizedState::from_genesis(spec, &encode_accounts()[..], seed).unwrap());
+        self.process = Some(open_chain(setup, load_state).unwrap());
+        self.boot_count += 1;
+        self.events.clear();
+    }
+
+    pub fn get_view(&self) -> &ChainView {
+        let Some(process) = &self.process else { panic!("the node stopped: {:?}", self.error) };
+        &process.view
+    }
+
+    pub fn get_verified_count(&self) -> usize {
+        self.verified_count.load(Ordering::Relaxed)
+    }
+
+    pub fn has_imported(&self, root: Hash) -> bool {
+        let is_match = |event: &ChainEvent| matches!(event, ChainEvent::BlockImported(header) if header.compute_root() == root);
+        self.events.iter().rev().any(is_match)
+    }
+
+    pub fn has_rejected(&self, root: Hash) -> bool {
+        self.events
+            .iter()
+            .any(|event| matches!(event, ChainEvent::BlockRejected(rejected) if *rejected == root))
+    }
+
+    pub fn has_evicted(&self, root: Hash) -> bool {
+        self.events
+            .iter()
+            .any(|event| matches!(event, ChainEvent::BlockEvicted(evicted) if *evicted == root))
+    }
+
+    /// Whether the node has reported `expected`, or a later checkpoint, as finalized.
+    pub fn has_finalized(&self, expected: Checkpoint) -> bool {
+        let is_match = |event: &ChainEvent| matches!(event, ChainEvent::Finalized { checkpoint, .. } if checkpoint.round >= expected.round);
+        self.events.iter().rev().any(is_match)
+    }
+
+    pub fn list_files(&self, suffix: &str) -> Vec<String> {
+        self.disk.list_paths().into_iter().filter(|path| path.ends_with(suffix)).collect()
+    }
+
+    /// Inverts every 97th byte of the file at `path`.
+    pub fn corrupt_file(&self, path: &str) {
+        let file = self.disk.open_file(path, OpenMode::Update).unwrap();
+        let mut bytes = file.read_at(0, file.get_length().unwrap() as usize).unwrap();
+        bytes.iter_mut().step_by(97).for_each(|byte| *byte = !*byte);
+        file.write_at(0, &bytes).unwrap();
+        file.sync_data().unwrap();
+    }
+}

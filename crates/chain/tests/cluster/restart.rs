@@ -1,0 +1,109 @@
+//! Restarts from intact and from damaged disks.
+
+use slotfin_chain::HistoryError;
+use slotfin_storage::Disk as _;
+use slotfin_types::{ChainEvent, Checkpoint, Height, SLOT_MS};
+
+use crate::{
+    harness::{Cluster, SNAPSHOT_INTERVAL_BLOCKS},
+    node::{VALID_SIGNATURE, derive_account},
+};
+
+#[test]
+fn restores_the_chain_and_the_lock_without_peers() {
+    let mut cluster = Cluster::new(1, 2);
+    let tip = cluster.finalize_slots(2 * SNAPSHOT_INTERVAL_BLOCKS + 5, 10);
+    let id = cluster.submit_payments(0, 1, VALID_SIGNATURE)[0];
+    cluster.run_for(SLOT_MS);
+    let (header, _) = cluster.build_block(0, cluster.get_slot(), tip.root);
+    let lock = Checkpoint { round: header.slot.to_vote_round(), root: header.compute_root() };
+    cluster.send_lock(0, lock);
+    cluster.run_for(50);
+    assert!(
+        matches!(cluster.nodes[0].events.last(), Some(ChainEvent::LockSaved(saved)) if *saved == lock)
+    );
+
+    cluster.nodes[0].partition = 1;
+    cluster.nodes[0].disk.lose_power(1);
+    cluster.restart_node(0);
+    cluster.assert_same_history(0, 1);
+    let process = cluster.nodes[0].process.as_ref().unwrap();
+    let (restored, membership) = (process.restored.clone(), &cluster.spec.membership);
+    assert_eq!(restored.unfinalized_headers, [header]);
+    assert_eq!(restored.lock_certificate.unwrap().get_justified(membership), Ok(lock));
+    assert_eq!(restored.finality_proof.unwrap().get_finalized(membership), Some(tip));
+    assert!(process.pool.is_pending(&id));
+    cluster.send_finalize(0, lock);
+    cluster.run_for(50);
+    assert!(cluster.nodes[0].has_finalized(lock));
+}
+
+#[test]
+fn staggers_snapshots_across_nodes() {
+    let mut cluster = Cluster::new(2, 4);
+    cluster.finalize_slots(SNAPSHOT_INTERVAL_BLOCKS, 1);
+    let paths: Vec<_> =
+        cluster.nodes.iter().flat_map(|node| node.list_files(".snapshot")).collect();
+    assert_eq!(paths, [16, 8, 12, 4].map(|height| format!("snapshots/{height:012}.snapshot")));
+}
+
+#[test]
+fn repairs_damaged_files_without_lowering_the_tip() {
+    // Node 1 has snapshots at heights 40 and 56, and its tip at 60.
+    let cases: [&[&str]; 6] = [
+        &["56.snapshot"],
+        &[".snapshot"],
+        &["58.block"],
+        &["60.block"],
+        &["07.block", "56.snapshot", "41.block"],
+        &[".block", ".snapshot"],
+    ];
+    for (seed, suffixes) in (0..12).zip(cases.iter().flat_map(|case| [case, case])) {
+        let mut cluster = Cluster::new(seed, 3);
+        cluster.finalize_slots(60, 10);
+        let node = &cluster.nodes[1];
+        for paths in suffixes.iter().map(|suffix| node.list_files(suffix)) {
+            assert!(!paths.is_empty());
+            paths.iter().for_each(|path| match seed % 2 {
+                0 => node.corrupt_file(path),
+                _ => node.disk.remove_file(path).unwrap(),
+            });
+        }
+        cluster.restart_node(1);
+        let view = cluster.nodes[1].get_view();
+        assert_eq!(view.get_tip().height, Height(60));
+        assert!(matches!(
+            view.get_balance(&derive_account(0)),
+            Ok((_, Height(60))) | Err(HistoryError::Missing)
+        ));
+        // Damage below the snapshot is found by the first read.
+        let _ = view.read_block(Height(7));
+        cluster.run_for(SLOT_MS);
+        cluster.assert_same_history(1, 0);
+        let checkpoint = cluster.finalize_slot(1, 10);
+        assert!(cluster.nodes.iter().all(|node| node.has_finalized(checkpoint)), "{suffixes:?}");
+    }
+}
+
+#[test]
+fn rebuilds_the_state_when_every_node_has_lost_its_snapshots() {
+    for node_count in [1, 3] {
+        let mut cluster = Cluster::new(3, node_count);
+        cluster.finalize_slots(4 * SNAPSHOT_INTERVAL_BLOCKS, 5);
+        let expected = cluster.nodes[0].get_view().get_balance(&derive_account(0));
+        for index in 0..node_count {
+            let node = &cluster.nodes[index];
+            node.list_files(".snapshot")
+                .iter()
+                .for_each(|path| node.disk.remove_file(path).unwrap());
+            cluster.restart_node(index);
+        }
+        cluster.run_for(SLOT_MS);
+        assert!(
+            cluster
+                .nodes
+                .iter()
+                .all(|node| node.get_view().get_balance(&derive_account(0)) == expected)
+        );
+    }
+}
