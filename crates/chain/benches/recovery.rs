@@ -17,6 +17,8 @@ use slotfin_types::{
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
+/// The tick period of a core that has work in progress.
+const TICK_MS: u64 = 25;
 const WALLET_COUNT: u64 = 2_000_000;
 /// One slot at 9,000 payments a second.
 const BLOCK_PAYMENT_COUNT: usize = 36_000;
@@ -64,8 +66,10 @@ impl Pair {
         let (start, mut last_block) = (Instant::now(), None);
         let mut inputs = std::collections::VecDeque::from([(index, ChainInput::Command(command))]);
         // The ticks refill the serving quota, whose waits are not timed.
-        for _ in 0..150 {
-            self.now += 25;
+        while !inputs.is_empty()
+            || self.nodes.iter().any(|node| node.chain.get_next_wakeup(0) <= TICK_MS)
+        {
+            self.now += TICK_MS;
             inputs.extend((0..self.nodes.len()).map(|index| (index, ChainInput::Tick)));
             while let Some((index, input)) = inputs.pop_front() {
                 let OpenedChain { chain, executor, .. } = &mut self.nodes[index];

@@ -60,9 +60,8 @@ impl SnapshotDownload {
     }
 
     pub fn send_requests(&mut self, context: &mut Context) {
-        // The second pass asks the holder again, so one lost packet does not discard the chunks.
-        if let Some(attempt) = self.attempt.take_if(|_| self.transfer.get_failed_pass_count() >= 2)
-        {
+        // The holder is asked twice before a stall, so one lost packet does not discard the chunks.
+        if let Some(attempt) = self.attempt.take_if(|_| self.transfer.is_stalled()) {
             context.peers.record_fault(context.now, attempt.peer);
             self.transfer = Transfer::new(Vec::new(), 1, 0);
             self.failed_attempt_count += 1;

@@ -71,10 +71,6 @@ impl Transfer {
         self.failed_pass_count > 0
     }
 
-    pub fn get_failed_pass_count(&self) -> u32 {
-        self.failed_pass_count
-    }
-
     fn is_current_peer(&self, sender: NodeIndex) -> bool {
         matches!(self.state, State::Waiting { peer, .. } if peer == sender)
     }

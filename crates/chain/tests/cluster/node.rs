@@ -78,6 +78,8 @@ impl Node {
         self.process = None;
         let (verified_count, skips_verification) =
             (self.verified_count.clone(), self.skips_verification);
+        // `VALID_EVIDENCE` stands for the aggregate signature of all validators.
+        let validator_count = spec.membership.validator_count();
         let setup = ChainSetup {
             spec: spec.clone(),
             config: self.config.clone(),
@@ -90,8 +92,10 @@ impl Node {
                     |payment: &Payment| skips_verification || payment.signature == VALID_SIGNATURE;
                 payments.iter().map(is_valid).collect()
             }),
-            verify_certificate: Arc::new(|proof| {
-                proof.pieces.iter().all(|piece| piece.evidence == VALID_EVIDENCE)
+            verify_certificate: Arc::new(move |proof| {
+                proof.pieces.iter().all(|piece| {
+                    piece.evidence == VALID_EVIDENCE && piece.signers.len() == validator_count
+                })
             }),
         };
         let load_state =
