@@ -13,8 +13,8 @@ mod intake;
 pub mod interchange;
 mod record;
 mod snapshot;
-mod verify;
 mod value_file;
+mod verify;
 mod watermarks;
 
 pub use chain::{
@@ -26,6 +26,6 @@ pub use disk::{Disk, DiskFile, DiskLock, MemoryDisk, OpenMode, RealDisk};
 pub use error::{Result, StorageError};
 pub use intake::IntakeLog;
 pub use snapshot::{Snapshot, SnapshotStore, SnapshotWriter};
-pub use verify::{VerificationReport, verify_directory};
 pub use value_file::ValueFile;
+pub use verify::{VerificationReport, verify_directory};
 pub use watermarks::WatermarkFile;

@@ -1,11 +1,9 @@
 //! Stores blocks of new payments back to back, and checks 200,000 look-ups after each.
 //!
-//! `cargo bench -p slotfin-storage -- [PAYMENTS_PER_BLOCK [BLOCK_COUNT [LIFETIME_SLOTS]]]`
+//! `cargo bench -p slotfin-storage --bench chain_store -- [PAYMENTS [BLOCKS [LIFETIME_SLOTS]]]`
 //!
 //! Nine in ten payments expire `LIFETIME_SLOTS` after their block or one slot earlier, and the
 //! rest at any allowed slot. Half of the look-ups are for absent ids; recent blocks get the most.
-
-mod alternatives;
 
 use std::{
     collections::BTreeMap,
@@ -153,6 +151,7 @@ fn check_queries(reader: &ChainReader, queries: &[Query]) -> BenchResult<()> {
 fn run_workload(workload: &Workload, directory: &DataDirectory) -> BenchResult<Timings> {
     let (mut store, _) = ChainStore::open(directory)?;
     let mut watermarks = WatermarkFile::open(directory)?;
+    let mut intake = IntakeLog::open(directory, Slot(0), drop)?;
     let (reader, mut timings) = (store.get_reader(), Timings::default());
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let mut make_queries = |count, tip_height| -> Vec<Query> {
@@ -165,6 +164,7 @@ fn run_workload(workload: &Workload, directory: &DataDirectory) -> BenchResult<T
         timings.measure_call("save watermarks", || Ok(watermarks.save(Watermarks::default())?))?;
         timings.measure_call("save_lock", || Ok(store.save_lock(&certified, &[])?))?;
         timings.measure_call("finalize", || Ok(store.finalize(&certified, &[])?))?;
+        timings.measure_call("intake of 100", || Ok(intake.append(&[Payment::default(); 100])?))?;
         let queries = make_queries(LOOKUPS_PER_BLOCK, height);
         timings.measure_call("200,000 look-ups", || check_queries(&reader, &queries))?;
     }
@@ -179,11 +179,7 @@ fn main() -> BenchResult<()> {
     let workload = Workload::from_arguments()?;
     let root = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
     let directory = DataDirectory::open(Arc::new(RealDisk::new(root.path())), &workload.spec)?;
-    if let Ok(name) = std::env::var("INDEX") {
-        alternatives::run_workload(&name, &workload, root.path())?.print_summary();
-    } else {
-        run_workload(&workload, &directory)?.print_summary();
-    }
+    run_workload(&workload, &directory)?.print_summary();
     let payment_count = u64::from(workload.payment_count) * u64::from(workload.block_count);
     let written_bytes = read_counter("/proc/self/io", "wchar:")? / payment_count;
     let peak_mib = read_counter("/proc/self/status", "VmHWM:")? / 1024;
