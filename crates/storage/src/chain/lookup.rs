@@ -3,7 +3,10 @@
 //! A negative answer is given only if every block that could hold the payment was searched, all
 //! in one view of the chain.
 
-use std::{ops::RangeInclusive, sync::OnceLock};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::OnceLock,
+};
 
 use slotfin_types::{Hash, Height, MAX_EXPIRY_SLOTS, Outcome, PaymentId, Slot};
 
@@ -63,7 +66,10 @@ impl ChainReader {
     /// Looks `id` up in the finalized chain. Fails with `Missing` or `Pruned` if it is not found
     /// and a block that could hold it is unavailable.
     pub fn find_payment(&self, id: &PaymentId) -> Result<PaymentLookup, HistoryError> {
-        PaymentSearch { reader: self, view: &self.get_view(), id }.search_chain()
+        let view = &self.get_view();
+        let candidates = 1..view.history.tip.height.0.min(id.get_expiry_slot().0) + 1;
+        PaymentSearch { reader: self, view, id, candidates, searched_count: 0, index_error: None }
+            .search_chain()
     }
 }
 
@@ -71,51 +77,73 @@ struct PaymentSearch<'a> {
     reader: &'a ChainReader,
     view: &'a View,
     id: &'a PaymentId,
+    /// The heights whose slot may be one in which the payment is includable. Slots strictly
+    /// increase, so each header that is read narrows the range.
+    candidates: Range<u64>,
+    /// How many of the candidates certainly do not hold the payment.
+    searched_count: u64,
+    index_error: Option<HistoryError>,
 }
 
 impl PaymentSearch<'_> {
-    fn search_chain(&self) -> Result<PaymentLookup, HistoryError> {
-        let history = &self.view.history;
-        let expiry_slot = self.id.get_expiry_slot();
-        let first_slot = expiry_slot - MAX_EXPIRY_SLOTS;
-        // The heights that may have a slot in `first_slot..=expiry_slot` are `start..end`. Slots
-        // strictly increase, so each header that is read narrows that range.
-        let (mut start, mut end) = (1, history.tip.height.0.min(expiry_slot.0) + 1);
-        if history.tip.slot < first_slot {
+    fn search_chain(mut self) -> Result<PaymentLookup, HistoryError> {
+        let (history, expiry_slot) = (&self.view.history, self.id.get_expiry_slot());
+        if history.tip.slot < expiry_slot - MAX_EXPIRY_SLOTS {
             return Ok(PaymentLookup::Undecided);
         }
-        let mut searched_count = 0;
         for range in history.list_stored_ranges().into_iter().rev() {
-            if *range.end() < start {
-                break;
-            }
-            let later_height = self.find_first_height_after(&range, expiry_slot)?;
-            if range.contains(&later_height) {
-                end = end.min(later_height);
-            }
-            for height in (*range.start()..later_height).rev() {
-                let summary = self.get_summary(height)?;
-                let slot = summary.header.slot;
-                end = end.min(height + (expiry_slot.0 - slot.0) + 1);
-                if slot < first_slot {
-                    start = height + 1;
-                    break;
-                }
-                start = start.max(height.saturating_sub(slot.0 - first_slot.0));
-                if let Some(location) = self.search_block(&summary)? {
-                    return Ok(PaymentLookup::Included(location));
-                }
-                searched_count += 1;
+            if *range.end() >= self.candidates.start
+                && let Some(location) = self.search_range(range)?
+            {
+                return Ok(PaymentLookup::Included(location));
             }
         }
-        if searched_count < end.saturating_sub(start) {
-            let mut missing_ranges = history.missing_ranges.iter();
-            let is_missing =
-                missing_ranges.any(|range| range.first.0 < end && start <= range.last.0);
+        self.index_error.map_or(Ok(()), Err)?;
+        let Range { start, end } = self.candidates;
+        if self.searched_count < end.saturating_sub(start) {
+            let mut ranges = history.missing_ranges.iter();
+            let is_missing = ranges.any(|range| range.first.0 < end && start <= range.last.0);
             return Err(if is_missing { HistoryError::Missing } else { HistoryError::Pruned });
         }
         let is_expired = history.tip.slot >= expiry_slot;
         Ok(if is_expired { PaymentLookup::Expired } else { PaymentLookup::Undecided })
+    }
+
+    /// Searches the candidates among the stored heights `range`, newest first.
+    fn search_range(
+        &mut self,
+        range: RangeInclusive<u64>,
+    ) -> Result<Option<PaymentLocation>, HistoryError> {
+        let expiry_slot = self.id.get_expiry_slot();
+        let first_slot = expiry_slot - MAX_EXPIRY_SLOTS;
+        let later_height = self.find_first_height_after(&range, expiry_slot)?;
+        if range.contains(&later_height) {
+            self.narrow_candidates(0..later_height);
+        }
+        for height in (*range.start()..later_height).rev() {
+            let summary = self.get_summary(height)?;
+            let slot = summary.header.slot;
+            if slot < first_slot {
+                self.narrow_candidates(height + 1..u64::MAX);
+            }
+            let (slots_before, slots_after) = ((slot - first_slot.0).0, expiry_slot.0 - slot.0);
+            self.narrow_candidates(height.saturating_sub(slots_before)..height + slots_after + 1);
+            if !self.candidates.contains(&height) {
+                break;
+            }
+            match self.search_block(&summary) {
+                Ok(None) => self.searched_count += 1,
+                // Another block may hold the payment, and one look-up queues every corrupt index.
+                Err(error) => self.index_error = Some(error),
+                found => return found,
+            }
+        }
+        Ok(None)
+    }
+
+    fn narrow_candidates(&mut self, bounds: Range<u64>) {
+        self.candidates =
+            self.candidates.start.max(bounds.start)..self.candidates.end.min(bounds.end);
     }
 
     /// The lowest height in `range` whose slot is above `slot`, or the height after `range`.
