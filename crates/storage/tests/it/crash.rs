@@ -8,6 +8,12 @@ use slotfin_types::*;
 
 use crate::fixtures::*;
 
+fn tolerate_injected_failure<T>(result: Result<T>) -> Option<T> {
+    result
+        .inspect_err(|error| assert!(error.to_string().contains("no storage space"), "{error}"))
+        .ok()
+}
+
 /// Runs `run_workload`, which records its acknowledgements in a `Progress`, on a disk that fails
 /// at operation 0, 1, 2 and so on. After each failure the power is lost and `check_disk` runs.
 fn crash_at_every_operation<Progress: Default>(
@@ -24,9 +30,8 @@ fn crash_at_every_operation<Progress: Default>(
                 open_directory(&disk).and_then(|directory| run_workload(&directory, &mut progress));
             disk.lose_power(seed << 32 | operation_count);
             check_disk(&disk, &progress);
-            match result {
-                Ok(()) => break,
-                Err(error) => assert!(error.to_string().contains("no storage space"), "{error}"),
+            if tolerate_injected_failure(result).is_some() {
+                break;
             }
         }
     }
@@ -70,7 +75,7 @@ fn watermarks_never_fall_across_kills_and_power_losses() {
         let (disk, mut random, mut known_step) = (MemoryDisk::default(), make_random(seed), 0);
         for _ in 0..20 {
             disk.fail_after(random.random_range(0..10));
-            if let Ok(mut file) = open_watermarks(&disk) {
+            if let Some(mut file) = tolerate_injected_failure(open_watermarks(&disk)) {
                 assert!(file.get_watermarks().source_round.0 >= known_step, "seed {seed}");
                 known_step = file.get_watermarks().source_round.0;
                 while file.save(make_watermarks(known_step + 1)).is_ok() {
@@ -149,13 +154,12 @@ fn the_chain_only_grows_across_kills_and_power_losses() {
         while progress.finalized_height < 20 {
             disk.fail_after(random.random_range(0..50));
             let opened = open_directory(&disk).and_then(|directory| ChainStore::open(&directory));
-            if let Ok((mut store, stored)) = opened {
+            if let Some((mut store, stored)) = tolerate_injected_failure(opened) {
                 println!("seed {seed}, height {}", progress.finalized_height);
                 assert_progress_kept(&stored, &chain, &progress);
                 progress.finalized_height = stored.finalized_header.height.0 as usize;
                 assert_blocks_served(&store.get_reader(), &chain[1..=progress.finalized_height]);
-                let result = advance_chain(&mut store, &chain, &mut progress);
-                assert!(matches!(result, Ok(()) | Err(StorageError::Io { .. })), "{result:?}");
+                tolerate_injected_failure(advance_chain(&mut store, &chain, &mut progress));
             }
             if random.random() {
                 disk.lose_power(random.random());
