@@ -5,9 +5,7 @@
 
 use std::sync::Arc;
 
-use slotfin_ledger::{
-    FinalizedState, Ledger, PaymentPool, PoolSetup, Seed, SignatureCheck, SnapshotLoader,
-};
+use slotfin_ledger::{FinalizedState, Ledger, PaymentPool, PoolSetup, Seed, SnapshotLoader};
 use slotfin_storage::{ChainReader, ChainStore, SnapshotStore};
 use slotfin_types::{Hash, Height, RestoredChain};
 
@@ -123,7 +121,7 @@ fn is_replay_short(
 fn replay_blocks(ledger: &mut Ledger, reader: &ChainReader, schedule: &mut SnapshotSchedule) {
     while let Ok(block) = reader.read_block(ledger.get_finalized_header().height + 1) {
         let header = block.header;
-        let imported = ledger.import_block(Arc::new(block), SignatureCheck::Skip);
+        let imported = ledger.import_block(Arc::new(block));
         if let Err(error) = imported.and_then(|executed| ledger.finalize_block(&executed.root)) {
             tracing::warn!(%error, height = %header.height, "cannot replay a stored block");
             return;

@@ -38,15 +38,6 @@ pub enum BlockError {
     Invalid(String),
 }
 
-/// Whether [`Ledger::import_block`] verifies signatures.
-#[derive(Clone, Copy)]
-pub enum SignatureCheck<'a> {
-    /// Verifies the signatures that the pool has not already verified.
-    Verify(&'a PaymentPool),
-    /// For a block that this node validated earlier, or that a finality proof covers.
-    Skip,
-}
-
 /// The finalized state, and an overlay for each imported descendant of the finalized tip.
 pub struct Ledger {
     spec: Arc<ChainSpec>,
@@ -139,12 +130,9 @@ impl Ledger {
         Ok(self.insert_overlay(*header, execution, parent))
     }
 
-    /// Imports a block from its full body.
-    pub fn import_block(
-        &mut self,
-        block: Arc<Block>,
-        signatures: SignatureCheck,
-    ) -> Result<ExecutedBlock, BlockError> {
+    /// Imports a block from its full body. The caller has checked the signatures with
+    /// [`PaymentPool::has_valid_signatures`], or holds a finality proof that covers the block.
+    pub fn import_block(&mut self, block: Arc<Block>) -> Result<ExecutedBlock, BlockError> {
         let header = block.header;
         let parent = self.check_header(&header)?;
         if block.payments.len() != header.payment_count as usize {
@@ -157,11 +145,6 @@ impl Ledger {
                 true => BlockError::Invalid(describe_violation(&block, &execution)),
                 false => BlockError::BodyMismatch,
             });
-        }
-        if let SignatureCheck::Verify(pool) = signatures
-            && let Some(index) = pool.verify_signatures(&payments).iter().position(|valid| !valid)
-        {
-            return Err(BlockError::Invalid(format!("payments[{index}].signature is invalid")));
         }
         Ok(self.insert_overlay(header, execution, parent))
     }

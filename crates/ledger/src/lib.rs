@@ -13,7 +13,7 @@ mod prepared;
 mod snapshot;
 mod state;
 
-pub use ledger::{BlockError, ExecutedBlock, Ledger, SignatureCheck};
+pub use ledger::{BlockError, ExecutedBlock, Ledger};
 pub use pool::{
     Admission, Candidates, ClientId, FinalityLoss, Overload, PaymentPool, PaymentVerifier,
     PoolCounters, PoolSetup, PoolStats, Refusal, Resolution,

@@ -3,7 +3,6 @@
 
 use std::cmp::Reverse;
 
-use slotfin_ledger::SignatureCheck;
 use slotfin_types::{BlockHeader, Hash, NodeIndex, Topic, UnixMs};
 
 use super::{ABANDON_MS, Chain, DeferredStep, import::MAX_JUSTIFIED_ROOTS};
@@ -161,15 +160,13 @@ impl Chain {
                 self.reject_block(root, "a payment signature is invalid")
             }
             // The job that checked the body has verified its signatures.
-            BodyStatus::Valid(body) => {
-                match self.ledger.import_block(body.block, SignatureCheck::Skip) {
-                    Ok(executed) => {
-                        self.deferred_steps.push_back(DeferredStep::AddToPool(executed.clone()));
-                        self.insert_block(executed);
-                    }
-                    Err(error) => self.reject_block(root, &error.to_string()),
+            BodyStatus::Valid(body) => match self.ledger.import_block(body.block) {
+                Ok(executed) => {
+                    self.deferred_steps.push_back(DeferredStep::AddToPool(executed.clone()));
+                    self.insert_block(executed);
                 }
-            }
+                Err(error) => self.reject_block(root, &error.to_string()),
+            },
         }
         true
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use slotfin_ledger::{ExecutedBlock, SignatureCheck};
+use slotfin_ledger::ExecutedBlock;
 use slotfin_types::{BlockHeader, ChainEvent, Hash, MAX_CLOCK_SKEW_MS, Slot};
 
 use super::{Chain, DeferredStep};
@@ -69,7 +69,7 @@ impl Chain {
         let mut dropped_roots = Vec::new();
         for block in std::mem::take(&mut self.restored_blocks) {
             let header = block.header;
-            match self.ledger.import_block(block, SignatureCheck::Skip) {
+            match self.ledger.import_block(block) {
                 Ok(executed) => {
                     self.deferred_steps.push_back(DeferredStep::AddToPool(executed.clone()));
                     self.tree.insert_block(executed);

@@ -3,7 +3,6 @@
 //!
 //! A sync keeps its target while it makes progress. Later finality proofs wait for the next sync.
 
-use slotfin_ledger::SignatureCheck;
 use slotfin_types::{BlockHeader, Hash, Height, NodeIndex, Topic};
 
 use super::{
@@ -135,7 +134,7 @@ impl Chain {
                 return true;
             }
         };
-        match self.ledger.import_block(fetched.block, SignatureCheck::Skip) {
+        match self.ledger.import_block(fetched.block) {
             Ok(executed) if header.height <= self.finality.tip_height => {
                 self.finalize_state(&[executed]);
                 self.compare_state_with_tip();

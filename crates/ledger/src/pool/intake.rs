@@ -9,13 +9,6 @@ use crate::prepared::{PreparedPayment, prepare_payments, resolve_accounts};
 use crate::state::FinalizedState;
 
 impl PaymentPool {
-    /// The refusal that every new payment of `client` would get now, if there is one.
-    pub fn check_admission(&self, now: UnixMs, client: ClientId) -> Result<(), Refusal> {
-        let pool = self.lock_pool();
-        pool.check_finality(now)?;
-        Ok(pool.check_client_load(client)?)
-    }
-
     /// Admits or refuses each payment. An admitted one is pending at once, and is spread by a later
     /// tick; the caller saves it in the intake log before it acknowledges it. A refusal for load
     /// or finality costs no signature work. A pending or unexpired included id is never refused
@@ -40,7 +33,7 @@ impl PaymentPool {
         let prepare = |index: &usize| PreparedPayment::new(submissions[*index].1, ids[*index]);
         let mut payments: Vec<_> = indexes.iter().map(prepare).collect();
         resolve_accounts(&self.0.setup.state, &mut payments);
-        let validity = self.verify_signatures(&payments);
+        let validity = self.verify_signatures(payments.iter().map(|copy| (copy.id, &copy.payment)));
 
         self.with_pool_and_state(|pool, state| {
             for ((index, prepared), is_valid) in indexes.into_iter().zip(payments).zip(validity) {

@@ -91,10 +91,6 @@ impl PoolState {
         if self.has_backlog_of(4) && self.recent.get_sender_count(sender) >= max_sender_count {
             return Err(Overload::SenderShare);
         }
-        self.check_client_load(client)
-    }
-
-    pub(super) fn check_client_load(&self, client: ClientId) -> Result<(), Overload> {
         let is_limited = !self.is_within_reserve(self.node);
         if !self.has_memory_for(self.node) || (is_limited && self.has_backlog_of(6)) {
             Err(Overload::Backlog)

@@ -219,25 +219,29 @@ impl PaymentPool {
 
     /// Whether all signatures of a block body are valid, for a caller outside the ledger's thread.
     pub fn has_valid_signatures(&self, payments: &[Payment]) -> bool {
-        let PoolSetup { spec, state, .. } = &self.0.setup;
-        let payments = crate::prepared::prepare_payments(&spec.chain_id, state, payments);
-        !self.verify_signatures(&payments).contains(&false)
+        let chain_id = &self.0.setup.spec.chain_id;
+        let entries = payments.iter().map(|payment| (payment.compute_id(chain_id), payment));
+        !self.verify_signatures(entries).contains(&false)
     }
 
     /// Whether each signature is valid. One that a pending copy has is not verified again.
-    pub(crate) fn verify_signatures(&self, payments: &[PreparedPayment]) -> Vec<bool> {
-        let (mut validity, mut unverified) = (Vec::with_capacity(payments.len()), Vec::new());
-        for chunk in payments.chunks(PAYMENTS_PER_LOCK) {
+    fn verify_signatures<'a>(
+        &self,
+        entries: impl Iterator<Item = (PaymentId, &'a Payment)>,
+    ) -> Vec<bool> {
+        let entries: Vec<_> = entries.collect();
+        let mut validity = Vec::with_capacity(entries.len());
+        for chunk in entries.chunks(PAYMENTS_PER_LOCK) {
             let mut pool = self.lock_pool();
-            for PreparedPayment { payment, id, .. } in chunk {
+            for (id, payment) in chunk {
                 let is_known =
-                    pool.store.iter_copies(*id).any(|(_, copy)| copy.payment == *payment);
+                    pool.store.iter_copies(*id).any(|(_, copy)| copy.payment == **payment);
                 pool.counters.verified_signatures += u64::from(!is_known);
                 validity.push(is_known);
             }
         }
-        let unknown = payments.iter().zip(&validity).filter(|(_, is_known)| !**is_known);
-        unverified.extend(unknown.map(|(prepared, _)| prepared.payment));
+        let unknown = entries.iter().zip(&validity).filter(|(_, is_known)| !**is_known);
+        let unverified: Vec<_> = unknown.map(|((_, payment), _)| **payment).collect();
         let results = (self.0.setup.verifier)(&unverified);
         for (is_valid, result) in validity.iter_mut().filter(|is_known| !**is_known).zip(results) {
             *is_valid = result;

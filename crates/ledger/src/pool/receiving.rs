@@ -72,7 +72,9 @@ impl PaymentPool {
                 && !state.is_terminal(id)
         });
         drop(state);
-        let mut validity = self.verify_signatures(&payments).into_iter();
+        let mut validity = self
+            .verify_signatures(payments.iter().map(|copy| (copy.id, &copy.payment)))
+            .into_iter();
         payments.retain(|_| validity.next() == Some(true));
         payments
     }

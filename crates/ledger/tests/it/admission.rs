@@ -43,7 +43,16 @@ fn a_known_id_gets_its_status_even_without_finality() {
 #[test]
 fn admission_follows_the_quorum_and_the_lag() {
     let pool = TestChain::new(3, 10, 100).start_node(0, 0).pool;
-    let check_admission = |now| pool.check_admission(now, ClientId(0));
+    let check_admission = |now| {
+        pool.submit_payments(
+            now,
+            &[(
+                ClientId(0),
+                Payment { expiry_slot: (now / SLOT_MS + 5) as u32, ..create_payment(0, 1, 1, now) },
+            )],
+        )[0]
+        .map(|_| ())
+    };
     pool.set_reachable_peers(0, [1].into_iter().collect());
     assert_eq!(check_admission(1_000), Ok(()), "exactly two thirds is a quorum");
     pool.set_reachable_peers(1_000, [7].into_iter().collect());

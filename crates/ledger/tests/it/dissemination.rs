@@ -1,4 +1,3 @@
-use slotfin_ledger::SignatureCheck;
 use slotfin_types::{Outcome, Payment, SLOT_MS};
 
 use crate::fixture::{BAD_SIGNATURE, OPENING_BALANCE, create_payment};
@@ -109,7 +108,7 @@ fn restored_payments_are_spread_unless_they_were_finalized() {
     let mut restarted = network.chain.start_node(0, 1);
     restarted.pool.restore_payments(&payments);
     assert!(restarted.pool.is_pending(&unsent_id));
-    restarted.ledger.import_block(finalized.block.clone(), SignatureCheck::Skip).unwrap();
+    restarted.ledger.import_block(finalized.block.clone()).unwrap();
     restarted.finalize_block(&finalized);
     network.nodes[0] = restarted;
     assert_eq!(*network.run_slot(1).0.ids, [unsent_id]);
@@ -123,7 +122,7 @@ fn an_orphaned_block_returns_its_payments_although_their_origin_is_gone() {
     let id = lost_node.submit_payments(0, [create_payment(0, 1, 5, 0)])[0].unwrap().id;
     lost_node.pool.handle_tick(100);
     let (orphan, witness) = (lost_node.build_on_tip(1).0, &mut network.nodes[1]);
-    let imported = witness.ledger.import_block(orphan.block, SignatureCheck::Verify(&witness.pool));
+    let imported = witness.ledger.import_block(orphan.block);
     witness.pool.add_block(&imported.unwrap());
     assert_eq!(*network.run_slot(2).0.ids, []);
     assert_eq!(network.count_holders(&id), 1);

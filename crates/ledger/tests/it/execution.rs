@@ -4,7 +4,7 @@ use std::sync::Arc;
 use rand::seq::IteratorRandom as _;
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_ledger::{BlockError, ExecutedBlock, SignatureCheck};
+use slotfin_ledger::{BlockError, ExecutedBlock};
 use slotfin_types::{
     AccountKey, Block, BlockHeader, Hash, Outcome, Payment, SLOT_MS, Slot, merkle,
 };
@@ -35,7 +35,7 @@ pub fn create_block(
 }
 
 pub fn import_block(node: &mut TestNode, block: Block) -> Result<ExecutedBlock, BlockError> {
-    node.ledger.import_block(Arc::new(block), SignatureCheck::Verify(&node.pool))
+    node.ledger.import_block(Arc::new(block))
 }
 
 /// The state after one block, computed naively.
@@ -117,12 +117,7 @@ fn assert_invalid(node: &mut TestNode, block: Block, expected_text: &str) {
 fn invalid_bodies_are_rejected_with_their_cause() {
     let mut node = TestChain::new(1, 10, 3).start_node(0, 0);
     let (genesis, valid) = (node.ledger.get_finalized_header(), create_payment(0, 1, 5, 0));
-    // The pool has verified another signature for the same id.
-    assert!(node.submit_payments(0, [valid])[0].is_ok());
-    let mut forged = valid;
-    forged.signature.0[0] = BAD_SIGNATURE;
     for (payments, expected_text) in [
-        (vec![forged], "payments[0].signature"),
         (vec![valid, Payment { amount: 0, ..valid }], "payments[1].amount is 0"),
         (vec![Payment { expiry_slot: 4, ..valid }], "expiry_slot is 4"),
         (vec![Payment { expiry_slot: 156, ..valid }], "expiry_slot is 156"),
@@ -137,6 +132,17 @@ fn invalid_bodies_are_rejected_with_their_cause() {
     let body = [5, 155].map(|expiry_slot| (Payment { expiry_slot, ..valid }, Outcome::Paid));
     let block = create_block(&node, &genesis, Slot(5), body.to_vec());
     assert!(import_block(&mut node, block).is_ok());
+}
+
+#[test]
+fn a_pending_id_does_not_validate_another_signature() {
+    let (node, valid) = (TestChain::new(1, 10, 3).start_node(0, 0), create_payment(0, 1, 5, 0));
+    assert!(node.submit_payments(0, [valid])[0].is_ok());
+    let mut forged = valid;
+    forged.signature.0[0] = BAD_SIGNATURE;
+    assert!(node.pool.has_valid_signatures(&[valid]));
+    assert!(!node.pool.has_valid_signatures(&[valid, forged]));
+    assert_eq!(node.pool.get_stats().counters.verified_signatures, 2);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 use rand::seq::IndexedRandom as _;
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_ledger::{Resolution, SignatureCheck};
+use slotfin_ledger::Resolution;
 use slotfin_types::{NodeIndex, Packet};
 
 use crate::fixture::{TestChain, create_payment};
@@ -38,8 +38,8 @@ fn mutated_packets_leave_only_valid_payments_and_no_memory() {
     assert!(receiver.pool.get_stats().batch_count > 8);
     for slot in [3, 200] {
         let (built, _) = receiver.build_on_tip(slot);
-        let signatures = SignatureCheck::Verify(&validator.pool);
-        validator.ledger.import_block(built.block.clone(), signatures).unwrap();
+        assert!(validator.pool.has_valid_signatures(&built.block.payments));
+        validator.ledger.import_block(built.block.clone()).unwrap();
         [&mut receiver, &mut validator].into_iter().for_each(|node| node.finalize_block(&built));
     }
     let stats = receiver.pool.get_stats();

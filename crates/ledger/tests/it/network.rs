@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use slotfin_ledger::{ExecutedBlock, Resolution, SignatureCheck};
+use slotfin_ledger::{ExecutedBlock, Resolution};
 use slotfin_types::{NodeIndex, Outgoing, Payment, PaymentId, SLOT_MS, UnixMs};
 
 use crate::fixture::{TestChain, TestNode};
@@ -80,7 +80,7 @@ impl TestNetwork {
         let is_resolved = matches!(resolve_manifest(), Resolution::Ready(_));
         let node = &mut self.nodes[index];
         if !is_resolved || node.import_manifest(proposal).is_err() {
-            let executed = node.ledger.import_block(block.clone(), SignatureCheck::Verify(&pool));
+            let executed = node.ledger.import_block(block.clone());
             pool.add_block(&executed.unwrap());
             self.full_body_count += 1;
         }
