@@ -1,7 +1,7 @@
 //! Draws a scenario from a seed: a fleet shape, links, a load and overlapping faults.
 //!
-//! No drawn scenario exceeds the assumption on which safety rests: lying stake and stake that
-//! recovers from disk loss stay below a third together (R7).
+//! No drawn scenario exceeds the assumption on which safety rests: stake that lies, recovers from
+//! disk loss or has a clock that is seconds off stays below a third together (R7, R9).
 
 use rand::{
     Rng, SeedableRng,
@@ -15,7 +15,7 @@ use slotfin_testkit::{
         TrafficSettings,
     },
 };
-use slotfin_types::{Misbehavior, NodeIndex, ProverProfile};
+use slotfin_types::{MAX_CLOCK_SKEW_MS, Misbehavior, NodeIndex, ProverProfile};
 
 use crate::Overrides;
 
@@ -162,7 +162,7 @@ impl FaultGenerator {
         let minority = self.draw_minority(may_equal_third);
         let faults = (0..self.rng.random_range(2..=8)).filter_map(|_| {
             let kind = self.draw_kind();
-            let affects_safety = kind.is_disk_loss() || matches!(kind, FaultKind::Byzantine { .. });
+            let affects_safety = is_limited_to_minority(kind);
             if (is_within_fault_model && !is_in_fault_model(kind))
                 || (affects_safety && may_equal_third)
             {
@@ -182,6 +182,15 @@ impl FaultGenerator {
             })
         });
         faults.collect()
+    }
+}
+
+/// Whether the protocol assumes that less than a third of stake has faults of `kind`.
+fn is_limited_to_minority(kind: FaultKind) -> bool {
+    match kind {
+        FaultKind::ClockSkew { skew_ms } => skew_ms.unsigned_abs() > 2 * MAX_CLOCK_SKEW_MS,
+        FaultKind::Byzantine { .. } => true,
+        _ => kind.is_disk_loss(),
     }
 }
 

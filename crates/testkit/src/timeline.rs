@@ -23,6 +23,8 @@ pub const MAX_RECOVERY_SLOTS: u64 = 4;
 pub const MAX_HEALTHY_DELAY_MS: u64 = 200;
 /// A node whose `loss` faults drop more than this is not healthy.
 pub const MAX_HEALTHY_LOSS_PERCENT: f64 = 5.0;
+/// The time that a restarted node needs to reconnect and to collect the statuses of R7.
+const RECOVERY_EXCHANGE_MS: u64 = 3_000;
 
 /// The health of each node over a run.
 #[derive(Clone, Debug)]
@@ -49,17 +51,21 @@ fn is_healthy(node: &NodeConditions) -> bool {
 
 /// The members of the connected quorum; none if there is no quorum.
 ///
-/// A restarted node counts only once its side has held more than two thirds of stake (R7).
-/// `is_restarting` carries that state from one call to the next.
+/// In a side with exactly two thirds of stake, a restarted node counts only if it has spent
+/// [`RECOVERY_EXCHANGE_MS`] in a larger side (R7). `remaining_recovery_ms` carries that state from
+/// one span of `span_ms` to the next.
 fn find_quorum(
     conditions: &Conditions,
     node_stakes: &[u64],
-    is_restarting: &mut [bool],
+    span_ms: u64,
+    remaining_recovery_ms: &mut [u64],
 ) -> Vec<usize> {
     let mut sides = BTreeMap::<_, Vec<usize>>::new();
-    for (index, is_restarting) in is_restarting.iter_mut().enumerate() {
+    for (index, remaining_ms) in remaining_recovery_ms.iter_mut().enumerate() {
         let node = conditions.get_node(NodeIndex(index as u32));
-        *is_restarting |= node.is_down;
+        if node.is_down {
+            *remaining_ms = RECOVERY_EXCHANGE_MS;
+        }
         if is_healthy(&node) {
             sides.entry(conditions.get_side(NodeIndex(index as u32))).or_default().push(index);
         }
@@ -69,9 +75,12 @@ fn find_quorum(
         |side: &[usize]| 3 * side.iter().map(|&index| u128::from(node_stakes[index])).sum::<u128>();
     for mut side in sides.into_values() {
         if triple_stake(&side) > double_total {
-            side.iter().for_each(|&index| is_restarting[index] = false);
+            for &index in &side {
+                remaining_recovery_ms[index] = remaining_recovery_ms[index].saturating_sub(span_ms);
+            }
+            return side;
         }
-        side.retain(|&index| !is_restarting[index]);
+        side.retain(|&index| remaining_recovery_ms[index] == 0);
         if triple_stake(&side) >= double_total {
             return side;
         }
@@ -102,10 +111,15 @@ impl Timeline {
             .collect();
         let mut quorum_spans = vec![Vec::new(); node_stakes.len()];
         let mut outages = Vec::new();
-        let mut is_restarting = vec![false; node_stakes.len()];
+        let mut remaining_recovery_ms = vec![0; node_stakes.len()];
         for (&start_ms, &end_ms) in boundaries.iter().zip(boundaries.iter().skip(1)) {
             let conditions = Conditions::new(&windows, start_ms);
-            let members = find_quorum(&conditions, node_stakes, &mut is_restarting);
+            let members = find_quorum(
+                &conditions,
+                node_stakes,
+                end_ms - start_ms,
+                &mut remaining_recovery_ms,
+            );
             if members.is_empty() {
                 append_span(&mut outages, start_ms..end_ms);
             }
