@@ -78,7 +78,7 @@ impl<'a> FaultInjector<'a> {
             let copies = self.disk_copies.remove(&index).unwrap_or_default();
             for node in &nodes {
                 let host = &mut cluster.hosts[node.to_usize()];
-                host.lose_power();
+                host.kill_process();
                 host.disk = copies.get(node.to_usize()).cloned().unwrap_or_default();
             }
         }

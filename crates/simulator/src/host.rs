@@ -90,14 +90,16 @@ impl Host {
         }
         (self.conditions, self.conditions_time_ms) = (conditions, now);
         if conditions.is_down {
-            self.lose_power();
+            self.kill_process();
         }
     }
 
-    /// Kills the process, and drops a random part of its unsynced writes.
-    pub fn lose_power(&mut self) {
+    /// Half of all kills are power losses, which drop a random part of the unsynced writes.
+    pub fn kill_process(&mut self) {
         self.inbox.clear();
-        if let Some(process) = self.process.take() {
+        if let Some(process) = self.process.take()
+            && self.rng.random()
+        {
             process.lose_power(&self.disk);
         }
     }

@@ -46,6 +46,8 @@ pub(crate) struct Process {
     conditions: NodeConditions,
     pub replica: Replica,
     chain: Chain,
+    /// Whether the chain had an input since its outputs were drained. Polling it is not free.
+    has_chain_input: bool,
     executor: ChainExecutor,
     pub view: ChainView,
     pub pool: PaymentPool,
@@ -109,6 +111,7 @@ impl Process {
             conditions,
             replica,
             chain,
+            has_chain_input: true,
             executor,
             view,
             pool,
@@ -154,7 +157,7 @@ impl Process {
             self.replica.handle_input(now, ReplicaInput::Tick);
         }
         if is_chain_due {
-            self.chain.handle_input(now, ChainInput::Tick);
+            self.pass_chain_input(ChainInput::Tick);
         }
         if is_pool_due {
             effects.packets.extend(self.pool.handle_tick(now));
@@ -217,11 +220,11 @@ impl Process {
                 self.replica.handle_input(now, ReplicaInput::Packet(peer, packet.clone()));
             }
             Topic::Blocks | Topic::Sync => {
-                self.chain.handle_input(now, ChainInput::Packet(peer, packet.clone()));
+                self.pass_chain_input(ChainInput::Packet(peer, packet.clone()));
             }
             Topic::Payments => {
                 effects.packets.extend(self.pool.handle_packet(now, peer, packet));
-                self.chain.handle_input(now, ChainInput::BatchesArrived);
+                self.pass_chain_input(ChainInput::BatchesArrived);
             }
         }
     }
@@ -234,13 +237,21 @@ impl Process {
         }
     }
 
+    fn pass_chain_input(&mut self, input: ChainInput) {
+        self.has_chain_input = true;
+        self.chain.handle_input(self.time.clock_ms, input);
+    }
+
     fn drain_outputs(&mut self, effects: &mut Effects) -> anyhow::Result<()> {
         loop {
             if let Some(output) = self.replica.poll_output() {
                 self.apply_replica_output(output, effects);
-            } else if let Some(output) = self.chain.poll_output() {
+            } else if self.has_chain_input
+                && let Some(output) = self.chain.poll_output()
+            {
                 self.apply_chain_output(output, effects)?;
             } else {
+                self.has_chain_input = false;
                 return Ok(());
             }
         }
@@ -251,7 +262,7 @@ impl Process {
             ReplicaOutput::Send(outgoing) => self.send_packet(outgoing, effects),
             ReplicaOutput::Chain(command) => {
                 tracing::debug!("command {:.150}", format!("{command:?}"));
-                self.chain.handle_input(self.time.clock_ms, ChainInput::Command(command));
+                self.pass_chain_input(ChainInput::Command(command));
             }
             ReplicaOutput::Sign(watermarks, request) => {
                 self.start_work(Work::Sign(watermarks, request))

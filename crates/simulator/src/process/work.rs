@@ -137,7 +137,7 @@ impl Process {
                 self.replica.handle_input(now, ReplicaInput::TaskDone(self.run_task(task)));
             }
             Work::Job(job) => {
-                self.chain.handle_input(now, ChainInput::JobDone(self.executor.run_job(job)));
+                self.pass_chain_input(ChainInput::JobDone(self.executor.run_job(job)));
             }
         }
         Ok(())
