@@ -11,6 +11,7 @@ use crate::{
     AggregationConfig, AggregationReport, AggregatorInput, AggregatorOutput, JobClass, Planner,
     Plans, TaskResult,
     context::Context,
+    duties::DutyRecord,
     job::make_leaf_shape,
     lane::{Admission, Lane, quantize_percent},
     message::Message,
@@ -33,8 +34,8 @@ pub struct Aggregator {
     /// Only rounds of the previous, the current and the next slot.
     rounds: BTreeMap<Round, RoundState>,
     certified_round: Round,
-    /// The root prover that missed the last root. A second miss in a row is a fault.
-    root_suspect: Option<NodeIndex>,
+    top_duties: DutyRecord,
+    root_duties: DutyRecord,
     lane: Lane,
     /// The slot at whose start the lane is reserved for a proposal.
     reserved_slot: Option<Slot>,
@@ -56,7 +57,8 @@ impl Aggregator {
             roster_slot: None,
             rounds: BTreeMap::new(),
             certified_round: Round(0),
-            root_suspect: None,
+            top_duties: DutyRecord::default(),
+            root_duties: DutyRecord::default(),
             reserved_slot: None,
             proposed_slot: None,
         }
@@ -141,13 +143,8 @@ impl Aggregator {
         let current_slot = self.get_current_slot();
         let stale =
             self.rounds.extract_if(.., |round, _| !is_adjacent(round.to_slot(), current_slot));
-        for (_, state) in stale.filter(|(round, _)| !round.is_confirm()) {
-            let suspect = state.find_root_withholder(&self.context);
-            if std::mem::replace(&mut self.root_suspect, suspect) == suspect
-                && let Some(peer) = self.root_suspect.take()
-            {
-                self.context.report_fault(peer);
-            }
+        for (_, state) in stale {
+            state.record_root_duty(&mut self.context, &mut self.root_duties);
         }
     }
 
@@ -232,6 +229,7 @@ impl Aggregator {
                 let is_next_slot_reserved = self.reserved_slot == Some(round.to_slot() + 1);
                 let deadline = state.get_job_deadline(&self.context, is_next_slot_reserved);
                 state.advance(&mut self.context, &self.planner, &mut self.lane, deadline);
+                state.record_top_duties(&mut self.context, &mut self.top_duties);
             }
         }
         self.start_root_job();

@@ -17,6 +17,8 @@ use crate::{
 /// With more validators than this, raw confirm votes are shed instead of broadcast: their bytes
 /// would delay the next vote round, which finalizes the same block.
 pub(crate) const MAX_RAW_CONFIRM_VOTES: usize = 8_192;
+/// They are also shed by a host that would upload more than this in the round.
+const MAX_RAW_CONFIRM_UPLOAD_BYTES: usize = 12 << 20;
 /// Up to this many peers, sending each its own copy is faster than a second hop.
 const MAX_DIRECT_PEERS: usize = 20;
 /// Up to this many peers, fallback pieces avoid relays: the nodes that made the tree fail may be
@@ -66,18 +68,14 @@ impl Broadcasts {
 }
 
 impl RoundState {
-    /// Sends `piece` to all nodes, and counts it here.
-    pub(super) fn broadcast_piece(&mut self, context: &mut Context, piece: Verified<Piece>) {
-        let membership = &context.spec.membership;
-        if self.round.is_confirm()
-            && piece.get_depth().is_none()
-            && membership.validator_count() > MAX_RAW_CONFIRM_VOTES
-            && context.config.confirm_piece_limit > 0
-        {
-            return;
-        }
-        let packet = Message::Broadcast((*piece).clone()).to_packet();
-        let digest = hash_parts(&[&packet.body]);
+    /// Addresses the `packet` of `piece` to the live nodes; `digest` selects the relay tree.
+    fn address_broadcast(
+        &self,
+        context: &Context,
+        piece: &Piece,
+        packet: Packet,
+        digest: Hash,
+    ) -> Outgoing {
         let peer_count = context.live_nodes.len() - usize::from(context.is_live(context.node));
         let is_fallback = piece.get_depth() < self.plan.get_certificate_depth().or(Some(0));
         let fanout = if is_fallback && peer_count <= MAX_DIRECT_FALLBACK_PEERS {
@@ -85,14 +83,27 @@ impl RoundState {
         } else {
             choose_fanout(peer_count)
         };
-        let outgoing = Outgoing::to_members(
-            context.node,
-            &context.live_nodes,
-            fanout as u32,
-            u32::from_le_bytes(std::array::from_fn(|index| digest.0[index])),
-            packet.clone(),
-        );
-        self.broadcasts.sent_bytes += packet.get_wire_bytes() * outgoing.recipients.len();
+        let rotation = u32::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
+        Outgoing::to_members(context.node, &context.live_nodes, fanout as u32, rotation, packet)
+    }
+
+    /// Sends `piece` to all nodes, and counts it here.
+    pub(super) fn broadcast_piece(&mut self, context: &mut Context, piece: Verified<Piece>) {
+        let membership = &context.spec.membership;
+        let packet = Message::Broadcast((*piece).clone()).to_packet();
+        let digest = hash_parts(&[&packet.body]);
+        let outgoing = self.address_broadcast(context, &piece, packet.clone(), digest);
+        let sent_bytes =
+            self.broadcasts.sent_bytes + packet.get_wire_bytes() * outgoing.recipients.len();
+        if self.round.is_confirm()
+            && piece.get_depth().is_none()
+            && context.config.confirm_piece_limit > 0
+            && (membership.validator_count() > MAX_RAW_CONFIRM_VOTES
+                || sent_bytes > MAX_RAW_CONFIRM_UPLOAD_BYTES)
+        {
+            return;
+        }
+        self.broadcasts.sent_bytes = sent_bytes;
         self.broadcasts.sent.insert(digest, (packet, Bitfield::default()));
 
         let hop_count = if outgoing.packet.relay.is_some() { 3 } else { 1 };

@@ -18,7 +18,8 @@ use std::{
 };
 
 use slotfin_types::{
-    Hash, Interval, NodeIndex, Pacing, Piece, Round, UnixMs, Verified, hash_parts,
+    Bitfield, Hash, INTERVAL_MS, Interval, NodeIndex, Pacing, Piece, Round, UnixMs, Verified,
+    hash_parts,
 };
 
 pub(crate) use self::broadcast::{MAX_RAW_CONFIRM_VOTES, choose_fanout};
@@ -29,6 +30,7 @@ use self::{
 use crate::{
     Plan, Planner, TaskResult,
     context::Context,
+    duties::DutyRecord,
     lane::Lane,
     message::{Address, AddressedPiece, Message},
 };
@@ -53,11 +55,12 @@ pub(crate) struct RoundState {
     unrouted_inputs: Vec<UnroutedInput>,
     /// By position index and plan id, so that children precede their parents.
     positions: BTreeMap<(usize, u64), HeldPosition>,
-    /// The number of jobs that this node started for positions of other provers.
+    /// The number of jobs that this node started for positions in which it has no planned part.
     backup_job_count: usize,
     submissions: Vec<Submission>,
-    /// Holders of top positions that had not broadcast this node's input by the cut-off time.
-    suspects: BTreeSet<NodeIndex>,
+    /// The nodes that broadcast a piece. Where a relay can lose it, its announcement counts too.
+    origins: Bitfield,
+    are_duties_recorded: bool,
     broadcasts: Broadcasts,
     tally: Tally,
     root_merge: RootMerge,
@@ -77,7 +80,8 @@ impl RoundState {
             positions: BTreeMap::new(),
             backup_job_count: 0,
             submissions: Vec::new(),
-            suspects: BTreeSet::new(),
+            origins: Bitfield::default(),
+            are_duties_recorded: false,
             broadcasts: Broadcasts::default(),
             tally: Tally::default(),
             root_merge: RootMerge::default(),
@@ -149,6 +153,13 @@ impl RoundState {
             context.counters.refused_packet_count += 1;
             return;
         }
+        let peer_count = context.spec.membership.node_count() - 1;
+        let uses_relays = choose_fanout(peer_count) < peer_count;
+        if matches!(message, Message::Broadcast(_))
+            || uses_relays && matches!(message, Message::Announce(_))
+        {
+            self.origins.insert(origin.to_usize());
+        }
         match message {
             Message::Announce(announcement) => {
                 self.broadcasts.add_announcement(context.now, sender, announcement);
@@ -214,6 +225,20 @@ impl RoundState {
             self.broadcast_uncovered_submissions(context);
         }
         self.pull_missing_pieces(context);
-        self.report_withholding(context);
+    }
+
+    /// Records which top positions were broadcast, once late proofs have had time to arrive. A node
+    /// that counted no quorum itself may be the one that is cut off, so it records nothing.
+    pub fn record_top_duties(&mut self, context: &mut Context, record: &mut DutyRecord) {
+        if !self.are_duties_recorded
+            && self.certified_time.is_some_and(|time| context.poll_deadline(time + INTERVAL_MS))
+            && self.tally.find_quorum_pieces(&context.spec.membership).is_some()
+        {
+            self.are_duties_recorded = true;
+            let tops = self.plan.positions.iter().filter(|position| position.parent.is_none());
+            for node in tops.map(|top| top.node).collect::<BTreeSet<_>>() {
+                record.record_duty(context, node, self.origins.contains(node.to_usize()));
+            }
+        }
     }
 }

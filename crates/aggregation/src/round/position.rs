@@ -19,10 +19,11 @@ use crate::{
     context::Context,
     job::{JobCost, combine_shapes},
     lane::{Admission, Lane},
-    plan::Route,
+    plan::{PlannedInput, Route},
 };
 
-/// The most jobs of one round that peers can add to this node's planned ones.
+/// The most jobs of one round for positions in which the plan gives this node no part. This
+/// bounds the proving work that peers can cause.
 const MAX_BACKUP_JOBS: usize = 2;
 
 enum Phase {
@@ -56,6 +57,10 @@ impl HeldPosition {
 
     pub fn is_proving(&self) -> bool {
         matches!(self.phase, Phase::Proving { .. })
+    }
+
+    pub fn has_job_input(&self, piece: &Verified<Piece>) -> bool {
+        matches!(&self.phase, Phase::Proving { inputs, .. } if inputs.contains(piece))
     }
 
     /// Whether to stop collecting, given that the job must start by `latest_start`.
@@ -228,7 +233,9 @@ impl RoundState {
         deadline: UnixMs,
     ) {
         let position = &held.plan.positions[held.index];
-        let is_backup = position.node != context.node;
+        let is_own_input =
+            |input: &PlannedInput| held.plan.get_sender(&input.source) == context.node;
+        let is_backup = position.node != context.node && !position.inputs.iter().any(is_own_input);
         let latest_start = deadline.saturating_sub(lane.predict_ms(position.shape) * 11 / 10);
         if !lane.is_overrun() && !held.poll_ready(context, self.round, latest_start) {
             return;

@@ -5,10 +5,10 @@
 
 use std::cmp::Reverse;
 
-use slotfin_types::{JobShape, Membership, NodeIndex, Piece, UnixMs, Verified};
+use slotfin_types::{JobShape, Membership, Piece, UnixMs, Verified};
 
 use super::{RoundState, tally::SignerSet};
-use crate::{JobClass, context::Context, job::JobCost, lane::Lane};
+use crate::{JobClass, context::Context, duties::DutyRecord, job::JobCost, lane::Lane};
 
 #[derive(Default)]
 pub(super) struct RootMerge {
@@ -44,22 +44,25 @@ impl RoundState {
         self.plan.root.is_some()
             && !self.tally.has_root
             && !self.root_merge.is_shed
-            && self.find_root_prover(context) == Some(context.node)
+            && self.plan.provers.iter().find(|node| context.is_live(**node)) == Some(&context.node)
     }
 
-    fn find_root_prover(&self, context: &Context) -> Option<NodeIndex> {
-        self.plan.provers.iter().copied().find(|node| context.is_live(*node))
-    }
-
-    /// For a round that has ended: the root prover, if it had the pieces and the time for a root
-    /// that never arrived.
-    pub fn find_root_withholder(&self, context: &Context) -> Option<NodeIndex> {
-        let root = self.plan.root.as_ref().filter(|_| !self.tally.has_root)?;
-        let pieces = self.tally.find_quorum_pieces(&context.spec.membership)?;
-        let due_time = self.certified_time? + (root.verified_ms - self.plan.certificate_ms) as u64;
-        let was_feasible = due_time <= self.get_end_time(context)
-            && pieces.iter().all(|piece| piece.get_depth() >= self.plan.get_certificate_depth());
-        self.find_root_prover(context).filter(|node| was_feasible && *node != context.node)
+    /// For a round that has ended: records whether its root arrived, if the root prover had the
+    /// pieces and the time.
+    pub fn record_root_duty(&self, context: &mut Context, record: &mut DutyRecord) {
+        if let (Some(root), Some(certified_time)) = (&self.plan.root, self.certified_time)
+            && let Some(pieces) = self.tally.find_quorum_pieces(&context.spec.membership)
+            && let Some(&node) = self.plan.provers.first()
+        {
+            let due_time = certified_time + (root.verified_ms - self.plan.certificate_ms) as u64;
+            let was_feasible = due_time <= self.get_end_time(context)
+                && pieces
+                    .iter()
+                    .all(|piece| piece.get_depth() >= self.plan.get_certificate_depth());
+            if was_feasible || self.tally.has_root {
+                record.record_duty(context, node, self.tally.has_root);
+            }
+        }
     }
 
     /// For a confirm round whose vote round was certified at `certified_time`: the time until which

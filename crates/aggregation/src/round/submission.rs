@@ -4,9 +4,7 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use slotfin_types::{
-    Bitfield, Evidence, INTERVAL_MS, NodeIndex, Piece, UnixMs, ValidatorIndex, Verified,
-};
+use slotfin_types::{Bitfield, Evidence, NodeIndex, Piece, ValidatorIndex, Verified};
 
 use super::RoundState;
 use crate::{
@@ -35,7 +33,6 @@ pub(super) struct Submission {
     /// `None` for reserve votes.
     destination: Option<Destination>,
     recipients: Vec<NodeIndex>,
-    send_time: UnixMs,
 }
 
 /// The raw votes of `signers` in `piece`; a proof cannot be split, and is returned whole. `None`
@@ -87,8 +84,7 @@ impl RoundState {
         piece: Verified<Piece>,
         destination: Option<Destination>,
     ) {
-        let mut submission =
-            Submission { piece, destination, recipients: Vec::new(), send_time: context.now };
+        let mut submission = Submission { piece, destination, recipients: Vec::new() };
         self.send_submission(context, &mut submission);
         self.submissions.push(submission);
     }
@@ -107,7 +103,6 @@ impl RoundState {
             .collect();
         recipients.dedup();
         for recipient in recipients.iter().filter(|node| !submission.recipients.contains(node)) {
-            submission.send_time = context.now;
             if *recipient == context.node {
                 self.add_input(context, destination, submission.piece.clone());
             } else {
@@ -175,39 +170,17 @@ impl RoundState {
             let piece = &submission.piece;
             let parent_depth = piece.get_depth().map_or(0, |depth| depth.saturating_add(1));
             let delay_ms = step_ms * u64::from(top_depth.saturating_sub(parent_depth));
-            if context.poll_deadline(cutoff_time + delay_ms)
+            // Raw votes that the local lane is proving wait for their much smaller proof.
+            let is_being_proved = piece.get_depth().is_none()
+                && self.positions.values().any(|held| held.has_job_input(piece));
+            if !is_being_proved
+                && context.poll_deadline(cutoff_time + delay_ms)
                 && let Some(piece) =
                     select_signers(piece, &self.tally.find_uncovered_signers(piece))
             {
-                self.record_suspects(context, &submission);
                 self.broadcast_fallback(context, piece);
             } else {
                 self.submissions.push(submission);
-            }
-        }
-    }
-
-    /// Suspects the holder of a top position that had the time to broadcast `submission`. Below
-    /// the top, the sender cannot tell which ancestor failed.
-    fn record_suspects(&mut self, context: &Context, submission: &Submission) {
-        if let Some(Destination { plan, route, .. }) = &submission.destination
-            && plan.positions[route.position_index].parent.is_none()
-            && context.now >= submission.send_time + INTERVAL_MS
-        {
-            self.suspects
-                .extend(submission.recipients.iter().filter(|node| **node != context.node));
-        }
-    }
-
-    /// Reports the suspects that are live but broadcast nothing, even one interval late.
-    pub(super) fn report_withholding(&mut self, context: &mut Context) {
-        if !self.suspects.is_empty()
-            && context.poll_deadline(self.get_end_time(context) + INTERVAL_MS)
-        {
-            for suspect in std::mem::take(&mut self.suspects) {
-                if context.is_live(suspect) && !self.tally.origins.contains(suspect.to_usize()) {
-                    context.report_fault(suspect);
-                }
             }
         }
     }

@@ -66,8 +66,7 @@ pub(super) struct Tally {
     messages: BTreeMap<Vote, MessageTally>,
     /// For each target, the signers of all broadcast pieces, verified or not.
     claimed: BTreeMap<Checkpoint, SignerSet>,
-    /// The nodes whose broadcasts arrived.
-    pub origins: Bitfield,
+
     pub has_root: bool,
     /// The demand under which no candidate is worth verifying; reset by each change.
     satisfied_demand: Option<Demand>,
@@ -89,7 +88,7 @@ impl Tally {
     ) {
         let membership = &context.spec.membership;
         self.record_claim(membership, &piece);
-        self.origins.insert(origin.to_usize());
+
         let stake = membership.sum_validator_stake(&piece.signers);
         let is_root = context.is_root(&piece);
         self.candidates.push(Candidate { piece, stake, is_root, sender, origin });

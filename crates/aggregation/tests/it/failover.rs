@@ -51,13 +51,11 @@ fn withholding_mergers_are_bypassed_and_reported() {
     let mut cluster = make_cluster(4_095, 15);
     let withholders: Bitfield = list_mergers(&cluster).into_iter().take(5).collect();
     withholders.iter().for_each(|index| cluster.nodes[index].faults.is_withholding = true);
-    cluster.run_until(2, 100);
+    cluster.run_until(3, 0);
     assert!(cluster.get_worst_quorum(Slot(1).to_confirm_round()).time_ms <= 4_000);
-    let mut blamed = Bitfield::default();
     for node in cluster.nodes.iter().filter(|node| !node.faults.is_withholding) {
-        blamed.insert_all(&node.blamed_peers);
+        assert_eq!(node.blamed_peers, withholders);
     }
-    assert_eq!(blamed, withholders);
 }
 
 #[test]
