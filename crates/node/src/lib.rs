@@ -20,4 +20,4 @@ pub use fatal::{exit_with_error, spawn_core_thread};
 pub use faults::FaultSettings;
 pub use replica_driver::{ReplicaHandle, ReplicaReports};
 pub use slotfin_network::LinkFault;
-pub use startup::{StopReason, run_node};
+pub use startup::{StopReason, read_genesis, run_node};

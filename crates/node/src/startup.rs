@@ -69,7 +69,8 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<StopReason> {
     result
 }
 
-fn read_genesis(path: &Path) -> anyhow::Result<ChainSpec> {
+/// Reads and validates the genesis file at `path`.
+pub fn read_genesis(path: &Path) -> anyhow::Result<ChainSpec> {
     let describe_failure = || format!("cannot load genesis_file {}", path.display());
     let text = std::fs::read_to_string(path).with_context(describe_failure)?;
     ChainSpec::from_json(&text).with_context(describe_failure)

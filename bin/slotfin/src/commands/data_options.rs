@@ -1,9 +1,8 @@
 //! The options by which the offline commands find a stopped node's files.
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Context as _;
-use slotfin_node::NodeConfig;
+use slotfin_node::{NodeConfig, read_genesis};
 use slotfin_types::ChainSpec;
 
 /// Overrides work as in `slotfin node`, so that both use the same data directory.
@@ -30,10 +29,7 @@ impl DataOptions {
         config.genesis_file = self.genesis_file.unwrap_or(config.genesis_file);
         config.key_file = self.key_file.unwrap_or(config.key_file);
         config.data_dir = self.data_dir.unwrap_or(config.data_dir);
-        let describe_failure =
-            || format!("cannot load genesis_file {}", config.genesis_file.display());
-        let text = fs::read_to_string(&config.genesis_file).with_context(describe_failure)?;
-        let spec = ChainSpec::from_json(&text).with_context(describe_failure)?;
+        let spec = read_genesis(&config.genesis_file)?;
         Ok((config, spec))
     }
 }
