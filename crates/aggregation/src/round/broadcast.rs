@@ -37,6 +37,10 @@ pub(crate) fn choose_fanout(peer_count: usize) -> usize {
     if peer_count <= MAX_DIRECT_PEERS { peer_count } else { RELAY_FANOUT }
 }
 
+fn is_raw_confirm(piece: &Piece) -> bool {
+    piece.vote.target.round.is_confirm() && piece.get_depth().is_none()
+}
+
 struct PendingPull {
     origin: NodeIndex,
     announcement: Announcement,
@@ -84,23 +88,40 @@ impl RoundState {
             choose_fanout(peer_count)
         };
         let rotation = u32::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
-        Outgoing::to_members(context.node, &context.live_nodes, fanout as u32, rotation, packet)
+        let mut outgoing = Outgoing::to_members(
+            context.node,
+            &context.live_nodes,
+            fanout as u32,
+            rotation,
+            packet,
+        );
+        // A node that is catching up would otherwise pull the same proofs later, as a certificate.
+        let membership = &context.spec.membership;
+        if piece.get_depth().is_some() && membership.node_count() <= MAX_DIRECT_PEERS {
+            let others = membership.iter_nodes().filter(|node| *node != context.node);
+            outgoing.recipients.extend(others.filter(|node| !context.is_live(*node)));
+        }
+        outgoing
+    }
+
+    /// Whether `piece` consists of raw confirm votes whose slot has ended. Their bytes would delay
+    /// the next vote round.
+    pub(super) fn is_expired(&self, context: &Context, piece: &Piece) -> bool {
+        is_raw_confirm(piece) && context.now >= self.get_end_time(context)
     }
 
     /// Sends `piece` to all nodes, and counts it here.
     pub(super) fn broadcast_piece(&mut self, context: &mut Context, piece: Verified<Piece>) {
-        let membership = &context.spec.membership;
         let packet = Message::Broadcast((*piece).clone()).to_packet();
         let digest = hash_parts(&[&packet.body]);
         let outgoing = self.address_broadcast(context, &piece, packet.clone(), digest);
         let sent_bytes =
             self.broadcasts.sent_bytes + packet.get_wire_bytes() * outgoing.recipients.len();
-        if self.round.is_confirm()
-            && piece.get_depth().is_none()
+        let is_too_large = is_raw_confirm(&piece)
             && context.config.confirm_piece_limit > 0
-            && (membership.validator_count() > MAX_RAW_CONFIRM_VOTES
-                || sent_bytes > MAX_RAW_CONFIRM_UPLOAD_BYTES)
-        {
+            && (context.spec.membership.validator_count() > MAX_RAW_CONFIRM_VOTES
+                || sent_bytes > MAX_RAW_CONFIRM_UPLOAD_BYTES);
+        if is_too_large || self.is_expired(context, &piece) {
             return;
         }
         self.broadcasts.sent_bytes = sent_bytes;
@@ -114,7 +135,8 @@ impl RoundState {
             is_root: context.is_root(&piece),
             timeout_ms: timeout_ms.try_into().unwrap_or(u16::MAX),
         });
-        let recipients = membership.iter_nodes().filter(|node| *node != context.node).collect();
+        let recipients =
+            context.spec.membership.iter_nodes().filter(|node| *node != context.node).collect();
         for outgoing in [outgoing, Outgoing { recipients, packet: announcement.to_packet() }] {
             if !outgoing.recipients.is_empty() {
                 context.outputs.push_back(AggregatorOutput::Send(outgoing));

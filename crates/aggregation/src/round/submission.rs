@@ -105,7 +105,7 @@ impl RoundState {
         for recipient in recipients.iter().filter(|node| !submission.recipients.contains(node)) {
             if *recipient == context.node {
                 self.add_input(context, destination, submission.piece.clone());
-            } else {
+            } else if !self.is_expired(context, &submission.piece) {
                 let address = Address {
                     plan_id: plan.id,
                     position_index: route.position_index as u32,
