@@ -26,7 +26,7 @@ pub(super) struct ClientMeasures {
     admitted_latency_ms: Percentiles,
     acknowledgement_latency_ms: Percentiles,
     refusal_latency_ms: Percentiles,
-    send_delay_ms: Percentiles,
+    pub(super) send_delay_ms: Percentiles,
     refused_above_capacity: u64,
     invalid_payments: u64,
     cross_check: CrossCheck,

@@ -33,6 +33,7 @@ pub use latency::measure_finality;
 
 const JSON_REPORT_FILE: &str = "report.json";
 const HTML_REPORT_FILE: &str = "report.html";
+const MIN_REPORTED_SEND_DELAY_MS: u64 = 100;
 
 /// The arguments of [`check_run`].
 #[derive(Clone, Debug)]
@@ -80,6 +81,9 @@ impl fmt::Display for RunReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.checked.audit_entries.is_none() {
             writeln!(formatter, "check 5 (signatures) was skipped")?;
+        }
+        if let Some(delay_ms @ MIN_REPORTED_SEND_DELAY_MS..) = self.clients.send_delay_ms.p99 {
+            writeln!(formatter, "the load generator lacked CPU: it was {delay_ms} ms late at p99")?;
         }
         self.summary.fmt(formatter)
     }

@@ -33,8 +33,9 @@ use crate::{
 /// A payment waits for the end of its tick, which counts toward its latency.
 const TICK_MS: u64 = 5;
 const SIGNING_LEAD_MS: u64 = 500;
-/// About half of what one core signs.
-const TPS_PER_SIGNER: u32 = 15_000;
+/// A small part of what one core signs, so that a busy machine does not delay the schedule.
+const TPS_PER_SIGNER: u32 = 2_000;
+const MAX_SIGNERS: usize = 16;
 /// Bounds memory to about 250 MB. Beyond it, a failed attempt is not retried.
 const MAX_OPEN_SUBMISSIONS: usize = 1_000_000;
 
@@ -66,7 +67,8 @@ impl SendQueue {
 /// Starts the signing threads and the dispatcher. They end with the async runtime.
 pub(super) fn start_sending(session: &Arc<Session>) -> std::io::Result<()> {
     let max_tps = session.run.scenario.load_steps.iter().map(|step| step.tps).fold(0, u32::max);
-    let signer_count = count_cores().min(max_tps.div_ceil(TPS_PER_SIGNER) as usize);
+    let signer_count =
+        count_cores().min(MAX_SIGNERS).min(max_tps.div_ceil(TPS_PER_SIGNER) as usize);
     session.queue.signer_count.store(signer_count, SeqCst);
     let dispatcher = tokio::spawn(dispatch_ticks(session.clone()));
     for _ in 0..signer_count {

@@ -1,4 +1,4 @@
-//! Which payments may still be included, and which ids and accounts the final reads ask about.
+//! Which payments still lack a terminal status, and which ids and accounts the final reads ask about.
 //! The drain phase needs this while the run is live; the verdict comes from the records alone.
 
 use std::collections::{BTreeMap, HashMap, HashSet, hash_map::Entry};
@@ -32,7 +32,7 @@ impl Reservoir {
 
 #[derive(Default)]
 pub(super) struct Tracker {
-    /// By expiry slot, with the number of each id's submissions that were not refused.
+    /// By expiry slot, with the number of each id's submissions that are open or acknowledged.
     undecided: BTreeMap<Slot, HashMap<PaymentId, u8>>,
     finalized: Reservoir,
     declined: Reservoir,
@@ -52,7 +52,7 @@ impl Tracker {
 
     pub(super) fn complete_submissions(&mut self, submissions: &[Submission]) {
         for Submission { id, outcome, .. } in submissions {
-            if *outcome <= SubmissionOutcome::Refused
+            if *outcome != SubmissionOutcome::Acknowledged
                 && let Some(ids) = self.undecided.get_mut(&id.get_expiry_slot())
                 && let Entry::Occupied(mut entry) = ids.entry(*id)
             {
