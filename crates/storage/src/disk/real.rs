@@ -114,7 +114,16 @@ impl DiskFile for RealFile {
 
     fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
         let mut bytes = vec![0; length];
-        add_context(self.file.read_exact_at(&mut bytes, offset), "read", &self.path)?;
+        let result =
+            self.file.read_exact_at(&mut bytes, offset).map_err(|error| match error.kind() {
+                ErrorKind::UnexpectedEof => {
+                    let description =
+                        format!("truncated: expected {length} bytes at offset {offset}");
+                    io::Error::new(error.kind(), description)
+                }
+                _ => error,
+            });
+        add_context(result, "read", &self.path)?;
         Ok(bytes)
     }
 
