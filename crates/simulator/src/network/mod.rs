@@ -3,7 +3,10 @@
 
 mod sessions;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use rand::SeedableRng as _;
 use rand_chacha::ChaCha8Rng;
@@ -12,7 +15,7 @@ use slotfin_testkit::{conditions::Conditions, scenario::Impairment};
 use slotfin_types::{NodeIndex, Outgoing, Packet, UnixMs};
 
 use crate::{context::Context, event_queue::EventQueue, report::TrafficCounters};
-use sessions::Sessions;
+use sessions::{STALL_TIMEOUT_MS, Sessions};
 
 /// The one-way delay inside a site. It also makes the nodes independent within a millisecond.
 const MIN_DELAY_MS: u64 = 1;
@@ -20,6 +23,8 @@ const MIN_DELAY_MS: u64 = 1;
 const FRAME_OVERHEAD_BYTES: u64 = 43;
 /// Stands for the bound on send queues: a packet that would wait longer is dropped.
 const MAX_QUEUE_DELAY_MS: u64 = 10_000;
+/// The end of a stream whose packets never arrive, because its connection will be replaced.
+const STALLED_STREAM_END: UnixMs = UnixMs::MAX;
 const NS_PER_MS: u64 = 1_000_000;
 
 /// What the transport reports to a node.
@@ -127,12 +132,19 @@ impl Network {
         let Impairment { delay_ms, jitter_ms, loss_percent } = link.impairment;
         let class = TrafficClass::from_topic(transmission.packet.topic);
         let stream = (sender, receiver, class as usize);
-        let mut arrival_ms = (now + MIN_DELAY_MS + delay_ms)
-            .max(self.stream_ends_ms.get(&stream).copied().unwrap_or(0));
+        let previous_ms = self.stream_ends_ms.get(&stream).copied().unwrap_or(0);
+        if previous_ms == STALLED_STREAM_END {
+            return;
+        }
+        let mut arrival_ms = previous_ms.max(now + MIN_DELAY_MS + delay_ms);
         if link != Conditions::new(&[], now).get_link(settings, sender, receiver) {
             let fault = LinkFault { delay_ms, jitter_ms, loss_percent, ..LinkFault::default() };
             let byte_count = self.context.scale_wire_bytes(&transmission.packet) as usize;
             let transit_ms = MIN_DELAY_MS + sample_delay_ms(&fault, byte_count, &mut self.rng);
+            if transit_ms > STALL_TIMEOUT_MS.end {
+                self.stream_ends_ms.insert(stream, STALLED_STREAM_END);
+                return self.sessions.report_stall(now, [sender, receiver]);
+            }
             arrival_ms = arrival_ms.max(now + transit_ms);
             self.stream_ends_ms.insert(stream, arrival_ms);
         }
@@ -145,8 +157,17 @@ impl Network {
         now: UnixMs,
         mut deliver_event: impl FnMut(NodeIndex, TransportEvent),
     ) {
-        if self.sessions.run_due_transitions(now, &mut deliver_event) {
-            self.blocked.retain(|item| self.sessions.is_open(item.sender, item.receiver));
+        let mut closed_links = BTreeSet::new();
+        self.sessions.run_due_transitions(now, |node, event| {
+            if let TransportEvent::Disconnected(peer) = event {
+                closed_links.insert((node, peer));
+            }
+            deliver_event(node, event);
+        });
+        if !closed_links.is_empty() {
+            self.blocked.retain(|item| !closed_links.contains(&(item.sender, item.receiver)));
+            self.stream_ends_ms
+                .retain(|(sender, receiver, _), _| !closed_links.contains(&(*sender, *receiver)));
         }
         while let Some((_, transmissions)) = self.in_transit.pop_due_events(now) {
             for Transmission { sender, receiver, packet } in transmissions {

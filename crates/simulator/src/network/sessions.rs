@@ -11,7 +11,7 @@ use slotfin_types::{NodeIndex, UnixMs};
 use super::{MIN_DELAY_MS, TransportEvent};
 use crate::{context::Context, event_queue::EventQueue};
 
-const STALL_TIMEOUT_MS: Range<u64> = 2_000..6_000;
+pub(super) const STALL_TIMEOUT_MS: Range<u64> = 2_000..6_000;
 const RECONNECT_BACKOFF_MS: Range<u64> = 0..1_000;
 const HANDSHAKE_ROUND_TRIPS: u64 = 4;
 
@@ -117,13 +117,20 @@ impl Sessions {
         self.transitions.push_event(now + delay_ms, Transition { nodes, version: session.version });
     }
 
-    /// Opens and closes the sessions that are due at `now`. Returns whether any was due.
+    /// Replaces the session, one of whose streams makes no progress, after the stall timeout.
+    pub fn report_stall(&mut self, now: UnixMs, nodes @ [left, right]: [NodeIndex; 2]) {
+        let version = self.sessions[compute_pair_index(left, right)].version;
+        let timeout_ms = self.rng.random_range(STALL_TIMEOUT_MS);
+        self.transitions.push_event(now + timeout_ms, Transition { nodes, version });
+    }
+
+    /// Opens and closes the sessions that are due at `now`.
     pub fn run_due_transitions(
         &mut self,
         now: UnixMs,
         mut deliver_event: impl FnMut(NodeIndex, TransportEvent),
-    ) -> bool {
-        let Some((_, transitions)) = self.transitions.pop_due_events(now) else { return false };
+    ) {
+        let Some((_, transitions)) = self.transitions.pop_due_events(now) else { return };
         for Transition { nodes: [left, right], version } in transitions {
             let session = &mut self.sessions[compute_pair_index(left, right)];
             if session.version != version {
@@ -140,6 +147,5 @@ impl Sessions {
             session.state =
                 if session.is_usable { SessionState::Open } else { SessionState::Closed };
         }
-        true
     }
 }
