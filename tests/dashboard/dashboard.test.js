@@ -98,7 +98,7 @@ describe("dashboard", () => {
 
   test("names a partition as the cause of a stall", async () => {
     devnet.setPartition([2, 3]);
-    await waitForText("#banner", /stalled: no quorum[\s\S]*Unreachable: node-2, node-3\./);
+    await waitForText("#banner", /stalled: no quorum[\s\S]*50\.0%.*Unreachable: node-2, node-3\./);
     await waitForText("#finalized", /clock lag [4-9]/);
     await page.locator("#history .failed").first().waitFor();
   });

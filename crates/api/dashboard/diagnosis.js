@@ -6,9 +6,21 @@ const MAX_LAG_SLOTS = 3;
 const MAX_NAMED_PEERS = 8;
 const SLOW_PROVER_PERCENT = 200;
 
-/** @param {NodeStatus} status */
-export function hasQuorum(status) {
-  return 3n * BigInt(status.live_stake) >= 2n * BigInt(status.total_stake);
+/**
+ * The stake that counts toward the quorum. Without a reachable quorum no node is live, so the
+ * reachable stake is the informative figure then.
+ * @param {Snapshot} snapshot
+ */
+export function measureParticipation({ status, peers }) {
+  const totalStake = BigInt(status.total_stake);
+  /** @param {bigint} stake */
+  const isQuorum = (stake) => 3n * stake >= 2n * totalStake;
+  const reachableStake = peers
+    .filter((peer) => !peer.is_reachable)
+    .reduce((rest, peer) => rest - BigInt(peer.stake), totalStake);
+  return isQuorum(reachableStake)
+    ? { stake: status.live_stake, state: "live", hasQuorum: isQuorum(BigInt(status.live_stake)) }
+    : { stake: `${reachableStake}`, state: "reachable", hasQuorum: false };
 }
 
 /** @param {string} label @param {Peer[]} peers */
@@ -20,13 +32,14 @@ function listPeers(label, peers) {
 }
 
 /** @param {Snapshot} snapshot */
-function describeParticipation({ status, peers }) {
-  const unreachable = peers.filter((peer) => !peer.is_reachable);
-  const inactive = peers.filter((peer) => peer.is_reachable && !peer.is_live);
+function describeParticipation(snapshot) {
+  const { stake, state } = measureParticipation(snapshot);
+  const unreachable = snapshot.peers.filter((peer) => !peer.is_reachable);
+  const inactive = snapshot.peers.filter((peer) => peer.is_reachable && !peer.is_live);
   return (
-    `This node sees ${formatStakeShare(status, status.live_stake)} of stake live; ` +
+    `${formatStakeShare(snapshot.status, stake)} of stake is ${state}; ` +
     `finality needs 66.7%.${listPeers("Unreachable", unreachable)}` +
-    listPeers("Reachable but not voting", inactive)
+    (state === "live" ? listPeers("Reachable but not voting", inactive) : "")
   );
 }
 
@@ -47,7 +60,7 @@ function diagnoseNode(snapshot) {
     const detail = `It waits for more than two thirds of stake to answer. ${describeParticipation(snapshot)}`;
     return { severity: "warning", title: "This node is recovering after a start", detail };
   }
-  if (status.sync_state !== "ready" && hasQuorum(status)) {
+  if (status.sync_state !== "ready" && measureParticipation(snapshot).hasQuorum) {
     const progress = status.sync_progress;
     const detail = progress
       ? `Stage "${progress.stage}": ${progress.completed_count} of ${progress.total_count}.`
@@ -73,8 +86,9 @@ function findFailedStep({ status, slots, peers }) {
 function diagnoseStall(snapshot) {
   const { status } = snapshot;
   const clockLag = status.current_slot - status.finalized.checkpoint_slot;
-  if (hasQuorum(status) && clockLag <= MAX_LAG_SLOTS) return null;
-  const cause = hasQuorum(status) ? findFailedStep(snapshot) : "no quorum is connected";
+  const { hasQuorum, state } = measureParticipation(snapshot);
+  if (hasQuorum && clockLag <= MAX_LAG_SLOTS) return null;
+  const cause = hasQuorum ? findFailedStep(snapshot) : `no quorum is ${state}`;
   return {
     severity: "critical",
     title: `Finality is stalled: ${cause}`,

@@ -34,7 +34,10 @@ function drawSlot(toY, x, record) {
 /** @param {Snapshot} snapshot */
 export function renderHistory({ status, slots }) {
   const firstSlot = status.current_slot - SLOT_COUNT;
-  const records = slots.filter(({ slot }) => firstSlot <= slot && slot < status.current_slot);
+  // The first record may be of the slot in which the node started.
+  const records = slots
+    .slice(1)
+    .filter(({ slot }) => firstSlot <= slot && slot < status.current_slot);
   const slotMs = status.slot_duration_ms;
   const maxMs = records.some((record) => (record.finalized_ms ?? 0) > slotMs) ? 2 * slotMs : slotMs;
   /** @param {number} timeMs */

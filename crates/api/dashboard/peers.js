@@ -1,6 +1,6 @@
 // The live stake against the quorum, and the state of each node.
 
-import { hasQuorum } from "./diagnosis.js";
+import { measureParticipation } from "./diagnosis.js";
 import { createHtml, findElement, formatIdentifier, formatStakeShare } from "./dom.js";
 
 /** @typedef {{name: string, stake: string, severity: Severity, state: string, tooltip: string}} Entry */
@@ -38,11 +38,12 @@ function describeOwnNode({ status, peers }) {
 /** @param {Snapshot} snapshot */
 export function renderPeers(snapshot) {
   const { status, peers } = snapshot;
-  const liveShare = formatStakeShare(status, status.live_stake);
-  findElement("#participation").textContent = `${liveShare} of stake is live · quorum at 66.7%`;
+  const { stake, state, hasQuorum } = measureParticipation(snapshot);
+  const share = formatStakeShare(status, stake);
+  findElement("#participation").textContent = `${share} of stake is ${state} · quorum at 66.7%`;
   const fill = findElement("#stake-fill");
-  fill.style.width = liveShare;
-  fill.dataset.severity = hasQuorum(status) ? "healthy" : "critical";
+  fill.style.width = share;
+  fill.dataset.severity = hasQuorum ? "healthy" : "critical";
   const entries = peers.map(describePeer);
   const sortedEntries = SEVERITY_ORDER.flatMap((severity) =>
     entries.filter((entry) => entry.severity === severity),

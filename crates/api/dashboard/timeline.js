@@ -134,14 +134,20 @@ function drawPlan(toX, record, aggregation) {
   return { elements: [...labels, ...trees], height: nodes.size * rowHeight };
 }
 
+/** A report has only the current slot's plans, so the last report of each slot is kept. */
+const reportsBySlot = new Map();
+
 /** Draws the last slot that has ended. @param {Snapshot} snapshot */
 export function renderTimeline({ status, slots, aggregation }) {
   const record = slots.findLast(({ slot }) => slot < status.current_slot);
   if (!record) return;
+  const report = reportsBySlot.get(record.slot) ?? aggregation;
+  reportsBySlot.clear();
+  reportsBySlot.set(record.slot, report).set(aggregation.slot, aggregation);
   const intervalMs = status.slot_duration_ms / INTERVALS.length;
   /** @type {TimeScale} */
   const toX = (timeMs) => LEFT + (RIGHT - LEFT) * Math.min(1, timeMs / status.slot_duration_ms);
-  const plan = drawPlan(toX, record, aggregation);
+  const plan = drawPlan(toX, record, report);
   const height = PLAN_TOP + plan.height + 4;
   const ownJobs = aggregation.recent_jobs.filter((job) => job.slot === record.slot);
   const block =

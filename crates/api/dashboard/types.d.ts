@@ -61,6 +61,7 @@ interface PlanPosition extends ProvingJob {
 }
 
 interface AggregationReport {
+  slot: number;
   vote_plan: { positions: PlanPosition[] };
   confirm_plan: { positions: PlanPosition[] };
   recent_jobs: (ProvingJob & { slot: number; class: string })[];

@@ -1,0 +1,98 @@
+"""Measures one node of a running devnet with wrk: python run.py API_URL [WORKLOAD...]
+
+It needs wrk, the Python package cryptography, and a devnet with 100,000 wallets or more that has
+finalized some payments. wrk is closed-loop, so each rate is a result, not a setting.
+"""
+
+import hashlib
+import json
+import os
+import random
+import struct
+import subprocess
+import sys
+import tempfile
+import urllib.request
+from concurrent.futures import ProcessPoolExecutor
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+DURATION_S = 10
+WALLET_COUNT = 100_000
+BATCH_SIZE = 1_000
+
+
+def fetch_json(url):
+    with urllib.request.urlopen(url) as response:
+        return json.load(response)
+
+
+def sign_payment(chain_id, expiry_slot):
+    wallet_index = struct.pack("<Q", random.randrange(WALLET_COUNT))
+    seed = hashlib.sha256(b"slotfin/devnet/wallet" + wallet_index).digest()
+    key = Ed25519PrivateKey.from_private_bytes(seed)
+    sender, reference = key.public_key().public_bytes_raw(), os.urandom(16)
+    recipient = hashlib.sha256(b"%d" % WALLET_COUNT ** random.random()).digest()
+    body = sender + recipient + struct.pack("<QI", 1, expiry_slot) + reference
+    signature = key.sign(b"\x12slotfin/payment/v1" + chain_id + body)
+    return {
+        "sender": sender.hex(),
+        "recipient": recipient.hex(),
+        "amount": "1",
+        "expiry_slot": expiry_slot,
+        "reference": reference.hex(),
+        "signature": signature.hex(),
+    }
+
+
+def sign_batch(status):
+    chain_id, expiry_slot = bytes.fromhex(status["chain_id"]), status["current_slot"] + 30
+    return [json.dumps(sign_payment(chain_id, expiry_slot)) for _ in range(BATCH_SIZE)]
+
+
+def sign_batches(api_url, batch_count):
+    with ProcessPoolExecutor(max_workers=8) as executor:
+        return list(executor.map(sign_batch, [fetch_json(f"{api_url}/v1/status")] * batch_count))
+
+
+def build_status_queries(api_url):
+    """Half of the ids are in the last ten blocks, and half are in none."""
+    tip_height = fetch_json(f"{api_url}/v1/status")["finalized"]["height"]
+    heights = range(max(1, tip_height - 9), tip_height + 1)
+    blocks = (fetch_json(f"{api_url}/v1/blocks/{height}") for height in heights)
+    ids = [payment["id"] for block in blocks for payment in block["payments"]]
+    ids += [known_id[:8] + os.urandom(28).hex() for known_id in ids]
+    return [f"GET /v1/payments/{id}" for id in random.sample(ids, min(len(ids), 100_000))]
+
+
+def build_single_posts(api_url):
+    return [f"POST /v1/payments {body}" for batch in sign_batches(api_url, 130) for body in batch]
+
+
+def build_batch_posts(api_url):
+    return [f"POST /v1/payments/batch [{','.join(batch)}]" for batch in sign_batches(api_url, 1_100)]
+
+
+# The requests, wrk's threads and connections, and each connection's mean pause in ms. The pauses
+# keep a run from exhausting its signed payments.
+WORKLOADS = {
+    "status": (build_status_queries, 2, 64, 0),
+    "single": (build_single_posts, 1, 512, 45),
+    "batch": (build_batch_posts, 1, 64, 650),
+}
+
+
+def run_workload(api_url, name):
+    build_requests, thread_count, connection_count, pause_ms = WORKLOADS[name]
+    with tempfile.NamedTemporaryFile("w") as request_file:
+        print(*build_requests(api_url), sep="\n", file=request_file, flush=True)
+        print(f"== {name}", flush=True)
+        script = os.path.join(os.path.dirname(__file__), "replay.lua")
+        options = [f"-t{thread_count}", f"-c{connection_count}", f"-d{DURATION_S}", f"-s{script}"]
+        arguments = [request_file.name, str(thread_count), str(pause_ms)]
+        subprocess.run(["wrk", "--latency", *options, api_url, "--", *arguments], check=True)
+
+
+if __name__ == "__main__":
+    for workload_name in sys.argv[2:] or WORKLOADS:
+        run_workload(sys.argv[1], workload_name)
