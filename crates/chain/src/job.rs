@@ -106,11 +106,16 @@ impl Job {
     /// A model of the job's duration with a local SSD, for drivers that run in virtual time.
     pub fn estimate_duration_ms(&self) -> f64 {
         const FSYNC_MS: f64 = 2.0;
+        /// Assumes that a block is not staged yet, as on a long fork after a partition.
+        const LISTED_BLOCK_MS: f64 = 0.5;
         let estimate_write_ms = |block: &Block| FSYNC_MS + 0.0005 * block.payments.len() as f64;
         match &self.task {
             Task::StageBlock(block) => estimate_write_ms(block),
             Task::Backfill(run) => run.iter().map(|entry| estimate_write_ms(&entry.block)).sum(),
-            Task::SaveLock(..) | Task::Finalize { .. } | Task::PruneBelow(_) => FSYNC_MS,
+            Task::SaveLock(_, blocks) | Task::Finalize { blocks, .. } => {
+                FSYNC_MS + LISTED_BLOCK_MS * blocks.len() as f64
+            }
+            Task::PruneBelow(_) => FSYNC_MS,
             Task::DiscardBlock(_) | Task::SaveRootProof(_) | Task::Serve(_) => 1.0,
             Task::WriteSnapshot(snapshot) => 3.0 * f64::from(snapshot.get_chunk_count()),
             Task::CheckBody { fetched, verifies_signatures } => {

@@ -139,7 +139,8 @@ fn imports_a_fork_of_1000_empty_blocks_in_two_round_trips() {
     assert!(heights.eq(1..=1_000));
 
     cluster.send_finalize(1, Checkpoint { round: Slot(1_002).to_vote_round(), root: roots[0] });
-    cluster.run_for(100);
+    // The modelled write of 1,000 blocks takes 500 ms.
+    cluster.run_for(600);
     let view = cluster.nodes[1].get_view();
     assert_eq!(
         (view.get_tip().height, view.get_progress().unfinalized_block_count),

@@ -18,6 +18,7 @@ use crate::{
     double_buffer::DoubleBuffer,
 };
 
+const MAX_OPEN_STAGED_FILES: usize = 64;
 /// A root proof for a block further below the tip is ignored.
 const MAX_ROOT_PROOF_DEPTH: usize = 8;
 /// Bounds the time for which one call of `prune_below` occupies the writer.
@@ -71,7 +72,7 @@ impl ChainStore {
     /// and `finalize` each cost one small fsync. Idempotent. Being off the critical path, it also
     /// calls [`ChainStore::rebuild_indexes`].
     pub fn stage_block(&mut self, block: &Block) -> Result<()> {
-        self.ensure_staged(block)?;
+        self.ensure_staged([block])?;
         self.rebuild_indexes()
     }
 
@@ -142,7 +143,7 @@ impl ChainStore {
         if !ranges.iter().any(|range| (range.last_root, range.last) == (root, height)) {
             return Ok(false);
         }
-        self.write_staged_file(&root, block)?;
+        self.write_staged_files(&[(root, block)])?;
         block_file::move_to_segment(&*self.disk, &root, height)?;
         // The next finalization makes this durable; until then a restart fetches the block again.
         self.reader.update_history(|history| history.mark_backfilled(&block.header));
@@ -195,21 +196,33 @@ impl ChainStore {
         paths.try_for_each(|path| self.disk.remove_file(&path))
     }
 
-    fn write_staged_file(&self, root: &Hash, block: &Block) -> Result<()> {
-        let bytes = block_file::encode_block_file(block, &self.reader.directory.chain_id)?;
-        let file = self.disk.open_file(&block_file::format_staged_path(root), OpenMode::Create)?;
-        file.write_at(0, &bytes)?;
-        file.sync_data()?;
+    /// A group's writes precede its fsyncs, and the directory is synced once, because a lock on a
+    /// long fork waits for all of its blocks.
+    fn write_staged_files(&self, blocks: &[(Hash, &Block)]) -> Result<()> {
+        for group in blocks.chunks(MAX_OPEN_STAGED_FILES) {
+            let mut files = Vec::new();
+            for (root, block) in group {
+                let bytes = block_file::encode_block_file(block, &self.reader.directory.chain_id)?;
+                let file =
+                    self.disk.open_file(&block_file::format_staged_path(root), OpenMode::Create)?;
+                file.write_at(0, &bytes)?;
+                files.push(file);
+            }
+            files.iter().try_for_each(|file| file.sync_data())?;
+        }
         self.disk.sync_directory(STAGED_DIRECTORY)
     }
 
-    fn ensure_staged(&mut self, block: &Block) -> Result<()> {
-        let root = block.header.compute_root();
-        if block.header.height > self.reader.get_tip().height
-            && !self.staged_headers.contains_key(&root)
-        {
-            self.write_staged_file(&root, block)?;
-            self.staged_headers.insert(root, block.header);
+    fn ensure_staged<'a>(&mut self, blocks: impl IntoIterator<Item = &'a Block>) -> Result<()> {
+        let tip_height = self.reader.get_tip().height;
+        let mut blocks: Vec<_> =
+            blocks.into_iter().map(|block| (block.header.compute_root(), block)).collect();
+        blocks.retain(|(root, block)| {
+            block.header.height > tip_height && !self.staged_headers.contains_key(root)
+        });
+        if !blocks.is_empty() {
+            self.write_staged_files(&blocks)?;
+            self.staged_headers.extend(blocks.iter().map(|(root, block)| (*root, block.header)));
         }
         Ok(())
     }
@@ -239,7 +252,7 @@ impl ChainStore {
         blocks: &[Arc<Block>],
         is_gap_allowed: bool,
     ) -> Result<Vec<(Hash, BlockHeader)>> {
-        blocks.iter().try_for_each(|block| self.ensure_staged(block))?;
+        self.ensure_staged(blocks.iter().map(Arc::as_ref))?;
         let (chain, tip) = (self.collect_staged_chain(root), self.reader.get_tip());
         let base_root = chain.first().map_or(root, |(_, header)| header.parent_root);
         let has_gap = chain.first().is_some_and(|(_, header)| header.height > tip.height + 1);
