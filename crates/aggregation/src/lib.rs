@@ -7,7 +7,6 @@
 mod aggregator;
 mod config;
 mod context;
-mod duties;
 mod interface;
 mod job;
 mod lane;
