@@ -57,6 +57,10 @@ impl BlockCache {
         height: Height,
         tip: Height,
     ) -> ApiResult<Arc<BlockJson>> {
+        if height > tip {
+            // A poll for the next block must not hold its entry while it waits for this refusal.
+            self.read_header(height).await?;
+        }
         let entry = self.get_entry(height);
         if let Some(block) = entry.read().await.upgrade() {
             return Ok(block);
@@ -65,7 +69,7 @@ impl BlockCache {
         if let Some(block) = cached.upgrade() {
             return Ok(block);
         }
-        let is_live = height <= tip && tip < height + LIVE_BLOCK_COUNT;
+        let is_live = tip < height + LIVE_BLOCK_COUNT;
         let block = Arc::new(self.load_block(height, is_live).await?);
         *cached = Arc::downgrade(&block);
         drop(cached);
