@@ -7,6 +7,7 @@
 mod aggregator;
 mod config;
 mod context;
+mod duties;
 mod interface;
 mod job;
 mod lane;
