@@ -17,8 +17,8 @@ use crate::{
 /// With more validators than this, raw confirm votes are shed instead of broadcast: their bytes
 /// would delay the next vote round, which finalizes the same block.
 pub(crate) const MAX_RAW_CONFIRM_VOTES: usize = 8_192;
-/// They are also shed by a host that would upload more than this in the round.
-const MAX_RAW_CONFIRM_UPLOAD_BYTES: usize = 12 << 20;
+/// They are also shed if a slow link would still be sending them this long after the slot's end.
+const MAX_RAW_CONFIRM_OVERRUN_MS: u64 = 400;
 /// Up to this many peers, sending each its own copy is faster than a second hop.
 const MAX_DIRECT_PEERS: usize = 20;
 /// Up to this many peers, fallback pieces avoid relays: the nodes that made the tree fail may be
@@ -110,21 +110,26 @@ impl RoundState {
         is_raw_confirm(piece) && context.now >= self.get_end_time(context)
     }
 
+    /// Whether to drop `piece` instead of a broadcast that costs this node `upload_bytes`.
+    fn is_shed(&self, context: &Context, piece: &Piece, upload_bytes: usize) -> bool {
+        let upload_ms = (self.broadcasts.sent_bytes + upload_bytes) / SLOW_LINK_BYTES_PER_MS;
+        let is_too_large = context.spec.membership.validator_count() > MAX_RAW_CONFIRM_VOTES
+            || context.now + upload_ms as u64
+                > self.get_end_time(context) + MAX_RAW_CONFIRM_OVERRUN_MS;
+        self.is_expired(context, piece)
+            || is_too_large && is_raw_confirm(piece) && context.config.confirm_piece_limit > 0
+    }
+
     /// Sends `piece` to all nodes, and counts it here.
     pub(super) fn broadcast_piece(&mut self, context: &mut Context, piece: Verified<Piece>) {
         let packet = Message::Broadcast((*piece).clone()).to_packet();
         let digest = hash_parts(&[&packet.body]);
         let outgoing = self.address_broadcast(context, &piece, packet.clone(), digest);
-        let sent_bytes =
-            self.broadcasts.sent_bytes + packet.get_wire_bytes() * outgoing.recipients.len();
-        let is_too_large = is_raw_confirm(&piece)
-            && context.config.confirm_piece_limit > 0
-            && (context.spec.membership.validator_count() > MAX_RAW_CONFIRM_VOTES
-                || sent_bytes > MAX_RAW_CONFIRM_UPLOAD_BYTES);
-        if is_too_large || self.is_expired(context, &piece) {
+        let upload_bytes = packet.get_wire_bytes() * outgoing.recipients.len();
+        if self.is_shed(context, &piece, upload_bytes) {
             return;
         }
-        self.broadcasts.sent_bytes = sent_bytes;
+        self.broadcasts.sent_bytes += upload_bytes;
         self.broadcasts.sent.insert(digest, (packet, Bitfield::default()));
 
         let hop_count = if outgoing.packet.relay.is_some() { 3 } else { 1 };
