@@ -6,6 +6,7 @@
 //! ([`timing`]) to reach a quorum first. [`slot`] fits both rounds and the root onto the lanes.
 
 mod leaves;
+mod mixed;
 mod search;
 mod slot;
 mod timing;
