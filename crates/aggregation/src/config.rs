@@ -27,9 +27,6 @@ pub enum TreeShape {
     /// fail needs no raw votes. It is off because every other slot is slower; turn it on if links
     /// cannot carry a slot of raw votes. See `journal/aggregation-alternatives.md`.
     Uniform,
-    /// Stake-aware, with merges that take their own host's votes raw. An experiment; see
-    /// `journal/aggregation-alternatives.md`.
-    Mixed,
 }
 
 /// Settings of the aggregator. All nodes of a network should use the same: nodes with different

@@ -6,7 +6,6 @@
 //! ([`timing`]) to reach a quorum first. [`slot`] fits both rounds and the root onto the lanes.
 
 mod leaves;
-mod mixed;
 mod search;
 mod slot;
 mod timing;

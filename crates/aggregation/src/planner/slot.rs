@@ -103,13 +103,6 @@ impl<'a> SlotPlanner<'a> {
             self.raw_plan.certificate_ms.max(MERGE_DEADLINE_MS - self.signing_delay_ms);
         let mut vote = self
             .plan_vote_tree(vote_piece_limit)
-            .map(|plan| match self.config.tree_shape {
-                crate::TreeShape::Mixed => super::mixed::absorb_local_leaves(
-                    plan,
-                    JobCost::from_profile(self.spec.genesis.prover_profile),
-                ),
-                _ => plan,
-            })
             .filter(|plan| plan.certificate_ms <= max_certificate_ms)
             .unwrap_or_else(|| self.raw_plan.clone());
         let confirm_start_ms = vote.certificate_ms + self.signing_delay_ms;
