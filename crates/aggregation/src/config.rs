@@ -12,7 +12,10 @@ pub enum BackupPolicy {
     /// Once the sender considers the planned prover dead.
     #[default]
     OnSuspicion,
-    /// Always, so that both run the job.
+    /// Always, so that both run the job. This gains about 40 ms in a healthy slot and about 600 ms
+    /// in the slot where a merger falls silent. It is off because it sends 30 to 100% more proof
+    /// bytes; turn it on for a few unreliable nodes with fast links. See
+    /// `journal/aggregation-alternatives.md`.
     Parallel,
 }
 
@@ -34,12 +37,16 @@ pub enum TreeShape {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AggregationConfig {
-    /// When a step starts.
+    /// When a step starts. `interval` gives the literal five-interval schedule and costs about 2 s
+    /// of latency; use it for comparisons only. See `journal/aggregation-alternatives.md`.
     pub pacing: Pacing,
     /// The largest planned number of pieces in a vote round's certificate; 0 selects raw votes.
     /// The planner exceeds it if no such tree ends in time.
     pub vote_piece_limit: usize,
-    /// The same limit for a confirm round.
+    /// The same limit for a confirm round. At 4,096 validators, 0 finalizes 230 to 380 ms sooner.
+    /// It is not the default because it doubles a node's upload, which then grows with the
+    /// validator count; use it on small networks with fast links. See
+    /// `journal/aggregation-alternatives.md`.
     pub confirm_piece_limit: usize,
     /// When backup provers start.
     pub backups: BackupPolicy,

@@ -28,6 +28,10 @@ const ROOT_TARGET_MS: f64 = MERGE_DEADLINE_MS - 400.0;
 /// The delay of the vote round's certificate that a timely root is worth.
 const MAX_ROOT_PENALTY_MS: f64 = 200.0;
 
+/// When a plan has its root proof, best first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum RootTiming { WithSlack, ByDeadline, InSlot, Absent }
+
 /// The inputs from which the trees of one slot are derived.
 pub(super) struct SlotPlanner<'a> {
     spec: &'a ChainSpec,
@@ -56,26 +60,27 @@ impl<'a> SlotPlanner<'a> {
     /// The trees of the vote round and the confirm round. More pieces justify sooner but take
     /// longer to merge, so a late root is traded against fewer pieces.
     pub fn plan_slot(&self) -> (Plan, Plan) {
-        let fastest = self.plan_rounds(self.config.vote_piece_limit);
-        let mut plans = fastest.clone();
-        while !self.has_timely_root(&plans.0) {
-            let Some(piece_limit @ 1..) = plans.0.get_piece_count().checked_sub(1) else {
-                return fastest;
-            };
-            plans = self.plan_rounds(piece_limit);
-            if plans.0.get_piece_count() > piece_limit
-                || plans.0.certificate_ms > fastest.0.certificate_ms + MAX_ROOT_PENALTY_MS
-            {
-                return fastest;
+        let mut best = self.plan_rounds(self.config.vote_piece_limit);
+        let max_certificate_ms = best.0.certificate_ms + MAX_ROOT_PENALTY_MS;
+        let mut piece_count = best.0.get_piece_count();
+        while piece_count > 1 && self.classify_root(&best.0) != RootTiming::WithSlack {
+            let plans = self.plan_rounds(piece_count - 1);
+            if plans.0.get_piece_count() >= piece_count || plans.0.certificate_ms > max_certificate_ms {
+                break;
             }
+            piece_count = plans.0.get_piece_count();
+            best = std::cmp::min_by_key(best, plans, |(vote, _)| self.classify_root(vote));
         }
-        plans
+        best
     }
 
-    fn has_timely_root(&self, vote: &Plan) -> bool {
-        let is_timely =
-            |root: &RootPlan| self.signing_delay_ms + root.verified_ms <= ROOT_TARGET_MS;
-        vote.root.as_ref().is_some_and(is_timely)
+    fn classify_root(&self, vote: &Plan) -> RootTiming {
+        match vote.root.as_ref().map(|root| self.signing_delay_ms + root.verified_ms) {
+            Some(..=ROOT_TARGET_MS) => RootTiming::WithSlack,
+            Some(..=MERGE_DEADLINE_MS) => RootTiming::ByDeadline,
+            Some(_) => RootTiming::InSlot,
+            None => RootTiming::Absent,
+        }
     }
 
     /// The best tree for the vote round, even if it misses the deadline.
@@ -115,7 +120,7 @@ impl<'a> SlotPlanner<'a> {
         vote.root = self.plan_root(&vote, lane_free_ms);
 
         // The root starts sooner if the confirm round can do without its prover.
-        if !self.has_timely_root(&vote)
+        if self.classify_root(&vote) != RootTiming::WithSlack
             && self.votes.is_dispensable(root_prover)
             && let Some(root) = self.plan_root(&vote, vote.certificate_ms)
         {
