@@ -39,7 +39,9 @@ pub enum ServiceError {
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ConnectionError {
     #[error(transparent)]
-    Io(#[from] std::io::Error),
+    Io(std::io::Error),
+    #[error("the peer closed the connection")]
+    Closed,
     #[error(transparent)]
     Frame(#[from] FrameError),
     #[error("cannot resolve the address: {0}")]
@@ -64,13 +66,24 @@ pub(crate) enum ConnectionError {
     Replaced,
 }
 
+impl From<std::io::Error> for ConnectionError {
+    /// Frames carry their lengths, so an end without TLS's `close_notify` truncates nothing.
+    fn from(error: std::io::Error) -> Self {
+        if error.kind() == std::io::ErrorKind::UnexpectedEof {
+            Self::Closed
+        } else {
+            Self::Io(error)
+        }
+    }
+}
+
 impl ConnectionError {
     /// Whether an operator has to act: the cause is not an outage.
     pub fn needs_operator(&self) -> bool {
         match self {
             // rustls reports refused keys and other TLS alerts with this kind.
             Self::Io(error) => error.kind() == std::io::ErrorKind::InvalidData,
-            Self::Timeout(_) | Self::Deferred | Self::Replaced => false,
+            Self::Closed | Self::Timeout(_) | Self::Deferred | Self::Replaced => false,
             _ => true,
         }
     }

@@ -24,6 +24,11 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// After a heal all peers dial at once, and a SYN beyond the backlog costs its sender a second.
 const LISTEN_BACKLOG: i32 = 4_096;
 
+/// The most sockets that a transport has open: established, being dialed and being accepted.
+pub fn count_max_sockets(peer_count: usize) -> usize {
+    SPARE_HANDSHAKES + 3 * CONNECTIONS_PER_PEER * peer_count
+}
+
 /// Registers a bound socket with the current runtime.
 pub(crate) fn register_listener(listener: std::net::TcpListener) -> std::io::Result<TcpListener> {
     socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
@@ -49,6 +54,8 @@ pub(crate) async fn accept_connections(state: Arc<NetworkState>, listener: TcpLi
             && let Some(oldest) = handshakes.pop_front()
         {
             oldest.abort();
+            // A socket is closed before the next one is accepted.
+            tasks.join_next().await;
         }
         let state = state.clone();
         handshakes.push_back(tasks.spawn(async move {

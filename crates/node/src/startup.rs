@@ -8,17 +8,18 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context as _, ensure};
+use anyhow::Context as _;
 use crossbeam_channel::{bounded, unbounded};
 use slotfin_api::ApiServer;
 use slotfin_crypto::NodeSecrets;
-use slotfin_network::{CONNECTIONS_PER_PEER, Inboxes, Network, NetworkService, NetworkSetup, ServiceError};
+use slotfin_network::{Inboxes, Network, NetworkService, NetworkSetup, ServiceError};
 use slotfin_storage::{DataDirectory, RealDisk};
 use slotfin_types::ChainSpec;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     Clock, DriverContext, NodeConfig, backend, chain_driver,
+    descriptors::fit_connection_limits,
     faults::watch_fault_file,
     key_cache::load_validator_keys,
     payment_driver,
@@ -26,8 +27,6 @@ use crate::{
     threads::ThreadCounts,
 };
 
-/// Descriptors for storage, the runtimes and a few API clients.
-const BASE_DESCRIPTOR_COUNT: usize = 256;
 /// Hours of commands, so the queue fills, and the node stops, only if the chain's thread hangs.
 const MAX_QUEUED_CHAIN_COMMANDS: usize = 16_384;
 /// Lets the last acknowledged payments leave in a batch before the connections close.
@@ -43,14 +42,14 @@ pub enum StopReason {
 }
 
 /// Runs a node. The process must exit when this returns, because the node's threads never end.
-pub fn run_node(config: NodeConfig) -> anyhow::Result<StopReason> {
+pub fn run_node(mut config: NodeConfig) -> anyhow::Result<StopReason> {
     let start = Instant::now();
     let runtime = ThreadCounts::from_available_cores().start_shared_pools()?;
     let spec = Arc::new(read_genesis(&config.genesis_file)?);
+    fit_connection_limits(&mut config, spec.membership.node_count())?;
     let secrets = NodeSecrets::read_file(&config.key_file).context("cannot load key_file")?;
     let (context, inboxes, service) = create_context(config, spec, &secrets)?;
     let DriverContext { config, spec, .. } = &context;
-    check_descriptor_limit(spec.membership.node_count() + config.network.observers.len())?;
 
     let disk = Arc::new(RealDisk::new(&config.data_dir));
     let directory = DataDirectory::open(disk, spec).context("cannot open data_dir")?;
@@ -76,22 +75,15 @@ pub fn read_genesis(path: &Path) -> anyhow::Result<ChainSpec> {
     ChainSpec::from_json(&text).with_context(describe_failure)
 }
 
-fn check_descriptor_limit(peer_count: usize) -> anyhow::Result<()> {
-    let limit = rlimit::Resource::NOFILE.get_soft()?;
-    let required = (BASE_DESCRIPTOR_COUNT + CONNECTIONS_PER_PEER * peer_count) as u64;
-    ensure!(
-        limit >= required,
-        "the open-file limit is {limit}, expected at least {required} for {peer_count} nodes: raise \
-         it with ulimit -n or LimitNOFILE"
-    );
-    Ok(())
-}
-
 fn bind_listener(key: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
     TcpListener::bind(address).with_context(|| format!("cannot bind {key} {address}"))
 }
 
-fn create_context(config: NodeConfig, spec: Arc<ChainSpec>, secrets: &NodeSecrets) -> anyhow::Result<(DriverContext, Inboxes, NetworkService)> {
+fn create_context(
+    config: NodeConfig,
+    spec: Arc<ChainSpec>,
+    secrets: &NodeSecrets,
+) -> anyhow::Result<(DriverContext, Inboxes, NetworkService)> {
     let (clock, boot_id, identity) = (Clock::default(), rand::random(), secrets.get_identity());
     let network_clock = clock.clone();
     let (network, inboxes, service) = Network::new(NetworkSetup {
@@ -99,7 +91,12 @@ fn create_context(config: NodeConfig, spec: Arc<ChainSpec>, secrets: &NodeSecret
         identity_seed: *secrets.get_identity_seed(),
         boot_id,
         start_time_ms: clock.read_ms(),
-        peers: config.network.peers.iter().map(|peer| (peer.identity, peer.address.clone())).collect(),
+        peers: config
+            .network
+            .peers
+            .iter()
+            .map(|peer| (peer.identity, peer.address.clone()))
+            .collect(),
         observers: config.network.observers.clone(),
         read_clock: Box::new(move || network_clock.read_ms()),
     })
@@ -108,7 +105,10 @@ fn create_context(config: NodeConfig, spec: Arc<ChainSpec>, secrets: &NodeSecret
     let is_observer = node.to_usize() >= spec.membership.node_count();
     secrets.check_validators(&spec, node).map_err(anyhow::Error::msg).with_context(|| {
         let role = if is_observer { "not in genesis".into() } else { format!("node {node}") };
-        format!("key_file {} (identity {identity}, {role}) does not match genesis", config.key_file.display())
+        format!(
+            "key_file {} (identity {identity}, {role}) does not match genesis",
+            config.key_file.display()
+        )
     })?;
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
@@ -119,10 +119,13 @@ fn create_context(config: NodeConfig, spec: Arc<ChainSpec>, secrets: &NodeSecret
         validators = spec.membership.get_validators(node).len(),
         "starting"
     );
-    if config.network.listen.ip().is_loopback() && !config.network.peers.iter().all(|peer| peer.is_loopback()) {
+    if config.network.listen.ip().is_loopback()
+        && !config.network.peers.iter().all(|peer| peer.is_loopback())
+    {
         tracing::warn!(listen = %config.network.listen, "network.listen is a loopback address, so remote peers cannot dial this node");
     }
-    let faults = watch_fault_file(config.fault_file.clone(), identity, clock.clone(), network.clone())?;
+    let faults =
+        watch_fault_file(config.fault_file.clone(), identity, clock.clone(), network.clone())?;
     let config = Arc::new(config);
     Ok((DriverContext { spec, node, boot_id, config, network, clock, faults }, inboxes, service))
 }
@@ -142,9 +145,17 @@ fn start_drivers(
 
     tracing::info!("loading the chain");
     let chain_keys = keys.clone();
-    let verify_certificate = Arc::new(move |proof: &_| chain_keys.verify_certificate_signatures(proof));
-    let (chain, restored) = chain_driver::open_chain(context, directory.clone(), verify_certificate)?;
-    let payment_handle = payment_driver::start_payment_driver(context, directory, chain.get_pool(), payments, chain.get_batch_notifier())?;
+    let verify_certificate =
+        Arc::new(move |proof: &_| chain_keys.verify_certificate_signatures(proof));
+    let (chain, restored) =
+        chain_driver::open_chain(context, directory.clone(), verify_certificate)?;
+    let payment_handle = payment_driver::start_payment_driver(
+        context,
+        directory,
+        chain.get_pool(),
+        payments,
+        chain.get_batch_notifier(),
+    )?;
     let evidence = EvidenceStore::open(directory)?;
 
     let (chain_commands, command_receiver) = bounded(MAX_QUEUED_CHAIN_COMMANDS);
@@ -153,12 +164,18 @@ fn start_drivers(
     let chain_view = chain.start(command_receiver, event_sender, blocks, sync);
     let queues = ReplicaQueues { control, consensus, chain_commands, chain_events };
     let replica = start_replica(context, signer, evidence, keys, restored, queues);
-    backend::start_api(context, api_listener, replica, chain_view, payment_handle).context("cannot start the API")
+    backend::start_api(context, api_listener, replica, chain_view, payment_handle)
+        .context("cannot start the API")
 }
 
 /// Whatever a node confirms is already durable, so a stop has nothing to save.
-async fn serve_until_stopped(service: NetworkService, listener: TcpListener, api_server: ApiServer) -> anyhow::Result<StopReason> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+async fn serve_until_stopped(
+    service: NetworkService,
+    listener: TcpListener,
+    api_server: ApiServer,
+) -> anyhow::Result<StopReason> {
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let stop_on_signal = async {
         tokio::select! {
             _ = terminate.recv() => tracing::info!("received SIGTERM"),

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use slotfin_aggregation::AggregationReport;
-use slotfin_replica::{
-    Equivocation, PeerReport, Replica, ReplicaStatus, SigningBlocker, SlotRecord,
-};
+use slotfin_replica::{Equivocation, PeerReport, Replica, ReplicaStatus, SlotRecord};
 use slotfin_types::UnixMs;
 use tokio::sync::watch;
 
@@ -75,7 +73,9 @@ impl Publisher {
         }
         if status != previous {
             self.status.send_replace(status);
-            log_changes(&previous, &status);
+        }
+        if status.finalized != previous.finalized {
+            log_finality(&status);
         }
     }
 }
@@ -89,28 +89,12 @@ fn collect_reports(replica: &Replica, evidence: &mut EvidenceStore) -> Arc<Repli
     })
 }
 
-fn log_changes(previous: &ReplicaStatus, status: &ReplicaStatus) {
-    if status.finalized != previous.finalized {
-        tracing::info!(
-            checkpoint_slot = status.finalized.round.to_slot().0,
-            height = status.finalized_header.height.0,
-            payments = status.finalized_header.payment_count,
-            root = ?status.finalized.root,
-            "finalized"
-        );
-    }
-    if status.sync_state != previous.sync_state {
-        tracing::info!(sync_state = ?status.sync_state, "sync state changed");
-    }
-    match status.signing_blocker {
-        blocker if blocker == previous.signing_blocker => {}
-        None => tracing::info!("signing is enabled"),
-        Some(SigningBlocker::NoValidators) => {}
-        Some(reason) => tracing::warn!(
-            ?reason,
-            live_stake = status.live_stake.0,
-            clock_offset_ms = status.clock_offset_ms,
-            "signing is blocked"
-        ),
-    }
+fn log_finality(status: &ReplicaStatus) {
+    tracing::info!(
+        checkpoint_slot = status.finalized.round.to_slot().0,
+        height = status.finalized_header.height.0,
+        payments = status.finalized_header.payment_count,
+        root = ?status.finalized.root,
+        "finalized"
+    );
 }

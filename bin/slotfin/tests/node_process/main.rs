@@ -1,0 +1,8 @@
+//! Tests of `slotfin node` as a process: what it refuses, when it exits, and how it rejoins.
+
+#![allow(clippy::unwrap_used, reason = "a failed setup step fails the test")]
+
+mod harness;
+mod membership;
+mod refusals;
+mod stopping;

@@ -1,0 +1,54 @@
+//! Starts that must fail, with a message that names the cause.
+
+use slotfin_crypto::NodeSecrets;
+
+use crate::harness::{TestNetwork, wait_until};
+
+#[test]
+fn a_data_directory_that_is_in_use_or_of_another_chain_is_refused() {
+    let mut network = TestNetwork::create_files(1);
+    let node = network.start_node(0);
+    wait_until(|| node.read_log().contains("started"));
+    network.start_node(0).assert_exit(1, "in use");
+    drop(node);
+    network.genesis.validators[0].stake += 1;
+    network.write_genesis();
+    network.start_node(0).assert_exit(1, "cannot open data_dir");
+}
+
+#[test]
+fn a_peer_with_an_altered_genesis_is_refused() {
+    let mut network = TestNetwork::create_files(2);
+    let node = network.start_node(0);
+    wait_until(|| node.read_log().contains("started"));
+    network.genesis.max_block_payments -= 1;
+    network.write_genesis();
+    for process in [&network.start_node(1), &node] {
+        wait_until(|| process.read_log().contains("the genesis files differ"));
+        assert!(!process.read_log().contains("peer connected"));
+    }
+}
+
+#[test]
+fn files_that_do_not_match_genesis_are_refused() {
+    let network = TestNetwork::create_files(1);
+    NodeSecrets::generate(1).write_file(&network.get_path("other.key")).unwrap();
+    network.start_in_shell(0, "export SLOTFIN_KEY_FILE=other.key").assert_exit(1, "not in genesis");
+    network.write_file("accounts.bin", [1; 40]);
+    network.start_node(0).assert_exit(1, "accounts_hash");
+}
+
+#[test]
+fn a_node_of_a_real_network_refuses_a_fault_file() {
+    let network = TestNetwork::from_secrets(&[1, 0].map(NodeSecrets::generate));
+    network.start_node(0).assert_exit(1, "is not a devnet key");
+}
+
+#[test]
+fn a_low_descriptor_limit_and_a_port_in_use_are_refused() {
+    let network = TestNetwork::create_files(1);
+    network.start_in_shell(0, "ulimit -n 64").assert_exit(1, "the open-file limit is 64");
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let setup = format!("export SLOTFIN_NETWORK_LISTEN={}", listener.local_addr().unwrap());
+    network.start_in_shell(0, &setup).assert_exit(1, "cannot bind network.listen");
+}

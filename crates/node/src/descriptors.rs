@@ -1,0 +1,42 @@
+//! Divides the open-file limit, so that API clients cannot take the descriptors that storage and
+//! the transport need: a failure to open a file would stop the node.
+
+use std::num::NonZeroU32;
+
+use anyhow::Context as _;
+use slotfin_network::count_max_sockets;
+
+use crate::NodeConfig;
+
+/// For storage, the runtimes, and API connections that are being refused.
+const BASE_DESCRIPTOR_COUNT: usize = 384;
+
+/// Lowers the API's connection limits to what the open-file limit leaves for them.
+pub(crate) fn fit_connection_limits(
+    config: &mut NodeConfig,
+    node_count: usize,
+) -> anyhow::Result<()> {
+    let limit = rlimit::Resource::NOFILE.get_soft()?.min(u32::MAX.into()) as u32;
+    let peer_count = node_count + config.network.observers.len();
+    let reserved = (BASE_DESCRIPTOR_COUNT + count_max_sockets(peer_count)) as u32;
+    let available = NonZeroU32::new(limit.saturating_sub(reserved)).with_context(|| {
+        format!(
+            "the open-file limit is {limit}, expected more than {reserved} for {peer_count} nodes: \
+             raise it with ulimit -n or LimitNOFILE"
+        )
+    })?;
+    let api = &mut config.api;
+    if available < api.max_connections {
+        tracing::warn!(
+            "the open-file limit {limit} lowers api.max_connections from {} to {available}",
+            api.max_connections
+        );
+        let per_client = u64::from(api.max_connections_per_client.min(api.max_connections).get())
+            * u64::from(available.get())
+            / u64::from(api.max_connections.get());
+        api.max_connections_per_client =
+            NonZeroU32::new(per_client as u32).unwrap_or(NonZeroU32::MIN);
+        api.max_connections = available;
+    }
+    Ok(())
+}
