@@ -34,7 +34,8 @@ pub struct Args {
 
 /// Installs the process-wide log subscriber.
 pub fn install_subscriber(args: &Args) -> anyhow::Result<()> {
-    let filter = EnvFilter::try_new(&args.log_filter)
+    // A filter that names only targets must not hide the cause of an exit.
+    let filter = EnvFilter::try_new(format!("error,{}", args.log_filter))
         .with_context(|| format!("invalid --log-filter {:?}", args.log_filter))?;
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
