@@ -12,6 +12,7 @@ mod message;
 mod peers;
 mod probes;
 mod proposals;
+mod pull_server;
 mod pulls;
 mod readiness;
 mod replica;

@@ -112,6 +112,7 @@ impl Replica {
         self.probes.last_challenge = None;
         self.peers.discard_samples();
         self.pulls.discard_timers();
+        self.pull_server.busy_until = 0;
         self.readiness.restart_at(self.spec.clock.get_slot(self.now));
         self.next_scan = self.now;
     }

@@ -4,9 +4,7 @@
 use std::collections::BTreeMap;
 
 use slotfin_aggregation::{Task, TaskResult};
-use slotfin_types::{
-    Certificate, NodeIndex, Outgoing, Packet, Piece, SLOT_MS, Topic, UnixMs, Verified,
-};
+use slotfin_types::{Certificate, NodeIndex, Packet, Piece, SLOT_MS, UnixMs, Verified};
 use ssz::Decode;
 
 use crate::{
@@ -22,8 +20,6 @@ const GRACE_MS: u64 = 400;
 const TIMEOUT_MS: u64 = 500;
 /// Bounds the verification work that one invalid certificate causes.
 const MAX_TASKS_PER_CERTIFICATE: usize = 4;
-/// The quota of each peer.
-const MAX_SERVED_PULLS_PER_SLOT: u32 = 6;
 
 /// A certificate whose pieces are being verified.
 struct Verification {
@@ -52,7 +48,6 @@ pub(crate) struct Pulls {
     /// No request is sent before this time, unless a certificate arrives.
     busy_until: UnixMs,
     task_count: u32,
-    pub served_counts: BTreeMap<NodeIndex, u32>,
 }
 
 impl Pulls {
@@ -122,27 +117,6 @@ impl Replica {
         source.expected_certificates = 2;
         tracing::debug!(%peer, ?verified, "pulling certificates");
         self.send_control(vec![peer], ControlMessage::Pull(verified));
-    }
-
-    pub(crate) fn serve_pull(&mut self, peer: NodeIndex, held: Progress) {
-        let served_count = self.pulls.served_counts.entry(peer).or_default();
-        if *served_count == MAX_SERVED_PULLS_PER_SLOT {
-            return;
-        }
-        *served_count += 1;
-        let (finalized, lock) = (&self.certificates.finalized, &self.certificates.lock);
-        let lock_round_after_proof = held.lock_round.max(finalized.checkpoint.round);
-        for (certified, held_round) in
-            [(finalized, held.finalized_round), (lock, lock_round_after_proof)]
-        {
-            if let Some(certificate) =
-                certified.certificate.as_deref().filter(|_| certified.checkpoint.round > held_round)
-            {
-                let packet = Packet::new(Topic::Certificates, self.slot, certificate)
-                    .pad_to(certificate.get_wire_bytes());
-                self.outputs.push_back(ReplicaOutput::Send(Outgoing::to_node(peer, packet)));
-            }
-        }
     }
 
     pub(crate) fn handle_certificate_packet(&mut self, peer: NodeIndex, packet: &Packet) {

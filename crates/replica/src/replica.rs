@@ -23,6 +23,7 @@ use crate::{
     peers::Peers,
     probes::Probes,
     proposals::{SlotState, Validity},
+    pull_server::PullServer,
     pulls::{PULL_TASK_FLAG, Pulls},
     readiness::Readiness,
     slot_log::SlotLog,
@@ -71,6 +72,7 @@ pub struct Replica {
     pub(crate) tally: Tally,
     pub(crate) certificates: Certificates,
     pub(crate) pulls: Pulls,
+    pub(crate) pull_server: PullServer,
 
     pub(crate) evidence: EvidenceLog,
     pub(crate) slot_log: SlotLog,
@@ -111,6 +113,7 @@ impl Replica {
             tally: Tally::default(),
             certificates,
             pulls: Pulls::default(),
+            pull_server: PullServer::default(),
             evidence: EvidenceLog::default(),
             slot_log: SlotLog::new(spec.clock),
             injected_fault: InjectedFault::default(),
@@ -128,6 +131,7 @@ impl Replica {
             ReplicaInput::Tick => self.aggregator.handle_input(now, AggregatorInput::Tick),
             ReplicaInput::Packet(peer, packet) => self.handle_packet(peer, packet),
             ReplicaInput::PeerConnected(peer) => {
+                self.pull_server.sent.remove(&peer);
                 self.peers.get_mut(peer).request_probe();
                 self.request_scan();
             }
@@ -233,7 +237,7 @@ impl Replica {
         self.open_slot(slot + 1);
         self.tally.retain_rounds((slot - 1).to_vote_round()..=(slot + 1).to_confirm_round());
         self.slot_log.get_record(slot);
-        self.pulls.served_counts.clear();
+        self.pull_server.sent.clear();
         self.expire_pending_locks();
         self.fetch_justified_blocks(None);
         self.next_scan = self.now;
@@ -246,7 +250,7 @@ impl Replica {
                 Ok(ControlMessage::Probe(probe)) => self.answer_probe(peer, probe),
                 Ok(ControlMessage::Answer(answer)) => self.handle_answer(peer, answer),
                 Ok(ControlMessage::Proposal(proposal)) => self.handle_peer_proposal(peer, proposal),
-                Ok(ControlMessage::Pull(held)) => self.serve_pull(peer, held),
+                Ok(ControlMessage::Pull(held)) => self.queue_pull(peer, held),
                 Err(_) => self.exclude_peer(peer),
             },
             Topic::Certificates => self.handle_certificate_packet(peer, &packet),
@@ -287,6 +291,7 @@ impl Replica {
             self.next_scan = self.now + SCAN_PERIOD_MS;
             self.scan_peers();
             self.start_due_pull();
+            self.serve_due_pulls();
         }
         self.next_wakeup = self.spec.clock.get_slot_start(self.slot + 1);
         self.update_head();
