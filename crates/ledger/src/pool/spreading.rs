@@ -5,7 +5,7 @@ use slotfin_types::{NodeIndex, Outgoing, UnixMs};
 
 use super::message::BatchId;
 use super::store::{Arrival, Batch, BatchKey, Respread, encode_batch};
-use super::{PoolState, compute_batch_capacity};
+use super::{PaymentPool, PoolState, compute_batch_capacity};
 use crate::prepared::PreparedPayment;
 
 /// The fanout of a batch's relay tree.
@@ -13,6 +13,8 @@ pub(super) const RELAY_FANOUT: u32 = 16;
 /// The fanout in the last `URGENT_PERIOD_MS` of a slot, when one more hop may miss the block.
 const URGENT_FANOUT: u32 = 64;
 const URGENT_PERIOD_MS: u64 = 400;
+/// With more nodes, a batch for each group commit would approach one packet for each payment.
+const MAX_EARLY_SEAL_NODES: usize = 32;
 
 /// A batch that has not been sent. Only the last one still accepts payments.
 #[derive(Clone, Copy)]
@@ -21,6 +23,19 @@ pub(super) struct OpenBatch {
     /// Detects that `key` was reused, after all of the batch's payments were finalized.
     arrival_number: u64,
     opening_time: UnixMs,
+    period_ms: u64,
+}
+
+impl PaymentPool {
+    /// Makes the next tick send the admitted payments, in a network of at most 32 nodes. A driver
+    /// does this before it acknowledges them, so that they do not depend on this node's return.
+    pub fn request_seal(&self) {
+        if self.0.setup.spec.membership.node_count() <= MAX_EARLY_SEAL_NODES
+            && let Some(open) = self.lock_pool().open_batches.first_mut()
+        {
+            open.period_ms = 0;
+        }
+    }
 }
 
 impl PoolState {
@@ -38,21 +53,26 @@ impl PoolState {
         let arrival = Arrival { source: self.node, ..Arrival::default() };
         let key = self.store.insert_batch(vec![prepared], arrival);
         let arrival_number = self.store.batches[key].arrival_number;
-        self.open_batches.push(OpenBatch { key, arrival_number, opening_time: now });
+        let period_ms = self.compute_open_period_ms(now);
+        self.open_batches.push(OpenBatch { key, arrival_number, opening_time: now, period_ms });
     }
 
     fn get_remaining_slot_ms(&self, time: UnixMs) -> u64 {
         self.spec.clock.get_slot_start(self.spec.clock.get_slot(time) + 1).saturating_sub(time)
     }
 
-    /// The time until the open batches are sealed. A batch stays open for at most a third of the
-    /// rest of its slot, so whatever the network's delay, few payments miss a block by waiting.
-    pub(super) fn get_seal_timeout_ms(&self, now: UnixMs) -> Option<u64> {
-        let opening_time = self.open_batches.first()?.opening_time;
+    /// A batch stays open for at most a third of the rest of its slot, so whatever the network's
+    /// delay, few payments miss a block by waiting.
+    fn compute_open_period_ms(&self, opening_time: UnixMs) -> u64 {
         // Longer periods in large networks keep the number of packets that a node receives down.
         let max_period_ms = (2 * self.spec.membership.node_count() as u64).clamp(40, 500);
-        let period_ms = (self.get_remaining_slot_ms(opening_time) / 3).clamp(1, max_period_ms);
-        Some(period_ms.saturating_sub(now.abs_diff(opening_time)))
+        (self.get_remaining_slot_ms(opening_time) / 3).clamp(1, max_period_ms)
+    }
+
+    /// The time until the open batches are sealed.
+    pub(super) fn get_seal_timeout_ms(&self, now: UnixMs) -> Option<u64> {
+        let open = self.open_batches.first()?;
+        Some(open.period_ms.saturating_sub(now.abs_diff(open.opening_time)))
     }
 
     pub(super) fn seal_open_batches(&mut self, now: UnixMs, output: &mut Vec<Outgoing>) {

@@ -48,6 +48,16 @@ fn a_payment_just_before_the_slot_boundary_is_in_the_next_block() {
 }
 
 #[test]
+fn a_requested_seal_sends_the_open_batch_without_delay() {
+    let network = TestNetwork::new(3, 1_000);
+    let (id, origin) = (network.submit_payment(0, create_payment(0, 1, 5, 0)), &network.nodes[0]);
+    assert_eq!(origin.pool.handle_tick(0), []);
+    origin.pool.request_seal();
+    network.deliver_packets(origin.index, origin.pool.handle_tick(0));
+    assert_eq!(network.count_holders(&id), 3);
+}
+
+#[test]
 fn a_batch_that_reached_one_peer_reaches_all_without_its_origin() {
     let mut network = TestNetwork::new(8, 1_000);
     network.isolated_nodes = (2..8).collect();

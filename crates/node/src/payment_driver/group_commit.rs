@@ -6,28 +6,54 @@ use anyhow::Context as _;
 use crossbeam_channel::Receiver;
 use slotfin_ledger::StateReader;
 use slotfin_storage::IntakeLog;
+use slotfin_types::Payment;
 
 use super::submission::DecidedRequest;
 
 /// Limits the log to 200 fsyncs a second, which leaves the disk to watermarks and blocks.
 const MIN_COMMIT_PERIOD: Duration = Duration::from_millis(5);
+/// Each commit also costs every peer a packet and a signature check, so one of fewer than
+/// `MIN_GROUP_PAYMENTS` waits until this long after the previous one.
+const MAX_COMMIT_PERIOD: Duration = Duration::from_millis(15);
+const MIN_GROUP_PAYMENTS: usize = 64;
 
-/// Returns when all workers have stopped.
+/// Calls `spread_payments` before each write. Returns when all workers have stopped.
 pub(super) fn run_commits(
     mut log: IntakeLog,
     state: &StateReader,
     queue: &Receiver<DecidedRequest>,
+    spread_payments: impl Fn(),
 ) -> anyhow::Result<()> {
+    let mut commit_time = Instant::now();
     for first_request in queue {
-        let start_time = Instant::now();
-        let requests: Vec<_> = std::iter::once(first_request).chain(queue.try_iter()).collect();
-        let payments: Vec<_> =
-            requests.iter().flat_map(DecidedRequest::iter_pending).copied().collect();
+        std::thread::sleep(MIN_COMMIT_PERIOD.saturating_sub(commit_time.elapsed()));
+        let (requests, payments) =
+            collect_group(first_request, queue, commit_time + MAX_COMMIT_PERIOD);
+        commit_time = Instant::now();
+        spread_payments();
         log.append(&payments).context("cannot append to the intake log")?;
         requests.into_iter().for_each(DecidedRequest::send_results);
         let finalized_slot = state.get_finalized_header().slot;
         log.drop_expired(finalized_slot).context("cannot prune the intake log")?;
-        std::thread::sleep(MIN_COMMIT_PERIOD.saturating_sub(start_time.elapsed()));
     }
     Ok(())
+}
+
+/// Drains `queue`, and waits until `deadline` for more while the group is small.
+fn collect_group(
+    first_request: DecidedRequest,
+    queue: &Receiver<DecidedRequest>,
+    deadline: Instant,
+) -> (Vec<DecidedRequest>, Vec<Payment>) {
+    let (mut requests, mut payments, mut next_request) =
+        (Vec::new(), Vec::new(), Some(first_request));
+    while let Some(request) = next_request {
+        payments.extend(request.iter_pending());
+        requests.push(request);
+        next_request = match payments.len() < MIN_GROUP_PAYMENTS {
+            true => queue.recv_deadline(deadline).ok(),
+            false => queue.try_recv().ok(),
+        };
+    }
+    (requests, payments)
 }

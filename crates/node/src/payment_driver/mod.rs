@@ -5,7 +5,7 @@
 //!                       (check, verify, admit)  (group commit)
 //! ```
 //!
-//! A payment is spread as soon as it is admitted, so the intake log's fsync delays only its
+//! A payment is spread without waiting for the disk, so the intake log's fsync delays only its
 //! acknowledgement, never its finality.
 
 mod group_commit;
@@ -63,8 +63,13 @@ pub fn start_payment_driver(
     let (timer_notifier, timer_signals) = crossbeam_channel::bounded(1);
     let (handle, worker, commits) =
         SubmissionWorker::create_pipeline(pool.clone(), context.clock.clone(), timer_notifier);
-    let state = pool.get_state_reader().clone();
-    spawn_core_thread("intake-log", move || group_commit::run_commits(log, &state, &commits));
+    let (log_context, log_pool) = (context.clone(), pool.clone());
+    spawn_core_thread("intake-log", move || {
+        group_commit::run_commits(log, log_pool.get_state_reader(), &commits, || {
+            log_pool.request_seal();
+            tick_pool(&log_context, &log_pool);
+        })
+    });
 
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     for index in 0..core_count.min(MAX_WORKER_COUNT) {
@@ -101,14 +106,19 @@ fn handle_deliveries(
     Ok(())
 }
 
+fn tick_pool(context: &DriverContext, pool: &PaymentPool) {
+    let packets = pool.handle_tick(context.clock.read_ms());
+    packets.into_iter().for_each(|outgoing| context.network.send(outgoing));
+}
+
 fn run_timer(
     context: &DriverContext,
     pool: &PaymentPool,
     signals: &Receiver<()>,
 ) -> anyhow::Result<()> {
     loop {
+        tick_pool(context, pool);
         let now = context.clock.read_ms();
-        pool.handle_tick(now).into_iter().for_each(|outgoing| context.network.send(outgoing));
         crossbeam_channel::select! {
             recv(signals) -> signal => signal?,
             default(context.clock.compute_timeout(pool.get_next_wakeup(now))) => {}

@@ -43,7 +43,8 @@ fn start_pipeline() -> TestPipeline {
     for worker in [worker.clone(), worker] {
         std::thread::spawn(move || worker.run_batches());
     }
-    let log_thread = std::thread::spawn(move || group_commit::run_commits(log, &state, &commits));
+    let log_thread =
+        std::thread::spawn(move || group_commit::run_commits(log, &state, &commits, || {}));
     TestPipeline { spec, disk, handle, log_thread }
 }
 

@@ -182,6 +182,7 @@ impl Process {
         let mut results = self.pool.submit_payments(now, &[(ClientId::default(), payment)]);
         let result = results.pop().context("the pool returned no result for a submission")?;
         if result.is_ok_and(|admission| !admission.is_included) {
+            self.pool.request_seal();
             self.intake_log.append(&[payment])?;
         }
         Ok(result)
