@@ -1,1 +1,34 @@
-//! The `client` crate of slotfin.
+//! The client for wallets and merchants. [`Client`] pays and queries through any of several nodes,
+//! [`PaymentFollower`] delivers a recipient's payments, and [`ReceiptVerifier`] checks a payment
+//! offline, without trust in a node.
+//!
+//! ```no_run
+//! use slotfin_client::{Client, ClientOptions, ReceiptVerifier, WalletKey, types};
+//!
+//! # async fn pay_invoice(recipient: types::AccountKey) -> Result<(), Box<dyn std::error::Error>> {
+//! let urls = ["http://127.0.0.1:8100", "http://127.0.0.1:8101"];
+//! let client = Client::new(urls, ClientOptions::default())?;
+//! let wallet = WalletKey::read_file("payer.wallet.json".as_ref())?;
+//! let signed = client.sign_payment(&wallet, recipient, 1_250, types::Reference([7; 16])).await?;
+//! // Store `signed` here. After a crash, settle the stored payment instead of signing another.
+//! println!("{}", client.settle_payment(&signed).await?.status);
+//!
+//! let spec = types::ChainSpec::from_json(&std::fs::read_to_string("genesis.json")?)?;
+//! ReceiptVerifier::new(spec)?.verify_paid(&client.fetch_receipt(signed.id).await?)?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod error;
+mod follower;
+mod payments;
+mod receipts;
+
+pub use client::{Client, ClientOptions};
+pub use error::{ClientError, SubmitError};
+pub use follower::PaymentFollower;
+pub use payments::SignedPayment;
+pub use receipts::{ReceiptVerifier, VerificationError};
+pub use slotfin_crypto::WalletKey;
+pub use slotfin_types as types;

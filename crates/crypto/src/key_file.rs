@@ -7,6 +7,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use slotfin_types::text::decode_text;
+
 /// Larger than the key file of a node that hosts the largest validator set.
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
@@ -43,11 +45,11 @@ pub fn read_secret_file(path: &Path) -> Result<String, KeyFileError> {
     if mode & 0o077 != 0 {
         return Err(KeyFileError::InsecureMode(path.into(), mode));
     }
-    let mut text = String::new();
-    file.take(MAX_FILE_BYTES + 1).read_to_string(&mut text).map_err(wrap_error)?;
-    if text.len() as u64 > MAX_FILE_BYTES {
+    let mut bytes = Vec::new();
+    file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes).map_err(wrap_error)?;
+    if bytes.len() as u64 > MAX_FILE_BYTES {
         let reason = format!("it exceeds {MAX_FILE_BYTES} bytes");
         return Err(KeyFileError::Invalid(path.into(), reason));
     }
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
+    Ok(decode_text(&bytes).into_owned())
 }

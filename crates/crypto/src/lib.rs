@@ -13,6 +13,7 @@ mod merge;
 mod prover;
 mod secrets;
 mod validator_keys;
+mod wallet_file;
 
 pub use cpu_time::get_thread_cpu_time;
 pub use ed25519::{DEVNET_WALLET_BALANCE, WalletKey, verify_payment, verify_payments};

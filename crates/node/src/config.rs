@@ -6,11 +6,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context as _, ensure};
+use anyhow::{Context as _, bail, ensure};
 use serde::{Deserialize, Serialize};
 pub use slotfin_api::ApiConfig;
 use slotfin_replica::ProtocolConfig;
-use slotfin_types::NodeIdentity;
+use slotfin_types::{
+    NodeIdentity,
+    text::{decode_text, split_address},
+};
 
 /// The largest number of entries in `network.observers`.
 pub(crate) const MAX_OBSERVERS: usize = 1_024;
@@ -84,9 +87,9 @@ impl PeerConfig {
 impl NodeConfig {
     /// Reads and validates the file at `path`. Relative paths in it are relative to its directory.
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
-        let text = std::fs::read_to_string(path)
+        let bytes = std::fs::read(path)
             .with_context(|| format!("cannot read the configuration file {}", path.display()))?;
-        let mut config = Self::parse_toml(&text)
+        let mut config = Self::parse_toml(&decode_text(&bytes))
             .with_context(|| format!("invalid configuration file {}", path.display()))?;
         config.resolve_paths(path.parent().unwrap_or(Path::new("")));
         Ok(config)
@@ -95,6 +98,11 @@ impl NodeConfig {
     fn parse_toml(text: &str) -> anyhow::Result<Self> {
         let deserializer = toml::Deserializer::parse(text.trim_start_matches('\u{feff}'))?;
         let config: Self = serde_path_to_error::deserialize(deserializer)?;
+        // Invalid bytes are harmless in a comment, but in a path they would select another file.
+        let values = toml::to_string(&config)?;
+        if let Some(line) = values.lines().find(|line| line.contains(char::REPLACEMENT_CHARACTER)) {
+            bail!("{line} has bytes that are not UTF-8; save the file as UTF-8");
+        }
         config.network.validate_lists()?;
         Ok(config)
     }
@@ -121,7 +129,7 @@ impl NetworkConfig {
                 "network.peers[{index}].identity {identity} repeats an earlier entry's"
             );
             ensure!(
-                is_host_and_port(address),
+                split_address(address).is_some(),
                 "network.peers[{index}].address is {address:?}, expected host:port"
             );
         }
@@ -138,14 +146,6 @@ impl NetworkConfig {
         }
         Ok(())
     }
-}
-
-fn is_host_and_port(address: &str) -> bool {
-    address.rsplit_once(':').is_some_and(|(host, port)| {
-        !host.is_empty()
-            && !host.contains(['/', ' '])
-            && port.parse::<u16>().is_ok_and(|port| port > 0)
-    })
 }
 
 #[cfg(test)]
@@ -176,6 +176,15 @@ mod tests {
         config.resolve_paths(Path::new("/etc/slotfin"));
         assert_eq!(config.data_dir, Path::new("/etc/slotfin/d"));
         assert_eq!(config.key_file, Path::new("/k"));
+    }
+
+    #[test]
+    fn latin_1_is_accepted_in_a_comment_but_not_in_a_path() {
+        let parse = |line: &[u8]| {
+            NodeConfig::parse_toml(&decode_text(&[REQUIRED_KEYS.as_bytes(), line].concat()))
+        };
+        assert!(parse(b"# caf\xe9").is_ok());
+        assert!(parse(b"audit_log = 'caf\xe9'").unwrap_err().to_string().starts_with("audit_log"));
     }
 
     #[test]

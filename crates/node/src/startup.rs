@@ -14,7 +14,7 @@ use slotfin_api::ApiServer;
 use slotfin_crypto::NodeSecrets;
 use slotfin_network::{Inboxes, Network, NetworkService, NetworkSetup, ServiceError};
 use slotfin_storage::{DataDirectory, RealDisk};
-use slotfin_types::ChainSpec;
+use slotfin_types::{ChainSpec, text::decode_text};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
@@ -71,8 +71,8 @@ pub fn run_node(mut config: NodeConfig) -> anyhow::Result<StopReason> {
 /// Reads and validates the genesis file at `path`.
 pub fn read_genesis(path: &Path) -> anyhow::Result<ChainSpec> {
     let describe_failure = || format!("cannot load genesis_file {}", path.display());
-    let text = std::fs::read_to_string(path).with_context(describe_failure)?;
-    ChainSpec::from_json(&text).with_context(describe_failure)
+    let bytes = std::fs::read(path).with_context(describe_failure)?;
+    ChainSpec::from_json(&decode_text(&bytes)).with_context(describe_failure)
 }
 
 fn bind_listener(key: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {

@@ -4,6 +4,7 @@ use std::{fs, io, os::unix::fs::MetadataExt as _, path::Path};
 
 use anyhow::Context as _;
 use serde::{Serialize, de::DeserializeOwned};
+use slotfin_types::text::decode_text;
 use walkdir::WalkDir;
 
 pub(crate) fn create_directory(path: &Path) -> anyhow::Result<()> {
@@ -24,7 +25,7 @@ pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<
 
 pub(crate) fn read_text(path: &Path) -> anyhow::Result<String> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(String::from_utf8_lossy(&bytes).trim_start_matches('\u{feff}').to_owned())
+    Ok(decode_text(&bytes).into_owned())
 }
 
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {

@@ -20,4 +20,4 @@ mod runtime;
 pub mod scenario;
 pub mod timeline;
 
-pub use cluster::Override;
+pub use cluster::{Override, ReservedPort, reserve_ports};

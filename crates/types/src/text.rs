@@ -1,6 +1,6 @@
-//! Text forms of bytes and amounts.
+//! Text forms of bytes, amounts and addresses.
 
-use std::fmt;
+use std::{borrow::Cow, fmt};
 
 use serde::de::{self, Visitor};
 use utoipa::openapi::{ObjectBuilder, Type};
@@ -22,6 +22,20 @@ pub fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], HexError> {
         byte_count: N,
         text: text.chars().take(MAX_QUOTED_CHARS).collect(),
     })
+}
+
+/// The text of a user's file: UTF-8, or UTF-16 with a byte order mark. The mark is removed, and
+/// invalid bytes become U+FFFD.
+pub fn decode_text(bytes: &[u8]) -> Cow<'_, str> {
+    encoding_rs::UTF_8.decode(bytes).0
+}
+
+/// The host and the port of `address`; `None` unless it has the form `host:port`.
+pub fn split_address(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address.rsplit_once(':')?;
+    let is_host_byte = |byte: u8| byte.is_ascii_alphanumeric() || b".-_:[]%".contains(&byte);
+    let port = port.parse().ok().filter(|&port| port > 0)?;
+    (!host.is_empty() && host.bytes().all(is_host_byte)).then_some((host, port))
 }
 
 /// The JSON schema of `byte_count` bytes in hex.

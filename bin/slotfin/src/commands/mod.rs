@@ -1,13 +1,21 @@
 //! The subcommands. Each module has its clap `Args` and a `run` function.
 
+mod balance;
 mod check;
+mod client_options;
 mod data_options;
 mod devnet;
+mod genesis;
+mod keygen;
 mod load;
 mod node;
+mod output;
+mod pay;
 mod plan;
+mod receipt;
 mod scenario;
 mod simulate;
+mod status;
 mod verify_data;
 mod watermarks;
 
@@ -18,6 +26,18 @@ use std::process::ExitCode;
 pub enum Command {
     /// Run a local network under load, and print a line for each slot
     Devnet(devnet::Args),
+    /// Sign and submit a payment
+    Pay(pay::Args),
+    /// Show an account's finalized balance
+    Balance(balance::Args),
+    /// Show the status of a payment, or of a node
+    Status(status::Args),
+    /// Fetch a payment's receipt, or verify one offline
+    Receipt(receipt::Args),
+    /// Generate the keys of a node or a wallet
+    Keygen(keygen::Args),
+    /// Create a network from the operators' public files and a CSV of opening balances
+    Genesis(genesis::Args),
     /// Run one node
     Node(node::Args),
     /// Run a scenario file, or random scenarios, in virtual time
@@ -41,6 +61,12 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Devnet(args) => devnet::run(args),
+            Self::Pay(args) => pay::run(args),
+            Self::Balance(args) => balance::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Receipt(args) => receipt::run(args),
+            Self::Keygen(args) => keygen::run(args),
+            Self::Genesis(args) => genesis::run(args),
             Self::Node(args) => node::run(args),
             Self::Simulate(args) => simulate::run(args),
             Self::Plan(args) => plan::run(args),

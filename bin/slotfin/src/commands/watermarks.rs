@@ -13,7 +13,7 @@ use anyhow::Context as _;
 use slotfin_crypto::NodeSecrets;
 use slotfin_node::{Clock, NodeConfig};
 use slotfin_storage::{DataDirectory, RealDisk, WatermarkFile, interchange};
-use slotfin_types::{BlsPublicKey, ChainSpec, Watermarks};
+use slotfin_types::{BlsPublicKey, ChainSpec, Watermarks, text::decode_text};
 
 use super::data_options::DataOptions;
 
@@ -77,8 +77,11 @@ fn export_watermarks(path: Option<&Path>, data: DataOptions) -> anyhow::Result<W
 fn import_watermarks(path: &Path, data: DataOptions) -> anyhow::Result<Watermarks> {
     let (config, spec) = data.load_config()?;
     let public_keys = find_public_keys(&config, &spec)?;
-    let imported =
-        interchange::decode_watermarks(spec.chain_id, &public_keys, &fs::read_to_string(path)?)?;
+    let imported = interchange::decode_watermarks(
+        spec.chain_id,
+        &public_keys,
+        &decode_text(&fs::read(path)?),
+    )?;
     let Watermarks { source_round, target_round, proposal_slot } = imported.watermarks;
     let highest_slot = source_round.max(target_round).to_slot().max(proposal_slot);
     let current_slot = spec.clock.get_slot(Clock::default().read_ms());

@@ -1,20 +1,13 @@
 //! Generates a devnet's genesis and accounts, or reopens them. Equal settings and an equal
 //! genesis time give equal files on every machine.
 
-use std::{
-    fs::File,
-    io::Write as _,
-    path::Path,
-    time::{Duration, Instant},
-};
-
-use anyhow::{Context as _, bail, ensure};
+use anyhow::{bail, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use sha2::{Digest as _, Sha256};
 use slotfin_crypto::{DEVNET_WALLET_BALANCE, NodeSecrets, WalletKey};
+use slotfin_genesis::write_accounts;
 use slotfin_types::{
-    ChainSpec, Genesis, GenesisNode, GenesisValidator, Hash, NodeIndex, UnixMs, ValidatorIndex,
+    ChainSpec, Genesis, GenesisNode, GenesisValidator, NodeIndex, UnixMs, ValidatorIndex,
 };
 
 use super::Layout;
@@ -24,9 +17,6 @@ use crate::{
     runtime::read_clock_ms,
     scenario::NetworkSettings,
 };
-
-const WALLETS_PER_CHUNK: u64 = 1 << 16;
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What a devnet's genesis is derived from. Its file marks a directory as a devnet's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,8 +94,9 @@ fn generate_genesis(
     eprintln!("deriving {} validator keys and {} wallets", network.validators, network.wallets);
     let validators = derive_validators(&Fleet::new(network, *seed));
     let accounts_path = layout.resolve_path(Layout::ACCOUNTS_FILE);
-    let accounts_hash = write_accounts(&accounts_path, network.wallets)
-        .with_context(|| format!("cannot write {}", accounts_path.display()))?;
+    let accounts_hash = write_accounts(&accounts_path, network.wallets, |index| {
+        (WalletKey::derive_devnet(index).get_account(), DEVNET_WALLET_BALANCE)
+    })?;
     let nodes = (0..network.nodes as u32).map(|index| GenesisNode {
         name: format!("node-{index}"),
         identity: NodeSecrets::derive_devnet(NodeIndex(index), &[]).get_identity(),
@@ -129,30 +120,6 @@ fn derive_validators(fleet: &Fleet) -> Vec<GenesisValidator> {
         GenesisValidator { public_key, proof_of_possession, stake, node }
     });
     validators.collect()
-}
-
-fn encode_account(wallet_index: u64) -> [u8; 40] {
-    let mut record = [0; 40];
-    record[..32].copy_from_slice(&WalletKey::derive_devnet(wallet_index).get_account().0);
-    record[32..].copy_from_slice(&DEVNET_WALLET_BALANCE.to_le_bytes());
-    record
-}
-
-fn write_accounts(path: &Path, wallet_count: u64) -> std::io::Result<Hash> {
-    let (mut file, mut hasher) = (File::create(path)?, Sha256::new());
-    let mut last_progress = Instant::now();
-    for start in (0..wallet_count).step_by(WALLETS_PER_CHUNK as usize) {
-        let end = wallet_count.min(start + WALLETS_PER_CHUNK);
-        let records: Vec<_> = (start..end).into_par_iter().map(encode_account).collect();
-        hasher.update(records.as_flattened());
-        file.write_all(records.as_flattened())?;
-        if last_progress.elapsed() >= PROGRESS_INTERVAL {
-            last_progress = Instant::now();
-            eprintln!("derived {end} of {wallet_count} wallets ({}%)", 100 * end / wallet_count);
-        }
-    }
-    file.sync_all()?;
-    Ok(Hash(hasher.finalize().into()))
 }
 
 #[cfg(test)]

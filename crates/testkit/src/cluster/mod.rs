@@ -11,4 +11,5 @@ pub(crate) use config::{NodeAddresses, write_node_files};
 pub(crate) use genesis::{ChainSettings, open_genesis};
 pub(crate) use layout::Layout;
 pub(crate) use ports::offset_port;
+pub use ports::{ReservedPort, reserve_ports};
 pub(crate) use processes::{Cluster, ProcessState};

@@ -13,9 +13,11 @@ use anyhow::{Context as _, ensure};
 /// Below the ephemeral ranges of Linux and macOS, so no outgoing connection takes one.
 const AUTOMATIC_PORTS: Range<u16> = 12_000..32_000;
 
+/// A port that stays reserved until this value is dropped.
 #[derive(Debug)]
-pub(crate) struct ReservedPort {
-    pub(crate) port: u16,
+pub struct ReservedPort {
+    /// The port number.
+    pub port: u16,
     _socket: UdpSocket,
 }
 
@@ -32,10 +34,7 @@ pub(crate) fn offset_port(first_port: u16, index: usize) -> anyhow::Result<u16> 
 }
 
 /// Reserves `count` ports: consecutive ones from `first_port`, or any free ones.
-pub(crate) fn reserve_ports(
-    first_port: Option<u16>,
-    count: usize,
-) -> anyhow::Result<Vec<ReservedPort>> {
+pub fn reserve_ports(first_port: Option<u16>, count: usize) -> anyhow::Result<Vec<ReservedPort>> {
     if let Some(first_port) = first_port {
         let ports = (0..count).map(|index| {
             let port = offset_port(first_port, index)?;

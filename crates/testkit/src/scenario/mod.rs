@@ -6,7 +6,7 @@ mod target;
 use std::{fmt::Display, ops::RangeInclusive, path::Path};
 
 use serde::{Deserialize, Serialize};
-use slotfin_types::{Genesis, ProverProfile};
+use slotfin_types::{Genesis, ProverProfile, text::decode_text};
 
 use crate::fleet::Distribution;
 pub use fault::{Fault, FaultKind, Impairment};
@@ -189,9 +189,9 @@ impl Scenario {
 
     /// Reads and validates the scenario file at `path`.
     pub fn from_file(path: &Path) -> Result<Self, ScenarioError> {
-        std::fs::read_to_string(path)
+        std::fs::read(path)
             .map_err(|error| ScenarioError(error.to_string()))
-            .and_then(|text| Self::from_toml(&text))
+            .and_then(|bytes| Self::from_toml(&decode_text(&bytes)))
             .map_err(|error| ScenarioError(format!("scenario {}: {error}", path.display())))
     }
 

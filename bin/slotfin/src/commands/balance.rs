@@ -1,0 +1,48 @@
+//! `slotfin balance`: prints an account's finalized balance.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use serde_json::json;
+use slotfin_types::AccountKey;
+
+use super::{client_options::NodeOptions, output::Output, pay::load_wallet};
+
+/// The arguments of `slotfin balance`.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    owner: Owner,
+    #[command(flatten)]
+    nodes: NodeOptions,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Owner {
+    /// The account: 64 hex digits
+    account: Option<AccountKey>,
+    /// Use the account of this wallet file
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    /// Use the account of this devnet wallet
+    #[arg(long, value_name = "N")]
+    devnet_wallet: Option<u64>,
+}
+
+/// Prints the balance.
+pub fn run(Args { owner, nodes, output }: Args) -> anyhow::Result<ExitCode> {
+    output.report_error(nodes.run_with_client(async |client| {
+        let account = match owner.account {
+            Some(account) => account,
+            None => load_wallet(owner.key_file.as_ref(), owner.devnet_wallet)?.get_account(),
+        };
+        let response = client.get_balance(account).await?;
+        let balance = response.balance.to_string();
+        output.print_result(
+            &json!({ "account": account, "balance": balance, "height": response.height }),
+            &balance,
+        )
+    }))
+}

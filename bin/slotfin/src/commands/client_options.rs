@@ -1,0 +1,81 @@
+//! The options by which the wallet commands reach nodes and wait for a payment.
+
+use std::{process::ExitCode, time::Duration};
+
+use slotfin_client::{Client, ClientOptions};
+use slotfin_types::{
+    Hash, PaymentId,
+    api::{PaymentResponse, PaymentStatus},
+};
+
+/// The nodes to ask.
+#[derive(clap::Args)]
+pub struct NodeOptions {
+    /// A node's API; repeat it, or separate URLs with commas, for failover
+    #[arg(
+        long = "node",
+        env = "SLOTFIN_NODES",
+        value_name = "URL",
+        value_delimiter = ',',
+        default_value = "http://127.0.0.1:8100"
+    )]
+    urls: Vec<String>,
+    /// Use nodes of this chain only [default: the chain of the first node that answers]
+    #[arg(long, env = "SLOTFIN_CHAIN_ID", value_name = "HEX")]
+    chain_id: Option<Hash>,
+    /// Stop retrying a request after this many seconds
+    #[arg(long, value_name = "S", default_value_t = 10)]
+    retry_timeout_s: u32,
+}
+
+impl NodeOptions {
+    /// Runs `command` to completion with a client of the nodes.
+    pub fn run_with_client(
+        &self,
+        command: impl AsyncFnOnce(Client) -> anyhow::Result<ExitCode>,
+    ) -> anyhow::Result<ExitCode> {
+        let options = ClientOptions {
+            chain_id: self.chain_id,
+            retry_timeout: Duration::from_secs(self.retry_timeout_s.into()),
+            ..ClientOptions::default()
+        };
+        let client = Client::new(&self.urls, options)?;
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?
+            .block_on(command(client))
+    }
+}
+
+/// Whether to wait for a terminal status, and for how long.
+#[derive(clap::Args)]
+pub struct WaitOptions {
+    /// Wait until the payment is finalized (exit code 0), declined or expired (1)
+    #[arg(long)]
+    pub wait: bool,
+    /// Stop waiting after this many seconds, with exit code 3
+    #[arg(long, value_name = "S", default_value_t = 120, requires = "wait")]
+    timeout_s: u32,
+}
+
+impl WaitOptions {
+    /// The result of `status`, or the status `unknown` after the timeout.
+    pub async fn apply_timeout<E>(
+        &self,
+        id: PaymentId,
+        status: impl Future<Output = Result<PaymentResponse, E>>,
+    ) -> Result<PaymentResponse, E> {
+        let result = tokio::time::timeout(Duration::from_secs(self.timeout_s.into()), status).await;
+        result.unwrap_or_else(|_| {
+            Ok(report_undecided(id, format!("no terminal status within {} s", self.timeout_s)))
+        })
+    }
+}
+
+/// Warns that `cause` left the payment's outcome open, and returns the status `unknown`.
+pub fn report_undecided(id: PaymentId, cause: impl std::fmt::Display) -> PaymentResponse {
+    eprintln!(
+        "warning: {cause}\nThe payment may still be finalized. Before you pay again, run: slotfin status {id} --wait"
+    );
+    PaymentResponse::without_block(id, PaymentStatus::Unknown)
+}

@@ -1,0 +1,94 @@
+//! `slotfin genesis`: creates a network's files from public files, stakes and opening balances.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use serde_json::json;
+use slotfin_genesis::{NetworkSetup, OpeningBalances, PublicNode, StakedNode, create_network};
+use slotfin_node::Clock;
+use slotfin_types::{ChainSpec, ProverProfile, Stake};
+
+use super::output::Output;
+
+/// The arguments of `slotfin genesis`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Each node's public file and total stake, such as north.public.json=1000
+    #[arg(required = true, value_name = "FILE=STAKE", value_parser = parse_node_argument)]
+    nodes: Vec<(PathBuf, u64)>,
+    /// A CSV file with the columns account and balance
+    #[arg(long, value_name = "FILE")]
+    balances: PathBuf,
+    /// The directory for genesis.json, accounts.bin and each node's NAME.toml
+    #[arg(long = "out", value_name = "DIRECTORY", default_value = ".")]
+    output_directory: PathBuf,
+    /// Start of slot 0 in Unix milliseconds [default: now]
+    #[arg(long, value_name = "MS")]
+    genesis_time_ms: Option<u64>,
+    /// Cost model of proofs: reference, leanvm or leanmultisig
+    #[arg(long, value_name = "NAME", default_value_t)]
+    profile: ProverProfile,
+    /// The API port in the configurations; further nodes on one host get the next ports
+    #[arg(long, value_name = "P", default_value_t = 8100, value_parser = clap::value_parser!(u16).range(1..))]
+    api_port: u16,
+    #[command(flatten)]
+    output: Output,
+}
+
+fn parse_node_argument(text: &str) -> Result<(PathBuf, u64), &'static str> {
+    text.rsplit_once('=')
+        .and_then(|(path, stake)| Some((path.into(), stake.parse().ok()?)))
+        .ok_or("expected FILE=STAKE with an integer stake, such as north.public.json=1000")
+}
+
+/// Writes the network's files, and prints the values that the operators should compare.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    args.output.report_error(write_network(&args))
+}
+
+fn write_network(args: &Args) -> anyhow::Result<ExitCode> {
+    let nodes = args
+        .nodes
+        .iter()
+        .map(|(path, stake)| Ok(StakedNode { node: PublicNode::read_file(path)?, stake: *stake }));
+    let setup = NetworkSetup {
+        nodes: nodes.collect::<anyhow::Result<_>>()?,
+        balances: OpeningBalances::read_file(&args.balances)?,
+        genesis_time_ms: args.genesis_time_ms.unwrap_or_else(|| Clock::default().read_ms()),
+        prover_profile: args.profile,
+        api_port: args.api_port,
+    };
+    let spec = create_network(&setup, &args.output_directory)?;
+    warn_about_stake(&spec);
+    let ChainSpec { chain_id, genesis, membership, .. } = &spec;
+    let (node_count, validator_count) = (membership.node_count(), membership.validator_count());
+    let (account_count, total_balance) = (genesis.account_count, setup.balances.total_balance);
+    let (total_stake, directory) =
+        (membership.total_stake(), args.output_directory.to_string_lossy());
+    args.output.print_result(
+        &json!({
+            "chain_id": chain_id, "genesis_time_ms": genesis.genesis_time_ms,
+            "node_count": node_count, "validator_count": validator_count,
+            "total_stake": total_stake.to_string(), "account_count": account_count,
+            "total_balance": total_balance.to_string(), "output_directory": directory,
+        }),
+        &format!(
+            "chain id  {chain_id}\n\
+             nodes     {node_count}, with {validator_count} validators and stake {total_stake}\n\
+             accounts  {account_count}, with total balance {total_balance}\n\
+             wrote     genesis.json, accounts.bin and each node's NAME.toml in {directory}\n\
+             Put NAME.key.json beside them, then run: slotfin node --config NAME.toml"
+        ),
+    )
+}
+
+fn warn_about_stake(ChainSpec { genesis, membership, .. }: &ChainSpec) {
+    for (index, node) in membership.iter_nodes().zip(&genesis.nodes) {
+        let other_stake = Stake(membership.total_stake().0 - membership.get_node_stake(index).0);
+        if !membership.is_recovery_quorum(other_stake) {
+            eprintln!(
+                "warning: node {} has a third of stake or more, so it is a single point of failure",
+                node.name
+            );
+        }
+    }
+}

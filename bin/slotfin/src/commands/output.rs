@@ -1,0 +1,76 @@
+//! The `--json` flag of the wallet and set-up commands: one result or one error on standard output.
+
+use std::{io::Write as _, process::ExitCode};
+
+use serde::Serialize;
+use serde_json::json;
+use slotfin_client::{ClientError, SubmitError, VerificationError};
+use slotfin_types::api::{PaymentResponse, PaymentStatus};
+
+/// The payment may still be finalized, so a script must not pay again.
+const UNDECIDED_EXIT_CODE: u8 = 3;
+
+/// Selects text or JSON.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Output {
+    /// Print the result, or the error, as one JSON object
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+impl Output {
+    /// Prints `value` or `text`.
+    pub fn print_result(self, value: &impl Serialize, text: &str) -> anyhow::Result<ExitCode> {
+        let line = if self.json { &serde_json::to_string(value)? } else { text };
+        writeln!(std::io::stdout(), "{line}")?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    /// Prints a payment's status. If the command waited for it, only `finalized` is a success.
+    pub fn print_payment(
+        self,
+        response: &PaymentResponse,
+        has_waited: bool,
+    ) -> anyhow::Result<ExitCode> {
+        let mut text = format!("{} {}", response.id, response.status);
+        if let (Some(height), Some(slot)) = (response.height, response.slot) {
+            text += &format!(" at height {height}, slot {slot}");
+        }
+        if response.reason.is_some() {
+            text += ": insufficient funds";
+        }
+        self.print_result(response, &text)?;
+        Ok(match response.status {
+            PaymentStatus::Declined | PaymentStatus::Expired => ExitCode::FAILURE,
+            PaymentStatus::Pending | PaymentStatus::Unknown if has_waited => {
+                UNDECIDED_EXIT_CODE.into()
+            }
+            _ => ExitCode::SUCCESS,
+        })
+    }
+
+    /// Returns `result`, after printing its error as JSON if that was requested.
+    pub fn report_error(self, result: anyhow::Result<ExitCode>) -> anyhow::Result<ExitCode> {
+        if let (true, Err(error)) = (self.json, &result) {
+            let detail = json!({ "code": get_error_code(error), "message": format!("{error:#}") });
+            self.print_result(&json!({ "error": detail }), "")?;
+        }
+        result
+    }
+}
+
+fn get_error_code(error: &anyhow::Error) -> String {
+    let client_error = match error.downcast_ref() {
+        Some(SubmitError::NotAccepted(cause)) => Some(cause),
+        _ => error.downcast_ref(),
+    };
+    match (client_error, error.downcast_ref()) {
+        (Some(ClientError::Refused { detail, .. }), _) => detail.code.to_string(),
+        (Some(ClientError::Unreachable { .. } | ClientError::NoResponse { .. }), _) => {
+            "unavailable".into()
+        }
+        (_, Some(VerificationError::Declined(_))) => "declined".into(),
+        (_, Some(_)) => "invalid_receipt".into(),
+        _ => "failed".into(),
+    }
+}

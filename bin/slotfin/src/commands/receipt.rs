@@ -1,0 +1,122 @@
+//! `slotfin receipt`: fetches a receipt from a node, or verifies one offline.
+
+use std::{
+    fmt::Display,
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context as _, bail};
+use serde_json::json;
+use slotfin_client::ReceiptVerifier;
+use slotfin_node::read_genesis;
+use slotfin_types::{AccountKey, Payment, PaymentId, Receipt, Reference, text::decode_text};
+
+use super::{client_options::NodeOptions, output::Output};
+
+/// The arguments of `slotfin receipt`.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Download the receipt of a finalized or declined payment, without verifying it
+    Fetch(FetchArgs),
+    /// Check offline that a receipt proves a payment; exit code 0 means that the money moved
+    Verify(VerifyArgs),
+}
+
+#[derive(clap::Args)]
+struct FetchArgs {
+    /// The payment's id
+    id: PaymentId,
+    /// Write the receipt to this file [default: standard output]
+    #[arg(long = "out", value_name = "FILE")]
+    output_file: Option<PathBuf>,
+    #[command(flatten)]
+    nodes: NodeOptions,
+}
+
+#[derive(clap::Args)]
+struct VerifyArgs {
+    /// The receipt
+    file: PathBuf,
+    /// The chain's genesis.json, from a source that you trust
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// Require this recipient
+    #[arg(long = "to", value_name = "ACCOUNT")]
+    recipient: Option<AccountKey>,
+    /// Require this amount
+    #[arg(long)]
+    amount: Option<u64>,
+    /// Require this reference
+    #[arg(long, value_name = "HEX")]
+    reference: Option<Reference>,
+}
+
+/// Fetches or verifies the receipt.
+pub fn run(Args { action, output }: Args) -> anyhow::Result<ExitCode> {
+    output.report_error(match action {
+        Action::Fetch(args) => fetch_receipt(&args, output),
+        Action::Verify(args) => verify_receipt(&args, output),
+    })
+}
+
+fn fetch_receipt(args: &FetchArgs, output: Output) -> anyhow::Result<ExitCode> {
+    args.nodes.run_with_client(async |client| {
+        let receipt = client.fetch_receipt(args.id).await?;
+        let text = serde_json::to_string_pretty(&receipt)?;
+        let Some(path) = &args.output_file else { return output.print_result(&receipt, &text) };
+        let file = path.display().to_string();
+        std::fs::write(path, text + "\n").with_context(|| format!("cannot write {file}"))?;
+        output.print_result(&json!({ "id": args.id, "file": file }), &format!("wrote {file}"))
+    })
+}
+
+fn read_receipt(path: &Path) -> anyhow::Result<Receipt> {
+    Ok(serde_json::from_str(&decode_text(&std::fs::read(path)?))?)
+}
+
+fn check_field<T: PartialEq + Display>(
+    name: &str,
+    actual: T,
+    expected: Option<T>,
+) -> anyhow::Result<()> {
+    match expected {
+        Some(expected) if expected != actual => {
+            bail!("the receipt is of another payment: {name} is {actual}, expected {expected}")
+        }
+        _ => Ok(()),
+    }
+}
+
+fn verify_receipt(args: &VerifyArgs, output: Output) -> anyhow::Result<ExitCode> {
+    let file = args.file.display();
+    let receipt =
+        read_receipt(&args.file).with_context(|| format!("cannot load the receipt {file}"))?;
+    let verifier = ReceiptVerifier::new(read_genesis(&args.genesis)?).context("invalid genesis")?;
+    let header =
+        verifier.verify_paid(&receipt).with_context(|| format!("{file} is no proof of payment"))?;
+    let Payment { sender, recipient, amount, reference, .. } = receipt.payment;
+    check_field("recipient", recipient, args.recipient)?;
+    check_field("amount", amount, args.amount)?;
+    check_field("reference", reference, args.reference)?;
+    let (id, height) = (receipt.id, header.height);
+    output.print_result(
+        &json!({
+            "paid": true, "id": id, "chain_id": receipt.chain_id, "sender": sender,
+            "recipient": recipient, "amount": amount.to_string(), "reference": reference,
+            "height": height, "slot": header.slot,
+        }),
+        &format!(
+            "paid       {amount}\nsender     {sender}\nrecipient  {recipient}\n\
+             reference  {reference}\nid         {id}\nheight     {height}"
+        ),
+    )
+}

@@ -1,0 +1,6 @@
+//! Follows `docs/operations.md` with the real binary and fresh keys.
+#![allow(clippy::unwrap_used, reason = "test helpers")]
+
+mod network;
+mod setup;
+mod workspace;

@@ -1,0 +1,69 @@
+//! The client's errors, and which of them another attempt can resolve.
+
+use std::error::Error;
+
+use slotfin_types::{
+    Hash, PaymentId,
+    api::{ErrorCode, ErrorDetail},
+};
+
+/// Why a request failed, after all retries.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant")]
+pub enum ClientError {
+    #[error("invalid client configuration: {0}")]
+    InvalidConfiguration(String),
+    #[error("cannot connect to {node}: {cause}")]
+    Unreachable { node: String, cause: String },
+    #[error("no valid response from {node}: {cause}")]
+    NoResponse { node: String, cause: String },
+    #[error("{node} has chain_id {actual}, expected {expected}")]
+    WrongChain { node: String, actual: Hash, expected: Hash },
+    #[error("{node} answered {detail}")]
+    Refused { node: String, detail: ErrorDetail },
+}
+
+impl ClientError {
+    pub(crate) fn from_http(node: &str, error: &reqwest::Error) -> Self {
+        let causes = std::iter::successors(Some(error as &dyn Error), |&cause| cause.source());
+        let (node, cause) = (node.to_owned(), causes.last().unwrap_or(error).to_string());
+        if error.is_connect() {
+            Self::Unreachable { node, cause }
+        } else {
+            Self::NoResponse { node, cause }
+        }
+    }
+
+    /// The API's error code, if a node answered with one.
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Refused { detail, .. } => Some(detail.code),
+            _ => None,
+        }
+    }
+
+    /// Whether the same node may succeed later.
+    pub(crate) fn is_transient(&self) -> bool {
+        matches!(self, Self::Unreachable { .. } | Self::NoResponse { .. })
+            || self
+                .get_code()
+                .is_some_and(|code| code.is_retryable() || code == ErrorCode::RequestTimeout)
+    }
+
+    /// Whether the error is about the request rather than about the node.
+    pub(crate) fn is_conclusive(&self) -> bool {
+        !self.is_transient() && self.get_code().is_some_and(|code| code != ErrorCode::Pruned)
+    }
+}
+
+/// Why a payment has no status. Only the status `expired` or `declined` proves that a payment will
+/// never move money.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SubmitError {
+    /// Every request of this call was refused or never sent. Earlier calls are not covered.
+    #[error("the payment was not accepted: {0}")]
+    NotAccepted(ClientError),
+    /// A node may hold the payment. Submit the same payment again, or wait for its status.
+    #[error("payment {0} may still be finalized, so do not sign a replacement: {1}")]
+    Undecided(PaymentId, ClientError),
+}

@@ -1,0 +1,13 @@
+//! Creates the files that a network starts from: genesis, the accounts file and a configuration
+//! for each node. It handles public keys only. Read [`create_network`] first.
+
+mod accounts;
+mod balances;
+mod network;
+mod node_config;
+mod public_file;
+
+pub use accounts::write_accounts;
+pub use balances::OpeningBalances;
+pub use network::{NetworkSetup, StakedNode, create_network};
+pub use public_file::{PublicNode, check_name};

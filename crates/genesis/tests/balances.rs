@@ -1,0 +1,102 @@
+//! Balance files as spreadsheets save them: the right values, or an error with line and cause.
+
+use rand::{Rng as _, SeedableRng as _};
+use slotfin_genesis::OpeningBalances;
+use slotfin_types::AccountKey;
+
+/// Replaces `$1` and `$2` with two keys.
+fn expand_keys(template: &str) -> String {
+    template.replace("$1", &"ab".repeat(32)).replace("$2", &"CD".repeat(32))
+}
+
+#[test]
+fn every_layout_gives_the_same_accounts() {
+    let expected =
+        [(AccountKey([0xab; 32]), 1_000), (AccountKey([0xcd; 32]), 9_007_199_254_740_993)];
+    for template in [
+        "account,balance\n$1,1000\n$2,9007199254740993",
+        "account,balance\r$1,1000\r\r$2,9007199254740993\r",
+        "sep=;\r\nOpening balances;\r\n;\r\nAccount;BALANCE\r\n0x$1;1000\r\n;\r\n$2;9007199254740993\r\n",
+        "balance\tnote\taccount\n 1000 \tMüller\t$1\n9007199254740993\t\"two\nlines\"\t$2\u{a0}\n",
+        "\"account\",\"balance\",\n\"$1\",\"1000\",\n\"$2\",\"9007199254740993\",\n,,\n",
+    ] {
+        let text = expand_keys(template);
+        let marked_text = format!("\u{feff}{text}");
+        let latin1: Vec<u8> = text.chars().map(|character| character as u8).collect();
+        let utf16: Vec<u8> = marked_text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        let latin1: Vec<u8> = latin1.into_iter().filter(|&byte| byte != 0xa0).collect();
+        for bytes in [text.as_bytes(), marked_text.as_bytes(), &utf16, &latin1] {
+            assert_eq!(OpeningBalances::parse_csv(bytes).unwrap().accounts, expected, "{template}");
+        }
+    }
+}
+
+#[track_caller]
+fn assert_refused(template: &str, expected: &str) {
+    for line_ending in ["\n", "\r\n", "\r"] {
+        let text = expand_keys(template).replace('\n', line_ending);
+        let result =
+            OpeningBalances::parse_csv(text.as_bytes()).map_err(|error| format!("{error:#}"));
+        assert!(result.as_ref().is_err_and(|message| message.starts_with(expected)), "{result:?}");
+    }
+}
+
+#[test]
+fn formatted_numbers_are_refused_with_their_line() {
+    for value in [
+        "1E+12",
+        "1.234",
+        "1,234",
+        "1 234",
+        "1000.00",
+        "-5",
+        "€5",
+        "",
+        "0x10",
+        "18446744073709551616",
+    ] {
+        assert_refused(
+            &format!("Title\naccount;balance\n$1;1\n\n$2;{value}\n"),
+            &format!("line 5: balance is {value:?}"),
+        );
+    }
+}
+
+#[test]
+fn no_row_is_skipped_or_misread() {
+    for (template, expected) in [
+        ("", "line 1: expected CSV text"),
+        ("$1,5\n$2,6\n", "line 1: expected a header row"),
+        ("$1,5\naccount,balance\n$2,6\n", "line 1: expected a header row"),
+        ("account,balance,balance\n$1,5,6\n", "line 2: expected a header row"),
+        ("account,balance\n", "no row below the header"),
+        ("account,balance\n$1,1,000\n", "line 2: the row has 3 fields"),
+        ("account,balance,\n$1,1,000\n", "line 2: the column after balance"),
+        ("account,balance,note\n$1,5,\"open\n$2,6,x\n", "line 2: a quoted field"),
+        ("account,balance\n$1,5\nTotal,5\n", "line 3: account is invalid"),
+        ("account,balance\n1.23457E+63,5\n", "line 2: account is invalid"),
+        ("account,balance\n$1,5\n0x$1,6\n", "line 3: account abab"),
+        ("account,balance\n$1,18446744073709551615\n$2,1\n", "line 3: balance 1 raises the total"),
+    ] {
+        assert_refused(template, expected);
+    }
+}
+
+#[test]
+fn mutated_files_never_panic_and_keep_their_total() {
+    let mut generator = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let original =
+        expand_keys("Soldes d'été\r\naccount,balance,note\r\n\u{feff}$1,10,é\r\n$2,20,\"a,b\"\r\n");
+    for _ in 0..5_000 {
+        let mut bytes = original.clone().into_bytes();
+        for _ in 0..generator.random_range(1..4) {
+            let index = generator.random_range(0..bytes.len());
+            bytes[index] =
+                [generator.random(), b'"', b',', b'\n', b'\r'][generator.random_range(0..5)];
+        }
+        if let Ok(balances) = OpeningBalances::parse_csv(&bytes) {
+            let total: u64 = balances.accounts.iter().map(|(_, balance)| balance).sum();
+            assert_eq!(total, balances.total_balance);
+        }
+    }
+}
