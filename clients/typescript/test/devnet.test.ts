@@ -1,0 +1,162 @@
+// The client and the checkout example against four node processes.
+
+import assert from "node:assert/strict";
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
+import { once, setMaxListeners } from "node:events";
+import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import type { ShopState } from "../examples/checkout.js";
+import { Client, NotAcceptedError, verifyReceipt, Wallet } from "../src/index.js";
+import { reservePorts } from "./ports.js";
+
+const BINARY = `${process.env.SLOTFIN_BIN}`;
+const API_PORT = await reservePorts(8);
+const TIMEOUT = { timeout: 240_000 };
+const DEVNET_BALANCE = 10n ** 12n;
+const urls = [0, 1, 2, 3].map((index) => `http://127.0.0.1:${API_PORT + index}`);
+const directory = mkdtempSync(join(tmpdir(), "slotfin-client-"));
+const flags = `--prepare-only --nodes 4 --validators 16 --wallets 100 --api-port ${API_PORT} --peer-port ${API_PORT + 4}`;
+const summary = execFileSync(BINARY, ["devnet", ...flags.split(" "), "--dir", directory]);
+const chainId = /\b[0-9a-f]{64}\b/.exec(summary.toString())?.[0];
+assert(chainId, "slotfin devnet printed no chain id");
+const options = { chainId, retryTimeoutMs: TIMEOUT.timeout };
+const client = new Client(urls, options);
+const runningProcesses = new Set<ChildProcess>();
+let nodes: ChildProcess[] = [];
+
+function startProcess(command: string, args: string[]) {
+  const child = spawn(command, args, { stdio: ["ignore", "pipe", "inherit"] });
+  runningProcesses.add(child);
+  return child.on("close", () => runningProcesses.delete(child));
+}
+
+async function killProcess(child: ChildProcess | undefined) {
+  assert(child && runningProcesses.has(child), "the process exited by itself");
+  child.kill("SIGKILL");
+  await once(child, "close");
+}
+
+before(async () => {
+  nodes = urls.map((_, index) =>
+    startProcess(BINARY, [
+      "node",
+      "--log-filter=error",
+      `--config=${join(directory, `node-${index}.toml`)}`,
+    ]),
+  );
+  const { account } = Wallet.deriveDevnet(0);
+  await Promise.all(urls.map((url) => new Client([url], options).getBalance(account)));
+}, TIMEOUT);
+
+after(async () => {
+  await Promise.all([...runningProcesses].map(killProcess));
+  rmSync(directory, { recursive: true });
+});
+
+test(
+  "a payment moves money once, and only its own receipt verifies",
+  TIMEOUT,
+  async ({ signal }) => {
+    const [payer, payee] = [Wallet.deriveDevnet(0), new Wallet("07".repeat(32))];
+    const signed = await client.signPayment(payer, { recipient: payee.account, amount: 1250n });
+    const result = await client.settlePayment(signed, signal);
+    assert.equal(result.status, "finalized");
+    assert.deepEqual(await client.settlePayment(signed, signal), result);
+    assert.deepEqual(await client.getPaymentStatus(signed.id), result);
+    assert.equal((await client.getBalance(payee.account)).balance, 1250n);
+
+    const overdraft = await client.signPayment(payee, { recipient: payer.account, amount: 1251n });
+    await assert.rejects(client.settlePayment(overdraft, signal), NotAcceptedError);
+
+    const genesisFile = join(directory, "genesis.json");
+    const receipt = await client.fetchReceipt(signed.id);
+    assert.equal((await verifyReceipt(receipt, genesisFile, BINARY)).amount, "1250");
+    receipt.payment.amount = "1251";
+    await assert.rejects(verifyReceipt(receipt, genesisFile, BINARY), /no proof of payment/);
+  },
+);
+
+test(
+  "the checkout releases each order once while its node is killed",
+  TIMEOUT,
+  async ({ signal }) => {
+    const shopDirectory = join(directory, "shop");
+    const recipient = new Wallet("08".repeat(32)).account;
+    const formatReference = (order: number) => `${order}`.padStart(32, "0");
+    mkdirSync(join(shopDirectory, "orders"), { recursive: true });
+    for (let order = 0; order < 20; order++)
+      writeFileSync(join(shopDirectory, "orders", formatReference(order)), "100\n");
+
+    const lines: string[] = [];
+    const startShop = () => {
+      const script = fileURLToPath(new URL("../examples/checkout.js", import.meta.url));
+      const child = startProcess(process.execPath, [
+        script,
+        shopDirectory,
+        recipient,
+        ...urls.slice(0, 2),
+      ]);
+      createInterface(child.stdout).on("line", (line) => lines.push(line));
+      return child;
+    };
+    const paidReferences = new Set<string>();
+    let includedCount = 0;
+    const payOrder = async (order: number, walletIndex: number, amount = 100n) => {
+      const reference = formatReference(order);
+      const signed = await client.signPayment(Wallet.deriveDevnet(walletIndex), {
+        recipient,
+        amount,
+        reference,
+      });
+      const { status } = await client.settlePayment(signed, signal);
+      assert.notEqual(status, "expired");
+      includedCount += 1;
+      if (status === "finalized" && amount >= 100n) paidReferences.add(reference);
+    };
+    const waitForShop = async () => {
+      while (lines.length < includedCount) await sleep(50, undefined, { signal });
+    };
+
+    const shop = startShop();
+    // Order 1 is underpaid, and one of orders 2 and 3 is declined.
+    await Promise.all([
+      payOrder(0, 1),
+      payOrder(1, 1, 99n),
+      payOrder(2, 2, DEVNET_BALANCE),
+      payOrder(3, 2, DEVNET_BALANCE),
+    ]);
+    await waitForShop();
+
+    // Node 0 serves both the shop and the payers, and dies with payments in flight.
+    const payments: Promise<void>[] = [];
+    for (let order = 4; order < 18; order++) {
+      payments.push(payOrder(order, order));
+      if (order === 10) await killProcess(nodes[0]);
+      await sleep(400);
+    }
+    await Promise.all(payments);
+    await waitForShop();
+
+    // Order 18 is paid, and order 0 is paid again, while the shop is down. Order 19 stays unpaid.
+    await killProcess(shop);
+    await Promise.all([payOrder(18, 1), payOrder(0, 3)]);
+    const restartedShop = startShop();
+    await waitForShop();
+    await killProcess(restartedShop);
+
+    const expectedReferences = [...paidReferences].sort();
+    assert.equal(expectedReferences.length, 17);
+    assert.equal(lines.length, includedCount);
+    assert.deepEqual(
+      lines.flatMap((line) => /^released order (\w+)$/.exec(line)?.[1] ?? []).sort(),
+      expectedReferences,
+    );
+    const state: ShopState = JSON.parse(readFileSync(join(shopDirectory, "state.json"), "utf8"));
+    assert.deepEqual(Object.keys(state.releases).sort(), expectedReferences);
+  },
+);
