@@ -30,7 +30,12 @@ const MAX_ROOT_PENALTY_MS: f64 = 200.0;
 
 /// When a plan has its root proof, best first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum RootTiming { WithSlack, ByDeadline, InSlot, Absent }
+enum RootTiming {
+    WithSlack,
+    ByDeadline,
+    InSlot,
+    Absent,
+}
 
 /// The inputs from which the trees of one slot are derived.
 pub(super) struct SlotPlanner<'a> {
@@ -65,7 +70,9 @@ impl<'a> SlotPlanner<'a> {
         let mut piece_count = best.0.get_piece_count();
         while piece_count > 1 && self.classify_root(&best.0) != RootTiming::WithSlack {
             let plans = self.plan_rounds(piece_count - 1);
-            if plans.0.get_piece_count() >= piece_count || plans.0.certificate_ms > max_certificate_ms {
+            if plans.0.get_piece_count() >= piece_count
+                || plans.0.certificate_ms > max_certificate_ms
+            {
                 break;
             }
             piece_count = plans.0.get_piece_count();
