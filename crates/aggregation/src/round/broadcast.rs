@@ -27,6 +27,9 @@ const MAX_DIRECT_FALLBACK_PEERS: usize = 64;
 const RELAY_FANOUT: usize = 8;
 /// The number of nodes that may pull one piece. The others pull the certificate from those.
 const MAX_PULLS_PER_PIECE: usize = 32;
+/// The size of all answers to the pulls of one round. Nodes that are catching up would otherwise
+/// each pull all raw votes of a large host, and leave it no upload for the blocks that they need.
+const MAX_PULLED_BYTES: usize = 8 << 20;
 /// The rate of a slow link (200 Mbit/s), so that a piece that is only queued is not pulled.
 const SLOW_LINK_BYTES_PER_MS: usize = 25_000;
 const MIN_PULL_TIMEOUT_MS: u64 = 150;
@@ -52,6 +55,7 @@ pub(super) struct Broadcasts {
     /// This node's broadcasts by digest, each with the nodes that pulled it.
     sent: BTreeMap<Hash, (Packet, Bitfield)>,
     sent_bytes: usize,
+    pulled_bytes: usize,
     pending_pulls: Vec<PendingPull>,
 }
 
@@ -64,8 +68,10 @@ impl Broadcasts {
     pub fn serve_pull(&mut self, context: &mut Context, peer: NodeIndex, digest: Hash) {
         if let Some((packet, served_peers)) = self.sent.get_mut(&digest)
             && served_peers.len() < MAX_PULLS_PER_PIECE
+            && self.pulled_bytes < MAX_PULLED_BYTES
             && served_peers.insert(peer.to_usize())
         {
+            self.pulled_bytes += packet.get_wire_bytes();
             context.send_packet(peer, packet.clone());
         }
     }
