@@ -33,7 +33,7 @@ pub struct Args {
     /// The API of node i listens on this port plus i
     #[arg(long, value_name = "P", default_value_t = 8100)]
     api_port: u16,
-    /// Stop this many seconds after the network is ready [default: at SIGINT or SIGTERM]
+    /// Stop this many seconds after starting the nodes [default: at SIGINT or SIGTERM]
     #[arg(long, value_name = "S")]
     duration_s: Option<f64>,
     /// Stake over validators: equal or zipf:EXPONENT [default: equal]

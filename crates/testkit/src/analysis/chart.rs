@@ -11,7 +11,8 @@ const AXIS_HEIGHT: f64 = 22.0;
 const MAX_LANE_HEIGHT: f64 = 14.0;
 const MAX_LANES_HEIGHT: f64 = 320.0;
 
-/// A line. Points are the seconds after time 0 and a value; an infinite value is a mark at the top.
+/// A line. Points are the seconds after time 0 and a value. NaN is a gap, and an infinite value is
+/// a mark at the top.
 pub(super) struct Series {
     pub(super) label: &'static str,
     pub(super) points: Vec<(f64, f64)>,
@@ -113,6 +114,8 @@ impl<'a> Charts<'a> {
                 if value.is_finite() {
                     path += &format!("{command}{x:.1} {:.1}", scale_value(value));
                     command = 'L';
+                } else if value.is_nan() {
+                    command = 'M';
                 } else {
                     content +=
                         &format!(r#"<circle class="infinite" cx="{x:.1}" cy="{TOP}" r="3"/>"#);

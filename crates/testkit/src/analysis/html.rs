@@ -17,7 +17,7 @@ const STYLE: &str = include_str!("report.css");
 /// Sampled measures are reduced to their maximum in each of this many buckets.
 const MAX_POINTS: u64 = 900;
 
-/// The largest value in each bucket of at least `min_bucket_ms`.
+/// The largest value in each bucket of at least `min_bucket_ms`; NaN for an empty bucket.
 fn reduce_to_maxima(
     history: &History,
     min_bucket_ms: u64,
@@ -30,7 +30,9 @@ fn reduce_to_maxima(
         let maximum = maxima.entry((time_ms - span.start) / bucket_ms).or_insert(value);
         *maximum = value.max(*maximum);
     }
-    maxima.into_iter().map(|(index, value)| ((index * bucket_ms) as f64 / 1e3, value)).collect()
+    let indexes = 0..=maxima.last_key_value().map_or(0, |(&index, _)| index);
+    let get_maximum = |index| maxima.get(&index).copied().unwrap_or(f64::NAN);
+    indexes.map(|index| ((index * bucket_ms) as f64 / 1e3, get_maximum(index))).collect()
 }
 
 fn list_lag_series(history: &History) -> [Series; 3] {

@@ -58,7 +58,7 @@ pub struct DevnetOptions {
     pub overrides: Vec<Override>,
     /// The offered rate.
     pub tps: Option<u32>,
-    /// Stops this long after the first node is ready.
+    /// Stops this long after the nodes are started.
     pub duration_s: Option<f64>,
 }
 
@@ -167,15 +167,14 @@ async fn send_load(
     spec: &ChainSpec,
     scenario: Scenario,
 ) -> anyhow::Result<()> {
-    wait_until(UnixMs::MAX, || !nodes.list_ready_nodes().is_empty()).await;
-    let start_ms = read_clock_ms();
-    let end_ms = start_ms.saturating_add(convert_to_ms(scenario.duration_s));
+    let end_ms = read_clock_ms().saturating_add(convert_to_ms(scenario.duration_s));
+    wait_until(end_ms, || !nodes.list_ready_nodes().is_empty()).await;
     let run = RunDescription {
         scenario,
         capacity_tps: DEFAULT_CAPACITY_TPS,
         chain_id: spec.chain_id,
         genesis_time_ms: spec.genesis.genesis_time_ms,
-        start_ms,
+        start_ms: read_clock_ms(),
         ..RunDescription::default()
     };
     start_traffic(nodes.clone(), run)?;

@@ -1,0 +1,58 @@
+//! Runs each file of `scenarios/quick` on real node processes. A failed run keeps its files.
+
+use std::{path::Path, process::Command, sync::Mutex};
+
+use serde_json::Value;
+use slotfin_testkit::scenario::Scenario;
+
+/// With fewer cores the scenarios run one at a time, because their provers burn real CPU.
+const MIN_CORES_FOR_PARALLEL_RUNS: usize = 16;
+static SERIAL_RUN: Mutex<()> = Mutex::new(());
+
+fn run_scenario(name: &str) -> anyhow::Result<()> {
+    let core_count = std::thread::available_parallelism()?.get();
+    let _guard = (core_count < MIN_CORES_FOR_PARALLEL_RUNS).then(|| SERIAL_RUN.lock());
+    let file =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/quick/{name}.toml"));
+    let directory = tempfile::TempDir::with_prefix_in(name, env!("CARGO_TARGET_TMPDIR"))?.keep();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_slotfin"));
+    let output =
+        command.args(["scenario", "run"]).arg(&file).arg("--out").arg(&directory).output()?;
+    let text = String::from_utf8([output.stderr, output.stdout].concat())?;
+    assert!(output.status.success(), "{text}\nthe files are in {}", directory.display());
+
+    let report: Value = serde_json::from_slice(&std::fs::read(directory.join("report.json"))?)?;
+    let faults = Scenario::from_file(&file)?.faults;
+    assert_eq!(report["passed"], true, "{text}");
+    assert_eq!(report["faults"].as_array().map(Vec::len), Some(faults.len()), "{text}");
+    // An acknowledged payment may expire here only if the disk with its sole copy is lost.
+    let has_disk_loss = faults.iter().any(|fault| fault.kind.is_disk_loss());
+    let percentile = if has_disk_loss { "p99" } else { "max" };
+    assert!(report["finality_latency_ms"][percentile].is_u64(), "payments were dropped\n{text}");
+    Ok(std::fs::remove_dir_all(directory)?)
+}
+
+#[test]
+fn promises_hold_through_crashes() {
+    run_scenario("crash").unwrap();
+}
+
+#[test]
+fn promises_hold_with_empty_and_old_disks() {
+    run_scenario("disks").unwrap();
+}
+
+#[test]
+fn promises_hold_through_partitions() {
+    run_scenario("partition").unwrap();
+}
+
+#[test]
+fn promises_hold_with_degraded_nodes() {
+    run_scenario("degraded").unwrap();
+}
+
+#[test]
+fn promises_hold_with_a_byzantine_node() {
+    run_scenario("byzantine").unwrap();
+}
