@@ -124,7 +124,8 @@ impl Chain {
         chain
     }
 
-    /// Records `input`. The driver then calls [`Chain::poll_output`] until it returns `None`.
+    /// Records `input`. The driver then calls [`Chain::poll_output`] until it returns `None`; it
+    /// may pass further inputs between two polls.
     pub fn handle_input(&mut self, now: UnixMs, input: ChainInput) {
         if self.has_failed {
             return;

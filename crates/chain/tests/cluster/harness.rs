@@ -237,9 +237,15 @@ impl Cluster {
         let (node, now) = (&mut self.nodes[index], self.now);
         let Some(process) = &mut node.process else { return };
         process.chain.handle_input(now, input);
-        let outputs: Vec<_> = std::iter::from_fn(|| process.chain.poll_output()).collect();
+        let max_count =
+            if node.interrupts_polling { self.rng.random_range(1..4) } else { usize::MAX };
+        let outputs: Vec<_> =
+            std::iter::from_fn(|| process.chain.poll_output()).take(max_count).collect();
         node.wakeup_time =
             process.chain.get_next_wakeup(now).min(process.pool.get_next_wakeup(now)).max(now + 1);
+        if outputs.len() == max_count {
+            node.wakeup_time = now + 1;
+        }
         for output in outputs {
             match output {
                 ChainOutput::Event(event) => self.nodes[index].events.push(event),

@@ -63,6 +63,8 @@ pub struct Node {
     pub behavior: Behavior,
     /// Accepts any payment signature.
     pub skips_verification: bool,
+    /// Passes inputs before the core has run out of work, as the node's driver does.
+    pub interrupts_polling: bool,
     /// Nodes exchange packets only within one partition.
     pub partition: u8,
     pub events: Vec<ChainEvent>,

@@ -87,6 +87,7 @@ fn run_seed(seed: u64) {
     let mut cluster = Cluster::new(seed, NODE_COUNT);
     let mut backups: Vec<_> = (0..NODE_COUNT).map(|_| MemoryDisk::default()).collect();
     cluster.loss_probability = [0.0, 0.05, 0.3][seed as usize % 3];
+    cluster.nodes[2..].iter_mut().for_each(|node| node.interrupts_polling = true);
     for _ in 0..70 {
         let payment_count = cluster.rng.random_range(0..8);
         let checkpoint = cluster.finalize_slot(0, payment_count);

@@ -118,6 +118,10 @@ impl ChainDriver {
                     ChainOutput::Run(job) => workers.submit_job(job)?,
                     ChainOutput::Fatal(error) => return Err(error.into()),
                 }
+                // A command or a finished fsync does not wait for a whole run of imports.
+                if !commands.is_empty() || !results.is_empty() {
+                    break;
+                }
             }
         }
     }
