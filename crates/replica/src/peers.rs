@@ -15,8 +15,6 @@ const PROBE_TIMEOUT_MS: u64 = 350;
 const MAX_LIVE_ROUND_TRIP_MS: u64 = 1_000;
 /// For how long an answer counts toward the connected quorum of R9.
 const CLOCK_SAMPLE_LIFETIME_MS: u64 = 3 * SLOT_MS;
-/// A peer whose probes time out twice within this many slots is unstable for as many.
-const UNSTABLE_SLOTS: u64 = 3;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Peer {
@@ -27,9 +25,6 @@ pub(crate) struct Peer {
     pub clock_offset_ms: i64,
     /// The peer gets no duties before this slot, because it misbehaved.
     pub excluded_until: Slot,
-    /// The peer gets no duties before this slot, because it alternates between answers and timeouts.
-    pub unstable_until: Slot,
-    timeout_slot: Option<Slot>,
     answered_at: Option<UnixMs>,
     probed_at: Option<UnixMs>,
     unanswered_since: Option<UnixMs>,
@@ -106,19 +101,14 @@ impl Peers {
     pub fn discard_samples(&mut self) {
         for peer in &mut self.peers {
             (peer.answered_at, peer.probed_at, peer.unanswered_since) = (None, None, None);
-            (peer.timeout_slot, peer.unstable_until) = (None, Slot(0));
         }
     }
 
-    pub fn expire_probes(&mut self, now: UnixMs, slot: Slot) {
+    pub fn expire_probes(&mut self, now: UnixMs) {
         for peer in &mut self.peers {
             let timeout_ms = PROBE_TIMEOUT_MS + 2 * peer.round_trip_ms;
-            if peer.unanswered_since.is_some_and(|since| now.abs_diff(since) > timeout_ms)
-                && std::mem::take(&mut peer.is_reachable)
-                && peer.timeout_slot.replace(slot).is_some_and(|last| slot < last + UNSTABLE_SLOTS)
-            {
-                peer.unstable_until = slot + UNSTABLE_SLOTS;
-            }
+            peer.is_reachable &=
+                peer.unanswered_since.is_none_or(|since| now.abs_diff(since) <= timeout_ms);
         }
     }
 

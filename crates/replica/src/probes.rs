@@ -134,9 +134,7 @@ impl Replica {
         let live: Bitfield = (live_peers.iter().filter(|index| *index < membership.node_count()))
             .chain(self.can_sign().then_some(self.node.to_usize()))
             .collect();
-        let trusted = live.difference(
-            &self.peers.select(|peer| peer.excluded_until.max(peer.unstable_until) > self.slot),
-        );
+        let trusted = live.difference(&self.peers.select(|peer| peer.excluded_until > self.slot));
         // An exclusion can be mistaken, so it never takes away the quorum.
         if membership.is_quorum(membership.sum_node_stake(&trusted)) { trusted } else { live }
     }
@@ -144,7 +142,7 @@ impl Replica {
     /// The work that is linear in the number of peers. It runs on a timer, not for each input.
     pub(crate) fn scan_peers(&mut self) {
         let membership = &self.spec.membership;
-        self.peers.expire_probes(self.now, self.slot);
+        self.peers.expire_probes(self.now);
         self.hop_ms = self.peers.estimate_hop_ms();
         let median_offset_ms = self.peers.find_median_clock_offset(membership, self.now);
         let lock_round = self.certificates.lock.checkpoint.round;
@@ -158,8 +156,6 @@ impl Replica {
         }
 
         let live = self.find_live_nodes();
-        self.unstable_nodes =
-            self.peers.select(|peer| peer.unstable_until > self.slot).difference(&live);
         if live != self.live_nodes {
             tracing::debug!(?live, "live nodes changed");
             self.live_stake = membership.sum_node_stake(&live);

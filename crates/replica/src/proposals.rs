@@ -65,14 +65,9 @@ impl Replica {
         });
     }
 
-    /// The block of an unstable node reaches only some validators in time, and splits the vote.
-    fn is_ignored_proposer(&self, proposer: NodeIndex) -> bool {
-        self.evidence.is_banned(proposer) || self.unstable_nodes.contains(proposer.to_usize())
-    }
-
     /// Whether this node may vote for `candidate` (R1).
     pub(crate) fn is_votable(&self, candidate: &Candidate) -> bool {
-        !self.is_ignored_proposer(candidate.signed.proposal.header.proposer)
+        !self.evidence.is_banned(candidate.signed.proposal.header.proposer)
             && self
                 .fork_choice
                 .descends_from(candidate.root, self.certificates.lock.checkpoint.root)
@@ -84,7 +79,7 @@ impl Replica {
         state: &'a SlotState,
     ) -> impl Iterator<Item = usize> + 'a {
         let is_expected = |(rank, node): &(usize, &NodeIndex)| {
-            !self.is_ignored_proposer(**node)
+            !self.evidence.is_banned(**node)
                 && state.candidates.get(rank).map_or(
                     self.live_nodes.contains(node.to_usize()),
                     |candidate| match candidate.validity {

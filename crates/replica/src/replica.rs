@@ -56,8 +56,6 @@ pub struct Replica {
     pub(crate) probes: Probes,
     pub(crate) reachable_peers: Bitfield,
     pub(crate) live_nodes: Bitfield,
-    /// The peers that are not live because their probes time out repeatedly.
-    pub(crate) unstable_nodes: Bitfield,
     pub(crate) live_stake: Stake,
     pub(crate) hop_ms: u64,
 
@@ -102,7 +100,6 @@ impl Replica {
             probes: Probes::default(),
             reachable_peers: Bitfield::default(),
             live_nodes: Bitfield::default(),
-            unstable_nodes: Bitfield::default(),
             live_stake: Stake(0),
             hop_ms: 0,
             readiness: Readiness::new(&spec, node, now),
