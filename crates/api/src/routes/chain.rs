@@ -37,7 +37,8 @@ pub(super) async fn get_account(
 /// A finalized block.
 #[utoipa::path(get, path = "/v1/blocks/{height}", tag = "chain",
     params(
-        ("height" = u64, Path, description = "Genesis is height 0."),
+        ("height" = u64, Path, maximum = 18446744073709551615u64,
+            description = "Genesis is height 0."),
         ("payments" = Option<bool>, Query, description = "`false` omits the list of payments."),
     ),
     responses(

@@ -40,11 +40,12 @@ const RESPONSE_HEADERS: [(&str, &str); 3] = [
 /// data. The stream ends when the node is no longer ready; resume it at any node.
 #[utoipa::path(get, path = "/v1/events", tag = "chain",
     params(
-        ("from_height" = Option<u64>, Query,
+        ("from_height" = Option<u64>, Query, maximum = 18446744073709551615u64,
             description = "The first height. The default is the next block to be finalized."),
         ("recipient" = Option<AccountKey>, Query,
             description = "Lists only the payments to this key. Each block still has an event."),
         ("Last-Event-ID" = Option<u64>, Header, nullable = false,
+            maximum = 18446744073709551615u64,
             description = "Resumes after this height. It overrides `from_height`."),
     ),
     responses(

@@ -24,7 +24,7 @@ const MAX_WAIT_MS: u64 = 120_000;
 #[utoipa::path(get, path = "/v1/payments/{id}", tag = "payments",
     params(
         ("id" = PaymentId, Path),
-        ("wait_ms" = Option<u64>, Query,
+        ("wait_ms" = Option<u64>, Query, maximum = 18446744073709551615u64,
             description = "Waits this long for a terminal status. Values over 120000 mean 120000."),
     ),
     responses((status = 200, description = "The status.", body = PaymentResponse), DataRouteErrors)
