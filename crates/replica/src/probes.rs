@@ -149,6 +149,9 @@ impl Replica {
         self.readiness.update(&self.spec, self.now, median_offset_ms, lock_round, &mut self.guard);
 
         let reachable = self.peers.select(|peer| peer.is_reachable);
+        if !reachable.is_subset(&self.reachable_peers) {
+            self.rejoin_slot = self.slot;
+        }
         if reachable != self.reachable_peers {
             self.reachable_peers = reachable.clone();
             self.outputs

@@ -55,6 +55,8 @@ pub struct Replica {
     pub(crate) peers: Peers,
     pub(crate) probes: Probes,
     pub(crate) reachable_peers: Bitfield,
+    /// The last slot in which a peer became reachable.
+    pub(crate) rejoin_slot: Slot,
     pub(crate) live_nodes: Bitfield,
     pub(crate) live_stake: Stake,
     pub(crate) hop_ms: u64,
@@ -99,6 +101,7 @@ impl Replica {
             peers: Peers::new(&spec.membership, node),
             probes: Probes::default(),
             reachable_peers: Bitfield::default(),
+            rejoin_slot: Slot(0),
             live_nodes: Bitfield::default(),
             live_stake: Stake(0),
             hop_ms: 0,

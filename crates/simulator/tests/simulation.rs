@@ -69,6 +69,11 @@ fn pulls_do_not_saturate_the_upload_of_a_large_host() {
 }
 
 #[test]
+fn a_short_partition_does_not_split_the_next_vote() {
+    assert_seeds_pass([15_827]);
+}
+
+#[test]
 fn the_scenario_files_keep_every_promise() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
     let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
