@@ -80,7 +80,9 @@ export class Client {
     signal?: AbortSignal,
   ): Promise<SignedPayment> {
     const status = await this.getNodeStatus(signal);
-    return wallet.signPayment(status.chain_id, transfer, status.current_slot + EXPIRY_SLOT_COUNT);
+    // A node with a wrong clock would otherwise give an expiry slot that all others refuse.
+    const slot = status.current_slot - Math.trunc(status.clock_offset_ms / status.slot_duration_ms);
+    return wallet.signPayment(status.chain_id, transfer, slot + EXPIRY_SLOT_COUNT);
   }
 
   /**

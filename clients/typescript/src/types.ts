@@ -54,6 +54,8 @@ export interface Block {
 export interface NodeStatus {
   chain_id: Hex;
   current_slot: number;
+  slot_duration_ms: number;
+  clock_offset_ms: number;
   sync_state: "ready" | "recovering" | "syncing";
   head: { slot: number; height: number; root: Hex };
   finalized: { checkpoint_slot: number; slot: number; height: number; root: Hex };

@@ -85,6 +85,7 @@ test(
   "the checkout releases each order once while its node is killed",
   TIMEOUT,
   async ({ signal }) => {
+    setMaxListeners(100, signal);
     const shopDirectory = join(directory, "shop");
     const recipient = new Wallet("08".repeat(32)).account;
     const formatReference = (order: number) => `${order}`.padStart(32, "0");

@@ -10,13 +10,16 @@ import { parseBlocks } from "../src/follower.js";
 import { Client, NotAcceptedError, UndecidedError, Wallet } from "../src/index.js";
 
 const CHAIN_ID = "11".repeat(32);
+/** One hour ahead of slot 0. */
+const FAST_CLOCK = { current_slot: 900, slot_duration_ms: 4_000, clock_offset_ms: 3_600_000 };
 const OPTIONS = { chainId: CHAIN_ID, retryDelayMs: 1, stallTimeoutMs: 300 };
 const wallet = Wallet.deriveDevnet(0);
 const signed = wallet.signPayment(CHAIN_ID, { recipient: wallet.account, amount: 1n }, 15);
 
 async function startNode(context: TestContext, handleRequest: RequestListener, chainId = CHAIN_ID) {
   const server = createServer((request, response) => {
-    if (request.url === "/v1/status") response.end(JSON.stringify({ chain_id: chainId }));
+    if (request.url === "/v1/status")
+      response.end(JSON.stringify({ chain_id: chainId, ...FAST_CLOCK }));
     else handleRequest(request, response);
   });
   context.after(() => server.close().closeAllConnections());
@@ -43,6 +46,12 @@ function createRefusal(status: number, code: string): RequestListener {
 function formatEvent(height: number) {
   return `event: finalized_block\nid: ${height}\ndata: ${JSON.stringify({ height, payments: [] })}\n\n`;
 }
+
+test("the expiry slot follows the network's clock", async (context) => {
+  const client = await createClient(context, () => {});
+  const { payment } = await client.signPayment(wallet, { recipient: wallet.account, amount: 1n });
+  assert.equal(payment.expiry_slot, 15);
+});
 
 test("a retry sends the same payment to the next node", async (context) => {
   const bodies: unknown[] = [];

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use serde::{Deserialize, Serialize};
 use slotfin_crypto::WalletKey;
 use slotfin_types::{
-    AccountKey, Hash, Payment, PaymentId, Reference,
+    AccountKey, Hash, Payment, PaymentId, Reference, SLOT_MS, Slot,
     api::{PaymentResponse, PaymentStatus},
 };
 use tokio::time::sleep;
@@ -44,8 +44,10 @@ impl Client {
         reference: Reference,
     ) -> Result<SignedPayment, ClientError> {
         let status = self.get_node_status().await?;
-        let expiry_slot =
-            (status.current_slot + EXPIRY_SLOT_COUNT).0.try_into().unwrap_or(u32::MAX);
+        // A node with a wrong clock would otherwise give an expiry slot that all others refuse.
+        let offset_slots = status.clock_offset_ms / SLOT_MS as i64;
+        let slot = Slot(status.current_slot.0.saturating_add_signed(-offset_slots));
+        let expiry_slot = (slot + EXPIRY_SLOT_COUNT).0.try_into().unwrap_or(u32::MAX);
         let payment =
             wallet.sign_payment(&status.chain_id, recipient, amount, expiry_slot, reference);
         Ok(SignedPayment::new(&status.chain_id, payment))
