@@ -44,16 +44,19 @@ pub(crate) fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
+pub(crate) fn create_runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(count_cores().min(MAX_WORKER_THREADS))
+        .enable_all()
+        .build()
+}
+
 /// Polls `future` on the calling thread. Returns `None` if SIGINT or SIGTERM cancels it. The
 /// tasks that it spawned end with it.
 pub(crate) fn run_until_signal<T>(
     future: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<Option<T>> {
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(count_cores().min(MAX_WORKER_THREADS))
-        .enable_all()
-        .build()
-        .context("cannot start the async runtime")?;
+    let runtime = create_runtime().context("cannot start the async runtime")?;
     runtime.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;

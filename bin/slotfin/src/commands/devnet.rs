@@ -51,7 +51,7 @@ pub struct Args {
     /// Take the sizes, stake, placement, profile and seed from this scenario file
     #[arg(long, value_name = "FILE")]
     scenario: Option<PathBuf>,
-    /// Set a key in every node's configuration, such as protocol.pacing=interval; repeatable
+    /// Set a key in every node's configuration, such as protocol.confirm_round=false; repeatable
     #[arg(long = "set", value_name = "TABLE.KEY=VALUE")]
     overrides: Vec<Override>,
     /// Start of slot 0 in Unix milliseconds [default: now]

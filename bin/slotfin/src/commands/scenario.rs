@@ -32,7 +32,7 @@ struct RunArgs {
     /// Directory for the reports, the records and the nodes' files; replaces an earlier run's
     #[arg(long = "out", value_name = "DIR")]
     output_directory: PathBuf,
-    /// Set a key in every node's configuration, such as protocol.pacing=interval; repeatable
+    /// Set a key in every node's configuration, such as protocol.confirm_round=false; repeatable
     #[arg(long = "set", value_name = "TABLE.KEY=VALUE")]
     overrides: Vec<Override>,
     /// Cost model of proofs, in place of the file's: reference, leanvm or leanmultisig

@@ -43,7 +43,7 @@ impl FromStr for Override {
         let keys: Vec<_> = path.split('.').map(|key| key.trim().to_owned()).collect();
         ensure!(
             keys.len() > 1 && keys.iter().all(|key| !key.is_empty()),
-            "expected table.key=value, such as protocol.pacing=interval"
+            "expected table.key=value, such as protocol.confirm_round=false"
         );
         let value = value.trim();
         Ok(Self { keys, value: value.parse().unwrap_or_else(|_| value.into()) })

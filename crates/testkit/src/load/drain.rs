@@ -28,7 +28,7 @@ const MIN_DRAIN_SLOTS: u64 = 2;
 const SHARED_ACCOUNT_COUNT: u64 = 100;
 const REQUESTS_PER_NODE: usize = 8;
 /// The longest wait for one more payment list.
-const LISTING_TIMEOUT_MS: u64 = 30_000;
+const LISTING_TIMEOUT_MS: u64 = 100_000;
 
 /// Returns when the load has ended, the recovery from each fault has been observed and every
 /// payment is decided, or when the limits of those have passed.

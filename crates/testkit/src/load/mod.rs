@@ -87,6 +87,7 @@ pub fn run_load(options: LoadOptions) -> anyhow::Result<()> {
 struct Session {
     run: RunDescription,
     nodes: Arc<NodeSet>,
+    observer_runtime: tokio::runtime::Handle,
     workload: workload::Workload,
     queue: sender::SendQueue,
     tracker: Mutex<tracker::Tracker>,
@@ -100,6 +101,7 @@ impl Session {
             workload: workload::Workload::new(&run)?,
             run,
             nodes,
+            observer_runtime: tokio::runtime::Handle::current(),
             queue: sender::SendQueue::default(),
             tracker: Mutex::default(),
             query_targets: Mutex::default(),

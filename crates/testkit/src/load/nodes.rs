@@ -50,6 +50,8 @@ impl RequestError {
 pub(crate) struct NodeSet {
     pub(super) recorder: Recorder,
     client: reqwest::Client,
+    /// Its connections belong to the sender's runtime.
+    submission_client: reqwest::Client,
     urls: Vec<String>,
     /// `None` if the last request failed.
     statuses: Vec<Mutex<Option<Arc<StatusResponse>>>>,
@@ -86,14 +88,18 @@ fn normalize_url(text: &str) -> anyhow::Result<String> {
 impl NodeSet {
     /// Starts to sample and record the status of each node. `urls` are in genesis order.
     pub(crate) fn start(urls: &[String], recorder: Recorder) -> anyhow::Result<Arc<Self>> {
-        let client = reqwest::Client::builder()
-            .no_proxy()
-            .redirect(reqwest::redirect::Policy::none())
-            .connect_timeout(REQUEST_TIMEOUT)
-            .pool_idle_timeout(IDLE_TIMEOUT);
+        let create_client = || {
+            reqwest::Client::builder()
+                .no_proxy()
+                .redirect(reqwest::redirect::Policy::none())
+                .connect_timeout(REQUEST_TIMEOUT)
+                .pool_idle_timeout(IDLE_TIMEOUT)
+                .build()
+        };
         let nodes = Arc::new(Self {
             recorder,
-            client: client.build()?,
+            client: create_client()?,
+            submission_client: create_client()?,
             urls: urls.iter().map(|url| normalize_url(url)).collect::<Result<_, _>>()?,
             statuses: urls.iter().map(|_| Mutex::default()).collect(),
         });
@@ -168,7 +174,7 @@ impl NodeSet {
     }
 
     pub(super) fn build_post(&self, node: NodeIndex, path: &str) -> RequestBuilder {
-        self.client.post(format!("{}{path}", self.urls[node.to_usize()]))
+        self.submission_client.post(format!("{}{path}", self.urls[node.to_usize()]))
     }
 
     /// Reads a resource that must exist. Records an answer that no correct node gives.

@@ -76,7 +76,7 @@ pub(super) fn sample_submissions(session: &Arc<Session>, submissions: &[Submissi
     let now_ms = read_clock_ms();
     if now_ms >= targets.next_long_poll_ms {
         targets.next_long_poll_ms = now_ms + LONG_POLL_INTERVAL_MS;
-        tokio::spawn(wait_for_payment(session.clone(), submission));
+        session.observer_runtime.spawn(wait_for_payment(session.clone(), submission));
     }
 }
 

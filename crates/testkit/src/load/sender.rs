@@ -27,7 +27,7 @@ use super::{
 use crate::{
     check::Check,
     history::{PaymentKind, Submission},
-    runtime::{compute_timeout, count_cores, read_clock_ms, sleep_until},
+    runtime::{compute_timeout, count_cores, create_runtime, read_clock_ms, sleep_until},
 };
 
 /// A payment waits for the end of its tick, which counts toward its latency.
@@ -35,8 +35,10 @@ const TICK_MS: u64 = 5;
 const SIGNING_LEAD_MS: u64 = 500;
 /// A small part of what one core signs, so that a busy machine does not delay the schedule.
 const TPS_PER_SIGNER: u32 = 2_000;
-const MAX_SIGNERS: usize = 16;
-/// Bounds memory to about 250 MB. Beyond it, a failed attempt is not retried.
+/// More would starve the threads that send and observe, if cores are scarce.
+const MAX_SIGNERS: usize = 8;
+/// Bounds the queue to about 250 MB. Beyond it, a failed attempt is not retried, and signing waits,
+/// which counts toward the latency.
 const MAX_OPEN_SUBMISSIONS: usize = 1_000_000;
 
 #[derive(Default)]
@@ -64,24 +66,34 @@ impl SendQueue {
     }
 }
 
-/// Starts the signing threads and the dispatcher. They end with the async runtime.
+/// Starts the signing threads and the dispatcher. They end with the caller's async runtime.
+///
+/// Sending has a runtime of its own, so that a backlog of batches never delays an observation.
 pub(super) fn start_sending(session: &Arc<Session>) -> std::io::Result<()> {
     let max_tps = session.run.scenario.load_steps.iter().map(|step| step.tps).fold(0, u32::max);
     let signer_count =
         count_cores().min(MAX_SIGNERS).min(max_tps.div_ceil(TPS_PER_SIGNER) as usize);
     session.queue.signer_count.store(signer_count, SeqCst);
-    let dispatcher = tokio::spawn(dispatch_ticks(session.clone()));
+    let shutdown = tokio::spawn(std::future::pending::<()>());
     for _ in 0..signer_count {
-        let (session, dispatcher) = (session.clone(), dispatcher.abort_handle());
+        let (session, shutdown) = (session.clone(), shutdown.abort_handle());
         let builder = std::thread::Builder::new().name("signer".to_owned());
-        builder.spawn(move || sign_ticks(&session, &dispatcher))?;
+        builder.spawn(move || sign_ticks(&session, &shutdown))?;
     }
+    let (runtime, session) = (create_runtime()?, session.clone());
+    std::thread::Builder::new().name("dispatcher".to_owned()).spawn(move || {
+        runtime.block_on(futures_util::future::select(Box::pin(dispatch_ticks(session)), shutdown));
+    })?;
     Ok(())
 }
 
-fn sign_ticks(session: &Session, dispatcher: &tokio::task::AbortHandle) {
+fn sign_ticks(session: &Session, shutdown: &tokio::task::AbortHandle) {
     let Session { run, queue, .. } = session;
-    while !dispatcher.is_finished() {
+    while !shutdown.is_finished() {
+        if queue.open_count.load(SeqCst) > MAX_OPEN_SUBMISSIONS {
+            std::thread::sleep(std::time::Duration::from_millis(TICK_MS));
+            continue;
+        }
         let tick = queue.next_unsigned_tick.fetch_add(1, SeqCst);
         let span_ms = tick * TICK_MS..(tick + 1) * TICK_MS;
         if span_ms.start >= run.scenario.get_duration_ms() {

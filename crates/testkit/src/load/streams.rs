@@ -27,7 +27,9 @@ const EVENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this many refusals in a row by a ready node, which lacks the history, a stream skips
 /// to that node's tip.
 const MAX_REFUSALS: u32 = 20;
-const BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeouts of successive reads of one block, in a cycle. The first is short in case the node
+/// is paused; a full block is about 90 MB.
+const BLOCK_TIMEOUTS_S: [u64; 3] = [10, 30, 60];
 /// The senders share the tracker's lock, so it is held for this many payments at a time.
 const PAYMENTS_PER_LOCK: usize = 1_024;
 
@@ -105,14 +107,15 @@ pub(super) async fn list_blocks(session: Arc<Session>) {
     let nodes = &session.nodes;
     for height in (1..).map(Height) {
         let path = format!("/v1/blocks/{height}");
-        loop {
+        for timeout in BLOCK_TIMEOUTS_S.map(Duration::from_secs).into_iter().cycle() {
             let holders =
                 nodes.iter_nodes().filter(|&node| nodes.get_ready_height(node) >= Some(height));
             let node = holders.choose(&mut rand::rng());
             if let Some(node) = node
-                && let Some(block) = nodes.get_json(node, &path, BLOCK_TIMEOUT).await
+                && let Some(block) = nodes.get_json(node, &path, timeout).await
             {
-                break tokio::task::block_in_place(|| record_list(&session, node, block));
+                tokio::task::block_in_place(|| record_list(&session, node, block));
+                break;
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
