@@ -1,0 +1,1 @@
+"""A client and checker for slotfin, written from its documentation alone."""

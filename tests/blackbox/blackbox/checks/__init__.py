@@ -1,0 +1,33 @@
+"""The checks by name. Each yields one message for each violation; docs/promises.md lists them."""
+
+from collections.abc import Callable, Iterator
+
+from ..analysis import Analysis
+from . import answers, chain, coverage, liveness, receipts, signatures, submissions
+
+CHECKS: dict[str, Callable[[Analysis], Iterator[str]]] = {
+    "agreement": chain.check_agreement,
+    "growth": chain.check_growth,
+    "streams": chain.check_streams,
+    "execution": chain.check_execution,
+    "admission": submissions.check_admission,
+    "refusals": submissions.check_refusals,
+    "resolution": submissions.check_resolution,
+    "inclusion": submissions.check_inclusion,
+    "statuses": answers.check_statuses,
+    "balances": answers.check_balances,
+    "freshness": answers.check_freshness,
+    "readiness": answers.check_readiness,
+    "lag": liveness.check_lag,
+    "availability": liveness.check_availability,
+    "recovery": liveness.check_recovery,
+    "catch_up": liveness.check_catch_up,
+    "signatures": signatures.check_signatures,
+    "quorums": signatures.check_quorums,
+    "receipts": receipts.check_receipts,
+    "run": coverage.check_run,
+}
+
+
+def find_violations(analysis: Analysis) -> dict[str, list[str]]:
+    return {name: messages for name, check in CHECKS.items() if (messages := list(check(analysis)))}

@@ -1,0 +1,100 @@
+"""Checks that all nodes serve one valid chain, which only grows."""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from ..analysis import Analysis
+from ..payments import MAX_EXPIRY_DISTANCE_SLOTS, encode_body
+from ..records import DISK_LOSS_KINDS, SLOT_MS
+from ..timeline import Interval
+from ..workload import MERCHANT_ACCOUNT
+
+MAX_STREAM_DELAY_MS = 3 * SLOT_MS
+
+
+def check_agreement(analysis: Analysis) -> Iterator[str]:
+    history, chain = analysis.history, analysis.chain
+    claims: set[tuple[int, int, str | None]] = set()
+    for delivery in history.deliveries:
+        block = history.blocks_by_digest[delivery.digest]
+        claims.add((delivery.node, delivery.height, block.root))
+        if delivery.source != "recipient_stream" and block != chain[delivery.height]:
+            yield f"node {delivery.node} served different contents for height {delivery.height}"
+    for sample in history.samples:
+        if sample.status:
+            claims.add((sample.node, sample.status.finalized.height, sample.status.finalized.root))
+    for query in history.queries:
+        if query.route == "block" and query.http_status == 200:
+            claims.add((query.node, int(query.key), query.answer.root))
+    roots: dict[int, str | None] = {height: block.root for height, block in chain.items()}
+    for node, height, root in sorted(claims, key=str):
+        if roots.setdefault(height, root) != root:
+            yield f"node {node} finalized {root} at height {height}, another node {roots[height]}"
+    for height, block in chain.items():
+        parent = chain.get(height - 1)
+        if block.height != height:
+            yield f"the block served for height {height} has height {block.height}"
+        if parent and (block.parent_root != parent.root or block.slot <= parent.slot):
+            yield f"the block at height {height} does not extend the block below it"
+
+
+def check_growth(analysis: Analysis) -> Iterator[str]:
+    """A height may fall only between a disk loss and the node's next `ready` status."""
+    for node, samples in enumerate(analysis.samples):
+        last_ready_ms = 0
+        for sample in samples:
+            if sample.status is None:
+                continue
+            height = sample.status.finalized.height
+            earlier_height = analysis.get_reported_height(node, sample.sent_ms)
+            span = Interval(last_ready_ms, sample.answered_ms)
+            if height < earlier_height and (
+                sample.is_ready() or not analysis.find_faults(node, DISK_LOSS_KINDS, span)
+            ):
+                yield (
+                    f"node {node} ({sample.status.sync_state}) fell from finalized height "
+                    f"{earlier_height} to {height} at {analysis.format_time(sample.sent_ms)}"
+                )
+            if sample.is_ready():
+                last_ready_ms = sample.sent_ms
+
+
+def check_streams(analysis: Analysis) -> Iterator[str]:
+    streamed_heights = dict.fromkeys(analysis.nodes, 0)
+    for delivery in analysis.history.deliveries:
+        node, height = delivery.node, delivery.height
+        if height != delivery.expected_height:
+            yield f"node {node} streamed height {height}, expected {delivery.expected_height}"
+        if delivery.source == "stream":
+            streamed_heights[node] = height
+        if delivery.source == "recipient_stream" and (block := analysis.chain.get(height)):
+            entries = [entry for entry in block.payments if entry.recipient == MERCHANT_ACCOUNT]
+            if analysis.history.blocks_by_digest[delivery.digest] != replace(
+                block, payments=entries
+            ):
+                yield f"node {node} filtered height {height} incorrectly by recipient"
+    deadline_ms = (
+        max((segment.end_ms for segment in analysis.segments), default=0) - MAX_STREAM_DELAY_MS
+    )
+    for node, height in streamed_heights.items():
+        if height < (reported_height := analysis.get_reported_height(node, deadline_ms)):
+            yield f"the stream of node {node} stopped at height {height} of {reported_height}"
+
+
+def check_execution(analysis: Analysis) -> Iterator[str]:
+    included_ids = set()
+    for height, block in analysis.chain.items():
+        if block.payment_count != len(block.payments):
+            yield f"height {height} lists {len(block.payments)} of {block.payment_count} payments"
+        for entry in block.payments:
+            if entry.id in included_ids:
+                yield f"payment {entry.id} is included again at height {height}"
+            included_ids.add(entry.id)
+            if not 0 <= entry.expiry_slot - block.slot <= MAX_EXPIRY_DISTANCE_SLOTS:
+                yield f"payment {entry.id} is outside its expiry window in slot {block.slot}"
+            submission = analysis.submissions.get(entry.id)
+            if submission is None or encode_body(submission.payment) != encode_body(entry):
+                yield f"height {height} holds {entry}, which no client sent"
+    for height, entry in analysis.replay.wrong_outcomes:
+        yield f"payment {entry.id} is {entry.status} at height {height}, contrary to the replay"

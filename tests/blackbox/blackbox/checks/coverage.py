@@ -1,0 +1,34 @@
+"""Fails a run that had errors, or that recorded too little for the other checks to be valid."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from ..analysis import Analysis
+from .answers import describe_query
+from .liveness import measure_lags
+
+
+def count_evidence(analysis: Analysis) -> dict[str, int]:
+    history = analysis.history
+    answer_counts = Counter(query.route for query in history.queries if query.http_status == 200)
+    return {
+        "blocks": len(analysis.chain),
+        "block_copies": len(history.deliveries),
+        "included_payments": len(analysis.inclusions),
+        "statuses": answer_counts["payment"],
+        "balances": answer_counts["account"],
+        "receipts": len(history.receipts),
+        "lag_samples": sum(1 for _ in measure_lags(analysis)),
+        "signatures": sum(len(entry.validators) for entry in history.audit_entries),
+    }
+
+
+def check_run(analysis: Analysis) -> Iterator[str]:
+    yield from analysis.history.errors
+    for name, count in count_evidence(analysis).items():
+        if count == 0:
+            yield f"the run recorded no {name}"
+    for query in analysis.history.queries:
+        is_absent = query.http_status == 404 and query.route in ("block", "receipt")
+        if query.http_status not in (200, 429, 503) and not is_absent:
+            yield f"{describe_query(analysis, query)}, which the API does not allow"

@@ -1,0 +1,100 @@
+"""Checks what became of each submitted payment."""
+
+from collections.abc import Iterator
+
+from ..analysis import Analysis
+from ..load import RETRYABLE_OUTCOMES
+from ..records import DISK_LOSS_KINDS, NO_ANSWER, SLOT_MS, TERMINAL_STATUSES, Attempt, Submission
+from ..timeline import Interval
+from ..workload import EXPECTED_REFUSALS, ORDINARY_KINDS
+from .liveness import find_stable_intervals
+
+INCLUSION_TIMEOUT_MS = 4 * SLOT_MS
+
+
+def is_refusal_correct(analysis: Analysis, submission: Submission, attempt: Attempt) -> bool:
+    payment, code = submission.payment, attempt.outcome
+    if code in RETRYABLE_OUTCOMES or code == EXPECTED_REFUSALS.get(submission.kind):
+        return True
+    slot = analysis.run.get_slot(attempt.answered_ms)
+    if code == "expired" and slot == payment.expiry_slot:
+        has_block = any(block.slot == slot for block in analysis.chain.values())
+        return has_block and submission.id not in analysis.inclusions
+    if code == "expired":
+        return slot > payment.expiry_slot
+    if code == "insufficient_funds" and submission.kind == "double_spend":
+        heights = (height for height, block in analysis.chain.items() if block.slot <= slot)
+        return analysis.replay.get_balance(payment.sender, max(heights, default=0)) < int(
+            payment.amount
+        )
+    return False
+
+
+def is_acknowledgement_correct(
+    analysis: Analysis, submission: Submission, attempt: Attempt
+) -> bool:
+    if submission.kind in EXPECTED_REFUSALS:
+        return False
+    inclusion = analysis.inclusions.get(submission.id)
+    return attempt.outcome in ("pending", inclusion[1].status if inclusion else "expired")
+
+
+def check_admission(analysis: Analysis) -> Iterator[str]:
+    for submission in analysis.history.submissions:
+        for attempt in submission.attempts:
+            is_correct = (
+                is_acknowledgement_correct if attempt.is_acknowledged else is_refusal_correct
+            )
+            if not is_correct(analysis, submission, attempt):
+                yield (
+                    f"{submission.kind} payment {submission.id} got {attempt} "
+                    f"at {analysis.format_time(attempt.answered_ms)}"
+                )
+
+
+def check_refusals(analysis: Analysis) -> Iterator[str]:
+    for submission in analysis.history.submissions:
+        if submission.id not in analysis.inclusions:
+            continue
+        attempts = submission.attempts
+        if submission.kind in EXPECTED_REFUSALS:
+            yield f"{submission.kind} payment {submission.id} is included"
+        elif not any(
+            attempt.is_acknowledged or attempt.outcome == NO_ANSWER for attempt in attempts
+        ):
+            yield f"payment {submission.id} is included, but was only refused: {attempts}"
+
+
+def check_resolution(analysis: Analysis) -> Iterator[str]:
+    resolved_ids = {
+        query.key
+        for query in analysis.history.queries
+        if query.is_final and query.answer.status in TERMINAL_STATUSES
+    }
+    for submission in analysis.history.submissions:
+        if submission.id not in resolved_ids and submission.is_acknowledged():
+            yield f"acknowledged payment {submission.id} has no terminal status after its expiry"
+
+
+def check_inclusion(analysis: Analysis) -> Iterator[str]:
+    """A valid payment may expire only if faults kept it from a stable node with an intact disk."""
+    stable_intervals = [find_stable_intervals(analysis, node) for node in analysis.nodes]
+
+    def could_include(node: int, span: Interval) -> bool:
+        return not analysis.find_faults(node, DISK_LOSS_KINDS, span) and any(
+            min(end_ms, span.end_ms) - max(start_ms, span.start_ms) >= INCLUSION_TIMEOUT_MS
+            for start_ms, end_ms in stable_intervals[node]
+        )
+
+    for submission in analysis.history.submissions:
+        if submission.kind not in ORDINARY_KINDS or submission.id in analysis.inclusions:
+            continue
+        expiry_ms = analysis.run.get_slot_start_ms(submission.payment.expiry_slot)
+        holders = [
+            (attempt.node, attempt.answered_ms)
+            for attempt in submission.attempts
+            if attempt.is_acknowledged
+        ]
+        candidates = holders or [(node, submission.scheduled_ms) for node in analysis.nodes]
+        if any(could_include(node, Interval(time_ms, expiry_ms)) for node, time_ms in candidates):
+            yield f"valid payment {submission.id} was never included: {submission.attempts[-3:]}"

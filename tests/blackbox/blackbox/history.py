@@ -1,0 +1,58 @@
+"""Everything that one run observed. A saved history can be checked again without a network."""
+
+import hashlib
+from pathlib import Path
+
+import msgspec
+
+from .records import (
+    AuditProposal,
+    AuditVote,
+    Block,
+    Delivery,
+    Fault,
+    Query,
+    Receipt,
+    Run,
+    Sample,
+    Submission,
+)
+
+
+class History(msgspec.Struct):
+    run: Run
+    faults: list[Fault] = msgspec.field(default_factory=list)
+    submissions: list[Submission] = msgspec.field(default_factory=list)
+    samples: list[Sample] = msgspec.field(default_factory=list)
+    queries: list[Query] = msgspec.field(default_factory=list)
+    deliveries: list[Delivery] = msgspec.field(default_factory=list)
+    blocks_by_digest: dict[str, Block] = msgspec.field(default_factory=dict)
+    receipts: list[Receipt] = msgspec.field(default_factory=list)
+    audit_entries: list[AuditVote | AuditProposal] = msgspec.field(default_factory=list)
+    errors: list[str] = msgspec.field(default_factory=list)
+    """Exits of nodes, timeouts of the run's phases, and answers outside the API."""
+    load_averages: list[float] = msgspec.field(default_factory=list)
+
+    def store_block(self, body: bytes) -> str:
+        """Return the digest of `body`. Equal bodies from several nodes are decoded once."""
+        digest = hashlib.sha256(body).hexdigest()
+        if digest not in self.blocks_by_digest:
+            self.blocks_by_digest[digest] = msgspec.json.decode(body, type=Block)
+        return digest
+
+    def read_audit_logs(self, audit_directory: Path) -> None:
+        decoder = msgspec.json.Decoder(AuditVote | AuditProposal)
+        for path in sorted(audit_directory.glob("*.jsonl")):
+            for line_number, line in enumerate(path.read_bytes().splitlines(), 1):
+                try:
+                    self.audit_entries.append(decoder.decode(line))
+                except msgspec.DecodeError as error:
+                    self.errors.append(f"{path}:{line_number} is invalid: {error}")
+
+
+def save_history(history: History, path: Path) -> None:
+    path.write_bytes(msgspec.msgpack.encode(history))
+
+
+def load_history(path: Path) -> History:
+    return msgspec.msgpack.decode(path.read_bytes(), type=History)

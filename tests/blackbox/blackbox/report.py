@@ -1,0 +1,117 @@
+"""Summarizes a checked history as report.json and as a short verdict."""
+
+import math
+from collections import Counter, defaultdict
+from statistics import fmean, median_low
+
+from msgspec import Struct
+
+from .analysis import Analysis
+from .checks import find_violations
+from .checks.coverage import count_evidence
+from .checks.liveness import measure_lags, measure_recoveries
+from .records import SLOT_MS
+from .timeline import find_quorum
+from .workload import ORDINARY_KINDS
+
+SAVED_MESSAGE_COUNT = 100
+PRINTED_MESSAGE_COUNT = 3
+
+
+class Report(Struct):
+    seed: int
+    violation_counts: dict[str, int]
+    violations: dict[str, list[str]]
+    measures: dict[str, float | None]
+    payments: dict[str, int]
+    failed_attempts: dict[str, int]
+    checked: dict[str, int]
+    fault_counts: dict[str, int]
+    faults: list[str]
+    stake_shares: list[float]
+
+
+def measure_latencies_s(analysis: Analysis) -> list[float]:
+    """Return the sorted times from the scheduled send to the event on the quorum's median node.
+
+    A valid payment that was never finalized counts as infinite.
+    """
+    arrivals: defaultdict[int, dict[int, int]] = defaultdict(dict)
+    for delivery in analysis.history.deliveries:
+        if delivery.source != "recipient_stream":
+            arrivals[delivery.height].setdefault(delivery.node, delivery.received_ms)
+    finality_times = {}
+    for height, times in arrivals.items():
+        quorum = find_quorum(analysis.run.node_stakes, analysis.history.faults, min(times.values()))
+        finality_times[height] = median_low(times[node] for node in times.keys() & quorum or times)
+    latencies = []
+    for submission in analysis.history.submissions:
+        if submission.kind in ORDINARY_KINDS:
+            inclusion = analysis.inclusions.get(submission.id)
+            finality_ms = (
+                finality_times.get(inclusion[0].height, math.inf) if inclusion else math.inf
+            )
+            latencies.append((finality_ms - submission.scheduled_ms) / 1000)
+    return sorted(latencies)
+
+
+def compute_measures(analysis: Analysis) -> dict[str, float | None]:
+    latencies = measure_latencies_s(analysis) or [math.inf]
+    load_averages = analysis.history.load_averages or [math.nan]
+    recoveries = [(end - start) / SLOT_MS for _, (start, end) in measure_recoveries(analysis)]
+    outages_ms = [end - start for start, end, quorum in analysis.segments if not quorum]
+    return {
+        "p50_s": latencies[len(latencies) // 2],
+        "p99_s": latencies[len(latencies) * 99 // 100],
+        "max_lag_slots": max((lag for _, lag in measure_lags(analysis)), default=None),
+        "no_quorum_s": sum(outages_ms) / 1000,
+        "max_recovery_slots": round(max(recoveries), 2) if recoveries else None,
+        "mean_load_average": round(fmean(load_averages), 1),
+        "max_load_average": round(max(load_averages), 1),
+    }
+
+
+def count_payments(analysis: Analysis) -> dict[str, int]:
+    counts = Counter(offered=len(analysis.submissions))
+    for submission in analysis.history.submissions:
+        if inclusion := analysis.inclusions.get(submission.id):
+            counts[inclusion[1].status] += 1
+        else:
+            counts["expired" if submission.is_acknowledged() else "refused"] += 1
+    return dict(counts)
+
+
+def build_report(analysis: Analysis) -> Report:
+    history, stakes = analysis.history, analysis.run.node_stakes
+    violations = find_violations(analysis)
+    attempts = (attempt for submission in history.submissions for attempt in submission.attempts)
+    unavailable_count = sum(query.http_status == 503 for query in history.queries)
+    return Report(
+        seed=history.run.seed,
+        violation_counts={name: len(messages) for name, messages in violations.items()},
+        violations={name: messages[:SAVED_MESSAGE_COUNT] for name, messages in violations.items()},
+        measures=compute_measures(analysis),
+        payments=count_payments(analysis),
+        failed_attempts=dict(
+            Counter(attempt.outcome for attempt in attempts if not attempt.is_acknowledged)
+        ),
+        checked=count_evidence(analysis) | {"reads_with_503": unavailable_count},
+        fault_counts=dict(Counter(str(fault.kind) for fault in history.faults)),
+        faults=[
+            f"{fault.kind} of nodes {fault.nodes} from {analysis.format_time(fault.start_ms)} "
+            f"to {analysis.format_time(fault.end_ms)}"
+            for fault in sorted(history.faults, key=lambda fault: fault.start_ms)
+        ],
+        stake_shares=[round(stake / sum(stakes), 4) for stake in stakes],
+    )
+
+
+def format_verdict(report: Report) -> str:
+    lines = [f"{'FAIL' if report.violations else 'PASS'} seed {report.seed}"]
+    for section in ("measures", "fault_counts", "payments", "failed_attempts", "checked"):
+        values = ", ".join(f"{name} {value}" for name, value in getattr(report, section).items())
+        lines.append(f"  {section}: {values}")
+    for name, messages in report.violations.items():
+        lines.append(f"  VIOLATION of {name} ({report.violation_counts[name]}):")
+        lines += [f"    {message}" for message in messages[:PRINTED_MESSAGE_COUNT]]
+    return "\n".join(lines)

@@ -1,0 +1,1 @@
+"""Tests of the client and the checks. They start no network."""

@@ -1,0 +1,294 @@
+"""Edits that each make the example history violate one check."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from blackbox.history import History
+from blackbox.records import (
+    SLOT_MS,
+    Answer,
+    Attempt,
+    AuditProposal,
+    Delivery,
+    Fault,
+    FaultKind,
+    NodeStatus,
+    Query,
+)
+
+from .example_history import (
+    DECLINED,
+    END_MS,
+    EXPIRED,
+    INVALID,
+    PAID,
+    PAYMENT_HEIGHT,
+    build_status,
+    build_vote,
+)
+
+Defect = Callable[[History], None]
+DEFECTS: list[tuple[str, Defect]] = []
+OTHER_ROOT = "ff" * 32
+PAYMENT_DIGEST = str(PAYMENT_HEIGHT)
+
+
+def register_defect(check_name: str) -> Callable[[Defect], Defect]:
+    def add_defect(defect: Defect) -> Defect:
+        DEFECTS.append((check_name, defect))
+        return defect
+
+    return add_defect
+
+
+def set_status(history: History, slots: range, status: NodeStatus | None) -> None:
+    """Replace the statuses of node 0 in `slots`."""
+    for sample in history.samples:
+        if sample.node == 0 and sample.sent_ms // SLOT_MS in slots:
+            sample.status = status
+
+
+def add_fault(history: History, kind: FaultKind, nodes: list[int], slots: range) -> None:
+    history.faults.append(Fault(kind, nodes, slots.start * SLOT_MS, slots.stop * SLOT_MS))
+
+
+@register_defect("agreement")
+def report_conflicting_root(history: History) -> None:
+    status = build_status(5)
+    status.finalized.root = OTHER_ROOT
+    set_status(history, range(5, 6), status)
+
+
+@register_defect("agreement")
+def serve_different_payments(history: History) -> None:
+    history.blocks_by_digest["other"] = replace(
+        history.blocks_by_digest[PAYMENT_DIGEST], payments=[]
+    )
+    history.deliveries.append(
+        Delivery(1, "final_read", PAYMENT_HEIGHT, PAYMENT_HEIGHT, "other", END_MS)
+    )
+
+
+@register_defect("agreement")
+def break_parent_link(history: History) -> None:
+    history.blocks_by_digest["7"].parent_root = OTHER_ROOT
+
+
+@register_defect("growth")
+def lose_height_in_kill(history: History) -> None:
+    add_fault(history, "kill", [0], range(9, 10))
+    set_status(history, range(10, 11), build_status(7, "syncing"))
+
+
+@register_defect("growth")
+@register_defect("catch_up")
+def become_ready_with_old_disk(history: History) -> None:
+    add_fault(history, "rollback", [0], range(9, 10))
+    set_status(history, range(10, 11), build_status(7))
+
+
+@register_defect("streams")
+def skip_event(history: History) -> None:
+    history.deliveries[20].expected_height -= 1
+
+
+@register_defect("streams")
+def stall_streams(history: History) -> None:
+    del history.deliveries[40:]
+
+
+@register_defect("streams")
+def omit_payment_of_recipient(history: History) -> None:
+    serve_different_payments(history)
+    history.deliveries[-1].source = "recipient_stream"
+
+
+@register_defect("execution")
+def pay_double_spend(history: History) -> None:
+    history.blocks_by_digest[PAYMENT_DIGEST].payments[DECLINED].status = "finalized"
+
+
+@register_defect("execution")
+def include_payment_twice(history: History) -> None:
+    block = history.blocks_by_digest["3"]
+    block.payments = [history.blocks_by_digest[PAYMENT_DIGEST].payments[DECLINED]]
+    block.payment_count = 1
+
+
+@register_defect("execution")
+def include_payment_after_expiry(history: History) -> None:
+    early_block, late_block = (
+        history.blocks_by_digest[PAYMENT_DIGEST],
+        history.blocks_by_digest["17"],
+    )
+    late_block.payments = [early_block.payments.pop()]
+    early_block.payment_count = late_block.payment_count = 1
+
+
+@register_defect("execution")
+def change_recipient(history: History) -> None:
+    history.blocks_by_digest[PAYMENT_DIGEST].payments[PAID].recipient = OTHER_ROOT
+
+
+@register_defect("admission")
+def acknowledge_bad_signature(history: History) -> None:
+    history.submissions[INVALID].attempts = [Attempt(0, 5010, True, "pending")]
+
+
+@register_defect("admission")
+def refuse_funded_payment(history: History) -> None:
+    history.submissions[PAID].attempts.append(Attempt(0, 5010, False, "insufficient_funds"))
+
+
+@register_defect("admission")
+def refuse_unexpired_payment(history: History) -> None:
+    history.submissions[PAID].attempts.append(Attempt(0, 5010, False, "expired"))
+
+
+@register_defect("admission")
+def refuse_included_payment_in_expiry_slot(history: History) -> None:
+    history.submissions[PAID].attempts.append(Attempt(0, 16 * SLOT_MS, False, "expired"))
+
+
+@register_defect("refusals")
+def include_refused_payment(history: History) -> None:
+    history.submissions[PAID].attempts = [Attempt(0, 5010, False, "overloaded")]
+
+
+@register_defect("resolution")
+@register_defect("freshness")
+def leave_payment_unknown(history: History) -> None:
+    history.queries[EXPIRED].answer.status = "unknown"
+
+
+@register_defect("inclusion")
+def drop_payment_without_fault(history: History) -> None:
+    history.submissions[EXPIRED].kind = "plain"
+
+
+@register_defect("inclusion")
+def refuse_payment_without_fault(history: History) -> None:
+    drop_payment_without_fault(history)
+    history.submissions[EXPIRED].attempts = [Attempt(0, 5010, False, "no_finality")]
+
+
+@register_defect("statuses")
+def report_paid_payment_as_expired(history: History) -> None:
+    history.queries[PAID].answer = Answer(history.queries[PAID].key, "expired")
+
+
+@register_defect("statuses")
+def report_expiry_early(history: History) -> None:
+    history.queries.append(replace(history.queries[EXPIRED], sent_ms=6000, answered_ms=6001))
+
+
+@register_defect("balances")
+def change_balance(history: History) -> None:
+    history.queries[-1].answer.balance = "2"
+
+
+@register_defect("freshness")
+def serve_old_balance(history: History) -> None:
+    history.queries[-1].answer.height = 5
+
+
+@register_defect("freshness")
+def report_paid_payment_as_pending(history: History) -> None:
+    history.queries[PAID].answer = Answer(status="pending")
+
+
+@register_defect("freshness")
+def deny_finalized_block(history: History) -> None:
+    history.queries.append(Query(0, "block", "5", END_MS, END_MS, 404, Answer()))
+
+
+@register_defect("readiness")
+def answer_while_syncing(history: History) -> None:
+    set_status(history, range(10, 12), build_status(10, "syncing"))
+    history.queries.append(Query(0, "events", "", 11 * SLOT_MS, 11 * SLOT_MS, 200, Answer()))
+
+
+@register_defect("lag")
+def stall_for_four_slots(history: History) -> None:
+    set_status(history, range(10, 14), build_status(9))
+
+
+@register_defect("lag")
+def advance_head_only(history: History) -> None:
+    status = build_status(10)
+    status.finalized.slot = 6
+    set_status(history, range(10, 11), status)
+
+
+@register_defect("availability")
+def stop_answering(history: History) -> None:
+    set_status(history, range(10, 14), None)
+
+
+@register_defect("availability")
+def restart_slowly(history: History) -> None:
+    add_fault(history, "wipe", [0], range(5, 6))
+    set_status(history, range(5, 17), None)
+
+
+@register_defect("recovery")
+def recover_slowly(history: History) -> None:
+    add_fault(history, "partition", [0, 1], range(5, 10))
+    set_status(history, range(5, 14), build_status(4))
+
+
+@register_defect("signatures")
+def sign_double_vote(history: History) -> None:
+    history.audit_entries.append(replace(build_vote(4, 5), target_root=OTHER_ROOT))
+
+
+@register_defect("signatures")
+def sign_surround_vote(history: History) -> None:
+    history.audit_entries.append(build_vote(2, 10))
+
+
+@register_defect("signatures")
+def sign_two_proposals(history: History) -> None:
+    history.audit_entries.append(AuditProposal([0], 3, OTHER_ROOT))
+
+
+@register_defect("quorums")
+def finalize_with_half_of_stake(history: History) -> None:
+    history.audit_entries[-1].validators = [0, 1]
+
+
+@register_defect("receipts")
+def change_merkle_branch(history: History) -> None:
+    history.receipts[0].merkle_branch = [OTHER_ROOT]
+
+
+@register_defect("receipts")
+def change_header(history: History) -> None:
+    history.receipts[0].headers[0].parent_root = OTHER_ROOT
+
+
+@register_defect("receipts")
+def remove_signer(history: History) -> None:
+    history.receipts[0].finality_proof.pieces[0].signers = "03"
+
+
+@register_defect("receipts")
+def claim_absent_signer(history: History) -> None:
+    for entry in history.audit_entries:
+        entry.validators = [1, 2, 3]
+
+
+@register_defect("run")
+def record_node_exit(history: History) -> None:
+    history.errors.append("node 0 exited with code 1")
+
+
+@register_defect("run")
+def record_no_receipts(history: History) -> None:
+    history.receipts.clear()
+
+
+@register_defect("run")
+def answer_with_server_error(history: History) -> None:
+    history.queries.append(Query(0, "block", "5", END_MS, END_MS, 500, Answer()))

@@ -1,0 +1,129 @@
+"""A correct history of four nodes in which slot `s` finalizes height `s` after 1 s."""
+
+from blackbox.history import History
+from blackbox.payments import OPENING_BALANCE, derive_wallet, hash_leaf, hash_pair, sign_payment
+from blackbox.records import (
+    SLOT_MS,
+    Answer,
+    Attempt,
+    AuditProposal,
+    AuditVote,
+    Block,
+    BlockPayment,
+    Checkpoint,
+    Delivery,
+    FinalityProof,
+    Header,
+    NodeStatus,
+    Piece,
+    Query,
+    Receipt,
+    Run,
+    Sample,
+    Submission,
+    Tip,
+    Vote,
+)
+from blackbox.workload import MERCHANT_ACCOUNT
+
+NODES = [0, 1, 2, 3]
+CHAIN_ID = "ab" * 32
+SLOT_COUNT = 30
+END_MS = SLOT_COUNT * SLOT_MS
+PAYMENT_HEIGHT = 2
+AMOUNT = OPENING_BALANCE - 1
+PAID, DECLINED, EXPIRED, INVALID = range(4)
+"""Indexes into `submissions`; the first three also into `queries`."""
+
+
+def get_root(height: int) -> str:
+    return f"{height:064x}"
+
+
+def build_status(height: int, sync_state: str = "ready") -> NodeStatus:
+    head = Tip(height, height, get_root(height))
+    return NodeStatus(sync_state, head, Tip(height, height, get_root(height), height))
+
+
+def build_vote(source_round: int, target_round: int) -> AuditVote:
+    source_root, target_root = get_root(source_round // 2), get_root(target_round // 2)
+    slot = target_round // 2
+    return AuditVote(
+        list(NODES), slot, target_root, source_round, source_root, target_round, target_root
+    )
+
+
+def build_submission(kind: str, number: int, attempt: Attempt) -> Submission:
+    payment_id, payment = sign_payment(
+        CHAIN_ID, derive_wallet(0), MERCHANT_ACCOUNT, AMOUNT, 16, f"{number:032x}"
+    )
+    return Submission(payment_id, kind, payment, 5000, [attempt])
+
+
+def add_chain(history: History) -> None:
+    for height in range(1, SLOT_COUNT):
+        block = Block(height, height, get_root(height), get_root(height - 1), 0, 0, [])
+        history.blocks_by_digest[str(height)] = block
+        history.audit_entries.append(AuditProposal([0], height, block.root))
+        history.audit_entries.append(build_vote(2 * height, 2 * height + 1))
+        time_ms = height * SLOT_MS + 1000
+        for node in NODES:
+            history.deliveries.append(
+                Delivery(node, "stream", height, height, str(height), time_ms)
+            )
+            history.samples.append(Sample(node, time_ms + 1, time_ms + 2, build_status(height)))
+
+
+def add_payments(history: History) -> None:
+    history.submissions = [
+        build_submission("double_spend", PAID, Attempt(0, 5010, True, "pending")),
+        build_submission("double_spend", DECLINED, Attempt(1, 5010, True, "pending")),
+        build_submission("short_expiry", EXPIRED, Attempt(2, 5010, True, "pending")),
+        build_submission("bad_signature", INVALID, Attempt(3, 5010, False, "bad_signature")),
+    ]
+    block = history.blocks_by_digest[str(PAYMENT_HEIGHT)]
+    position = (block.slot, block.height, block.root)
+    answers = [
+        Answer(history.submissions[PAID].id, "finalized", None, *position),
+        Answer(history.submissions[DECLINED].id, "declined", "insufficient_funds", *position),
+        Answer(history.submissions[EXPIRED].id, "expired"),
+    ]
+    for index, status in ((PAID, "finalized"), (DECLINED, "declined")):
+        payment = history.submissions[index].payment
+        fields = (payment.sender, payment.recipient, payment.amount, payment.expiry_slot)
+        block.payments.append(
+            BlockPayment(history.submissions[index].id, *fields, payment.reference, status)
+        )
+    block.payment_count = 2
+    history.queries = [
+        Query(0, "payment", str(answer.id), END_MS, END_MS, 200, answer, True) for answer in answers
+    ]
+    balance = Answer(balance="1", height=SLOT_COUNT - 1)
+    history.queries.append(
+        Query(0, "account", derive_wallet(0).account, END_MS, END_MS, 200, balance)
+    )
+
+
+def add_receipt(history: History) -> None:
+    paid, declined = history.submissions[PAID], history.submissions[DECLINED]
+    sibling = hash_leaf(declined.payment, is_paid=False)
+    payments_root = hash_pair(hash_leaf(paid.payment, is_paid=True), sibling).hex()
+    header = Header(PAYMENT_HEIGHT, PAYMENT_HEIGHT, get_root(PAYMENT_HEIGHT - 1), 2, payments_root)
+    root = get_root(PAYMENT_HEIGHT)
+    vote = Vote(Checkpoint(2 * PAYMENT_HEIGHT, root), Checkpoint(2 * PAYMENT_HEIGHT + 1, root))
+    proof = FinalityProof([Piece(vote, "07")])
+    history.receipts.append(
+        Receipt(1, CHAIN_ID, paid.id, paid.payment, "paid", 0, [sibling.hex()], [header], proof)
+    )
+
+
+def build_run(seed: int, stakes: list[int]) -> Run:
+    return Run(seed, CHAIN_ID, 0, [0] * len(stakes), stakes, stakes, 1000, 10, SLOT_MS, END_MS)
+
+
+def build_history() -> History:
+    history = History(build_run(1, [1, 1, 1, 1]))
+    add_chain(history)
+    add_payments(history)
+    add_receipt(history)
+    return history

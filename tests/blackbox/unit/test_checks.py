@@ -1,0 +1,71 @@
+"""Each check fails on a bad history, and accepts what the promises allow."""
+
+from pathlib import Path
+
+import pytest
+
+from blackbox.analysis import Analysis
+from blackbox.checks import CHECKS, find_violations
+from blackbox.history import load_history, save_history
+from blackbox.records import NO_ANSWER, Attempt
+from blackbox.report import build_report, format_verdict
+
+from . import defects
+from .example_history import PAID, build_history, build_status
+
+
+def test_correct_history_passes() -> None:
+    assert find_violations(Analysis(build_history())) == {}
+
+
+@pytest.mark.parametrize(("check_name", "add_defect"), defects.DEFECTS)
+def test_defect_fails_its_check(check_name: str, add_defect: defects.Defect) -> None:
+    history = build_history()
+    add_defect(history)
+    assert check_name in find_violations(Analysis(history))
+
+
+def test_every_check_has_a_defect() -> None:
+    assert {check_name for check_name, _ in defects.DEFECTS} == set(CHECKS)
+
+
+def test_unanswered_payment_may_be_included() -> None:
+    history = build_history()
+    history.submissions[PAID].attempts = [Attempt(0, 5010, False, NO_ANSWER)]
+    assert find_violations(Analysis(history)) == {}
+
+
+def test_payment_may_expire_after_its_node_is_wiped() -> None:
+    history = build_history()
+    defects.drop_payment_without_fault(history)
+    defects.add_fault(history, "wipe", [2], range(2, 3))
+    assert find_violations(Analysis(history)) == {}
+
+
+def test_wiped_node_may_report_a_lower_height_while_syncing() -> None:
+    history = build_history()
+    defects.lose_height_in_kill(history)
+    history.faults[0].kind = "wipe"
+    assert find_violations(Analysis(history)) == {}
+
+
+def test_lag_of_three_slots_is_allowed() -> None:
+    history = build_history()
+    defects.set_status(history, range(10, 13), build_status(9))
+    assert "lag" not in find_violations(Analysis(history))
+
+
+def test_partitioned_node_may_lag() -> None:
+    history = build_history()
+    defects.stall_for_four_slots(history)
+    defects.add_fault(history, "partition", [0], range(10, 14))
+    assert "lag" not in find_violations(Analysis(history))
+
+
+def test_saved_history_gives_the_same_verdict(tmp_path: Path) -> None:
+    history = build_history()
+    defects.sign_double_vote(history)
+    save_history(history, tmp_path / "history.msgpack")
+    loaded_history = load_history(tmp_path / "history.msgpack")
+    assert loaded_history == history
+    assert format_verdict(build_report(Analysis(loaded_history))).startswith("FAIL")
