@@ -77,9 +77,8 @@ impl<'a> FaultInjector<'a> {
         if kind.is_disk_loss() {
             let copies = self.disk_copies.remove(&index).unwrap_or_default();
             for node in &nodes {
-                let host = &mut cluster.hosts[node.to_usize()];
-                host.kill_process();
-                host.disk = copies.get(node.to_usize()).cloned().unwrap_or_default();
+                let disk = copies.get(node.to_usize()).cloned().unwrap_or_default();
+                cluster.hosts[node.to_usize()].replace_disk(disk);
             }
         }
         let [start_ms, end_ms] = [span.start, span.end].map(|offset_ms| self.start_ms + offset_ms);

@@ -24,6 +24,8 @@ pub(crate) struct Host {
     pub node: NodeIndex,
     rng: ChaCha8Rng,
     pub disk: MemoryDisk,
+    /// The finalized tip that the last process could read, which the next one must read too (R8).
+    saved_height: Option<Height>,
     process: Option<Box<Process>>,
     conditions: NodeConditions,
     /// When `conditions` were last set.
@@ -57,6 +59,7 @@ impl Host {
             node,
             rng: ChaCha8Rng::seed_from_u64(seed),
             disk: MemoryDisk::default(),
+            saved_height: None,
             process: None,
             conditions: Conditions::new(&[], GENESIS_TIME_MS).get_node(node),
             conditions_time_ms: GENESIS_TIME_MS,
@@ -95,13 +98,19 @@ impl Host {
     }
 
     /// Half of all kills are power losses, which drop a random part of the unsynced writes.
-    pub fn kill_process(&mut self) {
+    fn kill_process(&mut self) {
         self.inbox.clear();
-        if let Some(process) = self.process.take()
-            && self.rng.random()
-        {
+        let Some(process) = self.process.take() else { return };
+        let height = self.finalized_height;
+        self.saved_height = process.view.find_proof(height).is_ok().then_some(height);
+        if self.rng.random() {
             process.lose_power(&self.disk);
         }
+    }
+
+    pub fn replace_disk(&mut self, disk: MemoryDisk) {
+        self.kill_process();
+        (self.disk, self.saved_height) = (disk, None);
     }
 
     /// Submits `payment`; `None` if the node is not ready. The host needs a step afterwards.
@@ -150,6 +159,10 @@ impl Host {
                 let (context, seed) = (self.context.clone(), self.rng.random());
                 let process =
                     Process::start(context, self.node, &self.disk, seed, time, self.conditions)?;
+                if let Some(height) = self.saved_height {
+                    let is_saved = process.view.read_block(height).is_ok();
+                    anyhow::ensure!(is_saved, "finalized block {height} was lost in a restart");
+                }
                 self.process.insert(Box::new(process))
             }
         };
