@@ -9,6 +9,8 @@ use slotfin_types::{
     RestoredChain, SignedProposal, Verified, Vote, Watermarks,
 };
 
+use crate::AggregatorFactory;
+
 /// Protocol settings that do not affect safety. All nodes of a network should use the same.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -17,11 +19,19 @@ pub struct ProtocolConfig {
     pub confirm_round: bool,
     /// Pacing and the shape of proof trees.
     pub aggregation: AggregationConfig,
+    /// Replaces the aggregator, to reproduce the load failures. No file or flag can set it; only
+    /// `slotfin-baselines` does. See `journal/load-failure-baselines.md`.
+    #[serde(skip)]
+    pub aggregator_factory: Option<AggregatorFactory>,
 }
 
 impl Default for ProtocolConfig {
     fn default() -> Self {
-        Self { confirm_round: true, aggregation: AggregationConfig::default() }
+        Self {
+            confirm_round: true,
+            aggregation: AggregationConfig::default(),
+            aggregator_factory: None,
+        }
     }
 }
 

@@ -4,6 +4,7 @@
 //! aggregator, watches its peers and pulls the certificates that it lacks. Block bodies belong to
 //! the chain, which it reaches through [`slotfin_types::ChainCommand`].
 
+mod aggregation;
 mod certificates;
 mod evidence;
 mod fault_injection;
@@ -20,6 +21,7 @@ mod report;
 mod slot_log;
 mod votes;
 
+pub use aggregation::{Aggregation, AggregatorFactory, Duty};
 pub use interface::*;
 pub use replica::Replica;
 pub use report::*;

@@ -9,7 +9,7 @@ use slotfin_types::{
     Proposal, Roster, SignedProposal, Slot, Topic, Verified,
 };
 
-use crate::{Replica, ReplicaOutput, SignRequest, message::ControlMessage};
+use crate::{Duty, Replica, ReplicaOutput, SignRequest, message::ControlMessage};
 
 /// The first backup proposes this long after a round trip, if it holds no validated block.
 const FIRST_BACKUP_DELAY_MS: u64 = 300;
@@ -154,6 +154,7 @@ impl Replica {
     pub(crate) fn propose_if_due(&mut self) {
         if let Some(offset_ms) = self.get_proposal_offset_ms()
             && self.is_due(self.spec.clock.get_slot_start(self.slot) + offset_ms)
+            && self.aggregator.admit_duty(self.now, Duty::Propose, self.head.slot)
             && let Some(state) = self.slots.get_mut(&self.slot)
         {
             state.has_requested_block = true;

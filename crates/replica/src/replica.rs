@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use slotfin_aggregation::{AggregationReport, Aggregator, AggregatorInput, AggregatorOutput};
+use slotfin_aggregation::{AggregationReport, AggregatorInput, AggregatorOutput};
 use slotfin_consensus::{ForkChoice, SigningGuard, Tally, Witness};
 use slotfin_types::{
     Bitfield, BlockHeader, ChainCommand, ChainEvent, ChainSpec, NodeIndex, Outgoing, Packet, Slot,
@@ -14,8 +14,9 @@ use slotfin_types::{
 use ssz::Decode;
 
 use crate::{
-    Equivocation, PeerReport, ProtocolConfig, ReplicaInput, ReplicaOutput, ReplicaSetup,
-    ReplicaStatus, SlotRecord,
+    Aggregation, Equivocation, PeerReport, ProtocolConfig, ReplicaInput, ReplicaOutput,
+    ReplicaSetup, ReplicaStatus, SlotRecord,
+    aggregation::create_aggregator,
     certificates::Certificates,
     evidence::EvidenceLog,
     fault_injection::InjectedFault,
@@ -70,7 +71,7 @@ pub struct Replica {
     pub(crate) is_head_stale: bool,
     /// The previous, the current and the next slot.
     pub(crate) slots: BTreeMap<Slot, SlotState>,
-    pub(crate) aggregator: Aggregator,
+    pub(crate) aggregator: Box<dyn Aggregation>,
     pub(crate) tally: Tally,
     pub(crate) certificates: Certificates,
     pub(crate) pulls: Pulls,
@@ -84,6 +85,7 @@ pub struct Replica {
 impl Replica {
     /// Starts the recovery that every start is (R7).
     pub fn new(setup: ReplicaSetup, now: UnixMs) -> Self {
+        let aggregator = create_aggregator(&setup);
         let ReplicaSetup { spec, config, node, boot_id, watermarks, restored } = setup;
         let certificates = Certificates::restore(&spec, &restored);
         let mut witness = Witness::new(&spec.membership, node);
@@ -112,7 +114,7 @@ impl Replica {
             head: restored.finalized_header,
             is_head_stale: true,
             slots: BTreeMap::new(),
-            aggregator: Aggregator::new(spec.clone(), node, config.aggregation.clone()),
+            aggregator,
             tally: Tally::default(),
             certificates,
             pulls: Pulls::default(),

@@ -5,7 +5,7 @@ use slotfin_types::{
     ChainCommand, Checkpoint, Hash, INTERVAL_MS, Interval, Pacing, Piece, Verified, Vote,
 };
 
-use crate::{Replica, SignRequest, proposals::SlotState};
+use crate::{Duty, Replica, SignRequest, proposals::SlotState};
 
 /// A block below the top rank gets votes this long after one hop at the earliest, so that a
 /// better-ranked node that this node wrongly believes dead is still heard.
@@ -92,6 +92,7 @@ impl Replica {
         };
         if !self.is_due(self.spec.clock.get_slot_start(self.slot) + offset_ms)
             || !self.is_interval_open(Interval::Vote)
+            || !self.aggregator.admit_duty(self.now, Duty::Vote, self.head.slot)
         {
             return;
         }

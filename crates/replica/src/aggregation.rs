@@ -1,0 +1,93 @@
+//! What the replica needs from an aggregator, so that `slotfin-baselines` can run other designs in
+//! an otherwise unchanged node.
+
+use std::{fmt, sync::Arc};
+
+use slotfin_aggregation::{AggregationReport, Aggregator, AggregatorInput, AggregatorOutput};
+use slotfin_types::{Bitfield, Slot, UnixMs};
+
+use crate::ReplicaSetup;
+
+/// A step of the current slot that ends in a signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duty {
+    /// Building and signing a block.
+    Propose,
+    /// Signing the vote round's votes.
+    Vote,
+}
+
+/// A design of aggregation. [`Aggregator`] is the only one in the `slotfin` binary.
+pub trait Aggregation: Send {
+    /// See [`Aggregator::handle_input`].
+    fn handle_input(&mut self, now: UnixMs, input: AggregatorInput);
+    /// See [`Aggregator::poll_output`].
+    fn poll_output(&mut self) -> Option<AggregatorOutput>;
+    /// See [`Aggregator::get_next_wakeup`].
+    fn get_next_wakeup(&self, now: UnixMs) -> UnixMs;
+    /// See [`Aggregator::get_watched_peers`].
+    fn get_watched_peers(&self) -> Bitfield;
+    /// See [`Aggregator::get_job_time_percent`].
+    fn get_job_time_percent(&self) -> u16;
+    /// See [`Aggregator::get_report`].
+    fn get_report(&self) -> AggregationReport;
+    /// Whether `duty`, which is due, may start. After `false`, the replica asks with each input.
+    fn admit_duty(&mut self, now: UnixMs, duty: Duty, head_slot: Slot) -> bool;
+}
+
+impl Aggregation for Aggregator {
+    fn handle_input(&mut self, now: UnixMs, input: AggregatorInput) {
+        Aggregator::handle_input(self, now, input);
+    }
+
+    fn poll_output(&mut self) -> Option<AggregatorOutput> {
+        Aggregator::poll_output(self)
+    }
+
+    fn get_next_wakeup(&self, now: UnixMs) -> UnixMs {
+        Aggregator::get_next_wakeup(self, now)
+    }
+
+    fn get_watched_peers(&self) -> Bitfield {
+        Aggregator::get_watched_peers(self)
+    }
+
+    fn get_job_time_percent(&self) -> u16 {
+        Aggregator::get_job_time_percent(self)
+    }
+
+    fn get_report(&self) -> AggregationReport {
+        Aggregator::get_report(self)
+    }
+
+    /// No duty waits for the prover (R12), or depends on the age of the head.
+    fn admit_duty(&mut self, _now: UnixMs, _duty: Duty, _head_slot: Slot) -> bool {
+        true
+    }
+}
+
+type CreateAggregator = dyn Fn(&ReplicaSetup) -> Box<dyn Aggregation> + Send + Sync;
+
+/// Creates the aggregator of a replica.
+#[derive(Clone)]
+pub struct AggregatorFactory(pub Arc<CreateAggregator>);
+
+impl fmt::Debug for AggregatorFactory {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("AggregatorFactory")
+    }
+}
+
+impl PartialEq for AggregatorFactory {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+pub(crate) fn create_aggregator(setup: &ReplicaSetup) -> Box<dyn Aggregation> {
+    let ReplicaSetup { spec, node, config, .. } = setup;
+    match &config.aggregator_factory {
+        Some(factory) => factory.0(setup),
+        None => Box::new(Aggregator::new(spec.clone(), *node, config.aggregation.clone())),
+    }
+}
