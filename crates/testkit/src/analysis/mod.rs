@@ -22,7 +22,7 @@ use serde::Serialize;
 use crate::{
     check::{check_agreement, check_durability, check_liveness},
     files::{ignore_not_found, replace_file, write_json},
-    history::StatusSample,
+    history::{SlotSample, StatusSample},
     records::{Observations, RECORDS_DIRECTORY, RunDescription, read_records},
     report::{Report, StageTimings, summarize_slots},
     scenario::NetworkSettings,
@@ -113,6 +113,26 @@ impl History {
             directory,
         })
     }
+}
+
+/// What the nodes of a recorded run said about their progress.
+pub struct RunSamples {
+    /// The clock and the faults.
+    pub timeline: Timeline,
+    /// The statuses of all nodes.
+    pub statuses: Vec<StatusSample>,
+    /// The slot records of all nodes.
+    pub slots: Vec<SlotSample>,
+}
+
+/// Reads the samples in a run's `output_directory`, for measures that `report.json` lacks.
+pub fn read_samples(output_directory: &Path) -> anyhow::Result<RunSamples> {
+    let directory = output_directory.join(RECORDS_DIRECTORY);
+    Ok(RunSamples {
+        timeline: RunDescription::read_file(&directory)?.build_timeline(),
+        statuses: read_records(&directory)?,
+        slots: Observations::read_file(&directory)?.slots,
+    })
 }
 
 /// Removes the reports of an earlier run, so that a run that fails to finish leaves no verdict.

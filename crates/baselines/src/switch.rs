@@ -1,0 +1,96 @@
+//! Routes each input to the baseline or to the proof tree, by the slot that it belongs to.
+
+use std::ops::Range;
+
+use slotfin_aggregation::{AggregationReport, Aggregator, AggregatorInput, AggregatorOutput};
+use slotfin_replica::{Aggregation, Duty, ReplicaSetup};
+use slotfin_types::{Bitfield, Slot, SlotClock, UnixMs};
+
+use crate::{
+    BaselineSchedule,
+    flat::{FlatAggregator, PACKET_PREFIX, VERIFICATION_TASK_ID},
+    lane::LANE_TASK_ID,
+};
+
+pub(crate) struct SwitchingAggregator {
+    clock: SlotClock,
+    baseline_slots: Range<Slot>,
+    flat: FlatAggregator,
+    tree: Aggregator,
+}
+
+impl SwitchingAggregator {
+    pub fn new(setup: &ReplicaSetup, schedule: &BaselineSchedule) -> Self {
+        Self {
+            clock: setup.spec.clock,
+            baseline_slots: schedule.slots.clone(),
+            flat: FlatAggregator::new(setup.spec.clone(), setup.node, schedule.baseline),
+            tree: Aggregator::new(setup.spec.clone(), setup.node, setup.config.aggregation.clone()),
+        }
+    }
+
+    /// Without ticks, the tree starts no background jobs on the baseline's prover.
+    fn is_tree_suspended(&self, now: UnixMs) -> bool {
+        let slot = self.clock.get_slot(now);
+        self.baseline_slots.contains(&slot) && slot > self.baseline_slots.start
+    }
+}
+
+impl Aggregation for SwitchingAggregator {
+    fn handle_input(&mut self, now: UnixMs, input: AggregatorInput) {
+        let is_baseline_only = match &input {
+            AggregatorInput::Tick => self.is_tree_suspended(now),
+            AggregatorInput::LiveNodes(_) => false,
+            AggregatorInput::Roster(slot, _)
+            | AggregatorInput::ReserveProposal(slot)
+            | AggregatorInput::Proposed(slot) => self.baseline_slots.contains(slot),
+            AggregatorInput::OwnVotes(votes) => {
+                self.baseline_slots.contains(&votes.vote.get_slot())
+            }
+            AggregatorInput::RoundCertified(round) => {
+                self.baseline_slots.contains(&round.to_slot())
+            }
+            AggregatorInput::Packet(_, packet) => packet.body.starts_with(PACKET_PREFIX),
+            AggregatorInput::TaskDone(result) => {
+                matches!(result.task_id, LANE_TASK_ID | VERIFICATION_TASK_ID)
+            }
+        };
+        if is_baseline_only {
+            return self.flat.handle_input(now, input);
+        }
+        if matches!(input, AggregatorInput::Tick | AggregatorInput::LiveNodes(_)) {
+            self.flat.handle_input(now, input.clone());
+        }
+        self.tree.handle_input(now, input);
+    }
+
+    fn poll_output(&mut self) -> Option<AggregatorOutput> {
+        self.flat.poll_output().or_else(|| self.tree.poll_output())
+    }
+
+    fn get_next_wakeup(&self, now: UnixMs) -> UnixMs {
+        let wakeup = self.flat.get_next_wakeup(now);
+        if self.is_tree_suspended(now) {
+            wakeup
+        } else {
+            wakeup.min(self.tree.get_next_wakeup(now))
+        }
+    }
+
+    fn get_watched_peers(&self) -> Bitfield {
+        self.tree.get_watched_peers()
+    }
+
+    fn get_job_time_percent(&self) -> u16 {
+        self.tree.get_job_time_percent()
+    }
+
+    fn get_report(&self) -> AggregationReport {
+        self.tree.get_report()
+    }
+
+    fn admit_duty(&mut self, now: UnixMs, duty: Duty, head_slot: Slot) -> bool {
+        !self.baseline_slots.contains(&self.clock.get_slot(now))
+            || self.flat.admit_duty(now, duty, head_slot)
+    }
+}
