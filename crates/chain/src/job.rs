@@ -4,7 +4,9 @@ use std::{fmt, sync::Arc};
 
 use slotfin_ledger::Snapshot;
 use slotfin_storage::CertifiedCheckpoint;
-use slotfin_types::{Block, BlockHeader, Checkpoint, Hash, Height, NodeIndex, Packet, Slot, Topic};
+use slotfin_types::{
+    Block, BlockHeader, Checkpoint, Hash, Height, NodeIndex, Packet, Slot, Topic, UnixMs,
+};
 
 use crate::{ChainError, message::Request};
 
@@ -46,15 +48,23 @@ pub struct Job {
 pub struct JobResult(pub(crate) Result<TaskOutput, ChainError>);
 
 pub(crate) enum Task {
-    StageBlock(Arc<Block>),
+    /// The block, and when its execution started.
+    StageBlock(Arc<Block>, UnixMs),
     DiscardBlock(Hash),
     SaveLock(CertifiedCheckpoint, Vec<Arc<Block>>),
-    Finalize { finality: CertifiedCheckpoint, blocks: Vec<Arc<Block>>, has_gap: bool },
+    Finalize {
+        finality: CertifiedCheckpoint,
+        blocks: Vec<Arc<Block>>,
+        has_gap: bool,
+    },
     SaveRootProof(CertifiedCheckpoint),
     Backfill(Vec<FetchedBlock>),
     PruneBelow(Height),
     WriteSnapshot(Snapshot),
-    CheckBody { fetched: FetchedBlock, verifies_signatures: bool },
+    CheckBody {
+        fetched: FetchedBlock,
+        verifies_signatures: bool,
+    },
     Serve(ServeTask),
 }
 
@@ -79,6 +89,7 @@ pub(crate) struct ServeTask {
 #[derive(Debug)]
 pub(crate) enum TaskOutput {
     None,
+    Staged { payment_count: usize, start_time: UnixMs },
     LockSaved(Checkpoint),
     Finalized,
     Backfilled,
@@ -110,7 +121,7 @@ impl Job {
         const LISTED_BLOCK_MS: f64 = 0.5;
         let estimate_write_ms = |block: &Block| FSYNC_MS + 0.0005 * block.payments.len() as f64;
         match &self.task {
-            Task::StageBlock(block) => estimate_write_ms(block),
+            Task::StageBlock(block, _) => estimate_write_ms(block),
             Task::Backfill(run) => run.iter().map(|entry| estimate_write_ms(&entry.block)).sum(),
             Task::SaveLock(_, blocks) | Task::Finalize { blocks, .. } => {
                 FSYNC_MS + LISTED_BLOCK_MS * blocks.len() as f64

@@ -81,13 +81,15 @@ impl Ledger {
         self.get_version(root).ok().map(|version| version.compute_root())
     }
 
-    /// Builds and imports a block from the pool's oldest batches. Returns it with its manifest.
+    /// Builds and imports a block of at most `max_count` payments from the pool's oldest batches.
+    /// Returns it with its manifest.
     pub fn build_block(
         &mut self,
         pool: &PaymentPool,
         slot: Slot,
         proposer: NodeIndex,
         parent_root: Hash,
+        max_count: usize,
     ) -> Result<(ExecutedBlock, Vec<u8>), BlockError> {
         let parent = self.get_version(&parent_root)?;
         let header = BlockHeader {
@@ -99,7 +101,7 @@ impl Ledger {
             ..BlockHeader::default()
         };
         self.check_header(&header)?;
-        let max_count = self.spec.genesis.max_block_payments as usize;
+        let max_count = max_count.min(self.spec.genesis.max_block_payments as usize);
         // R15: without finality, more payments would only grow the unfinalized chain.
         let has_backlog = self.iter_nonempty_overlays(&parent_root).count() >= 3;
         let mut candidates = if has_backlog { Candidates::default() } else { pool.list_batches() };

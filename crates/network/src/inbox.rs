@@ -19,12 +19,14 @@ pub struct Delivery {
     pub sender: NodeIndex,
     /// The packet.
     pub packet: Packet,
+    /// When the packet entered its inbox.
+    pub arrival_time: std::time::Instant,
     _permits: [QuotaPermit; 2],
 }
 
 impl Delivery {
     pub(crate) fn new(sender: NodeIndex, packet: Packet, permits: [QuotaPermit; 2]) -> Self {
-        Self { sender, packet, _permits: permits }
+        Self { sender, packet, arrival_time: std::time::Instant::now(), _permits: permits }
     }
 }
 

@@ -24,7 +24,7 @@ use crate::{
     key_cache::load_validator_keys,
     payment_driver,
     replica_driver::{EvidenceStore, ReplicaQueues, Signer, start_replica},
-    threads::ThreadCounts,
+    threads::{LowPriority, ThreadCounts},
 };
 
 /// Hours of commands, so the queue fills, and the node stops, only if the chain's thread hangs.
@@ -164,7 +164,10 @@ fn start_drivers(
     let chain_view = chain.start(command_receiver, event_sender, blocks, sync);
     let queues = ReplicaQueues { control, consensus, chain_commands, chain_events };
     let replica = start_replica(context, signer, evidence, keys, restored, queues);
-    backend::start_api(context, api_listener, replica, chain_view, payment_handle)
+    LowPriority::Intake
+        .start_threads(|| {
+            backend::start_api(context, api_listener, replica, chain_view, payment_handle)
+        })
         .context("cannot start the API")
 }
 

@@ -1,9 +1,55 @@
-//! The sizes of a node's thread pools. They follow the cores that the process may use, so CPU
+//! The priorities and sizes of a node's thread pools.
+//!
+//! The sizes follow the cores that the process may use, so CPU
 //! affinity and cgroup quotas apply, and they are capped because idle work-stealing threads cost
 //! CPU when several nodes share a machine.
 
 use anyhow::Context as _;
 use tokio::runtime::{self, Runtime};
+
+use crate::spawn_core_thread;
+
+/// The classes of threads that yield the CPU to consensus. Each value is added to the niceness of
+/// the process. They stay moderate, because these threads share locks with the chain's thread.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum LowPriority {
+    /// Payments that peers have acknowledged, which the next block needs.
+    Reception = 2,
+    /// HTTP and new submissions.
+    Intake = 6,
+    /// Snapshots.
+    Background = 10,
+}
+
+impl LowPriority {
+    /// Lowers the priority of the calling thread, and of the threads that it starts afterwards.
+    pub fn apply_to_thread(self) -> anyhow::Result<()> {
+        // Only Linux keeps a niceness for each thread.
+        #[cfg(target_os = "linux")]
+        rustix::process::nice(self as i32).context("cannot lower the thread's priority")?;
+        Ok(())
+    }
+
+    /// Runs `start` so that the threads which it starts inherit this priority.
+    pub fn start_threads<T: Send>(
+        self,
+        start: impl FnOnce() -> anyhow::Result<T> + Send,
+    ) -> anyhow::Result<T> {
+        std::thread::scope(|scope| {
+            scope.spawn(|| self.apply_to_thread().and_then(|()| start())).join()
+        })
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+
+    /// [`spawn_core_thread`] at this priority.
+    pub fn spawn_thread(
+        self,
+        name: &str,
+        body: impl FnOnce() -> anyhow::Result<()> + Send + 'static,
+    ) {
+        spawn_core_thread(name, move || self.apply_to_thread().and_then(|()| body()));
+    }
+}
 
 /// The number of threads in each pool.
 #[derive(Clone, Copy, Debug)]

@@ -62,6 +62,7 @@ impl Chain {
             self.pinned_roots.lock = Some(root);
             let blocks = self.list_bodies(&root);
             self.context.start_task(Task::SaveLock(lock, blocks));
+            self.deferred_steps.push_back(DeferredStep::ComputeStateRoot(root));
         }
     }
 

@@ -34,7 +34,10 @@ impl Chain {
         if !self.is_state_at_tip() {
             return;
         }
-        match self.ledger.build_block(&self.pool, slot, self.node, parent_root) {
+        let delay_ms =
+            self.context.now.saturating_sub(self.context.spec.clock.get_slot_start(slot));
+        let max_count = self.pool.get_block_limit(delay_ms);
+        match self.ledger.build_block(&self.pool, slot, self.node, parent_root, max_count) {
             Ok((executed, manifest)) => {
                 let header = executed.block.header;
                 self.context.emit_event(ChainEvent::BlockBuilt { header, manifest });
@@ -50,12 +53,14 @@ impl Chain {
         if self.is_state_at_tip() {
             self.context.emit_event(ChainEvent::BlockImported(header));
         }
-        // Old empty blocks come in long runs, most of them on losing forks. They are written only
-        // when a lock or a finality proof needs them.
-        if header.payment_count > 0 || header.slot + 1 >= self.context.get_slot() {
-            self.context.start_task(Task::StageBlock(executed.block.clone()));
+        // Old empty blocks, and a slot's blocks after its first, are mostly on losing forks. They
+        // are hashed and written only when a child, a lock or a finality proof needs them.
+        if (header.payment_count > 0 || header.slot + 1 >= self.context.get_slot())
+            && std::mem::replace(&mut self.staged_slot, header.slot) != header.slot
+        {
+            self.context.start_task(Task::StageBlock(executed.block.clone(), self.context.now));
+            self.deferred_steps.push_back(DeferredStep::ComputeStateRoot(executed.root));
         }
-        self.deferred_steps.push_back(DeferredStep::ComputeStateRoot(executed.root));
         self.proposals.retain(|proposal| proposal.root != executed.root);
         for proposal in &mut self.proposals {
             proposal.is_due |= proposal.header.parent_root == executed.root;

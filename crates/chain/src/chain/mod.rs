@@ -23,7 +23,7 @@ use std::{
 
 use slotfin_ledger::{ExecutedBlock, Ledger, PaymentPool, Seed};
 use slotfin_storage::{CertifiedCheckpoint, StoredChain};
-use slotfin_types::{Block, ChainCommand, ChainEvent, Hash, NodeIndex, SLOT_MS, UnixMs};
+use slotfin_types::{Block, ChainCommand, ChainEvent, Hash, NodeIndex, SLOT_MS, Slot, UnixMs};
 
 use crate::{
     ChainInput, ChainOutput, ChainSetup, ChainView,
@@ -65,6 +65,8 @@ pub struct Chain {
     view: ChainView,
     tree: BlockTree,
     pinned_roots: PinnedRoots,
+    /// The slot of the last block that was hashed and written ahead of its lock.
+    staged_slot: Slot,
     /// Unfinalized blocks from disk, until the state is at the tip.
     restored_blocks: Vec<Arc<Block>>,
     finality: Finality,
@@ -101,6 +103,7 @@ impl Chain {
             pool,
             view,
             pinned_roots: PinnedRoots::default(),
+            staged_slot: Slot(0),
             finality: Finality::new(&stored),
             restored_blocks: stored.unfinalized_blocks,
             snapshot_schedule,
@@ -203,6 +206,16 @@ impl Chain {
     fn handle_task_output(&mut self, output: TaskOutput) {
         match output {
             TaskOutput::None => {}
+            TaskOutput::Staged { payment_count, start_time } => {
+                let duration_ms = self.context.now.abs_diff(start_time);
+                self.pool.record_block_processing(payment_count, duration_ms);
+                tracing::debug!(
+                    payment_count,
+                    duration_ms,
+                    block_limit = self.pool.get_block_limit(0),
+                    "staged a block"
+                );
+            }
             TaskOutput::LockSaved(lock) => self.context.emit_event(ChainEvent::LockSaved(lock)),
             TaskOutput::Finalized => self.complete_finalization(),
             TaskOutput::Backfilled => self.backfill.is_writing = false,

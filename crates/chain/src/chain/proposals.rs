@@ -1,6 +1,8 @@
 //! Imports a proposal from the batches that its manifest names. If they are late or do not yield
 //! the header's body, the full body is fetched beside them.
 
+use std::cmp::Reverse;
+
 use slotfin_ledger::{BlockError, Candidates, Resolution};
 use slotfin_types::{BlockHeader, ChainEvent, Hash, UnixMs};
 
@@ -9,6 +11,9 @@ use crate::{ChainOutput, download::check_header_limits};
 
 /// The time for which a proposal waits for missing batches before its full body is requested.
 const BODY_FALLBACK_MS: u64 = 250;
+/// It waits 1 ms more for each this many payments, a fraction of the body's transfer time. The
+/// batches of a large block are usually late because they are queued, and a fetch adds to the load.
+const FALLBACK_PAYMENTS_PER_MS: u64 = 400;
 const MAX_PENDING_PROPOSALS: usize = 32;
 
 pub(super) struct PendingProposal {
@@ -48,9 +53,10 @@ impl Chain {
         });
     }
 
-    /// Attempts the newest due proposal. Returns whether there was one.
+    /// Attempts the first due proposal of the latest slot. Returns whether there was one.
     pub(super) fn advance_proposals(&mut self) -> bool {
-        let Some(index) = self.proposals.iter().rposition(|proposal| proposal.is_due) else {
+        let due = self.proposals.iter().enumerate().filter(|(_, proposal)| proposal.is_due);
+        let Some((index, _)) = due.min_by_key(|(_, proposal)| Reverse(proposal.header.slot)) else {
             return false;
         };
         let mut proposal = self.proposals.remove(index);
@@ -93,8 +99,10 @@ impl Chain {
             },
             None => {}
         }
+        let fallback_ms =
+            BODY_FALLBACK_MS + u64::from(header.payment_count) / FALLBACK_PAYMENTS_PER_MS;
         let needs_body = proposal.manifest.is_none()
-            || self.context.has_elapsed(proposal.arrival_time, BODY_FALLBACK_MS);
+            || self.context.has_elapsed(proposal.arrival_time, fallback_ms);
         if needs_body && !std::mem::replace(&mut proposal.has_requested_body, true) {
             tracing::debug!(%root, slot = %header.slot, "fetching the full body of a proposal");
             self.request_proposed_block(root, header);

@@ -55,7 +55,10 @@ impl ChainExecutor {
 impl Resources {
     fn run_task(&self, task: Task) -> Result<TaskOutput, ChainError> {
         match task {
-            Task::StageBlock(block) => self.store.lock().stage_block(&block)?,
+            Task::StageBlock(block, start_time) => {
+                self.store.lock().stage_block(&block)?;
+                return Ok(TaskOutput::Staged { payment_count: block.payments.len(), start_time });
+            }
             Task::DiscardBlock(root) => self.store.lock().discard_block(&root)?,
             Task::SaveRootProof(proof) => self.store.lock().save_root_proof(&proof)?,
             Task::PruneBelow(height) => self.store.lock().prune_below(height)?,

@@ -2,12 +2,15 @@
 
 use parking_lot::MutexGuard;
 use rand::Rng as _;
-use slotfin_types::{Bitfield, Slot, UnixMs};
+use slotfin_types::{Bitfield, SLOT_MS, Slot, UnixMs};
 
 use super::PaymentPool;
 use super::store::{Arrival, Respread};
 use crate::ExecutedBlock;
-use crate::prepared::{PAYMENTS_PER_LOCK, prepare_payments};
+use crate::prepared::prepare_payments;
+
+/// Each release of the lock makes the chain wait for threads of lower priority, so they are few.
+const REMOVALS_PER_LOCK: usize = 65_536;
 
 impl PaymentPool {
     /// Stores the payments that the pool lacks from a valid unfinalized block, so that they are
@@ -43,13 +46,17 @@ impl PaymentPool {
     /// never `unknown` between `pending` and its terminal status.
     pub fn remove_finalized(&self, executed: &ExecutedBlock) {
         let mut pool = self.lock_pool();
-        for ids in executed.ids.chunks(PAYMENTS_PER_LOCK) {
+        for ids in executed.ids.chunks(REMOVALS_PER_LOCK) {
             ids.iter().for_each(|id| pool.store.remove_payment(id));
             MutexGuard::bump(&mut pool);
         }
         let slot = executed.block.header.slot;
         pool.store.sweep_batches(slot);
-        if 4 * executed.ids.len() < 3 * pool.get_block_capacity() {
+        // The proposer's limit is unknown, and may be far below this node's.
+        let demand = executed.ids.len() + pool.store.waiting_count;
+        if 4 * demand < 3 * pool.block_limit.get_payment_count()
+            || 4 * executed.ids.len() < 3 * pool.block_limit.get_delayed_payment_count(SLOT_MS)
+        {
             pool.unfilled_slot = slot;
         }
     }
@@ -63,6 +70,17 @@ impl PaymentPool {
             }
             pool.store.sweep_batches(state.get_header().slot);
         });
+    }
+
+    /// Adapts the block limit to the time that a block of `payment_count` payments took from the
+    /// start of its execution until it was durable.
+    pub fn record_block_processing(&self, payment_count: usize, duration_ms: u64) {
+        self.lock_pool().block_limit.record_processing(payment_count, duration_ms);
+    }
+
+    /// The largest number of payments for a block that this node builds `delay_ms` into its slot.
+    pub fn get_block_limit(&self, delay_ms: u64) -> usize {
+        self.lock_pool().block_limit.get_delayed_payment_count(delay_ms)
     }
 
     /// Sets the slot of the latest finalized checkpoint, from which admission derives the lag.

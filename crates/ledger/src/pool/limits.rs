@@ -1,4 +1,5 @@
-//! Admission control (R15) and the pool's memory bounds. All limits scale with the block size.
+//! Admission control (R15) and the pool's memory bounds. Admission scales with the adaptive block
+//! limit, and memory with `max_block_payments`.
 
 use slotfin_types::{AccountKey, NodeIndex, Slot, UnixMs};
 
@@ -84,10 +85,18 @@ impl PoolState {
         }
     }
 
+    /// Lowers the block limit when one more slot without finality would break the lag promise.
+    pub(super) fn adapt_to_lag(&mut self, now: UnixMs) {
+        let slot = self.spec.clock.get_slot(now);
+        if slot == self.checkpoint_slot + MAX_LAG_SLOTS && self.quorum_loss_time.is_none() {
+            self.block_limit.record_lag(slot, self.store.pending_count - self.store.waiting_count);
+        }
+    }
+
     /// As the backlog passes 1, 1.25 and 1.5 blocks, refuses busy senders, then busy clients, then
     /// everybody. The capacity between the thresholds is thus reserved for the less busy.
     pub(super) fn check_load(&self, sender: &AccountKey, client: ClientId) -> Result<(), Overload> {
-        let max_sender_count = (self.get_block_capacity() / 4_096).max(4);
+        let max_sender_count = (self.block_limit.get_payment_count() / 4_096).max(4);
         if self.has_backlog_of(4) && self.recent.get_sender_count(sender) >= max_sender_count {
             return Err(Overload::SenderShare);
         }
@@ -103,7 +112,7 @@ impl PoolState {
 
     /// The backlog is the waiting payments, plus those in unfinalized blocks beyond 1.5 blocks.
     fn has_backlog_of(&self, block_quarters: usize) -> bool {
-        let capacity = self.get_block_capacity();
+        let capacity = self.block_limit.get_payment_count();
         let excess_count = self.store.pending_count.saturating_sub(capacity * 3 / 2);
         4 * self.store.waiting_count.max(excess_count) >= block_quarters * capacity
     }
@@ -111,7 +120,7 @@ impl PoolState {
     /// The nodes share half a block that the others' traffic cannot use, so that a flood at one
     /// node, or from one node, does not close them all.
     fn is_within_reserve(&self, source: NodeIndex) -> bool {
-        let reserved_bytes = self.get_block_capacity() * PAYMENT_BYTES / 2;
+        let reserved_bytes = self.block_limit.get_payment_count() * PAYMENT_BYTES / 2;
         self.store.get_source_bytes(source) <= reserved_bytes / self.spec.membership.node_count()
     }
 

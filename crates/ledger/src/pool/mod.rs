@@ -4,6 +4,7 @@
 //! queue: each call returns the packets to send. Hashing and signature verification happen outside
 //! its lock. Called from one thread, it is deterministic.
 
+mod block_limit;
 mod chain_events;
 mod intake;
 mod limits;
@@ -15,6 +16,7 @@ mod repair;
 mod spreading;
 mod store;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -29,6 +31,7 @@ use crate::Seed;
 use crate::compact_index::create_hasher;
 use crate::prepared::{PAYMENTS_PER_LOCK, PreparedPayment};
 use crate::state::{FinalizedState, StateReader};
+use block_limit::BlockLimit;
 use limits::RecentAdmissions;
 use message::{BatchId, MAX_BATCH_PAYMENTS, OBSERVER_ORIGIN};
 use repair::RepairState;
@@ -85,6 +88,8 @@ pub struct PoolStats {
     pub pending_payments: usize,
     /// The pending payments that no unfinalized block holds.
     pub waiting_payments: usize,
+    /// The adaptive limit on the payments of this node's blocks.
+    pub block_limit: usize,
     /// Stored batches.
     pub batch_count: usize,
     /// The memory of the stored batches.
@@ -99,7 +104,10 @@ struct PoolState {
     node: NodeIndex,
     rng: ChaCha8Rng,
     store: BatchStore,
+    block_limit: BlockLimit,
     recent: RecentAdmissions,
+    /// When each pair of a sender and a source last delivered an invalid signature.
+    invalid_batch_times: BTreeMap<(NodeIndex, NodeIndex), UnixMs>,
     repair: RepairState,
     open_batches: Vec<OpenBatch>,
     next_batch_id: BatchId,
@@ -157,6 +165,8 @@ impl PaymentPool {
             next_batch_id: BatchId { origin, epoch: rng.random(), sequence: 0 },
             rng,
             store: BatchStore::new(hasher.clone()),
+            block_limit: BlockLimit::new(setup.spec.genesis.max_block_payments as usize),
+            invalid_batch_times: BTreeMap::new(),
             recent: RecentAdmissions::new(hasher),
             repair: RepairState::default(),
             open_batches: Vec::new(),
@@ -180,6 +190,8 @@ impl PaymentPool {
             pool.maintenance_time = now;
             pool.recent.decay_counts(self.0.setup.spec.clock.get_slot(now));
             pool.repair.expire_requests(now);
+            pool.expire_invalid_batches(now);
+            pool.adapt_to_lag(now);
             output.extend(pool.create_announcement(now));
             if pool.check_finality(now).is_ok() {
                 pool.respread_batches(now, &mut output);
@@ -211,6 +223,7 @@ impl PaymentPool {
         PoolStats {
             pending_payments: pool.store.pending_count,
             waiting_payments: pool.store.waiting_count,
+            block_limit: pool.block_limit.get_payment_count(),
             batch_count: pool.store.batches.len(),
             stored_bytes: pool.store.stored_bytes,
             counters: pool.counters,

@@ -60,7 +60,7 @@ pub enum Overload {
     ClientShare,
     #[error("the backlog cannot be finalized within two slots")]
     Backlog,
-    #[error("this node's submission queue is full")]
+    #[error("this node's submission queue is full or too slow")]
     Queue,
 }
 

@@ -100,8 +100,10 @@ impl PoolState {
 
     fn needs_respread(&self, batch: &Batch) -> bool {
         let has_named_copy = |id| self.store.iter_copies(id).any(|(copy, _)| copy.id.is_some());
+        // No block can take a batch without a name, so it does not wait for free capacity.
+        let slot = if batch.id.is_some() { self.unfilled_slot } else { self.checkpoint_slot };
         batch.proposed_slot.is_none()
-            && batch.arrival.respread.is_some_and(|respread| respread.slot <= self.unfilled_slot)
+            && batch.arrival.respread.is_some_and(|respread| respread.slot <= slot)
             && (batch.id.is_some()
                 || batch.iter_pending().any(|(_, copy)| !has_named_copy(copy.id)))
     }

@@ -94,7 +94,8 @@ impl TestNode {
     }
 
     pub fn build_on_tip(&mut self, slot: u64) -> (ExecutedBlock, Vec<u8>) {
-        self.ledger.build_block(&self.pool, Slot(slot), self.index, self.get_tip_root()).unwrap()
+        let (parent_root, max_count) = (self.get_tip_root(), self.pool.get_block_limit(0));
+        self.ledger.build_block(&self.pool, Slot(slot), self.index, parent_root, max_count).unwrap()
     }
 
     pub fn import_manifest(

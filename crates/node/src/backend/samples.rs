@@ -29,6 +29,7 @@ pub(super) fn describe_pool(pool: &PoolStats) -> Vec<Sample> {
     let rows = [
         ("pending_payments", "Payments without a terminal status", pool.pending_payments as u64),
         ("waiting_payments", "Pending payments that no block holds", pool.waiting_payments as u64),
+        ("block_limit", "Adaptive limit on the payments of a block", pool.block_limit as u64),
         ("stored_bytes", "Memory of the stored batches", pool.stored_bytes as u64),
         ("admitted_payments_total", "New payments from clients", counters.admitted_payments),
         ("verified_signatures_total", "Signature checks", counters.verified_signatures),

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use crossbeam_channel::{Receiver, Sender};
 use slotfin_chain::{ChainExecutor, Job, JobLane, JobResult};
 
-use crate::spawn_core_thread;
+use crate::{spawn_core_thread, threads::LowPriority};
 
 pub(super) struct Workers {
     queues: BTreeMap<JobLane, Sender<Job>>,
@@ -22,6 +22,9 @@ impl Workers {
                 let (executor, jobs, results) =
                     (executor.clone(), jobs.clone(), result_sender.clone());
                 spawn_core_thread(&format!("chain-{lane:?}-{index}").to_lowercase(), move || {
+                    if lane == JobLane::Background {
+                        LowPriority::Background.apply_to_thread()?;
+                    }
                     jobs.iter().try_for_each(|job| Ok(results.send(executor.run_job(job))?))
                 });
             }

@@ -10,6 +10,7 @@
 
 mod group_commit;
 mod queue_quota;
+mod reception;
 mod submission;
 #[cfg(test)]
 mod tests;
@@ -27,7 +28,8 @@ use slotfin_types::Hash;
 
 pub use submission::PaymentHandle;
 
-use crate::{DriverContext, spawn_core_thread};
+use crate::{DriverContext, spawn_core_thread, threads::LowPriority};
+use reception::{ReceptionBacklog, ReceptionWorker};
 use submission::SubmissionWorker;
 
 /// The largest number of threads that verify submissions, and of those that verify peers' batches.
@@ -47,7 +49,7 @@ pub fn create_verifier(chain_id: Hash) -> PaymentVerifier {
 }
 
 /// Replays the intake log into `pool` and starts the threads. `deliveries` carries
-/// `Topic::Payments`. `batch_notifier`, a bounded channel, is signalled after each packet.
+/// `Topic::Payments`. `batch_notifier`, a bounded channel, is signalled after packets.
 pub fn start_payment_driver(
     context: &DriverContext,
     directory: &DataDirectory,
@@ -61,8 +63,13 @@ pub fn start_payment_driver(
             .context("cannot open the intake log")?;
 
     let (timer_notifier, timer_signals) = crossbeam_channel::bounded(1);
-    let (handle, worker, commits) =
-        SubmissionWorker::create_pipeline(pool.clone(), context.clock.clone(), timer_notifier);
+    let backlog = ReceptionBacklog::new(deliveries);
+    let (handle, worker, commits) = SubmissionWorker::create_pipeline(
+        pool.clone(),
+        context.clock.clone(),
+        backlog.clone(),
+        timer_notifier,
+    );
     let (log_context, log_pool) = (context.clone(), pool.clone());
     spawn_core_thread("intake-log", move || {
         group_commit::run_commits(log, log_pool.get_state_reader(), &commits, || {
@@ -72,14 +79,19 @@ pub fn start_payment_driver(
     });
 
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let receiver = ReceptionWorker {
+        context: context.clone(),
+        pool,
+        backlog,
+        collection_lock: Arc::default(),
+        batch_notifier,
+    };
     for index in 0..core_count.min(MAX_WORKER_COUNT) {
-        let worker = worker.clone();
-        spawn_core_thread(&format!("submissions-{index}"), move || worker.run_batches());
-        let (context, pool) = (context.clone(), pool.clone());
-        let (deliveries, batch_notifier) = (deliveries.clone(), batch_notifier.clone());
-        spawn_core_thread(&format!("batches-{index}"), move || {
-            handle_deliveries(&context, &pool, &deliveries, &batch_notifier)
-        });
+        let (worker, receiver) = (worker.clone(), receiver.clone());
+        LowPriority::Intake
+            .spawn_thread(&format!("submissions-{index}"), move || worker.run_batches());
+        LowPriority::Reception
+            .spawn_thread(&format!("batches-{index}"), move || receiver.run_groups());
     }
 
     // The timer's handle keeps the queue open, and so the workers alive, after the API has stopped.
@@ -88,22 +100,6 @@ pub fn start_payment_driver(
         run_timer(&context, timer_handle.get_pool(), &timer_signals)
     });
     Ok(handle)
-}
-
-fn handle_deliveries(
-    context: &DriverContext,
-    pool: &PaymentPool,
-    deliveries: &Receiver<Delivery>,
-    batch_notifier: &Sender<()>,
-) -> anyhow::Result<()> {
-    for delivery in deliveries {
-        let answers =
-            pool.handle_packet(context.clock.read_ms(), delivery.sender, &delivery.packet);
-        answers.into_iter().for_each(|answer| context.network.send(answer));
-        // A full channel already holds a signal.
-        let _ = batch_notifier.try_send(());
-    }
-    Ok(())
 }
 
 fn tick_pool(context: &DriverContext, pool: &PaymentPool) {

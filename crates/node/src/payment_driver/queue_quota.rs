@@ -40,6 +40,13 @@ impl QueueQuota {
     }
 }
 
+impl QueuePermit {
+    /// The payments of all clients that are awaiting their answer.
+    pub fn get_total_count(&self) -> usize {
+        self.quota.0.lock().total_count
+    }
+}
+
 impl Drop for QueuePermit {
     fn drop(&mut self) {
         let mut counts = self.quota.0.lock();

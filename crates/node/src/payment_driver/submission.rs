@@ -1,7 +1,7 @@
 //! Joins concurrent submissions into micro-batches, which share one signature check.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
 use crossbeam_channel::{Receiver, Sender};
@@ -11,6 +11,7 @@ use slotfin_types::Payment;
 use tokio::sync::oneshot;
 
 use super::queue_quota::{QueuePermit, QueueQuota};
+use super::reception::ReceptionBacklog;
 use crate::Clock;
 
 /// A micro-batch takes no further request once it has this many payments.
@@ -18,6 +19,11 @@ const MAX_BATCH_PAYMENTS: usize = 512;
 /// A smaller micro-batch waits `BATCHING_DELAY` once for further requests.
 const MIN_BATCH_PAYMENTS: usize = 64;
 const BATCHING_DELAY: Duration = Duration::from_millis(1);
+/// A request that has waited this long for a worker is refused, unless at most
+/// `MAX_EXEMPT_PAYMENTS` are queued: then the cause is a brief stall, not the load.
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
+const MAX_EXEMPT_PAYMENTS: usize = 2_048;
+const CONGESTION_POLL_PERIOD: Duration = Duration::from_millis(10);
 
 type Results = Vec<Result<Admission, Refusal>>;
 
@@ -25,7 +31,20 @@ struct Request {
     client: ClientId,
     payments: Vec<Payment>,
     reply: oneshot::Sender<Results>,
-    _permit: QueuePermit,
+    arrival_time: Instant,
+    permit: QueuePermit,
+}
+
+impl Request {
+    fn has_timed_out(&self) -> bool {
+        self.arrival_time.elapsed() >= QUEUE_TIMEOUT
+            && self.permit.get_total_count() > MAX_EXEMPT_PAYMENTS
+    }
+
+    fn send_refusal(self) {
+        let results = vec![Err(Overload::Queue.into()); self.payments.len()];
+        DecidedRequest { request: self, results }.send_results();
+    }
 }
 
 /// A request with its results, which are sent once its pending payments are durable.
@@ -72,7 +91,8 @@ impl PaymentHandle {
             return vec![Err(Overload::Queue.into()); payments.len()];
         };
         let (reply, results) = oneshot::channel();
-        let _ = self.requests.send(Request { client, payments, reply, _permit: permit });
+        let arrival_time = Instant::now();
+        let _ = self.requests.send(Request { client, payments, reply, arrival_time, permit });
         match results.await {
             Ok(results) => results,
             // A thread has failed and the process is exiting. The payments may have been spread,
@@ -88,6 +108,7 @@ pub(super) struct SubmissionWorker {
     clock: Clock,
     /// One worker at a time collects, so that idle workers do not split a micro-batch.
     requests: Arc<Mutex<Receiver<Request>>>,
+    backlog: ReceptionBacklog,
     commits: Sender<DecidedRequest>,
     timer_notifier: Sender<()>,
 }
@@ -97,6 +118,7 @@ impl SubmissionWorker {
     pub fn create_pipeline(
         pool: PaymentPool,
         clock: Clock,
+        backlog: ReceptionBacklog,
         timer_notifier: Sender<()>,
     ) -> (PaymentHandle, Self, Receiver<DecidedRequest>) {
         let (request_sender, requests) = crossbeam_channel::unbounded();
@@ -104,12 +126,15 @@ impl SubmissionWorker {
         let quota = QueueQuota::default();
         let handle = PaymentHandle { pool: pool.clone(), quota, requests: request_sender };
         let requests = Arc::new(Mutex::new(requests));
-        (handle, Self { pool, clock, requests, commits, timer_notifier }, commit_receiver)
+        (handle, Self { pool, clock, requests, backlog, commits, timer_notifier }, commit_receiver)
     }
 
     /// Returns when all handles are dropped.
     pub fn run_batches(&self) -> anyhow::Result<()> {
-        while let Some(requests) = self.collect_requests() {
+        while let Some(mut requests) = self.collect_requests() {
+            requests
+                .extract_if(.., |request| request.has_timed_out())
+                .for_each(Request::send_refusal);
             let mut results = self.submit_requests(&requests).into_iter();
             for request in requests {
                 let results = results.by_ref().take(request.payments.len()).collect();
@@ -127,6 +152,9 @@ impl SubmissionWorker {
     fn collect_requests(&self) -> Option<Vec<Request>> {
         let queue = self.requests.lock();
         let mut requests = vec![queue.recv().ok()?];
+        while self.backlog.is_congested() && requests[0].arrival_time.elapsed() < QUEUE_TIMEOUT {
+            std::thread::sleep(CONGESTION_POLL_PERIOD);
+        }
         let (mut payment_count, mut has_waited) = (requests[0].payments.len(), false);
         while payment_count < MAX_BATCH_PAYMENTS {
             if let Ok(request) = queue.try_recv() {

@@ -38,8 +38,9 @@ fn start_pipeline() -> TestPipeline {
     let directory = DataDirectory::open(Arc::new(disk.clone()), &spec).unwrap();
     let log = IntakeLog::open(&directory, Slot(0), |_| {}).unwrap();
     let timer_notifier = crossbeam_channel::bounded(1).0;
+    let backlog = ReceptionBacklog::new(crossbeam_channel::never());
     let (handle, worker, commits) =
-        SubmissionWorker::create_pipeline(PaymentPool::new(setup), clock, timer_notifier);
+        SubmissionWorker::create_pipeline(PaymentPool::new(setup), clock, backlog, timer_notifier);
     for worker in [worker.clone(), worker] {
         std::thread::spawn(move || worker.run_batches());
     }
