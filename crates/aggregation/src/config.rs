@@ -58,6 +58,12 @@ pub struct AggregationConfig {
     pub verifier_core_count: NonZeroU32,
 }
 
+impl AggregationConfig {
+    pub(crate) fn get_link_bytes_per_ms(&self) -> usize {
+        self.link_mbit_s.get() as usize * 125
+    }
+}
+
 impl Default for AggregationConfig {
     fn default() -> Self {
         Self {

@@ -16,7 +16,7 @@ use crate::{
     AggregationConfig, Plan,
     job::{JobCost, make_parent_shape},
     plan::RootPlan,
-    round::MAX_RAW_CONFIRM_VOTES,
+    round::MAX_RAW_FALLBACK_VOTES,
 };
 
 /// A prover whose largest leaf is smaller than this saves too few bytes to be worth a job.
@@ -26,7 +26,7 @@ const MERGE_DEADLINE_MS: f64 = 4.0 * INTERVAL_MS as f64;
 /// A root that is predicted later than this has too little slack for CPU contention.
 const ROOT_TARGET_MS: f64 = MERGE_DEADLINE_MS - 400.0;
 /// The delay of the vote round's certificate that a timely root is worth.
-const MAX_ROOT_PENALTY_MS: f64 = 200.0;
+const MAX_ROOT_PENALTY_MS: f64 = 80.0;
 
 /// When a plan has its root proof, best first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -103,7 +103,7 @@ impl<'a> SlotPlanner<'a> {
     /// The tree of a confirm round that starts at `start_ms`; `None` if raw votes serve better.
     fn plan_confirm_tree(&self, start_ms: f64) -> Option<Plan> {
         let budget_ms = SLOT_MS as f64 - self.signing_delay_ms - start_ms;
-        let is_raw_allowed = self.spec.membership.validator_count() <= MAX_RAW_CONFIRM_VOTES;
+        let is_raw_allowed = self.spec.membership.validator_count() <= MAX_RAW_FALLBACK_VOTES;
         let deadline_ms = if is_raw_allowed { budget_ms } else { f64::INFINITY };
         let piece_limit = self.config.confirm_piece_limit;
         self.plan_round(Goal { piece_limit, min_depth: 0, budget_ms, deadline_ms })

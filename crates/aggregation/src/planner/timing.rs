@@ -19,7 +19,7 @@ impl Timing {
         Self {
             hop_ms: roster.hop_ms.into(),
             profile,
-            bytes_per_ms: f64::from(config.link_mbit_s.get()) * 125.0,
+            bytes_per_ms: config.get_link_bytes_per_ms() as f64,
             core_count: config.verifier_core_count.get() as usize,
             peer_count: live_count.saturating_sub(1),
         }

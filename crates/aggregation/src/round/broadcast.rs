@@ -7,18 +7,13 @@ use slotfin_types::{
     Bitfield, Hash, NodeIndex, Outgoing, Packet, Piece, UnixMs, Verified, hash_parts,
 };
 
-use super::RoundState;
+use super::{RoundState, shedding::SLOW_LINK_BYTES_PER_MS};
 use crate::{
     AggregatorOutput,
     context::Context,
     message::{Announcement, Message, PieceId},
 };
 
-/// With more validators than this, raw confirm votes are shed instead of broadcast: their bytes
-/// would delay the next vote round, which finalizes the same block.
-pub(crate) const MAX_RAW_CONFIRM_VOTES: usize = 8_192;
-/// They are also shed if a slow link would still be sending them this long after the slot's end.
-const MAX_RAW_CONFIRM_OVERRUN_MS: u64 = 400;
 /// Up to this many peers, sending each its own copy is faster than a second hop.
 const MAX_DIRECT_PEERS: usize = 20;
 /// Up to this many peers, fallback pieces avoid relays: the nodes that made the tree fail may be
@@ -30,18 +25,12 @@ const MAX_PULLS_PER_PIECE: usize = 32;
 /// The size of all answers to the pulls of one round. Nodes that are catching up would otherwise
 /// each pull all raw votes of a large host, and leave it no upload for the blocks that they need.
 const MAX_PULLED_BYTES: usize = 8 << 20;
-/// The rate of a slow link (200 Mbit/s), so that a piece that is only queued is not pulled.
-const SLOW_LINK_BYTES_PER_MS: usize = 25_000;
 const MIN_PULL_TIMEOUT_MS: u64 = 150;
 const MAX_PULL_TIMEOUT_MS: u16 = 2_000;
 
 /// The number of nodes to which one node sends a piece that is broadcast to `peer_count` peers.
 pub(crate) fn choose_fanout(peer_count: usize) -> usize {
     if peer_count <= MAX_DIRECT_PEERS { peer_count } else { RELAY_FANOUT }
-}
-
-fn is_raw_confirm(piece: &Piece) -> bool {
-    piece.vote.target.round.is_confirm() && piece.get_depth().is_none()
 }
 
 struct PendingPull {
@@ -110,34 +99,19 @@ impl RoundState {
         outgoing
     }
 
-    /// Whether `piece` consists of raw confirm votes whose slot has ended. Their bytes would delay
-    /// the next vote round.
-    pub(super) fn is_expired(&self, context: &Context, piece: &Piece) -> bool {
-        is_raw_confirm(piece) && context.now >= self.get_end_time(context)
-    }
-
-    /// Whether to drop `piece` instead of a broadcast that costs this node `upload_bytes`.
-    fn is_shed(&self, context: &Context, piece: &Piece, upload_bytes: usize) -> bool {
-        let upload_ms = (self.broadcasts.sent_bytes + upload_bytes) / SLOW_LINK_BYTES_PER_MS;
-        let is_too_large = context.spec.membership.validator_count() > MAX_RAW_CONFIRM_VOTES
-            || context.now + upload_ms as u64
-                > self.get_end_time(context) + MAX_RAW_CONFIRM_OVERRUN_MS;
-        self.is_expired(context, piece)
-            || is_too_large && is_raw_confirm(piece) && context.config.confirm_piece_limit > 0
-    }
-
     /// Sends `piece` to all nodes, and counts it here.
     pub(super) fn broadcast_piece(&mut self, context: &mut Context, piece: Verified<Piece>) {
         let packet = Message::Broadcast((*piece).clone()).to_packet();
         let digest = hash_parts(&[&packet.body]);
         let outgoing = self.address_broadcast(context, &piece, packet.clone(), digest);
         let upload_bytes = packet.get_wire_bytes() * outgoing.recipients.len();
-        if self.is_shed(context, &piece, upload_bytes) {
+        if self.is_piece_shed(context, &piece, self.broadcasts.sent_bytes + upload_bytes) {
             return;
         }
         self.broadcasts.sent_bytes += upload_bytes;
         self.broadcasts.sent.insert(digest, (packet, Bitfield::default()));
 
+        // The timeout assumes a slow link, so that a piece that is only queued is not pulled.
         let hop_count = if outgoing.packet.relay.is_some() { 3 } else { 1 };
         let transfer_ms = (self.broadcasts.sent_bytes / SLOW_LINK_BYTES_PER_MS) as u64;
         let timeout_ms = MIN_PULL_TIMEOUT_MS + hop_count * self.plan.hop_ms + transfer_ms;

@@ -3,12 +3,14 @@
 //! A piece travels up the tree as a *submission* ([`submission`]) to the node that holds the parent
 //! *position* ([`position`]). Top pieces and fallback pieces are broadcast ([`broadcast`]); each
 //! node verifies as many of them as a quorum needs ([`tally`]), and one node merges those into the
-//! root proof ([`root`]). [`quota`] bounds what a peer can cost.
+//! root proof ([`root`]). [`quota`] bounds what a peer can cost, and [`shedding`] what a fallback
+//! can cost.
 
 mod broadcast;
 mod position;
 mod quota;
 mod root;
+mod shedding;
 mod submission;
 mod tally;
 
@@ -22,11 +24,11 @@ use slotfin_types::{
     hash_parts,
 };
 
-pub(crate) use self::broadcast::{MAX_RAW_CONFIRM_VOTES, choose_fanout};
 use self::{
     broadcast::Broadcasts, position::HeldPosition, quota::Quotas, root::RootMerge,
     submission::Submission, tally::Tally,
 };
+pub(crate) use self::{broadcast::choose_fanout, shedding::MAX_RAW_FALLBACK_VOTES};
 use crate::{
     Plan, Planner, TaskResult,
     context::Context,

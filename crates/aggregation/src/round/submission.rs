@@ -50,7 +50,7 @@ impl RoundState {
     /// Sends this node's votes to their leaves, and keeps the others in reserve.
     pub fn handle_own_votes(&mut self, context: &mut Context, votes: &Verified<Piece>) {
         self.vote_time.get_or_insert(context.now);
-        if self.certified_time.is_some() {
+        if self.certified_time.is_some() || self.is_round_shed(context) {
             return;
         }
         let membership = &context.spec.membership;

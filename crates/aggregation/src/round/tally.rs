@@ -202,6 +202,11 @@ impl Tally {
             .fold(piece.signers.clone(), |uncovered, covered| uncovered.difference(covered))
     }
 
+    /// The number of validators in the broadcast pieces for `target`, verified or not.
+    pub fn count_claimed_signers(&self, target: &Checkpoint) -> usize {
+        self.claimed.get(target).map_or(0, |claimed| claimed.signers.len())
+    }
+
     /// The counted pieces of the message that has a quorum.
     pub fn find_quorum_pieces(&self, membership: &Membership) -> Option<&[Verified<Piece>]> {
         let message = self.messages.values().find(|message| message.counted.is_quorum(membership));

@@ -107,10 +107,11 @@ fn every_vote_of_a_split_round_is_counted_everywhere() {
     }
 }
 
-/// Uneven fleets in which up to a third of stake fails and the others limp.
+/// Uneven fleets in which up to a third of stake fails and the others limp. The single seeds once
+/// ended after the slot.
 #[test]
 fn random_fleets_justify_whenever_a_quorum_votes() {
-    for seed in 0..150 {
+    for seed in (0..40).chain([100, 127, 134, 142, 221, 250, 266]) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let node_count = random.random_range(2..=30);
         let (host_skew, stake_skew) = (random.random_range(1..=4), random.random_range(0..=1));

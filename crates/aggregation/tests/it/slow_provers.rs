@@ -82,3 +82,14 @@ fn a_pause_neither_counts_as_a_slowdown_nor_leaves_old_work() {
     assert!(aggregator.poll_output().is_none());
     assert_eq!(aggregator.get_job_time_percent(), 100);
 }
+
+#[test]
+fn a_large_confirm_round_that_cannot_end_in_the_slot_costs_nothing() {
+    let spec = make_even_spec(16_384, 64);
+    for (offset_ms, is_shed) in [(2_000, false), (3_300, true)] {
+        let mut aggregator = Aggregator::new(spec.clone(), NodeIndex(0), Default::default());
+        let votes = sign_votes(&spec, 0, make_vote(Slot(1).to_confirm_round(), 0));
+        aggregator.handle_input(4_000 + offset_ms, AggregatorInput::OwnVotes(votes));
+        assert_eq!(aggregator.poll_output().is_none(), is_shed);
+    }
+}
