@@ -1,0 +1,32 @@
+# Planning trees and the root
+
+The planner must give every node the same tree within a few milliseconds of a roster change, for
+any fleet. It is a branch-and-bound search over leaf counts and the merge count of each level. On a
+loaded machine and an `opt-level = 1` build it took 0.9 ms for 4,096 validators on 16 nodes, 16 ms
+for 16,384 on 64 and 61 ms for 65,536 on 256. Plans are cached by roster, and speeds and hop times
+are rounded so that noise does not change the roster.
+
+Times below are the planner's predictions from signed votes, under `reference`.
+
+## Time alone is the wrong objective
+
+- At 65,536 validators the fastest confirm certificate was 82 leaves (1,759 ms), which costs every
+  node 19 MB and 1.8 s of CPU. A price of 15 ms for each piece gives 21 merged proofs (2,075 ms).
+- That price had a side effect at 4,096 validators: to save one piece, the planner spread one host's
+  raw votes over the other leaves, which then all waited for that host. Leaves with remote votes
+  now cost 30 ms.
+
+## Who builds the root
+
+The root needs two levels, and must not delay the confirm round, which uses every lane.
+
+| Option | Result |
+|---|---|
+| Two mergers in parallel, then a third | Not built. By the cost model it saves about 100 ms, but the mergers must agree on which top pieces arrived. |
+| One node runs both jobs after its confirm leaf | The root is about 540 ms later than below, which is past the deadline with 6 pieces. Used when the quorum needs that node's confirm votes, or when the root is early anyway. |
+| **One node that has no confirm leaf** | 2,635 ms. The confirm round then needs 11 of 15 leaves instead of 11 of 16, in the same time. |
+
+Fewer top pieces give an earlier root but a later certificate. The planner first paid up to 200 ms
+for a timely root. For 4,096 validators on 64 nodes over regions, the simulator then showed the root
+at 3,112 ms instead of 3,804 ms, and every payment 160 ms later. A late root costs nothing that a
+merchant sees, so the planner now pays at most 80 ms.
