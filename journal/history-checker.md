@@ -1,0 +1,27 @@
+# What the checker counts as healthy, and as evidence
+
+The lag promise covers "each healthy node of a connected quorum". The checker must decide who that is, and every lenient choice hides a class of bugs.
+
+## Health comes from the faults, not from the nodes
+
+The simple option is to check only nodes that say `ready`. Then a node that hangs, or that calls itself `syncing` whenever it lags, passes. So health is computed from the injected fault windows alone, and silence is a violation: a healthy node must give a `ready` status every 3 slots.
+
+A node that returns from a pause or from a minority side is far behind through no fault of its own. It gets the same 4 slots as a network that regains its quorum. A restarted node is checked from its first `ready`, which must come within 10 slots; without that limit, a node that never recovers would pass.
+
+Delay and loss have no natural boundary. Treating every target as unhealthy would leave `target = "all"` unchecked, and treating none so would demand lag 3 from a node that loses every packet. The limits, 200 ms and 5%, are a choice and not a measurement.
+
+## Statuses are checked without clocks
+
+Asking all 16 nodes about each of the 837,000 payments of `customer.toml` would be 13 million requests. Every payment is instead compared with a replay of the finalized chain, and the merchants' own queries are the sample of statuses: 616,209 answers and 101,632 balances in one run. Each answer records a height that the same node had reported before the request. `pending` or `unknown` is wrong exactly if the chain had decided the payment by that height, so "terminal for ever" needs no timestamps.
+
+A request without an answer is recorded as indeterminate, not as refused. Otherwise each kill would produce false reports that a refused payment is in a block.
+
+## Faults
+
+- A rollback copies the data directory while the node runs. Stopping the node for the copy would add a pause that the scenario did not ask for, and a real backup is just as inconsistent.
+- Binding port 0 and releasing it would let an outgoing connection take a node's port while the node is down. Ports come from below the ephemeral range, and a UDP socket with the same number reserves each against other launchers, with no lock files to clean up.
+
+## Findings and a wrong guess
+
+- The real-process tests at first required every valid payment to be finalized. In `quick/disks.toml`, 8 of 11,162 acknowledged payments expired. That is within the promise (dropped, with an explicit status), and probably they were only on the lost disk. With disk loss the test now requires 99%.
+- `overload.toml` on commit `1d5ae18`, with about one core for each node, forked at slot 30. Three nodes and five nodes then voted for their own branches under one lock for the remaining 31 slots, 90 s of them after the load had ended. Nothing unsafe happened, but finality never resumed. The audit logs showed it; the nodes' logs said nothing.

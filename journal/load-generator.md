@@ -1,0 +1,32 @@
+# The load generator
+
+The generator must offer 90,000 tx/s beside the nodes that it measures, and time every payment, without becoming the bottleneck or flattering the result. All timings here come from a 32-core machine that builds and simulations shared, so they are only indicative.
+
+## When a payment is final
+
+A `wait_ms` request for each payment would hold about 360,000 connections at 90,000 tx/s (4 s each, by arithmetic). A full event stream from each node would parse every block once for each node. Neither was built.
+
+Instead, one event stream for each node, filtered by a key that nobody pays, gives the time at which that node reports each block, and each block's list is read once. About 20 real long polls a second and four real recipient streams check the shortcut. Their delay after the timing event on the same node:
+
+| Run | Long polls: count, p50, p99 | Recipient streams: count, p50, p99 |
+|---|--:|--:|
+| `quick/crash.toml` | 789, 0 ms, 1 ms | 96, 0 ms, 13 ms |
+| `customer.toml`, load average 149 | 3,808, 0 ms, 18 ms | 216, 0 ms, 34 ms |
+
+"Until a healthy node other than the entry node reports it" could mean the earliest of 15 nodes. No merchant sees that, so the id picks one healthy node.
+
+## Sending
+
+Threads sign 500 ms ahead into one timer queue, which also holds the retries. Every 5 ms, what is due leaves as one batch for each node. With a task for each retrying batch, a minute without a quorum would leave about 180,000 tiny requests cycling; the shared queue merges them.
+
+Against one node (`test` profile, 2 million wallets, 16 s), the generator offered 90,000 tx/s and 3,000 status queries a second, and handled 994,656 refusals, on 2.8 cores and 273 MiB. Its own delay was 5 ms at p50, 14 ms at p99 and 44 ms at most. That delay counts toward the latency.
+
+A retry goes to a node whose last status was `ready`, as behind a load balancer. The first attempt ignores health, so a paused entry node costs its clients the full second.
+
+## What failed
+
+- **One signing thread for 9,000 tx/s** is enough on paper. At a load average of 146 it fell 35 s behind. There is now one for each 2,000 tx/s, up to 8, and the summary says when the generator was late.
+- **One async runtime for sending and observing.** In a starved `overload.toml` run the observer saw as few as 0 of 8 nodes answer, the listing stayed at height 9 for over 80 s while the nodes passed height 26, and the process reached 1.1 GiB. Sending now has its own runtime and connections, block timeouts grow, there are 8 signing threads instead of 16, and signing waits when the queue is full. In the next starved run all 8 nodes answered at every progress line. These changes were not measured apart.
+- **Waiting for unanswered payments.** An invalid payment whose request was cut by a kill might have taken effect, so the drain waited 60 s for its expiry. Only acknowledged payments are promised a terminal status, and only they are awaited.
+
+The generator was still 28 s late in that second `overload.toml` run, where it got under 2 cores for most of the burst. Its figures at 8 nodes need a quiet machine.
