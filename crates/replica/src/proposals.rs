@@ -26,6 +26,8 @@ const MAX_VERIFICATIONS_PER_PEER: u32 = 16;
 /// A proposal goes over relay trees once sending it directly would upload more than this.
 const DIRECT_UPLOAD_BYTES: usize = 512 * 1024;
 const MIN_FANOUT: usize = 4;
+/// A node echoes a proposal to the peers whose distance in the ranking is a power of this.
+const ECHO_DISTANCE_BASE: usize = 3;
 /// Rosters round the hop time up to a multiple of this, so that plans stay the same.
 const HOP_QUANTUM_MS: u64 = 10;
 
@@ -269,12 +271,41 @@ impl Replica {
                 AggregatorInput::Roster(header.slot, best.signed.proposal.roster.clone()),
             );
         }
+        self.echo_proposal(header.slot, rank);
         self.slot_log.record_time(header.slot, self.now, |record| &mut record.proposal_ms);
         if self.fork_choice.get_header(&root).is_some() {
             self.set_validity(root, Validity::Valid);
         } else {
             self.command_chain(ChainCommand::ImportProposal { header, manifest });
         }
+    }
+
+    /// Passes a new best proposal on to a few peers, so that it reaches all nodes within a few hops
+    /// of reaching one, however bad the proposer's own links are.
+    fn echo_proposal(&mut self, slot: Slot, rank: usize) {
+        let Some(state) = self.slots.get(&slot) else { return };
+        let (Some((best_rank, best)), Some(own_rank)) = (
+            state.candidates.first_key_value(),
+            state.ranking.iter().position(|node| *node == self.node),
+        ) else {
+            return;
+        };
+        if *best_rank != rank || own_rank == rank {
+            return;
+        }
+        // The ranking is a ring whose order is new in each slot.
+        let ring: Vec<_> = (state.ranking[own_rank..].iter().chain(&state.ranking[..own_rank]))
+            .filter(|node| {
+                **node != state.ranking[rank] && self.reachable_peers.contains(node.to_usize())
+            })
+            .collect();
+        let recipients = (0..)
+            .map_while(|exponent| ring.get(ECHO_DISTANCE_BASE.pow(exponent) - 1).map(|node| **node))
+            .collect();
+        self.send_control(
+            recipients,
+            ControlMessage::Proposal(SignedProposal::clone(&best.signed)),
+        );
     }
 
     pub(crate) fn set_validity(&mut self, root: Hash, validity: Validity) {
