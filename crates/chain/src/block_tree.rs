@@ -23,6 +23,9 @@ pub(crate) struct BlockTree {
     /// The parent's root and the root of each block.
     edges: BTreeSet<(Hash, Hash)>,
     leaves: BTreeSet<Hash>,
+    /// The value of `insertion_count` when each block was inserted.
+    insertion_indexes: BTreeMap<Hash, u64>,
+    insertion_count: u64,
     payment_count: usize,
 }
 
@@ -35,6 +38,8 @@ impl BlockTree {
             blocks: BTreeMap::new(),
             edges: BTreeSet::new(),
             leaves: BTreeSet::new(),
+            insertion_indexes: BTreeMap::new(),
+            insertion_count: 0,
             payment_count: 0,
         }
     }
@@ -101,6 +106,8 @@ impl BlockTree {
             self.edges.insert((parent_root, root));
             self.leaves.remove(&parent_root);
             self.leaves.insert(root);
+            self.insertion_indexes.insert(root, self.insertion_count);
+            self.insertion_count += 1;
             self.blocks.insert(root, executed);
         }
     }
@@ -119,8 +126,9 @@ impl BlockTree {
     }
 
     /// Removes one leaf if there are too many, or if the blocks that lead to none of
-    /// `pinned_roots` hold more than `max_payment_count` payments. It takes the oldest leaf of the
-    /// proposer with the most leaves, so an equivocating proposer displaces its own blocks first.
+    /// `pinned_roots` hold more than `max_payment_count` payments. It takes the leaf that was
+    /// inserted first, never the one with the lowest slot: that may be the start of a branch that is
+    /// being imported. If there are too many leaves, the proposer with the most loses one.
     pub fn evict_leaf(&mut self, pinned_roots: &[Hash], max_payment_count: usize) -> Option<Hash> {
         let has_excess_leaves = self.leaves.len() > MAX_LEAF_COUNT;
         if !has_excess_leaves && self.payment_count <= max_payment_count {
@@ -140,9 +148,11 @@ impl BlockTree {
         for leaf in leaves.clone() {
             *leaf_counts.entry(leaf.block.header.proposer).or_default() += 1;
         }
-        let rank_header =
-            |header: BlockHeader| (leaf_counts[&header.proposer], Reverse(header.slot));
-        let root = leaves.max_by_key(|leaf| rank_header(leaf.block.header))?.root;
+        let rank_leaf = |leaf: &&ExecutedBlock| {
+            let leaf_count = has_excess_leaves.then(|| leaf_counts[&leaf.block.header.proposer]);
+            (leaf_count, Reverse(self.insertion_indexes[&leaf.root]))
+        };
+        let root = leaves.max_by_key(rank_leaf)?.root;
         self.remove_leaf(&root);
         Some(root)
     }
@@ -152,6 +162,7 @@ impl BlockTree {
         let parent_root = executed.block.header.parent_root;
         self.payment_count -= executed.ids.len();
         self.leaves.remove(root);
+        self.insertion_indexes.remove(root);
         self.edges.remove(&(parent_root, *root));
         let next_edge = self.edges.range((parent_root, Hash::default())..).next();
         if parent_root != self.base_root && next_edge.is_none_or(|edge| edge.0 != parent_root) {

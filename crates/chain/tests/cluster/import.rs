@@ -181,3 +181,21 @@ fn caps_the_forks_of_an_equivocating_proposer_and_admits_a_justified_one() {
             && !cluster.nodes[1].has_evicted(justified_root)
     );
 }
+
+#[test]
+fn imports_an_old_branch_while_newer_abandoned_forks_fill_the_cap() {
+    let mut cluster = Cluster::new(9, 2);
+    cluster.now = 200 * SLOT_MS;
+    let genesis_root = cluster.spec.genesis_header.compute_root();
+    let branch_tip = (1..=3).fold(genesis_root, |parent_root, slot| {
+        cluster.build_block(0, Slot(slot), parent_root).0.compute_root()
+    });
+    cluster.send_command(0, ChainCommand::SetHead(branch_tip));
+    for slot in 100..140 {
+        let (header, manifest) = cluster.build_block(0, Slot(slot), genesis_root);
+        cluster.send_command(1, ChainCommand::ImportProposal { header, manifest });
+    }
+    cluster.send_fetch(1, branch_tip, 0, false);
+    cluster.run_for(200);
+    assert!(cluster.nodes[1].has_imported(branch_tip) && !cluster.nodes[1].has_evicted(branch_tip));
+}
