@@ -45,7 +45,9 @@ impl<T: Encode + Decode> DoubleBuffer<T> {
         }
         files.swap(newest_index, 1);
         // A process killed between its write and its fsync leaves a value that is not durable.
-        files[1].sync_data()?;
+        if newest_value.is_some() {
+            files[1].rewrite_and_sync()?;
+        }
         Ok((Self { files, sequence_number, value_type: PhantomData }, newest_value))
     }
 

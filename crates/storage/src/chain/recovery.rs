@@ -81,5 +81,8 @@ fn find_finalized_root(
 /// ended before the file's fsync.
 fn load_block(directory: &DataDirectory, root: &Hash) -> Result<Option<Block>> {
     let file = BlockFile::open(&*directory.disk, &format_staged_path(root), OpenMode::Update);
-    tolerate_data_loss(file.and_then(|file| file.rebuild_index(&directory.chain_id)))
+    tolerate_data_loss(file.and_then(|file| {
+        file.file.rewrite_and_sync()?;
+        file.rebuild_index(&directory.chain_id)
+    }))
 }

@@ -27,6 +27,8 @@ pub struct MemoryDisk(Arc<Mutex<State>>);
 struct Content {
     visible: Arc<Vec<u8>>,
     durable: Arc<Vec<u8>>,
+    /// The offsets of visible bytes that no fsync persists until they are written again.
+    failed_offsets: Vec<usize>,
 }
 
 type Inode = Arc<Mutex<Content>>;
@@ -72,7 +74,7 @@ impl EntryChange {
 impl Content {
     /// The bytes after a power loss: the old ones, the new ones, or a mixture of sectors.
     fn draw_surviving_bytes(&self, random: &mut ChaCha8Rng) -> Arc<Vec<u8>> {
-        let Self { visible, durable } = self;
+        let Self { visible, durable, .. } = self;
         if Arc::ptr_eq(visible, durable) || random.random_ratio(1, 3) {
             return durable.clone();
         }
@@ -102,7 +104,9 @@ impl State {
         let mut files = namespace.clone();
         for inode in files.values_mut() {
             let bytes = get_bytes(&inode.lock());
-            *inode = Arc::new(Mutex::new(Content { visible: bytes.clone(), durable: bytes }));
+            let content =
+                Content { visible: bytes.clone(), durable: bytes, failed_offsets: Vec::new() };
+            *inode = Arc::new(Mutex::new(content));
         }
         Self { visible: files.clone(), durable: files, ..Self::default() }
     }
@@ -129,8 +133,11 @@ fn make_error(operation: &'static str, path: &str, kind: ErrorKind) -> StorageEr
 }
 
 fn persist_content(inode: &Inode) {
-    let mut content = inode.lock();
-    content.durable = content.visible.clone();
+    let Content { visible, durable, failed_offsets } = &mut *inode.lock();
+    *durable = visible.clone();
+    for offset in failed_offsets.iter().filter(|offset| **offset < visible.len()) {
+        Arc::make_mut(durable)[*offset] = 0;
+    }
 }
 
 impl MemoryDisk {
@@ -157,6 +164,16 @@ impl MemoryDisk {
     pub fn fail_after(&self, operation_count: u64) {
         let mut state = self.0.lock();
         state.first_failing_operation = state.operation_count.checked_add(operation_count);
+    }
+
+    /// Models a failed writeback on Linux: the unsynced bytes stay readable, but later fsyncs
+    /// succeed without persisting them.
+    pub fn fail_writeback(&self) {
+        for inode in self.0.lock().visible.values() {
+            let Content { visible, durable, failed_offsets } = &mut *inode.lock();
+            let is_unsynced = |offset: &usize| visible.get(*offset) != durable.get(*offset);
+            *failed_offsets = (0..visible.len()).filter(is_unsynced).collect();
+        }
     }
 
     /// The number of fsyncs so far, from which a simulator derives disk time.
@@ -279,7 +296,8 @@ impl DiskFile for MemoryFile {
         let visible = Arc::make_mut(&mut content.visible);
         let range = offset as usize..offset as usize + bytes.len();
         visible.resize(visible.len().max(range.end), 0);
-        visible[range].copy_from_slice(bytes);
+        visible[range.clone()].copy_from_slice(bytes);
+        content.failed_offsets.retain(|offset| !range.contains(offset));
         Ok(())
     }
 

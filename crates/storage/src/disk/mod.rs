@@ -60,6 +60,13 @@ pub trait DiskFile: Send + Sync {
     fn set_length(&self, length: u64) -> Result<()>;
     /// Makes the content and the length durable.
     fn sync_data(&self) -> Result<()>;
+
+    /// Makes durable what an earlier process wrote. A failed fsync leaves its pages readable but
+    /// marks them clean, so a later fsync skips them unless they are written again.
+    fn rewrite_and_sync(&self) -> Result<()> {
+        self.write_at(0, &self.read_at(0, self.get_length()? as usize)?)?;
+        self.sync_data()
+    }
 }
 
 /// Splits `path` into its directory and its last component.

@@ -134,3 +134,24 @@ fn verification_names_the_file_of_any_flipped_bit() {
     let report = verify_directory(&open_directory(&disk).unwrap(), &|_| false, &mut |_| {});
     assert_eq!(report.unwrap().defect_count, 3);
 }
+
+#[test]
+fn what_a_restart_reads_after_a_failed_fsync_is_durable() {
+    let chain = make_chain(3, 2, 1);
+    for (operation_count, seed) in (0..16).flat_map(|count| (0..8).map(move |seed| (count, seed))) {
+        let disk = MemoryDisk::default();
+        let (mut store, _) = open_store(&disk);
+        disk.fail_after(operation_count);
+        let mut blocks = chain[1..].chunks(1);
+        let _ = blocks.try_for_each(|block| store.finalize(&certify_block(&block[0], 2), block));
+        disk.fail_writeback();
+        disk.fail_after(u64::MAX);
+        drop(store);
+
+        let (_, expected) = open_store(&disk);
+        disk.lose_power(seed);
+        let (_, stored) = open_store(&disk);
+        assert_eq!(stored.finalized_header, expected.finalized_header);
+        assert_eq!(stored.unfinalized_blocks, expected.unfinalized_blocks);
+    }
+}
