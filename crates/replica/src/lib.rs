@@ -19,6 +19,8 @@ mod readiness;
 mod replica;
 mod report;
 mod slot_log;
+#[cfg(test)]
+mod tests;
 mod votes;
 
 pub use aggregation::{Aggregation, AggregatorFactory, Duty};

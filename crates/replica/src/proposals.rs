@@ -132,7 +132,8 @@ impl Replica {
     /// When this node proposes, in milliseconds after the slot's start; `None` if it does not.
     fn get_proposal_offset_ms(&self) -> Option<u64> {
         let state = self.slots.get(&self.slot).filter(|state| !state.has_requested_block)?;
-        if self.get_slot_offset_ms() > LATEST_PROPOSAL_MS || self.head.slot >= self.slot {
+        let is_justified = self.certificates.lock.checkpoint.round.to_slot() >= self.slot;
+        if self.get_slot_offset_ms() > LATEST_PROPOSAL_MS || is_justified {
             return None;
         }
         let mut expected_ranks =
@@ -140,8 +141,16 @@ impl Replica {
         let Some(backup_index) =
             expected_ranks.position(|rank| state.ranking[rank] == self.node)?.checked_sub(1)
         else {
-            return Some(0);
+            // Until a backup is due on the peers' clocks, another block does not stop the first
+            // proposer. Otherwise any node could take every slot by sending its block early.
+            let backup_offset_ms =
+                FIRST_BACKUP_DELAY_MS.saturating_add_signed(self.readiness.get_clock_offset_ms());
+            return (self.head.slot < self.slot || self.get_slot_offset_ms() < backup_offset_ms)
+                .then_some(0);
         };
+        if self.head.slot >= self.slot {
+            return None;
+        }
         let is_validating =
             state.candidates.values().any(|candidate| candidate.validity == Validity::Importing);
         let allowance_ms = if is_validating { VALIDATION_ALLOWANCE_MS } else { 0 };
@@ -160,10 +169,10 @@ impl Replica {
             && let Some(state) = self.slots.get_mut(&self.slot)
         {
             state.has_requested_block = true;
-            self.command_chain(ChainCommand::BuildBlock {
-                slot: self.slot,
-                parent_root: self.head.compute_root(),
-            });
+            let lock_root = self.certificates.lock.checkpoint.root;
+            let parent_root =
+                self.fork_choice.find_head(&self.spec.membership, lock_root, self.slot - 1);
+            self.command_chain(ChainCommand::BuildBlock { slot: self.slot, parent_root });
         }
     }
 

@@ -1,0 +1,105 @@
+//! Drives a replica whose peers answer every probe. Tests play the chain and the verifiers.
+
+use std::sync::Arc;
+
+use slotfin_consensus::rank_proposers;
+use slotfin_types::*;
+use ssz::Decode as _;
+
+use crate::{
+    Replica, ReplicaInput, ReplicaOutput, ReplicaSetup,
+    message::{Answer, ControlMessage, Status},
+};
+
+/// The slot that a test examines. The replica has recovered before it.
+pub const SLOT: Slot = Slot(2);
+pub const SLOT_START_MS: UnixMs = SLOT.0 * SLOT_MS;
+pub const NODE_COUNT: usize = 4;
+
+pub struct Harness {
+    pub replica: Replica,
+    /// The proposer ranking of `SLOT`.
+    pub ranking: Vec<NodeIndex>,
+    pub outputs: Vec<ReplicaOutput>,
+    /// The peers' clock minus the replica's.
+    pub peer_offset_ms: u64,
+}
+
+impl Harness {
+    /// The replica with `rank` in `SLOT`, one second before that slot.
+    pub fn new(rank: usize) -> Self {
+        let validators = (0..NODE_COUNT as u32).map(|index| (NodeIndex(index), 1));
+        let spec = Arc::new(ChainSpec::new(Genesis::without_keys(NODE_COUNT, validators)).unwrap());
+        let ranking = rank_proposers(&spec, SLOT);
+        let setup = ReplicaSetup {
+            restored: RestoredChain {
+                finalized_header: spec.genesis_header,
+                finality_proof: None,
+                lock_certificate: None,
+                unfinalized_headers: Vec::new(),
+            },
+            spec,
+            config: Default::default(),
+            node: ranking[rank],
+            boot_id: 1,
+            watermarks: Watermarks::default(),
+        };
+        let replica = Replica::new(setup, SLOT_START_MS - SLOT_MS);
+        let mut harness = Self { replica, ranking, outputs: Vec::new(), peer_offset_ms: 0 };
+        harness.run_until(SLOT_START_MS - 1_000);
+        harness
+    }
+
+    pub fn run_until(&mut self, end_ms: UnixMs) {
+        while self.replica.now < end_ms {
+            self.replica.handle_input(self.replica.now + 10, ReplicaInput::Tick);
+            self.drain_outputs();
+        }
+    }
+
+    pub fn pass_input(&mut self, input: ReplicaInput) {
+        self.replica.handle_input(self.replica.now, input);
+        self.drain_outputs();
+    }
+
+    fn drain_outputs(&mut self) {
+        while let Some(output) = self.replica.poll_output() {
+            if let ReplicaOutput::Send(Outgoing { recipients, packet }) = &output
+                && let Ok(ControlMessage::Probe(probe)) =
+                    ControlMessage::from_ssz_bytes(&packet.body)
+            {
+                let (now, status) = (self.replica.now, Status::default());
+                let answer = Answer { probe, clock: now + self.peer_offset_ms, status };
+                let packet =
+                    Packet::new(Topic::Control, packet.slot, &ControlMessage::Answer(answer));
+                for peer in recipients {
+                    self.replica.handle_input(now, ReplicaInput::Packet(*peer, packet.clone()));
+                }
+            }
+            self.outputs.push(output);
+        }
+    }
+
+    /// A child of genesis for `SLOT`, from the node with `rank`.
+    pub fn create_proposal(&self, rank: usize) -> SignedProposal {
+        let root = self.replica.spec.genesis_header.compute_root();
+        let header = BlockHeader {
+            slot: SLOT,
+            height: Height(1),
+            parent_root: root,
+            proposer: self.ranking[rank],
+            ..BlockHeader::default()
+        };
+        let proposal = Proposal {
+            header,
+            lock: Checkpoint { round: Round(0), root },
+            roster: Roster { hop_ms: 10, job_time_percents: vec![100; NODE_COUNT] },
+            manifest: Vec::new(),
+        };
+        SignedProposal { proposal, signature: BlsSignature::default() }
+    }
+
+    pub fn pass_verified_proposal(&mut self, signed: SignedProposal) {
+        self.pass_input(ReplicaInput::ProposalVerified(Verified::assume_verified(signed).into()));
+    }
+}

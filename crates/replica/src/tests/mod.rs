@@ -1,0 +1,5 @@
+//! One replica among scripted peers. Whole networks are tested in the simulator.
+
+mod fuzz;
+mod harness;
+mod proposals;
