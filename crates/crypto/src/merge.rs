@@ -43,7 +43,8 @@ impl Sum {
     }
 }
 
-/// Merges `inputs` into one proof. `None` if there is none, or if their vote messages differ.
+/// Merges `inputs` into one proof. `None` if there is none, if their vote messages differ, or if
+/// their signatures cancel.
 pub(crate) fn merge_pieces(inputs: &[Verified<Piece>]) -> Option<Verified<Piece>> {
     let vote = inputs.first()?.vote;
     if inputs.iter().any(|input| input.vote != vote) {
@@ -65,9 +66,13 @@ pub(crate) fn merge_pieces(inputs: &[Verified<Piece>]) -> Option<Verified<Piece>
     }
     let points = sum.signatures.iter().map(|signature| Signature::uncompress(&signature.0).ok());
     let points = points.collect::<Option<Vec<_>>>().filter(|points| !points.is_empty())?;
+    let signature = points.add().to_signature();
+    // A signer can choose keys or multiplicities that cancel. No verifier accepts that sum, so it
+    // must not become part of this node's certificates.
+    signature.validate(true).ok()?;
     let proof = Proof {
         depth: JobShape::from_inputs(ordered).depth,
-        signature: BlsSignature(points.add().to_signature().compress()),
+        signature: BlsSignature(signature.compress()),
         repeats: (sum.extra_counts.into_iter())
             .map(|(validator, extra_count)| Repeat { validator, extra_count })
             .collect(),

@@ -14,9 +14,9 @@ pub trait Prover: Send + Sync {
     /// malformed or nothing in it is valid.
     fn verify_piece(&self, piece: Piece) -> Option<Verified<Piece>>;
 
-    /// Merges raw votes and proofs, which may overlap, into one proof. `None` if `inputs` is empty
-    /// or has several vote messages. A child is omitted if its multiplicities, inflated by a faulty
-    /// node, would overflow.
+    /// Merges raw votes and proofs, which may overlap, into one proof. `None` if `inputs` is empty,
+    /// has several vote messages, or sums to the identity. A child is omitted if its
+    /// multiplicities, inflated by a faulty node, would overflow.
     fn prove_votes(&self, inputs: &[Verified<Piece>], slowdown: f64) -> Option<Verified<Piece>>;
 
     /// Runs the job that proves a block's own signature.

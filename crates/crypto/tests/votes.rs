@@ -175,3 +175,16 @@ fn secrets_match_only_their_own_node() {
     assert!(network.secrets[0].check_validators(&network.spec, NodeIndex(1)).is_err());
     assert!(network.secrets[0].check_validators(&network.spec, NodeIndex(2)).is_err());
 }
+
+#[test]
+fn signatures_that_cancel_give_no_proof() {
+    const SIGN_FLAG: u8 = 0x20;
+    let network = Network::new(1, 2);
+    let mut piece = network.sign_votes(0).into_inner();
+    // The signature of the negated key.
+    let signatures = get_signatures(&mut piece);
+    signatures[1] = signatures[0];
+    signatures[1].0[0] ^= SIGN_FLAG;
+    let prover = create_prover(&network, ProverProfile::Test);
+    assert_eq!(prover.prove_votes(&[Verified::assume_verified(piece)], 1.0), None);
+}

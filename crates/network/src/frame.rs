@@ -61,11 +61,11 @@ fn check_sizes(packet: &Packet, relay_bytes: usize, body_bytes: usize) -> Result
     let (max_body_bytes, max_padding_bytes) = match packet.topic {
         Topic::Control => (2 << 20, PROOF_BYTES),
         Topic::PieceControl => (1 << 20, 0),
-        Topic::Pieces | Topic::Certificates => {
+        // A body carries its finality proof, which may consist of raw votes.
+        Topic::Pieces | Topic::Certificates | Topic::Blocks | Topic::Sync => {
             (Packet::MAX_BODY_BYTES, Genesis::MAX_VALIDATORS * RAW_VOTE_BYTES)
         }
         Topic::Payments => (Packet::MAX_BODY_BYTES, 0),
-        Topic::Blocks | Topic::Sync => (Packet::MAX_BODY_BYTES, 64 << 20),
     };
     [
         ("relay tree", relay_bytes, MAX_RELAY_BYTES),
@@ -215,6 +215,12 @@ mod tests {
                 assert_eq!(tree.get_parent(child), Some(node));
             }
         }
+    }
+
+    #[test]
+    fn a_synced_body_can_carry_the_raw_votes_of_the_largest_validator_set() {
+        let packet = Packet::new(Topic::Sync, Slot(0), &0u8);
+        assert_eq!(check_packet(&packet.pad_to(Genesis::MAX_VALIDATORS * RAW_VOTE_BYTES)), Ok(()));
     }
 
     #[test]
