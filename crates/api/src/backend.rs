@@ -44,6 +44,7 @@ pub trait Backend: Send + Sync + 'static {
     /// The replica's status.
     fn subscribe_status(&self) -> watch::Receiver<ReplicaStatus>;
     /// The finalized tip. The queries below see a block before it is published here.
+    /// A receiver that was created before the node was ready may never be notified.
     fn subscribe_tip(&self) -> watch::Receiver<BlockHeader>;
     /// What the node is fetching from peers, if anything.
     fn get_sync_progress(&self) -> Option<SyncProgress>;

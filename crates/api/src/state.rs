@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use slotfin_replica::{ReplicaStatus, SyncState};
 use slotfin_types::{
-    BlockHeader, Height, PaymentId,
+    BlockHeader, PaymentId,
     api::{ErrorCode, PaymentResponse},
 };
 use tokio::sync::{Semaphore, watch};
@@ -33,7 +33,6 @@ pub(crate) struct ApiState {
     pub(crate) metrics: Metrics,
     pub(crate) latency: LatencySampler,
     lookups: ReadQueue,
-    tip: watch::Receiver<BlockHeader>,
     changes: watch::Sender<()>,
 }
 
@@ -50,7 +49,6 @@ impl ApiState {
             metrics: Metrics::new(backend.get_time_ms())?,
             latency: LatencySampler::default(),
             lookups: ReadQueue::new("look-ups of old payments", MAX_CONCURRENT_LOOKUPS),
-            tip: backend.subscribe_tip(),
             changes: watch::Sender::new(()),
             config,
             backend,
@@ -73,8 +71,8 @@ impl ApiState {
         Err(ApiError::new(ErrorCode::Syncing, message.to_owned()))
     }
 
-    pub(crate) fn get_tip_height(&self) -> Height {
-        self.tip.borrow().height
+    pub(crate) fn get_tip(&self) -> BlockHeader {
+        *self.backend.subscribe_tip().borrow()
     }
 
     /// Fires when the tip or the result of `check_ready` changes. Subscribe before checking either.
@@ -85,9 +83,10 @@ impl ApiState {
     /// Drives `subscribe_changes`. The replica's status changes many times in a slot, so thousands
     /// of waiters do not watch it themselves.
     pub(crate) async fn publish_changes(&self) {
-        let (mut status, mut tip) = (self.status.clone(), self.tip.clone());
+        let mut status = self.status.clone();
         loop {
             let sync_state = status.borrow_and_update().sync_state;
+            let mut tip = self.backend.subscribe_tip();
             self.changes.send_replace(());
             let is_node_running = tokio::select! {
                 result = status.wait_for(|status| status.sync_state != sync_state) => result.is_ok(),

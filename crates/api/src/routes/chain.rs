@@ -58,7 +58,7 @@ pub(super) async fn get_block(
         let header = state.blocks.read_header(Height(height)).await?;
         return Ok(Json(describe_header(&header)).into_response());
     }
-    let block = state.blocks.read_block(Height(height), state.get_tip_height()).await?;
+    let block = state.blocks.read_block(Height(height), state.get_tip().height).await?;
     let body = spawn_body(to_duration(state.config.send_timeout_ms), |sender| async move {
         sender.send_chunks(block.iter_chunks(None)).await
     });

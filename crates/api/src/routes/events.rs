@@ -70,7 +70,7 @@ pub(super) async fn stream_events(
             format!("api.max_event_streams ({max_streams}) is reached"),
         )
     })?;
-    let next_height = first_height.unwrap_or_else(|| state.get_tip_height() + 1);
+    let next_height = first_height.unwrap_or_else(|| state.get_tip().height + 1);
     let send_timeout = to_duration(state.config.send_timeout_ms);
     let stream = EventStream { state, recipient, next_height, _permit: permit };
     // Missing or pruned history can be an HTTP error only before the response starts.
@@ -102,7 +102,7 @@ impl EventStream {
     /// The event at `next_height`; `None` if that block is not yet finalized.
     async fn read_event(&self) -> ApiResult<Option<BlockEvent>> {
         self.state.check_ready()?;
-        let tip_height = self.state.get_tip_height();
+        let tip_height = self.state.get_tip().height;
         if self.next_height > tip_height {
             return Ok(None);
         }

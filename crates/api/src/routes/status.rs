@@ -32,7 +32,7 @@ pub(super) struct HealthResponse {
 pub(super) async fn get_status(State(state): State<SharedState>) -> Json<StatusResponse> {
     // The other routes see a new tip just before the replica does. A client that has seen a
     // finalized height there must not get a lower one here.
-    let (tip_height, mut status) = (state.get_tip_height(), state.status.clone());
+    let (tip_height, mut status) = (state.get_tip().height, state.status.clone());
     if state.check_ready().is_ok() {
         let caught_up = status.wait_for(|status| status.finalized_header.height >= tip_height);
         let _ = tokio::time::timeout(REPLICA_CATCH_UP_TIMEOUT, caught_up).await;

@@ -146,11 +146,13 @@ async fn resolve_admission(
         }
         Err(refusal) => refusal,
     };
-    // A refusal under overload must stay cheap, and says nothing about the payment.
-    if matches!(
-        refusal.0.code,
-        ErrorCode::Malformed | ErrorCode::BadSignature | ErrorCode::Overloaded
-    ) {
+    let needs_lookup = match refusal.0.code {
+        ErrorCode::Malformed | ErrorCode::BadSignature => false,
+        // This refusal must stay cheap, and the pool has already searched the unexpired ids.
+        ErrorCode::Overloaded => u64::from(payment.expiry_slot) <= state.get_tip().slot.0,
+        _ => true,
+    };
+    if !needs_lookup {
         return Err(refusal);
     }
     let known = state.find_payment(payment.compute_id(&state.backend.get_spec().chain_id)).await?;

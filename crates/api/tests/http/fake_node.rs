@@ -21,6 +21,7 @@ pub struct FakeState {
     /// The pool's answer to every payment, if it admits none.
     pub refusal: Option<ErrorCode>,
     pub unavailable_heights: HashMap<Height, ErrorCode>,
+    pub equivocations: Vec<Equivocation>,
     pub block_read_count: usize,
     pub payment_read_count: usize,
 }
@@ -216,7 +217,7 @@ impl Backend for FakeNode {
     }
 
     fn get_equivocations(&self) -> Arc<Vec<Equivocation>> {
-        Arc::default()
+        Arc::new(self.state.lock().equivocations.clone())
     }
 
     fn collect_samples(&self) -> Vec<Sample> {

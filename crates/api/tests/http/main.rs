@@ -4,6 +4,7 @@
 
 mod client;
 mod events;
+mod evidence;
 mod fake_node;
 mod limits;
 mod queries;

@@ -156,3 +156,15 @@ async fn records_the_finality_latency_of_an_admitted_payment() {
     wait_until(async || server.has_metric_line("slotfin_finality_latency_seconds_count 1").await)
         .await;
 }
+
+#[tokio::test]
+async fn overload_does_not_hide_a_payment_that_was_finalized_before_its_expiry() {
+    let server = TestServer::start();
+    server.node.finalize_block(vec![create_payment(1, 0)]);
+    server.node.state.lock().refusal = Some(ErrorCode::Overloaded);
+    assert_eq!(server.post("/v1/payments", encode_payment(2)).await.status(), 429);
+    assert_eq!(server.node.state.lock().payment_read_count, 0);
+    (0..9).for_each(|_| server.node.finalize_block(Vec::new()));
+    let response = server.post("/v1/payments", encode_payment(1)).await;
+    assert_eq!(response.json::<Value>().await.unwrap()["status"], "finalized");
+}

@@ -48,6 +48,12 @@ impl PaymentPool {
         results
     }
 
+    /// The admission of `payment` if its id is pending, or included and unexpired.
+    pub fn find_known_payment(&self, payment: &Payment) -> Option<Admission> {
+        let id = payment.compute_id(&self.0.setup.spec.chain_id);
+        self.with_pool_and_state(|pool, state| pool.find_known_id(state, &id))
+    }
+
     /// Returns acknowledged payments from this node's intake log to the pool, without verifying
     /// them again. Those still pending when the node has caught up are spread.
     pub fn restore_payments(&self, payments: &[Payment]) {

@@ -1,12 +1,13 @@
 //! Saves admitted payments in the intake log, many requests with one fsync, then acknowledges them.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
 use crossbeam_channel::Receiver;
 use slotfin_ledger::StateReader;
 use slotfin_storage::IntakeLog;
-use slotfin_types::Payment;
+use slotfin_types::{Payment, PaymentId, Slot};
 
 use super::submission::DecidedRequest;
 
@@ -25,16 +26,22 @@ pub(super) fn run_commits(
     spread_payments: impl Fn(),
 ) -> anyhow::Result<()> {
     let mut commit_time = Instant::now();
+    // Admission control does not limit resubmissions, so they must not grow the log. The set is
+    // cleared with each finalized block, so the pool's limits bound it.
+    let (mut logged_ids, mut pruned_slot) = (HashSet::new(), Slot(0));
     for first_request in queue {
         std::thread::sleep(MIN_COMMIT_PERIOD.saturating_sub(commit_time.elapsed()));
         let (requests, payments) =
-            collect_group(first_request, queue, commit_time + MAX_COMMIT_PERIOD);
+            collect_group(first_request, queue, commit_time + MAX_COMMIT_PERIOD, &mut logged_ids);
         commit_time = Instant::now();
         spread_payments();
         log.append(&payments).context("cannot append to the intake log")?;
         requests.into_iter().for_each(DecidedRequest::send_results);
         let finalized_slot = state.get_finalized_header().slot;
-        log.drop_expired(finalized_slot).context("cannot prune the intake log")?;
+        if std::mem::replace(&mut pruned_slot, finalized_slot) != finalized_slot {
+            logged_ids.clear();
+            log.drop_expired(finalized_slot).context("cannot prune the intake log")?;
+        }
     }
     Ok(())
 }
@@ -44,11 +51,13 @@ fn collect_group(
     first_request: DecidedRequest,
     queue: &Receiver<DecidedRequest>,
     deadline: Instant,
+    logged_ids: &mut HashSet<PaymentId>,
 ) -> (Vec<DecidedRequest>, Vec<Payment>) {
     let (mut requests, mut payments, mut next_request) =
         (Vec::new(), Vec::new(), Some(first_request));
     while let Some(request) = next_request {
-        payments.extend(request.iter_pending());
+        let unlogged = request.iter_pending().filter(|(id, _)| logged_ids.insert(*id));
+        payments.extend(unlogged.map(|(_, payment)| payment));
         requests.push(request);
         next_request = match payments.len() < MIN_GROUP_PAYMENTS {
             true => queue.recv_deadline(deadline).ok(),

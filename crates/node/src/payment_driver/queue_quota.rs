@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use slotfin_ledger::ClientId;
 
 const MAX_QUEUED_PAYMENTS: usize = 65_536;
-const MAX_CLIENT_PAYMENTS: usize = MAX_QUEUED_PAYMENTS / 2;
+pub(super) const MAX_CLIENT_PAYMENTS: usize = MAX_QUEUED_PAYMENTS / 2;
 
 #[derive(Default)]
 struct QueuedCounts {

@@ -7,7 +7,7 @@ use anyhow::Context as _;
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 use slotfin_ledger::{Admission, ClientId, Overload, PaymentPool, Refusal};
-use slotfin_types::Payment;
+use slotfin_types::{Payment, PaymentId};
 use tokio::sync::oneshot;
 
 use super::queue_quota::{QueuePermit, QueueQuota};
@@ -55,11 +55,11 @@ pub(super) struct DecidedRequest {
 
 impl DecidedRequest {
     /// This includes a payment that was pending before, because its first copy may not be durable.
-    pub fn iter_pending(&self) -> impl Iterator<Item = &Payment> {
+    pub fn iter_pending(&self) -> impl Iterator<Item = (PaymentId, &Payment)> {
         let entries = self.request.payments.iter().zip(&self.results);
-        entries
-            .filter(|(_, result)| result.is_ok_and(|admission| !admission.is_included))
-            .map(|(payment, _)| payment)
+        entries.filter_map(|(payment, result)| {
+            Some((result.ok().filter(|admission| !admission.is_included)?.id, payment))
+        })
     }
 
     pub fn send_results(self) {
@@ -88,7 +88,7 @@ impl PaymentHandle {
             return Vec::new();
         }
         let Some(permit) = self.quota.acquire_permit(client, payments.len()) else {
-            return vec![Err(Overload::Queue.into()); payments.len()];
+            return payments.iter().map(|payment| self.answer_without_queue(payment)).collect();
         };
         let (reply, results) = oneshot::channel();
         let arrival_time = Instant::now();
@@ -99,6 +99,11 @@ impl PaymentHandle {
             // so neither an acknowledgement nor a refusal would be true.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    /// A known id needs no capacity. Its status is public, so its signature is not checked.
+    fn answer_without_queue(&self, payment: &Payment) -> Result<Admission, Refusal> {
+        self.pool.find_known_payment(payment).ok_or(Overload::Queue.into())
     }
 }
 

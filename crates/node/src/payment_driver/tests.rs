@@ -109,3 +109,23 @@ fn parallel_verification_keeps_the_order_of_payments() {
     let payments = expected.iter().map(|is_valid| if *is_valid { valid } else { invalid });
     assert_eq!(create_verifier(chain_id)(&Vec::from_iter(payments)), expected);
 }
+
+#[tokio::test]
+async fn resubmissions_do_not_grow_the_intake_log() {
+    let TestPipeline { spec, disk, handle, .. } = start_pipeline();
+    let payment = sign_payment(&spec.chain_id, 1);
+    let admission = handle.submit_payments(ClientId(0), vec![payment]).await[0].unwrap();
+    let used_bytes = disk.get_used_bytes();
+    assert_eq!(handle.submit_payments(ClientId(0), vec![payment; 100]).await, [Ok(admission); 100]);
+    assert_eq!(disk.get_used_bytes(), used_bytes);
+}
+
+#[tokio::test]
+async fn a_full_queue_refuses_only_unknown_ids() {
+    let TestPipeline { spec, handle, .. } = start_pipeline();
+    let [known, unknown] = [1, 2].map(|amount| sign_payment(&spec.chain_id, amount));
+    let admission = handle.submit_payments(ClientId(0), vec![known]).await[0].unwrap();
+    let payments = [known, unknown].repeat(queue_quota::MAX_CLIENT_PAYMENTS);
+    let results = handle.submit_payments(ClientId(0), payments).await;
+    assert_eq!(results[..2], [Ok(admission), Err(slotfin_ledger::Overload::Queue.into())]);
+}
