@@ -3,7 +3,7 @@
 use std::io::IsTerminal as _;
 
 use anyhow::Context as _;
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, fmt::MakeWriter};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LogFormat {
@@ -32,14 +32,17 @@ pub struct Args {
     log_format: LogFormat,
 }
 
-/// Installs the process-wide log subscriber.
-pub fn install_subscriber(args: &Args) -> anyhow::Result<()> {
+/// Installs the process-wide log subscriber. `writer` must lead to standard error.
+pub fn install_subscriber(
+    args: &Args,
+    writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static,
+) -> anyhow::Result<()> {
     // A filter that names only targets must not hide the cause of an exit.
     let filter = EnvFilter::try_new(format!("error,{}", args.log_filter))
         .with_context(|| format!("invalid --log-filter {:?}", args.log_filter))?;
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr)
+        .with_writer(writer)
         .log_internal_errors(false);
     match args.log_format {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),

@@ -23,9 +23,14 @@ struct CommandLine {
 }
 
 fn run_command(command_line: CommandLine) -> anyhow::Result<ExitCode> {
-    // Simulated nodes log in virtual time, and only with `--trace`.
-    if !matches!(command_line.command, commands::Command::Simulate(_)) {
-        logging::install_subscriber(&command_line.logging)?;
+    match command_line.command {
+        // Simulated nodes log in virtual time, and only with `--trace`.
+        commands::Command::Simulate(_) => {}
+        commands::Command::Node(_) => {
+            let queue = slotfin_node::LogQueue::get_global();
+            logging::install_subscriber(&command_line.logging, move || queue)?;
+        }
+        _ => logging::install_subscriber(&command_line.logging, std::io::stderr)?,
     }
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
     command_line.command.run()

@@ -180,7 +180,8 @@ impl ChainView {
         ChainProgress { missing_block_count, ..self.0.published.read().progress }
     }
 
-    pub(crate) fn get_reader(&self) -> &ChainReader {
+    /// The stored chain, whose tip may not be published yet.
+    pub fn get_reader(&self) -> &ChainReader {
         &self.0.reader
     }
 

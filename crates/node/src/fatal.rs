@@ -6,6 +6,7 @@ use anyhow::Context as _;
 /// Logs `error` and ends the process with exit code 1.
 pub fn exit_with_error(error: anyhow::Error) -> ! {
     tracing::error!("stopping the node: {error:#}");
+    crate::LogQueue::get_global().wait_until_written();
     std::process::exit(1)
 }
 

@@ -9,8 +9,10 @@ mod descriptors;
 mod fatal;
 mod faults;
 mod key_cache;
+mod log_queue;
 mod payment_driver;
 mod replica_driver;
+mod scrub;
 mod startup;
 mod threads;
 
@@ -19,6 +21,7 @@ pub use config::{ApiConfig, NetworkConfig, NodeConfig, PeerConfig};
 pub use context::DriverContext;
 pub use fatal::{exit_with_error, spawn_core_thread};
 pub use faults::FaultSettings;
+pub use log_queue::LogQueue;
 pub use replica_driver::{ReplicaHandle, ReplicaReports};
 pub use slotfin_network::LinkFault;
 pub use startup::{StopReason, read_genesis, run_node};

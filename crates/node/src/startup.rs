@@ -4,7 +4,7 @@
 use std::{
     net::{SocketAddr, TcpListener},
     path::Path,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -23,7 +23,8 @@ use crate::{
     faults::watch_fault_file,
     key_cache::load_validator_keys,
     payment_driver,
-    replica_driver::{EvidenceStore, ReplicaQueues, Signer, start_replica},
+    replica_driver::{Publisher, ReplicaQueues, Signer, start_replica},
+    scrub::start_scrub,
     threads::{LowPriority, ThreadCounts},
 };
 
@@ -141,6 +142,10 @@ fn start_drivers(
     let Inboxes { control, consensus, payments, blocks, sync } = inboxes;
     let audit_path = context.config.audit_log.as_deref();
     let signer = Signer::open(context.spec.clone(), context.node, secrets, directory, audit_path)?;
+    // The API starts before the slow steps, so that `/v1/status` is answered during them.
+    let ((publisher, replica), loaded) = (Publisher::open(directory)?, Arc::new(OnceLock::new()));
+    let api_server = LowPriority::Intake
+        .start_threads(|| backend::start_api(context, api_listener, replica, loaded.clone()))?;
     let keys = Arc::new(load_validator_keys(&context.spec, directory)?);
 
     tracing::info!("loading the chain");
@@ -156,19 +161,15 @@ fn start_drivers(
         payments,
         chain.get_batch_notifier(),
     )?;
-    let evidence = EvidenceStore::open(directory)?;
-
     let (chain_commands, command_receiver) = bounded(MAX_QUEUED_CHAIN_COMMANDS);
     // The replica never blocks, and takes these events before any packet.
     let (event_sender, chain_events) = unbounded();
     let chain_view = chain.start(command_receiver, event_sender, blocks, sync);
+    start_scrub(chain_view.get_reader().clone());
+    loaded.get_or_init(|| backend::LoadedState { chain: chain_view, payments: payment_handle });
     let queues = ReplicaQueues { control, consensus, chain_commands, chain_events };
-    let replica = start_replica(context, signer, evidence, keys, restored, queues);
-    LowPriority::Intake
-        .start_threads(|| {
-            backend::start_api(context, api_listener, replica, chain_view, payment_handle)
-        })
-        .context("cannot start the API")
+    start_replica(context, signer, publisher, keys, restored, queues);
+    Ok(api_server)
 }
 
 /// Whatever a node confirms is already durable, so a stop has nothing to save.

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
 
-use slotfin_node::{NodeConfig, StopReason, run_node};
+use slotfin_node::{LogQueue, NodeConfig, StopReason, run_node};
 
 /// Tells a supervisor not to restart the node.
 const SUPERSEDED_EXIT_CODE: u8 = 3;
@@ -46,8 +46,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     config.audit_log = args.audit_log.or(config.audit_log);
     config.network.listen = args.network_listen.unwrap_or(config.network.listen);
     config.api.listen = args.api_listen.unwrap_or(config.api.listen);
-    Ok(match run_node(config)? {
-        StopReason::Signal => ExitCode::SUCCESS,
-        StopReason::Superseded => SUPERSEDED_EXIT_CODE.into(),
-    })
+    let result = run_node(config);
+    let is_log_written = LogQueue::get_global().wait_until_written();
+    match result {
+        Ok(StopReason::Signal) => Ok(ExitCode::SUCCESS),
+        Ok(StopReason::Superseded) => Ok(SUPERSEDED_EXIT_CODE.into()),
+        Err(error) if is_log_written => Err(error),
+        // Printing the error would block the exit.
+        Err(_) => Ok(ExitCode::FAILURE),
+    }
 }

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a failed setup step fails the test")]
 
+mod blocked_files;
 mod harness;
 mod membership;
 mod refusals;

@@ -6,21 +6,20 @@ mod samples;
 use std::{
     hash::{BuildHasher, RandomState},
     net::{IpAddr, TcpListener},
-    num::NonZeroU32,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use anyhow::Context as _;
 use futures_util::future::BoxFuture;
 use slotfin_aggregation::AggregationReport;
-use slotfin_api::{Admission, ApiResult, ApiServer, Backend, FinalizedBlock, Sample};
+use slotfin_api::{Admission, ApiError, ApiResult, ApiServer, Backend, FinalizedBlock, Sample};
 use slotfin_chain::{ChainView, PaymentStatus as ChainStatus, SyncStage};
 use slotfin_ledger::ClientId;
 use slotfin_replica::{Equivocation, PeerReport, ReplicaStatus, SlotRecord};
 use slotfin_storage::PaymentLocation;
 use slotfin_types::{
     AccountKey, BlockHeader, ChainSpec, Height, NodeIndex, Payment, PaymentId, Receipt, UnixMs,
-    api::{AccountResponse, PaymentResponse, PaymentStatus, SyncProgress},
+    api::{AccountResponse, ErrorCode, PaymentResponse, PaymentStatus, SyncProgress},
 };
 use tokio::sync::watch;
 
@@ -29,52 +28,51 @@ use crate::{DriverContext, ReplicaHandle, payment_driver::PaymentHandle};
 
 /// The payment index keeps the filters for ids that expired at most this long ago in memory.
 const RECENT_EXPIRY_SLOTS: u64 = 100;
-/// File descriptors that API connections must leave to the storage, and to each peer's sockets.
-const RESERVED_FILE_COUNT: u64 = 384;
-const RESERVED_FILES_PER_PEER: u64 = 8;
+/// The handles that exist once the node has loaded its state.
+pub(crate) struct LoadedState {
+    pub chain: ChainView,
+    pub payments: PaymentHandle,
+}
 
-/// Starts the HTTP server. It stops when the result is dropped.
-pub fn start_api(
+/// Starts the HTTP server. It stops when the result is dropped. `loaded` must be set before
+/// `replica` reports that the node is ready.
+pub(crate) fn start_api(
     context: &DriverContext,
     listener: TcpListener,
     replica: ReplicaHandle,
-    chain: ChainView,
-    payments: PaymentHandle,
+    loaded: Arc<OnceLock<LoadedState>>,
 ) -> anyhow::Result<ApiServer> {
-    let mut config = context.config.api.clone();
-    config.max_connections = compute_connection_limit(context)?;
-    let client_hasher = RandomState::new();
-    let backend = NodeBackend { context: context.clone(), replica, chain, payments, client_hasher };
-    ApiServer::start(config, listener, Arc::new(backend)).context("cannot start the API server")
-}
-
-/// A node that cannot open a file stops, so clients must not be able to use up its descriptors.
-fn compute_connection_limit(context: &DriverContext) -> anyhow::Result<NonZeroU32> {
-    let file_limit = rlimit::Resource::NOFILE.get_soft().context("cannot read RLIMIT_NOFILE")?;
-    let peer_count = context.spec.membership.node_count() + context.config.network.observers.len();
-    let reserved_count = RESERVED_FILE_COUNT + RESERVED_FILES_PER_PEER * peer_count as u64;
-    let spare_count = u32::try_from(file_limit.saturating_sub(reserved_count)).unwrap_or(u32::MAX);
-    let spare_count = NonZeroU32::new(spare_count).with_context(|| {
-        format!("RLIMIT_NOFILE is {file_limit}, expected more than {reserved_count}")
-    })?;
-    let max_connections = context.config.api.max_connections;
-    if spare_count < max_connections {
-        tracing::warn!(file_limit, "RLIMIT_NOFILE lowers api.max_connections to {spare_count}");
-    }
-    Ok(max_connections.min(spare_count))
+    let backend = NodeBackend {
+        context: context.clone(),
+        stored_tip: watch::Sender::new(replica.get_status().finalized_header),
+        replica,
+        loaded,
+        client_hasher: RandomState::new(),
+    };
+    ApiServer::start(context.config.api.clone(), listener, Arc::new(backend))
+        .context("cannot start the API server")
 }
 
 struct NodeBackend {
     context: DriverContext,
     replica: ReplicaHandle,
-    chain: ChainView,
-    payments: PaymentHandle,
+    loaded: Arc<OnceLock<LoadedState>>,
+    /// The finalized tip until `loaded` is set.
+    stored_tip: watch::Sender<BlockHeader>,
     client_hasher: RandomState,
 }
 
 impl NodeBackend {
+    fn get_loaded(&self) -> ApiResult<&LoadedState> {
+        let refuse = || ApiError::new(ErrorCode::Syncing, "the node is loading its state".into());
+        self.loaded.get().ok_or_else(refuse)
+    }
+
     fn find_in_chain(&self, id: &PaymentId) -> ApiResult<ChainStatus> {
-        self.chain.find_payment(id).map_err(|error| convert_history_error(error, "id", id))
+        self.get_loaded()?
+            .chain
+            .find_payment(id)
+            .map_err(|error| convert_history_error(error, "id", id))
     }
 }
 
@@ -96,11 +94,14 @@ impl Backend for NodeBackend {
     }
 
     fn subscribe_tip(&self) -> watch::Receiver<BlockHeader> {
-        self.chain.subscribe_tip()
+        self.loaded
+            .get()
+            .map_or_else(|| self.stored_tip.subscribe(), |loaded| loaded.chain.subscribe_tip())
     }
 
     fn get_sync_progress(&self) -> Option<SyncProgress> {
-        let progress = self.chain.get_progress();
+        let chain = &self.loaded.get()?.chain;
+        let progress = chain.get_progress();
         let (mut completed_count, mut total_count) =
             (progress.completed_count, progress.total_count);
         let stage = match progress.sync {
@@ -109,7 +110,7 @@ impl Backend for NodeBackend {
             SyncStage::Snapshot => "snapshot",
             SyncStage::Idle if progress.missing_block_count == 0 => return None,
             SyncStage::Idle => {
-                total_count = self.chain.get_tip().height.0;
+                total_count = chain.get_tip().height.0;
                 completed_count = total_count.saturating_sub(progress.missing_block_count);
                 "backfill"
             }
@@ -128,19 +129,23 @@ impl Backend for NodeBackend {
             Err(refusal) => Err(convert_refusal(refusal)),
         };
         Box::pin(async move {
-            let results = self.payments.submit_payments(client, payments).await;
+            let results = match self.get_loaded() {
+                Ok(loaded) => loaded.payments.submit_payments(client, payments).await,
+                Err(error) => return vec![Err(error); payments.len()],
+            };
             results.into_iter().map(convert_result).collect()
         })
     }
 
     fn find_recent_payment(&self, id: &PaymentId) -> Option<ApiResult<PaymentResponse>> {
-        let is_recent = id.get_expiry_slot() + RECENT_EXPIRY_SLOTS >= self.chain.get_tip().slot;
+        let tip_slot = self.loaded.get()?.chain.get_tip().slot;
+        let is_recent = id.get_expiry_slot() + RECENT_EXPIRY_SLOTS >= tip_slot;
         is_recent.then(|| self.read_payment(id))
     }
 
     fn read_payment(&self, id: &PaymentId) -> ApiResult<PaymentResponse> {
         // A payment leaves the pool after the chain shows it, so this order cannot miss it in both.
-        let is_in_pool = self.payments.get_pool().is_pending(id);
+        let is_in_pool = self.get_loaded()?.payments.get_pool().is_pending(id);
         let status = match self.find_in_chain(id)? {
             ChainStatus::Included(PaymentLocation {
                 outcome, slot, height, block_root, ..
@@ -158,6 +163,7 @@ impl Backend for NodeBackend {
         let ChainStatus::Included(location) = self.find_in_chain(id)? else { return Ok(None) };
         let block = self.read_block(location.height)?.block;
         let path = self
+            .get_loaded()?
             .chain
             .find_proof(location.height)
             .map_err(|error| convert_history_error(error, "id", id))?;
@@ -173,6 +179,7 @@ impl Backend for NodeBackend {
 
     fn get_account(&self, key: &AccountKey) -> ApiResult<AccountResponse> {
         let (balance, height) = self
+            .get_loaded()?
             .chain
             .get_balance(key)
             .map_err(|error| convert_history_error(error, "key", key))?;
@@ -180,13 +187,15 @@ impl Backend for NodeBackend {
     }
 
     fn read_header(&self, height: Height) -> ApiResult<BlockHeader> {
-        self.chain
+        self.get_loaded()?
+            .chain
             .read_header(height)
             .map_err(|error| convert_history_error(error, "height", height))
     }
 
     fn read_block(&self, height: Height) -> ApiResult<FinalizedBlock> {
         let slotfin_chain::FinalizedBlock { block, payment_ids, .. } = self
+            .get_loaded()?
             .chain
             .read_block(height)
             .map_err(|error| convert_history_error(error, "height", height))?;
@@ -211,7 +220,8 @@ impl Backend for NodeBackend {
 
     fn collect_samples(&self) -> Vec<Sample> {
         let network = samples::describe_network(&self.context.network.get_statistics());
-        let pool = samples::describe_pool(&self.payments.get_pool().get_stats());
-        [network, pool, samples::describe_chain(&self.chain.get_progress())].concat()
+        let Some(LoadedState { chain, payments }) = self.loaded.get() else { return network };
+        let pool = samples::describe_pool(&payments.get_pool().get_stats());
+        [network, pool, samples::describe_chain(&chain.get_progress())].concat()
     }
 }

@@ -17,8 +17,8 @@ use slotfin_replica::{Replica, ReplicaInput, ReplicaOutput, ReplicaSetup, SignRe
 use slotfin_types::{ChainCommand, ChainEvent, Misbehavior, RestoredChain, UnixMs, Watermarks};
 
 pub use self::publisher::{ReplicaHandle, ReplicaReports};
-pub(crate) use self::{evidence::EvidenceStore, signer::Signer};
-use self::{publisher::Publisher, workers::Workers};
+use self::workers::Workers;
+pub(crate) use self::{publisher::Publisher, signer::Signer};
 use crate::{DriverContext, clock::MAX_SLEEP_MS, spawn_core_thread, threads::ThreadCounts};
 
 /// The most inputs between two checks of the timers.
@@ -38,11 +38,11 @@ pub(crate) struct ReplicaQueues {
 pub(crate) fn start_replica(
     context: &DriverContext,
     signer: Signer,
-    evidence: EvidenceStore,
+    publisher: Publisher,
     keys: Arc<ValidatorKeys>,
     restored: RestoredChain,
     queues: ReplicaQueues,
-) -> ReplicaHandle {
+) {
     let setup = ReplicaSetup {
         spec: context.spec.clone(),
         config: context.config.protocol.clone(),
@@ -52,7 +52,6 @@ pub(crate) fn start_replica(
         restored,
     };
     let replica = Replica::new(setup, context.clock.read_ms());
-    let (publisher, handle) = Publisher::new(&replica, evidence);
     // Each result answers one request, and the request queues are bounded.
     let (result_sender, results) = unbounded();
     let verifier_count = ThreadCounts::from_available_cores().verification;
@@ -68,7 +67,6 @@ pub(crate) fn start_replica(
         last_tick: 0,
     };
     spawn_core_thread("replica", move || driver.run_loop());
-    handle
 }
 
 struct ReplicaDriver {

@@ -3,16 +3,19 @@
 use std::sync::Arc;
 
 use slotfin_aggregation::AggregationReport;
-use slotfin_replica::{Equivocation, PeerReport, Replica, ReplicaStatus, SlotRecord};
-use slotfin_types::UnixMs;
+use slotfin_replica::{
+    Equivocation, PeerReport, Replica, ReplicaStatus, SigningBlocker, SlotRecord, SyncState,
+};
+use slotfin_storage::{ChainStore, DataDirectory};
+use slotfin_types::{Checkpoint, Round, Stake, UnixMs};
 use tokio::sync::watch;
 
-use super::EvidenceStore;
+use super::evidence::EvidenceStore;
 
 const REPORT_INTERVAL_MS: u64 = 200;
 
 /// The replica's detailed state, renewed five times a second and with each finalized checkpoint.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct ReplicaReports {
     /// The most recent slots.
     pub slots: Vec<SlotRecord>,
@@ -48,7 +51,7 @@ impl ReplicaHandle {
     }
 }
 
-pub(super) struct Publisher {
+pub(crate) struct Publisher {
     status: watch::Sender<ReplicaStatus>,
     reports: watch::Sender<Arc<ReplicaReports>>,
     evidence: EvidenceStore,
@@ -56,11 +59,15 @@ pub(super) struct Publisher {
 }
 
 impl Publisher {
-    pub fn new(replica: &Replica, mut evidence: EvidenceStore) -> (Self, ReplicaHandle) {
-        let status = watch::Sender::new(replica.get_status());
-        let reports = watch::Sender::new(collect_reports(replica, &mut evidence));
+    /// Publishes the checkpoints and the evidence on disk, which stand until the replica starts.
+    pub fn open(directory: &DataDirectory) -> anyhow::Result<(Self, ReplicaHandle)> {
+        let status = watch::Sender::new(read_stored_status(directory)?);
+        let mut evidence = EvidenceStore::open(directory)?;
+        let equivocations = evidence.merge_equivocations(&[]);
+        let reports =
+            watch::Sender::new(Arc::new(ReplicaReports { equivocations, ..Default::default() }));
         let handle = ReplicaHandle { status: status.subscribe(), reports: reports.subscribe() };
-        (Self { status, reports, evidence, last_report: 0 }, handle)
+        Ok((Self { status, reports, evidence, last_report: 0 }, handle))
     }
 
     pub fn publish_state(&mut self, replica: &Replica, now: UnixMs) {
@@ -78,6 +85,25 @@ impl Publisher {
             log_finality(&status);
         }
     }
+}
+
+fn read_stored_status(directory: &DataDirectory) -> anyhow::Result<ReplicaStatus> {
+    let (_, stored) = ChainStore::open(directory)?;
+    let round = stored.finality.map_or(Round(0), |finality| finality.checkpoint.round);
+    let finalized = Checkpoint { round, root: stored.finalized_header.compute_root() };
+    let justified = stored.lock.map_or(finalized, |lock| lock.checkpoint.max(finalized));
+    let mut headers = stored.unfinalized_blocks.iter().map(|block| block.header);
+    let lock_header = headers.find(|header| header.compute_root() == justified.root);
+    Ok(ReplicaStatus {
+        sync_state: SyncState::Recovering,
+        signing_blocker: Some(SigningBlocker::Recovering),
+        head: lock_header.unwrap_or(stored.finalized_header),
+        justified,
+        finalized,
+        finalized_header: stored.finalized_header,
+        live_stake: Stake(0),
+        clock_offset_ms: 0,
+    })
 }
 
 fn collect_reports(replica: &Replica, evidence: &mut EvidenceStore) -> Arc<ReplicaReports> {

@@ -1,0 +1,36 @@
+//! A node whose input or log is a FIFO that does not make progress.
+
+use serde_json::Value;
+
+use crate::harness::{TestNetwork, wait_until};
+
+#[test]
+fn the_stored_status_is_served_while_the_state_loads() {
+    let network = TestNetwork::create_files(1);
+    let node = network.start_ready_nodes(1).remove(0);
+    let earlier_height = node.send_request("/v1/status", None)["finalized"]["height"].as_u64();
+    drop(node);
+
+    let node = network.start_in_shell(0, "mkfifo fifo && export SLOTFIN_ACCOUNTS_FILE=fifo");
+    wait_until(|| node.send_request("/v1/status", None) != Value::Null);
+    let status = node.send_request("/v1/status", None);
+    assert_eq!(status["sync_state"], "recovering");
+    assert!(status["finalized"]["height"].as_u64() >= earlier_height);
+    assert_eq!(node.send_request("/v1/blocks/0", None)["error"]["code"], "syncing");
+
+    network.write_file("fifo", std::fs::read(network.get_path("accounts.bin")).unwrap());
+    node.wait_until_ready();
+    let route = format!("/v1/payments/{}?wait_ms=120000", node.submit_payment(1));
+    assert_eq!(node.send_request(&route, None)["status"], "finalized");
+}
+
+#[test]
+fn a_node_finalizes_and_stops_although_its_standard_error_is_full() {
+    let network = TestNetwork::create_files(1);
+    let fill_pipe = "! dd if=/dev/zero of=fifo bs=4096 oflag=nonblock 2>/dev/null";
+    let node = network.start_in_shell(0, &format!("mkfifo fifo && exec 2<>fifo && {fill_pipe}"));
+    node.wait_until_ready();
+    node.wait_until_finalized(&node.submit_payment(1));
+    node.send_signal("TERM");
+    node.assert_exit(0, "");
+}
