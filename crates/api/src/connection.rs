@@ -65,7 +65,11 @@ pub(crate) async fn accept_connections(state: &SharedState, listener: TcpListene
                 state.metrics.count_response(Some(error.0.code));
                 if let Ok(permit) = refusal_permits.clone().try_acquire_owned() {
                     tokio::spawn(async move {
-                        close_socket(socket, encode_refusal(error).as_bytes()).await;
+                        // A client discards a response that arrives before its request has left.
+                        if tokio::time::timeout(LINGER_TIMEOUT, socket.peek(&mut [0])).await.is_ok()
+                        {
+                            close_socket(socket, encode_refusal(error).as_bytes()).await;
+                        }
                         drop(permit);
                     });
                 }

@@ -1,12 +1,12 @@
 //! Failures that other networks of this family have had. `journal/field-reports.md` lists them.
-//! Every run must also pass all history checks: agreement, durability, payments, lag, signatures.
+//! Runs must also pass the history checks: agreement, durability, payments, lag, signatures.
 #![cfg(test)]
 
 use std::num::NonZeroU32;
 
 use rayon::prelude::*;
 use slotfin_simulator::{Options, SimulationReport, simulate_scenario};
-use slotfin_testkit::scenario::Scenario;
+use slotfin_testkit::{check::Check, scenario::Scenario};
 
 const CUSTOMER_NETWORK: &str = "network = { nodes = 16, validators = 4096 }";
 const SMALL_NETWORK: &str = "network = { nodes = 6, validators = 1536 }";
@@ -15,16 +15,20 @@ fn format_fault(at_s: f64, duration_s: f64, target: &str, keys: &str) -> String 
     format!("{{ at_s = {at_s}, duration_s = {duration_s}, target = '{target}', {keys} }}")
 }
 
-#[track_caller]
-fn simulate_load(tables: &str, duration_s: u32, tps: u32, faults: &[String]) -> SimulationReport {
+fn run_scenario(tables: &str, duration_s: u32, tps: u32, faults: &[String]) -> SimulationReport {
     let text = format!(
         "name = 'field report'\nseed = 1\nduration_s = {duration_s}\n{tables}\n\
          load = [{{ tps = {tps} }}]\nfault = [{}]",
         faults.join(", ")
     );
     let options = Options { payment_scale: NonZeroU32::new(500), ..Options::default() };
-    let report = simulate_scenario(&Scenario::from_toml(&text).unwrap(), &options).unwrap();
-    assert!(report.summary.passed && report.summary.payments.finalized > 0, "{text}\n{report}");
+    simulate_scenario(&Scenario::from_toml(&text).unwrap(), &options).unwrap()
+}
+
+#[track_caller]
+fn simulate_load(tables: &str, duration_s: u32, tps: u32, faults: &[String]) -> SimulationReport {
+    let report = run_scenario(tables, duration_s, tps, faults);
+    assert!(report.summary.passed && report.summary.payments.finalized > 0, "{faults:?}\n{report}");
     report
 }
 
@@ -188,4 +192,26 @@ fn ten_times_the_capacity_is_refused_without_lag() {
         report.summary.payments.refused > 0 && report.summary.finalized_tps > 30_000.0,
         "{report}"
     );
+}
+
+/// Random scenarios give such clocks to a minority only, because a quorum that signs a future slot
+/// halts the chain until that slot. Payments then stay pending, but safety must hold.
+#[test]
+fn a_step_of_all_clocks_costs_only_liveness() {
+    for (skew_ms, duration_s) in
+        [(3_600_000, 0.133), (3_600_000, 20.0), (20_000, 9.0), (-10_000, 20.0)]
+    {
+        let keys = format!("kind = 'clock_skew', skew_ms = {skew_ms}");
+        let faults = [
+            format_fault(20.0, duration_s, "all", &keys),
+            format_fault(45.0, 1.0, "all", "kind = 'kill'"),
+        ];
+        let report = run_scenario(SMALL_NETWORK, 80, 3_000, &faults);
+        for violation in &report.summary.violations {
+            let is_delay = violation.check == Check::Liveness
+                || violation.message.contains("no terminal status")
+                || violation.message.contains("more violations");
+            assert!(is_delay, "{faults:?}\n{report}");
+        }
+    }
 }

@@ -107,3 +107,12 @@ async fn drops_a_stream_whose_client_reads_nothing() {
     wait_until(async || server.has_metric_line("slotfin_http_event_streams 0").await).await;
     wait_until(async || server.has_metric_line("slotfin_http_connections 1").await).await;
 }
+
+#[tokio::test]
+async fn a_refused_connection_gets_its_429_only_after_its_request() {
+    let config = ApiConfig { max_connections: NonZeroU32::MIN, ..ApiConfig::default() };
+    let server = TestServer::with_config(config);
+    let _stream = server.get("/v1/events").await;
+    assert_eq!(read_until_closed(send_bytes(&server, b"").await).await, "");
+    assert_eq!(server.get("/health").await.status(), 429);
+}
