@@ -6,7 +6,7 @@ use std::time::Duration;
 use slotfin_storage::ChainReader;
 use slotfin_types::Height;
 
-use crate::spawn_core_thread;
+use crate::threads::LowPriority;
 
 /// Newer blocks are probably in the page cache, so reading them would not test the disk.
 const MIN_DEPTH: u64 = 1_024;
@@ -17,7 +17,7 @@ const MIN_READ_INTERVAL_MS: u64 = 1_000;
 pub(crate) fn start_scrub(reader: ChainReader) {
     // With a random start, frequent restarts still cover all heights.
     let mut height = Height(rand::random_range(0..=reader.get_tip().height.0));
-    spawn_core_thread("scrub", move || {
+    LowPriority::Background.spawn_thread("scrub", move || {
         loop {
             let interval_ms = read_next_block(&reader, &mut height) as u64 / BYTES_PER_MS;
             std::thread::sleep(Duration::from_millis(interval_ms.max(MIN_READ_INTERVAL_MS)));
