@@ -44,12 +44,19 @@ fn every_slot_of_an_unannounced_slowdown_is_justified_and_the_tree_returns() {
 
 #[test]
 fn one_slow_prover_loses_its_jobs_but_not_its_votes() {
-    let mut cluster = Cluster::new(make_even_spec(4_095, 15), &AggregationConfig::default());
-    cluster.kill_nodes(&[0, 3, 6, 9, 12], 0);
-    cluster.nodes[1].faults.prover_slowdown = Some(20.0);
-    cluster.run_until(3, 0);
-    assert_eq!(cluster.get_worst_quorum(Slot(1).to_vote_round()).min_depth, None);
-    assert!(cluster.get_worst_quorum(Slot(2).to_vote_round()).min_depth >= Some(1));
+    for slow_index in (0..15).filter(|index| index % 3 != 0) {
+        let mut cluster = Cluster::new(make_even_spec(4_095, 15), &AggregationConfig::default());
+        cluster.kill_nodes(&[0, 3, 6, 9, 12], 0);
+        cluster.nodes[slow_index].faults.prover_slowdown = Some(20.0);
+        cluster.run_until(3, 0);
+        // Node 1 proposes slot 1. Its short proposal job overruns early enough for the parent to
+        // merge its raw votes; the others' votes arrive later and are counted raw.
+        let expected_depth = (slow_index == 1).then_some(1);
+        assert_eq!(cluster.get_worst_quorum(Slot(1).to_vote_round()).min_depth, expected_depth);
+        let counters = cluster.nodes[slow_index].aggregator.get_report().counters;
+        assert!(counters.forwarded_unmerged.raw_votes > 0);
+        assert!(cluster.get_worst_quorum(Slot(2).to_vote_round()).min_depth >= Some(1));
+    }
 }
 
 #[test]
