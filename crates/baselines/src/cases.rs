@@ -29,7 +29,7 @@ impl Case {
     pub fn build_scenario(self) -> Result<Scenario, ScenarioError> {
         match self {
             Self::Flat2000 => build_scenario(4, 2_000, 76, ""),
-            Self::Flat4096 | Self::SharedLane => build_scenario(6, 4_096, 76, ""),
+            Self::Flat4096 | Self::SharedLane => build_scenario(4, 4_096, 76, ""),
             Self::Backlog => build_scenario(4, 1_536, 132, PAUSE_FAULT),
         }
     }
