@@ -52,10 +52,11 @@ class Cluster:
             kinds = {fault.kind for fault in self.active_faults if node in fault.nodes}
             if kinds & RESTART_KINDS:
                 self._kill_node(node)
-                continue
-            if node not in self.processes:
+            elif process := self.processes.get(node):
+                process.send_signal(signal.SIGSTOP if "pause" in kinds else signal.SIGCONT)
+            elif "pause" not in kinds:
+                # A process that is stopped at once would not yet have its parent-death signal.
                 self._start_node(node)
-            self.processes[node].send_signal(signal.SIGSTOP if "pause" in kinds else signal.SIGCONT)
 
     def kill_nodes(self) -> None:
         for node in self.nodes:
