@@ -57,7 +57,10 @@ impl EvidenceStore {
         let equivocations = Arc::new(records.iter().map(Equivocation::from).collect());
         let byte_count = records.ssz_bytes_len();
         let (new_records, receiver) = unbounded();
+        // A failed start drops the store. This thread must not end first and hide that failure.
+        let own_sender = new_records.clone();
         spawn_core_thread("evidence", move || {
+            let _open_channel = own_sender;
             loop {
                 records.push(receiver.recv()?);
                 records.extend(receiver.try_iter());
