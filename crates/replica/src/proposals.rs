@@ -26,6 +26,8 @@ const MAX_VERIFICATIONS_PER_PEER: u32 = 16;
 /// A proposal goes over relay trees once sending it directly would upload more than this.
 const DIRECT_UPLOAD_BYTES: usize = 512 * 1024;
 const MIN_FANOUT: usize = 4;
+/// A lock of this age means that two slots in a row had no certificate.
+const STALLED_LOCK_AGE_SLOTS: u64 = 3;
 /// A node echoes a proposal to the peers whose distance in the ranking is a power of this.
 const ECHO_DISTANCE_BASE: usize = 3;
 /// Rosters round the hop time up to a multiple of this, so that plans stay the same.
@@ -136,6 +138,7 @@ impl Replica {
         if self.get_slot_offset_ms() > LATEST_PROPOSAL_MS || is_justified {
             return None;
         }
+        let has_block = state.candidates.values().any(|candidate| self.is_votable(candidate));
         let mut expected_ranks =
             self.iter_expected_ranks(state).take((LATEST_PROPOSAL_MS / BACKUP_SPACING_MS) as usize);
         let Some(backup_index) =
@@ -145,10 +148,9 @@ impl Replica {
             // proposer. Otherwise any node could take every slot by sending its block early.
             let backup_offset_ms =
                 FIRST_BACKUP_DELAY_MS.saturating_add_signed(self.readiness.get_clock_offset_ms());
-            return (self.head.slot < self.slot || self.get_slot_offset_ms() < backup_offset_ms)
-                .then_some(0);
+            return (!has_block || self.get_slot_offset_ms() < backup_offset_ms).then_some(0);
         };
-        if self.head.slot >= self.slot {
+        if has_block {
             return None;
         }
         let is_validating =
@@ -162,6 +164,16 @@ impl Replica {
         )
     }
 
+    /// The head, unless finality has stalled. Then it is the lock's block, whose child every
+    /// validator can validate without the forks that the stall produced.
+    fn choose_parent(&self) -> Hash {
+        let lock = self.certificates.lock.checkpoint;
+        if lock.round.to_slot() + STALLED_LOCK_AGE_SLOTS <= self.slot {
+            return lock.root;
+        }
+        self.fork_choice.find_head(&self.spec.membership, lock.root, self.slot - 1)
+    }
+
     pub(crate) fn propose_if_due(&mut self) {
         if let Some(offset_ms) = self.get_proposal_offset_ms()
             && self.is_due(self.spec.clock.get_slot_start(self.slot) + offset_ms)
@@ -169,9 +181,7 @@ impl Replica {
             && let Some(state) = self.slots.get_mut(&self.slot)
         {
             state.has_requested_block = true;
-            let lock_root = self.certificates.lock.checkpoint.root;
-            let parent_root =
-                self.fork_choice.find_head(&self.spec.membership, lock_root, self.slot - 1);
+            let parent_root = self.choose_parent();
             self.command_chain(ChainCommand::BuildBlock { slot: self.slot, parent_root });
         }
     }

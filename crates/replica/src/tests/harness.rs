@@ -23,11 +23,20 @@ pub struct Harness {
     pub outputs: Vec<ReplicaOutput>,
     /// The peers' clock minus the replica's.
     pub peer_offset_ms: u64,
+    /// What the peers answer; `None` while they are silent.
+    pub peer_status: Option<Status>,
 }
 
 impl Harness {
     /// The replica with `rank` in `SLOT`, one second before that slot.
     pub fn new(rank: usize) -> Self {
+        let mut harness = Self::start(rank);
+        harness.run_until(SLOT_START_MS - 1_000);
+        harness
+    }
+
+    /// The same replica one slot before `SLOT`, before its first input.
+    pub fn start(rank: usize) -> Self {
         let validators = (0..NODE_COUNT as u32).map(|index| (NodeIndex(index), 1));
         let spec = Arc::new(ChainSpec::new(Genesis::without_keys(NODE_COUNT, validators)).unwrap());
         let ranking = rank_proposers(&spec, SLOT);
@@ -45,9 +54,13 @@ impl Harness {
             watermarks: Watermarks::default(),
         };
         let replica = Replica::new(setup, SLOT_START_MS - SLOT_MS);
-        let mut harness = Self { replica, ranking, outputs: Vec::new(), peer_offset_ms: 0 };
-        harness.run_until(SLOT_START_MS - 1_000);
-        harness
+        Self {
+            replica,
+            ranking,
+            outputs: Vec::new(),
+            peer_offset_ms: 0,
+            peer_status: Some(Status::default()),
+        }
     }
 
     pub fn run_until(&mut self, end_ms: UnixMs) {
@@ -67,8 +80,9 @@ impl Harness {
             if let ReplicaOutput::Send(Outgoing { recipients, packet }) = &output
                 && let Ok(ControlMessage::Probe(probe)) =
                     ControlMessage::from_ssz_bytes(&packet.body)
+                && let Some(status) = self.peer_status
             {
-                let (now, status) = (self.replica.now, Status::default());
+                let now = self.replica.now;
                 let answer = Answer { probe, clock: now + self.peer_offset_ms, status };
                 let packet =
                     Packet::new(Topic::Control, packet.slot, &ControlMessage::Answer(answer));

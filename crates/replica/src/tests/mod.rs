@@ -3,3 +3,4 @@
 mod fuzz;
 mod harness;
 mod proposals;
+mod signing;

@@ -1,0 +1,121 @@
+//! The replica signs only when R6, R7 and R9 allow it, and is ready only as R8 says.
+
+use slotfin_types::*;
+
+use super::harness::{Harness, NODE_COUNT, SLOT, SLOT_START_MS};
+use crate::{
+    ReplicaInput, ReplicaOutput, SignRequest, SigningBlocker, SyncState,
+    message::{ControlMessage, Progress, Status},
+};
+
+impl Harness {
+    fn list_signed_votes(&self) -> Vec<(u64, u64)> {
+        let get_rounds = |output: &ReplicaOutput| match output {
+            ReplicaOutput::Sign(_, SignRequest::Vote(vote)) => {
+                Some((vote.source.round.0, vote.target.round.0))
+            }
+            _ => None,
+        };
+        self.outputs.iter().filter_map(get_rounds).collect()
+    }
+
+    /// Counts a vote of all validators for the genesis block, and plays the chain's part.
+    fn certify_round(&mut self, source_round: u64, target_round: u64) {
+        let header = self.replica.spec.genesis_header;
+        let [source, target] = [source_round, target_round]
+            .map(|round| Checkpoint { round: Round(round), root: header.compute_root() });
+        self.replica.count_piece(Verified::assume_verified(Piece {
+            vote: Vote { source, target },
+            signers: (0..NODE_COUNT).collect(),
+            evidence: Evidence::Raw(vec![BlsSignature::default(); NODE_COUNT]),
+        }));
+        for output in std::mem::take(&mut self.replica.outputs) {
+            let event = match output {
+                ReplicaOutput::Chain(ChainCommand::SaveLock { checkpoint, .. }) => {
+                    ChainEvent::LockSaved(checkpoint)
+                }
+                ReplicaOutput::Chain(ChainCommand::Finalize { checkpoint, proof, .. }) => {
+                    ChainEvent::Finalized { checkpoint, header, proof }
+                }
+                _ => continue,
+            };
+            self.pass_input(ReplicaInput::Chain(event));
+        }
+    }
+}
+
+fn create_locked_status() -> Status {
+    Status {
+        progress: Progress { lock_round: Round(2), finalized_round: Round(0) },
+        ..Status::default()
+    }
+}
+
+#[test]
+fn reports_without_a_second_exchange_do_not_witness_the_source() {
+    let mut harness = Harness::new(1);
+    harness.peer_status = None;
+    harness.certify_round(0, 2);
+    for peer in harness.replica.list_peers() {
+        let packet =
+            Packet::new(Topic::Control, SLOT, &ControlMessage::Status(create_locked_status()));
+        harness.pass_input(ReplicaInput::Packet(peer, packet));
+    }
+    harness.run_until(SLOT_START_MS + 2_000);
+    assert_eq!(harness.replica.get_status().signing_blocker, None);
+    assert_eq!(harness.list_signed_votes(), []);
+
+    harness.peer_status = Some(create_locked_status());
+    harness.run_until(SLOT_START_MS + 3_000);
+    assert_eq!(harness.list_signed_votes(), [(2, 4)]);
+}
+
+#[test]
+fn recovery_waits_for_the_peers_lock_and_then_skips_the_unsafe_slots() {
+    let mut harness = Harness::start(1);
+    harness.peer_status = Some(create_locked_status());
+    harness.run_until(SLOT_START_MS + 2_500);
+    assert_eq!(harness.replica.get_status().signing_blocker, Some(SigningBlocker::Recovering));
+    assert_eq!(harness.list_signed_votes(), []);
+
+    // Two clock skews from now is in slot 3, so the first vote is that of slot 4.
+    harness.certify_round(0, 2);
+    harness.run_until(5 * SLOT_MS);
+    assert_eq!(harness.list_signed_votes(), [(2, 8)]);
+}
+
+#[test]
+fn ready_needs_a_finalized_checkpoint_from_after_the_start() {
+    let mut harness = Harness::new(1);
+    harness.certify_round(2, 3);
+    harness.run_until(SLOT_START_MS + 2_000);
+    assert_eq!(harness.replica.get_status().sync_state, SyncState::Syncing);
+    harness.certify_round(4, 5);
+    assert_eq!(harness.replica.get_status().sync_state, SyncState::Ready);
+}
+
+#[test]
+fn skewed_clock_blocks_signing_until_it_agrees_with_the_peers() {
+    let mut harness = Harness::new(1);
+    harness.peer_offset_ms = MAX_CLOCK_SKEW_MS + 1;
+    harness.run_until(SLOT_START_MS + 2_000);
+    assert_eq!(harness.replica.get_status().signing_blocker, Some(SigningBlocker::ClockSkew));
+    assert_eq!(harness.list_signed_votes(), []);
+
+    harness.peer_offset_ms = MAX_CLOCK_SKEW_MS;
+    harness.run_until(SLOT_START_MS + 3_000);
+    assert_eq!(harness.list_signed_votes(), [(0, 4)]);
+}
+
+#[test]
+fn pause_blocks_signing_until_a_quorum_answers_a_fresh_probe() {
+    let mut harness = Harness::new(1);
+    harness.peer_status = None;
+    harness.replica.handle_input(SLOT_START_MS + SLOT_MS + 1_500, ReplicaInput::Tick);
+    harness.run_until(SLOT_START_MS + SLOT_MS + 2_000);
+    assert_eq!(harness.list_signed_votes(), []);
+
+    harness.peer_status = Some(Status::default());
+    harness.run_until(SLOT_START_MS + SLOT_MS + 3_000);
+    assert_eq!(harness.list_signed_votes(), [(0, 6)]);
+}
