@@ -1,97 +1,51 @@
 //! `slotfin devnet`, `slotfin load` and `slotfin check`, as outside programs use them.
 #![allow(clippy::unwrap_used)]
 
+mod support;
+
 use std::{
     ffi::OsStr,
-    net::{TcpListener, UdpSocket},
-    path::{Path, PathBuf},
-    process::{Child, Command, Stdio},
-    time::{Duration, Instant},
+    path::Path,
+    process::{Command, Stdio},
 };
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use slotfin_testkit::{ReservedPort, reserve_ports};
+
+use support::{
+    ChildGuard, assert_output, create_command, fetch_json, read_json, wait_for_value, wait_until,
+};
 
 const NODE_COUNT: u16 = 4;
 const SIZE_FLAGS: &str = "--nodes 4 --validators 8 --wallets 500 --profile test";
-/// Only bounds a test that hangs.
-const TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Kills the process when a test ends or panics.
-struct Process(Child);
-
-impl Process {
-    fn spawn(command: &mut Command) -> Self {
-        Self(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
-    }
+fn spawn_without_output(command: &mut Command) -> ChildGuard {
+    ChildGuard::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()))
 }
 
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
-
-fn create_command(directory: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_slotfin"));
-    command.current_dir(directory).args(arguments.split_whitespace());
-    command
-}
-
-/// Returns the exit code, and standard error followed by standard output.
-fn run_command(directory: &Path, arguments: &str) -> (Option<i32>, String) {
-    let output = create_command(directory, arguments).output().unwrap();
-    (output.status.code(), String::from_utf8([output.stderr, output.stdout].concat()).unwrap())
-}
-
-#[track_caller]
-fn assert_output(directory: &Path, arguments: &str, expected_code: i32, expected_text: &str) {
-    let (code, text) = run_command(directory, arguments);
-    assert!(code == Some(expected_code) && text.contains(expected_text), "{code:?}: {text}");
-}
-
-#[track_caller]
-fn wait_until<T>(mut poll: impl FnMut() -> Option<T>) -> T {
-    let start = Instant::now();
-    loop {
-        if let Some(value) = poll() {
-            return value;
-        }
-        assert!(start.elapsed() < TIMEOUT, "the condition did not hold within {TIMEOUT:?}");
-        std::thread::sleep(Duration::from_millis(100));
-    }
-}
-
-/// Consecutive free ports. The UDP socket, on the port after them, excludes other tests.
-fn reserve_api_ports() -> (u16, UdpSocket) {
-    let mut first_ports = (10_000..12_000).step_by(usize::from(NODE_COUNT) + 1);
-    let reservation = first_ports.find_map(|first_port| {
-        let socket = UdpSocket::bind(("127.0.0.1", first_port + NODE_COUNT)).ok()?;
-        let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-        (first_port..first_port + NODE_COUNT).all(is_free).then_some((first_port, socket))
-    });
-    reservation.unwrap()
+/// Consecutive free ports, which the devnet reserves itself. The reservation of the port after them
+/// excludes other tests.
+fn reserve_api_ports() -> (u16, ReservedPort) {
+    let count = usize::from(NODE_COUNT) + 1;
+    let reserve_range = |port| Some((port, reserve_ports(Some(port), count).ok()?.pop()?));
+    (10_000..12_000).step_by(count).find_map(reserve_range).unwrap()
 }
 
 fn get_json(port: u16, path: &str) -> Option<Value> {
-    let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
-    client.get(format!("http://127.0.0.1:{port}{path}")).send().ok()?.json().ok()
+    fetch_json(&format!("http://127.0.0.1:{port}{path}"), None)
 }
 
 #[track_caller]
 fn wait_until_ready(port: u16) -> Value {
-    wait_until(|| get_json(port, "/v1/status").filter(|status| status["sync_state"] == "ready"))
-}
-
-fn read_json(path: PathBuf) -> Value {
-    serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+    wait_for_value(|| get_json(port, "/v1/status").filter(|status| status["sync_state"] == "ready"))
 }
 
 #[test]
 fn a_node_restarts_by_its_command_and_the_devnet_resumes_its_chain() {
-    let (directory, (port, _socket)) = (tempfile::tempdir().unwrap(), reserve_api_ports());
+    let (directory, (port, _reservation)) = (tempfile::tempdir().unwrap(), reserve_api_ports());
     let start_devnet = |flags: &str| {
-        Process::spawn(&mut create_command(
+        spawn_without_output(&mut create_command(
             directory.path(),
             &format!("devnet --tps 20 --api-port {port} {flags}"),
         ))
@@ -105,14 +59,14 @@ fn a_node_restarts_by_its_command_and_the_devnet_resumes_its_chain() {
     assert!(node["stake"].is_string() && Path::new(node["data_dir"].as_str().unwrap()).is_dir());
     let pid = Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap();
     kill_process(pid, Signal::KILL).unwrap();
-    wait_until(|| rustix::process::test_kill_process(pid).err());
+    wait_until(|| rustix::process::test_kill_process(pid).is_err());
     let mut argv =
         node["command"].as_array().unwrap().iter().map(|item| OsStr::new(item.as_str().unwrap()));
-    let restarted_node = Process::spawn(Command::new(argv.next().unwrap()).args(argv));
+    let restarted_node = spawn_without_output(Command::new(argv.next().unwrap()).args(argv));
     wait_until_ready(port + 1);
     drop(restarted_node);
 
-    kill_process(Pid::from_child(&devnet.0), Signal::TERM).unwrap();
+    devnet.send_signal(Signal::TERM);
     assert!(devnet.0.wait().unwrap().success());
     assert_eq!(get_json(port, "/v1/status"), None);
 
@@ -124,22 +78,20 @@ fn a_node_restarts_by_its_command_and_the_devnet_resumes_its_chain() {
 
     // On Linux not even SIGKILL of the launcher leaves a node running.
     let signal = if cfg!(target_os = "linux") { Signal::KILL } else { Signal::TERM };
-    kill_process(Pid::from_child(&devnet.0), signal).unwrap();
-    wait_until(|| {
-        (port..port + NODE_COUNT).all(|port| get_json(port, "/v1/status").is_none()).then_some(())
-    });
+    devnet.send_signal(signal);
+    wait_until(|| (port..port + NODE_COUNT).all(|port| get_json(port, "/v1/status").is_none()));
 }
 
 #[test]
 fn load_and_check_run_apart_and_a_conflicting_vote_fails_the_check() {
-    let (directory, (port, _socket)) = (tempfile::tempdir().unwrap(), reserve_api_ports());
+    let (directory, (port, _reservation)) = (tempfile::tempdir().unwrap(), reserve_api_ports());
     let directory = directory.path();
     let scenario = "name = 'apart'\nseed = 1\nduration_s = 4\nload = [{ tps = 50 }]\n\
         network = { nodes = 4, validators = 8, wallets = 500 }";
     std::fs::write(directory.join("apart.toml"), scenario).unwrap();
     // The devnet's own payments are foreign to the records, but part of the replay.
     let arguments = format!("devnet --tps 20 --api-port {port} {SIZE_FLAGS}");
-    let mut devnet = Process::spawn(&mut create_command(directory, &arguments));
+    let mut devnet = spawn_without_output(&mut create_command(directory, &arguments));
     let urls: Vec<_> = (port..port + NODE_COUNT).map(|port| format!("127.0.0.1:{port}")).collect();
     assert_output(
         directory,
@@ -147,7 +99,7 @@ fn load_and_check_run_apart_and_a_conflicting_vote_fails_the_check() {
         0,
         "recorded",
     );
-    kill_process(Pid::from_child(&devnet.0), Signal::INT).unwrap();
+    devnet.send_signal(Signal::INT);
     assert!(devnet.0.wait().unwrap().success());
 
     assert_output(directory, "check out", 1, "--audit-dir");

@@ -1,9 +1,12 @@
 //! Runs each file of `scenarios/quick` on real node processes. A failed run keeps its files.
 
-use std::{path::Path, process::Command, sync::Mutex};
+mod support;
 
-use serde_json::Value;
+use std::{path::Path, sync::Mutex};
+
 use slotfin_testkit::scenario::Scenario;
+
+use support::{create_command, read_json, run_command};
 
 /// With fewer cores the scenarios run one at a time, because their provers burn real CPU.
 const MIN_CORES_FOR_PARALLEL_RUNS: usize = 16;
@@ -15,13 +18,10 @@ fn run_scenario(name: &str) -> anyhow::Result<()> {
     let file =
         Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/quick/{name}.toml"));
     let directory = tempfile::TempDir::with_prefix_in(name, env!("CARGO_TARGET_TMPDIR"))?.keep();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_slotfin"));
-    let output =
-        command.args(["scenario", "run"]).arg(&file).arg("--out").arg(&directory).output()?;
-    let text = String::from_utf8([output.stderr, output.stdout].concat())?;
-    assert!(output.status.success(), "{text}\nthe files are in {}", directory.display());
+    let (code, text) = run_command(create_command(&directory, "scenario run --out .").arg(&file));
+    assert_eq!(code, Some(0), "{text}\nthe files are in {}", directory.display());
 
-    let report: Value = serde_json::from_slice(&std::fs::read(directory.join("report.json"))?)?;
+    let report = read_json(directory.join("report.json"));
     let faults = Scenario::from_file(&file)?.faults;
     assert_eq!(report["passed"], true, "{text}");
     assert_eq!(report["faults"].as_array().map(Vec::len), Some(faults.len()), "{text}");

@@ -1,7 +1,9 @@
 //! `slotfin watermarks` and `slotfin verify-data`, run as an operator runs them.
 #![allow(clippy::unwrap_used)]
 
-use std::{fs, path::Path, process::Command, sync::Arc};
+mod support;
+
+use std::{fs, path::Path, sync::Arc};
 
 use slotfin_crypto::NodeSecrets;
 use slotfin_storage::*;
@@ -51,12 +53,8 @@ fn create_node(root: &Path) -> DataDirectory {
 fn an_operator_verifies_a_node_and_moves_its_watermarks() {
     let root = tempfile::tempdir().unwrap();
     let assert_command = |arguments: &str, exit_code: i32, expected: &str| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_slotfin"));
-        command.current_dir(&root).args(arguments.split(' ')).args(["--config", "node.toml"]);
-        let output = command.output().unwrap();
-        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        assert_eq!(output.status.code(), Some(exit_code), "{arguments}: {text}");
-        assert!(text.contains(expected), "{arguments}: {text}");
+        let arguments = format!("{arguments} --config node.toml");
+        support::assert_output(root.path(), &arguments, exit_code, expected);
     };
     let running_node = create_node(root.path());
     assert_command("watermarks export", 1, "in use by another process");

@@ -2,7 +2,9 @@
 
 use serde_json::Value;
 
-use crate::harness::{TestNetwork, wait_until};
+use rustix::process::Signal;
+
+use crate::{harness::TestNetwork, support::wait_until};
 
 #[test]
 fn the_stored_status_is_served_while_the_state_loads() {
@@ -31,6 +33,6 @@ fn a_node_finalizes_and_stops_although_its_standard_error_is_full() {
     let node = network.start_in_shell(0, &format!("mkfifo fifo && exec 2<>fifo && {fill_pipe}"));
     node.wait_until_ready();
     node.wait_until_finalized(&node.submit_payment(1));
-    node.send_signal("TERM");
+    node.send_signal(Signal::TERM);
     node.assert_exit(0, "");
 }

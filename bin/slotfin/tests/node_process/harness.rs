@@ -2,36 +2,26 @@
 
 use std::{
     fs::{self, File},
-    net::TcpListener,
     path::PathBuf,
-    process::{Child, Command},
-    sync::atomic::{AtomicU32, Ordering},
-    time::{Duration, Instant},
+    process::Command,
+    sync::Mutex,
 };
 
+use rustix::process::Signal;
 use serde_json::Value;
 use slotfin_crypto::{NodeSecrets, WalletKey};
+use slotfin_testkit::{ReservedPort, reserve_ports};
 use slotfin_types::{Genesis, NodeIndex, Reference, ValidatorIndex, hash_parts};
 
-/// Only bounds a failing test.
-const TIMEOUT: Duration = Duration::from_secs(120);
+use crate::support::{ChildGuard, fetch_json, wait_until};
 
-#[track_caller]
-pub fn wait_until(mut condition: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !condition() {
-        assert!(start.elapsed() < TIMEOUT, "the condition did not become true");
-        std::thread::sleep(Duration::from_millis(50));
-    }
-}
-
-/// A free address with a port below the ephemeral range, which outgoing connections cannot take.
+/// A free loopback address, which stays reserved until the test binary exits.
 pub fn allocate_address() -> String {
-    static COUNTER: AtomicU32 = AtomicU32::new(0);
-    std::iter::repeat_with(|| std::process::id() * 211 + COUNTER.fetch_add(1, Ordering::Relaxed))
-        .map(|offset| format!("127.0.0.1:{}", 11_000 + offset % 4_000))
-        .find(|address| TcpListener::bind(address).is_ok())
-        .unwrap()
+    static RESERVATIONS: Mutex<Vec<ReservedPort>> = Mutex::new(Vec::new());
+    let ports = reserve_ports(None, 1).unwrap();
+    let address = format!("127.0.0.1:{}", ports[0].port);
+    RESERVATIONS.lock().unwrap().extend(ports);
+    address
 }
 
 /// Genesis nodes with one validator each, then one observer. Devnet wallet 0 is funded.
@@ -113,7 +103,7 @@ impl TestNetwork {
             .stderr(File::create(&log_path).unwrap())
             .spawn()
             .unwrap();
-        NodeProcess { child, api_address, log_path }
+        NodeProcess { child: ChildGuard(child), api_address, log_path }
     }
 
     pub fn start_ready_nodes(&self, count: usize) -> Vec<NodeProcess> {
@@ -144,19 +134,15 @@ fn make_genesis(nodes: &[NodeSecrets], accounts: &[u8]) -> Genesis {
 
 /// A running node, which is killed when this is dropped.
 pub struct NodeProcess {
-    child: Child,
+    child: ChildGuard,
     pub api_address: String,
     log_path: PathBuf,
 }
 
 impl NodeProcess {
     /// The JSON answer to a GET, or to a POST of `body`; null if the node does not answer.
-    #[tokio::main(flavor = "current_thread")]
-    pub async fn send_request(&self, route: &str, body: Option<Value>) -> Value {
-        let client = reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build().unwrap();
-        let url = format!("http://{}{route}", self.api_address);
-        let request = body.map_or_else(|| client.get(&url), |body| client.post(&url).json(&body));
-        async { request.send().await?.json().await }.await.unwrap_or_default()
+    pub fn send_request(&self, route: &str, body: Option<Value>) -> Value {
+        fetch_json(&format!("http://{}{route}", self.api_address), body).unwrap_or_default()
     }
 
     pub fn wait_until_ready(&self) {
@@ -197,22 +183,20 @@ impl NodeProcess {
         fs::read_to_string(&self.log_path).unwrap_or_default()
     }
 
-    pub fn send_signal(&self, name: &str) {
-        let command = format!("kill -s {name} {}", self.child.id());
-        assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
+    pub fn send_signal(&self, signal: Signal) {
+        self.child.send_signal(signal);
     }
 
     #[track_caller]
     pub fn assert_exit(mut self, expected_code: i32, expected_text: &str) {
-        wait_until(|| self.child.try_wait().unwrap().is_some());
-        assert_eq!(self.child.wait().unwrap().code(), Some(expected_code));
+        wait_until(|| self.child.0.try_wait().unwrap().is_some());
+        assert_eq!(self.child.0.wait().unwrap().code(), Some(expected_code));
         assert!(self.read_log().contains(expected_text), "the log lacks {expected_text:?}");
     }
 }
 
 impl Drop for NodeProcess {
     fn drop(&mut self) {
-        self.child.kill().and_then(|()| self.child.wait()).ok();
         if std::thread::panicking() {
             eprintln!("--- {}\n{}", self.log_path.display(), self.read_log());
         }

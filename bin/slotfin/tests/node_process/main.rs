@@ -7,3 +7,5 @@ mod harness;
 mod membership;
 mod refusals;
 mod stopping;
+#[path = "../support/mod.rs"]
+mod support;

@@ -1,5 +1,7 @@
 //! Observers, moved nodes and cloned nodes in a running network.
 
+use rustix::process::Signal;
+
 use crate::harness::{TestNetwork, allocate_address};
 
 #[test]
@@ -33,12 +35,12 @@ fn a_paused_original_exits_when_it_resumes_after_its_clone_started() {
     let network = TestNetwork::create_files(4);
     let mut nodes = network.start_ready_nodes(4);
     let original = nodes.remove(3);
-    original.send_signal("STOP");
+    original.send_signal(Signal::STOP);
     let setup =
         format!("export SLOTFIN_DATA_DIR=clone SLOTFIN_NETWORK_LISTEN={}", allocate_address());
     let clone = network.start_in_shell(3, &setup);
     clone.wait_until_ready();
-    original.send_signal("CONT");
+    original.send_signal(Signal::CONT);
     original.assert_exit(3, "superseded");
     nodes[0].wait_until_finalized(&clone.submit_payment(1));
 }

@@ -2,7 +2,7 @@
 
 use slotfin_crypto::NodeSecrets;
 
-use crate::harness::{TestNetwork, wait_until};
+use crate::{harness::TestNetwork, support::wait_until};
 
 #[test]
 fn a_data_directory_that_is_in_use_or_of_another_chain_is_refused() {

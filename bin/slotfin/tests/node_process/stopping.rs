@@ -2,7 +2,9 @@
 
 use std::net::TcpStream;
 
-use crate::harness::{TestNetwork, wait_until};
+use rustix::process::Signal;
+
+use crate::{harness::TestNetwork, support::wait_until};
 
 #[test]
 fn sigterm_stops_a_single_node_network_and_loses_no_acknowledged_payment() {
@@ -11,7 +13,7 @@ fn sigterm_stops_a_single_node_network_and_loses_no_acknowledged_payment() {
     let finalized_id = node.submit_payment(1);
     node.wait_until_finalized(&finalized_id);
     let pending_id = node.submit_payment(2);
-    node.send_signal("TERM");
+    node.send_signal(Signal::TERM);
     node.assert_exit(0, "stopped");
     let node = network.start_node(0);
     node.wait_until_finalized(&finalized_id);
@@ -60,7 +62,7 @@ fn evidence_of_equivocation_survives_a_restart() {
     });
     let node = nodes.remove(0);
     drop(nodes);
-    node.send_signal("TERM");
+    node.send_signal(Signal::TERM);
     node.assert_exit(0, "stopped");
     let node = network.start_node(0);
     wait_until(|| node.send_request("/v1/evidence", None)["evidence"][0].is_object());

@@ -3,4 +3,6 @@
 
 mod network;
 mod setup;
+#[path = "../support/mod.rs"]
+mod support;
 mod workspace;

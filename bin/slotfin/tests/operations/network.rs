@@ -2,13 +2,16 @@
 
 use serde_json::json;
 
-use crate::workspace::{GENESIS_COMMAND, NodeProcess, OPERATORS, Workspace};
+use crate::{
+    support::ChildGuard,
+    workspace::{GENESIS_COMMAND, OPERATORS, Workspace},
+};
 
 const OBSERVER_INDEX: usize = OPERATORS.len();
 /// Long enough for nodes to become ready on a busy machine.
 const RETRY_FLAG: &str = "--retry-timeout-s 180";
 
-fn start_network(workspace: &Workspace) -> Vec<NodeProcess> {
+fn start_network(workspace: &Workspace) -> Vec<ChildGuard> {
     workspace.expect_success(&format!("{GENESIS_COMMAND} --out network"));
     let identity = workspace.get_field("keygen observer shop --out network", "identity");
     let format_listen = |index| format!("listen = {:?}", workspace.get_peer_address(index));
@@ -32,7 +35,7 @@ fn start_network(workspace: &Workspace) -> Vec<NodeProcess> {
 }
 
 /// Moves node 0, which is stopped, to an empty data directory and `address`.
-fn move_node(workspace: &Workspace, address: &str) -> NodeProcess {
+fn move_node(workspace: &Workspace, address: &str) -> ChildGuard {
     let file = "network/north.toml";
     workspace.run_without_json(&format!("watermarks export watermarks.json --config {file}"));
     let config = workspace.read_file(file).replace("data/north", "data/moved");

@@ -3,25 +3,17 @@
 use std::{
     fs,
     path::PathBuf,
-    process::{Child, Command, Output},
+    process::{Command, Output},
 };
 
 use serde_json::Value;
 use slotfin_testkit::{ReservedPort, reserve_ports};
 
+use crate::support::{ChildGuard, create_command, read_json};
+
 pub const OPERATORS: [&str; 4] = ["north", "east", "south", "west"];
 pub const GENESIS_COMMAND: &str = "genesis north.public.json=1000 east.public.json=1000 \
     south.public.json=1000 west.public.json=1001 --balances balances.csv";
-
-/// Kills its node when dropped.
-pub struct NodeProcess(Child);
-
-impl Drop for NodeProcess {
-    fn drop(&mut self) {
-        self.0.kill().unwrap();
-        self.0.wait().unwrap();
-    }
-}
 
 pub struct Workspace {
     directory: tempfile::TempDir,
@@ -63,7 +55,7 @@ impl Workspace {
     }
 
     pub fn read_json(&self, name: &str) -> Value {
-        serde_json::from_str(&self.read_file(name)).unwrap()
+        read_json(self.resolve_path(name))
     }
 
     pub fn write_file(&self, name: &str, text: &str) {
@@ -72,17 +64,16 @@ impl Workspace {
 
     fn build_command(&self, arguments: &str) -> Command {
         let nodes: Vec<_> = (0..OPERATORS.len()).map(|index| self.get_api_address(index)).collect();
-        let mut command = Command::new(env!("CARGO_BIN_EXE_slotfin"));
-        command.args(arguments.split_whitespace()).current_dir(&self.directory);
+        let mut command = create_command(self.directory.path(), arguments);
         command.env("SLOTFIN_NODES", nodes.join(","));
         command
     }
 
-    pub fn start_node(&self, name: &str, index: usize) -> NodeProcess {
+    pub fn start_node(&self, name: &str, index: usize) -> ChildGuard {
         let address = self.get_api_address(index);
         let arguments =
             format!("node --config network/{name}.toml --api-listen {address} --log-filter error");
-        NodeProcess(self.build_command(&arguments).spawn().unwrap())
+        ChildGuard::spawn(&mut self.build_command(&arguments))
     }
 
     pub fn run_command(&self, arguments: &str) -> Output {
