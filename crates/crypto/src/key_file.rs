@@ -7,6 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use serde::de::DeserializeOwned;
 use slotfin_types::text::decode_text;
 
 /// Larger than the key file of a node that hosts the largest validator set.
@@ -27,7 +28,7 @@ pub enum KeyFileError {
 }
 
 /// Durably creates `path` with mode 0600. Fails if it exists.
-pub fn write_secret_file(path: &Path, text: &str) -> Result<(), KeyFileError> {
+pub(crate) fn write_secret_file(path: &Path, text: &str) -> Result<(), KeyFileError> {
     let write_file = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(text.as_bytes())?;
@@ -38,7 +39,7 @@ pub fn write_secret_file(path: &Path, text: &str) -> Result<(), KeyFileError> {
 }
 
 /// Reads `path` without its byte order mark. Fails if its group or others can access it.
-pub fn read_secret_file(path: &Path) -> Result<String, KeyFileError> {
+pub(crate) fn read_secret_file(path: &Path) -> Result<String, KeyFileError> {
     let wrap_error = |error| KeyFileError::Io(path.into(), error);
     let file = File::open(path).map_err(wrap_error)?;
     let mode = file.metadata().map_err(wrap_error)?.permissions().mode() & 0o777;
@@ -52,4 +53,23 @@ pub fn read_secret_file(path: &Path) -> Result<String, KeyFileError> {
         return Err(KeyFileError::Invalid(path.into(), reason));
     }
     Ok(decode_text(&bytes).into_owned())
+}
+
+/// Parses a JSON object with `expected_fields`. The parser's own message quotes values, so it is
+/// replaced.
+pub(crate) fn parse_secret_json<T: DeserializeOwned>(
+    text: &str,
+    expected_fields: &str,
+) -> Result<T, String> {
+    serde_json::from_str(text).map_err(|error| {
+        let (line, column) = (error.line(), error.column());
+        format!("line {line} column {column}: expected a JSON object with {expected_fields}")
+    })
+}
+
+pub(crate) fn check_format_version(version: u32, expected: u32) -> Result<(), String> {
+    if version != expected {
+        return Err(format!("format_version is {version}, expected {expected}"));
+    }
+    Ok(())
 }

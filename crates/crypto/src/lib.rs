@@ -17,7 +17,7 @@ mod wallet_file;
 
 pub use cpu_time::get_thread_cpu_time;
 pub use ed25519::{DEVNET_WALLET_BALANCE, WalletKey, verify_payment, verify_payments};
-pub use key_file::{KeyFileError, read_secret_file, write_secret_file};
+pub use key_file::KeyFileError;
 pub use prover::{Prover, StandInProver};
 pub use secrets::{NodeSecrets, is_devnet_identity};
 pub use validator_keys::{KeyError, ValidatorKeys};

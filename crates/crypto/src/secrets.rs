@@ -13,7 +13,7 @@ use slotfin_types::{
 use crate::{
     KeyFileError, bls,
     ed25519::{derive_public_key, generate_seed},
-    read_secret_file, write_secret_file,
+    key_file::{check_format_version, parse_secret_json, read_secret_file, write_secret_file},
 };
 
 const FORMAT_VERSION: u32 = 1;
@@ -72,18 +72,9 @@ impl NodeSecrets {
 
     /// The parsers' own messages quote values, so they are replaced.
     fn parse_json(text: &str) -> Result<Self, String> {
-        let file: KeyFile = serde_json::from_str(text).map_err(|error| {
-            format!(
-                "line {} column {}: expected a JSON object with format_version, identity_seed \
-                 and validator_keys",
-                error.line(),
-                error.column()
-            )
-        })?;
-        if file.format_version != FORMAT_VERSION {
-            let version = file.format_version;
-            return Err(format!("format_version is {version}, expected {FORMAT_VERSION}"));
-        }
+        let file: KeyFile =
+            parse_secret_json(text, "format_version, identity_seed and validator_keys")?;
+        check_format_version(file.format_version, FORMAT_VERSION)?;
         let keys = file.validator_keys.iter().enumerate().map(|(index, text)| {
             let key = parse_hex::<32>(text).ok().and_then(|key| SecretKey::from_bytes(&key).ok());
             key.ok_or_else(|| format!("validator_keys[{index}] is not a BLS secret key in hex"))

@@ -5,7 +5,10 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use slotfin_types::{AccountKey, text::parse_hex};
 
-use crate::{KeyFileError, WalletKey, read_secret_file, write_secret_file};
+use crate::{
+    KeyFileError, WalletKey,
+    key_file::{check_format_version, parse_secret_json, read_secret_file, write_secret_file},
+};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -27,17 +30,8 @@ impl WalletKey {
 
     /// The parsers' own messages quote values, so they are replaced.
     fn parse_json(text: &str) -> Result<Self, String> {
-        let file: WalletFile = serde_json::from_str(text).map_err(|error| {
-            format!(
-                "line {} column {}: expected a JSON object with format_version, account and seed",
-                error.line(),
-                error.column()
-            )
-        })?;
-        if file.format_version != FORMAT_VERSION {
-            let version = file.format_version;
-            return Err(format!("format_version is {version}, expected {FORMAT_VERSION}"));
-        }
+        let file: WalletFile = parse_secret_json(text, "format_version, account and seed")?;
+        check_format_version(file.format_version, FORMAT_VERSION)?;
         let key = Self::from_seed(parse_hex(&file.seed).map_err(|_| "seed is not 64 hex digits")?);
         if key.get_account() != file.account {
             return Err("account is not the public key of seed".into());
