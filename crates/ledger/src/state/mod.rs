@@ -123,11 +123,6 @@ impl StateReader {
         (state.get_balance(key), state.version.header.height)
     }
 
-    /// The number of accounts.
-    pub fn get_account_count(&self) -> usize {
-        self.lock_state().version.accounts.get_count()
-    }
-
     /// The header of the finalized tip.
     pub fn get_finalized_header(&self) -> BlockHeader {
         self.lock_state().get_header()
