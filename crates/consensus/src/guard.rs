@@ -34,7 +34,7 @@ impl SigningGuard {
     }
 
     /// The current watermarks.
-    pub fn watermarks(&self) -> Watermarks {
+    pub fn get_watermarks(&self) -> Watermarks {
         self.watermarks
     }
 

@@ -278,7 +278,7 @@ impl Model for LockTransferModel {
             Property::always(SAFETY, |_, state: &State| state.signed_sources.is_sorted()),
             Property::sometimes(PROGRESS, |_, state: &State| {
                 let has_forgotten_vote = !state.signed_sources.is_empty()
-                    && state.guard.watermarks() == Watermarks::default();
+                    && state.guard.get_watermarks() == Watermarks::default();
                 has_forgotten_vote && state.nodes[SIGNER.to_usize()].recovery.is_none()
             }),
         ]

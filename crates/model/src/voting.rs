@@ -179,7 +179,7 @@ impl Model for VotingModel {
                 state.wipe_count += 1;
                 let node = &mut state.nodes[index];
                 // By R9, recovery skips at least through the slot of the last vote.
-                let last_vote_slot = node.guard.watermarks().target_round.to_slot();
+                let last_vote_slot = node.guard.get_watermarks().target_round.to_slot();
                 (node.lock, node.guard) = (lock, SigningGuard::new(Watermarks::default()));
                 if self.ablation != Some(VotingAblation::NoSkippedSlots) {
                     node.guard.skip_through(last_vote_slot);
@@ -188,7 +188,7 @@ impl Model for VotingModel {
             Action::EndRound => self.end_round(&mut state),
         }
         state.nodes.sort_by_key(|node| {
-            (node.lock, node.votes.first().copied(), node.guard.watermarks().target_round)
+            (node.lock, node.votes.first().copied(), node.guard.get_watermarks().target_round)
         });
         Some(state)
     }

@@ -112,7 +112,7 @@ impl Readiness {
                 .is_some() =>
             {
                 guard.skip_through(Recovery::get_last_unsafe_slot(&spec.clock, now));
-                self.first_duty_slot = guard.watermarks().target_round.to_slot() + 1;
+                self.first_duty_slot = guard.get_watermarks().target_round.to_slot() + 1;
             }
             _ => {}
         }

@@ -80,7 +80,7 @@ impl Replica {
     /// R1.
     pub(crate) fn vote_if_due(&mut self) {
         let (lock, round) = (self.certificates.lock.checkpoint, self.slot.to_vote_round());
-        if lock.round.max(self.guard.watermarks().target_round) >= round
+        if lock.round.max(self.guard.get_watermarks().target_round) >= round
             || self.get_slot_offset_ms() > LATEST_VOTE_MS
         {
             return;
