@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # Sourced by run.sh and test.sh: installs the pinned dependencies into .venv and activates it.
 test_directory=$(realpath "$(dirname "${BASH_SOURCE[0]}")")
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# For CI: lint, types, unit tests, and one 60 s run that needs two cores.
+# For CI: the unit tests, and one 60 s run that needs two cores.
 #   SLOTFIN_BIN  the slotfin binary (default: target/release/slotfin)
 set -euo pipefail
 source "$(dirname "$0")/environment.sh"
 install_requirements requirements-dev.txt
-(cd "$test_directory" && ruff format --check . && ruff check . && mypy && pytest --quiet)
+(cd "$test_directory" && pytest --quiet)
 exec python -m blackbox --duration-s 60 --nodes 4 --validators 64 --wallets 20000 --tps 200 "$@"

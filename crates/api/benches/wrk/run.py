@@ -14,6 +14,7 @@ import sys
 import tempfile
 import urllib.request
 from concurrent.futures import ProcessPoolExecutor
+from typing import Any
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -22,12 +23,12 @@ WALLET_COUNT = 100_000
 BATCH_SIZE = 1_000
 
 
-def fetch_json(url):
+def fetch_json(url: str) -> Any:
     with urllib.request.urlopen(url) as response:
         return json.load(response)
 
 
-def sign_payment(chain_id, expiry_slot):
+def sign_payment(chain_id: bytes, expiry_slot: int) -> dict[str, str | int]:
     wallet_index = struct.pack("<Q", random.randrange(WALLET_COUNT))
     seed = hashlib.sha256(b"slotfin/devnet/wallet" + wallet_index).digest()
     key = Ed25519PrivateKey.from_private_bytes(seed)
@@ -45,17 +46,17 @@ def sign_payment(chain_id, expiry_slot):
     }
 
 
-def sign_batch(status):
+def sign_batch(status: dict[str, Any]) -> list[str]:
     chain_id, expiry_slot = bytes.fromhex(status["chain_id"]), status["current_slot"] + 30
     return [json.dumps(sign_payment(chain_id, expiry_slot)) for _ in range(BATCH_SIZE)]
 
 
-def sign_batches(api_url, batch_count):
+def sign_batches(api_url: str, batch_count: int) -> list[list[str]]:
     with ProcessPoolExecutor(max_workers=8) as executor:
         return list(executor.map(sign_batch, [fetch_json(f"{api_url}/v1/status")] * batch_count))
 
 
-def build_status_queries(api_url):
+def build_status_queries(api_url: str) -> list[str]:
     """Half of the ids are in the last ten blocks, and half are in none."""
     tip_height = fetch_json(f"{api_url}/v1/status")["finalized"]["height"]
     heights = range(max(1, tip_height - 9), tip_height + 1)
@@ -65,12 +66,14 @@ def build_status_queries(api_url):
     return [f"GET /v1/payments/{id}" for id in random.sample(ids, min(len(ids), 100_000))]
 
 
-def build_single_posts(api_url):
+def build_single_posts(api_url: str) -> list[str]:
     return [f"POST /v1/payments {body}" for batch in sign_batches(api_url, 130) for body in batch]
 
 
-def build_batch_posts(api_url):
-    return [f"POST /v1/payments/batch [{','.join(batch)}]" for batch in sign_batches(api_url, 1_100)]
+def build_batch_posts(api_url: str) -> list[str]:
+    return [
+        f"POST /v1/payments/batch [{','.join(batch)}]" for batch in sign_batches(api_url, 1_100)
+    ]
 
 
 # The requests, wrk's threads and connections, and each connection's mean pause in ms. The pauses
@@ -82,7 +85,7 @@ WORKLOADS = {
 }
 
 
-def run_workload(api_url, name):
+def run_workload(api_url: str, name: str) -> None:
     build_requests, thread_count, connection_count, pause_ms = WORKLOADS[name]
     with tempfile.NamedTemporaryFile("w") as request_file:
         print(*build_requests(api_url), sep="\n", file=request_file, flush=True)
