@@ -2,7 +2,15 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdirSync, mkdtempSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import {
+  existsSync,
+  mkdirSync,
+  mkdtempSync,
+  readFileSync,
+  renameSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
@@ -22,24 +30,26 @@ export async function waitUntil(getValue) {
 }
 
 export class Devnet {
-  #apiPort = process.env.API_PORT ?? "18300";
   #directory = mkdtempSync(join(tmpdir(), "slotfin-dashboard-"));
   #process = spawn(
     `${process.env.SLOTFIN_BIN}`,
     [
       ...`devnet --nodes ${NODE_COUNT} --validators 64 --wallets 1000 --tps 50`.split(" "),
-      ...["--dir", this.#directory, "--api-port", this.#apiPort],
+      ...["--dir", this.#directory, "--api-port", "0"],
     ],
     { stdio: ["ignore", "ignore", "inherit"] },
   );
   #exit = once(this.#process, "exit");
-  /** The API of node 0. */
-  url = `http://127.0.0.1:${this.#apiPort}`;
+  /** The API of node 0, which `waitUntilReady` sets. */
+  url = "";
 
   async waitUntilReady() {
+    const manifestPath = join(this.#directory, "devnet.json");
     await waitUntil(async () => {
       const { exitCode } = this.#process;
       if (exitCode !== null) throw new Error(`slotfin devnet exited with code ${exitCode}`);
+      if (!existsSync(manifestPath)) return false;
+      this.url = JSON.parse(readFileSync(manifestPath, "utf8")).nodes[0].api_url;
       return (await fetch(`${this.url}/health`).catch(() => null))?.ok;
     });
   }

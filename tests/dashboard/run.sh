@@ -2,7 +2,6 @@
 # Lints and type-checks the dashboard, then tests it in Chromium against a devnet.
 #   SLOTFIN_BIN     the slotfin binary (required)
 #   CHROMIUM_BIN    the browser (default: chromium on PATH, installed with apt-get if missing)
-#   API_PORT        the first of four API ports (default: 18300)
 #   SCREENSHOT_DIR  where to save a screenshot after each test (default: none)
 set -euo pipefail
 SLOTFIN_BIN=$(realpath "${SLOTFIN_BIN:?must be the path of the slotfin binary}")

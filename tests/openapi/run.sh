@@ -1,12 +1,9 @@
 #!/usr/bin/env bash
 # Tests a running devnet against its own /openapi.json with Schemathesis.
 #   SLOTFIN_BIN  the slotfin binary (required)
-#   API_PORT     the first of two API ports (default: 18200)
 set -euo pipefail
 slotfin_bin=$(realpath "${SLOTFIN_BIN:?must be the path of the slotfin binary}")
 test_directory=$(realpath "$(dirname "$0")")
-api_port=${API_PORT:-18200}
-api_url=http://127.0.0.1:$api_port
 
 python3 -m venv "$test_directory/.venv"
 export PATH=$test_directory/.venv/bin:$PATH
@@ -15,9 +12,15 @@ pip install --quiet --disable-pip-version-check --requirement "$test_directory/r
 run_directory=$(mktemp -d)
 cd "$run_directory"
 "$slotfin_bin" devnet --nodes 2 --validators 16 --wallets 1000 --tps 20 \
-  --dir devnet --api-port "$api_port" >/dev/null &
+  --dir devnet --api-port 0 >/dev/null &
 devnet_pid=$!
 trap 'kill "$devnet_pid" && wait "$devnet_pid"; rm -rf "$run_directory"' EXIT
+
+until [[ -f devnet/devnet.json ]]; do
+  kill -0 "$devnet_pid"
+  sleep 0.2
+done
+api_url=$(python -c 'import json; print(json.load(open("devnet/devnet.json"))["nodes"][0]["api_url"])')
 
 PAYMENT_ID=$(python "$test_directory/pay_from_docs.py" "$api_url")
 export PAYMENT_ID

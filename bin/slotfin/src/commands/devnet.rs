@@ -30,7 +30,7 @@ pub struct Args {
     /// Directory of all files; a chain that is already there is resumed
     #[arg(long = "dir", value_name = "D", default_value = "devnet")]
     directory: PathBuf,
-    /// The API of node i listens on this port plus i
+    /// The API of node i listens on this port plus i; 0 picks free ports, listed in devnet.json
     #[arg(long, value_name = "P", default_value_t = 8100)]
     api_port: u16,
     /// Stop this many seconds after starting the nodes [default: at SIGINT or SIGTERM]

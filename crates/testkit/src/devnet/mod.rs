@@ -52,7 +52,7 @@ pub struct DevnetOptions {
     pub seed: Option<u64>,
     /// The start of slot 0.
     pub genesis_time_ms: Option<UnixMs>,
-    /// The API of node `i` is on this port plus `i`.
+    /// The API of node `i` is on this port plus `i`. With 0, [`run_devnet`] picks free ports.
     pub api_port: u16,
     /// Settings for every node.
     pub overrides: Vec<Override>,
@@ -111,7 +111,8 @@ pub fn run_devnet(options: &DevnetOptions) -> anyhow::Result<()> {
     // The pids of an earlier launch may belong to other processes by now.
     ignore_not_found(std::fs::remove_file(layout.resolve_path(MANIFEST_FILE)))?;
     let spec = open_genesis(&layout, &settings, options.genesis_time_ms)?;
-    let mut cluster = Cluster::new(&layout, &spec, Some(options.api_port), &options.overrides)?;
+    let first_api_port = Some(options.api_port).filter(|&port| port > 0);
+    let mut cluster = Cluster::new(&layout, &spec, first_api_port, &options.overrides)?;
     let scenario = Scenario {
         seed: settings.seed,
         duration_s: options.duration_s.unwrap_or(f64::INFINITY),
@@ -169,14 +170,7 @@ async fn send_load(
 ) -> anyhow::Result<()> {
     let end_ms = read_clock_ms().saturating_add(convert_to_ms(scenario.duration_s));
     wait_until(end_ms, || !nodes.list_ready_nodes().is_empty()).await;
-    let run = RunDescription {
-        scenario,
-        capacity_tps: DEFAULT_CAPACITY_TPS,
-        chain_id: spec.chain_id,
-        genesis_time_ms: spec.genesis.genesis_time_ms,
-        start_ms: read_clock_ms(),
-        ..RunDescription::default()
-    };
+    let run = RunDescription::new(scenario, spec, read_clock_ms(), DEFAULT_CAPACITY_TPS);
     start_traffic(nodes.clone(), run)?;
     sleep_until(end_ms).await;
     Ok(())
