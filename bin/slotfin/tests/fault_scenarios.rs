@@ -4,7 +4,7 @@ mod support;
 
 use std::{path::Path, sync::Mutex};
 
-use slotfin_testkit::scenario::Scenario;
+use slotfin_testkit::{report::PaymentCounts, scenario::Scenario};
 
 use support::{create_command, read_json, run_command};
 
@@ -25,10 +25,13 @@ fn run_scenario(name: &str) -> anyhow::Result<()> {
     let faults = Scenario::from_file(&file)?.faults;
     assert_eq!(report["passed"], true, "{text}");
     assert_eq!(report["faults"].as_array().map(Vec::len), Some(faults.len()), "{text}");
-    // An acknowledged payment may expire here only if the disk with its sole copy is lost.
-    let has_disk_loss = faults.iter().any(|fault| fault.kind.is_disk_loss());
-    let percentile = if has_disk_loss { "p99" } else { "max" };
-    assert!(report["finality_latency_ms"][percentile].is_u64(), "payments were dropped\n{text}");
+    // Every valid payment must be in a finalized block, unless its sole copy was on a lost disk.
+    let payments: PaymentCounts = serde_json::from_value(report["payments"].clone())?;
+    let lost_count: u64 = serde_json::from_value(report["expired_with_disk"].clone())?;
+    let included_count = payments.finalized + payments.declined;
+    assert_eq!(included_count + lost_count, payments.offered, "payments were dropped\n{text}");
+    let percentile = if lost_count == 0 { "max" } else { "p99" };
+    assert!(report["finality_latency_ms"][percentile].is_u64(), "{percentile} is infinite\n{text}");
     Ok(std::fs::remove_dir_all(directory)?)
 }
 

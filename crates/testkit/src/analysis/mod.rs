@@ -2,6 +2,7 @@
 
 mod audit;
 mod chart;
+mod disk_loss;
 mod html;
 mod latency;
 mod recovery;
@@ -56,6 +57,7 @@ pub struct RunReport {
     overrides: Vec<String>,
     #[serde(flatten)]
     clients: latency::ClientMeasures,
+    expired_with_disk: usize,
     failed_attempts: BTreeMap<String, u64>,
     slot_stages_ms: StageTimings,
     longest_job_ms: Option<u64>,
@@ -146,10 +148,22 @@ pub(crate) fn remove_reports(directory: &Path) -> anyhow::Result<()> {
 /// Checks a recorded run, and writes `report.json` and `report.html` beside its records.
 pub fn check_run(options: &CheckOptions) -> anyhow::Result<RunReport> {
     let history = History::read_files(options)?;
-    let History { run, timeline, statuses, observations, .. } = &history;
+    let (report, periods) = build_report(options, &history)?;
+    write_json(&options.directory.join(JSON_REPORT_FILE), &report)?;
+    let page = html::render_page(&report, &history, &periods)?;
+    replace_file(&options.directory.join(HTML_REPORT_FILE), &page)?;
+    Ok(report)
+}
+
+/// Returns the report, and the periods that the charts of `report.html` show.
+fn build_report(
+    options: &CheckOptions,
+    history: &History,
+) -> anyhow::Result<(RunReport, Vec<latency::Period>)> {
+    let History { run, timeline, statuses, observations, .. } = history;
     let (audit_entries, audit_violations) = audit::check_audit_logs(options, timeline)?;
-    let payments = verdict::check_payments(&history)?;
-    let latency = latency::measure_payments(&history, &payments.results);
+    let payments = verdict::check_payments(history)?;
+    let latency = latency::measure_payments(history, &payments.results);
     let liveness = check_liveness(statuses, timeline);
     let [first_slot, last_slot] =
         [run.start_ms, run.get_load_end_ms() - 1].map(|time_ms| timeline.clock.get_slot(time_ms));
@@ -162,7 +176,7 @@ pub fn check_run(options: &CheckOptions) -> anyhow::Result<RunReport> {
         audit_entries,
     };
     let violations = [
-        verdict::check_completeness(&history, &checked, &latency.counts),
+        verdict::check_completeness(history, &checked, &latency.counts),
         check_agreement(&observations.blocks, statuses),
         check_durability(statuses, timeline),
         payments.violations,
@@ -183,11 +197,15 @@ pub fn check_run(options: &CheckOptions) -> anyhow::Result<RunReport> {
             max_clock_lag_slots: liveness.max_clock_lag_slots,
             max_recovery_slots: liveness.max_recovery_slots,
             slots: slots.counts,
-            node: usage::summarize_usage(&history),
+            node: usage::summarize_usage(history),
         },
         network: run.scenario.network.clone(),
         overrides: run.overrides.clone(),
         clients: latency.clients,
+        expired_with_disk: disk_loss::count_expired_with_disk(
+            &payments.results,
+            &run.fault_windows,
+        ),
         failed_attempts: run.failed_attempts.clone(),
         slot_stages_ms: slots.stages,
         longest_job_ms: observations.jobs.iter().map(|job| job.longest_job_ms).max(),
@@ -196,15 +214,12 @@ pub fn check_run(options: &CheckOptions) -> anyhow::Result<RunReport> {
             .iter()
             .map(|job| job.longest_modelled_job_ms)
             .max(),
-        faults: recovery::measure_faults(&history),
-        drift: usage::measure_drift(&history, &latency.periods),
+        faults: recovery::measure_faults(history),
+        drift: usage::measure_drift(history, &latency.periods),
         disk_growth: usage::measure_disk_growth(run),
         checked,
     };
-    write_json(&options.directory.join(JSON_REPORT_FILE), &report)?;
-    let page = html::render_page(&report, &history, &latency.periods)?;
-    replace_file(&options.directory.join(HTML_REPORT_FILE), &page)?;
-    Ok(report)
+    Ok((report, latency.periods))
 }
 
 /// Rounds to two decimals.
