@@ -30,7 +30,9 @@ pub use bitfield::Bitfield;
 pub use block::{Block, BlockHeader, Proposal, Roster, SignedProposal};
 pub use certificate::{Certificate, CertificateError, Evidence, Piece, Proof, Repeat, Verified};
 pub use chain_port::{ChainCommand, ChainEvent, RestoredChain};
-pub use clock::{INTERVAL_MS, Interval, MAX_CLOCK_SKEW_MS, Pacing, SLOT_MS, SlotClock, UnixMs};
+pub use clock::{
+    INTERVAL_MS, Interval, MAX_CLOCK_SKEW_MS, MERGE_DEADLINE_MS, Pacing, SLOT_MS, SlotClock, UnixMs,
+};
 pub use genesis::{ChainSpec, Genesis, GenesisError, GenesisNode, GenesisValidator};
 pub use hash::{Hash, hash_parts};
 pub use membership::Membership;

@@ -16,10 +16,7 @@ use slotfin_testkit::{
     fleet::{Distribution, Fleet},
     scenario::NetworkSettings,
 };
-use slotfin_types::{ChainSpec, Genesis, INTERVAL_MS, ProverProfile, Roster, SLOT_MS};
-
-/// The end of the merge interval, after the slot's start.
-const MERGE_DEADLINE_MS: u64 = 4 * INTERVAL_MS;
+use slotfin_types::{ChainSpec, Genesis, MERGE_DEADLINE_MS, ProverProfile, Roster, SLOT_MS};
 
 /// The network to plan for.
 #[derive(clap::Args)]

@@ -22,7 +22,7 @@ use crate::{
 /// A prover whose largest leaf is smaller than this saves too few bytes to be worth a job.
 const MIN_USEFUL_LEAF_SIZE: usize = 3 * PROOF_BYTES / (2 * RAW_VOTE_BYTES);
 /// The end of the merge interval, after the slot's start.
-const MERGE_DEADLINE_MS: f64 = 4.0 * INTERVAL_MS as f64;
+const MERGE_DEADLINE_MS: f64 = slotfin_types::MERGE_DEADLINE_MS as f64;
 /// A root that is predicted later than this has too little slack for CPU contention.
 const ROOT_TARGET_MS: f64 = MERGE_DEADLINE_MS - 400.0;
 /// The delay of the vote round's certificate that a timely root is worth.

@@ -3,13 +3,10 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
-use slotfin_types::{INTERVAL_MS, SLOT_MS, Slot};
+use slotfin_types::{MERGE_DEADLINE_MS, SLOT_MS, Slot};
 
 use super::{Histogram, Percentiles};
 use crate::{history::SlotSample, timeline::Timeline};
-
-/// The end of the merge interval.
-const ROOT_DEADLINE_MS: u64 = 4 * INTERVAL_MS;
 
 /// The number of slots with each outcome.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,7 +93,7 @@ pub fn summarize_slots(
                 |sample| (sample.justified_on.as_deref() == Some("merged_proofs")).then_some(0),
                 0..1,
             ),
-            root_by_deadline: count_slots(|sample| sample.root_ms, 0..ROOT_DEADLINE_MS + 1),
+            root_by_deadline: count_slots(|sample| sample.root_ms, 0..MERGE_DEADLINE_MS + 1),
             missed_proposals: slot_samples.len() as u64 - with_block,
             backup_proposals: count_slots(get_rank, 1..u64::MAX),
         },
