@@ -28,6 +28,7 @@ use crate::{DriverContext, ReplicaHandle, payment_driver::PaymentHandle};
 
 /// The payment index keeps the filters for ids that expired at most this long ago in memory.
 const RECENT_EXPIRY_SLOTS: u64 = 100;
+
 /// The handles that exist once the node has loaded its state.
 pub(crate) struct LoadedState {
     pub chain: ChainView,

@@ -15,9 +15,9 @@ use super::reception::ReceptionBacklog;
 use crate::Clock;
 
 /// A micro-batch takes no further request once it has this many payments.
-const MAX_BATCH_PAYMENTS: usize = 512;
+const MAX_MICRO_BATCH_PAYMENTS: usize = 512;
 /// A smaller micro-batch waits `BATCHING_DELAY` once for further requests.
-const MIN_BATCH_PAYMENTS: usize = 64;
+const MIN_MICRO_BATCH_PAYMENTS: usize = 64;
 const BATCHING_DELAY: Duration = Duration::from_millis(1);
 /// A request that has waited this long for a worker is refused, unless at most
 /// `MAX_EXEMPT_PAYMENTS` are queued: then the cause is a brief stall, not the load.
@@ -161,11 +161,11 @@ impl SubmissionWorker {
             std::thread::sleep(CONGESTION_POLL_PERIOD);
         }
         let (mut payment_count, mut has_waited) = (requests[0].payments.len(), false);
-        while payment_count < MAX_BATCH_PAYMENTS {
+        while payment_count < MAX_MICRO_BATCH_PAYMENTS {
             if let Ok(request) = queue.try_recv() {
                 payment_count += request.payments.len();
                 requests.push(request);
-            } else if payment_count < MIN_BATCH_PAYMENTS && !has_waited {
+            } else if payment_count < MIN_MICRO_BATCH_PAYMENTS && !has_waited {
                 std::thread::sleep(BATCHING_DELAY);
                 has_waited = true;
             } else {
