@@ -1,7 +1,7 @@
 //! Attributes expired payments to lost disks.
 //!
-//! A node queues a payment for its peers before it acknowledges it, but does not wait for their
-//! receipt. A wipe or a rollback just after the acknowledgement can thus destroy the only copy.
+//! An acknowledgement does not wait for a peer's receipt of the payment. A wipe or a rollback just
+//! after it can thus destroy the only copy.
 
 use crate::{
     check::PaymentResult,
@@ -9,8 +9,8 @@ use crate::{
     history::{PaymentState, Submission, SubmissionOutcome},
 };
 
-/// The longest time from an acknowledgement until the payment is written to a peer's socket, on a
-/// machine whose cores are all busy.
+/// The allowance from an acknowledgement until the payment is written to a peer's socket. It covers
+/// a network thread that waits for a core.
 const MAX_SEND_DELAY_MS: u64 = 250;
 
 fn is_acknowledged_at_disk_loss(submission: &Submission, window: &FaultWindow) -> bool {

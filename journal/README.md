@@ -1,0 +1,41 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their figures, and what failed.
+
+## Protocol
+
+- [protocol-family](protocol-family.md): why 3SF-mini cannot keep the promises.
+- [proposers-and-split-votes](proposers-and-split-votes.md): backup proposers, and recovery from split votes.
+- [boot-id-guard](boot-id-guard.md): which of two processes with one identity exits.
+
+## Aggregation
+
+- [aggregation-cost](aggregation-cost.md): how proving cost scales with votes, fan-in and depth.
+- [aggregation-planner](aggregation-planner.md): the planner's objective, and who builds the root.
+- [aggregation-alternatives](aggregation-alternatives.md): certificate sizes, backups and tree shapes, compared.
+- [aggregation-fallbacks](aggregation-fallbacks.md): four ways in which a fallback made a slot worse.
+
+## Payments, chain and storage
+
+- [payment-pool](payment-pool.md): named batches, sealing and admission.
+- [ledger-state](ledger-state.md): a persistent balance tree with lazy hashes.
+- [fork-import](fork-import.md): importing blocks and long forks.
+- [chain-sync](chain-sync.md): sync, snapshots and repair.
+- [block-storage](block-storage.md): one file for each block, written once.
+- [payment-index](payment-index.md): an index inside each block file, against an LSM tree.
+
+## Node and clients
+
+- [transport](transport.md): connections, stall detection and fault injection.
+- [node-start-up](node-start-up.md): start-up time with 65,536 validators.
+- [http-server](http-server.md): limits and the cost of a request.
+- [block-json-and-event-streams](block-json-and-event-streams.md): rendering a block for thousands of streams.
+- [clients-and-genesis-input](clients-and-genesis-input.md): client errors and balance files.
+
+## Testing
+
+- [model-check](model-check.md): exploring R1 to R7 with their messages.
+- [simulator-findings](simulator-findings.md): what random simulation found.
+- [history-checker](history-checker.md): what counts as healthy, and as evidence.
+- [load-generator](load-generator.md): offering and timing 90,000 payments a second.
+- [first-working-commit](first-working-commit.md): the reference for later measurements.
