@@ -1,6 +1,6 @@
 //! Accepts TCP connections and serves HTTP/1.1 on them, within the limits.
 
-use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -90,7 +90,7 @@ async fn serve_connection(
     let mut writer = TimeoutWriter::new(&mut socket);
     writer.set_timeout(Some(to_duration(state.config.send_timeout_ms)));
     let service = service_fn(|request| async {
-        let response = handle_request(&state, &router, permit.client, request).await;
+        let response = handle_request(&state, &router, &permit, request).await;
         state.metrics.count_response(response.extensions().get::<ErrorCode>().copied());
         Ok::<_, Infallible>(response)
     });
@@ -118,21 +118,21 @@ async fn serve_connection(
 async fn handle_request(
     state: &ApiState,
     router: &RouterService,
-    client: IpAddr,
+    permit: &ConnectionPermit,
     request: Request<Incoming>,
 ) -> Response {
     let (mut parts, body) = request.into_parts();
     // The body is read before any other refusal, so that the connection stays usable after one.
-    let body = match state.limits.read_body(Body::new(body)).await {
+    let body = match state.limits.read_body(permit, Body::new(body)).await {
         Ok(body) => body,
         Err(error) => {
             return ([(CONNECTION, HeaderValue::from_static("close"))], error).into_response();
         }
     };
-    if let Err(error) = state.limits.check_request_rate(client) {
+    if let Err(error) = state.limits.check_request_rate(permit.client) {
         return error.into_response();
     }
-    parts.extensions.insert(client);
+    parts.extensions.insert(permit.client);
     router.call(Request::from_parts(parts, Body::from(body.bytes.clone()))).await.into_response()
 }
 

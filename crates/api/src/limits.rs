@@ -20,16 +20,21 @@ const MAX_BODY_BYTES: usize = 1 << 20;
 pub(crate) const MAX_PAYMENT_BODY_BYTES: usize = 8 << 10;
 /// The total size of the larger bodies whose requests are in progress.
 const MAX_BUFFERED_BODY_BYTES: usize = 64 << 20;
+/// One client's part of that, so that its unfinished bodies cannot exclude all other batches.
+const MAX_CLIENT_BODY_BYTES: usize = 48 << 20;
 
 #[derive(Default)]
 struct ConnectionCounts {
     total: u32,
     by_client: HashMap<IpAddr, u32>,
+    /// The unused body bytes of each client in `by_client`.
+    body_quotas: HashMap<IpAddr, Arc<Semaphore>>,
 }
 
 /// Counts as one connection of `client` until it is dropped.
 pub(crate) struct ConnectionPermit {
     pub(crate) client: IpAddr,
+    body_quota: Arc<Semaphore>,
     counts: Arc<Mutex<ConnectionCounts>>,
 }
 
@@ -39,6 +44,8 @@ impl Drop for ConnectionPermit {
         counts.total -= 1;
         if let Some(count @ 2..) = counts.by_client.remove(&self.client) {
             counts.by_client.insert(self.client, count - 1);
+        } else {
+            counts.body_quotas.remove(&self.client);
         }
     }
 }
@@ -47,7 +54,7 @@ impl Drop for ConnectionPermit {
 #[derive(Default)]
 pub(crate) struct BufferedBody<'a> {
     pub(crate) bytes: Bytes,
-    _permit: Option<SemaphorePermit<'a>>,
+    _permit: Option<[SemaphorePermit<'a>; 2]>,
 }
 
 pub(crate) struct Limits {
@@ -80,7 +87,9 @@ impl Limits {
         } else {
             counts.total += 1;
             *counts.by_client.entry(client).or_default() += 1;
-            return Ok(ConnectionPermit { client, counts: self.connections.clone() });
+            let create_quota = || Arc::new(Semaphore::new(MAX_CLIENT_BODY_BYTES));
+            let body_quota = counts.body_quotas.entry(client).or_insert_with(create_quota).clone();
+            return Ok(ConnectionPermit { client, body_quota, counts: self.connections.clone() });
         };
         Err(ApiError::new(ErrorCode::Overloaded, message))
     }
@@ -108,25 +117,30 @@ impl Limits {
     }
 
     /// Reads a whole body, within the limits on its size, its time and the memory of all bodies.
-    pub(crate) async fn read_body(&self, body: Body) -> ApiResult<BufferedBody<'_>> {
+    pub(crate) async fn read_body<'a>(
+        &'a self,
+        connection: &'a ConnectionPermit,
+        body: Body,
+    ) -> ApiResult<BufferedBody<'a>> {
         if body.is_end_stream() {
             return Ok(BufferedBody::default());
         }
         let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
         check_body_size(declared_bytes, MAX_BODY_BYTES)?;
         let timeout_ms = self.config.body_timeout_ms;
-        let buffered = self.buffer_chunks(body, declared_bytes);
+        let buffered = self.buffer_chunks(connection, body, declared_bytes);
         tokio::time::timeout(to_duration(timeout_ms), buffered).await.map_err(|_| {
             let message = format!("body did not arrive within api.body_timeout_ms ({timeout_ms})");
             ApiError::new(ErrorCode::RequestTimeout, message)
         })?
     }
 
-    async fn buffer_chunks(
-        &self,
+    async fn buffer_chunks<'a>(
+        &'a self,
+        connection: &'a ConnectionPermit,
         body: Body,
         declared_bytes: usize,
-    ) -> ApiResult<BufferedBody<'_>> {
+    ) -> ApiResult<BufferedBody<'a>> {
         let (mut chunks, mut bytes, mut permit) = (body.into_data_stream(), Vec::new(), None);
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|cause| {
@@ -138,21 +152,27 @@ impl Limits {
                 // A chunked body declares no length.
                 let reserved_bytes =
                     if declared_bytes == 0 { MAX_BODY_BYTES } else { declared_bytes };
-                permit = Some(self.reserve_body_bytes(reserved_bytes)?);
+                permit = Some([
+                    reserve_body_bytes(&connection.body_quota, "this client", reserved_bytes)?,
+                    reserve_body_bytes(&self.body_bytes, "all clients", reserved_bytes)?,
+                ]);
                 bytes.reserve(declared_bytes.saturating_sub(bytes.len()));
             }
             bytes.extend_from_slice(&chunk);
         }
         Ok(BufferedBody { bytes: bytes.into(), _permit: permit })
     }
+}
 
-    fn reserve_body_bytes(&self, byte_count: usize) -> ApiResult<SemaphorePermit<'_>> {
-        self.body_bytes.try_acquire_many(byte_count as u32).map_err(|_| {
-            let message =
-                format!("the {MAX_BUFFERED_BODY_BYTES} bytes for request bodies are in use");
-            ApiError::new(ErrorCode::Overloaded, message)
-        })
-    }
+fn reserve_body_bytes<'a>(
+    quota: &'a Semaphore,
+    owner: &str,
+    byte_count: usize,
+) -> ApiResult<SemaphorePermit<'a>> {
+    quota.try_acquire_many(byte_count as u32).map_err(|_| {
+        let message = format!("body of {byte_count} bytes exceeds the free buffer of {owner}");
+        ApiError::new(ErrorCode::Overloaded, message)
+    })
 }
 
 pub(crate) fn check_body_size(byte_count: usize, max_bytes: usize) -> ApiResult<()> {
@@ -161,4 +181,26 @@ pub(crate) fn check_body_size(byte_count: usize, max_bytes: usize) -> ApiResult<
     }
     let message = format!("body has at least {byte_count} bytes, expected at most {max_bytes}");
     Err(ApiError::new(ErrorCode::TooLarge, message))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn one_client_cannot_hold_all_body_memory() {
+        let (limits, bytes) = (Limits::new(&ApiConfig::default()), Bytes::from(vec![0; 1 << 20]));
+        let connections =
+            [1, 1, 2].map(|host| limits.admit_connection([127, 0, 0, host].into()).unwrap());
+        let mut bodies = Vec::new();
+        for (connection, expected_count) in connections.iter().zip([48, 48, 64]) {
+            while let Ok(body) = limits.read_body(connection, bytes.clone().into()).await {
+                bodies.push(body);
+            }
+            assert_eq!(bodies.len(), expected_count);
+        }
+        drop(bodies);
+        drop(connections);
+        assert!(limits.connections.lock().body_quotas.is_empty());
+    }
 }
