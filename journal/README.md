@@ -36,6 +36,8 @@ One entry for each design decision: the problem, the options with their figures,
 
 - [model-check](model-check.md): exploring R1 to R7 with their messages.
 - [simulator-findings](simulator-findings.md): what random simulation found.
+- [field-reports](field-reports.md): 34 failures of other networks, and the test or reason for each.
+- [dependency-audit](dependency-audit.md): the code read against its dependencies and failure paths.
 - [history-checker](history-checker.md): what counts as healthy, and as evidence.
 - [load-generator](load-generator.md): offering and timing 90,000 payments a second.
 - [first-working-commit](first-working-commit.md): the reference for later measurements.
