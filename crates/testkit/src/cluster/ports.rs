@@ -10,8 +10,9 @@ use std::{
 
 use anyhow::{Context as _, ensure};
 
-/// Below the ephemeral ranges of Linux and macOS, so no outgoing connection takes one.
-const AUTOMATIC_PORTS: Range<u16> = 12_000..32_000;
+/// Below the ephemeral ranges, which start at 16,384 on some hosts, so that no outgoing
+/// connection takes the port of a node that is down.
+const AUTOMATIC_PORTS: Range<u16> = 12_000..16_384;
 
 /// A port that stays reserved until this value is dropped.
 #[derive(Debug)]
