@@ -8,6 +8,7 @@ mod aggregation;
 mod certificates;
 mod evidence;
 mod fault_injection;
+mod inspection;
 mod interface;
 mod message;
 mod peers;

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use slotfin_aggregation::{AggregationReport, AggregatorInput, AggregatorOutput};
+use slotfin_aggregation::{AggregatorInput, AggregatorOutput};
 use slotfin_consensus::{ForkChoice, SigningGuard, Tally, Witness};
 use slotfin_types::{
     Bitfield, BlockHeader, ChainCommand, ChainEvent, ChainSpec, NodeIndex, Outgoing, Packet, Slot,
@@ -14,8 +14,7 @@ use slotfin_types::{
 use ssz::Decode;
 
 use crate::{
-    Aggregation, Equivocation, PeerReport, ProtocolConfig, ReplicaInput, ReplicaOutput,
-    ReplicaSetup, ReplicaStatus, SlotRecord,
+    Aggregation, ProtocolConfig, ReplicaInput, ReplicaOutput, ReplicaSetup,
     aggregation::create_aggregator,
     certificates::Certificates,
     evidence::EvidenceLog,
@@ -170,51 +169,6 @@ impl Replica {
     /// When the replica needs a tick if no other input arrives.
     pub fn get_next_wakeup(&self, now: UnixMs) -> UnixMs {
         self.next_wakeup.min(self.aggregator.get_next_wakeup(now)).clamp(now, now + SCAN_PERIOD_MS)
-    }
-
-    /// The current state.
-    pub fn get_status(&self) -> ReplicaStatus {
-        ReplicaStatus {
-            sync_state: self.readiness.get_sync_state(),
-            signing_blocker: self.readiness.get_blocker(),
-            head: self.head,
-            justified: self.certificates.lock.checkpoint,
-            finalized: self.certificates.finalized.checkpoint,
-            finalized_header: self.certificates.finalized_header,
-            live_stake: self.live_stake,
-            clock_offset_ms: self.readiness.get_clock_offset_ms(),
-        }
-    }
-
-    /// The timings of the last 64 slots, oldest first.
-    pub fn get_slot_records(&self) -> Vec<SlotRecord> {
-        self.slot_log.list_records()
-    }
-
-    /// What this node knows of each peer.
-    pub fn get_peer_reports(&self) -> Vec<PeerReport> {
-        (self.peers.iter())
-            .map(|(node, peer)| PeerReport {
-                node,
-                is_reachable: peer.is_reachable,
-                is_live: self.live_nodes.contains(node.to_usize()),
-                round_trip_ms: peer.round_trip_ms,
-                clock_offset_ms: peer.clock_offset_ms,
-                lock_round: peer.status.progress.lock_round,
-                finalized_round: peer.status.progress.finalized_round,
-                job_time_percent: peer.status.job_time_percent,
-            })
-            .collect()
-    }
-
-    /// The equivocations seen since the start. The list only grows.
-    pub fn get_equivocations(&self) -> &[Equivocation] {
-        &self.evidence.equivocations
-    }
-
-    /// The aggregator's plans, jobs and counters.
-    pub fn get_aggregation_report(&self) -> AggregationReport {
-        self.aggregator.get_report()
     }
 
     /// Jumps to the slot of `now`. Missed slots are not replayed (R13).

@@ -31,13 +31,13 @@ impl Replica {
         let lock_round = self.certificates.lock.checkpoint.round;
         let previous_slot = self.slot - 1;
         let mut earliest_ms = 0;
-        if lock_round < previous_slot.to_vote_round() {
+        // Just after a heal the previous slot says nothing: each side missed the other's votes.
+        let has_just_healed = (previous_slot..=self.slot).contains(&self.rejoin_slot);
+        if lock_round < previous_slot.to_vote_round() && !has_just_healed {
             // After a split, all nodes have seen the same votes, so their heads agree whatever the
             // next proposer does. Proposals count in every other slot, in case they have not.
-            // Just after a heal they have not: each side missed the other's votes.
             let lock_age = self.slot.0 - lock_round.to_slot().0;
             if lock_age.is_multiple_of(2)
-                && !(previous_slot..=self.slot).contains(&self.rejoin_slot)
                 && self.tally.is_split(&self.spec.membership, previous_slot.to_vote_round())
             {
                 return (Choice::EarlierHead, SKIPPED_PROPOSER_GRACE_MS + self.hop_ms);
