@@ -32,3 +32,7 @@ The stall also showed that agreement depended on importing a backlog, just when 
 ## The rule for even lock ages
 
 The starting design ignored the new proposal whenever the lock was an even number of slots old. After a heal the nodes share no votes, so that would waste every second first slot. The rule applies only if the node saw a quorum vote and split in the previous slot, and no peer has just rejoined.
+
+## Proposing on a stale lock
+
+Seed 4235 (4b257b6) recovered in 4.23 slots. One node alone had seen a certificate before a partition. After the heal, the proposer started to pull that certificate and, in the same millisecond, proposed on its old lock, so the holder could not vote for the block. Dropping the 800 ms wait of the next slot gave only 4.03 slots. Duties now wait while a stale lock is being replaced, and the seed passes. A liar can cause that wait once, because a peer with an unanswered pull no longer blocks anything.

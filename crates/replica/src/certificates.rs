@@ -15,6 +15,8 @@ use crate::{CertificateLevel, Replica, message::Progress};
 const MAX_PENDING_LOCKS: usize = 4;
 /// A peer that lacks the lock this long after this node saved it is catching up.
 const LOCK_SETTLING_MS: u64 = 2_000;
+/// Duties wait at most this long for a lock to be saved.
+const LOCK_SAVE_TIMEOUT_MS: u64 = 200;
 /// The number of nodes named as holders of a block.
 const MAX_HOLDERS: usize = 16;
 
@@ -36,6 +38,7 @@ pub(crate) struct Certificates {
     pub finalized_header: BlockHeader,
     previous_lock_round: Round,
     locked_at: UnixMs,
+    save_requested_at: UnixMs,
     /// Justified checkpoints above the lock.
     pending_locks: BTreeMap<Checkpoint, PendingLock>,
     /// The highest checkpoint that the chain was told to finalize.
@@ -65,6 +68,7 @@ impl Certificates {
             finalized_header: restored.finalized_header,
             previous_lock_round: Round(0),
             locked_at: 0,
+            save_requested_at: 0,
             pending_locks: BTreeMap::new(),
         }
     }
@@ -93,6 +97,12 @@ impl Certificates {
         } else {
             self.previous_lock_round
         }
+    }
+
+    /// Whether the chain was asked to save a lock less than `LOCK_SAVE_TIMEOUT_MS` before `now`.
+    pub fn is_saving_lock(&self, now: UnixMs) -> bool {
+        now.abs_diff(self.save_requested_at) < LOCK_SAVE_TIMEOUT_MS
+            && self.pending_locks.values().any(|pending| pending.is_saving)
     }
 
     /// Forgets that the lock on an evicted block is being saved.
@@ -208,6 +218,7 @@ impl Replica {
                 checkpoint: *checkpoint,
                 certificate: pending.certificate.clone(),
             };
+            self.certificates.save_requested_at = self.now;
             self.command_chain(command);
         }
     }

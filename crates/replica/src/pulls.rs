@@ -58,6 +58,13 @@ impl Pulls {
 }
 
 impl Replica {
+    /// Whether the lock is stale and a higher one is about to arrive. Its holders could not vote
+    /// for a block on the stale one, so duties wait, at most until the pull times out.
+    pub(crate) fn is_awaiting_lock(&self) -> bool {
+        self.certificates.lock.checkpoint.round.to_slot() + 1 < self.slot
+            && (self.now < self.pulls.busy_until || self.certificates.is_saving_lock(self.now))
+    }
+
     pub(crate) fn record_claim(&mut self, peer: NodeIndex, claim: Progress) {
         let verified = self.certificates.get_verified_progress();
         let has_open_claim =

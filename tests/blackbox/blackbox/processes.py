@@ -9,7 +9,7 @@ from pathlib import Path
 PORT_BLOCK_SIZE = 256
 MAX_NODE_COUNT = (PORT_BLOCK_SIZE - 1) // 2
 # Below the ephemeral range, so no outgoing connection takes the port of a stopped node.
-PORT_BLOCKS = range(10_240, 17_920, PORT_BLOCK_SIZE)
+PORT_BLOCKS = range(10_240, 16_128, PORT_BLOCK_SIZE)
 
 
 def start_process(command: list[str], log_file: Path) -> subprocess.Popen[bytes]:
