@@ -1,0 +1,47 @@
+# Baselines for the three load failures
+
+## Problem
+
+The proof tree, the deadline scheduler and the age checks were built against three reported failures that this code base had never shown. A scenario that passes says little if it would also pass without them. Each failure had to appear on real processes, from a plausible policy and the real prover cost. `docs/load-failures.md` has the commands and the tables.
+
+## Where the baselines are
+
+| Option | Verdict |
+|---|---|
+| Settings of the production aggregator | Not built: an operator could switch finality off. |
+| A Cargo feature | Not built: a workspace build unifies features, so `slotfin` would contain it. |
+| A separate model | Not built: it shows nothing about real nodes. |
+| A trait object in the replica, created by a `#[serde(skip)]` field of `ProtocolConfig` | Chosen. The node and the simulator already pass that struct along, and needed no change. The replica also gained two calls of `admit_duty`, which the production aggregator always grants. |
+
+## Three adaptations
+
+- A node is ready only after it has finalized a block (R8), so a baseline that never finalizes would never get load. The tree runs until slot 6.
+- The transport closes the session of a paused peer and drops old votes by their header, which leaves no backlog. The baseline keeps votes for a node that is not live, and sends them under the current slot.
+- With one fixed aggregator, finality would stop *during* the pause, which is another failure. The backlog baseline has a standby, and its test asserts a lag below 15.
+
+## Results
+
+All runs shared 32 cores with builds and simulations, at load averages of 33 to 180. The prover burns thread CPU time, so that lengthens its jobs: 5.1 and 5.3 s against the modelled 4.95 s. It is not the cause of the failures, because they also appear in virtual time, where the same baselines pass at 512 validators or after a 4 s pause.
+
+| Case | Largest lag of the baseline, two runs | Of slotfin |
+|---|--:|--:|
+| `flat-2000` | 15, 15 | 1, 1 |
+| `flat-4096` | 15, 15 | 2, 2 |
+| `shared-lane` | 15, 15 | 2, 1 |
+| `backlog` | 11, 11 | 1, 1 |
+
+A lag of 15 is the length of the measurement: nothing was finalized. The documented table is the second run. In the first, a few commits earlier, slotfin had finalized 14 of the 15 slots of `shared-lane` by the end of the last.
+
+**Shared lane**, first run. Slot 6 had a block. Slots 7 to 10 had none; all stake voted, and their certificates came 7.0 to 7.8 s after the slot's start. In slots 11 to 20 nobody voted or proposed, although the lanes drained. The tree justified slot 21 in 2.4 s.
+
+The vote pool falls from 100% to 0% in one step, not gradually, because the four nodes have the same load and the same head. The halt lasts because the guard also covers proposals, as in leanSpec issue 1194. Block import does not wait for the lane in this baseline.
+
+**Backlog**, first run. Node 0 proved 16 old slots of 1,152 votes at about 1.55 s each. The first current job waited 20.9 s, and each later one 2 s less, so the queue lasted 11 slots.
+
+## Time to a certificate
+
+The tree took 804, 866, 921, 1,112 and 1,404 ms at 512 to 8,192 validators on 16 nodes. The planner's predictions were within 2% of those medians, and the slowest single slot was 13% above its prediction. The flat job over a quorum took 635, 1,030, 1,844, 3,561 and 6,877 ms, so at 512 validators it beats the tree by 170 ms.
+
+A trial on 5 nodes, on a busier machine, was further off: predictions of 840 ms for a measured 977 (-14%) at 512 validators, and 3,052 for 2,939 (+4%) at 8,192.
+
+Each network runs the tree and then the flat job, which saves a start-up for each size. The run with 8,192 validators, whose flat job outlasts a slot, reached a lag of 4. There is one run of each size, with at most 6 slots for the tree and 3 for the flat job; three alternating runs on an idle machine were not made.
