@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use slotfin_chain::{ChainInput, ChainOutput, Job, JobLane, PaymentStatus};
 use slotfin_ledger::ClientId;
 use slotfin_types::{
-    BlockHeader, ChainCommand, ChainEvent, ChainSpec, Checkpoint, Hash, Height, NodeIndex,
+    BlockHeader, ChainCommand, ChainEvent, ChainSpec, Checkpoint, Genesis, Hash, Height, NodeIndex,
     Outgoing, Packet, Payment, PaymentId, PaymentSignature, Reference, SLOT_MS, Slot, Topic,
     UnixMs,
 };
@@ -17,6 +17,7 @@ use crate::node::{
 };
 
 pub const SNAPSHOT_INTERVAL_BLOCKS: u64 = 16;
+const FSYNC_MS: f64 = 2.0;
 
 enum Event {
     Packet(NodeIndex, Packet),
@@ -30,6 +31,9 @@ pub struct Cluster {
     pub rng: ChaCha8Rng,
     pub loss_probability: f64,
     pub drops_batches: bool,
+    /// Multiplies the duration of jobs beyond that of an fsync.
+    pub job_slowdown: f64,
+    pub max_amount: u64,
     /// By time and sequence number; the value has the node's index.
     events: BTreeMap<(UnixMs, u64), (usize, Event)>,
     event_count: u64,
@@ -37,13 +41,19 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(seed: u64, node_count: usize) -> Self {
+        Self::with_block_size(seed, node_count, Genesis::DEFAULT_MAX_BLOCK_PAYMENTS)
+    }
+
+    pub fn with_block_size(seed: u64, node_count: usize, max_block_payments: u32) -> Self {
         let mut cluster = Self {
-            spec: create_spec(node_count),
+            spec: create_spec(node_count, max_block_payments),
             nodes: (0..node_count).map(|_| Node::default()).collect(),
             now: 0,
             rng: ChaCha8Rng::seed_from_u64(seed),
             loss_probability: 0.0,
             drops_batches: false,
+            job_slowdown: 1.0,
+            max_amount: 1_999,
             events: BTreeMap::new(),
             event_count: 0,
         };
@@ -101,7 +111,7 @@ impl Cluster {
         let create_payment = |_| Payment {
             sender: derive_account(rng.random_range(0..ACCOUNT_COUNT)),
             recipient: derive_account(rng.random_range(0..2 * ACCOUNT_COUNT)),
-            amount: rng.random_range(1..2_000),
+            amount: rng.random_range(1..=self.max_amount),
             expiry_slot: slot.0 as u32 + rng.random_range(2..20),
             reference: Reference(rng.random()),
             signature,
@@ -261,7 +271,9 @@ impl Cluster {
 
     fn schedule_job(&mut self, index: usize, job: Job) {
         let node = &mut self.nodes[index];
-        let duration_ms = job.estimate_duration_ms() as u64 + self.rng.random_range(1..5);
+        let estimate_ms = job.estimate_duration_ms();
+        let extra_ms = (estimate_ms - FSYNC_MS).max(0.0) * (self.job_slowdown - 1.0);
+        let duration_ms = (estimate_ms + extra_ms) as u64 + self.rng.random_range(1..5);
         let mut end_time = self.now + duration_ms;
         if job.get_lane() == JobLane::Store {
             end_time = node.store_idle_time.max(self.now) + duration_ms;

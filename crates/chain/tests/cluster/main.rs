@@ -6,6 +6,7 @@ mod finality;
 mod harness;
 mod import;
 mod node;
+mod overload;
 mod random_faults;
 mod restart;
 mod sync;

@@ -27,9 +27,10 @@ fn encode_accounts() -> Vec<u8> {
     (0..ACCOUNT_COUNT).flat_map(encode_record).collect()
 }
 
-pub fn create_spec(node_count: usize) -> Arc<ChainSpec> {
+pub fn create_spec(node_count: usize, max_block_payments: u32) -> Arc<ChainSpec> {
     let validators = (0..node_count as u32).map(|index| (NodeIndex(index), 1));
     let genesis = Genesis {
+        max_block_payments,
         account_count: ACCOUNT_COUNT,
         accounts_hash: hash_parts(&[&encode_accounts()]),
         ..Genesis::without_keys(node_count, validators)
