@@ -22,6 +22,11 @@ const MIN_BATCH_SIZE: usize = 5;
 /// The library prepends the namespace and its length itself.
 const NAMESPACE_PREFIX_BYTES: usize = 1 + PAYMENT_NAMESPACE.len();
 
+/// [`DEVNET_WALLET_BALANCE`], or less if `wallet_count` such balances would overflow a `u64`.
+pub fn compute_devnet_balance(wallet_count: u64) -> u64 {
+    DEVNET_WALLET_BALANCE.min(u64::MAX / wallet_count.max(1))
+}
+
 const fn decode_coordinate(text: &str) -> [u8; 32] {
     match hex::const_decode_to_array(text.as_bytes()) {
         Ok(bytes) => bytes,

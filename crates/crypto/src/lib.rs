@@ -16,7 +16,9 @@ mod validator_keys;
 mod wallet_file;
 
 pub use cpu_time::get_thread_cpu_time;
-pub use ed25519::{DEVNET_WALLET_BALANCE, WalletKey, verify_payment, verify_payments};
+pub use ed25519::{
+    DEVNET_WALLET_BALANCE, WalletKey, compute_devnet_balance, verify_payment, verify_payments,
+};
 pub use key_file::KeyFileError;
 pub use prover::{Prover, StandInProver};
 pub use secrets::{NodeSecrets, is_devnet_identity};

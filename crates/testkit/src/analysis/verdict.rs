@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use anyhow::ensure;
 use rayon::prelude::*;
-use slotfin_crypto::{DEVNET_WALLET_BALANCE, WalletKey};
+use slotfin_crypto::{WalletKey, compute_devnet_balance};
 use slotfin_types::AccountKey;
 
 use super::{CheckedCounts, History};
@@ -36,8 +36,9 @@ pub(super) fn check_payments(history: &History) -> anyhow::Result<CheckedPayment
         .map(|index| get_key_prefix(&WalletKey::derive_devnet(index).get_account()))
         .collect();
     wallet_prefixes.par_sort_unstable();
+    let opening_balance = compute_devnet_balance(run.scenario.network.wallets);
     let get_opening_balance = |account: &AccountKey| {
-        wallet_prefixes.binary_search(&get_key_prefix(account)).map_or(0, |_| DEVNET_WALLET_BALANCE)
+        wallet_prefixes.binary_search(&get_key_prefix(account)).map_or(0, |_| opening_balance)
     };
     let (submissions, balances) = (read_records(directory)?, read_records(directory)?);
     let balance_count = balances.len();

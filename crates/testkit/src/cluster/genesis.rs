@@ -4,7 +4,7 @@
 use anyhow::{bail, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use slotfin_crypto::{DEVNET_WALLET_BALANCE, NodeSecrets, WalletKey};
+use slotfin_crypto::{NodeSecrets, WalletKey, compute_devnet_balance};
 use slotfin_genesis::write_accounts;
 use slotfin_types::{
     ChainSpec, Genesis, GenesisNode, GenesisValidator, NodeIndex, UnixMs, ValidatorIndex,
@@ -95,7 +95,7 @@ fn generate_genesis(
     let validators = derive_validators(&Fleet::new(network, *seed));
     let accounts_path = layout.resolve_path(Layout::ACCOUNTS_FILE);
     let accounts_hash = write_accounts(&accounts_path, network.wallets, |index| {
-        (WalletKey::derive_devnet(index).get_account(), DEVNET_WALLET_BALANCE)
+        (WalletKey::derive_devnet(index).get_account(), compute_devnet_balance(network.wallets))
     })?;
     let nodes = (0..network.nodes as u32).map(|index| GenesisNode {
         name: format!("node-{index}"),

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::OnceLock};
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution as _, Zipf};
-use slotfin_crypto::{DEVNET_WALLET_BALANCE, WalletKey};
+use slotfin_crypto::{WalletKey, compute_devnet_balance};
 use slotfin_types::{AccountKey, NodeIndex, Payment, Reference, UnixMs};
 
 use crate::{
@@ -145,8 +145,9 @@ impl Workload {
         let Range { start, end } = self.double_spend_wallets;
         let key = WalletKey::derive_devnet(start + pair_index % (end - start));
         let earlier_pair_count = (pair_index / (end - start)).min(64);
+        let opening_balance = compute_devnet_balance(self.run.scenario.network.wallets);
         let balance = (0..earlier_pair_count)
-            .fold(DEVNET_WALLET_BALANCE, |balance, _| balance.saturating_sub(balance / 2 + 1));
+            .fold(opening_balance, |balance, _| balance.saturating_sub(balance / 2 + 1));
         let first = Draft { kind: PaymentKind::DoubleSpend, amount: balance / 2 + 1, ..draft };
         let entry_node = self.draw_other_node(first.entry_node, rng);
         let second = Draft { sequence: !first.sequence, entry_node, ..first };
@@ -223,7 +224,8 @@ mod tests {
         let halves = payments.iter().filter(|item| item.1.kind == PaymentKind::DoubleSpend);
         let mut balances = HashMap::new();
         for [first, second] in halves.collect::<Vec<_>>().as_chunks().0 {
-            let balance = balances.entry(first.0.sender).or_insert(DEVNET_WALLET_BALANCE);
+            let balance =
+                balances.entry(first.0.sender).or_insert(slotfin_crypto::DEVNET_WALLET_BALANCE);
             assert!(first.0.amount <= *balance && first.0.amount + second.0.amount > *balance);
             assert_ne!(first.1.entry_node, second.1.entry_node);
             *balance -= first.0.amount;
