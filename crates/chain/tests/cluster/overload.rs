@@ -6,7 +6,7 @@ use slotfin_types::{ChainCommand, ChainEvent, SLOT_MS, Slot};
 use crate::{harness::Cluster, node::VALID_SIGNATURE};
 
 const MAX_BLOCK_PAYMENTS: u32 = 32_768;
-/// Makes a full block take 3.2 s to store, and one of 8,000 payments 800 ms.
+/// Makes a full block take 3.2 s to store, and one of 16,000 payments 1.6 s.
 const JOB_SLOWDOWN: f64 = 200.0;
 
 fn get_block_limit(cluster: &Cluster, index: usize) -> usize {
@@ -22,9 +22,9 @@ fn slow_nodes_refuse_payments_and_finalize_smaller_blocks_in_time() {
         cluster.finalize_slot(slot % 2, 0);
         let tip = cluster.nodes[0].get_view().get_tip();
         if slot > 2 {
-            assert!(ids.len() < 15_000, "slot {slot} admitted {} payments", ids.len());
+            assert!(ids.len() <= 24_000, "slot {slot} admitted {} payments", ids.len());
             assert_eq!(tip.slot, Slot(slot as u64), "expected finality within 2 s");
-            assert!((4_000..=8_000).contains(&tip.payment_count), "{tip:?}");
+            assert!((8_000..=16_000).contains(&tip.payment_count), "{tip:?}");
         }
         cluster.run_for(1_900);
     }

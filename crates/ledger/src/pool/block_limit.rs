@@ -6,9 +6,9 @@ use slotfin_types::Slot;
 
 /// The limit's floor, which holds several batches of any size.
 const MIN_BLOCK_PAYMENTS: usize = 4_096;
-/// The time in which a node must execute a block and make it durable. Execution is about a third
-/// of it, so building and validating together fit in the propose interval.
-const PROCESSING_BUDGET_MS: u64 = 800;
+/// The time in which a node must execute a block and make it durable. Most of it is the write, which
+/// overlaps the aggregation of votes.
+const PROCESSING_BUDGET_MS: u64 = 1_600;
 /// A block is halved for each such delay after the start of its slot, at most `MAX_HALVINGS` times.
 const HALVING_DELAY_MS: u64 = 300;
 const MAX_HALVINGS: u64 = 3;

@@ -102,6 +102,7 @@ impl PoolState {
         }
         let admission = self.check_capacity(now, state, client, payment, id)?;
         check_fields(self.spec.clock.get_slot(now), state, payment)?;
+        self.check_expiry_margin(now, id.get_expiry_slot())?;
         self.recent.record_admission(&payment.sender, client);
         self.counters.admitted_payments += 1;
         self.append_to_open_batch(now, prepared);

@@ -110,6 +110,21 @@ impl PoolState {
         }
     }
 
+    /// From half a block of pending payments on, refuses one that may expire before its turn.
+    pub(super) fn check_expiry_margin(
+        &self,
+        now: UnixMs,
+        expiry_slot: Slot,
+    ) -> Result<(), Overload> {
+        let (pending_count, limit) =
+            (self.store.pending_count, self.block_limit.get_payment_count());
+        let last_slot = self.spec.clock.get_slot(now) + 1 + (pending_count / limit) as u64;
+        match 2 * pending_count >= limit && expiry_slot < last_slot {
+            true => Err(Overload::Expiry),
+            false => Ok(()),
+        }
+    }
+
     /// The backlog is the waiting payments, plus those in unfinalized blocks beyond 1.5 blocks.
     fn has_backlog_of(&self, block_quarters: usize) -> bool {
         let capacity = self.block_limit.get_payment_count();

@@ -60,6 +60,8 @@ pub enum Overload {
     ClientShare,
     #[error("the backlog cannot be finalized within two slots")]
     Backlog,
+    #[error("the backlog may outlast this expiry_slot")]
+    Expiry,
     #[error("this node's submission queue is full or too slow")]
     Queue,
 }

@@ -138,3 +138,16 @@ fn a_flooding_peer_is_limited_to_its_memory_quota() {
     assert!(flood_count < 4 * 1_024, "{flood_count}");
     assert_eq!(send_flood(2, 99), flood_count + 1_000);
 }
+
+#[test]
+fn a_payment_that_would_expire_in_the_backlog_is_refused() {
+    let node = TestChain::new(1, 1_000, 100).start_node(0, 0);
+    assert_eq!(
+        submit_flood(&node, 1, (0..110).map(|sender| create_payment(sender, 0, 1, 0))).0,
+        110
+    );
+    let payments =
+        [1, 2].map(|expiry_slot| Payment { expiry_slot, ..create_payment(999, 0, 1, 0) });
+    let results = node.submit_payments(0, payments);
+    assert_eq!((results[0], results[1].is_ok()), (Err(Overload::Expiry.into()), true));
+}
