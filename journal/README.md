@@ -19,6 +19,7 @@ One entry for each design decision: the problem, the options with their figures,
 ## Payments, chain and storage
 
 - [payment-pool](payment-pool.md): named batches, sealing and admission.
+- [overload-control](overload-control.md): the adaptive block limit, thread priorities, and measured capacity.
 - [ledger-state](ledger-state.md): a persistent balance tree with lazy hashes.
 - [fork-import](fork-import.md): importing blocks and long forks.
 - [chain-sync](chain-sync.md): sync, snapshots and repair.
