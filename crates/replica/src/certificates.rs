@@ -279,7 +279,7 @@ impl Replica {
         self.raise_lock(finalized);
         self.save_best_lock();
         self.fetch_justified_blocks(None);
-        self.readiness.record_finalized(checkpoint.round.to_slot());
+        self.readiness.record_finalized(checkpoint.round.to_slot(), self.slot);
         self.slot_log
             .record_time(checkpoint.round.to_slot(), self.now, |record| &mut record.finalized_ms);
     }

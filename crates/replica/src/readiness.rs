@@ -5,6 +5,10 @@ use slotfin_types::{ChainSpec, MAX_CLOCK_SKEW_MS, NodeIndex, Round, Slot, UnixMs
 
 use crate::{SigningBlocker, SyncState};
 
+/// A sync that ends further behind the clock than this is followed by another before the node is
+/// ready. Otherwise its first answers would exceed the promised lag.
+const MAX_READY_LAG_SLOTS: u64 = 2;
+
 pub(crate) struct Readiness {
     has_validators: bool,
     /// `None` once recovery is complete.
@@ -74,9 +78,9 @@ impl Readiness {
     }
 
     /// Records a checkpoint that this process finalized.
-    pub fn record_finalized(&mut self, checkpoint_slot: Slot) {
+    pub fn record_finalized(&mut self, checkpoint_slot: Slot, current_slot: Slot) {
         self.finalized_slot = checkpoint_slot;
-        self.check_ready();
+        self.check_ready(current_slot);
     }
 
     /// Replaces a start slot that was read from a wrong clock.
@@ -85,9 +89,11 @@ impl Readiness {
         self.median_offset_ms = None;
     }
 
-    fn check_ready(&mut self) {
+    fn check_ready(&mut self, current_slot: Slot) {
+        let is_current = self.finalized_slot > self.start_slot
+            && self.finalized_slot + MAX_READY_LAG_SLOTS >= current_slot;
         let is_recovered = self.recovery.is_none() && self.get_clock_blocker().is_none();
-        if !self.is_ready && is_recovered && self.finalized_slot > self.start_slot {
+        if !self.is_ready && is_recovered && is_current {
             self.is_ready = true;
             tracing::info!(checkpoint_slot = %self.finalized_slot, "node is ready");
         }
@@ -116,7 +122,7 @@ impl Readiness {
             }
             _ => {}
         }
-        self.check_ready();
+        self.check_ready(spec.clock.get_slot(now));
         match self.get_blocker() {
             blocker if blocker == previous_blocker => {}
             None => tracing::info!(first_duty_slot = %self.first_duty_slot, "signing is enabled"),

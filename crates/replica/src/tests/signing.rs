@@ -119,3 +119,13 @@ fn pause_blocks_signing_until_a_quorum_answers_a_fresh_probe() {
     harness.run_until(SLOT_START_MS + SLOT_MS + 3_000);
     assert_eq!(harness.list_signed_votes(), [(0, 6)]);
 }
+
+#[test]
+fn slow_sync_does_not_make_the_node_ready_behind_the_clock() {
+    let mut harness = Harness::new(1);
+    harness.run_until(5 * SLOT_MS);
+    harness.certify_round(4, 5);
+    assert_eq!(harness.replica.get_status().sync_state, SyncState::Syncing);
+    harness.certify_round(6, 7);
+    assert_eq!(harness.replica.get_status().sync_state, SyncState::Ready);
+}
