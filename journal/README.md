@@ -42,4 +42,5 @@ One entry for each design decision: the problem, the options with their figures,
 - [dependency-audit](dependency-audit.md): the code read against its dependencies and failure paths.
 - [history-checker](history-checker.md): what counts as healthy, and as evidence.
 - [load-generator](load-generator.md): offering and timing 90,000 payments a second.
+- [fault-runs](fault-runs.md): the fault runs on real processes, and the causes of those that failed.
 - [first-working-commit](first-working-commit.md): the reference for later measurements.

@@ -21,3 +21,18 @@ cargo build --release && target/release/slotfin scenario run scenarios/customer.
 | The load generator's own delay at p99, ms | 35,488 | 68 |
 
 Run 1 was starved of CPU, the load generator included. It broke only the lag limits: the agreement, durability, payment and signature checks found nothing.
+
+## On a quiet machine, against 5e1ff78
+
+Alternating runs of the whole file, on 32 cores without AVX-512 IFMA. All six passed with no refusal.
+
+| | c0ab50c | 5e1ff78 |
+|---|---|---|
+| p50, ms | 4,087, 4,113, 4,063 | 4,462, 4,005, 4,019 |
+| p99, ms | 6,231, 6,280, 6,168 | 6,912, 6,041, 6,065 |
+| Slots on merged proofs, of 50 | 50, 50, 50 | 41, 50, 50 |
+| Roots by 3,200 ms | 47, 50, 48 | 36, 50, 49 |
+| Cores for each node | 0.95, 0.95, 0.95 | 0.93, 0.87, 0.89 |
+| Acknowledgement p99, ms | 29, 30, 30 | 129, 84, 89 |
+
+In the first run of 5e1ff78 the virtual CPUs waited 599 s for the host, against at most 29 s in the others. The median p99 fell by 166 ms. Acknowledgements became three times slower at p99. We suspect the lower priority of the intake threads ([overload-control.md](overload-control.md)), and did not isolate it.
