@@ -1,4 +1,4 @@
-//! Measures the CPU time of proving jobs against the `reference` model, and of signature checks.
+//! Measures the CPU time of proving jobs against the `reference` model, and of vote verification.
 //! Exits with an error if a job deviates from its modelled cost by more than 5%.
 
 #[path = "../tests/support/mod.rs"]
@@ -6,10 +6,8 @@ mod support;
 
 use std::{hint::black_box, sync::Arc};
 
-use slotfin_crypto::{
-    Prover, StandInProver, ValidatorKeys, WalletKey, get_thread_cpu_time, verify_payments,
-};
-use slotfin_types::{Hash, JobShape, Piece, ProverProfile, Reference, Verified};
+use slotfin_crypto::{Prover, StandInProver, ValidatorKeys, get_thread_cpu_time};
+use slotfin_types::{JobShape, Piece, ProverProfile, Verified};
 use support::Network;
 
 const TOLERANCE: f64 = 0.05;
@@ -29,7 +27,7 @@ fn measure_job(prover: &StandInProver, inputs: &[Verified<Piece>]) -> (Verified<
     (proof.expect("the inputs have one vote message"), cpu_ms)
 }
 
-fn measure_prover() {
+fn main() {
     let network = Network::new(8, 250);
     let keys = Arc::new(ValidatorKeys::new(&network.spec).expect("the keys are valid"));
     let prover = StandInProver::new(keys.clone(), ProverProfile::Reference);
@@ -53,34 +51,4 @@ fn measure_prover() {
         let (_, total_ms) = measure_cpu_ms(|| prover.verify_piece((**piece).clone()));
         println!("verify {name}: {total_ms:.1} ms, of which BLS {real_ms:.1} ms");
     }
-}
-
-fn measure_payments() {
-    const PAYMENT_COUNT: u64 = 8_192;
-    let chain_id = Hash::default();
-    let print_cost = |name: &str, cpu_ms: f64| {
-        println!("{name}: {:.1} us per payment", cpu_ms * 1e3 / PAYMENT_COUNT as f64);
-    };
-    let wallets: Vec<_> = (0..PAYMENT_COUNT).map(WalletKey::derive_devnet).collect();
-    let sign_payment = |wallet: &WalletKey| {
-        wallet.sign_payment(&chain_id, wallet.get_account(), 1, 1, Reference::default())
-    };
-    let (payments, cpu_ms) = measure_cpu_ms(|| Vec::from_iter(wallets.iter().map(sign_payment)));
-    print_cost("sign", cpu_ms);
-    for (batch_size, invalid_count) in [(1, 0), (5, 0), (64, 0), (1_024, 0), (1_024, 1), (64, 64)] {
-        let mut payments = payments.clone();
-        let costs = payments.chunks_mut(batch_size).map(|batch| {
-            batch.iter_mut().take(invalid_count).for_each(|payment| payment.amount += 1);
-            measure_cpu_ms(|| verify_payments(&chain_id, batch)).1
-        });
-        print_cost(
-            &format!("verify batches of {batch_size}, {invalid_count} invalid"),
-            costs.sum(),
-        );
-    }
-}
-
-fn main() {
-    measure_prover();
-    measure_payments();
 }

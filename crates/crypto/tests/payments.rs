@@ -1,4 +1,4 @@
-//! Payment signatures: the published test vector, and agreement with `ed25519-zebra`.
+//! The published test vector, and each backend's agreement with `ed25519-zebra`.
 #![cfg(test)]
 
 use curve25519_dalek::{
@@ -6,7 +6,7 @@ use curve25519_dalek::{
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use sha2::{Digest, Sha512};
-use slotfin_crypto::{WalletKey, verify_payment, verify_payments};
+use slotfin_crypto::{SignatureBackend, WalletKey, verify_payment};
 use slotfin_types::{AccountKey, Hash, Payment, Reference};
 
 const CHAIN_ID: Hash = Hash([0x11; 32]);
@@ -24,12 +24,24 @@ fn verify_with_zebra(payment: &Payment) -> bool {
         .is_ok()
 }
 
+/// Checks each backend with single payments, and with batches on both sides of the sizes at which
+/// the libraries change their algorithm.
+fn assert_validity(payments: &[Payment], expected: &[bool]) {
+    for backend in SignatureBackend::ALL {
+        for batch_size in [1, 3, 16, 200, usize::MAX] {
+            let actual: Vec<_> = (payments.chunks(batch_size))
+                .flat_map(|batch| backend.verify_payments(&CHAIN_ID, batch))
+                .collect();
+            assert_eq!(actual, expected, "{backend:?}, batch_size {batch_size}");
+        }
+        assert!(backend.verify_payments(&CHAIN_ID, &[]).is_empty());
+    }
+}
+
 /// Returns the number of valid payments.
 fn assert_agreement(payments: &[Payment]) -> usize {
     let expected: Vec<_> = payments.iter().map(verify_with_zebra).collect();
-    let separate: Vec<_> = payments.iter().map(|item| verify_payment(&CHAIN_ID, item)).collect();
-    assert_eq!(separate, expected);
-    assert_eq!(verify_payments(&CHAIN_ID, payments), expected);
+    assert_validity(payments, &expected);
     expected.iter().filter(|is_valid| **is_valid).count()
 }
 
@@ -82,7 +94,7 @@ fn the_published_test_vector_is_reproduced() {
 #[test]
 fn mutated_payments_are_judged_as_by_zebra() {
     let mut generator = StdRng::seed_from_u64(1);
-    let mut payments: Vec<_> = (0..1_500).map(create_payment).collect();
+    let mut payments: Vec<_> = (0..1_500).map(|index| create_payment(index % 600)).collect();
     for payment in &mut payments {
         let mask = 1u8 << generator.random_range(0..8);
         match generator.random_range(0..12) {
@@ -93,7 +105,6 @@ fn mutated_payments_are_judged_as_by_zebra() {
         }
     }
     assert!((1_000..1_250).contains(&assert_agreement(&payments)));
-    assert_eq!(assert_agreement(&[]), 0);
 }
 
 #[test]
@@ -121,10 +132,37 @@ fn an_unreduced_scalar_is_invalid() {
 
 #[test]
 fn small_order_senders_are_refused_although_zip_215_accepts_them() {
-    let payments: Vec<_> = (list_small_order_encodings().into_iter())
-        .map(|encoding| sign_with_commitment(Scalar::ZERO, encoding, encoding))
-        .collect();
+    let mut payments = Vec::new();
+    for sender in list_small_order_encodings() {
+        for commitment in list_small_order_encodings() {
+            payments.push(sign_with_commitment(Scalar::ZERO, sender, commitment));
+        }
+    }
     assert!(payments.iter().all(verify_with_zebra));
-    assert!(!payments.iter().any(|payment| verify_payment(&CHAIN_ID, payment)));
-    assert_eq!(verify_payments(&CHAIN_ID, &payments), [false; 14]);
+    assert_validity(&payments, &[false; 196]);
+}
+
+#[test]
+fn errors_that_cancel_in_an_unweighted_sum_are_detected() {
+    for senders in [[0, 0], [0, 1]] {
+        let mut payments = senders.map(create_payment);
+        for (payment, error) in payments.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
+            let bytes = payment.signature.0.last_chunk_mut().unwrap();
+            *bytes = (Scalar::from_bytes_mod_order(*bytes) + error).to_bytes();
+        }
+        assert_eq!(assert_agreement(&payments.repeat(8)), 0);
+    }
+}
+
+#[test]
+fn unreduced_and_undecodable_points_do_not_affect_other_payments() {
+    let mut payments = Vec::new();
+    for (low_byte, high_byte) in (0xef..=0xff).flat_map(|byte| [(byte, 0x7f), (byte, 0xff)]) {
+        let mut encoding = [0xff; 32];
+        [encoding[0], encoding[31]] = [low_byte, high_byte];
+        let [valid, mut bad_commitment] = [create_payment(low_byte.into()); 2];
+        bad_commitment.signature.0[..32].copy_from_slice(&encoding);
+        payments.extend([Payment { sender: AccountKey(encoding), ..valid }, valid, bad_commitment]);
+    }
+    assert_eq!(assert_agreement(&payments), payments.len() / 3);
 }

@@ -1,0 +1,85 @@
+//! Payment signatures. Validity is ZIP-215 with small-order keys refused, alone and in a batch.
+//!
+//! Nodes with different CPUs use different backends and must agree, so `tests/payments.rs` compares
+//! each [`SignatureBackend`] with `ed25519-zebra`.
+
+mod commonware;
+mod dalek;
+mod wallet_key;
+
+use slotfin_types::{AccountKey, Hash, Payment};
+
+pub use wallet_key::{DEVNET_WALLET_BALANCE, WalletKey, compute_devnet_balance};
+pub(crate) use wallet_key::{derive_public_key, generate_seed};
+
+/// Larger batches are hardly faster, and make an invalid signature more expensive to find.
+const MAX_BATCH_SIZE: usize = 1_024;
+
+const fn decode_coordinate(text: &str) -> [u8; 32] {
+    match hex::const_decode_to_array(text.as_bytes()) {
+        Ok(bytes) => bytes,
+        Err(_) => panic!("expected 64 hex digits"),
+    }
+}
+
+/// All encodings of the y coordinates of the 8-torsion points: 0, 1, p - 1, p, p + 1, and the two
+/// of order 8. Anybody can sign for such a key.
+const SMALL_ORDER_COORDINATES: [[u8; 32]; 7] = [
+    decode_coordinate("0000000000000000000000000000000000000000000000000000000000000000"),
+    decode_coordinate("0100000000000000000000000000000000000000000000000000000000000000"),
+    decode_coordinate("ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"),
+    decode_coordinate("edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"),
+    decode_coordinate("eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"),
+    decode_coordinate("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"),
+    decode_coordinate("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a"),
+];
+
+fn has_small_order(key: &AccountKey) -> bool {
+    let mut coordinate = key.0;
+    coordinate[31] &= 0x7f;
+    SMALL_ORDER_COORDINATES.contains(&coordinate)
+}
+
+/// An implementation of the curve arithmetic. Each runs on any CPU and gives the same results.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SignatureBackend {
+    /// Vectorized with AVX-512 IFMA or NEON.
+    Commonware,
+    /// Vectorized with AVX2.
+    Dalek,
+}
+
+impl SignatureBackend {
+    /// All backends.
+    pub const ALL: [Self; 2] = [Self::Commonware, Self::Dalek];
+
+    /// The backend for this CPU. `journal/payment-signatures.md` has the measurements.
+    pub fn select_for_cpu() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if !is_x86_feature_detected!("avx512ifma") {
+            return Self::Dalek;
+        }
+        Self::Commonware
+    }
+
+    /// [`verify_payments`] with this backend.
+    pub fn verify_payments(self, chain_id: &Hash, payments: &[Payment]) -> Vec<bool> {
+        let validity = payments.chunks(MAX_BATCH_SIZE).flat_map(|batch| match self {
+            Self::Commonware => commonware::verify_batch(chain_id, batch),
+            Self::Dalek => dalek::verify_batch(chain_id, batch),
+        });
+        (validity.zip(payments))
+            .map(|(is_valid, payment)| is_valid && !has_small_order(&payment.sender))
+            .collect()
+    }
+}
+
+/// Whether the sender's key has no small order and signed `payment`.
+pub fn verify_payment(chain_id: &Hash, payment: &Payment) -> bool {
+    verify_payments(chain_id, std::slice::from_ref(payment)) == [true]
+}
+
+/// The result of [`verify_payment`] for each of `payments`, from batch checks on the calling thread.
+pub fn verify_payments(chain_id: &Hash, payments: &[Payment]) -> Vec<bool> {
+    SignatureBackend::select_for_cpu().verify_payments(chain_id, payments)
+}

@@ -1,0 +1,86 @@
+//! Wallet keys, which sign payments.
+
+use commonware_cryptography_curve25519::signing::SigningKey;
+use slotfin_types::{
+    AccountKey, Hash, PAYMENT_NAMESPACE, Payment, PaymentSignature, Reference, hash_parts,
+};
+
+use super::commonware::{NAMESPACE_PREFIX_BYTES, decode_array};
+
+/// The opening balance of each devnet wallet.
+pub const DEVNET_WALLET_BALANCE: u64 = 1_000_000_000_000;
+
+/// [`DEVNET_WALLET_BALANCE`], or less if `wallet_count` such balances would overflow a `u64`.
+pub fn compute_devnet_balance(wallet_count: u64) -> u64 {
+    DEVNET_WALLET_BALANCE.min(u64::MAX / wallet_count.max(1))
+}
+
+/// A seed from a cryptographic generator that the operating system seeds.
+pub(crate) fn generate_seed() -> [u8; 32] {
+    commonware_rand::random()
+}
+
+pub(crate) fn derive_public_key(seed: &[u8; 32]) -> [u8; 32] {
+    WalletKey::from_seed(*seed).account.0
+}
+
+/// A wallet's signing key.
+#[derive(Clone)]
+pub struct WalletKey {
+    seed: [u8; 32],
+    signing_key: SigningKey,
+    account: AccountKey,
+}
+
+impl WalletKey {
+    /// The key with this RFC 8032 seed.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        let signing_key: SigningKey = decode_array(&seed);
+        let mut account = AccountKey::default();
+        account.0.copy_from_slice(&signing_key.verifying_key());
+        Self { seed, signing_key, account }
+    }
+
+    /// A new random key.
+    pub fn generate() -> Self {
+        Self::from_seed(generate_seed())
+    }
+
+    /// The key of devnet wallet `wallet_index`. Anybody can derive it.
+    pub fn derive_devnet(wallet_index: u64) -> Self {
+        Self::from_seed(hash_parts(&[b"slotfin/devnet/wallet", &wallet_index.to_le_bytes()]).0)
+    }
+
+    /// The secret seed.
+    pub fn get_seed(&self) -> &[u8; 32] {
+        &self.seed
+    }
+
+    /// The public key.
+    pub fn get_account(&self) -> AccountKey {
+        self.account
+    }
+
+    /// A signed payment from this wallet.
+    pub fn sign_payment(
+        &self,
+        chain_id: &Hash,
+        recipient: AccountKey,
+        amount: u64,
+        expiry_slot: u32,
+        reference: Reference,
+    ) -> Payment {
+        let signature = PaymentSignature::default();
+        let mut payment =
+            Payment { sender: self.account, recipient, amount, expiry_slot, reference, signature };
+        let message = &payment.encode_message(chain_id)[NAMESPACE_PREFIX_BYTES..];
+        payment.signature.0.copy_from_slice(&self.signing_key.sign(PAYMENT_NAMESPACE, message));
+        payment
+    }
+}
+
+impl std::fmt::Debug for WalletKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("WalletKey").field("account", &self.account).finish_non_exhaustive()
+    }
+}
