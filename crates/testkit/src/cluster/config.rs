@@ -57,7 +57,7 @@ impl std::fmt::Display for Override {
 }
 
 impl Override {
-    fn apply_to(&self, mut target: &mut Value) -> anyhow::Result<()> {
+    pub(crate) fn apply_to(&self, mut target: &mut Value) -> anyhow::Result<()> {
         for key in &self.keys {
             let table = target.as_table_mut();
             let table =
@@ -85,7 +85,7 @@ fn format_config(
         "accounts_file": Layout::ACCOUNTS_FILE,
         "key_file": Layout::get_key_file(index),
         "data_dir": Layout::get_data_directory(index),
-        "audit_log": format!("{}/{}", Layout::AUDIT_DIRECTORY, Layout::get_audit_file_name(index)),
+        "audit_log": Layout::get_audit_file(index),
         "fault_file": Layout::get_fault_file(index),
         "network": {
             "listen": SocketAddr::new(listen_ip, peer_port),

@@ -58,6 +58,10 @@ impl Layout {
         format!("node-{index}.jsonl")
     }
 
+    pub(crate) fn get_audit_file(index: usize) -> String {
+        format!("{}/{}", Self::AUDIT_DIRECTORY, Self::get_audit_file_name(index))
+    }
+
     pub(crate) fn get_fault_file(index: usize) -> String {
         format!("faults/node-{index}.json")
     }

@@ -1,6 +1,7 @@
-//! Starts, signals and reaps the node processes of a local network.
+//! Starts, signals and reaps the node processes of this machine.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     net::Ipv4Addr,
     os::unix::process::CommandExt as _,
@@ -11,7 +12,7 @@ use std::{
 
 use anyhow::Context as _;
 use rustix::process::{Pid, Signal};
-use slotfin_types::ChainSpec;
+use slotfin_types::{ChainSpec, NodeIndex};
 
 use super::{
     Layout, NodeAddresses, Override,
@@ -47,7 +48,7 @@ impl NodeProcess {
     }
 }
 
-/// The processes of a network on loopback. Dropping it stops them.
+/// This machine's processes of a network. Dropping it stops them.
 ///
 /// On Linux a node is also killed when the thread that started it ends, so one long-lived thread
 /// must own the cluster.
@@ -56,13 +57,14 @@ pub(crate) struct Cluster<'a> {
     pub(crate) layout: &'a Layout,
     executable: PathBuf,
     addresses: Vec<NodeAddresses>,
-    processes: Vec<NodeProcess>,
+    /// By node index.
+    processes: BTreeMap<usize, NodeProcess>,
     exit_messages: Vec<String>,
     _ports: [Vec<ReservedPort>; 2],
 }
 
 impl<'a> Cluster<'a> {
-    /// Reserves ports and writes each node's files. Every node is `Down`.
+    /// Reserves loopback ports and writes each node's files. Every node is `Down`.
     pub(crate) fn new(
         layout: &'a Layout,
         spec: &ChainSpec,
@@ -78,18 +80,38 @@ impl<'a> Cluster<'a> {
             peer_port: peer.port,
             api_port: api.port,
         });
-        let addresses: Vec<_> = addresses.collect();
-        for index in 0..node_count {
+        let mut cluster =
+            Self::with_addresses(layout, spec, addresses.collect(), 0..node_count, overrides)?;
+        cluster._ports = [api_ports, peer_ports];
+        Ok(cluster)
+    }
+
+    /// Writes the files of the nodes with `local_indexes`, which are `Down`. The other nodes of
+    /// `addresses` run on other machines.
+    pub(crate) fn with_addresses(
+        layout: &'a Layout,
+        spec: &ChainSpec,
+        addresses: Vec<NodeAddresses>,
+        local_indexes: impl Iterator<Item = usize>,
+        overrides: &[Override],
+    ) -> anyhow::Result<Self> {
+        let processes: BTreeMap<_, _> =
+            local_indexes.map(|index| (index, NodeProcess::default())).collect();
+        for &index in processes.keys() {
             write_node_files(layout, spec, &addresses, index, overrides)?;
         }
         Ok(Self {
             layout,
             executable: std::env::current_exe().context("cannot locate the slotfin executable")?,
             addresses,
-            processes: (0..node_count).map(|_| NodeProcess::default()).collect(),
+            processes,
             exit_messages: Vec::new(),
-            _ports: [api_ports, peer_ports],
+            _ports: Default::default(),
         })
+    }
+
+    pub(crate) fn list_local_nodes(&self) -> Vec<NodeIndex> {
+        self.processes.keys().map(|&index| NodeIndex(index as u32)).collect()
     }
 
     pub(crate) fn list_api_urls(&self) -> Vec<String> {
@@ -97,7 +119,7 @@ impl<'a> Cluster<'a> {
     }
 
     pub(crate) fn get_pid(&self, index: usize) -> Option<u32> {
-        self.processes[index].child.as_ref().map(Child::id)
+        self.processes.get(&index)?.child.as_ref().map(Child::id)
     }
 
     /// The argv that starts node `index` from any working directory.
@@ -126,32 +148,30 @@ impl<'a> Cluster<'a> {
         get_state: impl Fn(usize) -> ProcessState,
     ) -> anyhow::Result<()> {
         self.reap_exited_nodes();
-        for index in 0..self.processes.len() {
-            let state = get_state(index);
-            let previous_state = std::mem::replace(&mut self.processes[index].state, state);
+        for index in Vec::from_iter(self.processes.keys().copied()) {
+            let (previous_state, state) = (self.processes[&index].state, get_state(index));
             if state == previous_state {
                 continue;
             }
-            if previous_state == ProcessState::Down {
-                let child = self.spawn_node(index);
-                self.processes[index].child =
-                    Some(child.with_context(|| format!("cannot start node {index}"))?);
-            }
-            self.processes[index].send_signal(match state {
+            let child = (previous_state == ProcessState::Down).then(|| self.spawn_node(index));
+            let child = child.transpose().with_context(|| format!("cannot start node {index}"))?;
+            let process = self.processes.entry(index).or_default();
+            *process = NodeProcess { state, child: child.or(process.child.take()) };
+            process.send_signal(match state {
                 ProcessState::Down => Signal::KILL,
                 ProcessState::Running => Signal::CONT,
                 ProcessState::Paused => Signal::STOP,
             })?;
         }
         // Waiting comes last, so that the kills are simultaneous.
-        for process in self.processes.iter_mut().filter(|item| item.state == ProcessState::Down) {
+        for process in self.processes.values_mut().filter(|item| item.state == ProcessState::Down) {
             process.child.take().map(|mut child| child.wait()).transpose()?;
         }
         Ok(())
     }
 
     fn reap_exited_nodes(&mut self) {
-        for (index, process) in self.processes.iter_mut().enumerate() {
+        for (&index, process) in &mut self.processes {
             let Some(Ok(Some(status))) = process.child.as_mut().map(Child::try_wait) else {
                 continue;
             };
@@ -177,12 +197,12 @@ impl<'a> Cluster<'a> {
 
 impl Drop for Cluster<'_> {
     fn drop(&mut self) {
-        for process in &self.processes {
+        for process in self.processes.values() {
             // SIGKILL follows if either signal fails.
             let _ = process.send_signal(Signal::TERM).and(process.send_signal(Signal::CONT));
         }
         let start = Instant::now();
-        for child in self.processes.iter_mut().filter_map(|process| process.child.as_mut()) {
+        for child in self.processes.values_mut().filter_map(|process| process.child.as_mut()) {
             while matches!(child.try_wait(), Ok(None)) && start.elapsed() < SHUTDOWN_TIMEOUT {
                 std::thread::sleep(Duration::from_millis(10));
             }

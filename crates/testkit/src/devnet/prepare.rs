@@ -27,7 +27,11 @@ pub struct Deployment {
 }
 
 impl Deployment {
-    fn get_addresses(&self, index: usize, first_api_port: u16) -> anyhow::Result<NodeAddresses> {
+    pub(crate) fn get_addresses(
+        &self,
+        index: usize,
+        first_api_port: u16,
+    ) -> anyhow::Result<NodeAddresses> {
         let (host, default_ip) = match self.hosts.get(index % self.hosts.len().max(1)) {
             Some(host) => (host.trim().to_owned(), Ipv4Addr::UNSPECIFIED),
             None => (Ipv4Addr::LOCALHOST.to_string(), Ipv4Addr::LOCALHOST),

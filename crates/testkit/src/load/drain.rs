@@ -4,7 +4,7 @@
 use futures_util::{StreamExt as _, future::join_all, stream};
 use slotfin_crypto::WalletKey;
 use slotfin_types::{
-    AccountKey, Height, NodeIndex, PaymentId, SLOT_MS,
+    AccountKey, Height, NodeIndex, PaymentId, SLOT_MS, UnixMs,
     api::{AccountResponse, BlockResponse},
 };
 
@@ -18,7 +18,7 @@ use crate::{
     check::{Check, MAX_RESTART_SLOTS},
     history::BalanceSample,
     records::Observation,
-    runtime::{read_clock_ms, sleep_until, wait_until},
+    runtime::{compute_timeout, read_clock_ms, sleep_until, wait_until},
     timeline::MAX_RECOVERY_SLOTS,
 };
 
@@ -46,6 +46,18 @@ pub(super) async fn drain_payments(session: &Session) {
     wait_until(expiry_deadline_ms, is_drained).await;
     if !session.queue.is_finished() {
         let message = "the load generator did not send all scheduled payments".to_owned();
+        session.nodes.report_violation(Check::Run, message);
+    }
+}
+
+/// [`drain_payments`] for nodes that stop at a fixed time. A shorter observation could hide a late
+/// recovery, so reaching `deadline_ms` is a violation.
+pub(super) async fn drain_payments_until(session: &Session, deadline_ms: UnixMs) {
+    if tokio::time::timeout(compute_timeout(deadline_ms), drain_payments(session)).await.is_err() {
+        let message = format!(
+            "the drain phase had not ended {} s after the load; the hosts need a larger --linger-s",
+            deadline_ms.saturating_sub(session.run.get_load_end_ms()) / 1_000
+        );
         session.nodes.report_violation(Check::Run, message);
     }
 }

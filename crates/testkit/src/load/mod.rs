@@ -28,7 +28,7 @@ use crate::{
 };
 pub use attempt::{Attempt, AttemptResult};
 pub(crate) use diagnostics::SlotsResponse;
-pub(crate) use nodes::{NodeSet, REQUEST_TIMEOUT};
+pub(crate) use nodes::{NodeSet, REQUEST_TIMEOUT, create_client};
 use streams::EventFollower;
 pub use workload::Workload;
 
@@ -36,7 +36,7 @@ pub use workload::Workload;
 /// counting as infinite latency.
 pub const DEFAULT_CAPACITY_TPS: u32 = 50_000;
 const READY_TIMEOUT_MS: u64 = 300_000;
-const MAX_START_DELAY_MS: u64 = 86_400_000;
+pub(crate) const MAX_START_DELAY_MS: u64 = 86_400_000;
 const PROGRESS_INTERVAL_MS: u64 = 5 * SLOT_MS;
 /// The recipients, by rank, that a merchant follows with a filtered event stream.
 const FOLLOWED_RANKS: [u64; 4] = [10, 20, 100, 1_000];
@@ -71,7 +71,7 @@ pub fn run_load(options: LoadOptions) -> anyhow::Result<()> {
         let nodes = NodeSet::start(&options.node_urls, Recorder::create(&records_directory)?)?;
         let LoadOptions { scenario, capacity_tps, start_time_ms, .. } = options;
         let run = prepare_run(&nodes, scenario, capacity_tps, start_time_ms).await?;
-        record_run(nodes, run).await
+        record_run(nodes, run, None).await
     })?;
     let mut run = run.context("the load was interrupted by a signal")?;
     run.write_file(&records_directory)?;
@@ -177,9 +177,12 @@ pub(crate) async fn prepare_run(
 }
 
 /// Runs the load, the drain phase and the final reads. The caller writes the returned description.
+///
+/// A drain phase that has not ended at `drain_deadline_ms` fails the run.
 pub(crate) async fn record_run(
     nodes: Arc<NodeSet>,
     mut run: RunDescription,
+    drain_deadline_ms: Option<UnixMs>,
 ) -> anyhow::Result<RunDescription> {
     let first_slot = run.get_clock().get_slot(run.start_ms);
     eprintln!("every node is ready; time 0 is {} ms, in slot {first_slot}", run.start_ms);
@@ -196,7 +199,10 @@ pub(crate) async fn record_run(
     tokio::spawn(queries::send_queries(session.clone()));
     tokio::spawn(print_progress(session.clone()));
 
-    drain::drain_payments(&session).await;
+    match drain_deadline_ms {
+        Some(deadline_ms) => drain::drain_payments_until(&session, deadline_ms).await,
+        None => drain::drain_payments(&session).await,
+    }
     run.end_ms = read_clock_ms();
     drain::read_final_state(&session).await;
     run.failed_attempts = session.queue.count_failed_attempts();

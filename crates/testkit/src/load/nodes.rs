@@ -85,17 +85,18 @@ fn normalize_url(text: &str) -> anyhow::Result<String> {
     Ok(url.as_str().trim_end_matches('/').to_owned())
 }
 
+pub(crate) fn create_client() -> reqwest::Result<reqwest::Client> {
+    reqwest::Client::builder()
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+        .connect_timeout(REQUEST_TIMEOUT)
+        .pool_idle_timeout(IDLE_TIMEOUT)
+        .build()
+}
+
 impl NodeSet {
     /// Starts to sample and record the status of each node. `urls` are in genesis order.
     pub(crate) fn start(urls: &[String], recorder: Recorder) -> anyhow::Result<Arc<Self>> {
-        let create_client = || {
-            reqwest::Client::builder()
-                .no_proxy()
-                .redirect(reqwest::redirect::Policy::none())
-                .connect_timeout(REQUEST_TIMEOUT)
-                .pool_idle_timeout(IDLE_TIMEOUT)
-                .build()
-        };
         let nodes = Arc::new(Self {
             recorder,
             client: create_client()?,
@@ -154,7 +155,8 @@ impl NodeSet {
     /// Waits until every node is ready, and prints which ones are not.
     pub(crate) async fn wait_until_ready(&self, timeout_ms: u64) -> anyhow::Result<()> {
         let deadline_ms = read_clock_ms() + timeout_ms;
-        while !wait_until(read_clock_ms() + PROGRESS_INTERVAL_MS, || self.are_all_ready()).await {
+        let get_report_time = || deadline_ms.min(read_clock_ms() + PROGRESS_INTERVAL_MS);
+        while !wait_until(get_report_time(), || self.are_all_ready()).await {
             let states = self.iter_nodes().filter_map(|node| match self.get_status(node) {
                 Some(status) if status.is_ready() => None,
                 Some(status) => Some(format!("{node} ({:?})", status.sync_state)),

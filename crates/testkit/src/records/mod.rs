@@ -119,6 +119,9 @@ pub(crate) struct LongestJob {
     pub(crate) longest_modelled_job_ms: u64,
 }
 
+/// The bytes in each node's data directory, at time 0 and after each quarter of the load.
+pub(crate) type DiskSizes = [Vec<u64>; 5];
+
 /// The contents of `run.json`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RunDescription {
@@ -135,10 +138,13 @@ pub struct RunDescription {
     /// The failed attempts of valid payments, by error code.
     pub(crate) failed_attempts: BTreeMap<String, u64>,
     pub(crate) fault_windows: Vec<FaultWindow>,
-    /// The exits of nodes that no fault caused.
+    /// The exits of nodes that no fault caused, and the results that a host did not deliver.
     pub(crate) exit_messages: Vec<String>,
-    /// The growth of the median data directory, if the nodes were local.
+    /// The growth of the median data directory, if a scenario command started the nodes.
     pub(crate) disk_growth_bytes: Option<u64>,
+    /// Each list is in ascending order, or empty if the sizes are unknown.
+    #[serde(default)]
+    pub(crate) disk_sizes: DiskSizes,
 }
 
 impl RunDescription {

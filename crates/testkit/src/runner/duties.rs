@@ -1,13 +1,19 @@
 //! Finds the nodes with the next duties, for `proposers:` and `aggregators:` targets.
 
+use std::sync::Arc;
+
+use anyhow::Context as _;
 use serde::Deserialize;
+use slotfin_aggregation::{AggregationConfig, Planner};
 use slotfin_consensus::rank_proposers;
-use slotfin_types::{ChainSpec, NodeIndex};
+use slotfin_types::{ChainSpec, NodeIndex, Roster, UnixMs};
 
 use crate::{
+    cluster::Override,
+    conditions::{Conditions, FaultWindow},
     load::{NodeSet, REQUEST_TIMEOUT},
     runtime::read_clock_ms,
-    scenario::Duty,
+    scenario::{Duty, NetworkSettings, Scenario},
 };
 
 const PROPOSER_LOOKAHEAD_SLOTS: u64 = 256;
@@ -28,6 +34,16 @@ struct Position {
     node: NodeIndex,
 }
 
+pub(super) fn list_node_stakes(spec: &ChainSpec) -> Vec<u64> {
+    spec.membership.iter_nodes().map(|node| spec.membership.get_node_stake(node).0).collect()
+}
+
+fn list_next_proposers(spec: &ChainSpec, time_ms: UnixMs) -> Vec<NodeIndex> {
+    let slot = spec.clock.get_slot(time_ms);
+    let rankings = (1..=PROPOSER_LOOKAHEAD_SLOTS).map(|offset| rank_proposers(spec, slot + offset));
+    rankings.filter_map(|ranking| ranking.first().copied()).collect()
+}
+
 /// The first proposers of the next slots in order, or the provers of the current tree from its root.
 pub(super) async fn list_duty_holders(
     duty: Duty,
@@ -35,10 +51,7 @@ pub(super) async fn list_duty_holders(
     nodes: &NodeSet,
 ) -> Vec<NodeIndex> {
     if duty == Duty::Proposer {
-        let slot = spec.clock.get_slot(read_clock_ms());
-        let rankings =
-            (1..=PROPOSER_LOOKAHEAD_SLOTS).map(|offset| rank_proposers(spec, slot + offset));
-        return rankings.filter_map(|ranking| ranking.first().copied()).collect();
+        return list_next_proposers(spec, read_clock_ms());
     }
     let mut ready_nodes = nodes.list_ready_nodes();
     // A node outside the quorum has an outdated tree.
@@ -51,4 +64,64 @@ pub(super) async fn list_duty_holders(
         }
     }
     Vec::new()
+}
+
+/// The roster that a proposer on the side with the most stake would report under `conditions`.
+fn predict_roster(spec: &ChainSpec, network: &NetworkSettings, conditions: &Conditions) -> Roster {
+    let nodes = || spec.membership.iter_nodes();
+    let sides: Vec<_> = nodes().map(|node| conditions.get_side(node)).collect();
+    let stakes = list_node_stakes(spec);
+    let largest_side = sides.iter().max_by_key(|&side| {
+        sides.iter().zip(&stakes).filter(|item| item.0 == side).map(|item| item.1).sum::<u64>()
+    });
+    let percents = nodes().zip(&sides).map(|(node, side)| {
+        let state = conditions.get_node(node);
+        let is_live = !state.is_down && !state.is_paused && Some(side) == largest_side;
+        if is_live { (state.prover_slowdown * 100.0) as u16 } else { 0 }
+    });
+    let hop_ms = if network.sites > 1 { (network.site_rtt_ms / 2) as u16 } else { 0 };
+    Roster { hop_ms, job_time_percents: percents.collect() }
+}
+
+fn read_aggregation_config(overrides: &[Override]) -> anyhow::Result<AggregationConfig> {
+    let mut config = toml::Value::from(toml::toml! { [protocol.aggregation] });
+    overrides.iter().try_for_each(|setting| setting.apply_to(&mut config))?;
+    let table = config["protocol"]["aggregation"].clone();
+    table.try_into().context("--set has an invalid value for protocol.aggregation")
+}
+
+/// The window of each fault in file order, with time 0 at `run_start_ms`.
+///
+/// It depends on the arguments alone, so separate machines agree without communicating. The
+/// aggregators are those of the planner's tree for the faults that started earlier.
+pub(super) fn plan_fault_windows(
+    scenario: &Scenario,
+    spec: &Arc<ChainSpec>,
+    overrides: &[Override],
+    run_start_ms: UnixMs,
+) -> anyhow::Result<Vec<FaultWindow>> {
+    let mut planner = Planner::new(spec.clone(), read_aggregation_config(overrides)?);
+    let windows = scenario.faults.iter().map(|fault| {
+        let span_ms = fault.get_span_ms(scenario);
+        let (start_ms, end_ms) = (run_start_ms + span_ms.start, run_start_ms + span_ms.end);
+        FaultWindow { start_ms, end_ms, nodes: Vec::new(), kind: fault.kind }
+    });
+    let mut windows: Vec<_> = windows.collect();
+    let mut indexes = Vec::from_iter(0..windows.len());
+    indexes.sort_by_key(|&index| windows[index].start_ms);
+    for index in indexes {
+        let time_ms = windows[index].start_ms;
+        let list_holders = |duty| match duty {
+            Duty::Proposer => list_next_proposers(spec, time_ms),
+            Duty::Aggregator => {
+                let conditions = Conditions::new(&windows, time_ms);
+                let roster = predict_roster(spec, &scenario.network, &conditions);
+                let positions = planner.get_plans(&roster).vote.to_report().positions;
+                positions.iter().rev().map(|position| position.node).collect()
+            }
+        };
+        windows[index].nodes =
+            scenario.resolve_target(index, &list_node_stakes(spec), list_holders)?;
+    }
+    Ok(windows)
 }

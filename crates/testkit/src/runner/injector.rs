@@ -3,26 +3,48 @@
 //! A fault only opens and closes its window. Processes and fault files are then set from all open
 //! windows together, so faults may overlap in any way.
 
-use std::{cell::RefCell, path::Path, sync::Arc};
+use std::{cell::RefCell, convert::Infallible, path::Path, sync::Arc};
 
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use slotfin_types::{ChainSpec, NodeIndex, UnixMs};
 
-use super::duties::list_duty_holders;
+use super::duties::{list_duty_holders, list_node_stakes};
 use crate::{
     cluster::{Cluster, Layout, ProcessState},
     conditions::{Conditions, FaultWindow, LinkConditions},
-    files::{copy_directory, create_directory, remove_directory, write_json},
+    files::{
+        copy_directory, create_directory, measure_directory_bytes, remove_directory, write_json,
+    },
     load::NodeSet,
+    records::DiskSizes,
     runtime::{create_interval, read_clock_ms, sleep_until},
     scenario::{FaultKind, NetworkSettings, Scenario, Selection, Target, convert_to_ms},
 };
 
 const EXIT_POLL_INTERVAL_MS: u64 = 100;
 
+/// How the target of a fault is resolved.
+pub(super) enum TargetSource<'a> {
+    /// When the fault starts, with the duties that these nodes report.
+    Observed(Arc<NodeSet>),
+    /// Before the run: the nodes of the window with the fault's index.
+    Planned(&'a [FaultWindow]),
+}
+
+/// What an injector did and measured until the end of the load.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct InjectionRecord {
+    /// In the order of the scenario's faults.
+    pub(super) fault_windows: Vec<FaultWindow>,
+    pub(super) disk_sizes: DiskSizes,
+}
+
+/// Applies the faults to the nodes of this machine.
 pub(super) struct Injector<'a> {
-    pub(super) nodes: Arc<NodeSet>,
+    targets: TargetSource<'a>,
+    local_nodes: Vec<NodeIndex>,
     scenario: &'a Scenario,
     spec: &'a ChainSpec,
     layout: &'a Layout,
@@ -61,15 +83,16 @@ fn build_fault_settings(
 }
 
 impl<'a> Injector<'a> {
-    /// Applies the sites and the upload caps, and starts every node.
+    /// Applies the sites and the upload caps, and starts every local node.
     pub(super) fn start(
         cluster: Cluster<'a>,
         scenario: &'a Scenario,
         spec: &'a ChainSpec,
-        nodes: Arc<NodeSet>,
+        targets: TargetSource<'a>,
     ) -> anyhow::Result<Self> {
         let injector = Self {
-            nodes,
+            targets,
+            local_nodes: cluster.list_local_nodes(),
             scenario,
             spec,
             layout: cluster.layout,
@@ -84,7 +107,7 @@ impl<'a> Injector<'a> {
     fn apply_conditions(&self, time_ms: UnixMs) -> anyhow::Result<()> {
         let windows = self.windows.borrow();
         let conditions = Conditions::new(&windows, time_ms);
-        for node in self.nodes.iter_nodes() {
+        for &node in &self.local_nodes {
             let path = self.layout.resolve_path(Layout::get_fault_file(node.to_usize()));
             write_json(&path, &build_fault_settings(&conditions, &self.scenario.network, node))?;
         }
@@ -113,22 +136,52 @@ impl<'a> Injector<'a> {
         }
     }
 
-    /// Runs every fault, with time 0 at `start_ms`, and returns what happened.
-    pub(super) async fn inject_faults(&self, start_ms: UnixMs) -> anyhow::Result<Vec<FaultWindow>> {
-        let indexes = 0..self.scenario.faults.len();
-        try_join_all(indexes.map(|index| self.inject_fault(index, start_ms))).await?;
-        Ok(self.windows.take())
+    /// Prints each exit that no fault caused, and passes its description to `handle_exit`.
+    pub(super) async fn watch_exits(&self, mut handle_exit: impl FnMut(String)) -> Infallible {
+        loop {
+            let message = self.wait_for_exit().await;
+            eprintln!("{message}");
+            handle_exit(message);
+        }
     }
 
-    async fn inject_fault(&self, fault_index: usize, run_start_ms: UnixMs) -> anyhow::Result<()> {
+    /// Runs every fault, with time 0 at `start_ms`, and returns what happened.
+    pub(super) async fn inject_faults(&self, start_ms: UnixMs) -> anyhow::Result<InjectionRecord> {
+        let indexes = 0..self.scenario.faults.len();
+        let faults = try_join_all(indexes.map(|index| self.inject_fault(index, start_ms)));
+        let (fault_windows, disk_sizes) = try_join(faults, self.measure_disks(start_ms)).await?;
+        Ok(InjectionRecord { fault_windows, disk_sizes })
+    }
+
+    async fn measure_disks(&self, start_ms: UnixMs) -> anyhow::Result<DiskSizes> {
+        let mut disk_sizes = DiskSizes::default();
+        for (quarter_count, sizes) in (0..).zip(&mut disk_sizes) {
+            sleep_until(start_ms + self.scenario.get_duration_ms() * quarter_count / 4).await;
+            for node in &self.local_nodes {
+                let path = self.layout.resolve_path(Layout::get_data_directory(node.to_usize()));
+                sizes.push(
+                    tokio::task::spawn_blocking(move || measure_directory_bytes(&path)).await?,
+                );
+            }
+        }
+        Ok(disk_sizes)
+    }
+
+    async fn inject_fault(
+        &self,
+        fault_index: usize,
+        run_start_ms: UnixMs,
+    ) -> anyhow::Result<FaultWindow> {
         let fault = &self.scenario.faults[fault_index];
         let span_ms = fault.get_span_ms(self.scenario);
         let backup_root = self.layout.resolve_path(format!("backup-{fault_index}"));
         if let FaultKind::Rollback { rollback_s } = fault.kind {
             sleep_until(run_start_ms + span_ms.start.saturating_sub(convert_to_ms(rollback_s)))
                 .await;
-            let candidates = match fault.target {
-                Target::Share(Selection::NextDuty(_), _) => self.nodes.iter_nodes().collect(),
+            let candidates = match (&self.targets, &fault.target) {
+                (TargetSource::Observed(_), Target::Share(Selection::NextDuty(_), _)) => {
+                    self.local_nodes.clone()
+                }
                 _ => self.resolve_target(fault_index).await?,
             };
             self.modify_disks(&candidates, &backup_root, copy_directory).await?;
@@ -155,22 +208,28 @@ impl<'a> Injector<'a> {
         sleep_until(run_start_ms + span_ms.end).await;
         let end_ms = read_clock_ms().max(start_ms + 1);
         self.windows.borrow_mut()[window_index].end_ms = end_ms;
-        apply_change("ends", end_ms)
+        apply_change("ends", end_ms)?;
+        Ok(self.windows.borrow()[window_index].clone())
     }
 
     async fn resolve_target(&self, fault_index: usize) -> anyhow::Result<Vec<NodeIndex>> {
+        let nodes = match &self.targets {
+            TargetSource::Observed(nodes) => nodes,
+            TargetSource::Planned(windows) => return Ok(windows[fault_index].nodes.clone()),
+        };
         let duty_holders = match self.scenario.faults[fault_index].target {
             Target::Share(Selection::NextDuty(duty), _) => {
-                list_duty_holders(duty, self.spec, &self.nodes).await
+                list_duty_holders(duty, self.spec, nodes).await
             }
             _ => Vec::new(),
         };
-        let stakes =
-            self.nodes.iter_nodes().map(|node| self.spec.membership.get_node_stake(node).0);
-        Ok(self.scenario.resolve_target(fault_index, &Vec::from_iter(stakes), |_| duty_holders)?)
+        Ok(self
+            .scenario
+            .resolve_target(fault_index, &list_node_stakes(self.spec), |_| duty_holders)?)
     }
 
-    /// Calls `operation` with the data directory and the backup directory of each of `nodes`.
+    /// Calls `operation` with the data directory and the backup directory of each local node
+    /// in `nodes`.
     async fn modify_disks(
         &self,
         nodes: &[NodeIndex],
@@ -178,7 +237,7 @@ impl<'a> Injector<'a> {
         operation: fn(&Path, &Path) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let _guard = self.disk_lock.lock().await;
-        let tasks = nodes.iter().map(|node| {
+        let tasks = nodes.iter().filter(|node| self.local_nodes.contains(node)).map(|node| {
             let path = Layout::get_data_directory(node.to_usize());
             let (data, backup) = (self.layout.resolve_path(&path), backup_root.join(&path));
             tokio::task::spawn_blocking(move || operation(&data, &backup))

@@ -1,24 +1,35 @@
 //! `slotfin scenario run`: starts real node processes, sends the load, injects the faults and
 //! leaves the records for the checker.
+//!
+//! On separate machines, [`run_host`] does the first and the third, and [`run_client`] the rest.
 
+mod client;
 mod duties;
+mod host;
+mod host_interface;
 mod injector;
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context as _, anyhow};
 
 use crate::{
     analysis::{AuditLogs, CheckOptions, RunReport, check_run, remove_reports},
     cluster::{ChainSettings, Cluster, Layout, Override, open_genesis},
-    files::{measure_directory_bytes, remove_directory},
+    files::remove_directory,
     fleet::Fleet,
     load::{NodeSet, prepare_run, record_run},
     records::{RECORDS_DIRECTORY, Recorder, RunDescription},
     runtime::run_until_signal,
     scenario::Scenario,
 };
-use injector::Injector;
+pub use client::run_client;
+pub use host::{DEFAULT_LINGER_S, HostOptions, MIN_LINGER_S, run_host};
+pub use host_interface::{DEFAULT_BASE_PORT, HostGroup};
+use injector::{InjectionRecord, Injector, TargetSource};
 
 /// The subdirectory of an output directory that holds the nodes' files.
 pub(crate) const NETWORK_DIRECTORY: &str = "scenario-network";
@@ -41,13 +52,8 @@ pub struct RunOptions {
 /// Runs and checks a scenario. The current executable must be `slotfin`.
 pub fn run_scenario(options: &RunOptions) -> anyhow::Result<RunReport> {
     let RunOptions { scenario, output_directory, .. } = options;
-    scenario.validate()?;
-    // Whether a target is empty does not depend on the duties, so it is known before the run.
-    let node_stakes = Fleet::new(&scenario.network, scenario.seed).node_stakes;
-    for index in 0..scenario.faults.len() {
-        scenario.resolve_target(index, &node_stakes, |_| Vec::new())?;
-    }
-    let layout = create_layout(&output_directory.join(NETWORK_DIRECTORY))?;
+    validate_scenario(scenario)?;
+    let layout = create_layout(output_directory)?;
     remove_reports(output_directory)?;
     let settings = ChainSettings { seed: scenario.seed, network: scenario.network.clone() };
     let spec = open_genesis(&layout, &settings, None)?;
@@ -58,27 +64,55 @@ pub fn run_scenario(options: &RunOptions) -> anyhow::Result<RunReport> {
         let urls = cluster.list_api_urls();
         eprintln!("starting {} nodes; the dashboard of node 0 is at {}/", urls.len(), urls[0]);
         let nodes = NodeSet::start(&urls, Recorder::create(&records_directory)?)?;
-        let injector = Injector::start(cluster, scenario, &spec, nodes)?;
-        execute_run(&injector, &layout, options).await
+        let injector =
+            Injector::start(cluster, scenario, &spec, TargetSource::Observed(nodes.clone()))?;
+        execute_run(&injector, &nodes, options).await
     })?;
-    run.context("the run was interrupted by a signal")?.write_file(&records_directory)?;
-
-    let report = check_run(&CheckOptions {
-        directory: output_directory.clone(),
-        audit_logs: AuditLogs::Default,
-        fault_windows_file: None,
-    })?;
+    let report = check_records(run, output_directory)?;
     if report.summary.passed && !options.keeps_data {
-        eprintln!("removing the nodes' data directories; --keep-data keeps them");
-        remove_directory(&layout.resolve_path(Layout::DATA_DIRECTORY))?;
+        remove_data_directories(&layout)?;
     }
     Ok(report)
 }
 
-/// Opens an empty network directory. It replaces only one that an earlier run created.
-fn create_layout(directory: &Path) -> anyhow::Result<Layout> {
+fn remove_data_directories(layout: &Layout) -> anyhow::Result<()> {
+    eprintln!("removing the nodes' data directories; --keep-data keeps them");
+    remove_directory(&layout.resolve_path(Layout::DATA_DIRECTORY))
+}
+
+fn validate_scenario(scenario: &Scenario) -> anyhow::Result<()> {
+    scenario.validate()?;
+    // Whether a target is empty does not depend on the duties, so it is known before the run.
+    let node_stakes = Fleet::new(&scenario.network, scenario.seed).node_stakes;
+    for index in 0..scenario.faults.len() {
+        scenario.resolve_target(index, &node_stakes, |_| Vec::new())?;
+    }
+    Ok(())
+}
+
+/// Completes the records with `run`, which is `None` after a signal, and checks them.
+fn check_records(
+    run: Option<RunDescription>,
+    output_directory: &Path,
+) -> anyhow::Result<RunReport> {
+    let run = run.context("the run was interrupted by a signal")?;
+    run.write_file(&output_directory.join(RECORDS_DIRECTORY))?;
+    check_run(&CheckOptions {
+        directory: output_directory.to_owned(),
+        audit_logs: AuditLogs::Default,
+        fault_windows_file: None,
+    })
+}
+
+/// Opens an empty network directory in `parent_directory`. It replaces only one that an earlier
+/// run created.
+fn create_layout(parent_directory: &Path) -> anyhow::Result<Layout> {
+    let directory = &parent_directory.join(NETWORK_DIRECTORY);
     let layout = Layout::open(directory)?;
-    if ChainSettings::read_existing(&layout)?.is_none() {
+    // A client's directory has the settings and the audit logs, but no chain.
+    if ChainSettings::read_existing(&layout)?.is_none()
+        && !layout.resolve_path(Layout::SETTINGS_FILE).exists()
+    {
         return Ok(layout);
     }
     eprintln!("replacing the network of an earlier run in {}", directory.display());
@@ -88,41 +122,32 @@ fn create_layout(directory: &Path) -> anyhow::Result<Layout> {
 
 async fn execute_run(
     injector: &Injector<'_>,
-    layout: &Layout,
+    nodes: &Arc<NodeSet>,
     options: &RunOptions,
 ) -> anyhow::Result<RunDescription> {
-    let (nodes, scenario) = (&injector.nodes, &options.scenario);
+    let scenario = &options.scenario;
     let run = tokio::select! {
         run = prepare_run(nodes, scenario.clone(), options.capacity_tps, None) => run?,
         message = injector.wait_for_exit() => return Err(anyhow!(message)),
     };
-    let measure_median_bytes = || {
-        let paths = (0..scenario.network.nodes).map(Layout::get_data_directory);
-        let mut sizes: Vec<_> =
-            paths.map(|path| measure_directory_bytes(&layout.resolve_path(path))).collect();
-        *sizes.select_nth_unstable(scenario.network.nodes / 2).1
-    };
-    let initial_bytes = measure_median_bytes();
     let faults = injector.inject_faults(run.start_ms);
-    let mut work =
-        std::pin::pin!(futures_util::future::try_join(record_run(nodes.clone(), run), faults));
+    let work = futures_util::future::try_join(record_run(nodes.clone(), run, None), faults);
     let mut exit_messages = Vec::new();
-    let (run, fault_windows) = loop {
-        tokio::select! {
-            biased;
-            message = injector.wait_for_exit() => {
-                eprintln!("{message}");
-                exit_messages.push(message);
-            }
-            result = &mut work => break result?,
-        }
+    let (run, record) = tokio::select! {
+        biased;
+        never = injector.watch_exits(|message| exit_messages.push(message)) => match never {},
+        result = work => result?,
     };
     exit_messages.extend(injector.take_exit_messages());
-    Ok(RunDescription {
-        overrides: options.overrides.iter().map(Override::to_string).collect(),
-        fault_windows,
-        exit_messages,
-        disk_growth_bytes: Some(measure_median_bytes().saturating_sub(initial_bytes)),
-        ..run
-    })
+    let overrides = options.overrides.iter().map(Override::to_string).collect();
+    Ok(add_injection_record(RunDescription { overrides, exit_messages, ..run }, record))
+}
+
+fn add_injection_record(run: RunDescription, record: InjectionRecord) -> RunDescription {
+    let InjectionRecord { mut fault_windows, mut disk_sizes } = record;
+    fault_windows.sort_by_key(|window| window.start_ms);
+    disk_sizes.iter_mut().for_each(|sizes| sizes.sort_unstable());
+    let [first, .., last] = disk_sizes.each_ref().map(|sizes| sizes.get(sizes.len() / 2).copied());
+    let disk_growth_bytes = first.zip(last).map(|(first, last)| last.saturating_sub(first));
+    RunDescription { fault_windows, disk_growth_bytes, disk_sizes, ..run }
 }

@@ -111,6 +111,11 @@ impl FaultKind {
         matches!(self, Self::Pause {}) || self.is_restart()
     }
 
+    /// Whether the peers of the target apply the fault too, each to what it sends.
+    pub fn affects_links(&self) -> bool {
+        matches!(self, Self::Partition { .. } | Self::Delay(_) | Self::Loss(_))
+    }
+
     /// Whether the node loses data that it had synced.
     pub fn is_disk_loss(&self) -> bool {
         matches!(self, Self::Wipe {} | Self::Rollback { .. })
