@@ -119,7 +119,7 @@ pub enum AuditEntry {
     },
 }
 
-/// What a client meant a payment to be.
+/// What a client knows a payment to be. The order gives the tags in the records.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[ssz(enum_behaviour = "tag")]
 pub enum PaymentKind {
@@ -134,6 +134,8 @@ pub enum PaymentKind {
     Unfunded,
     /// Its expiry slot has passed.
     Expired,
+    /// A [`Self::DoubleSpend`] that a node rejected after an attempt without an answer.
+    RejectedDoubleSpend,
 }
 
 /// How a client's attempts ended, in ascending order of what the network may do with the payment.

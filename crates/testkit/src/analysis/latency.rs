@@ -116,10 +116,12 @@ impl BlockReports {
 }
 
 /// The second half of a double spend is unfunded once a node has seen the first.
-fn is_invalid(submission: &Submission) -> bool {
+fn is_invalid(PaymentResult { submission, height, .. }: &PaymentResult) -> bool {
     match submission.kind {
         PaymentKind::Valid => false,
         PaymentKind::DoubleSpend => submission.outcome == SubmissionOutcome::Rejected,
+        // Its unanswered attempt may have taken effect.
+        PaymentKind::RejectedDoubleSpend => *height == Height(0),
         PaymentKind::BadSignature | PaymentKind::Unfunded | PaymentKind::Expired => true,
     }
 }
@@ -165,7 +167,7 @@ fn measure_results(
     let [mut finality, mut admitted, mut acknowledgements, mut refusals, mut send_delays] =
         std::array::from_fn(|_| Histogram::default());
     let mut counts = PaymentCounts::default();
-    for result in results.iter().filter(|result| !is_invalid(&result.submission)) {
+    for result in results.iter().filter(|result| !is_invalid(result)) {
         let Submission { outcome, scheduled_ms, send_delay_ms, answer_delay_ms, .. } =
             result.submission;
         let is_acknowledged = outcome == SubmissionOutcome::Acknowledged;

@@ -8,9 +8,10 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::{
+    check::PaymentResult,
     history::{
-        BalanceSample, BlockSample, ChainPayment, PaymentAnswer, SlotSample, Submission,
-        SubmissionOutcome,
+        BalanceSample, BlockSample, ChainPayment, PaymentAnswer, PaymentKind, PaymentState,
+        SlotSample, Submission, SubmissionOutcome,
     },
     records::{FORMAT_VERSION, Observation, Recorder},
     scenario::Scenario,
@@ -125,6 +126,24 @@ fn refusals_above_the_capacity_are_reported_apart() {
     let report = check_directory(&directory, AuditLogs::Skipped).unwrap();
     assert_eq!(report["finality_latency_ms"]["max"], 4_500);
     assert_eq!(report["refused_above_capacity"], 1);
+}
+
+#[test]
+fn an_unanswered_half_of_a_double_spend_is_invalid_if_rejected_and_in_no_block() {
+    let scenario = Scenario { duration_s: 8.0, ..Scenario::default() };
+    let run = RunDescription { scenario, ..RunDescription::default() };
+    for (kind, state, height, expected_offered) in [
+        (PaymentKind::RejectedDoubleSpend, PaymentState::Expired, 0, 0),
+        (PaymentKind::RejectedDoubleSpend, PaymentState::Declined, 1, 1),
+        (PaymentKind::DoubleSpend, PaymentState::Expired, 0, 1),
+    ] {
+        let submission =
+            Submission { kind, outcome: SubmissionOutcome::Indeterminate, ..Default::default() };
+        let result =
+            PaymentResult { submission, second_entry_node: None, state, height: Height(height) };
+        let (counts, _) = measure_finality(&run, &run.build_timeline(), &[], &[result]);
+        assert_eq!(counts.offered, expected_offered, "{result:?}");
+    }
 }
 
 #[test]

@@ -70,6 +70,12 @@ impl Attempt {
             _ if is_rejected => SubmissionOutcome::Rejected,
             _ => SubmissionOutcome::Refused,
         };
+        let Submission { kind, outcome, .. } = &mut self.submission;
+        if is_rejected
+            && (*kind, *outcome) == (PaymentKind::DoubleSpend, SubmissionOutcome::Indeterminate)
+        {
+            *kind = PaymentKind::RejectedDoubleSpend;
+        }
         // A valid payment is retried after any refusal: that node's clock may be wrong.
         let is_valid = self.submission.kind == PaymentKind::Valid;
         if result == AttemptResult::Acknowledged || (is_rejected && !is_valid) {
@@ -118,8 +124,10 @@ mod tests {
         let (run, mut attempt) =
             (RunDescription::default(), create_attempt(PaymentKind::DoubleSpend));
         assert_eq!(attempt.handle_result(AttemptResult::NoAnswer, 5, &run), Some(5));
+        assert_eq!(attempt.submission.kind, PaymentKind::DoubleSpend);
         let rejection = AttemptResult::Refused(ErrorCode::InsufficientFunds);
         assert_eq!(attempt.handle_result(rejection, 6, &run), None);
         assert_eq!(attempt.submission.outcome, SubmissionOutcome::Indeterminate);
+        assert_eq!(attempt.submission.kind, PaymentKind::RejectedDoubleSpend);
     }
 }
