@@ -68,6 +68,8 @@ impl Period {
 pub(super) struct PaymentMeasures {
     pub(super) counts: PaymentCounts,
     pub(super) finality: Percentiles,
+    /// By the quarter of the load in which the payments were scheduled.
+    pub(super) quarter_finality: [Percentiles; 4],
     pub(super) clients: ClientMeasures,
     pub(super) periods: Vec<Period>,
 }
@@ -166,6 +168,7 @@ fn measure_results(
     let mut periods = vec![Period::default(); duration_ms.div_ceil(period_ms) as usize];
     let [mut finality, mut admitted, mut acknowledgements, mut refusals, mut send_delays] =
         std::array::from_fn(|_| Histogram::default());
+    let mut quarters: [Histogram; 4] = Default::default();
     let mut counts = PaymentCounts::default();
     for result in results.iter().filter(|result| !is_invalid(result)) {
         let Submission { outcome, scheduled_ms, send_delay_ms, answer_delay_ms, .. } =
@@ -189,6 +192,7 @@ fn measure_results(
         if is_acknowledged || latency_ms.is_some() || !run.is_above_capacity(scheduled_ms) {
             finality.add_values(latency_ms, 1);
             period.latencies.add_values(latency_ms, 1);
+            quarters[(4 * elapsed_ms / duration_ms) as usize].add_values(latency_ms, 1);
         }
     }
     convert_counts_to_rates(&mut periods, period_ms, duration_ms);
@@ -201,7 +205,9 @@ fn measure_results(
         invalid_payments: results.len() as u64 - counts.offered,
         cross_check: CrossCheck::default(),
     };
-    PaymentMeasures { counts, finality: finality.compute_percentiles(), clients, periods }
+    let quarter_finality = quarters.each_ref().map(Histogram::compute_percentiles);
+    let finality = finality.compute_percentiles();
+    PaymentMeasures { counts, finality, quarter_finality, clients, periods }
 }
 
 fn convert_counts_to_rates(periods: &mut [Period], period_ms: u64, duration_ms: u64) {

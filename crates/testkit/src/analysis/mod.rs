@@ -215,7 +215,7 @@ fn build_report(
             .map(|job| job.longest_modelled_job_ms)
             .max(),
         faults: recovery::measure_faults(history),
-        drift: usage::measure_drift(history, &latency.periods),
+        drift: usage::measure_drift(history, &latency),
         disk_growth: usage::measure_disk_growth(run),
         checked,
     };

@@ -13,7 +13,7 @@ use crate::{
         BalanceSample, BlockSample, ChainPayment, PaymentAnswer, PaymentKind, PaymentState,
         SlotSample, Submission, SubmissionOutcome,
     },
-    records::{FORMAT_VERSION, Observation, Recorder},
+    records::{FORMAT_VERSION, Observation, Recorder, UsageSample},
     scenario::Scenario,
 };
 
@@ -143,6 +143,35 @@ fn an_unanswered_half_of_a_double_spend_is_invalid_if_rejected_and_in_no_block()
             PaymentResult { submission, second_entry_node: None, state, height: Height(height) };
         let (counts, _) = measure_finality(&run, &run.build_timeline(), &[], &[result]);
         assert_eq!(counts.offered, expected_offered, "{result:?}");
+    }
+}
+
+#[test]
+fn drift_has_the_median_and_the_maximum_of_each_quarter() {
+    let record = |recorder: &Recorder| {
+        record_history(recorder);
+        for (time_ms, open_files) in [(0, 1.0), (1, 9.0), (1_999, 2.0), (6_000, 4.0), (8_000, 7.0)]
+        {
+            let rss_bytes = 10.0 * open_files * usage::BYTES_PER_MIB;
+            let sample = UsageSample { time_ms, rss_bytes, open_files, ..Default::default() };
+            recorder.append_observation(Observation::Usage(sample));
+        }
+    };
+    let directory = write_run(record, |run| {
+        run.disk_sizes = [0, 10, 20, 30, 40].map(|size| vec![size, size + 1, size + 5]);
+    });
+    let drift = &check_directory(&directory, AuditLogs::Skipped).unwrap()["drift"];
+    for (pointer, expected) in [
+        ("/finality_latency_ms/0/p50", json!(4_500)),
+        ("/finality_latency_ms/1/p50", json!(null)),
+        ("/rss_mib", json!([20.0, null, null, 40.0])),
+        ("/max_rss_mib", json!([90.0, null, null, 40.0])),
+        ("/open_files", json!([2.0, null, null, 4.0])),
+        ("/max_open_files", json!([9.0, null, null, 4.0])),
+        ("/data_bytes", json!([11, 21, 31, 41])),
+        ("/max_data_bytes", json!([15, 25, 35, 45])),
+    ] {
+        assert_eq!(drift.pointer(pointer), Some(&expected), "{pointer}");
     }
 }
 

@@ -4,24 +4,36 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::{History, latency::Period, round_measure};
+use super::{
+    History,
+    latency::{PaymentMeasures, Period},
+    round_measure,
+};
 use crate::{
     records::{RunDescription, UsageSample},
-    report::NodeUsage,
+    report::{NodeUsage, Percentiles},
 };
 
 pub(super) const BYTES_PER_MIB: f64 = 1_048_576.0;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
-/// The median of a measure in each quarter of the load.
-type QuarterMedians = [Option<f64>; 4];
+/// A statistic of each quarter of the load.
+type QuarterValues = [Option<f64>; 4];
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(super) struct DriftReport {
-    latency_p50_ms: QuarterMedians,
-    latency_p99_ms: QuarterMedians,
-    rss_mib: QuarterMedians,
-    open_files: QuarterMedians,
+    /// Over all payments of the quarter, so its faults are included.
+    finality_latency_ms: [Percentiles; 4],
+    /// This and the next are of the quarter's median period.
+    latency_p50_ms: QuarterValues,
+    latency_p99_ms: QuarterValues,
+    rss_mib: QuarterValues,
+    max_rss_mib: QuarterValues,
+    open_files: QuarterValues,
+    max_open_files: QuarterValues,
+    /// This and the next are at the quarter's end.
+    data_bytes: [Option<u64>; 4],
+    max_data_bytes: [Option<u64>; 4],
 }
 
 /// The growth of the median node's data directory.
@@ -64,39 +76,49 @@ pub(super) fn summarize_usage(history: &History) -> NodeUsage {
     }
 }
 
-/// `points` are pairs of the seconds after time 0 and a value.
-fn compute_quarter_medians(
+/// The medians and the maxima of `points`, which are pairs of the seconds after time 0 and a value.
+fn summarize_quarters(
     duration_s: f64,
     points: impl Iterator<Item = (f64, f64)>,
-) -> QuarterMedians {
+) -> (QuarterValues, QuarterValues) {
     let mut quarters: [Vec<f64>; 4] = Default::default();
     for (time_s, value) in points.filter(|point| point.0 >= 0.0) {
         if let Some(values) = quarters.get_mut((4.0 * time_s / duration_s) as usize) {
             values.push(value);
         }
     }
-    quarters.map(|mut values| {
-        values.sort_by(f64::total_cmp);
-        values.get(values.len() / 2).copied().filter(|value| value.is_finite()).map(round_measure)
-    })
+    quarters.iter_mut().for_each(|values| values.sort_by(f64::total_cmp));
+    let select_values = |select: fn(&[f64]) -> Option<&f64>| {
+        let values = quarters.each_ref().map(|values| select(values).copied());
+        values.map(|value| value.filter(|value| value.is_finite()).map(round_measure))
+    };
+    (select_values(|values| values.get(values.len() / 2)), select_values(<[f64]>::last))
 }
 
-pub(super) fn measure_drift(history: &History, periods: &[Period]) -> DriftReport {
+pub(super) fn measure_drift(history: &History, payments: &PaymentMeasures) -> DriftReport {
     let duration_s = history.run.scenario.duration_s;
     let summarize_samples = |get_value: fn(&UsageSample) -> f64| {
         let samples = history.observations.usage.iter();
         let points =
             samples.map(|item| (history.timeline.get_elapsed_s(item.time_ms), get_value(item)));
-        compute_quarter_medians(duration_s, points)
+        summarize_quarters(duration_s, points)
     };
     let summarize_latency = |get_value| {
-        compute_quarter_medians(duration_s, Period::iter_latency_points(periods, get_value))
+        summarize_quarters(duration_s, Period::iter_latency_points(&payments.periods, get_value)).0
     };
+    let (rss_mib, max_rss_mib) = summarize_samples(|sample| sample.rss_bytes / BYTES_PER_MIB);
+    let (open_files, max_open_files) = summarize_samples(|sample| sample.open_files);
+    let [_, disk_sizes @ ..] = history.run.disk_sizes.each_ref();
     DriftReport {
+        finality_latency_ms: payments.quarter_finality,
         latency_p50_ms: summarize_latency(|percentiles| percentiles.p50),
         latency_p99_ms: summarize_latency(|percentiles| percentiles.p99),
-        rss_mib: summarize_samples(|sample| sample.rss_bytes / BYTES_PER_MIB),
-        open_files: summarize_samples(|sample| sample.open_files),
+        rss_mib,
+        max_rss_mib,
+        open_files,
+        max_open_files,
+        data_bytes: disk_sizes.map(|sizes| sizes.get(sizes.len() / 2).copied()),
+        max_data_bytes: disk_sizes.map(|sizes| sizes.last().copied()),
     }
 }
 
