@@ -218,3 +218,34 @@ impl Host<'_> {
         Ok((results.injection.context("its faults have not ended")?, results.exit_messages))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use slotfin_types::NodeIndex;
+
+    use super::*;
+    use crate::scenario::FaultKind;
+
+    #[test]
+    fn a_window_spans_the_times_of_the_hosts_that_apply_its_fault() {
+        for (kind, node, expected_span) in [
+            (FaultKind::Kill {}, 3, 101..201),
+            (FaultKind::Kill {}, 1, 150..250),
+            (FaultKind::Kill {}, 2, 100..200),
+            (FaultKind::Partition { one_way: false }, 3, 101..250),
+        ] {
+            let create_windows = |start_ms| {
+                vec![FaultWindow {
+                    start_ms,
+                    end_ms: start_ms + 100,
+                    nodes: vec![NodeIndex(node)],
+                    kind,
+                }]
+            };
+            let records = [create_windows(101), create_windows(150), Vec::new()]
+                .map(|fault_windows| InjectionRecord { fault_windows, ..Default::default() });
+            let window = &merge_records(&create_windows(100), &records).fault_windows[0];
+            assert_eq!(window.start_ms..window.end_ms, expected_span, "{kind:?} of node {node}");
+        }
+    }
+}

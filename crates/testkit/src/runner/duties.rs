@@ -125,3 +125,31 @@ pub(super) fn plan_fault_windows(
     }
     Ok(windows)
 }
+
+#[cfg(test)]
+mod tests {
+    use slotfin_types::Genesis;
+
+    use super::*;
+    use crate::fleet::Fleet;
+
+    #[test]
+    fn planned_aggregators_exclude_the_nodes_that_an_earlier_fault_removed() {
+        for kind in ["kill", "pause", "partition"] {
+            let scenario = Scenario::from_toml(&format!(
+                "name = 'plan'\nseed = 1\nduration_s = 99\nfault = [
+                {{ at_s = 20, duration_s = 5, kind = 'pause', target = 'aggregators:0.13' }},
+                {{ at_s = 10, duration_s = 20, kind = '{kind}', target = 'aggregators:0.13' }},
+                {{ at_s = 50, duration_s = 5, kind = 'pause', target = 'aggregators:0.13' }}]"
+            ))
+            .unwrap();
+            let genesis = Genesis::without_keys(16, Fleet::new(&scenario.network, 1).validators);
+            let spec = Arc::new(ChainSpec::new(genesis).unwrap());
+            let windows = plan_fault_windows(&scenario, &spec, &[], 1_000).unwrap();
+            let [nested, first, last] = <[_; 3]>::try_from(windows).unwrap();
+            assert_eq!((first.start_ms, first.end_ms, first.nodes.len()), (11_000, 31_000, 2));
+            assert!(nested.nodes.iter().all(|node| !first.nodes.contains(node)), "{kind}");
+            assert_eq!(last.nodes, first.nodes);
+        }
+    }
+}
