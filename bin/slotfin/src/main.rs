@@ -3,7 +3,7 @@
 mod commands;
 mod logging;
 
-use std::process::ExitCode;
+use std::{io, process::ExitCode};
 
 use anyhow::Context as _;
 use clap::Parser;
@@ -11,6 +11,9 @@ use clap::Parser;
 /// jemalloc's background threads return freed pages, so resident memory falls after a burst.
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// What a shell reports for a process that SIGPIPE ended. Success would hide a failed check.
+const BROKEN_PIPE_EXIT_CODE: u8 = 141;
 
 /// A validator network that finalizes payments inside their own 4-second slot.
 #[derive(Parser)]
@@ -38,6 +41,10 @@ fn run_command(command_line: CommandLine) -> anyhow::Result<ExitCode> {
 
 fn main() -> ExitCode {
     run_command(CommandLine::parse()).unwrap_or_else(|error| {
+        // An error of a socket has its library's type, so this one is from a closed output.
+        if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) {
+            return BROKEN_PIPE_EXIT_CODE.into();
+        }
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })

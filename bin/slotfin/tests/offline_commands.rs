@@ -1,4 +1,4 @@
-//! `slotfin watermarks` and `slotfin verify-data`, run as an operator runs them.
+//! The commands that need no network, run as an operator runs them.
 #![allow(clippy::unwrap_used)]
 
 mod support;
@@ -47,6 +47,25 @@ fn create_node(root: &Path) -> DataDirectory {
         Watermarks { source_round: Round(6), target_round: Round(7), proposal_slot: Slot(3) };
     WatermarkFile::open(&directory).unwrap().save(watermarks).unwrap();
     directory
+}
+
+#[test]
+fn a_closed_standard_output_ends_a_command_quietly() {
+    let root = tempfile::tempdir().unwrap();
+    drop(create_node(root.path()));
+    for arguments in [
+        "simulate --random --seed 1 --print-scenario",
+        "plan --validators 16 --provers 4",
+        "verify-data --config node.toml",
+        "watermarks export --config node.toml",
+        "devnet --prepare-only --nodes 1 --validators 1 --wallets 2",
+    ] {
+        let (_, writer) = std::io::pipe().unwrap();
+        let mut command = support::create_command(root.path(), arguments);
+        let (code, text) = support::run_command(command.stdout(writer));
+        assert_eq!(code, Some(141), "{arguments}: {text}");
+        assert!(!text.contains("error") && !text.contains("pipe"), "{arguments}: {text}");
+    }
 }
 
 #[test]

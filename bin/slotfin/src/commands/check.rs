@@ -1,6 +1,10 @@
 //! `slotfin check`: checks the records of a run and writes its reports.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    io::{self, Write as _},
+    path::PathBuf,
+    process::ExitCode,
+};
 
 use slotfin_testkit::analysis::{AuditLogs, CheckOptions, RunReport, check_run};
 
@@ -22,9 +26,13 @@ pub struct Args {
 }
 
 /// Prints the summary of `report`. The exit code is 1 if a promise was broken.
-pub fn print_verdict(report: &RunReport, directory: &std::path::Path) -> ExitCode {
-    println!("wrote report.json and report.html to {}\n{report}", directory.display());
-    if report.summary.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+pub fn print_verdict(report: &RunReport, directory: &std::path::Path) -> anyhow::Result<ExitCode> {
+    writeln!(
+        io::stdout(),
+        "wrote report.json and report.html to {}\n{report}",
+        directory.display()
+    )?;
+    Ok(if report.summary.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// Checks the run.
@@ -36,5 +44,5 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let Args { directory, fault_windows_file, .. } = args;
     let options = CheckOptions { directory, audit_logs, fault_windows_file };
-    Ok(print_verdict(&check_run(&options)?, &options.directory))
+    print_verdict(&check_run(&options)?, &options.directory)
 }

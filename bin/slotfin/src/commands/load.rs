@@ -1,6 +1,10 @@
 //! `slotfin load`: sends a scenario's traffic to running nodes and records their answers.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    io::{self, Write as _},
+    path::PathBuf,
+    process::ExitCode,
+};
 
 use slotfin_testkit::{
     load::{DEFAULT_CAPACITY_TPS, LoadOptions, run_load},
@@ -39,6 +43,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         fault_windows_file: args.fault_windows_file,
         capacity_tps: args.capacity_tps,
     })?;
-    println!("recorded; next: slotfin check {} --audit-dir DIR", args.output_directory.display());
+    writeln!(
+        io::stdout(),
+        "recorded; next: slotfin check {} --audit-dir DIR",
+        args.output_directory.display()
+    )?;
     Ok(ExitCode::SUCCESS)
 }

@@ -143,7 +143,7 @@ fn execute_run(args: RunArgs) -> anyhow::Result<ExitCode> {
         }
         None => run_scenario(&options)?,
     };
-    Ok(print_verdict(&report, &options.output_directory))
+    print_verdict(&report, &options.output_directory)
 }
 
 fn execute_host(args: HostArgs) -> anyhow::Result<ExitCode> {

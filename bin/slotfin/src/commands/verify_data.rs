@@ -1,6 +1,7 @@
 //! `slotfin verify-data`: checks a stopped node's data directory without changing it.
 
 use std::{
+    io::{self, Write as _},
     process::ExitCode,
     sync::Arc,
     time::{Duration, Instant},
@@ -42,28 +43,36 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     })?;
     if args.json {
-        println!("{}", serde_json::to_string_pretty(&report)?);
+        writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&report)?)?;
     } else {
-        print_report(&report);
+        print_report(&report)?;
     }
     Ok(if report.defect_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn print_report(report: &VerificationReport) {
-    println!(
+fn print_report(report: &VerificationReport) -> io::Result<()> {
+    writeln!(
+        io::stdout(),
         "finalized height {}: {} blocks, {} payments, {} finality proofs and {} snapshots are intact",
         report.finalized_height,
         report.block_count,
         report.payment_count,
         report.proof_count,
         report.snapshot_heights.len()
-    );
+    )?;
     if report.first_retained_height.0 > 0 {
-        println!("blocks below height {} are pruned", report.first_retained_height);
+        writeln!(io::stdout(), "blocks below height {} are pruned", report.first_retained_height)?;
     }
     for range in &report.missing_ranges {
-        println!("heights {} to {} await backfill from peers", range.first, range.last);
+        writeln!(
+            io::stdout(),
+            "heights {} to {} await backfill from peers",
+            range.first,
+            range.last
+        )?;
     }
-    report.defects.iter().for_each(|defect| println!("defect: {defect}"));
-    println!("defects found: {}", report.defect_count);
+    for defect in &report.defects {
+        writeln!(io::stdout(), "defect: {defect}")?;
+    }
+    writeln!(io::stdout(), "defects found: {}", report.defect_count)
 }

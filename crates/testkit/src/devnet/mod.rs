@@ -4,7 +4,11 @@ mod prepare;
 mod size;
 mod slot_line;
 
-use std::{io::Write as _, path::PathBuf, sync::Arc};
+use std::{
+    io::{self, Write as _},
+    path::PathBuf,
+    sync::Arc,
+};
 
 use anyhow::{Context as _, ensure};
 use serde_json::json;
@@ -100,14 +104,15 @@ pub fn run_devnet(options: &DevnetOptions) -> anyhow::Result<()> {
     let settings = options.resolve_settings(&layout, machine.choose_size().to_network())?;
     let tps = options.tps.unwrap_or(machine.choose_size().tps);
     if ChainSettings::read_existing(&layout)?.is_some() {
-        println!("resuming the chain in {}", layout.get_root().display());
+        writeln!(io::stdout(), "resuming the chain in {}", layout.get_root().display())?;
     } else if options.scenario.is_none() && options.nodes.or(options.validators).is_none() {
-        println!("{}", machine.describe_choice());
+        writeln!(io::stdout(), "{}", machine.describe_choice())?;
     }
     let NetworkSettings { nodes, validators, wallets, profile, .. } = settings.network;
-    println!(
+    writeln!(
+        io::stdout(),
         "{nodes} nodes, {validators} validators, {wallets} wallets, {tps} tx/s, profile {profile}"
-    );
+    )?;
     // The pids of an earlier launch may belong to other processes by now.
     ignore_not_found(std::fs::remove_file(layout.resolve_path(MANIFEST_FILE)))?;
     let spec = open_genesis(&layout, &settings, options.genesis_time_ms)?;
@@ -124,11 +129,12 @@ pub fn run_devnet(options: &DevnetOptions) -> anyhow::Result<()> {
         cluster.set_states(|_| ProcessState::Running)?;
         write_manifest(&cluster, &spec)?;
         let urls = cluster.list_api_urls();
-        println!(
+        writeln!(
+            io::stdout(),
             "API and dashboard of node 0: {}/  files: {}",
             urls[0],
             layout.get_root().display()
-        );
+        )?;
         let nodes = NodeSet::start(&urls, Recorder::default())?;
         tokio::select! {
             result = send_load(&nodes, &spec, scenario) => result,
@@ -181,7 +187,7 @@ async fn print_slot_lines(nodes: &NodeSet, spec: &ChainSpec) -> anyhow::Result<(
         let slot = spec.clock.get_slot(read_clock_ms() + 2 * LINE_LEAD_MS);
         sleep_until(spec.clock.get_slot_start(slot + 1) - LINE_LEAD_MS).await;
         let line = slot_line::format_slot_line(nodes, slot).await;
-        writeln!(std::io::stdout(), "{line}").context("cannot write to standard output")?;
+        writeln!(io::stdout(), "{line}").context("cannot write to standard output")?;
     }
 }
 

@@ -1,6 +1,7 @@
 //! Writes a devnet's files for nodes on separate machines, and starts nothing.
 
 use std::{
+    io::{self, Write as _},
     net::{IpAddr, Ipv4Addr},
     path::Path,
 };
@@ -71,14 +72,15 @@ pub fn prepare_devnet(options: &DevnetOptions, deployment: &Deployment) -> anyho
     let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
 
     let spec = open_genesis(&layout, &settings, options.genesis_time_ms)?;
-    println!("chain id {}", spec.chain_id);
+    writeln!(io::stdout(), "chain id {}", spec.chain_id)?;
     for index in indexes {
         write_node_files(&layout, &spec, &addresses, index, &options.overrides)?;
-        println!(
+        writeln!(
+            io::stdout(),
             "node {index}, API at {}: slotfin node --config {}",
             addresses[index].get_api_url(),
             layout.resolve_path(Layout::get_config_file(index)).display()
-        );
+        )?;
     }
     sync_files(layout.get_root())
 }
