@@ -7,7 +7,7 @@ use blst::{
 use commonware_rand::Rng as _;
 use slotfin_types::{BlsSignature, Hash};
 
-const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+pub(crate) const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /// A batch with an invalid signature passes with a probability of 2^-64, and cannot be tried offline.
 const WEIGHT_BYTES: usize = 8;

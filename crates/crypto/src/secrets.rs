@@ -14,10 +14,11 @@ use crate::{
     KeyFileError, bls,
     ed25519::{derive_public_key, generate_seed},
     key_file::{check_format_version, parse_secret_json, read_secret_file, write_secret_file},
+    signing_table::SigningTable,
 };
 
 const FORMAT_VERSION: u32 = 1;
-/// About 3 ms of signing, which outweighs the cost of a task.
+/// About 0.6 ms of signing, which outweighs the cost of a task.
 const MIN_SIGNATURES_PER_TASK: usize = 16;
 
 #[derive(Serialize, Deserialize)]
@@ -141,13 +142,13 @@ impl NodeSecrets {
     /// Signs `vote` with each validator's key separately (R10), on the current rayon pool.
     /// `node` must have passed [`NodeSecrets::check_validators`].
     pub fn sign_votes(&self, spec: &ChainSpec, node: NodeIndex, vote: Vote) -> Verified<Piece> {
-        let digest = vote.compute_signing_root(&spec.chain_id);
+        let table = SigningTable::new(&vote.compute_signing_root(&spec.chain_id));
         let keys = self.validator_keys.par_iter().with_min_len(MIN_SIGNATURES_PER_TASK);
         let validators = spec.membership.get_validators(node);
         Verified::assume_verified(Piece {
             vote,
             signers: validators.iter().map(|validator| validator.to_usize()).collect(),
-            evidence: Evidence::Raw(keys.map(|key| bls::sign_digest(key, &digest)).collect()),
+            evidence: Evidence::Raw(keys.map(|key| table.sign_digest(key)).collect()),
         })
     }
 
