@@ -4,6 +4,7 @@
 mod audit_log;
 mod evidence;
 mod publisher;
+mod sender;
 mod signer;
 mod workers;
 
@@ -17,8 +18,8 @@ use slotfin_replica::{Replica, ReplicaInput, ReplicaOutput, ReplicaSetup, SignRe
 use slotfin_types::{ChainCommand, ChainEvent, Misbehavior, RestoredChain, UnixMs, Watermarks};
 
 pub use self::publisher::{ReplicaHandle, ReplicaReports};
-use self::workers::Workers;
 pub(crate) use self::{publisher::Publisher, signer::Signer};
+use self::{sender::PacedSender, workers::Workers};
 use crate::{DriverContext, clock::MAX_SLEEP_MS, spawn_core_thread, threads::ThreadCounts};
 
 /// The most inputs between two checks of the timers.
@@ -60,6 +61,7 @@ pub(crate) fn start_replica(
         replica,
         queues,
         results,
+        sender: PacedSender::start_thread(context),
         sign_requests: signer.start_thread(result_sender.clone()),
         workers: Workers::start_threads(context, keys, verifier_count, &result_sender),
         publisher,
@@ -74,6 +76,7 @@ struct ReplicaDriver {
     replica: Replica,
     queues: ReplicaQueues,
     results: Receiver<ReplicaInput>,
+    sender: PacedSender,
     sign_requests: Sender<(Watermarks, SignRequest)>,
     workers: Workers,
     publisher: Publisher,
@@ -141,7 +144,7 @@ impl ReplicaDriver {
         self.replica.handle_input(self.context.clock.read_ms(), input);
         while let Some(output) = self.replica.poll_output() {
             match output {
-                ReplicaOutput::Send(outgoing) => self.context.network.send(outgoing),
+                ReplicaOutput::Send(outgoing) => self.sender.send_packet(outgoing),
                 ReplicaOutput::Chain(command) => self
                     .queues
                     .chain_commands
