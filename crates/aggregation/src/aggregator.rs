@@ -15,7 +15,7 @@ use crate::{
     job::make_leaf_shape,
     lane::{Admission, Lane, quantize_percent},
     message::Message,
-    round::RoundState,
+    round::{PacketSource, RoundState},
 };
 
 /// A position with more inputs than this relies on its timeout instead of probing the senders.
@@ -203,7 +203,7 @@ impl Aggregator {
             return;
         };
         if let Some((state, context)) = self.open_round(message.get_round()) {
-            state.handle_message(context, sender, origin, message, &packet.body);
+            state.handle_message(context, PacketSource { sender, origin }, message, &packet.body);
         }
     }
 

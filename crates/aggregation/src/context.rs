@@ -56,7 +56,13 @@ impl Context {
     }
 
     pub fn send_packet(&mut self, recipient: NodeIndex, packet: Packet) {
-        self.outputs.push_back(AggregatorOutput::Send(Outgoing::to_node(recipient, packet)));
+        self.send_outgoing(Outgoing::to_node(recipient, packet));
+    }
+
+    pub fn send_outgoing(&mut self, outgoing: Outgoing) {
+        if !outgoing.recipients.is_empty() {
+            self.outputs.push_back(AggregatorOutput::Send(outgoing));
+        }
     }
 
     pub fn report_fault(&mut self, peer: NodeIndex) {

@@ -1,15 +1,12 @@
-//! Sends a piece to all live nodes, and repairs losses: the origin announces the piece to every
-//! node directly, and a node that still needs it after a timeout pulls it.
+//! Sends a piece to all live nodes. The origin also announces it to every node directly, and serves
+//! the pulls of those that lost it.
 
 use std::collections::BTreeMap;
 
-use slotfin_types::{
-    Bitfield, Hash, NodeIndex, Outgoing, Packet, Piece, UnixMs, Verified, hash_parts,
-};
+use slotfin_types::{Bitfield, Hash, NodeIndex, Outgoing, Packet, Piece, Verified, hash_parts};
 
 use super::{RoundState, shedding::SLOW_LINK_BYTES_PER_MS};
 use crate::{
-    AggregatorOutput,
     context::Context,
     message::{Announcement, Message, PieceId},
 };
@@ -26,34 +23,30 @@ const MAX_PULLS_PER_PIECE: usize = 32;
 /// each pull all raw votes of a large host, and leave it no upload for the blocks that they need.
 const MAX_PULLED_BYTES: usize = 8 << 20;
 const MIN_PULL_TIMEOUT_MS: u64 = 150;
-const MAX_PULL_TIMEOUT_MS: u16 = 2_000;
+/// The hops that a pull timeout allows for a relay tree.
+const RELAY_HOP_COUNT: u64 = 3;
 
 /// The number of nodes to which one node sends a piece that is broadcast to `peer_count` peers.
 pub(crate) fn choose_fanout(peer_count: usize) -> usize {
     if peer_count <= MAX_DIRECT_PEERS { peer_count } else { RELAY_FANOUT }
 }
 
-struct PendingPull {
-    origin: NodeIndex,
-    announcement: Announcement,
-    due_time: UnixMs,
+/// The broadcast packet of `piece`, and the digest that names it.
+fn encode_broadcast(piece: &Piece) -> (Packet, Hash) {
+    let packet = Message::Broadcast(piece.clone()).to_packet();
+    let digest = hash_parts(&[&packet.body]);
+    (packet, digest)
 }
 
 #[derive(Default)]
 pub(super) struct Broadcasts {
-    /// This node's broadcasts by digest, each with the nodes that pulled it.
+    /// The pieces that this node announced, by digest, each with the nodes that pulled it.
     sent: BTreeMap<Hash, (Packet, Bitfield)>,
     sent_bytes: usize,
     pulled_bytes: usize,
-    pending_pulls: Vec<PendingPull>,
 }
 
 impl Broadcasts {
-    pub fn add_announcement(&mut self, now: UnixMs, origin: NodeIndex, announcement: Announcement) {
-        let due_time = now + u64::from(announcement.timeout_ms.min(MAX_PULL_TIMEOUT_MS));
-        self.pending_pulls.push(PendingPull { origin, announcement, due_time });
-    }
-
     pub fn serve_pull(&mut self, context: &mut Context, peer: NodeIndex, digest: Hash) {
         if let Some((packet, served_peers)) = self.sent.get_mut(&digest)
             && served_peers.len() < MAX_PULLS_PER_PIECE
@@ -101,49 +94,47 @@ impl RoundState {
 
     /// Sends `piece` to all nodes, and counts it here.
     pub(super) fn broadcast_piece(&mut self, context: &mut Context, piece: Verified<Piece>) {
-        let packet = Message::Broadcast((*piece).clone()).to_packet();
-        let digest = hash_parts(&[&packet.body]);
+        let (packet, digest) = encode_broadcast(&piece);
         let outgoing = self.address_broadcast(context, &piece, packet.clone(), digest);
         let upload_bytes = packet.get_wire_bytes() * outgoing.recipients.len();
         if self.is_piece_shed(context, &piece, self.broadcasts.sent_bytes + upload_bytes) {
             return;
         }
         self.broadcasts.sent_bytes += upload_bytes;
-        self.broadcasts.sent.insert(digest, (packet, Bitfield::default()));
+        let hop_count = if outgoing.packet.relay.is_some() { RELAY_HOP_COUNT } else { 1 };
+        context.send_outgoing(outgoing);
+        self.announce_piece(context, &piece, packet, digest, hop_count);
+        self.tally.count_piece(context, piece);
+    }
 
+    /// Lets all nodes pull a counted `piece`, whose origin may have sent it to only some of them.
+    pub(super) fn offer_piece(&mut self, context: &mut Context, piece: &Piece) {
+        let (packet, digest) = encode_broadcast(piece);
+        if !self.broadcasts.sent.contains_key(&digest) {
+            self.announce_piece(context, piece, packet, digest, RELAY_HOP_COUNT);
+        }
+    }
+
+    fn announce_piece(
+        &mut self,
+        context: &mut Context,
+        piece: &Piece,
+        packet: Packet,
+        digest: Hash,
+        hop_count: u64,
+    ) {
+        self.broadcasts.sent.insert(digest, (packet, Bitfield::default()));
+        self.repair.add_copy(digest, context.node);
         // The timeout assumes a slow link, so that a piece that is only queued is not pulled.
-        let hop_count = if outgoing.packet.relay.is_some() { 3 } else { 1 };
         let transfer_ms = (self.broadcasts.sent_bytes / SLOW_LINK_BYTES_PER_MS) as u64;
         let timeout_ms = MIN_PULL_TIMEOUT_MS + hop_count * self.plan.hop_ms + transfer_ms;
         let announcement = Message::Announce(Announcement {
             id: PieceId { round: self.round, digest },
-            is_root: context.is_root(&piece),
+            is_root: context.is_root(piece),
             timeout_ms: timeout_ms.try_into().unwrap_or(u16::MAX),
         });
         let recipients =
             context.spec.membership.iter_nodes().filter(|node| *node != context.node).collect();
-        for outgoing in [outgoing, Outgoing { recipients, packet: announcement.to_packet() }] {
-            if !outgoing.recipients.is_empty() {
-                context.outputs.push_back(AggregatorOutput::Send(outgoing));
-            }
-        }
-        self.tally.count_piece(context, piece);
-    }
-
-    pub(super) fn pull_missing_pieces(&mut self, context: &mut Context) {
-        self.broadcasts.pending_pulls.retain(|pull| {
-            let Announcement { id, is_root, .. } = pull.announcement;
-            let is_needed =
-                if is_root { !self.tally.has_root } else { self.certified_time.is_none() };
-            if !is_needed || self.received_digests.contains(&id.digest) {
-                return false;
-            }
-            let is_due = context.poll_deadline(pull.due_time);
-            if is_due {
-                context.counters.pull_count += 1;
-                context.send_packet(pull.origin, Message::Pull(id).to_packet());
-            }
-            !is_due
-        });
+        context.send_outgoing(Outgoing { recipients, packet: announcement.to_packet() });
     }
 }

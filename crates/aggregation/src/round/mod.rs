@@ -1,14 +1,16 @@
 //! One node's state for one round.
 //!
 //! A piece travels up the tree as a *submission* ([`submission`]) to the node that holds the parent
-//! *position* ([`position`]). Top pieces and fallback pieces are broadcast ([`broadcast`]); each
-//! node verifies as many of them as a quorum needs ([`tally`]), and one node merges those into the
-//! root proof ([`root`]). [`quota`] bounds what a peer can cost, and [`shedding`] what a fallback
-//! can cost.
+//! *position* ([`input_queue`], [`position`]). Top pieces and fallback pieces are broadcast
+//! ([`broadcast`], [`repair`]); each node verifies as many of them as a quorum needs ([`tally`]),
+//! and one node merges those into the root proof ([`root`]). [`quota`] bounds what a peer can cost,
+//! and [`shedding`] what a fallback can cost.
 
 mod broadcast;
+mod input_queue;
 mod position;
 mod quota;
+mod repair;
 mod root;
 mod shedding;
 mod submission;
@@ -20,21 +22,22 @@ use std::{
 };
 
 use slotfin_types::{
-    Bitfield, Hash, INTERVAL_MS, Interval, NodeIndex, Pacing, Piece, Round, UnixMs, Verified,
-    hash_parts,
+    Bitfield, INTERVAL_MS, Interval, Pacing, Piece, Round, UnixMs, Verified, hash_parts,
 };
 
 use self::{
-    broadcast::Broadcasts, position::HeldPosition, quota::Quotas, root::RootMerge,
-    submission::Submission, tally::Tally,
+    broadcast::Broadcasts, input_queue::InputQueue, position::HeldPosition, quota::Quotas,
+    repair::Repair, root::RootMerge, submission::Submission, tally::Tally,
 };
-pub(crate) use self::{broadcast::choose_fanout, shedding::MAX_RAW_FALLBACK_VOTES};
+pub(crate) use self::{
+    broadcast::choose_fanout, quota::PacketSource, shedding::MAX_RAW_FALLBACK_VOTES,
+};
 use crate::{
     Plan, Planner, TaskResult,
     context::Context,
     duties::DutyRecord,
     lane::Lane,
-    message::{Address, AddressedPiece, Message},
+    message::{Address, Message},
 };
 
 /// A verified input from a peer, until this node knows the plan that it is addressed by.
@@ -50,10 +53,7 @@ pub(crate) struct RoundState {
     plan: Arc<Plan>,
     vote_time: Option<UnixMs>,
     certified_time: Option<UnixMs>,
-    /// The digests of the received packets that carry pieces.
-    received_digests: BTreeSet<Hash>,
-    /// The senders and addresses of the inputs under verification, by task id.
-    verifying_inputs: BTreeMap<u64, (NodeIndex, Address)>,
+    input_queue: InputQueue,
     unrouted_inputs: Vec<UnroutedInput>,
     /// By position index and plan id, so that children precede their parents.
     positions: BTreeMap<(usize, u64), HeldPosition>,
@@ -64,6 +64,7 @@ pub(crate) struct RoundState {
     origins: Bitfield,
     are_duties_recorded: bool,
     broadcasts: Broadcasts,
+    repair: Repair,
     tally: Tally,
     root_merge: RootMerge,
     quotas: Quotas,
@@ -76,8 +77,7 @@ impl RoundState {
             plan,
             vote_time: None,
             certified_time: None,
-            received_digests: BTreeSet::new(),
-            verifying_inputs: BTreeMap::new(),
+            input_queue: InputQueue::default(),
             unrouted_inputs: Vec::new(),
             positions: BTreeMap::new(),
             backup_job_count: 0,
@@ -85,6 +85,7 @@ impl RoundState {
             origins: Bitfield::default(),
             are_duties_recorded: false,
             broadcasts: Broadcasts::default(),
+            repair: Repair::default(),
             tally: Tally::default(),
             root_merge: RootMerge::default(),
             quotas: Quotas::default(),
@@ -141,57 +142,56 @@ impl RoundState {
         }
     }
 
-    /// Handles a well-formed `message`, decoded from `body`, that `sender` relayed from `origin`
-    /// or sent itself.
+    /// Handles a well-formed `message`, decoded from `body`.
     pub fn handle_message(
         &mut self,
         context: &mut Context,
-        sender: NodeIndex,
-        origin: NodeIndex,
+        source: PacketSource,
         message: Message,
         body: &[u8],
     ) {
-        if !self.quotas.admit_message(context, sender, &message, body.len()) {
+        let peer_count = context.spec.membership.node_count() - 1;
+        let uses_relays = choose_fanout(peer_count) < peer_count;
+        let is_broadcast = matches!(message, Message::Broadcast(_));
+        // A transport relays any packet that has a tree, so `source.sender` may be honest.
+        if source.is_relayed() && !(uses_relays && is_broadcast)
+            || !self.quotas.admit_message(context, source, message.get_piece(), body.len())
+        {
             context.counters.refused_packet_count += 1;
             return;
         }
-        let peer_count = context.spec.membership.node_count() - 1;
-        let uses_relays = choose_fanout(peer_count) < peer_count;
-        if matches!(message, Message::Broadcast(_))
-            || uses_relays && matches!(message, Message::Announce(_))
-        {
-            self.origins.insert(origin.to_usize());
+        if is_broadcast || uses_relays && matches!(message, Message::Announce(_)) {
+            self.origins.insert(source.origin.to_usize());
         }
+        let (sender, digest) = (source.sender, hash_parts(&[body]));
         match message {
             Message::Announce(announcement) => {
-                self.broadcasts.add_announcement(context.now, sender, announcement);
+                self.repair.add_announcement(context.now, sender, announcement);
             }
             Message::Pull(id) => self.broadcasts.serve_pull(context, sender, id.digest),
-            _ if !self.received_digests.insert(hash_parts(&[body])) => {}
-            Message::Broadcast(piece) => self.tally.add_candidate(context, sender, origin, piece),
-            Message::Submit(AddressedPiece { address, piece }) => {
-                if self.certified_time.is_none() && sender == origin {
-                    let task_id = context.start_verification(piece);
-                    self.verifying_inputs.insert(task_id, (sender, address));
-                }
-            }
+            _ if !self.repair.add_copy(digest, sender) => {}
+            Message::Broadcast(piece) => self.tally.add_candidate(context, source, digest, piece),
+            Message::Submit(_) if self.certified_time.is_some() => {}
+            Message::Submit(input) => self.input_queue.add_input(context, sender, input),
         }
     }
 
     pub fn is_verifying(&self, task_id: u64) -> bool {
-        self.verifying_inputs.contains_key(&task_id) || self.tally.is_verifying(task_id)
+        self.input_queue.is_verifying(task_id) || self.tally.is_verifying(task_id)
     }
 
     pub fn handle_verification(&mut self, context: &mut Context, result: TaskResult) {
-        let Some((sender, address)) = self.verifying_inputs.remove(&result.task_id) else {
+        let Some((sender, address)) = self.input_queue.finish_verification(result.task_id) else {
             return self.tally.handle_verification(context, &mut self.quotas, result);
         };
+        let source = PacketSource { sender, origin: sender };
         match result.piece {
-            None => self.quotas.record_invalid_piece(context, sender, sender),
-            Some(_) if self.certified_time.is_some() => {}
+            None => self.quotas.record_invalid_piece(context, source),
+            Some(_) if self.certified_time.is_some() || self.quotas.is_blocked(source) => {}
             Some(piece) => {
                 let arrival_time = context.now;
                 self.unrouted_inputs.push(UnroutedInput { address, piece, arrival_time });
+                self.input_queue.start_verifications(context, sender);
             }
         }
     }
@@ -222,11 +222,13 @@ impl RoundState {
             is_quorum_needed: !is_certified || self.is_building_root(context),
             min_eager_depth: self.plan.get_certificate_depth().filter(|_| !is_past_cutoff),
         };
-        self.tally.start_verifications(context, &self.quotas, demand);
+        self.tally.start_verifications(context, &self.quotas, &mut self.repair, demand);
         if is_past_cutoff {
             self.broadcast_uncovered_submissions(context);
         }
-        self.pull_missing_pieces(context);
+        self.repair.send_due_pulls(context, self.plan.get_input_timeout_ms(), |announcement| {
+            if announcement.is_root { !self.tally.has_root } else { !is_certified }
+        });
     }
 
     /// Records which top positions were broadcast, once late proofs have had time to arrive. A node

@@ -156,8 +156,9 @@ impl RoundState {
                     None => context.counters.refused_packet_count += 1,
                 }
             } else if context.poll_deadline(input.arrival_time + self.plan.get_input_timeout_ms()) {
-                context.record_level(&input.piece, |counters| &mut counters.forwarded_unmerged);
-                self.broadcast_unless_covered(context, input.piece);
+                if self.admit_forwarding(context, &input.piece) {
+                    self.broadcast_unless_covered(context, input.piece);
+                }
             } else {
                 self.unrouted_inputs.push(input);
             }
@@ -264,8 +265,8 @@ impl RoundState {
         let Some((key, mut held)) = self.positions.extract_if(.., is_finished).next() else {
             return;
         };
+        // The prover can fail, or omit an input.
         if let Phase::Proving { inputs, .. } = std::mem::replace(&mut held.phase, Phase::Forwarding)
-            && result.piece.is_none()
         {
             held.pieces.extend(inputs);
         }
@@ -286,11 +287,10 @@ impl RoundState {
             let is_covering = |proof: &Verified<Piece>| {
                 proof.vote == piece.vote && piece.signers.is_subset(&proof.signers)
             };
-            !is_certified && !proof.as_ref().is_some_and(is_covering)
+            !is_certified
+                && !proof.as_ref().is_some_and(is_covering)
+                && self.admit_forwarding(context, piece)
         });
-        for piece in &pieces {
-            context.record_level(piece, |counters| &mut counters.forwarded_unmerged);
-        }
         let Some(route) = held.plan.positions[held.index].parent else {
             // Other nodes may still lack a quorum, so a finished top proof is always sent.
             if let Some(proof) = proof {
@@ -305,7 +305,7 @@ impl RoundState {
         while let Some(piece) = pieces.next() {
             let is_last = pieces.peek().is_none();
             let destination = Destination { plan: held.plan.clone(), route, is_last };
-            self.submit_piece(context, piece, Some(destination));
+            self.submit_output(context, piece, destination);
         }
     }
 }

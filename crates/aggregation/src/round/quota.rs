@@ -1,20 +1,44 @@
 //! Limits on the memory and the verification time that one peer can cost in one round.
+//!
+//! A faulty node must not be able to spend an honest node's quota. So what a peer relays has a
+//! quota of its own, and a node forwards the inputs of others only up to a share of its quota.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use slotfin_types::{NodeIndex, Piece};
+use slotfin_types::{Bitfield, NodeIndex, Piece, Vote};
+use ssz::Encode as _;
 
-use crate::{context::Context, message::Message};
+use crate::context::Context;
 
 const MAX_MESSAGE_COUNT: usize = 1_024;
 /// The limit on a peer's decoded bytes is this plus `BYTES_PER_VALIDATOR` for each validator.
 const BASE_BYTES: usize = 256 << 10;
-/// Two signatures: a peer may relay each raw vote, and forward it from its own positions.
+/// Two signatures: a peer may submit a raw vote, and later broadcast it.
 const BYTES_PER_VALIDATOR: usize = 96;
 /// The limit on proofs. Raw votes cost little to verify, and the byte limit bounds them.
 const MAX_PROOF_COUNT: usize = 24;
-/// A relay forwards without verifying, so only this many invalid pieces block it.
+/// The limit on distinct vote messages, each of which gets its own tally.
+const MAX_VOTE_COUNT: usize = 32;
+/// A relay forwards without verifying, so only this many invalid pieces block what it relays.
 const MAX_INVALID_COUNT: usize = 8;
+/// Divides the limits for forwarded inputs. One of them can reach a peer three times: submitted,
+/// broadcast and announced.
+const FORWARDING_DIVISOR: usize = 4;
+
+/// Where a packet came from.
+#[derive(Clone, Copy)]
+pub(crate) struct PacketSource {
+    /// The authenticated peer.
+    pub sender: NodeIndex,
+    /// The first sender, which a relay can forge.
+    pub origin: NodeIndex,
+}
+
+impl PacketSource {
+    pub fn is_relayed(self) -> bool {
+        self.sender != self.origin
+    }
+}
 
 #[derive(Default)]
 struct Usage {
@@ -22,56 +46,93 @@ struct Usage {
     byte_count: usize,
     proof_count: usize,
     invalid_count: usize,
-    /// An invalid piece named the peer as its origin, which a relay can forge.
-    is_suspect: bool,
+    votes: BTreeSet<Vote>,
+}
+
+impl Usage {
+    /// Charges a message of `byte_count` bytes if it fits the limits divided by `divisor`.
+    fn admit_message(
+        &mut self,
+        context: &Context,
+        piece: Option<&Piece>,
+        byte_count: usize,
+        divisor: usize,
+    ) -> bool {
+        let max_bytes =
+            BASE_BYTES + BYTES_PER_VALIDATOR * context.spec.membership.validator_count();
+        let is_proof = piece.and_then(Piece::get_depth).is_some();
+        let new_vote = piece.map(|piece| piece.vote).filter(|vote| !self.votes.contains(vote));
+        let is_admitted = self.message_count < MAX_MESSAGE_COUNT / divisor
+            && self.byte_count + byte_count <= max_bytes / divisor
+            && (!is_proof || self.proof_count < MAX_PROOF_COUNT / divisor)
+            && (new_vote.is_none() || self.votes.len() < MAX_VOTE_COUNT / divisor);
+        if is_admitted {
+            self.message_count += 1;
+            self.byte_count += byte_count;
+            self.proof_count += usize::from(is_proof);
+            self.votes.extend(new_vote);
+        }
+        is_admitted
+    }
 }
 
 #[derive(Default)]
-pub(super) struct Quotas(BTreeMap<NodeIndex, Usage>);
+pub(super) struct Quotas {
+    /// By sender, and by whether it relayed the messages.
+    received: BTreeMap<(NodeIndex, bool), Usage>,
+    /// The inputs of other nodes that this node passed on unmerged.
+    forwarded: Usage,
+    /// The peers that sent an invalid piece of their own.
+    faulty_peers: Bitfield,
+    /// The nodes that an invalid piece named as its origin.
+    suspects: Bitfield,
+}
 
 impl Quotas {
-    /// Charges `message` of `byte_count` bytes to `sender`; returns whether it is within the quota.
+    fn get_usage(&mut self, source: PacketSource) -> &mut Usage {
+        self.received.entry((source.sender, source.is_relayed())).or_default()
+    }
+
+    /// Charges a message of `byte_count` bytes to `source`; returns whether it is within the quota.
     pub fn admit_message(
         &mut self,
         context: &Context,
-        sender: NodeIndex,
-        message: &Message,
+        source: PacketSource,
+        piece: Option<&Piece>,
         byte_count: usize,
     ) -> bool {
-        let validator_count = context.spec.membership.validator_count();
-        let is_proof = message.get_piece().and_then(Piece::get_depth).is_some();
-        let usage = self.0.entry(sender).or_default();
-        usage.message_count += 1;
-        usage.byte_count += byte_count;
-        usage.proof_count += usize::from(is_proof);
-        usage.message_count <= MAX_MESSAGE_COUNT
-            && usage.byte_count <= BASE_BYTES + BYTES_PER_VALIDATOR * validator_count
-            && (!is_proof || usage.proof_count <= MAX_PROOF_COUNT)
-            && !self.is_blocked(sender)
+        !self.is_blocked(source)
+            && self.get_usage(source).admit_message(context, piece, byte_count, 1)
     }
 
-    /// Whether `sender` has sent so many invalid pieces that its others are dropped unverified.
-    pub fn is_blocked(&self, sender: NodeIndex) -> bool {
-        self.0.get(&sender).is_some_and(|usage| usage.invalid_count >= MAX_INVALID_COUNT)
+    /// Whether this node may pass on a peer's input. If not, the peer broadcasts it at the cut-off.
+    pub fn admit_forwarding(&mut self, context: &Context, piece: &Piece) -> bool {
+        self.forwarded.admit_message(
+            context,
+            Some(piece),
+            piece.ssz_bytes_len(),
+            FORWARDING_DIVISOR,
+        )
     }
 
-    pub fn record_invalid_piece(
-        &mut self,
-        context: &mut Context,
-        sender: NodeIndex,
-        origin: NodeIndex,
-    ) {
-        self.0.entry(origin).or_default().is_suspect = true;
-        let usage = self.0.entry(sender).or_default();
-        usage.invalid_count += 1;
-        if sender == origin {
-            usage.invalid_count = MAX_INVALID_COUNT;
-            context.report_fault(sender);
+    /// Whether `source` has sent so many invalid pieces that its others are dropped unverified.
+    pub fn is_blocked(&self, source: PacketSource) -> bool {
+        let usage = self.received.get(&(source.sender, source.is_relayed()));
+        self.faulty_peers.contains(source.sender.to_usize())
+            || usage.is_some_and(|usage| usage.invalid_count >= MAX_INVALID_COUNT)
+    }
+
+    pub fn record_invalid_piece(&mut self, context: &mut Context, source: PacketSource) {
+        self.suspects.insert(source.origin.to_usize());
+        self.get_usage(source).invalid_count += 1;
+        if !source.is_relayed() {
+            self.faulty_peers.insert(source.sender.to_usize());
+            context.report_fault(source.sender);
         }
     }
 
     /// Whether pieces that name `origin` should be verified last.
     pub fn is_suspect(&self, origin: NodeIndex) -> bool {
-        self.0.get(&origin).is_some_and(|usage| usage.is_suspect)
+        self.suspects.contains(origin.to_usize())
     }
 }

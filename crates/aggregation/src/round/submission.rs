@@ -1,6 +1,7 @@
 //! The sender's side of the tree (R11). A node stays responsible for each piece that it passes up:
 //! it sends the piece again if the recipient dies, and broadcasts it if the round has no
-//! certificate at the cut-off time and no broadcast piece covers it.
+//! certificate at the cut-off time and no broadcast piece covers it. A piece that covers the
+//! node's own votes may have reached no other node, so the node then offers that piece to all.
 
 use std::{cmp::Reverse, sync::Arc};
 
@@ -33,6 +34,7 @@ pub(super) struct Submission {
     /// `None` for reserve votes.
     destination: Option<Destination>,
     recipients: Vec<NodeIndex>,
+    is_own_votes: bool,
 }
 
 /// The raw votes of `signers` in `piece`; a proof cannot be split, and is returned whole. `None`
@@ -67,26 +69,61 @@ impl RoundState {
                 planned_count += ranks.len();
                 if let Some(piece) = select_votes(&ranked[ranks.clone()]) {
                     let destination = Destination { plan: plan.clone(), route, is_last: true };
-                    self.submit_piece(context, piece, Some(destination));
+                    self.submit_own_votes(context, piece, Some(destination));
                 }
             }
         }
         let reserve = ranked[planned_count..].chunks(MAX_RESERVE_BATCH_SIZE);
         for piece in reserve.filter_map(select_votes) {
-            self.submit_piece(context, piece, None);
+            self.submit_own_votes(context, piece, None);
         }
         self.release_needed_reserve(context);
     }
 
-    pub(super) fn submit_piece(
+    fn submit_own_votes(
         &mut self,
         context: &mut Context,
         piece: Verified<Piece>,
         destination: Option<Destination>,
     ) {
-        let mut submission = Submission { piece, destination, recipients: Vec::new() };
+        let recipients = Vec::new();
+        self.add_submission(
+            context,
+            Submission { piece, destination, recipients, is_own_votes: true },
+        );
+    }
+
+    /// Passes up a proof of one of this node's positions, or an input that it did not merge.
+    pub(super) fn submit_output(
+        &mut self,
+        context: &mut Context,
+        piece: Verified<Piece>,
+        destination: Destination,
+    ) {
+        let (destination, recipients) = (Some(destination), Vec::new());
+        self.add_submission(
+            context,
+            Submission { piece, destination, recipients, is_own_votes: false },
+        );
+    }
+
+    fn add_submission(&mut self, context: &mut Context, mut submission: Submission) {
         self.send_submission(context, &mut submission);
         self.submissions.push(submission);
+    }
+
+    /// Whether this node may pass on the unmerged input `piece`. Its own submissions always may.
+    pub(super) fn admit_forwarding(
+        &mut self,
+        context: &mut Context,
+        piece: &Verified<Piece>,
+    ) -> bool {
+        let is_admitted = self.submissions.iter().any(|submission| submission.piece == *piece)
+            || self.quotas.admit_forwarding(context, piece);
+        if is_admitted {
+            context.record_level(piece, |counters| &mut counters.forwarded_unmerged);
+        }
+        is_admitted
     }
 
     /// Sends `submission` to the first live candidate for its position, unless that has it.
@@ -173,15 +210,30 @@ impl RoundState {
             // Raw votes that the local lane is proving wait for their much smaller proof.
             let is_being_proved = piece.get_depth().is_none()
                 && self.positions.values().any(|held| held.has_job_input(piece));
-            if !is_being_proved
-                && context.poll_deadline(cutoff_time + delay_ms)
-                && let Some(piece) =
-                    select_signers(piece, &self.tally.find_uncovered_signers(piece))
+            if is_being_proved
+                || !context.poll_deadline(cutoff_time + delay_ms)
+                || !self.publish_submission(context, &submission)
             {
-                self.broadcast_fallback(context, piece);
-            } else {
                 self.submissions.push(submission);
             }
         }
+    }
+
+    /// Makes the votes of `submission` available to all nodes. Returns `false` if it leaves that
+    /// to the broadcasts of other nodes for now.
+    fn publish_submission(&mut self, context: &mut Context, submission: &Submission) -> bool {
+        let piece = &submission.piece;
+        let uncovered = select_signers(piece, &self.tally.find_uncovered_signers(piece));
+        if !submission.is_own_votes {
+            let Some(uncovered) = uncovered else { return false };
+            self.broadcast_fallback(context, uncovered);
+        } else if let Some(superset) = self.tally.find_counted_superset(piece).cloned() {
+            self.offer_piece(context, &superset);
+        } else if uncovered.is_none() && self.tally.can_reach_quorum(&context.spec.membership) {
+            return false;
+        } else {
+            self.broadcast_fallback(context, piece.clone());
+        }
+        true
     }
 }

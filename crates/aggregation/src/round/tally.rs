@@ -3,9 +3,12 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use slotfin_types::{Bitfield, Checkpoint, Membership, NodeIndex, Piece, Stake, Verified, Vote};
+use slotfin_types::{Bitfield, Checkpoint, Hash, Membership, Piece, Stake, Verified, Vote};
 
-use super::quota::Quotas;
+use super::{
+    quota::{PacketSource, Quotas},
+    repair::Repair,
+};
 use crate::{AggregatorOutput, TaskResult, context::Context};
 
 /// Bounds how long the inputs of positions wait behind broadcast pieces in the verifier pool.
@@ -37,8 +40,8 @@ struct Candidate {
     piece: Piece,
     stake: Stake,
     is_root: bool,
-    sender: NodeIndex,
-    origin: NodeIndex,
+    source: PacketSource,
+    digest: Hash,
 }
 
 /// The counted pieces of one vote message.
@@ -66,24 +69,30 @@ pub(super) struct Tally {
     messages: BTreeMap<Vote, MessageTally>,
     /// For each target, the signers of all broadcast pieces, verified or not.
     claimed: BTreeMap<Checkpoint, SignerSet>,
-
+    /// The signers that are counted for any message.
+    counted_signers: Bitfield,
     pub has_root: bool,
-    /// The demand under which no candidate is worth verifying; reset by each change.
-    satisfied_demand: Option<Demand>,
+    /// A demand, and the number of leading candidates that are not worth verifying under it. It is
+    /// reset by each change that can affect them, so that a new candidate costs no full scan.
+    last_scan: Option<(Demand, usize)>,
 }
 
 impl Tally {
     fn record_claim(&mut self, membership: &Membership, piece: &Piece) -> &mut MessageTally {
-        self.satisfied_demand = None;
-        self.claimed.entry(piece.vote.target).or_default().insert_all(membership, &piece.signers);
+        let claimed = self.claimed.entry(piece.vote.target).or_default();
+        let had_quorum = claimed.is_quorum(membership);
+        claimed.insert_all(membership, &piece.signers);
+        if claimed.is_quorum(membership) != had_quorum || !self.messages.contains_key(&piece.vote) {
+            self.last_scan = None;
+        }
         self.messages.entry(piece.vote).or_default()
     }
 
     pub fn add_candidate(
         &mut self,
         context: &Context,
-        sender: NodeIndex,
-        origin: NodeIndex,
+        source: PacketSource,
+        digest: Hash,
         piece: Piece,
     ) {
         let membership = &context.spec.membership;
@@ -91,13 +100,15 @@ impl Tally {
 
         let stake = membership.sum_validator_stake(&piece.signers);
         let is_root = context.is_root(&piece);
-        self.candidates.push(Candidate { piece, stake, is_root, sender, origin });
+        self.candidates.push(Candidate { piece, stake, is_root, source, digest });
     }
 
     /// Hands `piece` to the replica if it adds a signer or is the round's first root.
     pub fn count_piece(&mut self, context: &mut Context, piece: Verified<Piece>) {
         let is_first_root = !self.has_root && context.is_root(&piece);
         self.has_root |= is_first_root;
+        self.last_scan = None;
+        self.counted_signers.insert_all(&piece.signers);
         let membership = &context.spec.membership;
         let message = self.record_claim(membership, &piece);
         message.expected.insert_all(membership, &piece.signers);
@@ -125,9 +136,9 @@ impl Tally {
         result: TaskResult,
     ) {
         let Some(candidate) = self.verifying.remove(&result.task_id) else { return };
-        self.satisfied_demand = None;
+        self.last_scan = None;
         if result.piece.as_ref().is_none_or(|valid| valid.signers != candidate.piece.signers) {
-            quotas.record_invalid_piece(context, candidate.sender, candidate.origin);
+            quotas.record_invalid_piece(context, candidate.source);
             let vote = candidate.piece.vote;
             let message = self.messages.entry(vote).or_default();
             message.expected = message.counted.clone();
@@ -140,29 +151,38 @@ impl Tally {
         }
     }
 
-    pub fn start_verifications(&mut self, context: &mut Context, quotas: &Quotas, demand: Demand) {
-        if self.verifying.len() >= MAX_CONCURRENT_VERIFICATIONS
-            || self.satisfied_demand.replace(demand) == Some(demand)
-        {
+    /// Starts the verifications that `demand` needs, and drops the candidates of blocked senders.
+    pub fn start_verifications(
+        &mut self,
+        context: &mut Context,
+        quotas: &Quotas,
+        repair: &mut Repair,
+        demand: Demand,
+    ) {
+        if self.verifying.len() >= MAX_CONCURRENT_VERIFICATIONS {
             return;
         }
-        let mut candidates = std::mem::take(&mut self.candidates);
+        let last_scan = self.last_scan.filter(|(last_demand, _)| *last_demand == demand);
+        let mut candidates = self.candidates.split_off(last_scan.map_or(0, |(_, count)| count));
         candidates.sort_by_key(|candidate| {
             let quality = (candidate.piece.get_depth().map(|depth| depth > 0), candidate.stake);
-            (quotas.is_suspect(candidate.origin), Reverse(quality))
+            (quotas.is_suspect(candidate.source.origin), Reverse(quality))
         });
         for candidate in candidates {
-            if self.verifying.len() >= MAX_CONCURRENT_VERIFICATIONS
+            if quotas.is_blocked(candidate.source) {
+                repair.remove_copy(candidate.digest, candidate.source.sender);
+            } else if self.verifying.len() >= MAX_CONCURRENT_VERIFICATIONS
                 || !self.is_worth_verifying(&context.spec.membership, &candidate, demand)
             {
                 self.candidates.push(candidate);
-            } else if !quotas.is_blocked(candidate.sender) {
+            } else {
                 let message = self.messages.entry(candidate.piece.vote).or_default();
                 message.expected.insert_all(&context.spec.membership, &candidate.piece.signers);
                 let task_id = context.start_verification(candidate.piece.clone());
                 self.verifying.insert(task_id, candidate);
             }
         }
+        self.last_scan = Some((demand, self.candidates.len()));
     }
 
     fn is_worth_verifying(
@@ -185,11 +205,21 @@ impl Tally {
             && !piece.signers.is_subset(&expected.signers)
     }
 
-    /// Whether a signer of `piece` is counted for another message of the round.
+    /// Whether a signer of `piece` is counted for another message of the round only.
     fn has_double_vote(&self, piece: &Piece) -> bool {
-        self.messages.iter().any(|(vote, message)| {
-            *vote != piece.vote && !message.counted.signers.intersection(&piece.signers).is_empty()
-        })
+        let counted_signers = piece.signers.intersection(&self.counted_signers);
+        !counted_signers.is_subset(&self.messages[&piece.vote].counted.signers)
+    }
+
+    /// A counted piece that contains all votes of `piece`.
+    pub fn find_counted_superset(&self, piece: &Piece) -> Option<&Verified<Piece>> {
+        let pieces = &self.messages.get(&piece.vote)?.pieces;
+        pieces.iter().find(|counted| piece.signers.is_subset(&counted.signers))
+    }
+
+    /// Whether the received pieces, once verified, may still give a quorum.
+    pub fn can_reach_quorum(&self, membership: &Membership) -> bool {
+        !self.verifying.is_empty() || self.find_quorum_pieces(membership).is_some()
     }
 
     /// The signers of `piece` that no broadcast piece contains, except pieces found invalid.

@@ -11,7 +11,7 @@ use slotfin_types::{
     SLOT_MS, Slot, Topic, UnixMs,
 };
 
-use crate::pieces::{make_vote, merge_pieces, sign_votes, verify_piece};
+use crate::pieces::{make_even_spec, make_vote, merge_pieces, sign_votes, verify_piece};
 
 /// The time from a slot's start or a certificate to signed votes.
 pub const SIGNING_MS: u64 = 80;
@@ -65,6 +65,15 @@ pub struct Cluster {
     event_count: u64,
     live_nodes: Bitfield,
     next_slot: Slot,
+}
+
+pub fn make_cluster(validator_count: usize, node_count: usize) -> Cluster {
+    Cluster::new(make_even_spec(validator_count, node_count), &AggregationConfig::default())
+}
+
+pub fn list_mergers(cluster: &Cluster) -> Vec<usize> {
+    let positions = cluster.nodes[0].aggregator.get_report().vote_plan.positions;
+    positions.iter().filter(|position| position.is_top).map(|top| top.node.to_usize()).collect()
 }
 
 impl Cluster {

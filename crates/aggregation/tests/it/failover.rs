@@ -6,18 +6,9 @@ use slotfin_aggregation::AggregationConfig;
 use slotfin_types::{Bitfield, ProverProfile, Slot};
 
 use crate::{
-    cluster::Cluster,
-    pieces::{make_even_spec, make_spec},
+    cluster::{Cluster, list_mergers, make_cluster},
+    pieces::make_spec,
 };
-
-fn make_cluster(validator_count: usize, node_count: usize) -> Cluster {
-    Cluster::new(make_even_spec(validator_count, node_count), &AggregationConfig::default())
-}
-
-fn list_mergers(cluster: &Cluster) -> Vec<usize> {
-    let positions = cluster.nodes[0].aggregator.get_report().vote_plan.positions;
-    positions.iter().filter(|position| position.is_top).map(|top| top.node.to_usize()).collect()
-}
 
 #[test]
 fn a_third_of_stake_can_fail_at_any_time_in_the_slot() {

@@ -1,0 +1,180 @@
+//! A Byzantine node can neither spend the quotas of honest nodes nor make them lose votes.
+
+use std::sync::Arc;
+
+use slotfin_aggregation::{
+    Aggregator, AggregatorInput, AggregatorOutput, Task, TaskResult, encode_counted_piece,
+};
+use slotfin_types::{
+    Bitfield, BlsSignature, Evidence, NodeIndex, Packet, Piece, RelayTree, Round, Slot, Topic,
+    Verified, hash_parts,
+};
+use ssz::Encode as _;
+
+use crate::{
+    cluster::{Cluster, list_mergers, make_cluster},
+    pieces::{make_even_spec, make_invalid_proof, make_vote, merge_pieces, sign_votes},
+};
+
+/// The vote round of slot 1.
+const ROUND: Round = Round(2);
+
+fn make_single_vote(signer: usize, fork: u8) -> Verified<Piece> {
+    Verified::assume_verified(Piece {
+        vote: make_vote(ROUND, fork),
+        signers: [signer].into_iter().collect(),
+        evidence: Evidence::Raw(vec![BlsSignature::default()]),
+    })
+}
+
+fn encode_broadcast(piece: &Piece) -> Packet {
+    encode_counted_piece(Slot(1), piece)
+}
+
+/// A broadcast as the last node of a relay tree receives it.
+fn encode_relayed_broadcast(origin: usize, piece: &Piece) -> Packet {
+    let origin = NodeIndex(origin as u32);
+    let tree = RelayTree { origin, fanout: 8, rotation: 0, members: Bitfield::default() };
+    Packet { relay: Some(Arc::new(tree)), ..encode_broadcast(piece) }
+}
+
+/// A `Submit` message for a plan that no node knows.
+fn encode_submission(piece: &Piece) -> Packet {
+    let addressed_piece = ((0u64, 0u32, 0u32, true), piece.clone()).as_ssz_bytes();
+    Packet { body: [&[0], &addressed_piece[..]].concat().into(), ..encode_broadcast(piece) }
+}
+
+fn send_packet(cluster: &mut Cluster, time: u64, sender: usize, recipient: usize, packet: Packet) {
+    let input = AggregatorInput::Packet(NodeIndex(sender as u32), packet);
+    cluster.schedule_input(time, recipient, input);
+}
+
+/// Stops `merger_count` mergers of slot 1, which the other nodes still consider live.
+fn silence_mergers(cluster: &mut Cluster, merger_count: usize) -> Vec<usize> {
+    cluster.run_until(1, 10);
+    let mergers = list_mergers(cluster)[..merger_count].to_vec();
+    mergers.iter().for_each(|index| cluster.nodes[*index].faults.is_down = true);
+    mergers
+}
+
+#[test]
+fn relayed_pieces_do_not_spend_the_quota_for_the_pieces_of_the_relay() {
+    for node_count in [16, 24] {
+        let mut cluster = make_cluster(4_096, node_count);
+        for variant in 1..=25 {
+            let piece = make_invalid_proof(make_vote(ROUND, 0), (0..100).collect(), variant);
+            let packet = encode_relayed_broadcast(0, &piece);
+            for relay in 1..node_count {
+                for recipient in (1..node_count).filter(|recipient| *recipient != relay) {
+                    send_packet(&mut cluster, 100, relay, recipient, packet.clone());
+                }
+            }
+        }
+        cluster.run_until(2, 0);
+        let quorum = cluster.get_worst_quorum(ROUND);
+        assert!(quorum.time_ms <= 3_200, "{node_count} nodes: {quorum:?}");
+    }
+}
+
+#[test]
+fn forwarded_pieces_do_not_spend_the_quota_for_the_pieces_of_the_forwarder() {
+    let mut cluster = make_cluster(2_100, 4);
+    cluster.nodes[3].faults.is_down = true;
+    for (index, signer) in (3..2_100).step_by(4).enumerate() {
+        let vote = make_single_vote(signer, 0);
+        let piece = if index < 24 { merge_pieces(&[vote]) } else { vote };
+        for recipient in 0..3 {
+            send_packet(&mut cluster, 100, 3, recipient, encode_submission(&piece));
+        }
+    }
+    cluster.run_until(2, 0);
+    assert!(cluster.get_worst_quorum(ROUND).time_ms <= 3_200);
+    assert_eq!(cluster.sum_counter(|counters| counters.refused_packet_count), 0);
+}
+
+#[test]
+fn a_proof_that_only_its_signers_receive_reaches_all_nodes() {
+    let mut cluster = make_cluster(4_095, 15);
+    let positions = cluster.nodes[0].aggregator.get_report().vote_plan.positions;
+    for merger in silence_mergers(&mut cluster, 5) {
+        let children = positions.iter().filter(|position| {
+            position.parent.is_some_and(|parent| positions[parent].node.to_usize() == merger)
+        });
+        for child in children.filter(|child| !child.is_top).map(|child| child.node.to_usize()) {
+            let leaf = merge_pieces(&[sign_votes(&cluster.spec, child, make_vote(ROUND, 0))]);
+            let packet = encode_broadcast(&merge_pieces(&[leaf]));
+            send_packet(&mut cluster, 5_100, merger, child, packet);
+        }
+    }
+    cluster.run_until(2, 0);
+    assert!(cluster.get_worst_quorum(ROUND).time_ms <= 3_200);
+}
+
+/// Node 1 relays `leaf` of node 2, which waits unverified for better pieces. Node 2 sends
+/// `origin_packet`, and node 1 gets blocked. Returns the aggregator at the cut-off time.
+fn block_relay_of(leaf: &Piece, origin_packet: Packet) -> Aggregator {
+    let mut aggregator =
+        Aggregator::new(make_even_spec(4_096, 24), NodeIndex(0), Default::default());
+    let invalid = make_invalid_proof(leaf.vote, (0..4_096).collect(), 1);
+    let packets = [
+        (1, encode_relayed_broadcast(2, leaf)),
+        (2, origin_packet),
+        (1, encode_broadcast(&invalid)),
+    ];
+    for (sender, packet) in packets {
+        aggregator.handle_input(4_500, AggregatorInput::Packet(NodeIndex(sender), packet));
+    }
+    let [task_id] = list_verification_ids(&mut aggregator)[..] else { panic!("expected one task") };
+    aggregator.handle_input(7_200, AggregatorInput::TaskDone(TaskResult { task_id, piece: None }));
+    aggregator
+}
+
+#[test]
+fn a_piece_survives_the_blocking_of_its_first_sender() {
+    let leaf = merge_pieces(&[make_single_vote(2, 0)]);
+    let packet = encode_broadcast(&leaf);
+    assert_eq!(list_verification_ids(&mut block_relay_of(&leaf, packet.clone())).len(), 1);
+
+    let announcement = (2u8, (ROUND, hash_parts(&[&packet.body])), false, 150u16);
+    let mut aggregator =
+        block_relay_of(&leaf, Packet::new(Topic::PieceControl, Slot(1), &announcement));
+    assert_eq!(aggregator.get_report().counters.pull_count, 1);
+    aggregator.handle_input(7_210, AggregatorInput::Packet(NodeIndex(2), packet));
+    assert_eq!(list_verification_ids(&mut aggregator).len(), 1);
+}
+
+fn list_verification_ids(aggregator: &mut Aggregator) -> Vec<u64> {
+    std::iter::from_fn(|| aggregator.poll_output())
+        .filter_map(|output| match output {
+            AggregatorOutput::Run(Task::Verify { task_id, .. }) => Some(task_id),
+            _ => None,
+        })
+        .collect()
+}
+
+#[test]
+fn a_burst_of_invalid_inputs_costs_two_verifications() {
+    let mut aggregator = Aggregator::new(make_even_spec(64, 4), NodeIndex(0), Default::default());
+    for variant in 1..=24 {
+        let piece = make_invalid_proof(make_vote(ROUND, 0), (0..8).collect(), variant);
+        let input = AggregatorInput::Packet(NodeIndex(1), encode_submission(&piece));
+        aggregator.handle_input(4_000, input);
+    }
+    let task_ids = list_verification_ids(&mut aggregator);
+    assert_eq!(task_ids.len(), 2);
+    for task_id in task_ids {
+        let result = TaskResult { task_id, piece: None };
+        aggregator.handle_input(4_040, AggregatorInput::TaskDone(result));
+    }
+    assert!(list_verification_ids(&mut aggregator).is_empty());
+}
+
+#[test]
+fn a_peer_may_send_32_vote_messages_in_a_round() {
+    let mut aggregator = Aggregator::new(make_even_spec(64, 4), NodeIndex(0), Default::default());
+    for fork in 0..100 {
+        let packet = encode_broadcast(&make_single_vote(1, fork));
+        aggregator.handle_input(4_000, AggregatorInput::Packet(NodeIndex(1), packet));
+    }
+    assert_eq!(aggregator.get_report().counters.refused_packet_count, 100 - 32);
+}
