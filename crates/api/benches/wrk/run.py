@@ -1,7 +1,8 @@
 """Measures one node of a running devnet with wrk: python run.py API_URL [WORKLOAD...]
 
 It needs wrk, the Python package cryptography, and a devnet with 100,000 wallets or more that has
-finalized some payments. wrk is closed-loop, so each rate is a result, not a setting.
+finalized some payments. wrk is closed-loop, so each rate is a result, not a setting, and its
+latencies omit the requests that a stall postpones. ../single_payments.rs is open-loop.
 """
 
 import hashlib
@@ -66,10 +67,6 @@ def build_status_queries(api_url: str) -> list[str]:
     return [f"GET /v1/payments/{id}" for id in random.sample(ids, min(len(ids), 100_000))]
 
 
-def build_single_posts(api_url: str) -> list[str]:
-    return [f"POST /v1/payments {body}" for batch in sign_batches(api_url, 130) for body in batch]
-
-
 def build_batch_posts(api_url: str) -> list[str]:
     return [
         f"POST /v1/payments/batch [{','.join(batch)}]" for batch in sign_batches(api_url, 1_100)
@@ -80,7 +77,6 @@ def build_batch_posts(api_url: str) -> list[str]:
 # keep a run from exhausting its signed payments.
 WORKLOADS = {
     "status": (build_status_queries, 2, 64, 0),
-    "single": (build_single_posts, 1, 512, 45),
     "batch": (build_batch_posts, 1, 64, 650),
 }
 
