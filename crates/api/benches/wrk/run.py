@@ -5,15 +5,22 @@ finalized some payments. wrk is closed-loop, so each rate is a result, not a set
 latencies omit the requests that a stall postpones. ../single_payments.rs is open-loop.
 """
 
+import contextlib
 import hashlib
 import json
 import os
 import random
+import resource
+import selectors
+import socket
 import struct
 import subprocess
 import sys
 import tempfile
+import threading
+import urllib.parse
 import urllib.request
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from typing import Any
 
@@ -22,6 +29,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 DURATION_S = 10
 WALLET_COUNT = 100_000
 BATCH_SIZE = 1_000
+STREAM_COUNT = 5_000
 
 
 def fetch_json(url: str) -> Any:
@@ -57,12 +65,46 @@ def sign_batches(api_url: str, batch_count: int) -> list[list[str]]:
         return list(executor.map(sign_batch, [fetch_json(f"{api_url}/v1/status")] * batch_count))
 
 
-def build_status_queries(api_url: str) -> list[str]:
-    """Half of the ids are in the last ten blocks, and half are in none."""
+def fetch_recent_payments(api_url: str) -> list[dict[str, Any]]:
     tip_height = fetch_json(f"{api_url}/v1/status")["finalized"]["height"]
     heights = range(max(1, tip_height - 9), tip_height + 1)
     blocks = (fetch_json(f"{api_url}/v1/blocks/{height}") for height in heights)
-    ids = [payment["id"] for block in blocks for payment in block["payments"]]
+    return [payment for block in blocks for payment in block["payments"]]
+
+
+@contextlib.contextmanager
+def read_filtered_streams(api_url: str, stream_count: int) -> Iterator[None]:
+    """Reads stream_count event streams for recent recipients while the context is open."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (2 * STREAM_COUNT, 2 * STREAM_COUNT))
+    recipients = list({payment["recipient"] for payment in fetch_recent_payments(api_url)})
+    url, selector = urllib.parse.urlsplit(api_url), selectors.DefaultSelector()
+    event_counts, stop_signal = {}, threading.Event()
+    for index in range(stream_count):
+        stream = socket.create_connection((url.hostname, url.port or 80))
+        path = f"/v1/events?recipient={recipients[index % len(recipients)]}"
+        stream.sendall(f"GET {path} HTTP/1.1\r\nhost: devnet\r\n\r\n".encode())
+        selector.register(stream, selectors.EVENT_READ, stream)
+        event_counts[stream] = 0
+
+    def count_events() -> None:
+        while not stop_signal.is_set():
+            for key, _ in selector.select(timeout=0.1):
+                event_counts[key.data] += key.data.recv(1 << 16).count(b"}\n\n")
+
+    reader = threading.Thread(target=count_events, daemon=True)
+    reader.start()
+    yield
+    stop_signal.set()
+    reader.join()
+    for stream in event_counts:
+        stream.close()
+    if event_counts:
+        print(f"Events on each of {stream_count} streams: at least {min(event_counts.values())}")
+
+
+def build_status_queries(api_url: str) -> list[str]:
+    """Half of the ids are in the last ten blocks, and half are in none."""
+    ids = [payment["id"] for payment in fetch_recent_payments(api_url)]
     ids += [known_id[:8] + os.urandom(28).hex() for known_id in ids]
     return [f"GET /v1/payments/{id}" for id in random.sample(ids, min(len(ids), 100_000))]
 
@@ -73,23 +115,24 @@ def build_batch_posts(api_url: str) -> list[str]:
     ]
 
 
-# The requests, wrk's threads and connections, and each connection's mean pause in ms. The pauses
-# keep a run from exhausting its signed payments.
+# The requests, wrk's threads and connections, each connection's mean pause in ms, and the number of
+# concurrent event streams. The pauses keep a run from exhausting its signed payments.
 WORKLOADS = {
-    "status": (build_status_queries, 2, 64, 0),
-    "batch": (build_batch_posts, 1, 64, 650),
+    "status": (build_status_queries, 2, 64, 0, STREAM_COUNT),
+    "batch": (build_batch_posts, 1, 64, 650, 0),
 }
 
 
 def run_workload(api_url: str, name: str) -> None:
-    build_requests, thread_count, connection_count, pause_ms = WORKLOADS[name]
+    build_requests, thread_count, connection_count, pause_ms, stream_count = WORKLOADS[name]
     with tempfile.NamedTemporaryFile("w") as request_file:
         print(*build_requests(api_url), sep="\n", file=request_file, flush=True)
         print(f"== {name}", flush=True)
         script = os.path.join(os.path.dirname(__file__), "replay.lua")
         options = [f"-t{thread_count}", f"-c{connection_count}", f"-d{DURATION_S}", f"-s{script}"]
         arguments = [request_file.name, str(thread_count), str(pause_ms)]
-        subprocess.run(["wrk", "--latency", *options, api_url, "--", *arguments], check=True)
+        with read_filtered_streams(api_url, stream_count):
+            subprocess.run(["wrk", "--latency", *options, api_url, "--", *arguments], check=True)
 
 
 if __name__ == "__main__":
