@@ -1,7 +1,7 @@
 //! The write-ahead log of acknowledged payments, which returns them to the pool after a restart.
 //!
-//! A segment is a sequence of records, one for each group commit. A process appends only to
-//! segments that it created, so nothing is ever written after a torn tail.
+//! A segment is a sequence of records, one for each group commit, and then any number of zeros.
+//! A process appends only to segments that it created, so nothing is ever written after a torn tail.
 
 use slotfin_types::{Payment, Slot};
 use ssz::Encode as _;
@@ -11,6 +11,9 @@ use crate::{DataDirectory, DiskFile, OpenMode, Result, error::tolerate_data_loss
 pub(crate) const INTAKE_DIRECTORY: &str = "intake";
 /// A segment is closed once it has this size.
 const SEGMENT_BYTES: u64 = 16 << 20;
+/// A record that extends the file is followed by as many zeros as the segment had bytes, up to this
+/// limit. The next records overwrite them, so their fsyncs have no file system metadata to commit.
+const MAX_PREWRITE_BYTES: u64 = 1 << 20;
 
 struct Segment {
     number: u64,
@@ -20,7 +23,9 @@ struct Segment {
 struct ActiveSegment {
     segment: Segment,
     file: Box<dyn DiskFile>,
+    /// The end of the last record.
     length: u64,
+    file_length: u64,
 }
 
 /// The intake log.
@@ -46,6 +51,13 @@ impl Segment {
     }
 }
 
+/// Whether `file` has only zeros from `offset` to its `length`.
+fn is_prewritten_tail(file: &dyn DiskFile, offset: u64, length: u64) -> Result<bool> {
+    let tail_bytes = length - offset;
+    Ok(tail_bytes <= MAX_PREWRITE_BYTES
+        && file.read_at(offset, tail_bytes as usize)?.iter().all(|byte| *byte == 0))
+}
+
 /// Passes each group commit in `file` to `handle_payments`, and fails at the first invalid one.
 pub(crate) fn read_segment(
     file: &dyn DiskFile,
@@ -53,7 +65,10 @@ pub(crate) fn read_segment(
 ) -> Result<()> {
     let (mut offset, length) = (0, file.get_length()?);
     while offset < length {
-        let payload = record::read_payload(file, offset)?;
+        let payload = match record::read_payload(file, offset) {
+            Err(_) if is_prewritten_tail(file, offset, length)? => break,
+            result => result?,
+        };
         handle_payments(record::decode_payload(file, offset, &payload)?);
         offset += record::get_record_bytes(payload.len());
     }
@@ -110,6 +125,11 @@ impl IntakeLog {
         record::append_record(&mut bytes, |output| {
             payments.iter().for_each(|payment| payment.ssz_append(output));
         });
+        if active.length + record_bytes > active.file_length {
+            let zero_count = active.length.min(MAX_PREWRITE_BYTES);
+            bytes.resize((record_bytes + zero_count) as usize, 0);
+            active.file_length = active.length + bytes.len() as u64;
+        }
         active.file.write_at(active.length, &bytes)?;
         active.file.sync_data()?;
         active.length += record_bytes;
@@ -140,6 +160,6 @@ impl IntakeLog {
         let disk = &self.directory.disk;
         let file = disk.open_file(&format_segment_path(segment.number), OpenMode::Create)?;
         disk.sync_directory(INTAKE_DIRECTORY)?;
-        Ok(ActiveSegment { segment, file, length: 0 })
+        Ok(ActiveSegment { segment, file, length: 0, file_length: 0 })
     }
 }

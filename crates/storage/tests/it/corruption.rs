@@ -155,3 +155,30 @@ fn what_a_restart_reads_after_a_failed_fsync_is_durable() {
         assert_eq!(stored.unfinalized_blocks, expected.unfinalized_blocks);
     }
 }
+
+#[test]
+fn intake_segments_are_intact_with_and_without_prewritten_zeros() {
+    let (disk, mut random) = (MemoryDisk::default(), make_random(0));
+    let payments: Vec<_> = (0..100).map(|_| make_payment(&mut random, 99)).collect();
+    let mut log = IntakeLog::open(&open_directory(&disk).unwrap(), Slot(0), drop).unwrap();
+    let mut sizes = Vec::from_iter(payments.chunks(1).map(|group| {
+        log.append(group).unwrap();
+        disk.get_used_bytes()
+    }));
+    sizes.dedup();
+    assert_eq!(sizes.len(), 7);
+    drop(log);
+
+    let file = disk.open_file("intake/000000000000.log", OpenMode::Update).unwrap();
+    let records_end = 100 * (Payment::ENCODED_BYTES as u64 + 8);
+    flip_bit(&*file, records_end + 50);
+    assert_eq!(verify_disk(&disk).defect_count, 1);
+    flip_bit(&*file, records_end + 50);
+    for length in [file.get_length().unwrap(), records_end + 3, records_end] {
+        file.set_length(length).unwrap();
+        assert_eq!(verify_disk(&disk).defect_count, 0);
+        let (directory, mut replayed) = (open_directory(&disk).unwrap(), Vec::new());
+        IntakeLog::open(&directory, Slot(0), |group| replayed.extend(group)).unwrap();
+        assert_eq!(replayed, payments);
+    }
+}
