@@ -9,8 +9,11 @@ use super::store::{Arrival, Respread};
 use crate::ExecutedBlock;
 use crate::prepared::prepare_payments;
 
-/// Each release of the lock makes the chain wait for threads of lower priority, so they are few.
-const REMOVALS_PER_LOCK: usize = 65_536;
+/// An acknowledgement takes the lock five times, so each wait for it must be short.
+const REMOVALS_PER_LOCK: usize = 1_024;
+/// Larger blocks are removed in chunks of this size. They mean a heavy load, under which each
+/// release of the lock makes the chain wait for threads of lower priority.
+const LARGE_BLOCK_PAYMENTS: usize = 65_536;
 
 impl PaymentPool {
     /// Stores the payments that the pool lacks from a valid unfinalized block, so that they are
@@ -46,7 +49,9 @@ impl PaymentPool {
     /// never `unknown` between `pending` and its terminal status.
     pub fn remove_finalized(&self, executed: &ExecutedBlock) {
         let mut pool = self.lock_pool();
-        for ids in executed.ids.chunks(REMOVALS_PER_LOCK) {
+        let is_large = executed.ids.len() > LARGE_BLOCK_PAYMENTS;
+        let chunk_size = if is_large { LARGE_BLOCK_PAYMENTS } else { REMOVALS_PER_LOCK };
+        for ids in executed.ids.chunks(chunk_size) {
             ids.iter().for_each(|id| pool.store.remove_payment(id));
             MutexGuard::bump(&mut pool);
         }
