@@ -17,7 +17,7 @@ use futures_util::future::try_join_all;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use reqwest::{Client, Response};
-use slotfin_api::{ApiConfig, ApiServer};
+use slotfin_api::{ApiConfig, ApiServer, ThreadHooks};
 use slotfin_types::Payment;
 
 const BLOCK_COUNT: usize = 7;
@@ -48,7 +48,9 @@ async fn measure_delivery(
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}/v1/events", listener.local_addr().unwrap());
     let node = Arc::new(FakeNode::new());
-    let _server = ApiServer::start(ApiConfig::default(), listener, node.clone()).unwrap();
+    let _server =
+        ApiServer::start(ApiConfig::default(), listener, node.clone(), ThreadHooks::default())
+            .unwrap();
     let client = Client::builder().no_proxy().build().unwrap();
     let mut streams = Vec::new();
     for index in 0..stream_count {

@@ -22,6 +22,7 @@ use slotfin_types::api::ErrorCode;
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::Semaphore,
 };
 use tokio_io_timeout::TimeoutWriter;
@@ -33,6 +34,7 @@ use crate::{
     limits::ConnectionPermit,
     routes::build_router,
     state::{ApiState, SharedState},
+    workers::choose_worker,
 };
 
 /// Connections over the limit that are being sent their 429. Further ones are closed at once.
@@ -44,8 +46,12 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 type RouterService = TowerToHyperService<Router>;
 
-/// Accepts connections until the future is dropped.
-pub(crate) async fn accept_connections(state: &SharedState, listener: TcpListener) {
+/// Accepts connections, and distributes them over `workers`, until the future is dropped.
+pub(crate) async fn accept_connections(
+    state: &SharedState,
+    listener: TcpListener,
+    workers: &[Handle],
+) {
     let router = TowerToHyperService::new(build_router(state.clone()));
     let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS));
     loop {
@@ -59,7 +65,10 @@ pub(crate) async fn accept_connections(state: &SharedState, listener: TcpListene
         };
         match state.limits.admit_connection(address.ip().to_canonical()) {
             Ok(permit) => {
-                tokio::spawn(serve_connection(state.clone(), router.clone(), socket, permit));
+                // The worker registers the socket with its own I/O driver.
+                let Ok(socket) = socket.into_std() else { continue };
+                let connection = serve_connection(state.clone(), router.clone(), socket, permit);
+                choose_worker(workers).spawn(connection);
             }
             Err(error) => {
                 state.metrics.count_response(Some(error.0.code));
@@ -81,12 +90,12 @@ pub(crate) async fn accept_connections(state: &SharedState, listener: TcpListene
 async fn serve_connection(
     state: SharedState,
     router: RouterService,
-    mut socket: TcpStream,
+    socket: std::net::TcpStream,
     permit: ConnectionPermit,
 ) {
-    if socket.set_nodelay(true).is_err() {
+    let Ok(mut socket) = socket.set_nodelay(true).and_then(|()| TcpStream::from_std(socket)) else {
         return;
-    }
+    };
     let mut writer = TimeoutWriter::new(&mut socket);
     writer.set_timeout(Some(to_duration(state.config.send_timeout_ms)));
     let service = service_fn(|request| async {

@@ -21,9 +21,11 @@ mod samples;
 mod server;
 mod state;
 mod streaming;
+mod workers;
 
 pub use backend::{Admission, Backend, FinalizedBlock};
 pub use config::ApiConfig;
 pub use error::{ApiError, ApiResult};
 pub use metrics::Sample;
 pub use server::ApiServer;
+pub use workers::ThreadHooks;

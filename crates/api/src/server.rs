@@ -2,17 +2,18 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use tokio::{net::TcpListener, runtime};
+use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 
 use crate::{
     ApiConfig, Backend,
     connection::accept_connections,
     latency::observe_latencies,
     state::{ApiState, SharedState},
+    workers::{ThreadHooks, start_worker},
 };
 
 /// The time that requests in progress get to finish at shutdown.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 const IDLE_CLIENT_CLEANUP_PERIOD: Duration = Duration::from_secs(10);
 const LISTEN_BACKLOG: i32 = 4_096;
 
@@ -20,7 +21,7 @@ const LISTEN_BACKLOG: i32 = 4_096;
 /// stops its threads.
 pub struct ApiServer {
     state: SharedState,
-    thread: Option<std::thread::JoinHandle<()>>,
+    threads: Vec<std::thread::JoinHandle<()>>,
 }
 
 impl ApiServer {
@@ -29,41 +30,44 @@ impl ApiServer {
         config: ApiConfig,
         listener: std::net::TcpListener,
         backend: Arc<dyn Backend>,
+        hooks: ThreadHooks,
     ) -> io::Result<Self> {
         let core_count = std::thread::available_parallelism()?.get();
-        let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(core_count.min(config.max_threads.get() as usize))
-            .thread_name("api")
-            .enable_all()
-            .build()?;
+        let (stop_sender, stop_signal) = watch::channel(());
+        let (workers, threads): (Vec<_>, _) = (0..core_count
+            .min(config.max_threads.get() as usize))
+            .map(|_| start_worker(hooks, stop_signal.clone()))
+            .collect::<io::Result<_>>()?;
+        let acceptor = workers[0].clone();
         // The standard library's backlog of 128 drops connections when thousands of streams resume.
         socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
         listener.set_nonblocking(true)?;
         let listener = {
-            let _context = runtime.enter();
+            let _context = acceptor.enter();
             TcpListener::from_std(listener)?
         };
         let state = Arc::new(ApiState::new(config, backend).map_err(io::Error::other)?);
-        let server = run_server(state.clone(), listener);
-        let thread =
-            std::thread::Builder::new().name("api-accept".to_owned()).spawn(move || {
-                runtime.block_on(server);
-                runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
-            })?;
-        Ok(Self { state, thread: Some(thread) })
+        let server = run_server(state.clone(), listener, workers);
+        acceptor.spawn(async move {
+            server.await;
+            drop(stop_sender);
+        });
+        Ok(Self { state, threads })
     }
 }
 
 impl Drop for ApiServer {
     fn drop(&mut self) {
         self.state.begin_shutdown();
-        if self.thread.take().is_some_and(|thread| thread.join().is_err()) {
-            tracing::error!("the API server's thread panicked");
+        for thread in self.threads.drain(..) {
+            if thread.join().is_err() {
+                tracing::error!("a thread of the API server panicked");
+            }
         }
     }
 }
 
-async fn run_server(state: SharedState, listener: TcpListener) {
+async fn run_server(state: SharedState, listener: TcpListener, workers: Vec<Handle>) {
     let mut is_stopping = state.is_stopping.subscribe();
     let remove_idle_clients = async {
         loop {
@@ -73,7 +77,7 @@ async fn run_server(state: SharedState, listener: TcpListener) {
     };
     tokio::select! {
         _ = is_stopping.wait_for(|is_stopping| *is_stopping) => {}
-        () = accept_connections(&state, listener) => {}
+        () = accept_connections(&state, listener, &workers) => {}
         () = state.publish_changes() => {}
         () = observe_latencies(&state) => {}
         () = remove_idle_clients => {}

@@ -5,6 +5,7 @@ mod chain_driver;
 mod clock;
 mod config;
 mod context;
+mod cpu_budget;
 mod descriptors;
 mod fatal;
 mod faults;

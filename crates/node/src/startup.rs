@@ -25,7 +25,7 @@ use crate::{
     payment_driver,
     replica_driver::{Publisher, ReplicaQueues, Signer, start_replica},
     scrub::start_scrub,
-    threads::{LowPriority, ThreadCounts},
+    threads::ThreadCounts,
 };
 
 /// Hours of commands, so the queue fills, and the node stops, only if the chain's thread hangs.
@@ -144,8 +144,7 @@ fn start_drivers(
     let signer = Signer::open(context.spec.clone(), context.node, secrets, directory, audit_path)?;
     // The API starts before the slow steps, so that `/v1/status` is answered during them.
     let ((publisher, replica), loaded) = (Publisher::open(directory)?, Arc::new(OnceLock::new()));
-    let api_server = LowPriority::Intake
-        .start_threads(|| backend::start_api(context, api_listener, replica, loaded.clone()))?;
+    let api_server = backend::start_api(context, api_listener, replica, loaded.clone())?;
     let keys = Arc::new(load_validator_keys(&context.spec, directory)?);
 
     tracing::info!("loading the chain");

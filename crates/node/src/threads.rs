@@ -15,7 +15,7 @@ use crate::spawn_core_thread;
 pub(crate) enum LowPriority {
     /// Payments that peers have acknowledged, which the next block needs.
     Reception = 2,
-    /// HTTP and new submissions.
+    /// Disk reads for HTTP, and HTTP and new submissions over their CPU budget.
     Intake = 6,
     /// Snapshots.
     Background = 10,
@@ -26,19 +26,24 @@ impl LowPriority {
     pub fn apply_to_thread(self) -> anyhow::Result<()> {
         // Only Linux keeps a niceness for each thread.
         #[cfg(target_os = "linux")]
-        rustix::process::nice(self as i32).context("cannot lower the thread's priority")?;
+        {
+            use rustix::process::{getpid, getpriority_process, setpriority_process};
+            let niceness = getpriority_process(Some(getpid()))? + self as i32;
+            setpriority_process(None, niceness.max(getpriority_process(None)?))
+                .context("cannot lower the thread's priority")?;
+        }
         Ok(())
     }
 
-    /// Runs `start` so that the threads which it starts inherit this priority.
-    pub fn start_threads<T: Send>(
-        self,
-        start: impl FnOnce() -> anyhow::Result<T> + Send,
-    ) -> anyhow::Result<T> {
+    /// Runs `work` on a new thread of this priority, and waits for its result.
+    pub fn run_on_new_thread<T: Send>(self, work: impl FnOnce() -> T + Send) -> anyhow::Result<T> {
         std::thread::scope(|scope| {
-            scope.spawn(|| self.apply_to_thread().and_then(|()| start())).join()
+            std::thread::Builder::new()
+                .spawn_scoped(scope, || self.apply_to_thread().map(|()| work()))
+                .context("cannot start a thread of low priority")?
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
     /// [`spawn_core_thread`] at this priority.

@@ -8,7 +8,7 @@ use std::{
 
 use reqwest::{Body, Client, Method, RequestBuilder, Response};
 use serde_json::Value;
-use slotfin_api::{ApiConfig, ApiServer};
+use slotfin_api::{ApiConfig, ApiServer, ThreadHooks};
 use slotfin_replica::SyncState;
 use slotfin_types::api::{ErrorCode, ErrorResponse};
 
@@ -33,7 +33,8 @@ impl TestServer {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, node) = (listener.local_addr().unwrap(), Arc::new(FakeNode::new()));
         let client = Client::builder().no_proxy().pool_max_idle_per_host(0).timeout(TEST_TIMEOUT);
-        let server = ApiServer::start(config, listener, node.clone()).unwrap();
+        let server =
+            ApiServer::start(config, listener, node.clone(), ThreadHooks::default()).unwrap();
         Self { node, address, client: client.build().unwrap(), _server: server }
     }
 

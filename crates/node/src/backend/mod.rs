@@ -12,7 +12,9 @@ use std::{
 use anyhow::Context as _;
 use futures_util::future::BoxFuture;
 use slotfin_aggregation::AggregationReport;
-use slotfin_api::{Admission, ApiError, ApiResult, ApiServer, Backend, FinalizedBlock, Sample};
+use slotfin_api::{
+    Admission, ApiError, ApiResult, ApiServer, Backend, FinalizedBlock, Sample, ThreadHooks,
+};
 use slotfin_chain::{ChainView, PaymentStatus as ChainStatus, SyncStage};
 use slotfin_ledger::ClientId;
 use slotfin_replica::{Equivocation, PeerReport, ReplicaStatus, SlotRecord};
@@ -24,10 +26,22 @@ use slotfin_types::{
 use tokio::sync::watch;
 
 use self::errors::{convert_history_error, convert_refusal};
-use crate::{DriverContext, ReplicaHandle, payment_driver::PaymentHandle};
+use crate::{
+    DriverContext, ReplicaHandle, cpu_budget::run_with_cpu_budget, exit_with_error,
+    payment_driver::PaymentHandle, threads::LowPriority,
+};
 
 /// The payment index keeps the filters for ids that expired at most this long ago in memory.
 const RECENT_EXPIRY_SLOTS: u64 = 100;
+
+const THREAD_HOOKS: ThreadHooks = ThreadHooks {
+    run_worker: |run_step| {
+        run_with_cpu_budget(run_step).unwrap_or_else(|error| exit_with_error(error))
+    },
+    prepare_blocking_thread: || {
+        LowPriority::Intake.apply_to_thread().unwrap_or_else(|error| exit_with_error(error))
+    },
+};
 
 /// The handles that exist once the node has loaded its state.
 pub(crate) struct LoadedState {
@@ -50,7 +64,7 @@ pub(crate) fn start_api(
         loaded,
         client_hasher: RandomState::new(),
     };
-    ApiServer::start(context.config.api.clone(), listener, Arc::new(backend))
+    ApiServer::start(context.config.api.clone(), listener, Arc::new(backend), THREAD_HOOKS)
         .context("cannot start the API server")
 }
 

@@ -88,8 +88,7 @@ pub fn start_payment_driver(
     };
     for index in 0..core_count.min(MAX_WORKER_COUNT) {
         let (worker, receiver) = (worker.clone(), receiver.clone());
-        LowPriority::Intake
-            .spawn_thread(&format!("submissions-{index}"), move || worker.run_batches());
+        spawn_core_thread(&format!("submissions-{index}"), move || worker.run_batches());
         LowPriority::Reception
             .spawn_thread(&format!("batches-{index}"), move || receiver.run_groups());
     }

@@ -1,5 +1,6 @@
 //! Joins concurrent submissions into micro-batches, which share one signature check.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,13 +13,14 @@ use tokio::sync::oneshot;
 
 use super::queue_quota::{QueuePermit, QueueQuota};
 use super::reception::ReceptionBacklog;
-use crate::Clock;
+use crate::{Clock, cpu_budget::run_with_cpu_budget};
 
 /// A micro-batch takes no further request once it has this many payments.
 const MAX_MICRO_BATCH_PAYMENTS: usize = 512;
-/// A smaller micro-batch waits `BATCHING_DELAY` once for further requests.
+/// A smaller micro-batch waits for further requests until `MICRO_BATCH_PERIOD` after the previous
+/// one. The intake log then commits it without a second wait, if it has many requests.
 const MIN_MICRO_BATCH_PAYMENTS: usize = 64;
-const BATCHING_DELAY: Duration = Duration::from_millis(1);
+const MICRO_BATCH_PERIOD: Duration = Duration::from_millis(4);
 /// A request that has waited this long for a worker is refused, unless at most
 /// `MAX_EXEMPT_PAYMENTS` are queued: then the cause is a brief stall, not the load.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -107,14 +109,20 @@ impl PaymentHandle {
     }
 }
 
+struct RequestQueue {
+    requests: Receiver<Request>,
+    /// When the previous micro-batch was complete.
+    collection_time: Instant,
+}
+
 #[derive(Clone)]
 pub(super) struct SubmissionWorker {
     pool: PaymentPool,
     clock: Clock,
     /// One worker at a time collects, so that idle workers do not split a micro-batch.
-    requests: Arc<Mutex<Receiver<Request>>>,
+    queue: Arc<Mutex<RequestQueue>>,
     backlog: ReceptionBacklog,
-    commits: Sender<DecidedRequest>,
+    commits: Sender<Vec<DecidedRequest>>,
     timer_notifier: Sender<()>,
 }
 
@@ -125,53 +133,65 @@ impl SubmissionWorker {
         clock: Clock,
         backlog: ReceptionBacklog,
         timer_notifier: Sender<()>,
-    ) -> (PaymentHandle, Self, Receiver<DecidedRequest>) {
+    ) -> (PaymentHandle, Self, Receiver<Vec<DecidedRequest>>) {
         let (request_sender, requests) = crossbeam_channel::unbounded();
         let (commits, commit_receiver) = crossbeam_channel::unbounded();
         let quota = QueueQuota::default();
         let handle = PaymentHandle { pool: pool.clone(), quota, requests: request_sender };
-        let requests = Arc::new(Mutex::new(requests));
-        (handle, Self { pool, clock, requests, backlog, commits, timer_notifier }, commit_receiver)
+        let queue =
+            Arc::new(Mutex::new(RequestQueue { requests, collection_time: Instant::now() }));
+        (handle, Self { pool, clock, queue, backlog, commits, timer_notifier }, commit_receiver)
     }
 
     /// Returns when all handles are dropped.
     pub fn run_batches(&self) -> anyhow::Result<()> {
-        while let Some(mut requests) = self.collect_requests() {
-            requests
-                .extract_if(.., |request| request.has_timed_out())
-                .for_each(Request::send_refusal);
-            let mut results = self.submit_requests(&requests).into_iter();
-            for request in requests {
-                let results = results.by_ref().take(request.payments.len()).collect();
-                let decided = DecidedRequest { request, results };
-                if decided.iter_pending().next().is_none() {
-                    decided.send_results();
-                } else {
-                    self.commits.send(decided).ok().context("the intake log has stopped")?;
-                }
+        run_with_cpu_budget(|| {
+            match self.collect_requests().map(|requests| self.decide_requests(requests)) {
+                Some(Ok(())) => ControlFlow::Continue(()),
+                result => ControlFlow::Break(result.unwrap_or(Ok(()))),
             }
+        })?
+    }
+
+    fn decide_requests(&self, mut requests: Vec<Request>) -> anyhow::Result<()> {
+        requests.extract_if(.., |request| request.has_timed_out()).for_each(Request::send_refusal);
+        let mut results = self.submit_requests(&requests).into_iter();
+        let mut unsaved_requests = Vec::new();
+        for request in requests {
+            let results = results.by_ref().take(request.payments.len()).collect();
+            let decided = DecidedRequest { request, results };
+            if decided.iter_pending().next().is_none() {
+                decided.send_results();
+            } else {
+                unsaved_requests.push(decided);
+            }
+        }
+        if !unsaved_requests.is_empty() {
+            self.commits.send(unsaved_requests).ok().context("the intake log has stopped")?;
         }
         Ok(())
     }
 
     fn collect_requests(&self) -> Option<Vec<Request>> {
-        let queue = self.requests.lock();
-        let mut requests = vec![queue.recv().ok()?];
-        while self.backlog.is_congested() && requests[0].arrival_time.elapsed() < QUEUE_TIMEOUT {
+        let mut queue = self.queue.lock();
+        let first = queue.requests.recv().ok()?;
+        while self.backlog.is_congested() && first.arrival_time.elapsed() < QUEUE_TIMEOUT {
             std::thread::sleep(CONGESTION_POLL_PERIOD);
         }
-        let (mut payment_count, mut has_waited) = (requests[0].payments.len(), false);
+        let (mut payment_count, mut requests) = (first.payments.len(), vec![first]);
         while payment_count < MAX_MICRO_BATCH_PAYMENTS {
-            if let Ok(request) = queue.try_recv() {
+            if let Ok(request) = queue.requests.try_recv() {
                 payment_count += request.payments.len();
                 requests.push(request);
-            } else if payment_count < MIN_MICRO_BATCH_PAYMENTS && !has_waited {
-                std::thread::sleep(BATCHING_DELAY);
-                has_waited = true;
+            } else if payment_count < MIN_MICRO_BATCH_PAYMENTS
+                && let Some(delay) = MICRO_BATCH_PERIOD.checked_sub(queue.collection_time.elapsed())
+            {
+                std::thread::sleep(delay);
             } else {
                 break;
             }
         }
+        queue.collection_time = Instant::now();
         Some(requests)
     }
 

@@ -1,0 +1,103 @@
+//! Runs intake work at the normal priority while it is light, and at a low one while it is heavy.
+//!
+//! A thread of [`LowPriority::Intake`] gets a fifth of a core that it shares with a consensus
+//! thread, but it waits tens of milliseconds for it, however little it needs. The budget grants
+//! the same share without that wait. See `journal/acknowledgement-latency.md`.
+
+use std::ops::ControlFlow;
+use std::time::{Duration, Instant};
+
+use slotfin_crypto::get_thread_cpu_time;
+
+use crate::threads::LowPriority;
+
+/// The budget is the elapsed time divided by this.
+const BUDGET_DIVISOR: u32 = 5;
+/// The CPU time over the budget at which the priority is lowered.
+const MAX_BURST: Duration = Duration::from_millis(100);
+/// One idle second restores the priority, however long the load lasted.
+const MAX_EXCESS: Duration = Duration::from_millis(200);
+
+/// A leaky bucket of CPU time, with hysteresis.
+#[derive(Default)]
+struct CpuBudget {
+    excess: Duration,
+    is_exceeded: bool,
+}
+
+impl CpuBudget {
+    fn record_usage(&mut self, cpu_time: Duration, elapsed: Duration) {
+        let excess = (self.excess + cpu_time).saturating_sub(elapsed / BUDGET_DIVISOR);
+        self.excess = excess.min(MAX_EXCESS);
+        self.is_exceeded = excess >= MAX_BURST || (self.is_exceeded && !excess.is_zero());
+    }
+
+    /// Repeats `run_step` on the calling thread until it breaks or `is_exceeded` changes.
+    fn run_until_change<T>(
+        &mut self,
+        run_step: &mut impl FnMut() -> ControlFlow<T>,
+    ) -> ControlFlow<T> {
+        let was_exceeded = self.is_exceeded;
+        while self.is_exceeded == was_exceeded {
+            let (start, start_cpu_time) = (Instant::now(), get_thread_cpu_time());
+            run_step()?;
+            self.record_usage(get_thread_cpu_time() - start_cpu_time, start.elapsed());
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Repeats `run_step` until it breaks. A step should use at most [`MAX_BURST`] of CPU time.
+///
+/// Raising a thread's priority needs a privilege, so the steps over the budget run on a temporary
+/// thread, while the calling thread waits.
+pub(crate) fn run_with_cpu_budget<T: Send>(
+    mut run_step: impl FnMut() -> ControlFlow<T> + Send,
+) -> anyhow::Result<T> {
+    let mut budget = CpuBudget::default();
+    loop {
+        let flow = if budget.is_exceeded {
+            LowPriority::Intake.run_on_new_thread(|| budget.run_until_change(&mut run_step))?
+        } else {
+            budget.run_until_change(&mut run_step)
+        };
+        if let ControlFlow::Break(result) = flow {
+            return Ok(result);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the budget is exceeded after `step_count` steps of 100 ms that each use `cpu_ms`.
+    fn record_steps(budget: &mut CpuBudget, step_count: usize, cpu_ms: u64) -> bool {
+        for _ in 0..step_count {
+            budget.record_usage(Duration::from_millis(cpu_ms), Duration::from_millis(100));
+        }
+        budget.is_exceeded
+    }
+
+    #[test]
+    fn only_sustained_load_exceeds_the_budget() {
+        let budget = &mut CpuBudget::default();
+        assert!(!record_steps(budget, 1_000, 0));
+        assert!(!record_steps(budget, 1_000, 20));
+        assert!(!record_steps(budget, 1, 100));
+        assert!(record_steps(budget, 1, 100));
+        assert!(record_steps(budget, 1_000, 21));
+        assert!(record_steps(budget, 9, 0));
+        assert!(!record_steps(budget, 1, 0));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_low_priority_neither_accumulates_nor_reaches_the_caller() {
+        let get_niceness = || rustix::process::getpriority_process(None).unwrap();
+        let (initial, priority) = (get_niceness(), LowPriority::Intake);
+        let nested = priority.run_on_new_thread(|| priority.run_on_new_thread(get_niceness));
+        assert_eq!(nested.unwrap().unwrap(), (initial + 6).min(19));
+        assert_eq!(get_niceness(), initial);
+    }
+}
