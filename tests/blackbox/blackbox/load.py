@@ -31,6 +31,13 @@ SUBMIT_TIMEOUT_S = 2
 WAIT_MS = 30_000
 WAIT_FRACTION = 0.005
 RETRYABLE_OUTCOMES = frozenset({NO_ANSWER, NOT_CONNECTED, "overloaded", "syncing", "no_finality"})
+CODES_BY_HTTP_STATUS: dict[int, set[str | None]] = {
+    202: {None},
+    400: {"malformed", "bad_signature"},
+    422: {"insufficient_funds", "expired", "expiry_too_far"},
+    429: {"overloaded"},
+    503: {"syncing", "no_finality"},
+}
 
 
 async def post_payments(
@@ -53,7 +60,11 @@ async def post_payments(
         return [Answer(error=ApiError("missing_retry_after"))] * len(batch)
     if response.status == 200:
         return msgspec.json.decode(body, type=list[Answer])
-    return [ANSWER_DECODER.decode(body)] * len(batch)
+    answer = ANSWER_DECODER.decode(body)
+    code = answer.error.code if answer.error else None
+    if code not in CODES_BY_HTTP_STATUS.get(response.status, ()):
+        answer = Answer(error=ApiError(f"{code} with HTTP status {response.status}"))
+    return [answer] * len(batch)
 
 
 class LoadWorker:
@@ -106,16 +117,17 @@ class LoadWorker:
 
     async def _send_batch(self, node: int, batch: list[Submission]) -> None:
         url = self.run.get_url(node, "/v1/payments")
+        sent_ms = get_time_ms()
         answers = await post_payments(self.submit_session, url, batch)
         answered_ms = get_time_ms()
         for submission, answer in zip(batch, answers, strict=True):
             if answer.error:
                 self._handle_failure(
-                    submission, Attempt(node, answered_ms, False, answer.error.code)
+                    submission, Attempt(node, answered_ms, False, answer.error.code, sent_ms)
                 )
                 continue
             status = str(answer.status) if answer.id == submission.id else "wrong_id"
-            submission.attempts.append(Attempt(node, answered_ms, True, status))
+            submission.attempts.append(Attempt(node, answered_ms, True, status, sent_ms))
             self.accepting_nodes.add(node)
             if self.random.random() < WAIT_FRACTION:
                 self.tasks.create_task(self._wait_for_status(submission.id))

@@ -3,11 +3,11 @@
 import socket
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 PORT_BLOCK_SIZE = 256
-MAX_NODE_COUNT = (PORT_BLOCK_SIZE - 1) // 2
+MAX_NODE_COUNT = PORT_BLOCK_SIZE // 2
 # Below the ephemeral range, so no outgoing connection takes the port of a stopped node.
 PORT_BLOCKS = range(10_240, 16_128, PORT_BLOCK_SIZE)
 
@@ -30,15 +30,20 @@ def kill_process(process: subprocess.Popen[bytes]) -> None:
 
 @contextmanager
 def reserve_ports(port_count: int) -> Iterator[int]:
-    """Yield the first of `port_count` free ports. A socket on the port below locks the block."""
-    for lock_port in PORT_BLOCKS:
-        with socket.socket() as lock:
+    """Yield the first of `port_count` free TCP ports.
+
+    As in slotfin's own launchers, a UDP socket with the same number reserves each port, also while
+    its node is down.
+    """
+    for first_port in PORT_BLOCKS:
+        with ExitStack() as reservations:
             try:
-                lock.bind(("127.0.0.1", lock_port))
-                for port in range(lock_port + 1, lock_port + 1 + port_count):
+                for port in range(first_port, first_port + port_count):
+                    reservation = reservations.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+                    reservation.bind(("127.0.0.1", port))
                     socket.create_server(("127.0.0.1", port)).close()
             except OSError:
                 continue
-            yield lock_port + 1
+            yield first_port
             return
     raise OSError(f"no block of {port_count} free ports in {PORT_BLOCKS}")

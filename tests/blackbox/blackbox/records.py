@@ -30,6 +30,7 @@ class Run(Struct):
     api_ports: list[int]
     node_stakes: list[int]
     validator_stakes: list[int]
+    validator_nodes: list[int]
     wallet_count: int
     tps: int
     start_ms: int
@@ -77,6 +78,7 @@ class Attempt(Struct, array_like=True, gc=False):
     answered_ms: int
     is_acknowledged: bool
     outcome: str
+    sent_ms: int = 0
 
 
 class Submission(Struct, array_like=True, gc=False):

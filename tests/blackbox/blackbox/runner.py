@@ -69,6 +69,7 @@ def prepare_devnet(settings: Settings, seed: int, directory: Path, first_port: i
         api_ports=list(range(first_port, first_port + settings.node_count)),
         node_stakes=node_stakes,
         validator_stakes=[int(validator["stake"]) for validator in genesis["validators"]],
+        validator_nodes=[validator["node"] for validator in genesis["validators"]],
         wallet_count=settings.wallet_count,
         tps=settings.tps,
         start_ms=genesis["genesis_time_ms"],

@@ -1,6 +1,7 @@
 """Derives from the injected faults alone when each node belonged to a connected quorum."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -20,6 +21,10 @@ class Segment(NamedTuple):
     quorum: frozenset[int]
 
 
+def has_quorum(stakes: list[int], indexes: Iterable[int]) -> bool:
+    return 3 * sum(stakes[index] for index in indexes) >= 2 * sum(stakes)
+
+
 def find_quorum(stakes: list[int], faults: list[Fault], time_ms: int) -> frozenset[int]:
     active_faults = [fault for fault in faults if fault.start_ms <= time_ms < fault.end_ms]
     stopping_faults = [fault for fault in active_faults if fault.kind in {*RESTART_KINDS, "pause"}]
@@ -28,7 +33,7 @@ def find_quorum(stakes: list[int], faults: list[Fault], time_ms: int) -> frozens
         if not any(node in fault.nodes for fault in stopping_faults):
             sides[tuple(node in fault.nodes for fault in active_faults)].append(node)
     for side in sides.values():
-        if 3 * sum(stakes[node] for node in side) >= 2 * sum(stakes):
+        if has_quorum(stakes, side):
             return frozenset(side)
     return frozenset()
 

@@ -88,6 +88,11 @@ def become_ready_with_old_disk(history: History) -> None:
     set_status(history, range(10, 11), build_status(7))
 
 
+@register_defect("isolation")
+def finalize_in_minority(history: History) -> None:
+    add_fault(history, "partition", [0], range(10, 14))
+
+
 @register_defect("streams")
 def skip_event(history: History) -> None:
     history.deliveries[20].expected_height -= 1
@@ -151,6 +156,11 @@ def refuse_included_payment_in_expiry_slot(history: History) -> None:
     history.submissions[PAID].attempts.append(Attempt(0, 16 * SLOT_MS, False, "expired"))
 
 
+@register_defect("admission")
+def refuse_finalized_payment_after_expiry_slot(history: History) -> None:
+    history.submissions[PAID].attempts.append(Attempt(0, END_MS, False, "expired", END_MS))
+
+
 @register_defect("refusals")
 def include_refused_payment(history: History) -> None:
     history.submissions[PAID].attempts = [Attempt(0, 5010, False, "overloaded")]
@@ -178,7 +188,31 @@ def report_paid_payment_as_expired(history: History) -> None:
     history.queries[PAID].answer = Answer(history.queries[PAID].key, "expired")
 
 
-@register_defect("statuses")
+def refuse_payment_in_expiry_slot(history: History, next_tip_height: int) -> None:
+    """Node 0 refuses the payment at the start of slot 16, and serves a balance 500 ms later."""
+    time_ms = 16 * SLOT_MS
+    history.submissions[EXPIRED].attempts.append(Attempt(0, time_ms, False, "expired"))
+    balance = Answer(balance="1", height=next_tip_height)
+    history.queries.append(
+        replace(
+            history.queries[-1], sent_ms=time_ms + 500, answered_ms=time_ms + 501, answer=balance
+        )
+    )
+
+
+@register_defect("expiry")
+def refuse_payment_before_its_expiry_slot_is_final(history: History) -> None:
+    refuse_payment_in_expiry_slot(history, next_tip_height=15)
+
+
+@register_defect("expiry")
+def report_expiry_in_slot_without_block(history: History) -> None:
+    history.blocks_by_digest["16"].slot = 17
+    time_ms = 16 * SLOT_MS + 2000
+    history.queries.append(replace(history.queries[EXPIRED], sent_ms=time_ms, answered_ms=time_ms))
+
+
+@register_defect("expiry")
 def report_expiry_early(history: History) -> None:
     history.queries.append(replace(history.queries[EXPIRED], sent_ms=6000, answered_ms=6001))
 
@@ -230,6 +264,13 @@ def stop_answering(history: History) -> None:
 def restart_slowly(history: History) -> None:
     add_fault(history, "wipe", [0], range(5, 6))
     set_status(history, range(5, 17), None)
+
+
+@register_defect("participation")
+def stop_voting(history: History) -> None:
+    for entry in history.audit_entries:
+        if entry.slot in range(10, 16):
+            entry.validators = [0, 1, 2]
 
 
 @register_defect("recovery")

@@ -118,7 +118,10 @@ def add_receipt(history: History) -> None:
 
 
 def build_run(seed: int, stakes: list[int]) -> Run:
-    return Run(seed, CHAIN_ID, 0, [0] * len(stakes), stakes, stakes, 1000, 10, SLOT_MS, END_MS)
+    nodes = list(range(len(stakes)))
+    return Run(
+        seed, CHAIN_ID, 0, [0] * len(stakes), stakes, stakes, nodes, 1000, 10, SLOT_MS, END_MS
+    )
 
 
 def build_history() -> History:

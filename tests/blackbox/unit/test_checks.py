@@ -35,6 +35,12 @@ def test_unanswered_payment_may_be_included() -> None:
     assert find_violations(Analysis(history)) == {}
 
 
+def test_payment_may_be_refused_once_its_expiry_slot_is_final() -> None:
+    history = build_history()
+    defects.refuse_payment_in_expiry_slot(history, next_tip_height=16)
+    assert find_violations(Analysis(history)) == {}
+
+
 def test_payment_may_expire_after_its_node_is_wiped() -> None:
     history = build_history()
     defects.drop_payment_without_fault(history)

@@ -3,11 +3,12 @@
 from collections.abc import Callable, Iterator
 
 from ..analysis import Analysis
-from . import answers, chain, coverage, liveness, receipts, signatures, submissions
+from . import answers, chain, coverage, expiry, liveness, receipts, signatures, submissions
 
 CHECKS: dict[str, Callable[[Analysis], Iterator[str]]] = {
     "agreement": chain.check_agreement,
     "growth": chain.check_growth,
+    "isolation": chain.check_isolation,
     "streams": chain.check_streams,
     "execution": chain.check_execution,
     "admission": submissions.check_admission,
@@ -15,6 +16,7 @@ CHECKS: dict[str, Callable[[Analysis], Iterator[str]]] = {
     "resolution": submissions.check_resolution,
     "inclusion": submissions.check_inclusion,
     "statuses": answers.check_statuses,
+    "expiry": expiry.check_expiry,
     "balances": answers.check_balances,
     "freshness": answers.check_freshness,
     "readiness": answers.check_readiness,
@@ -22,6 +24,7 @@ CHECKS: dict[str, Callable[[Analysis], Iterator[str]]] = {
     "availability": liveness.check_availability,
     "recovery": liveness.check_recovery,
     "catch_up": liveness.check_catch_up,
+    "participation": liveness.check_participation,
     "signatures": signatures.check_signatures,
     "quorums": signatures.check_quorums,
     "receipts": receipts.check_receipts,

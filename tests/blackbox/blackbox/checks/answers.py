@@ -34,10 +34,6 @@ def check_statuses(analysis: Analysis) -> Iterator[str]:
             continue
         if query.answer != (expected := get_terminal_answer(analysis, query.key)):
             yield f"{describe_query(analysis, query)}, expected {expected}"
-        elif status == "expired" and analysis.run.get_slot(query.answered_ms) < get_expiry_slot(
-            query.key
-        ):
-            yield f"{describe_query(analysis, query)} before the expiry slot"
 
 
 def check_balances(analysis: Analysis) -> Iterator[str]:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from ..analysis import Analysis
 from ..payments import MAX_EXPIRY_DISTANCE_SLOTS, encode_body
 from ..records import DISK_LOSS_KINDS, SLOT_MS
-from ..timeline import Interval
+from ..timeline import Interval, has_quorum
 from ..workload import MERCHANT_ACCOUNT
 
 MAX_STREAM_DELAY_MS = 3 * SLOT_MS
@@ -58,6 +58,29 @@ def check_growth(analysis: Analysis) -> Iterator[str]:
                 )
             if sample.is_ready():
                 last_ready_ms = sample.sent_ms
+
+
+def check_isolation(analysis: Analysis) -> Iterator[str]:
+    """A side of a partition with less than two thirds of stake finalizes no new slot.
+
+    The injection and the removal of the partition may each take up to a slot.
+    """
+    stakes = analysis.run.node_stakes
+    for fault in analysis.history.faults:
+        if fault.kind != "partition":
+            continue
+        last_slot = analysis.run.get_slot(fault.start_ms + SLOT_MS)
+        for side in (set(fault.nodes), set(analysis.nodes) - set(fault.nodes)):
+            if has_quorum(stakes, side):
+                continue
+            slots = [
+                sample.status.finalized.checkpoint_slot
+                for node in side
+                for sample in analysis.samples[node]
+                if sample.status and sample.answered_ms < fault.end_ms - SLOT_MS
+            ]
+            if max(slots, default=0) > last_slot:
+                yield f"the partitioned nodes {sorted(side)} finalized slot {max(slots)}"
 
 
 def check_streams(analysis: Analysis) -> Iterator[str]:

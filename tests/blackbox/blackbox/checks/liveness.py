@@ -4,10 +4,11 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from ..analysis import Analysis
-from ..records import DISK_LOSS_KINDS, RESTART_KINDS, SLOT_MS, Sample
+from ..records import DISK_LOSS_KINDS, RESTART_KINDS, SLOT_MS, AuditVote, Sample
 from ..timeline import Interval, find_memberships
 
 MAX_LAG_SLOTS = 3
+MAX_SLOTS_WITHOUT_VOTE = 5
 MAX_RECOVERY_MS = 4 * SLOT_MS
 MAX_RESTART_MS = 10 * SLOT_MS
 MAX_UNAVAILABLE_MS = 3 * SLOT_MS
@@ -81,6 +82,27 @@ def check_availability(analysis: Analysis) -> Iterator[str]:
                     yield (
                         f"node {node} gave no ready status for {later_ms - earlier_ms} ms "
                         f"from {analysis.format_time(earlier_ms)}"
+                    )
+
+
+def check_participation(analysis: Analysis) -> Iterator[str]:
+    """Every validator of a stable node keeps voting."""
+    run = analysis.run
+    voted_slots: list[set[int]] = [set() for _ in run.validator_nodes]
+    for entry in analysis.history.audit_entries:
+        if isinstance(entry, AuditVote):
+            for validator in entry.validators:
+                voted_slots[validator].add(entry.slot)
+    stable_intervals = [find_stable_intervals(analysis, node) for node in analysis.nodes]
+    for validator, node in enumerate(run.validator_nodes):
+        for interval in stable_intervals[node]:
+            first_slot, last_slot = map(run.get_slot, interval)
+            slots = sorted(slot for slot in voted_slots[validator] if first_slot < slot < last_slot)
+            for earlier_slot, later_slot in pairwise([first_slot, *slots, last_slot]):
+                if later_slot - earlier_slot - 1 > MAX_SLOTS_WITHOUT_VOTE:
+                    yield (
+                        f"validator {validator} of the stable node {node} signed no vote "
+                        f"between slots {earlier_slot} and {later_slot}"
                     )
 
 

@@ -6,6 +6,7 @@ from itertools import pairwise
 
 from ..analysis import Analysis
 from ..records import AuditVote, Checkpoint, Vote
+from ..timeline import has_quorum
 
 
 def get_vote(entry: AuditVote) -> Vote:
@@ -25,7 +26,7 @@ def find_finalized_checkpoints(
         for vote, validators in signers.items()
         if vote.source.round % 2 == 0
         and vote.target.round - vote.source.round in (1, 2)
-        and 3 * sum(stakes[validator] for validator in validators) >= 2 * sum(stakes)
+        and has_quorum(stakes, validators)
     }
 
 

@@ -18,10 +18,13 @@ def is_refusal_correct(analysis: Analysis, submission: Submission, attempt: Atte
         return True
     slot = analysis.run.get_slot(attempt.answered_ms)
     if code == "expired" and slot == payment.expiry_slot:
-        has_block = any(block.slot == slot for block in analysis.chain.values())
-        return has_block and submission.id not in analysis.inclusions
+        # `check_expiry` checks that the node had finalized this slot's block.
+        return submission.id not in analysis.inclusions
     if code == "expired":
-        return slot > payment.expiry_slot
+        inclusion = analysis.inclusions.get(submission.id)
+        reported_height = analysis.get_reported_height(attempt.node, attempt.sent_ms)
+        is_known = inclusion is not None and inclusion[0].height <= reported_height
+        return slot > payment.expiry_slot and not is_known
     if code == "insufficient_funds" and submission.kind == "double_spend":
         heights = (height for height, block in analysis.chain.items() if block.slot <= slot)
         return analysis.replay.get_balance(payment.sender, max(heights, default=0)) < int(

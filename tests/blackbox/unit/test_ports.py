@@ -1,0 +1,16 @@
+"""Port reservations exclude other runs and slotfin's own launchers, but not the nodes."""
+
+import socket
+
+import pytest
+
+from blackbox.processes import reserve_ports
+
+
+def test_reservation_holds_the_udp_port_and_frees_the_tcp_port() -> None:
+    with reserve_ports(2) as first_port, reserve_ports(2) as other_first_port:
+        assert abs(first_port - other_first_port) >= 2
+        address = ("127.0.0.1", first_port + 1)
+        socket.create_server(address).close()
+        with socket.socket(type=socket.SOCK_DGRAM) as probe, pytest.raises(OSError, match="in use"):
+            probe.bind(address)
