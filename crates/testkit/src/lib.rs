@@ -18,6 +18,7 @@ pub mod report;
 pub mod runner;
 mod runtime;
 pub mod scenario;
+pub mod svg;
 pub mod timeline;
 
 pub use cluster::{Override, ReservedPort, reserve_ports};
