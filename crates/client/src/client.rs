@@ -107,7 +107,8 @@ pub struct Client {
     chain_id: Arc<OnceLock<Hash>>,
 }
 
-fn normalize_url(text: &str) -> Result<String, ClientError> {
+/// The base URL of a node, without a trailing slash. `text` may omit `http://`.
+pub fn normalize_url(text: &str) -> Result<String, ClientError> {
     let text = text.trim();
     let url =
         Url::parse(&if text.contains("://") { text.to_owned() } else { format!("http://{text}") });

@@ -25,7 +25,7 @@ mod follower;
 mod payments;
 mod receipts;
 
-pub use client::{Client, ClientOptions};
+pub use client::{Client, ClientOptions, normalize_url};
 pub use error::{ClientError, SubmitError};
 pub use follower::PaymentFollower;
 pub use payments::SignedPayment;

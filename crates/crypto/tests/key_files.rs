@@ -3,8 +3,9 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use rand::{Rng, SeedableRng, rngs::StdRng};
-use slotfin_crypto::{KeyFileError, NodeSecrets, is_devnet_identity};
+use rand::{SeedableRng, rngs::StdRng};
+use slotfin_crypto::{KeyFileError, NodeSecrets, WalletKey, is_devnet_identity};
+use slotfin_fuzz::fuzz_text_parser;
 use slotfin_types::{NodeIndex, ValidatorIndex};
 
 #[test]
@@ -35,14 +36,30 @@ fn errors_for_mutated_files_never_quote_a_secret() {
     let text = fs::read_to_string(&path).unwrap();
     let secrets: Vec<_> = text.split('"').filter(|part| part.len() == 64).collect();
     assert_eq!(secrets.len(), 2);
-    let mut generator = StdRng::seed_from_u64(1);
-    for _ in 0..1_000 {
-        let mut bytes = text.clone().into_bytes();
-        bytes[generator.random_range(0..text.len())] = generator.random();
+    fuzz_text_parser(&mut StdRng::seed_from_u64(1), &text, 2_000, |bytes| {
         fs::write(&path, bytes).unwrap();
-        let message = format!("{:?}", NodeSecrets::read_file(&path));
+        let result = NodeSecrets::read_file(&path);
+        let message = format!("{result:?}");
         assert!(secrets.iter().all(|secret| !message.contains(&secret[..16])), "{message}");
-    }
+        result.is_ok()
+    });
+}
+
+#[test]
+fn a_mutated_wallet_file_never_gives_another_key_or_quotes_its_seed() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, wallet) = (directory.path().join("a.wallet.json"), WalletKey::derive_devnet(0));
+    wallet.write_file(&path).unwrap();
+    let (text, seed) = (fs::read_to_string(&path).unwrap(), hex::encode(wallet.get_seed()));
+    fuzz_text_parser(&mut StdRng::seed_from_u64(2), &text, 2_000, |bytes| {
+        fs::write(&path, bytes).unwrap();
+        let result = WalletKey::read_file(&path);
+        match &result {
+            Ok(loaded) => assert_eq!(loaded.get_seed(), wallet.get_seed()),
+            Err(error) => assert!(!error.to_string().contains(&seed[..16]), "{error}"),
+        }
+        result.is_ok()
+    });
 }
 
 #[test]

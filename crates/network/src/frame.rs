@@ -201,11 +201,9 @@ mod tests {
     fn mutated_frames_are_refused_or_within_limits() {
         let mut random = ChaCha8Rng::seed_from_u64(2);
         for iteration in 0..30_000 {
-            let mut bytes = encode_frame(&make_packet(&mut random));
-            for _ in 0..[1, 3, 200][iteration % 3] {
-                let index = random.random_range(0..bytes.len());
-                bytes[index] = random.random();
-            }
+            let frame = encode_frame(&make_packet(&mut random));
+            let bytes =
+                slotfin_fuzz::overwrite_bytes(&mut random, &frame, [1, 3, 200][iteration % 3]);
             let Some(packet) = decode_frame(&bytes) else { continue };
             assert_eq!(check_packet(&packet), Ok(()));
             let Some(tree) = packet.relay else { continue };

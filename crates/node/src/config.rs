@@ -150,6 +150,9 @@ impl NetworkConfig {
 
 #[cfg(test)]
 mod tests {
+    use rand::{SeedableRng as _, rngs::StdRng};
+    use slotfin_fuzz::fuzz_text_parser;
+
     use super::*;
 
     const REQUIRED_KEYS: &str =
@@ -203,5 +206,26 @@ mod tests {
         ] {
             assert!(get_error(&text).contains(expected), "{}", get_error(&text));
         }
+    }
+
+    #[test]
+    fn a_mutated_file_is_refused_or_round_trips() {
+        let mut config = NodeConfig::parse_toml(REQUIRED_KEYS).unwrap();
+        let address = "localhost:9101".to_owned();
+        config.network.peers.push(PeerConfig { identity: NodeIdentity([1; 32]), address });
+        config.network.observers.push(NodeIdentity([2; 32]));
+        let text = toml::to_string(&config).unwrap();
+        fuzz_text_parser(&mut StdRng::seed_from_u64(1), &text, 10_000, |bytes| {
+            let result = NodeConfig::parse_toml(&decode_text(bytes));
+            match &result {
+                Ok(config) => assert_eq!(
+                    NodeConfig::parse_toml(&toml::to_string(config).unwrap()).unwrap(),
+                    *config
+                ),
+                // Formatting slices the text to show the error's position.
+                Err(error) => assert!(!format!("{error:#}").is_empty()),
+            }
+            result.is_ok()
+        });
     }
 }

@@ -59,6 +59,7 @@ impl FaultSettings {
         let mut deserializer =
             serde_json::Deserializer::from_str(text.trim_start_matches('\u{feff}'));
         let settings: Self = serde_path_to_error::deserialize(&mut deserializer)?;
+        deserializer.end()?;
         let slowdown = settings.prover_slowdown;
         ensure!(
             (1.0..=1e3).contains(&slowdown),
@@ -134,6 +135,9 @@ pub(crate) fn watch_fault_file(
 
 #[cfg(test)]
 mod tests {
+    use rand::{SeedableRng as _, rngs::StdRng};
+    use slotfin_fuzz::fuzz_text_parser;
+
     use super::*;
 
     #[test]
@@ -148,5 +152,25 @@ mod tests {
             let error = FaultSettings::parse_json(text).unwrap_err().to_string();
             assert!(error.contains(expected), "{error}");
         }
+    }
+
+    #[test]
+    fn a_mutated_file_is_refused_or_is_valid_json_with_the_same_settings() {
+        let link =
+            LinkFault { delay_ms: 40, jitter_ms: 5, loss_percent: 1.5, ..Default::default() };
+        let settings = FaultSettings {
+            links: vec![link],
+            upload_mbit_s: Some(100.0),
+            misbehavior: Some(Misbehavior::Withhold),
+            ..Default::default()
+        };
+        let text = serde_json::to_string_pretty(&settings).unwrap();
+        fuzz_text_parser(&mut StdRng::seed_from_u64(1), &text, 10_000, |bytes| {
+            let text = String::from_utf8_lossy(bytes);
+            let Ok(settings) = FaultSettings::parse_json(&text) else { return false };
+            let expected = serde_json::from_str(text.trim_start_matches('\u{feff}'));
+            assert_eq!(Some(settings), expected.ok(), "{text}");
+            true
+        });
     }
 }

@@ -1,6 +1,6 @@
 //! `POST /v1/payments` and `POST /v1/payments/batch`.
 
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use slotfin_types::{
@@ -129,14 +129,8 @@ async fn answers_mutated_bodies_in_the_documented_forms() {
     let server = TestServer::start();
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let mut bodies = vec![b"[".repeat(100_000)];
-    bodies.extend((0..300).map(|_| {
-        let mut body = json!([create_payment(1, 0), create_payment(2, 0)]).to_string().into_bytes();
-        for _ in 0..rng.random_range(1..4) {
-            let index = rng.random_range(0..body.len());
-            body[index] = rng.random();
-        }
-        body
-    }));
+    let body = json!([create_payment(1, 0), create_payment(2, 0)]).to_string();
+    bodies.extend((0..300).map(|_| slotfin_fuzz::mutate_text(&mut rng, &body)));
     for body in bodies {
         let response = server.post("/v1/payments/batch", body).await;
         if response.status() == 200 {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use rand::Rng;
 use serde_json::json;
+use slotfin_fuzz::overwrite_bytes;
 use slotfin_storage::{MemoryDisk, WatermarkFile, interchange::*};
 use slotfin_types::*;
 
@@ -69,9 +69,7 @@ fn a_refusal_names_the_field() {
 fn a_mutated_document_is_refused_or_keeps_the_watermarks() {
     let mut random = make_random(1);
     for _ in 0..5_000 {
-        let mut bytes = export_document().into_bytes();
-        let offset = random.random_range(0..bytes.len());
-        bytes[offset] = random.random();
+        let bytes = overwrite_bytes(&mut random, export_document().as_bytes(), 1);
         if let Ok(imported) =
             decode_watermarks(CHAIN_ID, &make_keys(), &String::from_utf8_lossy(&bytes))
         {

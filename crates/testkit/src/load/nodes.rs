@@ -2,10 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context as _, bail, ensure};
+use anyhow::bail;
 use parking_lot::Mutex;
 use reqwest::{RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
+use slotfin_client::normalize_url;
 use slotfin_types::{
     Height, NodeIndex,
     api::{BlockResponse, StatusResponse},
@@ -74,15 +75,6 @@ pub(super) async fn send_request(
     // Reading the body returns the connection to the pool.
     response.bytes().await?;
     Err(RequestError::Status(status))
-}
-
-fn normalize_url(text: &str) -> anyhow::Result<String> {
-    let text = text.trim();
-    let scheme = if text.contains("://") { "" } else { "http://" };
-    let url = reqwest::Url::parse(&format!("{scheme}{text}"))
-        .with_context(|| format!("node URL {text:?} is invalid"))?;
-    ensure!(url.scheme() == "http", "node URL {text:?} must start with http://");
-    Ok(url.as_str().trim_end_matches('/').to_owned())
 }
 
 pub(crate) fn create_client() -> reqwest::Result<reqwest::Client> {
