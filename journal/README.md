@@ -40,6 +40,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [simulator-findings](simulator-findings.md): what random simulation found.
 - [field-reports](field-reports.md): 34 failures of other networks, and the test or reason for each.
 - [dependency-audit](dependency-audit.md): the code read against its dependencies and failure paths.
+- [aggregation-audit](aggregation-audit.md): what a Byzantine node could do to aggregation, and a review of the black-box checks and the manual.
 - [history-checker](history-checker.md): what counts as healthy, and as evidence.
 - [load-generator](load-generator.md): offering and timing 90,000 payments a second.
 - [fault-runs](fault-runs.md): the fault runs on real processes, and the causes of those that failed.

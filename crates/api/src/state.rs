@@ -65,7 +65,8 @@ impl ApiState {
                 "sync_state is \"recovering\": waiting for more than two thirds of stake to answer"
             }
             SyncState::Syncing => {
-                "sync_state is \"syncing\": no checkpoint has been finalized since the node started"
+                "sync_state is \"syncing\": the node has yet to finalize a recent checkpoint, or \
+                 to check its clock against two thirds of stake"
             }
         };
         Err(ApiError::new(ErrorCode::Syncing, message.to_owned()))
