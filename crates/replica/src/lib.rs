@@ -15,6 +15,7 @@ mod peers;
 mod probes;
 mod proposals;
 mod pull_server;
+mod pull_verification;
 mod pulls;
 mod readiness;
 mod replica;

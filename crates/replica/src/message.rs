@@ -1,6 +1,6 @@
 //! The messages of `Topic::Control`. A packet of `Topic::Certificates` holds one `Certificate`.
 
-use slotfin_types::{Round, SignedProposal, Slot, UnixMs};
+use slotfin_types::{Certificate, Membership, Round, SignedProposal, Slot, UnixMs};
 use ssz_derive::{Decode, Encode};
 
 /// The rounds of a node's lock and of its finalized checkpoint.
@@ -11,6 +11,14 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
+    /// What `certificate` shows if its pieces are valid; `None` if it justifies nothing.
+    pub fn from_certificate(membership: &Membership, certificate: &Certificate) -> Option<Self> {
+        Some(Self {
+            lock_round: certificate.get_justified(membership).ok()?.round,
+            finalized_round: certificate.get_finalized(membership).unwrap_or_default().round,
+        })
+    }
+
     /// Whether either round is above that of `other`.
     pub fn exceeds(self, other: Self) -> bool {
         self.lock_round > other.lock_round || self.finalized_round > other.finalized_round

@@ -6,7 +6,7 @@ use slotfin_aggregation::AggregatorInput;
 use slotfin_consensus::rank_proposers;
 use slotfin_types::{
     Bitfield, BlockHeader, ChainCommand, Hash, MAX_CLOCK_SKEW_MS, NodeIndex, Outgoing, Packet,
-    Proposal, Roster, SignedProposal, Slot, Topic, Verified,
+    Proposal, Roster, SignedProposal, Slot, Topic, UnixMs, Verified,
 };
 
 use crate::{Duty, Replica, ReplicaOutput, SignRequest, message::ControlMessage};
@@ -45,6 +45,7 @@ pub(crate) struct Candidate {
     pub signed: Verified<SignedProposal>,
     pub root: Hash,
     pub validity: Validity,
+    pub received_at: UnixMs,
 }
 
 /// The proposals of one slot, and what this node did in it.
@@ -281,7 +282,9 @@ impl Replica {
         }
         let (root, manifest) = (header.compute_root(), signed.proposal.manifest.clone());
         tracing::debug!(slot = %header.slot, proposer = %header.proposer, rank, ?root, "proposal");
-        state.candidates.insert(rank, Candidate { signed, root, validity: Validity::Importing });
+        let candidate =
+            Candidate { signed, root, validity: Validity::Importing, received_at: self.now };
+        state.candidates.insert(rank, candidate);
         if let Some((_, best)) =
             state.candidates.first_key_value().filter(|(best_rank, _)| **best_rank == rank)
         {

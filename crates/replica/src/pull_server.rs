@@ -63,7 +63,11 @@ impl Replica {
     /// Sends the finality proof and the lock's certificate, where they exceed `held`.
     fn send_certificates(&mut self, peer: NodeIndex, held: Progress) {
         let (finalized, lock) = (&self.certificates.finalized, &self.certificates.lock);
-        let lock_round_after_proof = held.lock_round.max(finalized.checkpoint.round);
+        // A finality proof from the next slot's vote round is also that slot's certificate.
+        let lock_round_after_proof = (finalized.certificate.as_deref())
+            .filter(|_| finalized.checkpoint.round > held.finalized_round)
+            .and_then(|proof| Progress::from_certificate(&self.spec.membership, proof))
+            .map_or(held.lock_round, |shown| shown.lock_round.max(held.lock_round));
         for (certified, held_round) in
             [(finalized, held.finalized_round), (lock, lock_round_after_proof)]
         {

@@ -3,41 +3,29 @@
 
 use std::collections::BTreeMap;
 
-use slotfin_aggregation::{Task, TaskResult};
-use slotfin_types::{Certificate, NodeIndex, Packet, Piece, SLOT_MS, UnixMs, Verified};
-use ssz::Decode;
+use slotfin_types::{NodeIndex, SLOT_MS, UnixMs};
 
 use crate::{
-    Replica, ReplicaOutput,
+    Replica,
     message::{ControlMessage, Progress},
 };
 
-/// Marks the task ids of pulls; the low 32 bits are the peer. The aggregator's ids are below it.
-pub(crate) const PULL_TASK_FLAG: u64 = 1 << 63;
 /// How long a voting node lets its own pieces complete a recent round before it pulls.
 const GRACE_MS: u64 = 400;
 /// The next claimant is asked after this much time beyond two round trips.
 const TIMEOUT_MS: u64 = 500;
-/// Bounds the verification work that one invalid certificate causes.
-const MAX_TASKS_PER_CERTIFICATE: usize = 4;
-
-/// A certificate whose pieces are being verified.
-struct Verification {
-    certificate: Certificate,
-    unstarted_pieces: Vec<Piece>,
-    /// The signer count that each running task must confirm.
-    running_tasks: BTreeMap<u64, usize>,
-}
+const MAX_BACK_OFF_MS: u64 = SLOT_MS / 2;
 
 /// A peer that this node has pulled from.
 #[derive(Default)]
 struct Source {
-    requested_at: Option<UnixMs>,
-    /// Requests since the peer last delivered a certificate that was new.
+    /// The time of the last request, and the claim that caused it.
+    requested_at: UnixMs,
+    claim: Progress,
+    /// Requests since the last one that was completed.
     unanswered_count: u64,
     /// A request is answered by a finality proof, a lock certificate or both.
     expected_certificates: u8,
-    verifications: Vec<Verification>,
 }
 
 #[derive(Default)]
@@ -45,15 +33,42 @@ pub(crate) struct Pulls {
     /// The oldest claim of each peer that this node has not caught up with, and when it is due.
     claims: BTreeMap<NodeIndex, (Progress, UnixMs)>,
     sources: BTreeMap<NodeIndex, Source>,
-    /// No request is sent before this time, unless a certificate arrives.
-    busy_until: UnixMs,
-    task_count: u32,
+    /// The peer whose answer is expected, because it gave its last one, and the timeout.
+    awaited: Option<(NodeIndex, UnixMs)>,
 }
 
 impl Pulls {
     pub fn discard_timers(&mut self) {
         self.claims.clear();
-        self.busy_until = 0;
+        self.awaited = None;
+    }
+
+    fn is_awaiting_answer(&self, now: UnixMs) -> bool {
+        self.awaited.is_some_and(|(_, timeout_at)| now < timeout_at)
+    }
+
+    /// Counts a certificate from `peer`. Returns false if none was requested.
+    pub fn accept_certificate(&mut self, peer: NodeIndex) -> bool {
+        let source = self.sources.get_mut(&peer).filter(|source| source.expected_certificates > 0);
+        source.map(|source| source.expected_certificates -= 1).is_some()
+    }
+
+    /// Records that the claim of `peer` was true.
+    pub fn complete_request(&mut self, peer: NodeIndex) {
+        self.sources.entry(peer).and_modify(|source| source.unanswered_count = 0);
+        self.awaited.take_if(|(awaited_peer, _)| *awaited_peer == peer);
+    }
+
+    /// A peer sends nothing to a node that has caught up meanwhile, which is not its fault.
+    fn complete_superseded_requests(&mut self, now: UnixMs, verified: Progress) {
+        let is_superseded = |(_, source): &(_, &Source)| {
+            source.unanswered_count > 0
+                && !source.claim.exceeds(verified)
+                && now.abs_diff(source.requested_at) <= MAX_BACK_OFF_MS
+        };
+        let peers: Vec<_> =
+            self.sources.iter().filter(is_superseded).map(|(peer, _)| *peer).collect();
+        peers.into_iter().for_each(|peer| self.complete_request(peer));
     }
 }
 
@@ -62,7 +77,8 @@ impl Replica {
     /// for a block on the stale one, so duties wait, at most until the pull times out.
     pub(crate) fn is_awaiting_lock(&self) -> bool {
         self.certificates.lock.checkpoint.round.to_slot() + 1 < self.slot
-            && (self.now < self.pulls.busy_until || self.certificates.is_saving_lock(self.now))
+            && (self.pulls.is_awaiting_answer(self.now)
+                || self.certificates.is_saving_lock(self.now))
     }
 
     pub(crate) fn record_claim(&mut self, peer: NodeIndex, claim: Progress) {
@@ -88,24 +104,26 @@ impl Replica {
     /// retried with a back-off, and does not delay requests to others.
     pub(crate) fn start_due_pull(&mut self) {
         let (now, verified) = (self.now, self.certificates.get_verified_progress());
-        let Pulls { claims, sources, busy_until, .. } = &mut self.pulls;
-        claims.retain(|peer, (claim, _)| {
+        self.pulls.complete_superseded_requests(now, verified);
+        self.pulls.claims.retain(|peer, (claim, _)| {
             claim.exceeds(verified) && self.reachable_peers.contains(peer.to_usize())
         });
-        if now < *busy_until {
+        if self.pulls.is_awaiting_answer(now) || self.pull_verifications.delays_requests(now) {
             return;
         }
-        let is_available = |source: &Source| {
-            let back_off_ms = (source.unanswered_count * TIMEOUT_MS).min(SLOT_MS / 2);
-            source.verifications.is_empty()
-                && source.requested_at.is_none_or(|time| now.abs_diff(time) >= back_off_ms)
+        let Pulls { claims, sources, awaited } = &mut self.pulls;
+        let has_backed_off = |source: &Source| {
+            now.abs_diff(source.requested_at)
+                >= (source.unanswered_count * TIMEOUT_MS).min(MAX_BACK_OFF_MS)
         };
-        let Some(peer) = (claims.iter())
+        let Some((peer, claim)) = (claims.iter())
             .filter(|(peer, (_, due_at))| {
-                *due_at <= now && sources.get(peer).is_none_or(is_available)
+                *due_at <= now
+                    && sources.get(peer).is_none_or(has_backed_off)
+                    && !self.pull_verifications.has_sender(**peer)
             })
-            .map(|(peer, _)| *peer)
-            .min_by_key(|peer| {
+            .map(|(peer, (claim, _))| (*peer, *claim))
+            .min_by_key(|(peer, _)| {
                 (
                     sources.get(peer).map_or(0, |source| source.unanswered_count),
                     peer.0.wrapping_sub(self.node.0),
@@ -117,95 +135,11 @@ impl Replica {
         claims.remove(&peer);
         let source = sources.entry(peer).or_default();
         if source.unanswered_count == 0 {
-            *busy_until = now + TIMEOUT_MS + 4 * self.hop_ms;
+            *awaited = Some((peer, now + TIMEOUT_MS + 4 * self.hop_ms));
         }
-        source.requested_at = Some(now);
-        source.unanswered_count += 1;
-        source.expected_certificates = 2;
+        let unanswered_count = source.unanswered_count + 1;
+        *source = Source { requested_at: now, claim, unanswered_count, expected_certificates: 2 };
         tracing::debug!(%peer, ?verified, "pulling certificates");
         self.send_control(vec![peer], ControlMessage::Pull(verified));
-    }
-
-    pub(crate) fn handle_certificate_packet(&mut self, peer: NodeIndex, packet: &Packet) {
-        let Some(source) =
-            self.pulls.sources.get_mut(&peer).filter(|source| source.expected_certificates > 0)
-        else {
-            return;
-        };
-        source.expected_certificates -= 1;
-        let membership = &self.spec.membership;
-        let Some((justified, certificate)) = (Certificate::from_ssz_bytes(&packet.body).ok())
-            .filter(|certificate| certificate.get_wire_bytes() <= packet.get_wire_bytes())
-            .and_then(|certificate| {
-                Some((certificate.get_justified(membership).ok()?, certificate))
-            })
-        else {
-            return self.exclude_peer(peer);
-        };
-        let offered = Progress {
-            lock_round: justified.round,
-            finalized_round: certificate.get_finalized(membership).unwrap_or_default().round,
-        };
-        if offered.exceeds(self.certificates.get_verified_progress()) {
-            let unstarted_pieces = certificate
-                .pieces
-                .iter()
-                .filter(|piece| !self.tally.contains(piece))
-                .cloned()
-                .collect();
-            source.verifications.push(Verification {
-                certificate,
-                unstarted_pieces,
-                running_tasks: BTreeMap::new(),
-            });
-            self.continue_verifications(peer);
-        } else if justified.round.to_slot() + 1 >= self.slot {
-            source.unanswered_count = 0;
-        }
-    }
-
-    pub(crate) fn handle_pull_task_result(&mut self, result: TaskResult) {
-        let peer = NodeIndex(result.task_id as u32);
-        let Some(source) = self.pulls.sources.get_mut(&peer) else { return };
-        let Some(signer_count) = source
-            .verifications
-            .iter_mut()
-            .find_map(|verification| verification.running_tasks.remove(&result.task_id))
-        else {
-            return;
-        };
-        if result.piece.is_some_and(|piece| piece.signers.len() == signer_count) {
-            self.continue_verifications(peer);
-        } else {
-            source.verifications.clear();
-            self.exclude_peer(peer);
-        }
-    }
-
-    /// Starts further verification tasks, and adopts the certificates that need none.
-    fn continue_verifications(&mut self, peer: NodeIndex) {
-        let Some(source) = self.pulls.sources.get_mut(&peer) else { return };
-        for verification in &mut source.verifications {
-            while verification.running_tasks.len() < MAX_TASKS_PER_CERTIFICATE
-                && let Some(piece) = verification.unstarted_pieces.pop()
-            {
-                self.pulls.task_count = self.pulls.task_count.wrapping_add(1);
-                let task_id =
-                    PULL_TASK_FLAG | u64::from(self.pulls.task_count) << 32 | u64::from(peer.0);
-                verification.running_tasks.insert(task_id, piece.signers.len());
-                self.outputs.push_back(ReplicaOutput::Run(Task::Verify { task_id, piece }));
-            }
-        }
-        let completed: Vec<_> = source
-            .verifications
-            .extract_if(.., |verification| verification.running_tasks.is_empty())
-            .collect();
-        if !completed.is_empty() {
-            source.unanswered_count = 0;
-            self.pulls.busy_until = 0;
-        }
-        for verification in completed {
-            self.adopt_certificate(Verified::assume_verified(verification.certificate), Some(peer));
-        }
     }
 }

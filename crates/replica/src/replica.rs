@@ -24,7 +24,8 @@ use crate::{
     probes::Probes,
     proposals::{SlotState, Validity},
     pull_server::PullServer,
-    pulls::{PULL_TASK_FLAG, Pulls},
+    pull_verification::{PULL_TASK_FLAG, PullVerifications},
+    pulls::Pulls,
     readiness::Readiness,
     slot_log::SlotLog,
 };
@@ -74,6 +75,7 @@ pub struct Replica {
     pub(crate) tally: Tally,
     pub(crate) certificates: Certificates,
     pub(crate) pulls: Pulls,
+    pub(crate) pull_verifications: PullVerifications,
     pub(crate) pull_server: PullServer,
 
     pub(crate) evidence: EvidenceLog,
@@ -117,6 +119,7 @@ impl Replica {
             tally: Tally::default(),
             certificates,
             pulls: Pulls::default(),
+            pull_verifications: PullVerifications::default(),
             pull_server: PullServer::default(),
             evidence: EvidenceLog::default(),
             slot_log: SlotLog::new(spec.clock),

@@ -2,18 +2,22 @@
 
 use slotfin_aggregation::AggregatorInput;
 use slotfin_types::{
-    ChainCommand, Checkpoint, Hash, INTERVAL_MS, Interval, Pacing, Piece, Verified, Vote,
+    ChainCommand, Checkpoint, Hash, INTERVAL_MS, Interval, MERGE_DEADLINE_MS, Pacing, Piece,
+    Verified, Vote,
 };
 
-use crate::{Duty, Replica, SignRequest, proposals::SlotState};
+use crate::{
+    Duty, Replica, SignRequest,
+    proposals::{SlotState, Validity},
+};
 
 /// A block below the top rank gets votes this long after one hop at the earliest, so that a
 /// better-ranked node that this node wrongly believes dead is still heard.
 const SKIPPED_PROPOSER_GRACE_MS: u64 = 80;
 /// Without a block by this time, the node votes for its head.
 const HEAD_VOTE_MS: u64 = 1_200;
-/// A later vote could not be aggregated inside its slot.
-const LATEST_VOTE_MS: u64 = 3_200;
+/// A vote waits until this time at most for a proposal that is being validated.
+const VALIDATION_DEADLINE_MS: u64 = 2 * INTERVAL_MS;
 /// The number of blocks that the votes of one slot can make this node fetch.
 const MAX_FETCHES_PER_SLOT: usize = 8;
 
@@ -30,15 +34,17 @@ impl Replica {
     fn choose_vote(&self, state: &SlotState) -> (Choice, u64) {
         let lock_round = self.certificates.lock.checkpoint.round;
         let previous_slot = self.slot - 1;
+        let previous_round = previous_slot.to_vote_round();
         let mut earliest_ms = 0;
         // Just after a heal the previous slot says nothing: each side missed the other's votes.
         let has_just_healed = (previous_slot..=self.slot).contains(&self.rejoin_slot);
-        if lock_round < previous_slot.to_vote_round() && !has_just_healed {
+        if lock_round < previous_round && !has_just_healed {
             // After a split, all nodes have seen the same votes, so their heads agree whatever the
             // next proposer does. Proposals count in every other slot, in case they have not.
             let lock_age = self.slot.0 - lock_round.to_slot().0;
+            let finalized_round = self.certificates.finalized.checkpoint.round;
             if lock_age.is_multiple_of(2)
-                && self.tally.is_split(&self.spec.membership, previous_slot.to_vote_round())
+                && self.tally.is_split(&self.spec.membership, previous_round, finalized_round)
             {
                 return (Choice::EarlierHead, SKIPPED_PROPOSER_GRACE_MS + self.hop_ms);
             }
@@ -60,15 +66,28 @@ impl Replica {
                     0 => 0,
                     _ => SKIPPED_PROPOSER_GRACE_MS + self.hop_ms,
                 };
-                (Choice::Proposal(*rank), offset_ms.max(earliest_ms))
+                let validation_end_ms = self.get_validation_end_ms(state, *rank);
+                (Choice::Proposal(*rank), offset_ms.max(earliest_ms).max(validation_end_ms))
             }
             None if expected_rank
                 .is_some_and(|rank| state.candidates.range(rank..).next().is_some()) =>
             {
-                (Choice::Head, 2 * INTERVAL_MS)
+                (Choice::Head, VALIDATION_DEADLINE_MS)
             }
             None => (Choice::Head, HEAD_VOTE_MS),
         }
+    }
+
+    /// Until which offset a vote for `rank` waits for better-ranked proposals. Each gets an interval
+    /// from its arrival. Otherwise a backup, whose own block is valid at once, splits the vote.
+    fn get_validation_end_ms(&self, state: &SlotState, rank: usize) -> u64 {
+        let slot_start = self.spec.clock.get_slot_start(self.slot);
+        (self.iter_expected_ranks(state).take_while(|better_rank| *better_rank < rank))
+            .filter_map(|better_rank| state.candidates.get(&better_rank))
+            .filter(|candidate| candidate.validity == Validity::Importing)
+            .map(|candidate| (candidate.received_at + INTERVAL_MS).saturating_sub(slot_start))
+            .fold(0, u64::max)
+            .min(VALIDATION_DEADLINE_MS)
     }
 
     /// Whether interval pacing lets a step of `interval` start.
@@ -81,7 +100,7 @@ impl Replica {
     pub(crate) fn vote_if_due(&mut self) {
         let (lock, round) = (self.certificates.lock.checkpoint, self.slot.to_vote_round());
         if lock.round.max(self.guard.get_watermarks().target_round) >= round
-            || self.get_slot_offset_ms() > LATEST_VOTE_MS
+            || self.get_slot_offset_ms() > MERGE_DEADLINE_MS
         {
             return;
         }

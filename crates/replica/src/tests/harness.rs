@@ -94,6 +94,34 @@ impl Harness {
         }
     }
 
+    pub fn count_raw_votes(&mut self, vote: Vote) {
+        self.replica.count_piece(Verified::assume_verified(Piece {
+            vote,
+            signers: (0..NODE_COUNT).collect(),
+            evidence: Evidence::Raw(vec![BlsSignature::default(); NODE_COUNT]),
+        }));
+    }
+
+    /// Counts a vote of all validators for the genesis block, and plays the chain's part.
+    pub fn certify_round(&mut self, source_round: u64, target_round: u64) {
+        let header = self.replica.spec.genesis_header;
+        let [source, target] = [source_round, target_round]
+            .map(|round| Checkpoint { round: Round(round), root: header.compute_root() });
+        self.count_raw_votes(Vote { source, target });
+        for output in std::mem::take(&mut self.replica.outputs) {
+            let event = match output {
+                ReplicaOutput::Chain(ChainCommand::SaveLock { checkpoint, .. }) => {
+                    ChainEvent::LockSaved(checkpoint)
+                }
+                ReplicaOutput::Chain(ChainCommand::Finalize { checkpoint, proof, .. }) => {
+                    ChainEvent::Finalized { checkpoint, header, proof }
+                }
+                _ => continue,
+            };
+            self.pass_input(ReplicaInput::Chain(event));
+        }
+    }
+
     /// A child of genesis for `SLOT`, from the node with `rank`.
     pub fn create_proposal(&self, rank: usize) -> SignedProposal {
         let root = self.replica.spec.genesis_header.compute_root();

@@ -3,4 +3,5 @@
 mod fuzz;
 mod harness;
 mod proposals;
+mod pulls;
 mod signing;

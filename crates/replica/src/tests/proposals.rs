@@ -61,3 +61,18 @@ fn an_unvalidated_or_invalid_block_gets_no_vote() {
         assert_eq!(run_slot(&mut harness), (Some(header.parent_root), Some(header.parent_root)));
     }
 }
+
+#[test]
+fn a_late_proposal_has_an_interval_to_be_validated_before_a_backup_gets_the_vote() {
+    for (validated_at_ms, expected_rank) in [(1_300, 0), (1_500, 1)] {
+        let mut harness = Harness::new(3);
+        harness.run_until(SLOT_START_MS + 600);
+        let late = harness.create_proposal(0);
+        let late_header = late.proposal.header;
+        harness.pass_verified_proposal(late);
+        let headers = [late_header, import_proposal(&mut harness, 1)];
+        harness.run_until(SLOT_START_MS + validated_at_ms);
+        harness.pass_input(ReplicaInput::Chain(ChainEvent::BlockImported(late_header)));
+        assert_eq!(run_slot(&mut harness).1, Some(headers[expected_rank].compute_root()));
+    }
+}

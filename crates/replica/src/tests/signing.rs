@@ -2,7 +2,7 @@
 
 use slotfin_types::*;
 
-use super::harness::{Harness, NODE_COUNT, SLOT, SLOT_START_MS};
+use super::harness::{Harness, SLOT, SLOT_START_MS};
 use crate::{
     ReplicaInput, ReplicaOutput, SignRequest, SigningBlocker, SyncState,
     message::{ControlMessage, Progress, Status},
@@ -17,30 +17,6 @@ impl Harness {
             _ => None,
         };
         self.outputs.iter().filter_map(get_rounds).collect()
-    }
-
-    /// Counts a vote of all validators for the genesis block, and plays the chain's part.
-    fn certify_round(&mut self, source_round: u64, target_round: u64) {
-        let header = self.replica.spec.genesis_header;
-        let [source, target] = [source_round, target_round]
-            .map(|round| Checkpoint { round: Round(round), root: header.compute_root() });
-        self.replica.count_piece(Verified::assume_verified(Piece {
-            vote: Vote { source, target },
-            signers: (0..NODE_COUNT).collect(),
-            evidence: Evidence::Raw(vec![BlsSignature::default(); NODE_COUNT]),
-        }));
-        for output in std::mem::take(&mut self.replica.outputs) {
-            let event = match output {
-                ReplicaOutput::Chain(ChainCommand::SaveLock { checkpoint, .. }) => {
-                    ChainEvent::LockSaved(checkpoint)
-                }
-                ReplicaOutput::Chain(ChainCommand::Finalize { checkpoint, proof, .. }) => {
-                    ChainEvent::Finalized { checkpoint, header, proof }
-                }
-                _ => continue,
-            };
-            self.pass_input(ReplicaInput::Chain(event));
-        }
     }
 }
 
