@@ -183,6 +183,14 @@ impl Replica {
         }
     }
 
+    /// Whether the node holds the block of its highest verified finality proof. Until then it could
+    /// sign only for blocks that no quorum can justify, at a cost to every peer.
+    pub(crate) fn holds_finalized_block(&self) -> bool {
+        let finalizing = self.certificates.finalizing;
+        finalizing.round <= self.certificates.lock.checkpoint.round
+            || self.fork_choice.get_header(&finalizing.root).is_some()
+    }
+
     /// `sender`, then reachable hosts of the signers, which held the block when they voted.
     pub(crate) fn list_holders(
         &self,

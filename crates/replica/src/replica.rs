@@ -258,7 +258,7 @@ impl Replica {
         self.next_wakeup = self.spec.clock.get_slot_start(self.slot + 1);
         self.update_head();
         self.announce_status();
-        if self.can_sign() && !self.is_awaiting_lock() {
+        if self.can_sign() && self.holds_finalized_block() && !self.is_awaiting_lock() {
             self.propose_if_due();
             self.challenge_reporters();
             if self.witness.is_witnessed() {

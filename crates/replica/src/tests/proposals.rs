@@ -1,6 +1,8 @@
 //! Which blocks keep a node from proposing, and which get its vote.
 
-use slotfin_types::{BlockHeader, ChainCommand, ChainEvent, Hash, SLOT_MS};
+use slotfin_types::{
+    BlockHeader, ChainCommand, ChainEvent, Checkpoint, Hash, Round, SLOT_MS, Vote,
+};
 
 use super::harness::{Harness, SLOT, SLOT_START_MS};
 use crate::{ReplicaInput, ReplicaOutput, SignRequest};
@@ -74,5 +76,17 @@ fn a_late_proposal_has_an_interval_to_be_validated_before_a_backup_gets_the_vote
         harness.run_until(SLOT_START_MS + validated_at_ms);
         harness.pass_input(ReplicaInput::Chain(ChainEvent::BlockImported(late_header)));
         assert_eq!(run_slot(&mut harness).1, Some(headers[expected_rank].compute_root()));
+    }
+}
+
+#[test]
+fn duties_wait_for_a_missing_block_only_if_it_is_finalized() {
+    for (source_round, target_round, has_duties) in [(0, 2, true), (2, 3, false)] {
+        let mut harness = Harness::new(0);
+        let [source, target] = [source_round, target_round]
+            .map(|round| Checkpoint { round: Round(round), root: Hash([7; 32]) });
+        harness.count_raw_votes(Vote { source, target });
+        let expected_root = has_duties.then(|| harness.replica.spec.genesis_header.compute_root());
+        assert_eq!(run_slot(&mut harness), (expected_root, expected_root));
     }
 }
