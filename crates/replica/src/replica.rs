@@ -206,15 +206,21 @@ impl Replica {
     }
 
     fn handle_packet(&mut self, peer: NodeIndex, packet: Packet) {
+        let is_relayed = packet.is_relayed_by(peer);
         match packet.topic {
             Topic::Control => match ControlMessage::from_ssz_bytes(&packet.body) {
+                Ok(ControlMessage::Proposal(proposal)) => {
+                    self.handle_peer_proposal(peer, is_relayed, proposal)
+                }
+                // The other messages are authenticated by their connection alone.
+                _ if is_relayed => {}
                 Ok(ControlMessage::Status(status)) => self.handle_status(peer, status),
                 Ok(ControlMessage::Probe(probe)) => self.answer_probe(peer, probe),
                 Ok(ControlMessage::Answer(answer)) => self.handle_answer(peer, answer),
-                Ok(ControlMessage::Proposal(proposal)) => self.handle_peer_proposal(peer, proposal),
                 Ok(ControlMessage::Pull(held)) => self.queue_pull(peer, held),
                 Err(_) => self.exclude_peer(peer),
             },
+            Topic::Certificates if is_relayed => {}
             Topic::Certificates => self.handle_certificate_packet(peer, &packet),
             Topic::Pieces | Topic::PieceControl => {
                 self.aggregator.handle_input(self.now, AggregatorInput::Packet(peer, packet))

@@ -61,6 +61,12 @@ impl Packet {
         self.body.len() + self.padding_bytes as usize
     }
 
+    /// Whether `sender` only relayed the packet. A transport relays without decoding, so such a
+    /// packet says nothing on behalf of `sender`, and must not be charged to its own quotas.
+    pub fn is_relayed_by(&self, sender: NodeIndex) -> bool {
+        self.relay.as_ref().is_some_and(|tree| tree.origin != sender)
+    }
+
     /// Whether queues and receivers drop the packet undecoded (R13).
     pub fn is_stale(&self, current_slot: Slot) -> bool {
         matches!(self.topic, Topic::Pieces | Topic::PieceControl) && self.slot + 1 < current_slot

@@ -12,6 +12,9 @@ use crate::{
 
 impl Chain {
     pub(super) fn handle_packet(&mut self, sender: NodeIndex, packet: &Packet) {
+        if packet.is_relayed_by(sender) {
+            return;
+        }
         match Message::from_packet(packet) {
             None => self.context.peers.record_fault(self.context.now, sender),
             Some(Message::Request(request)) => {

@@ -43,7 +43,11 @@ impl PaymentPool {
         let (mut answers, mut batches) = (Vec::new(), Vec::new());
         for (sender, packet) in packets {
             let is_recent = packet.slot + MAX_PACKET_AGE_SLOTS >= slot;
-            match is_recent.then(|| PoolMessage::from_packet(packet)).flatten() {
+            let message = is_recent.then(|| PoolMessage::from_packet(packet)).flatten();
+            let is_allowed = |message: &PoolMessage| {
+                matches!(message, PoolMessage::Batch(_)) || !packet.is_relayed_by(sender)
+            };
+            match message.filter(is_allowed) {
                 Some(PoolMessage::Announce(ranges)) => {
                     answers.extend(self.lock_pool().handle_announcement(now, sender, &ranges));
                 }

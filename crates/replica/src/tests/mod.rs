@@ -4,4 +4,5 @@ mod fuzz;
 mod harness;
 mod proposals;
 mod pulls;
+mod relays;
 mod signing;

@@ -1,0 +1,55 @@
+//! A transport relays any packet that has a tree, so a faulty node chooses what its peers relay.
+
+use std::sync::Arc;
+
+use slotfin_types::*;
+
+use super::harness::{Harness, SLOT};
+use crate::{
+    ReplicaInput, ReplicaOutput,
+    message::{Answer, ControlMessage, Probe, Status},
+};
+
+/// Delivers `packet` from the last-ranked node through the first-ranked one.
+fn pass_relayed_packet(harness: &mut Harness, mut packet: Packet) {
+    let (relay, origin) = (harness.ranking[0], harness.ranking[3]);
+    let tree = RelayTree { origin, fanout: 1, rotation: 0, members: Bitfield::default() };
+    packet.relay = Some(Arc::new(tree));
+    harness.pass_input(ReplicaInput::Packet(relay, packet));
+}
+
+#[test]
+fn a_relayed_message_neither_speaks_for_its_relay_nor_excludes_it() {
+    let mut harness = Harness::new(1);
+    let status = Status { boot_id: 77, ..Status::default() };
+    let probe = Probe { boot_id: harness.replica.boot_id, nonce: 0, sent_at: harness.replica.now };
+    let answer = Answer { probe, clock: probe.sent_at, status };
+    for message in [ControlMessage::Status(status), ControlMessage::Answer(answer)] {
+        pass_relayed_packet(&mut harness, Packet::new(Topic::Control, SLOT, &message));
+    }
+    for topic in [Topic::Control, Topic::Certificates] {
+        pass_relayed_packet(&mut harness, Packet::new(topic, SLOT, &u8::MAX));
+    }
+    let relay = harness.replica.peers.get_mut(harness.ranking[0]);
+    assert_eq!((relay.status, relay.excluded_until), (Status::default(), Slot(0)));
+}
+
+#[test]
+fn relayed_proposals_do_not_spend_the_quota_for_the_proposal_of_the_relay() {
+    let mut harness = Harness::new(1);
+    let proposal = harness.create_proposal(0);
+    let encode_proposal = |signature| {
+        let signed = SignedProposal { signature, ..proposal.clone() };
+        Packet::new(Topic::Control, SLOT, &ControlMessage::Proposal(signed))
+    };
+    for variant in 1..=100 {
+        pass_relayed_packet(&mut harness, encode_proposal(BlsSignature([variant; 48])));
+    }
+    harness
+        .pass_input(ReplicaInput::Packet(harness.ranking[0], encode_proposal(proposal.signature)));
+    for signature in [BlsSignature([1; 48]), proposal.signature] {
+        assert!(harness.outputs.iter().any(|output| {
+            matches!(output, ReplicaOutput::VerifyProposal(signed) if signed.signature == signature)
+        }));
+    }
+}
