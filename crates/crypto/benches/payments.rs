@@ -85,23 +85,12 @@ fn main() {
     let sign_payment = |key: &WalletKey| {
         key.sign_payment(&CHAIN_ID, key.get_account(), 1, 1, Reference::default())
     };
-    let payments =
-        measure_signing("WalletKey", &seeds, |seed| WalletKey::from_seed(*seed), sign_payment);
-    measure_signing(
-        "zebra",
-        &seeds,
-        |seed| ed25519_zebra::SigningKey::from(*seed),
-        |key| key.sign(&[0; 143]),
-    );
-    measure_signing(
-        "aws-lc",
-        &seeds,
-        |seed| {
-            aws_lc_rs::signature::Ed25519KeyPair::from_seed_unchecked(seed)
-                .expect("the seed has 32 bytes")
-        },
-        |key| key.sign(&[0; 143]),
-    );
+    let [payments, _] = SignatureBackend::ALL.map(|backend| {
+        let derive_key = |seed: &_| WalletKey::with_backend(backend, *seed);
+        measure_signing(&format!("{backend:?}"), &seeds, derive_key, sign_payment)
+    });
+    let derive_key = |seed: &[u8; 32]| ed25519_zebra::SigningKey::from(*seed);
+    measure_signing("zebra", &seeds, derive_key, |key| key.sign(&[0; 143]));
     for (batch_size, invalid_count) in CASES {
         measure_verification(payments.clone(), batch_size, invalid_count);
     }

@@ -92,6 +92,21 @@ fn the_published_test_vector_is_reproduced() {
 }
 
 #[test]
+fn each_backend_signs_as_zebra() {
+    let mut generator = StdRng::seed_from_u64(2);
+    for seed in [[0; 32], [0xff; 32]].into_iter().chain((0..100).map(|_| generator.random())) {
+        let zebra_key = ed25519_zebra::SigningKey::from(seed);
+        for backend in SignatureBackend::ALL {
+            let key = WalletKey::with_backend(backend, seed);
+            let payment = key.sign_payment(&CHAIN_ID, AccountKey(seed), 1, 2, Reference([3; 16]));
+            let expected = zebra_key.sign(&payment.encode_message(&CHAIN_ID));
+            assert_eq!(payment.signature.0, expected.to_bytes(), "{backend:?}");
+            assert!(verify_with_zebra(&payment), "{backend:?}");
+        }
+    }
+}
+
+#[test]
 fn mutated_payments_are_judged_as_by_zebra() {
     let mut generator = StdRng::seed_from_u64(1);
     let mut payments: Vec<_> = (0..1_500).map(|index| create_payment(index % 600)).collect();

@@ -19,6 +19,7 @@ struct WeightedSignature {
     sender_point: EdwardsPoint,
     commitment: EdwardsPoint,
     /// 128 bits, so invalid signatures cancel in a residual with a probability of at most 2^-128.
+    /// In a batch of one it is 1, which allows a faster multiplication.
     weight: Scalar,
     weighted_challenge: Scalar,
     weighted_response: Scalar,
@@ -30,6 +31,7 @@ impl WeightedSignature {
         chain_id: &Hash,
         (payment_index, payment): (usize, &Payment),
         sender_point: EdwardsPoint,
+        weight: Scalar,
     ) -> Option<Self> {
         let commitment = CompressedEdwardsY(*payment.signature.0.first_chunk()?);
         let response =
@@ -38,7 +40,6 @@ impl WeightedSignature {
             .chain_update(payment.sender.0)
             .chain_update(payment.encode_message(chain_id));
         let challenge = Scalar::from_bytes_mod_order_wide(&hasher.finalize().into());
-        let weight = Scalar::from(commonware_rand::random::<u128>());
         Some(Self {
             payment_index,
             sender: payment.sender,
@@ -58,8 +59,10 @@ fn decode_signatures(chain_id: &Hash, payments: &[Payment]) -> Vec<WeightedSigna
     let mut signatures = Vec::with_capacity(payments.len());
     for group in entries.chunk_by(|(_, left), (_, right)| left.sender == right.sender) {
         if let Some(point) = CompressedEdwardsY(group[0].1.sender.0).decompress() {
-            let decode_entry = |entry: &_| WeightedSignature::decode(chain_id, *entry, point);
-            signatures.extend(group.iter().filter_map(decode_entry));
+            signatures.extend(group.iter().filter_map(|entry| {
+                let weight: u128 = if payments.len() == 1 { 1 } else { commonware_rand::random() };
+                WeightedSignature::decode(chain_id, *entry, point, weight.into())
+            }));
         }
     }
     signatures
@@ -67,6 +70,16 @@ fn decode_signatures(chain_id: &Hash, payments: &[Payment]) -> Vec<WeightedSigna
 
 /// Adjacent signatures of one sender share the term of its key.
 fn compute_residual(signatures: &[WeightedSignature]) -> EdwardsPoint {
+    if let [item] = signatures
+        && item.weight == Scalar::ONE
+    {
+        let product = EdwardsPoint::vartime_double_scalar_mul_basepoint(
+            &item.weighted_challenge,
+            &item.sender_point,
+            &-item.weighted_response,
+        );
+        return (item.commitment + product).mul_by_cofactor();
+    }
     let response_sum: Scalar = signatures.iter().map(|item| item.weighted_response).sum();
     let mut terms = vec![(-response_sum, &ED25519_BASEPOINT_POINT)];
     terms.extend(signatures.iter().map(|item| (item.weight, &item.commitment)));

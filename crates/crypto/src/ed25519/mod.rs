@@ -5,6 +5,7 @@
 
 mod commonware;
 mod dalek;
+mod signing_key;
 mod wallet_key;
 
 use slotfin_types::{AccountKey, Hash, Payment};
@@ -43,9 +44,9 @@ fn has_small_order(key: &AccountKey) -> bool {
 /// An implementation of the curve arithmetic. Each runs on any CPU and gives the same results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SignatureBackend {
-    /// Vectorized with AVX-512 IFMA or NEON.
+    /// Verifies and signs with AVX-512 IFMA or NEON.
     Commonware,
-    /// Vectorized with AVX2.
+    /// Verifies with AVX2, and signs with the assembly code of `aws-lc-rs`.
     Dalek,
 }
 

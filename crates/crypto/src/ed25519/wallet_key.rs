@@ -1,11 +1,8 @@
 //! Wallet keys, which sign payments.
 
-use commonware_cryptography_curve25519::signing::SigningKey;
-use slotfin_types::{
-    AccountKey, Hash, PAYMENT_NAMESPACE, Payment, PaymentSignature, Reference, hash_parts,
-};
+use slotfin_types::{AccountKey, Hash, Payment, PaymentSignature, Reference, hash_parts};
 
-use super::commonware::{NAMESPACE_PREFIX_BYTES, decode_array};
+use super::{SignatureBackend, signing_key::SigningKey};
 
 /// The opening balance of each devnet wallet.
 pub const DEVNET_WALLET_BALANCE: u64 = 1_000_000_000_000;
@@ -35,10 +32,13 @@ pub struct WalletKey {
 impl WalletKey {
     /// The key with this RFC 8032 seed.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        let signing_key: SigningKey = decode_array(&seed);
-        let mut account = AccountKey::default();
-        account.0.copy_from_slice(&signing_key.verifying_key());
-        Self { seed, signing_key, account }
+        Self::with_backend(SignatureBackend::select_for_cpu(), seed)
+    }
+
+    /// [`Self::from_seed`] with `backend`.
+    pub fn with_backend(backend: SignatureBackend, seed: [u8; 32]) -> Self {
+        let signing_key = SigningKey::from_seed(backend, &seed);
+        Self { seed, account: signing_key.get_public_key(), signing_key }
     }
 
     /// A new random key.
@@ -73,8 +73,7 @@ impl WalletKey {
         let signature = PaymentSignature::default();
         let mut payment =
             Payment { sender: self.account, recipient, amount, expiry_slot, reference, signature };
-        let message = &payment.encode_message(chain_id)[NAMESPACE_PREFIX_BYTES..];
-        payment.signature.0.copy_from_slice(&self.signing_key.sign(PAYMENT_NAMESPACE, message));
+        payment.signature = self.signing_key.sign_payment(chain_id, &payment);
         payment
     }
 }
