@@ -2,19 +2,25 @@
 
 mod support;
 
-use std::{path::Path, sync::Mutex};
+use std::{path::Path, sync::RwLock};
 
+use serde_json::Value;
 use slotfin_testkit::{report::PaymentCounts, scenario::Scenario};
 
 use support::{create_command, read_json, run_command};
 
 /// With fewer cores the scenarios run one at a time, because their provers burn real CPU.
 const MIN_CORES_FOR_PARALLEL_RUNS: usize = 16;
-static SERIAL_RUN: Mutex<()> = Mutex::new(());
+/// A scenario that needs its cores to itself holds the write lock.
+static CORES: RwLock<()> = RwLock::new(());
 
-fn run_scenario(name: &str) -> anyhow::Result<()> {
-    let core_count = std::thread::available_parallelism()?.get();
-    let _guard = (core_count < MIN_CORES_FOR_PARALLEL_RUNS).then(|| SERIAL_RUN.lock());
+/// `check_report` receives `report.json` of a run that passed, and the command's output.
+fn run_scenario(
+    name: &str,
+    check_report: fn(&Value, &str) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let is_parallel = std::thread::available_parallelism()?.get() >= MIN_CORES_FOR_PARALLEL_RUNS;
+    let _guards = (is_parallel.then(|| CORES.read()), (!is_parallel).then(|| CORES.write()));
     let file =
         Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/quick/{name}.toml"));
     let directory = tempfile::TempDir::with_prefix_in(name, env!("CARGO_TARGET_TMPDIR"))?.keep();
@@ -25,37 +31,56 @@ fn run_scenario(name: &str) -> anyhow::Result<()> {
     let faults = Scenario::from_file(&file)?.faults;
     assert_eq!(report["passed"], true, "{text}");
     assert_eq!(report["faults"].as_array().map(Vec::len), Some(faults.len()), "{text}");
-    // Every valid payment must be in a finalized block, unless its sole copy was on a lost disk.
+    check_report(&report, &text)?;
+    Ok(std::fs::remove_dir_all(directory)?)
+}
+
+/// Every valid payment must be in a finalized block, unless its sole copy was on a lost disk.
+fn check_inclusion(report: &Value, text: &str) -> anyhow::Result<()> {
     let payments: PaymentCounts = serde_json::from_value(report["payments"].clone())?;
     let lost_count: u64 = serde_json::from_value(report["expired_with_disk"].clone())?;
     let included_count = payments.finalized + payments.declined;
     assert_eq!(included_count + lost_count, payments.offered, "payments were dropped\n{text}");
     let percentile = if lost_count == 0 { "max" } else { "p99" };
     assert!(report["finality_latency_ms"][percentile].is_u64(), "{percentile} is infinite\n{text}");
-    Ok(std::fs::remove_dir_all(directory)?)
+    Ok(())
 }
 
 #[test]
 fn promises_hold_through_crashes() {
-    run_scenario("crash").unwrap();
+    run_scenario("crash", check_inclusion).unwrap();
 }
 
 #[test]
 fn promises_hold_with_empty_and_old_disks() {
-    run_scenario("disks").unwrap();
+    run_scenario("disks", check_inclusion).unwrap();
 }
 
 #[test]
 fn promises_hold_through_partitions() {
-    run_scenario("partition").unwrap();
+    run_scenario("partition", check_inclusion).unwrap();
 }
 
 #[test]
 fn promises_hold_with_degraded_nodes() {
-    run_scenario("degraded").unwrap();
+    run_scenario("degraded", check_inclusion).unwrap();
 }
 
 #[test]
 fn promises_hold_with_a_byzantine_node() {
-    run_scenario("byzantine").unwrap();
+    run_scenario("byzantine", check_inclusion).unwrap();
+}
+
+/// The starved load generator sends some payments just before their expiry, so not all are included.
+#[cfg(target_os = "linux")]
+#[test]
+fn promises_hold_under_overload_on_two_cores() {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+    let (allowed_cores, mut cores) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    let indexes = (0..CpuSet::MAX_CPU).filter(|&index| allowed_cores.is_set(index));
+    indexes.take(2).for_each(|index| cores.set(index));
+    // Child processes inherit the affinity of this thread.
+    sched_setaffinity(None, &cores).unwrap();
+    run_scenario("overload", |_, _| Ok(())).unwrap();
 }
