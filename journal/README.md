@@ -43,5 +43,6 @@ One entry for each design decision: the problem, the options with their figures,
 - [aggregation-audit](aggregation-audit.md): what a Byzantine node could do to aggregation, and a review of the black-box checks and the manual.
 - [history-checker](history-checker.md): what counts as healthy, and as evidence.
 - [load-generator](load-generator.md): offering and timing 90,000 payments a second.
+- [separate-machines](separate-machines.md): one scenario file on many machines, without a control channel.
 - [fault-runs](fault-runs.md): the fault runs on real processes, and the causes of those that failed.
 - [first-working-commit](first-working-commit.md): the reference for later measurements.
