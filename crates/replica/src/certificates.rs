@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use slotfin_aggregation::AggregatorInput;
 use slotfin_types::{
-    BlockHeader, Certificate, ChainCommand, ChainSpec, Checkpoint, NodeIndex, Piece, RestoredChain,
-    Round, UnixMs, Verified,
+    BlockHeader, Certificate, ChainCommand, ChainSpec, Checkpoint, INTERVAL_MS, NodeIndex, Piece,
+    RestoredChain, Round, UnixMs, Verified,
 };
 
 use crate::{CertificateLevel, Replica, message::Progress};
@@ -16,7 +16,7 @@ const MAX_PENDING_LOCKS: usize = 4;
 /// A peer that lacks the lock this long after this node saved it is catching up.
 const LOCK_SETTLING_MS: u64 = 2_000;
 /// Duties wait at most this long for a lock to be saved.
-const LOCK_SAVE_TIMEOUT_MS: u64 = 200;
+const LOCK_SAVE_TIMEOUT_MS: u64 = INTERVAL_MS;
 /// The number of nodes named as holders of a block.
 const MAX_HOLDERS: usize = 16;
 

@@ -36,20 +36,23 @@ impl Replica {
         let previous_slot = self.slot - 1;
         let previous_round = previous_slot.to_vote_round();
         let mut earliest_ms = 0;
-        // Just after a heal the previous slot says nothing: each side missed the other's votes.
-        let has_just_healed = (previous_slot..=self.slot).contains(&self.rejoin_slot);
-        if lock_round < previous_round && !has_just_healed {
-            // After a split, all nodes have seen the same votes, so their heads agree whatever the
-            // next proposer does. Proposals count in every other slot, in case they have not.
+        if lock_round < previous_round {
+            // Just after a heal the previous slot says nothing: each side missed the other's votes.
+            let has_just_healed = (previous_slot..=self.slot).contains(&self.rejoin_slot);
             let lock_age = self.slot.0 - lock_round.to_slot().0;
             let finalized_round = self.certificates.finalized.checkpoint.round;
-            if lock_age.is_multiple_of(2)
+            // After a split, all nodes have seen the same votes, so their heads agree whatever the
+            // next proposer does. Proposals count in every other slot, in case they have not.
+            if !has_just_healed
+                && lock_age.is_multiple_of(2)
                 && self.tally.is_split(&self.spec.membership, previous_round, finalized_round)
             {
                 return (Choice::EarlierHead, SKIPPED_PROPOSER_GRACE_MS + self.hop_ms);
             }
-            // A late certificate of the previous slot would let this vote finalize it (R4).
-            if self.slots.get(&previous_slot).is_some_and(|previous| previous.voted_root.is_some())
+            // A late certificate of the previous slot would let this vote finalize it (R4). After
+            // a heal, one is likely only on a side that justified the slot before.
+            if (!has_just_healed || lock_age == 2)
+                && self.slots.get(&previous_slot).is_some_and(|state| state.voted_root.is_some())
             {
                 earliest_ms = INTERVAL_MS;
             }
