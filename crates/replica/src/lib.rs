@@ -20,6 +20,7 @@ mod pulls;
 mod readiness;
 mod replica;
 mod report;
+mod roster;
 mod slot_log;
 #[cfg(test)]
 mod tests;
