@@ -24,4 +24,3 @@ pub use message::encode_counted_piece;
 pub use plan::{Plan, Plans};
 pub use planner::Planner;
 pub use report::*;
-pub use round::MAX_RAW_FALLBACK_VOTES;

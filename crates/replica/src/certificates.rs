@@ -99,11 +99,6 @@ impl Certificates {
         }
     }
 
-    /// Whether the lock is at least `round`, and was saved by `deadline`.
-    pub fn was_locked_by(&self, round: Round, deadline: UnixMs) -> bool {
-        self.lock.checkpoint.round >= round && self.locked_at <= deadline
-    }
-
     /// Whether the chain was asked to save a lock less than `LOCK_SAVE_TIMEOUT_MS` before `now`.
     pub fn is_saving_lock(&self, now: UnixMs) -> bool {
         now.abs_diff(self.save_requested_at) < LOCK_SAVE_TIMEOUT_MS

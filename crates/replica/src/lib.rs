@@ -20,7 +20,6 @@ mod pulls;
 mod readiness;
 mod replica;
 mod report;
-mod roster;
 mod slot_log;
 #[cfg(test)]
 mod tests;

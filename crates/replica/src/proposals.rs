@@ -6,7 +6,7 @@ use slotfin_aggregation::AggregatorInput;
 use slotfin_consensus::rank_proposers;
 use slotfin_types::{
     Bitfield, BlockHeader, ChainCommand, Hash, MAX_CLOCK_SKEW_MS, NodeIndex, Outgoing, Packet,
-    Proposal, SignedProposal, Slot, Topic, UnixMs, Verified,
+    Proposal, Roster, SignedProposal, Slot, Topic, UnixMs, Verified,
 };
 
 use crate::{Duty, Replica, ReplicaOutput, SignRequest, message::ControlMessage};
@@ -30,6 +30,8 @@ const MIN_FANOUT: usize = 4;
 const STALLED_LOCK_AGE_SLOTS: u64 = 3;
 /// A node echoes a proposal to the peers whose distance in the ranking is a power of this.
 const ECHO_DISTANCE_BASE: usize = 3;
+/// Rosters round the hop time up to a multiple of this, so that plans stay the same.
+const HOP_QUANTUM_MS: u64 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Validity {
@@ -182,6 +184,23 @@ impl Replica {
             state.has_requested_block = true;
             let parent_root = self.choose_parent();
             self.command_chain(ChainCommand::BuildBlock { slot: self.slot, parent_root });
+        }
+    }
+
+    fn build_roster(&self) -> Roster {
+        let mut job_time_percents = vec![0; self.spec.membership.node_count()];
+        let peer_speeds =
+            self.peers.iter().map(|(index, peer)| (index, peer.status.job_time_percent));
+        for (node, percent) in
+            peer_speeds.chain([(self.node, self.aggregator.get_job_time_percent())])
+        {
+            if self.live_nodes.contains(node.to_usize()) {
+                job_time_percents[node.to_usize()] = percent;
+            }
+        }
+        Roster {
+            hop_ms: self.hop_ms.max(1).next_multiple_of(HOP_QUANTUM_MS) as u16,
+            job_time_percents,
         }
     }
 

@@ -25,12 +25,13 @@ use slotfin_types::{
     Bitfield, INTERVAL_MS, Interval, Pacing, Piece, Round, UnixMs, Verified, hash_parts,
 };
 
-pub use self::shedding::MAX_RAW_FALLBACK_VOTES;
 use self::{
     broadcast::Broadcasts, input_queue::InputQueue, position::HeldPosition, quota::Quotas,
     repair::Repair, root::RootMerge, submission::Submission, tally::Tally,
 };
-pub(crate) use self::{broadcast::choose_fanout, quota::PacketSource};
+pub(crate) use self::{
+    broadcast::choose_fanout, quota::PacketSource, shedding::MAX_RAW_FALLBACK_VOTES,
+};
 use crate::{
     Plan, Planner, TaskResult,
     context::Context,

@@ -7,7 +7,7 @@ use super::RoundState;
 use crate::context::Context;
 
 /// Up to this many validators, raw votes can always replace a tree.
-pub const MAX_RAW_FALLBACK_VOTES: usize = 8_192;
+pub(crate) const MAX_RAW_FALLBACK_VOTES: usize = 8_192;
 /// The rate of a slow link, 200 Mbit/s.
 pub(super) const SLOW_LINK_BYTES_PER_MS: usize = 25_000;
 /// How long after the slot's end a slow link may carry confirm pieces: less than a leaf job.

@@ -5,7 +5,7 @@ use slotfin_types::{
 };
 
 use super::harness::{Harness, SLOT, SLOT_START_MS};
-use crate::{ReplicaInput, ReplicaOutput, SignRequest, roster::SHED_JOB_TIME_PERCENT};
+use crate::{ReplicaInput, ReplicaOutput, SignRequest};
 
 fn import_proposal(harness: &mut Harness, rank: usize) -> BlockHeader {
     let signed = harness.create_proposal(rank);
@@ -88,22 +88,5 @@ fn duties_wait_for_a_missing_block_only_if_it_is_finalized() {
         harness.count_raw_votes(Vote { source, target });
         let expected_root = has_duties.then(|| harness.replica.spec.genesis_header.compute_root());
         assert_eq!(run_slot(&mut harness), (expected_root, expected_root));
-    }
-}
-
-#[test]
-fn a_late_lock_sheds_the_proofs_of_one_slot() {
-    for (previous_percent, locked_at_ms, is_shed) in
-        [(100, 3_100, false), (100, 3_300, true), (SHED_JOB_TIME_PERCENT, 3_300, false)]
-    {
-        let mut harness = Harness::new(1);
-        let mut signed = harness.create_proposal(0);
-        signed.proposal.roster.job_time_percents.fill(previous_percent);
-        harness.pass_verified_proposal(signed);
-        harness.run_until(SLOT_START_MS + locked_at_ms);
-        harness.certify_round(0, SLOT.to_vote_round().0);
-        harness.run_until(SLOT_START_MS + SLOT_MS);
-        let percents = harness.replica.build_roster().job_time_percents;
-        assert_eq!(percents.contains(&SHED_JOB_TIME_PERCENT), is_shed);
     }
 }
