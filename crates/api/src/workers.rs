@@ -40,6 +40,8 @@ pub(crate) fn start_worker(
     let runtime = Builder::new_current_thread()
         .thread_name("api-blocking")
         .on_thread_start(hooks.prepare_blocking_thread)
+        // Other threads wake acknowledgements and events, which must not wait behind a flood.
+        .global_queue_interval(2)
         .enable_all()
         .build()?;
     let handle = runtime.handle().clone();

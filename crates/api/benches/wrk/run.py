@@ -89,7 +89,7 @@ def read_filtered_streams(api_url: str, stream_count: int) -> Iterator[None]:
     def count_events() -> None:
         while not stop_signal.is_set():
             for key, _ in selector.select(timeout=0.1):
-                event_counts[key.data] += key.data.recv(1 << 16).count(b"}\n\n")
+                event_counts[key.data] += key.data.recv(1 << 16).count(b"event: ")
 
     reader = threading.Thread(target=count_events, daemon=True)
     reader.start()
