@@ -54,7 +54,10 @@ pub struct AggregationConfig {
     pub tree_shape: TreeShape,
     /// The upload rate of a node that the planner assumes.
     pub link_mbit_s: NonZeroU32,
-    /// The number of proofs that the planner assumes a node to verify in parallel.
+    /// The number of proofs that the planner assumes a node to verify in parallel. A value above 4
+    /// also adds verifier threads: 12 finalizes about 0.1 s sooner at 4,096 validators. It is not
+    /// the default because nodes that share a machine gain nothing; use it if every node has 16
+    /// cores of its own. See `journal/slot-critical-path.md`.
     pub verifier_core_count: NonZeroU32,
 }
 

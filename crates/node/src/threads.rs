@@ -63,21 +63,29 @@ pub(crate) struct ThreadCounts {
     pub network: usize,
     /// Signatures of the node's own validators.
     pub signing: usize,
-    /// Verification of votes and proofs.
-    pub verification: usize,
     /// The global rayon pool: payment signatures, hashing and start-up.
     pub compute: usize,
+    core_count: usize,
 }
 
 impl ThreadCounts {
     pub fn from_available_cores() -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self::from_core_count(std::thread::available_parallelism().map_or(1, usize::from))
+    }
+
+    fn from_core_count(core_count: usize) -> Self {
         Self {
             network: (core_count / 4).clamp(1, 2),
             signing: core_count.min(4),
-            verification: core_count.min(4),
             compute: core_count.min(8),
+            core_count,
         }
+    }
+
+    /// The threads that verify votes and proofs: at least the `verifier_core_count` that the
+    /// planner assumes, if the process has that many cores.
+    pub fn count_verifiers(self, verifier_core_count: u32) -> usize {
+        self.core_count.min(verifier_core_count.max(4) as usize)
     }
 
     /// Starts the global rayon pool, and returns the network's runtime.
@@ -93,5 +101,18 @@ impl ThreadCounts {
             .enable_all()
             .build()
             .context("cannot start the network threads")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn verifier_core_count_raises_the_verifier_count_up_to_the_available_cores() {
+        for (core_count, setting, expected) in [(1, 2, 1), (32, 2, 4), (32, 12, 12), (8, 12, 8)] {
+            let counts = ThreadCounts::from_core_count(core_count);
+            assert_eq!(counts.count_verifiers(setting), expected);
+        }
     }
 }

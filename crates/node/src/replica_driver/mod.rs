@@ -55,7 +55,8 @@ pub(crate) fn start_replica(
     let replica = Replica::new(setup, context.clock.read_ms());
     // Each result answers one request, and the request queues are bounded.
     let (result_sender, results) = unbounded();
-    let verifier_count = ThreadCounts::from_available_cores().verification;
+    let verifier_count = ThreadCounts::from_available_cores()
+        .count_verifiers(context.config.protocol.aggregation.verifier_core_count.get());
     let driver = ReplicaDriver {
         context: context.clone(),
         replica,
