@@ -41,6 +41,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [field-reports](field-reports.md): 34 failures of other networks, and the test or reason for each.
 - [dependency-audit](dependency-audit.md): the code read against its dependencies and failure paths.
 - [aggregation-audit](aggregation-audit.md): what a Byzantine node could do to aggregation, and a review of the black-box checks and the manual.
+- [relay-authentication](relay-authentication.md): origin signatures on relayed packets, and their cost.
 - [history-checker](history-checker.md): what counts as healthy, and as evidence.
 - [load-generator](load-generator.md): offering and timing 90,000 payments a second.
 - [separate-machines](separate-machines.md): one scenario file on many machines, without a control channel.

@@ -23,13 +23,13 @@ After the fixes, random seeds 0 to 999 passed, as they did before. The simulator
 
 ## The same fault in the replica
 
-Fault 1 led to a worse one. The transport relays a packet of any topic that has a tree, and the replica and the chain took every packet for the relay's own. One node could therefore send statuses and probe answers in the name of all others, which R6, R7 and R9 count, get them excluded, or spend their proposal quotas. Now only proposals, pieces and batches are accepted from a relay. The two tests in `crates/replica/src/tests/relays.rs` fail without that. The matching checks in the chain and the pool have no test.
+Fault 1 led to a worse one. The transport relays a packet of any topic that has a tree, and the replica and the chain took every packet for the relay's own. One node could therefore send statuses and probe answers in the name of all others, which R6, R7 and R9 count, get them excluded, or spend their proposal quotas. Now only proposals, pieces and batches are accepted from a relay. The two tests in `crates/replica/src/tests/relays.rs` fail without that. The matching checks in the chain and the pool got their tests later.
 
 ## Left as it is
 
 These follow from reading; none was reproduced.
 
-- Above 21 nodes, a faulty node can send 8 invalid proofs through each honest relay, under forged origins. At 64 nodes that is 20 s of verification for each round, which can displace the valid proofs. Relayed proposals can be displaced likewise. The fix is a signature of the origin on each relayed packet, which changes the wire format.
+- Above 21 nodes, a faulty node can send 8 invalid proofs through each honest relay, under forged origins. At 64 nodes that is 20 s of verification for each round, which can displace the valid proofs. Relayed proposals can be displaced likewise. The fix is a signature of the origin on each relayed packet, which changes the wire format. It was [reproduced and fixed later](relay-authentication.md).
 - A faulty node can spend both backup jobs of every lane, and the whole forwarding budget. Affected votes then wait for the cut-off.
 - Faulty nodes can spend a node's 8 MiB for pulls.
 - A proof's depth is not authenticated. An inflated one makes the root prover shed the root, and the others then exclude that prover.

@@ -15,7 +15,7 @@ use crate::{
     job::make_leaf_shape,
     lane::{Admission, Lane, quantize_percent},
     message::Message,
-    round::{PacketSource, RoundState},
+    round::RoundState,
 };
 
 /// A position with more inputs than this relies on its timeout instead of probing the senders.
@@ -191,19 +191,17 @@ impl Aggregator {
             return;
         }
         let membership = &self.context.spec.membership;
-        let origin = packet.relay.as_ref().map_or(sender, |relay| relay.origin);
+        let origin = packet.get_origin(sender);
         let message = Some(packet)
             .filter(|_| sender.max(origin).to_usize() < membership.node_count())
             .and_then(|packet| Message::from_packet(packet, membership.validator_count()));
         let Some(message) = message else {
             self.context.counters.refused_packet_count += 1;
-            if origin == sender {
-                self.context.report_fault(sender);
-            }
+            self.context.report_fault(origin);
             return;
         };
         if let Some((state, context)) = self.open_round(message.get_round()) {
-            state.handle_message(context, PacketSource { sender, origin }, message, &packet.body);
+            state.handle_message(context, origin, message, &packet.body);
         }
     }
 

@@ -14,7 +14,7 @@ use std::{
 
 use harness::{TestNode, make_packet, make_spec, start_mesh, wait_until};
 use slotfin_network::{CONNECTIONS_PER_PEER, LinkFault, NetworkFaults};
-use slotfin_types::{NodeIndex, PROOF_BYTES, Packet, Topic};
+use slotfin_types::{NodeIndex, Outgoing, PROOF_BYTES, Packet, Topic};
 
 fn read_process_field(file_name: &str, index: usize) -> f64 {
     let text = std::fs::read_to_string(format!("/proc/self/{file_name}")).unwrap();
@@ -66,6 +66,22 @@ fn measure_throughput(name: &str, packet: &Packet, batch_size: usize, upload_mbi
         (packet_count * packet.get_wire_bytes()) as f64 * 8e-6 / start.elapsed().as_secs_f64();
     let cpu_us = (read_cpu_seconds() - cpu_seconds) * 1e6 / packet_count as f64;
     println!("{name}: {mbit_s:.0} Mbit/s, {cpu_us:.1} us of CPU for each packet, both ends");
+}
+
+/// The difference between the two results is one verification and half a signature.
+fn measure_relay_cost() {
+    const PACKET_COUNT: u32 = 4_000;
+    for (name, fanout) in [("direct", 2), ("relayed", 1)] {
+        let (nodes, members) = (start_mesh(3), (0..3).collect());
+        let cpu_seconds = read_cpu_seconds();
+        for index in 0..PACKET_COUNT {
+            let packet = Packet::new(Topic::Payments, Default::default(), &vec![index; 64]);
+            nodes[0].network.send(Outgoing::to_members(NodeIndex(0), &members, fanout, 0, packet));
+            nodes[1..].iter().for_each(|node| drop(node.receive_packet(Topic::Payments)));
+        }
+        let cpu_us = (read_cpu_seconds() - cpu_seconds) * 1e6 / f64::from(2 * PACKET_COUNT);
+        println!("256-byte packets to two nodes, {name}: {cpu_us:.0} us of CPU for each delivery");
+    }
 }
 
 fn measure_round_trips() {
@@ -126,6 +142,7 @@ fn main() {
         None,
     );
     measure_throughput("256-byte packets, singly", &make_packet(Topic::Payments, 0, 256), 1, None);
+    measure_relay_cost();
     measure_round_trips();
     for (delay_ms, outage_s) in [(0, 1), (0, 3), (0, 12), (100, 12)] {
         measure_heal(delay_ms, Duration::from_secs(outage_s));

@@ -19,6 +19,9 @@ pub enum SetupError {
     /// The TLS library refused the identity key.
     #[error("cannot configure TLS: {0}")]
     Tls(#[from] rustls::Error),
+    /// The signature library refused the identity key.
+    #[error("cannot load the identity key: {0}")]
+    IdentityKey(#[from] aws_lc_rs::error::KeyRejected),
 }
 
 /// Why the transport stopped.

@@ -2,13 +2,18 @@
 //! The header alone decides whether a frame is too large or stale.
 
 use bytes::{Buf as _, BufMut as _};
-use slotfin_types::{Genesis, PROOF_BYTES, Packet, RAW_VOTE_BYTES, RelayTree, Slot, Topic};
+use slotfin_types::{
+    Genesis, NodeIndex, PROOF_BYTES, Packet, RAW_VOTE_BYTES, RelayTree, Slot, Topic,
+};
 use ssz::{Decode as _, Encode as _};
 
 /// Kind (u8), slot (u64), then the sizes of the relay tree, body and padding (u32), little-endian.
 pub(crate) const HEADER_BYTES: usize = 21;
 
-const MAX_RELAY_BYTES: usize = 64 + Genesis::MAX_NODES / 8;
+/// Set in the kind of a packet whose relay tree ends with the origin's signature.
+const SIGNED_FLAG: u8 = 0x80;
+const SIGNATURE_BYTES: usize = 64;
+const MAX_RELAY_BYTES: usize = 64 + Genesis::MAX_NODES / 8 + SIGNATURE_BYTES;
 /// Bounds the upload that one received packet can cause.
 const MAX_RELAY_FANOUT: u32 = 128;
 
@@ -40,6 +45,7 @@ pub(crate) enum Header {
         packet: Packet,
         relay_bytes: usize,
         body_bytes: usize,
+        is_signed: bool,
     },
 }
 
@@ -53,6 +59,8 @@ pub(crate) enum FrameError {
     InvalidRelayTree,
     #[error("the sender is not this node's parent in the relay tree")]
     WrongRelayParent,
+    #[error("a relayed packet has an invalid signature of its origin, node {0}")]
+    InvalidOriginSignature(NodeIndex),
     #[error("a {0:?} packet arrived on the connection of another traffic class")]
     WrongClass(Topic),
 }
@@ -79,8 +87,13 @@ fn check_sizes(packet: &Packet, relay_bytes: usize, body_bytes: usize) -> Result
     })
 }
 
+fn get_signature(packet: &Packet) -> Option<&[u8; SIGNATURE_BYTES]> {
+    packet.relay.as_ref()?.signature.as_ref()
+}
+
 fn count_relay_bytes(packet: &Packet) -> usize {
     packet.relay.as_ref().map_or(0, |tree| tree.ssz_bytes_len())
+        + get_signature(packet).map_or(0, |signature| signature.len())
 }
 
 /// Checks that a receiver accepts the sizes of `packet`.
@@ -90,7 +103,8 @@ pub(crate) fn check_packet(packet: &Packet) -> Result<(), FrameError> {
 
 /// Appends the header and the relay tree of a packet that passed [`check_packet`].
 pub(crate) fn encode_prefix(packet: &Packet, buffer: &mut Vec<u8>) {
-    buffer.put_u8(packet.topic as u8);
+    let signature = get_signature(packet);
+    buffer.put_u8(packet.topic as u8 | signature.map_or(0, |_| SIGNED_FLAG));
     buffer.put_u64_le(packet.slot.0);
     buffer.put_u32_le(count_relay_bytes(packet) as u32);
     buffer.put_u32_le(packet.body.len() as u32);
@@ -98,6 +112,7 @@ pub(crate) fn encode_prefix(packet: &Packet, buffer: &mut Vec<u8>) {
     if let Some(tree) = &packet.relay {
         tree.ssz_append(buffer);
     }
+    buffer.extend(signature.into_iter().flatten());
 }
 
 pub(crate) fn encode_signal(signal: Signal) -> Vec<u8> {
@@ -113,19 +128,33 @@ pub(crate) fn decode_header(bytes: &[u8; HEADER_BYTES]) -> Result<Header, FrameE
     if let Some(signal) = signals.into_iter().find(|signal| *signal as u8 == kind) {
         return Ok(Header::Signal(signal));
     }
-    let topic = *TOPICS.get(usize::from(kind)).ok_or(FrameError::UnknownKind(kind))?;
+    let is_signed = kind & SIGNED_FLAG != 0;
+    let topic =
+        *TOPICS.get(usize::from(kind & !SIGNED_FLAG)).ok_or(FrameError::UnknownKind(kind))?;
     let slot = Slot(fields.get_u64_le());
     let (relay_bytes, body_bytes) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
     let padding_bytes = fields.get_u32_le();
     let packet = Packet { topic, slot, body: Default::default(), padding_bytes, relay: None };
     check_sizes(&packet, relay_bytes, body_bytes)?;
-    Ok(Header::Packet { packet, relay_bytes, body_bytes })
+    Ok(Header::Packet { packet, relay_bytes, body_bytes, is_signed })
 }
 
-/// Decodes a tree over the `node_count` genesis nodes.
-pub(crate) fn decode_relay_tree(bytes: &[u8], node_count: usize) -> Result<RelayTree, FrameError> {
-    RelayTree::from_ssz_bytes(bytes)
+/// Decodes a tree over the `node_count` genesis nodes, followed by a signature if `is_signed`.
+pub(crate) fn decode_relay_tree(
+    bytes: &[u8],
+    is_signed: bool,
+    node_count: usize,
+) -> Result<RelayTree, FrameError> {
+    let (tree_bytes, signature) = if is_signed {
+        let (tree_bytes, signature) =
+            bytes.split_last_chunk().ok_or(FrameError::InvalidRelayTree)?;
+        (tree_bytes, Some(*signature))
+    } else {
+        (bytes, None)
+    };
+    RelayTree::from_ssz_bytes(tree_bytes)
         .ok()
+        .map(|tree| RelayTree { signature, ..tree })
         .filter(|tree| {
             (1..=MAX_RELAY_FANOUT).contains(&tree.fanout)
                 && tree.origin.to_usize() < node_count
@@ -141,7 +170,6 @@ mod tests {
 
     use rand::{Rng as _, SeedableRng as _};
     use rand_chacha::ChaCha8Rng;
-    use slotfin_types::NodeIndex;
 
     use super::*;
 
@@ -154,6 +182,7 @@ mod tests {
             fanout: random.random_range(1..9),
             rotation: random.random(),
             members: (1..NODE_COUNT).filter(|_| random.random()).collect(),
+            signature: random.random::<bool>().then(|| random.random()),
         };
         Packet {
             topic,
@@ -172,13 +201,14 @@ mod tests {
 
     fn decode_frame(bytes: &[u8]) -> Option<Packet> {
         let (header, rest) = bytes.split_first_chunk()?;
-        let Header::Packet { mut packet, relay_bytes, body_bytes } = decode_header(header).ok()?
+        let Header::Packet { mut packet, relay_bytes, body_bytes, is_signed } =
+            decode_header(header).ok()?
         else {
             return None;
         };
         let (relay, rest) = rest.split_at_checked(relay_bytes)?;
         if !relay.is_empty() {
-            packet.relay = Some(Arc::new(decode_relay_tree(relay, NODE_COUNT).ok()?));
+            packet.relay = Some(Arc::new(decode_relay_tree(relay, is_signed, NODE_COUNT).ok()?));
         }
         packet.body = rest.get(..body_bytes)?.to_vec().into();
         Some(packet)
@@ -195,6 +225,13 @@ mod tests {
             let header = encode_signal(signal).try_into().unwrap();
             assert_eq!(decode_header(&header), Ok(Header::Signal(signal)));
         }
+    }
+
+    #[test]
+    fn a_direct_frame_has_the_bytes_of_wire_version_1() {
+        let packet = Packet::new(Topic::Pieces, Slot(7), &9u8).pad_to(4);
+        let expected = [2, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 3, 0, 0, 0, 9];
+        assert_eq!(encode_frame(&packet), expected);
     }
 
     #[test]

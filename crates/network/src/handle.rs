@@ -5,6 +5,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
+use aws_lc_rs::signature::Ed25519KeyPair;
 use slotfin_types::{ChainSpec, NodeIdentity, NodeIndex, Outgoing, Topic, UnixMs};
 use tokio::task::JoinSet;
 
@@ -16,6 +17,7 @@ use crate::{
     frame,
     inbox::{Inboxes, Quota, create_inboxes},
     listener::{accept_connections, register_listener},
+    relay::sign_packet,
     session::SessionTask,
     state::{NetworkState, Peer},
     statistics::NetworkStatistics,
@@ -90,6 +92,7 @@ impl Network {
             node,
             boot: Boot { start_time_ms: setup.start_time_ms, boot_id: setup.boot_id },
             tls: TlsEndpoint::new(&setup.identity_seed, node_indexes.keys().copied().collect())?,
+            identity_key: Ed25519KeyPair::from_seed_unchecked(&setup.identity_seed)?,
             peers: peers.iter().map(|(peer, _)| (peer.node, peer.clone())).collect(),
             node_indexes,
             inboxes: inbox_senders,
@@ -120,7 +123,8 @@ impl Network {
 
     /// Queues a packet for each connected recipient. Never blocks; delivery is best effort.
     pub fn send(&self, outgoing: Outgoing) {
-        let (state, Outgoing { recipients, packet }) = (&self.state, outgoing);
+        let (state, Outgoing { recipients, mut packet }) = (&self.state, outgoing);
+        sign_packet(&state.identity_key, &state.spec.chain_id, &mut packet);
         if let Err(error) = frame::check_packet(&packet) {
             tracing::error!(%error, "dropped an outgoing packet");
             return state.counters.dropped_packets.add_count(recipients.len());

@@ -17,6 +17,7 @@ mod inbox;
 mod listener;
 mod liveness;
 mod reader;
+mod relay;
 mod send_queue;
 mod session;
 mod state;

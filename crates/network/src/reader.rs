@@ -1,11 +1,11 @@
 //! The receiving half of a connection. It applies size limits, the age limit (R13) and the peer's
-//! quotas before it allocates a body, then relays and delivers the packet.
+//! quotas before it allocates a body, then authenticates, relays and delivers the packet.
 
 use std::{
     convert::Infallible, future::poll_fn, io, mem::MaybeUninit, pin::Pin, sync::Arc, time::Duration,
 };
 
-use slotfin_types::Packet;
+use slotfin_types::{Packet, RelayTree};
 use tokio::{
     io::{AsyncRead, AsyncReadExt as _, ReadBuf},
     time::{Instant, sleep_until},
@@ -51,7 +51,9 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
         let header = frame::decode_header(&header_bytes)?;
         self.liveness.record_receive(header != Header::Signal(Signal::Acknowledgement));
         self.state.counters.received_bytes.add_count(HEADER_BYTES);
-        let Header::Packet { packet, relay_bytes, body_bytes } = header else { return Ok(()) };
+        let Header::Packet { mut packet, relay_bytes, body_bytes, is_signed } = header else {
+            return Ok(());
+        };
         if TrafficClass::from_topic(packet.topic) != self.class {
             return Err(FrameError::WrongClass(packet.topic).into());
         }
@@ -61,28 +63,60 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
                 .discard_bytes(relay_bytes + body_bytes + packet.padding_bytes as usize)
                 .await?);
         }
-        self.read_packet(packet, relay_bytes, body_bytes).await
+        if relay_bytes > 0 {
+            packet.relay = Some(Arc::new(self.read_relay_tree(relay_bytes, is_signed).await?));
+        }
+        self.read_packet(packet, body_bytes).await
+    }
+
+    async fn read_relay_tree(
+        &mut self,
+        relay_bytes: usize,
+        is_signed: bool,
+    ) -> Result<RelayTree, ConnectionError> {
+        let bytes = self.read_bytes(relay_bytes).await?;
+        let node_count = self.state.spec.membership.node_count();
+        let tree = frame::decode_relay_tree(&bytes, is_signed, node_count)?;
+        if tree.get_parent(self.state.node) != Some(self.peer.node) {
+            return Err(FrameError::WrongRelayParent.into());
+        }
+        Ok(tree)
+    }
+
+    /// Whether to deliver and forward `packet`. If so, its origin is authenticated.
+    fn authenticate_packet(&self, packet: &mut Packet) -> Result<bool, FrameError> {
+        let Some(tree) = &packet.relay else { return Ok(true) };
+        if tree.signature.is_none() {
+            self.peer.log_relay_failure(
+                &"the packet has no origin signature: upgrade this peer, which runs an older release",
+            );
+            // The connection authenticates the first hop, but no further one.
+            let is_from_origin = tree.origin == self.peer.node;
+            packet.relay = None;
+            return Ok(is_from_origin);
+        }
+        let state = self.state;
+        let origin = state.peers.get(&tree.origin).ok_or(FrameError::InvalidRelayTree)?;
+        let mut filter = origin.relay_filters[self.class].lock();
+        filter
+            .admit_packet(&origin.identity, &state.spec.chain_id, state.get_current_slot(), packet)
+            .inspect_err(|error| self.peer.log_relay_failure(error))
     }
 
     async fn read_packet(
         &mut self,
         mut packet: Packet,
-        relay_bytes: usize,
         body_bytes: usize,
     ) -> Result<(), ConnectionError> {
         let (state, sender) = (self.state, self.peer.node);
-        if relay_bytes > 0 {
-            let bytes = self.read_bytes(relay_bytes).await?;
-            let tree = frame::decode_relay_tree(&bytes, state.spec.membership.node_count())?;
-            if tree.get_parent(state.node) != Some(sender) {
-                return Err(FrameError::WrongRelayParent.into());
-            }
-            packet.relay = Some(Arc::new(tree));
-        }
         let wire_bytes = body_bytes + packet.padding_bytes as usize;
         let peer_permit = self.peer.quotas[self.class].acquire_bytes(wire_bytes).await;
         packet.body = self.read_bytes(body_bytes).await?.into();
         self.discard_bytes(packet.padding_bytes as usize).await?;
+        if !self.authenticate_packet(&mut packet)? {
+            state.counters.dropped_packets.add_count(1);
+            return Ok(());
+        }
         state.forward_packet(&packet);
         // Acquired last, so that a peer cannot hold the shared quota with an incomplete frame.
         let total_permit = state.total_quotas[self.class].acquire_bytes(wire_bytes).await;

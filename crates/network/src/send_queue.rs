@@ -1,10 +1,10 @@
 //! The packets that wait for one peer's connection of one traffic class. A sender never blocks,
 //! so a slow peer delays nobody else.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use parking_lot::Mutex;
-use slotfin_types::Packet;
+use slotfin_types::{NodeIndex, Packet};
 use tokio::sync::Notify;
 
 /// Charged for each packet, which bounds the number of small ones.
@@ -15,11 +15,22 @@ struct Contents {
     is_open: bool,
     packets: VecDeque<Packet>,
     byte_count: usize,
+    /// The bytes of the packets that have a relay tree, by origin. No entry is zero.
+    origin_byte_counts: BTreeMap<NodeIndex, usize>,
 }
 
 impl Contents {
     fn pop_packet(&mut self) -> Option<Packet> {
-        self.packets.pop_front().inspect(|packet| self.byte_count -= compute_cost(packet))
+        let packet = self.packets.pop_front()?;
+        let cost = compute_cost(&packet);
+        self.byte_count -= cost;
+        if let Some(tree) = &packet.relay
+            && let Some(origin_bytes) = self.origin_byte_counts.remove(&tree.origin)
+            && origin_bytes > cost
+        {
+            self.origin_byte_counts.insert(tree.origin, origin_bytes - cost);
+        }
+        Some(packet)
     }
 }
 
@@ -56,6 +67,9 @@ impl SendQueue {
             dropped_count += 1;
         }
         contents.byte_count += cost;
+        if let Some(tree) = &packet.relay {
+            *contents.origin_byte_counts.entry(tree.origin).or_default() += cost;
+        }
         contents.packets.push_back(packet.clone());
         drop(contents);
         self.packet_added.notify_one();
@@ -63,9 +77,14 @@ impl SendQueue {
     }
 
     /// Whether a relayed `packet` may be pushed. Relayed packets get half of the capacity, so that
-    /// a peer cannot evict this node's own packets.
+    /// a peer cannot evict this node's own packets. An origin must leave as much of that half free
+    /// as it occupies, so that it cannot displace other origins.
     pub fn has_relay_capacity(&self, packet: &Packet) -> bool {
-        self.get_byte_count() + compute_cost(packet) <= self.capacity_bytes / 2
+        let (contents, cost) = (self.contents.lock(), compute_cost(packet));
+        let origin_bytes =
+            packet.relay.as_ref().and_then(|tree| contents.origin_byte_counts.get(&tree.origin));
+        let free_bytes = (self.capacity_bytes / 2).saturating_sub(contents.byte_count + cost);
+        origin_bytes.unwrap_or(&0) + cost <= free_bytes
     }
 
     pub fn pop_packet(&self) -> Option<Packet> {
@@ -84,9 +103,27 @@ impl SendQueue {
 
 #[cfg(test)]
 mod tests {
-    use slotfin_types::{Slot, Topic};
+    use slotfin_types::{Outgoing, Slot, Topic};
 
     use super::*;
+
+    #[test]
+    fn an_origin_leaves_relay_capacity_for_other_origins() {
+        let queue = SendQueue::new(32 * (1_000 + PACKET_OVERHEAD_BYTES));
+        queue.reset_contents(true);
+        let fill_queue = |origin| {
+            let packet = Packet::new(Topic::Pieces, Slot(0), &0u8).pad_to(1_000);
+            let packet =
+                Outgoing::to_members(NodeIndex(origin), &(0..9).collect(), 2, 0, packet).packet;
+            let push_packet =
+                || queue.has_relay_capacity(&packet).then(|| queue.push_packet(&packet));
+            std::iter::from_fn(push_packet).count()
+        };
+        for _ in 0..2 {
+            assert_eq!([0, 0, 1, 2].map(fill_queue), [8, 0, 4, 2]);
+            assert_eq!(std::iter::from_fn(|| queue.pop_packet()).count(), 14);
+        }
+    }
 
     #[test]
     fn overflow_drops_the_oldest_packets_and_a_closed_queue_drops_all() {
@@ -94,7 +131,6 @@ mod tests {
         let queue = SendQueue::new(3 * (1_000 + PACKET_OVERHEAD_BYTES));
         assert_eq!(queue.push_packet(&make_packet(0)), 1);
         queue.reset_contents(true);
-        assert!(queue.has_relay_capacity(&make_packet(0)));
         let dropped_count: usize = (1..=5).map(|slot| queue.push_packet(&make_packet(slot))).sum();
         assert_eq!(dropped_count, 2);
         assert!(!queue.has_relay_capacity(&make_packet(0)));

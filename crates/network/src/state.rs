@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use aws_lc_rs::signature::Ed25519KeyPair;
 use parking_lot::Mutex;
 use slotfin_types::{Bitfield, ChainSpec, NodeIdentity, NodeIndex, Packet, Slot, UnixMs};
 use tokio::{
@@ -23,12 +24,13 @@ use crate::{
     error::ConnectionError,
     fault::{Link, UploadCap},
     inbox::{InboxSenders, Quota},
+    relay::RelayFilter,
     send_queue::SendQueue,
     statistics::Counters,
     tls::TlsEndpoint,
 };
 
-/// The shortest time between two warnings about one peer's handshakes.
+/// The shortest time between two warnings about one peer.
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Another node. This outlives its connections and its processes.
@@ -38,6 +40,8 @@ pub(crate) struct Peer {
     pub address: Option<String>,
     pub queues: PerClass<SendQueue>,
     pub quotas: PerClass<Quota>,
+    /// The relayed packets whose origin is this peer.
+    pub relay_filters: PerClass<Mutex<RelayFilter>>,
     pub boots: Mutex<BootRegistry>,
     pub link: Link,
     /// Passes connections from the listener to the peer's session task.
@@ -59,6 +63,7 @@ impl Peer {
             address,
             queues: PerClass::from_fn(|class| SendQueue::new(class.get_limits().send_queue_bytes)),
             quotas: PerClass::from_fn(|class| Quota::new(class.get_limits().peer_quota_bytes)),
+            relay_filters: PerClass::default(),
             boots: Mutex::default(),
             link: Link::default(),
             accepted_connections,
@@ -77,13 +82,25 @@ impl Peer {
         self.is_connected.store(is_connected, Ordering::Relaxed);
     }
 
+    /// Whether a warning may be logged now. At most one is in each `WARNING_INTERVAL`.
+    fn admit_warning(&self) -> bool {
+        let mut last_warning = self.last_warning.lock();
+        let is_due = last_warning.is_none_or(|time| time.elapsed() > WARNING_INTERVAL);
+        if is_due {
+            *last_warning = Some(Instant::now());
+        }
+        is_due
+    }
+
+    pub fn log_relay_failure(&self, error: &dyn std::fmt::Display) {
+        if self.admit_warning() {
+            tracing::warn!(peer = %self.node, %error, "cannot relay a packet from peer");
+        }
+    }
+
     pub fn log_handshake_failure(&self, error: &ConnectionError) {
         let (peer, address) = (self.node, self.address.as_deref());
-        let mut last_warning = self.last_warning.lock();
-        if error.needs_operator()
-            && last_warning.is_none_or(|time| time.elapsed() > WARNING_INTERVAL)
-        {
-            *last_warning = Some(Instant::now());
+        if error.needs_operator() && self.admit_warning() {
             tracing::warn!(%peer, address, %error, "cannot connect to peer");
         } else {
             tracing::debug!(%peer, address, %error, "cannot connect to peer");
@@ -96,6 +113,8 @@ pub(crate) struct NetworkState {
     pub node: NodeIndex,
     pub boot: Boot,
     pub tls: TlsEndpoint,
+    /// Signs this node's packets that have a relay tree.
+    pub identity_key: Ed25519KeyPair,
     /// All genesis nodes and allow-listed observers, except this node.
     pub peers: HashMap<NodeIndex, Arc<Peer>>,
     pub node_indexes: HashMap<NodeIdentity, NodeIndex>,

@@ -9,7 +9,8 @@ pub struct NetworkStatistics {
     pub sent_bytes: u64,
     /// Frame bytes read, padding included.
     pub received_bytes: u64,
-    /// Packets that were too large, met a full queue, or were addressed to a disconnected peer.
+    /// Packets that were too large, met a full queue, or were addressed to a disconnected peer,
+    /// and relayed packets that were unsigned, replayed or over their origin's limit.
     pub dropped_packets: u64,
     /// Packets dropped by age, on either side (R13).
     pub stale_packets: u64,

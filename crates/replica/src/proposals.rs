@@ -21,7 +21,7 @@ const VALIDATION_ALLOWANCE_MS: u64 = 400;
 const LATEST_PROPOSAL_MS: u64 = 1_000;
 /// The number of upcoming proposers that get fast probes.
 const WATCHED_PROPOSER_COUNT: usize = 6;
-/// The quota of each peer. The proposals that it relays have a second one of this size.
+/// The quota of each peer, whether its proposals arrive directly or through relays.
 const MAX_VERIFICATIONS_PER_PEER: u32 = 16;
 /// A proposal goes over relay trees once sending it directly would upload more than this.
 const DIRECT_UPLOAD_BYTES: usize = 512 * 1024;
@@ -59,7 +59,7 @@ pub(crate) struct SlotState {
     pub fetched_roots: BTreeSet<Hash>,
     has_requested_block: bool,
     is_lane_reserved: bool,
-    verification_counts: BTreeMap<(NodeIndex, bool), u32>,
+    verification_counts: BTreeMap<NodeIndex, u32>,
 }
 
 impl Replica {
@@ -250,21 +250,15 @@ impl Replica {
         self.aggregator.handle_input(self.now, AggregatorInput::Proposed(slot));
     }
 
-    /// Checks the age and the sender's quota before any signature work. Any node can make a peer
-    /// relay proposals, so those must not displace the proposal of the peer itself.
-    pub(crate) fn handle_peer_proposal(
-        &mut self,
-        peer: NodeIndex,
-        is_relayed: bool,
-        signed: SignedProposal,
-    ) {
+    /// Checks the age and the quota of `origin` before any signature work.
+    pub(crate) fn handle_peer_proposal(&mut self, origin: NodeIndex, signed: SignedProposal) {
         let slot = signed.proposal.header.slot;
         let is_plausible = self.spec.clock.get_slot_start(slot) <= self.now + 2 * MAX_CLOCK_SKEW_MS
             && signed.proposal.roster.job_time_percents.len() == self.spec.membership.node_count()
             && !self.spec.membership.get_validators(signed.proposal.header.proposer).is_empty()
             && !self.evidence.is_banned(signed.proposal.header.proposer);
         let Some(state) = self.slots.get_mut(&slot).filter(|_| is_plausible) else { return };
-        let verification_count = state.verification_counts.entry((peer, is_relayed)).or_default();
+        let verification_count = state.verification_counts.entry(origin).or_default();
         if *verification_count < MAX_VERIFICATIONS_PER_PEER
             && !state.candidates.values().any(|candidate| *candidate.signed == signed)
         {

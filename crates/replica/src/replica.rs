@@ -210,7 +210,7 @@ impl Replica {
         match packet.topic {
             Topic::Control => match ControlMessage::from_ssz_bytes(&packet.body) {
                 Ok(ControlMessage::Proposal(proposal)) => {
-                    self.handle_peer_proposal(peer, is_relayed, proposal)
+                    self.handle_peer_proposal(packet.get_origin(peer), proposal)
                 }
                 // The other messages are authenticated by their connection alone.
                 _ if is_relayed => {}

@@ -61,15 +61,21 @@ impl Packet {
         self.body.len() + self.padding_bytes as usize
     }
 
+    /// The node that is accountable for a packet received from `sender`.
+    pub fn get_origin(&self, sender: NodeIndex) -> NodeIndex {
+        self.relay.as_ref().map_or(sender, |tree| tree.origin)
+    }
+
     /// Whether `sender` only relayed the packet. A transport relays without decoding, so such a
     /// packet says nothing on behalf of `sender`, and must not be charged to its own quotas.
     pub fn is_relayed_by(&self, sender: NodeIndex) -> bool {
-        self.relay.as_ref().is_some_and(|tree| tree.origin != sender)
+        self.get_origin(sender) != sender
     }
 
     /// Whether queues and receivers drop the packet undecoded (R13).
     pub fn is_stale(&self, current_slot: Slot) -> bool {
         matches!(self.topic, Topic::Pieces | Topic::PieceControl) && self.slot + 1 < current_slot
+            || self.relay.is_some() && !RelayTree::is_slot_relayed(self.slot, current_slot)
     }
 }
 
@@ -99,7 +105,7 @@ impl Outgoing {
     ) -> Self {
         let mut members = members.clone();
         members.remove(origin.to_usize());
-        let tree = RelayTree { origin, fanout, rotation, members };
+        let tree = RelayTree { origin, fanout, rotation, members, signature: None };
         let recipients = tree.get_children(origin);
         if recipients.len() < tree.members.len() {
             packet.relay = Some(Arc::new(tree));

@@ -2,13 +2,16 @@
 
 use ssz_derive::{Decode, Encode};
 
-use crate::{Bitfield, NodeIndex};
+use crate::{Bitfield, NodeIndex, Slot};
+
+/// The largest distance between the slot of a relayed packet and a receiver's current slot.
+const MAX_SLOT_DISTANCE: u64 = 2;
 
 /// A complete `fanout`-ary tree with `origin` at position 0 and `members` at the others. It
 /// travels with the packet, so that all nodes derive the same tree.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct RelayTree {
-    /// The first sender. Only its direct children can authenticate this.
+    /// The first sender. A transport delivers the packet only if this node signed it.
     pub origin: NodeIndex,
     /// The largest number of children of a position.
     pub fanout: u32,
@@ -16,9 +19,18 @@ pub struct RelayTree {
     pub rotation: u32,
     /// The receivers, without `origin`.
     pub members: Bitfield,
+    /// The Ed25519 signature of `origin` on the packet. The transport sets and verifies it.
+    #[ssz(skip_serializing, skip_deserializing)]
+    pub signature: Option<[u8; 64]>,
 }
 
 impl RelayTree {
+    /// Whether a packet of `slot` is relayed in `current_slot`. A transport remembers packets for
+    /// this period to detect replays.
+    pub fn is_slot_relayed(slot: Slot, current_slot: Slot) -> bool {
+        slot.0.abs_diff(current_slot.0) <= MAX_SLOT_DISTANCE
+    }
+
     fn find_position(&self, node: NodeIndex) -> Option<usize> {
         if node == self.origin {
             return Some(0);

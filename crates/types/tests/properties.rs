@@ -54,6 +54,7 @@ fn relay_tree_reaches_each_member_once() {
         let members: Bitfield =
             (1..random.random_range(1..150)).filter(|_| random.random_bool(0.7)).collect();
         let tree = RelayTree {
+            signature: None,
             origin: NodeIndex(0),
             fanout: random.random_range(1..6),
             rotation: random.random(),

@@ -22,16 +22,14 @@ use std::{
 };
 
 use slotfin_types::{
-    Bitfield, INTERVAL_MS, Interval, Pacing, Piece, Round, UnixMs, Verified, hash_parts,
+    Bitfield, INTERVAL_MS, Interval, NodeIndex, Pacing, Piece, Round, UnixMs, Verified, hash_parts,
 };
 
 use self::{
     broadcast::Broadcasts, input_queue::InputQueue, position::HeldPosition, quota::Quotas,
     repair::Repair, root::RootMerge, submission::Submission, tally::Tally,
 };
-pub(crate) use self::{
-    broadcast::choose_fanout, quota::PacketSource, shedding::MAX_RAW_FALLBACK_VOTES,
-};
+pub(crate) use self::{broadcast::choose_fanout, shedding::MAX_RAW_FALLBACK_VOTES};
 use crate::{
     Plan, Planner, TaskResult,
     context::Context,
@@ -142,37 +140,40 @@ impl RoundState {
         }
     }
 
-    /// Handles a well-formed `message`, decoded from `body`.
+    /// Handles a well-formed `message` of `origin`, decoded from `body`.
     pub fn handle_message(
         &mut self,
         context: &mut Context,
-        source: PacketSource,
+        origin: NodeIndex,
         message: Message,
         body: &[u8],
     ) {
-        let peer_count = context.spec.membership.node_count() - 1;
-        let uses_relays = choose_fanout(peer_count) < peer_count;
-        let is_broadcast = matches!(message, Message::Broadcast(_));
-        // A transport relays any packet that has a tree, so `source.sender` may be honest.
-        if source.is_relayed() && !(uses_relays && is_broadcast)
-            || !self.quotas.admit_message(context, source, message.get_piece(), body.len())
-        {
+        let digest = hash_parts(&[body]);
+        // A piece can arrive both from a relay and as the answer to a pull. It is charged once.
+        if self.repair.has_copy(digest, origin) {
+            return;
+        }
+        if !self.quotas.admit_message(context, origin, message.get_piece(), body.len()) {
             context.counters.refused_packet_count += 1;
             return;
         }
-        if is_broadcast || uses_relays && matches!(message, Message::Announce(_)) {
-            self.origins.insert(source.origin.to_usize());
+        if message.get_piece().is_some() {
+            self.repair.add_copy(digest, origin);
         }
-        let (sender, digest) = (source.sender, hash_parts(&[body]));
+        let peer_count = context.spec.membership.node_count() - 1;
+        let uses_relays = choose_fanout(peer_count) < peer_count;
+        let is_broadcast = matches!(message, Message::Broadcast(_));
+        if is_broadcast || uses_relays && matches!(message, Message::Announce(_)) {
+            self.origins.insert(origin.to_usize());
+        }
         match message {
             Message::Announce(announcement) => {
-                self.repair.add_announcement(context.now, sender, announcement);
+                self.repair.add_announcement(context.now, origin, announcement);
             }
-            Message::Pull(id) => self.broadcasts.serve_pull(context, sender, id.digest),
-            _ if !self.repair.add_copy(digest, sender) => {}
-            Message::Broadcast(piece) => self.tally.add_candidate(context, source, digest, piece),
+            Message::Pull(id) => self.broadcasts.serve_pull(context, origin, id.digest),
+            Message::Broadcast(piece) => self.tally.add_candidate(context, origin, digest, piece),
             Message::Submit(_) if self.certified_time.is_some() => {}
-            Message::Submit(input) => self.input_queue.add_input(context, sender, input),
+            Message::Submit(input) => self.input_queue.add_input(context, origin, input),
         }
     }
 
@@ -184,10 +185,9 @@ impl RoundState {
         let Some((sender, address)) = self.input_queue.finish_verification(result.task_id) else {
             return self.tally.handle_verification(context, &mut self.quotas, result);
         };
-        let source = PacketSource { sender, origin: sender };
         match result.piece {
-            None => self.quotas.record_invalid_piece(context, source),
-            Some(_) if self.certified_time.is_some() || self.quotas.is_blocked(source) => {}
+            None => self.quotas.record_invalid_piece(context, sender),
+            Some(_) if self.certified_time.is_some() || self.quotas.is_blocked(sender) => {}
             Some(piece) => {
                 let arrival_time = context.now;
                 self.unrouted_inputs.push(UnroutedInput { address, piece, arrival_time });

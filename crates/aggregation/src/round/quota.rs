@@ -1,7 +1,7 @@
 //! Limits on the memory and the verification time that one peer can cost in one round.
 //!
-//! A faulty node must not be able to spend an honest node's quota. So what a peer relays has a
-//! quota of its own, and a node forwards the inputs of others only up to a share of its quota.
+//! A faulty node must not be able to spend an honest node's quota. So a relayed packet is charged
+//! to its origin, and a node forwards the inputs of others only up to a share of its quota.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,33 +19,15 @@ const BYTES_PER_VALIDATOR: usize = 96;
 const MAX_PROOF_COUNT: usize = 24;
 /// The limit on distinct vote messages, each of which gets its own tally.
 const MAX_VOTE_COUNT: usize = 32;
-/// A relay forwards without verifying, so only this many invalid pieces block what it relays.
-const MAX_INVALID_COUNT: usize = 8;
 /// Divides the limits for forwarded inputs. One of them can reach a peer three times: submitted,
 /// broadcast and announced.
 const FORWARDING_DIVISOR: usize = 4;
-
-/// Where a packet came from.
-#[derive(Clone, Copy)]
-pub(crate) struct PacketSource {
-    /// The authenticated peer.
-    pub sender: NodeIndex,
-    /// The first sender, which a relay can forge.
-    pub origin: NodeIndex,
-}
-
-impl PacketSource {
-    pub fn is_relayed(self) -> bool {
-        self.sender != self.origin
-    }
-}
 
 #[derive(Default)]
 struct Usage {
     message_count: usize,
     byte_count: usize,
     proof_count: usize,
-    invalid_count: usize,
     votes: BTreeSet<Vote>,
 }
 
@@ -78,31 +60,25 @@ impl Usage {
 
 #[derive(Default)]
 pub(super) struct Quotas {
-    /// By sender, and by whether it relayed the messages.
-    received: BTreeMap<(NodeIndex, bool), Usage>,
+    /// By origin.
+    received: BTreeMap<NodeIndex, Usage>,
     /// The inputs of other nodes that this node passed on unmerged.
     forwarded: Usage,
     /// The peers that sent an invalid piece of their own.
     faulty_peers: Bitfield,
-    /// The nodes that an invalid piece named as its origin.
-    suspects: Bitfield,
 }
 
 impl Quotas {
-    fn get_usage(&mut self, source: PacketSource) -> &mut Usage {
-        self.received.entry((source.sender, source.is_relayed())).or_default()
-    }
-
-    /// Charges a message of `byte_count` bytes to `source`; returns whether it is within the quota.
+    /// Charges a message of `byte_count` bytes to `origin`; returns whether it is within the quota.
     pub fn admit_message(
         &mut self,
         context: &Context,
-        source: PacketSource,
+        origin: NodeIndex,
         piece: Option<&Piece>,
         byte_count: usize,
     ) -> bool {
-        !self.is_blocked(source)
-            && self.get_usage(source).admit_message(context, piece, byte_count, 1)
+        !self.is_blocked(origin)
+            && self.received.entry(origin).or_default().admit_message(context, piece, byte_count, 1)
     }
 
     /// Whether this node may pass on a peer's input. If not, the peer broadcasts it at the cut-off.
@@ -115,24 +91,13 @@ impl Quotas {
         )
     }
 
-    /// Whether `source` has sent so many invalid pieces that its others are dropped unverified.
-    pub fn is_blocked(&self, source: PacketSource) -> bool {
-        let usage = self.received.get(&(source.sender, source.is_relayed()));
-        self.faulty_peers.contains(source.sender.to_usize())
-            || usage.is_some_and(|usage| usage.invalid_count >= MAX_INVALID_COUNT)
+    /// Whether `origin` has sent an invalid piece, so that its others are dropped unverified.
+    pub fn is_blocked(&self, origin: NodeIndex) -> bool {
+        self.faulty_peers.contains(origin.to_usize())
     }
 
-    pub fn record_invalid_piece(&mut self, context: &mut Context, source: PacketSource) {
-        self.suspects.insert(source.origin.to_usize());
-        self.get_usage(source).invalid_count += 1;
-        if !source.is_relayed() {
-            self.faulty_peers.insert(source.sender.to_usize());
-            context.report_fault(source.sender);
-        }
-    }
-
-    /// Whether pieces that name `origin` should be verified last.
-    pub fn is_suspect(&self, origin: NodeIndex) -> bool {
-        self.suspects.contains(origin.to_usize())
+    pub fn record_invalid_piece(&mut self, context: &mut Context, origin: NodeIndex) {
+        self.faulty_peers.insert(origin.to_usize());
+        context.report_fault(origin);
     }
 }

@@ -20,8 +20,8 @@ struct Pull {
 
 #[derive(Default)]
 pub(super) struct Repair {
-    /// The digests and senders of the received packets that carry pieces. Each sender's copy
-    /// counts separately, because it is dropped unverified if that sender gets blocked.
+    /// The digests and origins of the received packets that carry pieces. Each origin's copy
+    /// counts separately, because it is dropped unverified if that origin gets blocked.
     copies: BTreeSet<(Hash, NodeIndex)>,
     pending_pulls: Vec<Pull>,
     /// The pulls that a received copy made unnecessary.
@@ -31,13 +31,16 @@ pub(super) struct Repair {
 }
 
 impl Repair {
-    /// Returns whether this is the first copy of `digest` from `sender`.
-    pub fn add_copy(&mut self, digest: Hash, sender: NodeIndex) -> bool {
-        self.copies.insert((digest, sender))
+    pub fn has_copy(&self, digest: Hash, origin: NodeIndex) -> bool {
+        self.copies.contains(&(digest, origin))
     }
 
-    pub fn remove_copy(&mut self, digest: Hash, sender: NodeIndex) {
-        self.copies.remove(&(digest, sender));
+    pub fn add_copy(&mut self, digest: Hash, origin: NodeIndex) {
+        self.copies.insert((digest, origin));
+    }
+
+    pub fn remove_copy(&mut self, digest: Hash, origin: NodeIndex) {
+        self.copies.remove(&(digest, origin));
         self.pending_pulls.append(&mut self.satisfied_pulls);
     }
 

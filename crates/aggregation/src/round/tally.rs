@@ -3,12 +3,11 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use slotfin_types::{Bitfield, Checkpoint, Hash, Membership, Piece, Stake, Verified, Vote};
-
-use super::{
-    quota::{PacketSource, Quotas},
-    repair::Repair,
+use slotfin_types::{
+    Bitfield, Checkpoint, Hash, Membership, NodeIndex, Piece, Stake, Verified, Vote,
 };
+
+use super::{quota::Quotas, repair::Repair};
 use crate::{AggregatorOutput, TaskResult, context::Context};
 
 /// Bounds how long the inputs of positions wait behind broadcast pieces in the verifier pool.
@@ -40,7 +39,7 @@ struct Candidate {
     piece: Piece,
     stake: Stake,
     is_root: bool,
-    source: PacketSource,
+    origin: NodeIndex,
     digest: Hash,
 }
 
@@ -91,7 +90,7 @@ impl Tally {
     pub fn add_candidate(
         &mut self,
         context: &Context,
-        source: PacketSource,
+        origin: NodeIndex,
         digest: Hash,
         piece: Piece,
     ) {
@@ -100,7 +99,7 @@ impl Tally {
 
         let stake = membership.sum_validator_stake(&piece.signers);
         let is_root = context.is_root(&piece);
-        self.candidates.push(Candidate { piece, stake, is_root, source, digest });
+        self.candidates.push(Candidate { piece, stake, is_root, origin, digest });
     }
 
     /// Hands `piece` to the replica if it adds a signer or is the round's first root.
@@ -138,7 +137,7 @@ impl Tally {
         let Some(candidate) = self.verifying.remove(&result.task_id) else { return };
         self.last_scan = None;
         if result.piece.as_ref().is_none_or(|valid| valid.signers != candidate.piece.signers) {
-            quotas.record_invalid_piece(context, candidate.source);
+            quotas.record_invalid_piece(context, candidate.origin);
             let vote = candidate.piece.vote;
             let message = self.messages.entry(vote).or_default();
             message.expected = message.counted.clone();
@@ -151,7 +150,7 @@ impl Tally {
         }
     }
 
-    /// Starts the verifications that `demand` needs, and drops the candidates of blocked senders.
+    /// Starts the verifications that `demand` needs, and drops the candidates of blocked origins.
     pub fn start_verifications(
         &mut self,
         context: &mut Context,
@@ -165,12 +164,11 @@ impl Tally {
         let last_scan = self.last_scan.filter(|(last_demand, _)| *last_demand == demand);
         let mut candidates = self.candidates.split_off(last_scan.map_or(0, |(_, count)| count));
         candidates.sort_by_key(|candidate| {
-            let quality = (candidate.piece.get_depth().map(|depth| depth > 0), candidate.stake);
-            (quotas.is_suspect(candidate.source.origin), Reverse(quality))
+            Reverse((candidate.piece.get_depth().map(|depth| depth > 0), candidate.stake))
         });
         for candidate in candidates {
-            if quotas.is_blocked(candidate.source) {
-                repair.remove_copy(candidate.digest, candidate.source.sender);
+            if quotas.is_blocked(candidate.origin) {
+                repair.remove_copy(candidate.digest, candidate.origin);
             } else if self.verifying.len() >= MAX_CONCURRENT_VERIFICATIONS
                 || !self.is_worth_verifying(&context.spec.membership, &candidate, demand)
             {

@@ -34,7 +34,8 @@ fn encode_broadcast(piece: &Piece) -> Packet {
 /// A broadcast as the last node of a relay tree receives it.
 fn encode_relayed_broadcast(origin: usize, piece: &Piece) -> Packet {
     let origin = NodeIndex(origin as u32);
-    let tree = RelayTree { origin, fanout: 8, rotation: 0, members: Bitfield::default() };
+    let tree =
+        RelayTree { origin, fanout: 8, rotation: 0, members: Bitfield::default(), signature: None };
     Packet { relay: Some(Arc::new(tree)), ..encode_broadcast(piece) }
 }
 
@@ -110,17 +111,14 @@ fn a_proof_that_only_its_signers_receive_reaches_all_nodes() {
     assert!(cluster.get_worst_quorum(ROUND).time_ms <= 3_200);
 }
 
-/// Node 1 relays `leaf` of node 2, which waits unverified for better pieces. Node 2 sends
+/// Node 1 rebroadcasts `leaf` of node 2, which waits unverified for better pieces. Node 2 sends
 /// `origin_packet`, and node 1 gets blocked. Returns the aggregator at the cut-off time.
-fn block_relay_of(leaf: &Piece, origin_packet: Packet) -> Aggregator {
+fn block_first_sender(leaf: &Piece, origin_packet: Packet) -> Aggregator {
     let mut aggregator =
         Aggregator::new(make_even_spec(4_096, 24), NodeIndex(0), Default::default());
     let invalid = make_invalid_proof(leaf.vote, (0..4_096).collect(), 1);
-    let packets = [
-        (1, encode_relayed_broadcast(2, leaf)),
-        (2, origin_packet),
-        (1, encode_broadcast(&invalid)),
-    ];
+    let packets =
+        [(1, encode_broadcast(leaf)), (2, origin_packet), (1, encode_broadcast(&invalid))];
     for (sender, packet) in packets {
         aggregator.handle_input(4_500, AggregatorInput::Packet(NodeIndex(sender), packet));
     }
@@ -133,11 +131,11 @@ fn block_relay_of(leaf: &Piece, origin_packet: Packet) -> Aggregator {
 fn a_piece_survives_the_blocking_of_its_first_sender() {
     let leaf = merge_pieces(&[make_single_vote(2, 0)]);
     let packet = encode_broadcast(&leaf);
-    assert_eq!(list_verification_ids(&mut block_relay_of(&leaf, packet.clone())).len(), 1);
+    assert_eq!(list_verification_ids(&mut block_first_sender(&leaf, packet.clone())).len(), 1);
 
     let announcement = (2u8, (ROUND, hash_parts(&[&packet.body])), false, 150u16);
     let mut aggregator =
-        block_relay_of(&leaf, Packet::new(Topic::PieceControl, Slot(1), &announcement));
+        block_first_sender(&leaf, Packet::new(Topic::PieceControl, Slot(1), &announcement));
     assert_eq!(aggregator.get_report().counters.pull_count, 1);
     aggregator.handle_input(7_210, AggregatorInput::Packet(NodeIndex(2), packet));
     assert_eq!(list_verification_ids(&mut aggregator).len(), 1);
@@ -170,6 +168,16 @@ fn a_burst_of_invalid_inputs_costs_two_verifications() {
 }
 
 #[test]
+fn duplicates_from_a_relay_do_not_spend_the_quota_of_the_origin() {
+    let mut aggregator = Aggregator::new(make_even_spec(96, 24), NodeIndex(0), Default::default());
+    for signer in std::iter::repeat_n(2, 100).chain([26]) {
+        let packet = encode_relayed_broadcast(2, &merge_pieces(&[make_single_vote(signer, 0)]));
+        aggregator.handle_input(4_000, AggregatorInput::Packet(NodeIndex(1), packet));
+    }
+    assert_eq!(aggregator.get_report().counters.refused_packet_count, 0);
+}
+
+#[test]
 fn a_peer_may_send_32_vote_messages_in_a_round() {
     let mut aggregator = Aggregator::new(make_even_spec(64, 4), NodeIndex(0), Default::default());
     for fork in 0..100 {
@@ -177,4 +185,26 @@ fn a_peer_may_send_32_vote_messages_in_a_round() {
         aggregator.handle_input(4_000, AggregatorInput::Packet(NodeIndex(1), packet));
     }
     assert_eq!(aggregator.get_report().counters.refused_packet_count, 100 - 32);
+}
+
+#[test]
+fn one_invalid_piece_blocks_its_origin_on_every_relay() {
+    let mut cluster = make_cluster(4_096, 64);
+    for relay in 1..64 {
+        for variant in 1..=8 {
+            let signers = (relay..2_000 + relay).collect();
+            let piece = make_invalid_proof(make_vote(ROUND, 0), signers, variant);
+            let packet = encode_relayed_broadcast(0, &piece);
+            for recipient in (1..64).filter(|recipient| *recipient != relay) {
+                send_packet(&mut cluster, 4_000, relay, recipient, packet.clone());
+            }
+        }
+    }
+    cluster.run_until(2, 0);
+    assert!(cluster.get_worst_quorum(ROUND).time_ms <= 3_200);
+    for node in &cluster.nodes[1..] {
+        let verification_count = node.aggregator.get_report().counters.verification_count;
+        assert!(verification_count <= 50, "{verification_count} verifications");
+        assert_eq!(node.blamed_peers, [0].into_iter().collect());
+    }
 }

@@ -243,7 +243,7 @@ impl Cluster {
         self.pass_input(index, input);
     }
 
-    fn pass_input(&mut self, index: usize, input: ChainInput) {
+    pub fn pass_input(&mut self, index: usize, input: ChainInput) {
         let (node, now) = (&mut self.nodes[index], self.now);
         let Some(process) = &mut node.process else { return };
         process.chain.handle_input(now, input);

@@ -8,5 +8,6 @@ mod import;
 mod node;
 mod overload;
 mod random_faults;
+mod relays;
 mod restart;
 mod sync;

@@ -106,8 +106,8 @@ struct PoolState {
     store: BatchStore,
     block_limit: BlockLimit,
     recent: RecentAdmissions,
-    /// When each pair of a sender and a source last delivered an invalid signature.
-    invalid_batch_times: BTreeMap<(NodeIndex, NodeIndex), UnixMs>,
+    /// When each source last delivered an invalid signature.
+    invalid_batch_times: BTreeMap<NodeIndex, UnixMs>,
     repair: RepairState,
     open_batches: Vec<OpenBatch>,
     next_batch_id: BatchId,

@@ -3,7 +3,6 @@
 use slotfin_types::{MAX_EXPIRY_SLOTS, NodeIndex, Outgoing, Packet, SLOT_MS, UnixMs};
 
 use super::message::{BatchId, BatchMessage, OBSERVER_ORIGIN, PoolMessage};
-use super::spreading::RELAY_FANOUT;
 use super::store::{Arrival, encode_batch};
 use super::{PaymentPool, PoolState};
 use crate::prepared::{PreparedPayment, prepare_payments};
@@ -12,14 +11,13 @@ use crate::state::FinalizedState;
 /// Older packets are dropped undecoded, so that a node back from a pause does not verify a backlog
 /// of payments that are already finalized. Repair recovers those that are not.
 const MAX_PACKET_AGE_SLOTS: u64 = 2;
-/// After an invalid signature, batches with that sender and source are dropped for this time.
+/// After an invalid signature, batches from that source are dropped for this time.
 /// Finding invalid signatures is expensive, and would displace the node's own submissions.
 const INVALID_BATCH_TIMEOUT_MS: u64 = 2 * SLOT_MS;
 
 /// A batch that passed the checks which need no hashing.
 struct ReceivedBatch {
     id: BatchId,
-    sender: NodeIndex,
     arrival: Arrival,
     received_count: usize,
     payments: Vec<PreparedPayment>,
@@ -58,7 +56,7 @@ impl PaymentPool {
                     }));
                 }
                 Some(PoolMessage::Batch(batch)) => {
-                    batches.extend(self.prepare_batch(now, sender, packet, &batch));
+                    batches.extend(self.prepare_batch(now, packet.get_origin(sender), &batch));
                 }
                 None => self.lock_pool().counters.dropped_packets += 1,
             }
@@ -77,13 +75,12 @@ impl PaymentPool {
     fn prepare_batch(
         &self,
         now: UnixMs,
-        sender: NodeIndex,
-        packet: &Packet,
+        source: NodeIndex,
         batch: &BatchMessage,
     ) -> Option<ReceivedBatch> {
         let (setup, mut pool) = (&self.0.setup, self.lock_pool());
-        let arrival = pool.classify_arrival(now, sender, packet, &batch.id).filter(|arrival| {
-            !pool.invalid_batch_times.contains_key(&(sender, arrival.source))
+        let arrival = pool.classify_arrival(now, source, &batch.id).filter(|arrival| {
+            !pool.invalid_batch_times.contains_key(&source)
                 && pool.accepts_batch(&batch.id, arrival)
         });
         pool.counters.dropped_packets += u64::from(arrival.is_none());
@@ -97,18 +94,18 @@ impl PaymentPool {
                 && !state.is_terminal(id)
         });
         let received_count = batch.payments.len();
-        Some(ReceivedBatch { id: batch.id, sender, arrival, received_count, payments })
+        Some(ReceivedBatch { id: batch.id, arrival, received_count, payments })
     }
 
     fn remove_invalid_signatures(&self, now: UnixMs, batches: &mut [ReceivedBatch]) {
         let payments = batches.iter().flat_map(|batch| &batch.payments);
         let mut validity =
             self.verify_signatures(payments.map(|copy| (copy.id, &copy.payment))).into_iter();
-        for ReceivedBatch { sender, arrival, payments, .. } in batches {
+        for ReceivedBatch { arrival, payments, .. } in batches {
             let unverified_count = payments.len();
             payments.retain(|_| validity.next() == Some(true));
             if payments.len() < unverified_count {
-                self.lock_pool().invalid_batch_times.insert((*sender, arrival.source), now);
+                self.lock_pool().invalid_batch_times.insert(arrival.source, now);
             }
         }
     }
@@ -134,30 +131,18 @@ impl PoolState {
         self.repair.complete_request(&id);
     }
 
-    /// `None` if `sender` has no reason to send this batch.
-    fn classify_arrival(
-        &self,
-        now: UnixMs,
-        sender: NodeIndex,
-        packet: &Packet,
-        id: &BatchId,
-    ) -> Option<Arrival> {
+    /// `None` if `source` has no reason to send this batch.
+    fn classify_arrival(&self, now: UnixMs, source: NodeIndex, id: &BatchId) -> Option<Arrival> {
         let node_count = self.spec.membership.node_count();
-        let is_genesis_node = |node: NodeIndex| node.to_usize() < node_count;
-        let is_authenticated = id.origin == sender && is_genesis_node(sender);
-        let is_from_observer = id.origin == OBSERVER_ORIGIN && !is_genesis_node(sender);
-        let is_relayed = node_count > RELAY_FANOUT as usize + 1
-            && is_genesis_node(sender)
-            && is_genesis_node(id.origin)
-            && packet.relay.as_ref().is_some_and(|relay| relay.origin == id.origin);
-        let source = if is_authenticated || is_relayed {
-            id.origin
-        } else if is_from_observer || self.repair.is_requested(id) {
-            sender
-        } else {
-            return None;
-        };
-        Some(Arrival { source, time: now, is_authenticated, respread: None })
+        let is_genesis_node = source.to_usize() < node_count;
+        let is_authenticated = id.origin == source && is_genesis_node;
+        let is_from_observer = id.origin == OBSERVER_ORIGIN && !is_genesis_node;
+        (is_authenticated || is_from_observer || self.repair.is_requested(id)).then_some(Arrival {
+            source,
+            time: now,
+            is_authenticated,
+            respread: None,
+        })
     }
 
     /// The first batch with a name stays, except that the origin's own replaces another node's.

@@ -9,7 +9,7 @@ use super::{PaymentPool, PoolState, compute_batch_capacity};
 use crate::prepared::PreparedPayment;
 
 /// The fanout of a batch's relay tree.
-pub(super) const RELAY_FANOUT: u32 = 16;
+const RELAY_FANOUT: u32 = 16;
 /// The fanout in the last `URGENT_PERIOD_MS` of a slot, when one more hop may miss the block.
 const URGENT_FANOUT: u32 = 64;
 const URGENT_PERIOD_MS: u64 = 400;
@@ -128,7 +128,9 @@ impl PoolState {
         let packet = encode_batch(id, &batch.payments).to_packet(slot);
 
         let is_urgent = self.get_remaining_slot_ms(now) <= URGENT_PERIOD_MS;
-        let fanout = if is_urgent { URGENT_FANOUT } else { RELAY_FANOUT };
+        // Early seals make many small batches, and a relayed one costs each node a verification.
+        let is_direct = self.spec.membership.node_count() <= MAX_EARLY_SEAL_NODES;
+        let fanout = if is_urgent || is_direct { URGENT_FANOUT } else { RELAY_FANOUT };
         let outgoing = if id.origin == self.node {
             Outgoing::to_members(self.node, &self.peers, fanout, self.rng.random(), packet)
         } else {

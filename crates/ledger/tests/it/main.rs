@@ -8,4 +8,5 @@ mod fixture;
 mod fuzz;
 mod genesis;
 mod network;
+mod relays;
 mod snapshots;

@@ -87,6 +87,31 @@ fn a_relayed_packet_reaches_each_member_from_its_parent_unless_that_withholds() 
 }
 
 #[test]
+fn a_forged_origin_ends_the_session_of_its_sender_and_is_not_delivered() {
+    let nodes = start_mesh(4);
+    let packet = make_packet(Topic::Control, 1, 100);
+    // The tree is the path 0, 1, 2, 3. Node 1 signs with its own key.
+    let forged = Outgoing::to_members(NodeIndex(0), &(0..4).collect(), 1, 0, packet).packet;
+    nodes[1].send_packet(2, &forged);
+    nodes[2].assert_events(&[&format!("Disconnected({:?})", NodeIndex(1))]);
+    nodes[2].send_packet(3, &make_packet(Topic::Control, 2, 1));
+    assert_eq!(nodes[3].receive_packet(Topic::Control).slot.0, 2);
+}
+
+#[test]
+fn a_duplicate_of_a_relayed_packet_is_neither_delivered_nor_forwarded() {
+    let nodes = start_mesh(3);
+    for slot in [1, 1, 1, 2] {
+        let packet = make_packet(Topic::Pieces, slot, 100);
+        nodes[0].network.send(Outgoing::to_members(NodeIndex(0), &(0..3).collect(), 1, 0, packet));
+    }
+    for (node, expected_drop_count) in nodes[1..].iter().zip([2, 0]) {
+        assert_eq!([(); 2].map(|()| node.receive_packet(Topic::Pieces).slot.0), [1, 2]);
+        assert_eq!(node.network.get_statistics().dropped_packets, expected_drop_count);
+    }
+}
+
+#[test]
 fn a_peer_that_never_consumes_costs_bounded_memory_and_delays_nothing_else() {
     let nodes = start_mesh(3);
     let (large_packet, control_packet) =

@@ -10,10 +10,11 @@ use crate::{
     message::{Answer, ControlMessage, Probe, Status},
 };
 
-/// Delivers `packet` from the last-ranked node through the first-ranked one.
-fn pass_relayed_packet(harness: &mut Harness, mut packet: Packet) {
-    let (relay, origin) = (harness.ranking[0], harness.ranking[3]);
-    let tree = RelayTree { origin, fanout: 1, rotation: 0, members: Bitfield::default() };
+/// Delivers `packet` from the last-ranked node through the node with `relay_rank`.
+fn pass_relayed_packet(harness: &mut Harness, relay_rank: usize, mut packet: Packet) {
+    let (relay, origin) = (harness.ranking[relay_rank], harness.ranking[3]);
+    let tree =
+        RelayTree { origin, fanout: 1, rotation: 0, members: Bitfield::default(), signature: None };
     packet.relay = Some(Arc::new(tree));
     harness.pass_input(ReplicaInput::Packet(relay, packet));
 }
@@ -25,10 +26,10 @@ fn a_relayed_message_neither_speaks_for_its_relay_nor_excludes_it() {
     let probe = Probe { boot_id: harness.replica.boot_id, nonce: 0, sent_at: harness.replica.now };
     let answer = Answer { probe, clock: probe.sent_at, status };
     for message in [ControlMessage::Status(status), ControlMessage::Answer(answer)] {
-        pass_relayed_packet(&mut harness, Packet::new(Topic::Control, SLOT, &message));
+        pass_relayed_packet(&mut harness, 0, Packet::new(Topic::Control, SLOT, &message));
     }
     for topic in [Topic::Control, Topic::Certificates] {
-        pass_relayed_packet(&mut harness, Packet::new(topic, SLOT, &u8::MAX));
+        pass_relayed_packet(&mut harness, 0, Packet::new(topic, SLOT, &u8::MAX));
     }
     let relay = harness.replica.peers.get_mut(harness.ranking[0]);
     assert_eq!((relay.status, relay.excluded_until), (Status::default(), Slot(0)));
@@ -43,7 +44,7 @@ fn relayed_proposals_do_not_spend_the_quota_for_the_proposal_of_the_relay() {
         Packet::new(Topic::Control, SLOT, &ControlMessage::Proposal(signed))
     };
     for variant in 1..=100 {
-        pass_relayed_packet(&mut harness, encode_proposal(BlsSignature([variant; 48])));
+        pass_relayed_packet(&mut harness, 0, encode_proposal(BlsSignature([variant; 48])));
     }
     harness
         .pass_input(ReplicaInput::Packet(harness.ranking[0], encode_proposal(proposal.signature)));
@@ -52,4 +53,17 @@ fn relayed_proposals_do_not_spend_the_quota_for_the_proposal_of_the_relay() {
             matches!(output, ReplicaOutput::VerifyProposal(signed) if signed.signature == signature)
         }));
     }
+}
+
+#[test]
+fn an_origin_has_one_proposal_quota_for_all_relays() {
+    let mut harness = Harness::new(1);
+    let proposal = harness.create_proposal(0);
+    for (variant, relay_rank) in (1..=100).zip([0, 2, 3].into_iter().cycle()) {
+        let signed = SignedProposal { signature: BlsSignature([variant; 48]), ..proposal.clone() };
+        let packet = Packet::new(Topic::Control, SLOT, &ControlMessage::Proposal(signed));
+        pass_relayed_packet(&mut harness, relay_rank, packet);
+    }
+    let is_verification = |output: &&_| matches!(output, ReplicaOutput::VerifyProposal(_));
+    assert_eq!(harness.outputs.iter().filter(is_verification).count(), 16);
 }
