@@ -34,7 +34,6 @@ use crate::{
     limits::ConnectionPermit,
     routes::build_router,
     state::{ApiState, SharedState},
-    workers::choose_worker,
 };
 
 /// Connections over the limit that are being sent their 429. Further ones are closed at once.
@@ -46,7 +45,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 type RouterService = TowerToHyperService<Router>;
 
-/// Accepts connections, and distributes them over `workers`, until the future is dropped.
+/// Accepts connections, and assigns them to `workers` round-robin, until the future is dropped.
 pub(crate) async fn accept_connections(
     state: &SharedState,
     listener: TcpListener,
@@ -54,7 +53,7 @@ pub(crate) async fn accept_connections(
 ) {
     let router = TowerToHyperService::new(build_router(state.clone()));
     let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS));
-    loop {
+    for worker in workers.iter().cycle() {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -68,7 +67,7 @@ pub(crate) async fn accept_connections(
                 // The worker registers the socket with its own I/O driver.
                 let Ok(socket) = socket.into_std() else { continue };
                 let connection = serve_connection(state.clone(), router.clone(), socket, permit);
-                choose_worker(workers).spawn(connection);
+                worker.spawn(connection);
             }
             Err(error) => {
                 state.metrics.count_response(Some(error.0.code));

@@ -58,9 +58,3 @@ async fn wait_for_step_end(stop_signal: &mut watch::Receiver<()>) -> ControlFlow
         () = tokio::time::sleep(STEP_DURATION) => ControlFlow::Continue(()),
     }
 }
-
-/// The worker with the fewest tasks. A connection stays on its worker.
-pub(crate) fn choose_worker(workers: &[Handle]) -> &Handle {
-    let worker = workers.iter().min_by_key(|worker| worker.metrics().num_alive_tasks());
-    worker.expect("max_threads and the core count are positive")
-}
