@@ -16,6 +16,7 @@ mod replica_driver;
 mod scrub;
 mod startup;
 mod threads;
+mod time_slice;
 
 pub use clock::Clock;
 pub use config::{ApiConfig, NetworkConfig, NodeConfig, PeerConfig};

@@ -28,7 +28,7 @@ use slotfin_types::Hash;
 
 pub use submission::PaymentHandle;
 
-use crate::{DriverContext, spawn_core_thread, threads::LowPriority};
+use crate::{DriverContext, spawn_core_thread, threads::LowPriority, time_slice::TimeSlice};
 use reception::{ReceptionBacklog, ReceptionWorker};
 use submission::SubmissionWorker;
 
@@ -72,6 +72,7 @@ pub fn start_payment_driver(
     );
     let (log_context, log_pool) = (context.clone(), pool.clone());
     spawn_core_thread("intake-log", move || {
+        TimeSlice::IntakeLog.apply_to_thread();
         group_commit::run_commits(log, log_pool.get_state_reader(), &commits, || {
             log_pool.request_seal();
             tick_pool(&log_context, &log_pool);
