@@ -8,6 +8,7 @@
 //! A payment is spread without waiting for the disk, so the intake log's fsync delays only its
 //! acknowledgement, never its finality.
 
+mod admission_pacer;
 mod group_commit;
 mod queue_quota;
 mod reception;

@@ -3,14 +3,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
+use slotfin_crypto::get_thread_cpu_time;
 use slotfin_ledger::PaymentPool;
 use slotfin_network::Delivery;
 use slotfin_types::{Payment, SLOT_MS};
 
+use super::admission_pacer::AdmissionPacer;
 use crate::DriverContext;
 
 /// A group takes no further packet once it has this size.
@@ -27,11 +29,13 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 pub(super) struct ReceptionBacklog {
     deliveries: Receiver<Delivery>,
     was_last_group_late: Arc<AtomicBool>,
+    pub pacer: Arc<Mutex<AdmissionPacer>>,
 }
 
 impl ReceptionBacklog {
     pub fn new(deliveries: Receiver<Delivery>) -> Self {
-        Self { deliveries, was_last_group_late: Arc::default() }
+        let pacer = Arc::new(Mutex::new(AdmissionPacer::new(Instant::now())));
+        Self { deliveries, was_last_group_late: Arc::default(), pacer }
     }
 
     pub fn is_congested(&self) -> bool {
@@ -53,8 +57,11 @@ impl ReceptionWorker {
     pub fn run_groups(&self) -> anyhow::Result<()> {
         loop {
             let group = self.collect_group()?;
+            let (start, start_cpu_time) = (Instant::now(), get_thread_cpu_time());
             let packets = group.iter().map(|delivery| (delivery.sender, &delivery.packet));
             let answers = self.pool.handle_packets(self.context.clock.read_ms(), packets);
+            let wait_time = start.elapsed().saturating_sub(get_thread_cpu_time() - start_cpu_time);
+            self.backlog.pacer.lock().record_wait(Instant::now(), wait_time);
             answers.into_iter().for_each(|answer| self.context.network.send(answer));
             // A full channel already holds a signal.
             let _ = self.batch_notifier.try_send(());

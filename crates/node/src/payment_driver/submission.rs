@@ -153,8 +153,7 @@ impl SubmissionWorker {
         })?
     }
 
-    fn decide_requests(&self, mut requests: Vec<Request>) -> anyhow::Result<()> {
-        requests.extract_if(.., |request| request.has_timed_out()).for_each(Request::send_refusal);
+    fn decide_requests(&self, requests: Vec<Request>) -> anyhow::Result<()> {
         let mut results = self.submit_requests(&requests).into_iter();
         let mut unsaved_requests = Vec::new();
         for request in requests {
@@ -172,12 +171,26 @@ impl SubmissionWorker {
         Ok(())
     }
 
+    /// The next request that may be verified. Those that time out before it are refused.
+    fn wait_for_capacity(&self, requests: &Receiver<Request>) -> Option<Request> {
+        let mut request = requests.recv().ok()?;
+        loop {
+            if request.has_timed_out() {
+                request.send_refusal();
+                request = requests.recv().ok()?;
+            } else if self.backlog.pacer.lock().is_paused(Instant::now())
+                || (self.backlog.is_congested() && request.arrival_time.elapsed() < QUEUE_TIMEOUT)
+            {
+                std::thread::sleep(CONGESTION_POLL_PERIOD);
+            } else {
+                return Some(request);
+            }
+        }
+    }
+
     fn collect_requests(&self) -> Option<Vec<Request>> {
         let mut queue = self.queue.lock();
-        let first = queue.requests.recv().ok()?;
-        while self.backlog.is_congested() && first.arrival_time.elapsed() < QUEUE_TIMEOUT {
-            std::thread::sleep(CONGESTION_POLL_PERIOD);
-        }
+        let first = self.wait_for_capacity(&queue.requests)?;
         let (mut payment_count, mut requests) = (first.payments.len(), vec![first]);
         while payment_count < MAX_MICRO_BATCH_PAYMENTS {
             if let Ok(request) = queue.requests.try_recv() {
@@ -192,6 +205,7 @@ impl SubmissionWorker {
             }
         }
         queue.collection_time = Instant::now();
+        self.backlog.pacer.lock().record_submissions(queue.collection_time, payment_count);
         Some(requests)
     }
 
