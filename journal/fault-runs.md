@@ -6,7 +6,7 @@
 |---|---|---|
 | `third-down.toml`, 15 nodes on 8 cores, 4b257b6 | Two restarted nodes never became ready | A node could not bind its port: the host's ephemeral range began at 16,384. Automatic ports are now below that. |
 | `small-hosts.toml`, 24 nodes on 8 cores, 5e1ff78, 1 run of 3 | Lag 4 on three restarted nodes | Sync took 15 s, and they became ready at slot 30 with the checkpoint of slot 26. Readiness now needs a checkpoint at most 2 slots old (8622cee). This only narrows R8. Three runs then passed. |
-| `one-way.toml`, 16 nodes on 8 cores, 8622cee, 2 runs of 3 (0 of 3 at 5e1ff78) | Lag 4 to 7 on two or three nodes, until up to 35 s after a heal | **Not fixed, and not traced.** Each node had half a core. The likely cause is that sync competes with verification there. On 32 cores, shared with a second network, three runs passed with lag 1. |
+| `one-way.toml`, 16 nodes on 8 cores, 8622cee, 2 runs of 3 (0 of 3 at 5e1ff78) | Lag 4 to 7 on two or three nodes, until up to 35 s after a heal | Each node had half a core, and [certificate pulls fed on themselves](starved-nodes.md). On 32 cores, shared with a second network, three runs passed with lag 1. |
 | 64 machines with a third cut off, 4645562 | Finalized heights fell from 60 to 0 before time 0 | An error of the run: the client had started while the previous network was still up. Its p99 was 7.45 s. A clean run passed. |
 
 ## Three networks on one machine
