@@ -15,6 +15,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [aggregation-planner](aggregation-planner.md): the planner's objective, and who builds the root.
 - [aggregation-alternatives](aggregation-alternatives.md): certificate sizes, backups and tree shapes, compared.
 - [aggregation-fallbacks](aggregation-fallbacks.md): four ways in which a fallback made a slot worse.
+- [slot-critical-path](slot-critical-path.md): the time of a slot outside proving: signing, broadcasts and verification.
 - [load-failure-baselines](load-failure-baselines.md): reproducing the three load failures with flat aggregators.
 
 ## Payments, chain and storage
