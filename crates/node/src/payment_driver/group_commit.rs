@@ -1,10 +1,10 @@
 //! Saves admitted payments in the intake log, many requests with one fsync, then acknowledges them.
 
 use std::collections::HashSet;
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use crossbeam_channel::Receiver;
 use slotfin_ledger::StateReader;
 use slotfin_storage::IntakeLog;
 use slotfin_types::{Payment, PaymentId, Slot};
@@ -62,7 +62,7 @@ fn collect_group(
         requests.extend(micro_batch);
         let is_small = payments.len() < MIN_GROUP_PAYMENTS && requests.len() < MIN_GROUP_REQUESTS;
         next_batch = match is_small {
-            true => queue.recv_deadline(deadline).ok(),
+            true => queue.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok(),
             false => queue.try_recv().ok(),
         };
     }

@@ -2,10 +2,10 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 use slotfin_ledger::{Admission, ClientId, Overload, PaymentPool, Refusal};
 use slotfin_types::{Payment, PaymentId};
@@ -123,19 +123,22 @@ pub(super) struct SubmissionWorker {
     queue: Arc<Mutex<RequestQueue>>,
     backlog: ReceptionBacklog,
     commits: Sender<Vec<DecidedRequest>>,
-    timer_notifier: Sender<()>,
+    timer_notifier: crossbeam_channel::Sender<()>,
 }
 
 impl SubmissionWorker {
     /// Creates the queues before and after the workers. [`QueueQuota`] bounds both.
+    ///
+    /// They are not crossbeam channels, whose receivers yield the CPU several times before they
+    /// sleep or time out. On a busy core each yield costs a time slice.
     pub fn create_pipeline(
         pool: PaymentPool,
         clock: Clock,
         backlog: ReceptionBacklog,
-        timer_notifier: Sender<()>,
+        timer_notifier: crossbeam_channel::Sender<()>,
     ) -> (PaymentHandle, Self, Receiver<Vec<DecidedRequest>>) {
-        let (request_sender, requests) = crossbeam_channel::unbounded();
-        let (commits, commit_receiver) = crossbeam_channel::unbounded();
+        let (request_sender, requests) = mpsc::channel();
+        let (commits, commit_receiver) = mpsc::channel();
         let quota = QueueQuota::default();
         let handle = PaymentHandle { pool: pool.clone(), quota, requests: request_sender };
         let queue =
