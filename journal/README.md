@@ -34,6 +34,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [transport](transport.md): connections, stall detection and fault injection.
 - [node-start-up](node-start-up.md): start-up time with 65,536 validators.
 - [http-server](http-server.md): limits and the cost of a request.
+- [acknowledgement-latency](acknowledgement-latency.md): the stages of an acknowledgement, and the CPU budget of the intake threads.
 - [block-json-and-event-streams](block-json-and-event-streams.md): rendering a block for thousands of streams.
 - [clients-and-genesis-input](clients-and-genesis-input.md): client errors and balance files.
 
