@@ -6,6 +6,34 @@ take 1,375 ms. The simulator needed 1,676 ms. This entry traces the difference.
 All figures use the `reference` profile. Job times come from `GET /v1/aggregation`, and the times of
 signing requests and certificates from `SLOTFIN_LOG=info,slotfin_replica=debug`.
 
+## Result
+
+`scripts/profile-scenario scenarios/customer.toml --edit duration_s=92`, on one 32-core machine
+without IFMA, alternating between 0a9483c and ce3f420 (the signing table and the paced broadcast).
+A cell has runs 1, 2 and 3. Every run passed the checker.
+
+| End of the stage in the median slot, ms | Before | After |
+|---|---|---|
+| Proposal received | 16, 13, 20 | 12, 14, 15 |
+| Block validated | 35, 27, 38 | 25, 25, 29 |
+| Votes signed | 94, 82, 105 | 46, 48, 56 |
+| Justified | 1,243, 1,208, 1,356 | 1,162, 1,161, 1,214 |
+| Confirm votes signed | 1,299, 1,265, 1,452 | 1,190, 1,187, 1,251 |
+| Finalized | 1,932, 1,889, 2,124 | 1,814, 1,810, 1,897 |
+
+| Whole run | Before | After |
+|---|---|---|
+| p50, s | 4.07, 4.01, 4.41 | 3.94, 4.08, 4.10 |
+| p99, s | 6.03, 5.94, 6.57 | 5.87, 6.83, 6.12 |
+| Slots on merged proofs, of 23 | 23, 23, 19 | 23, 22, 23 |
+| Cores of a node | 0.86, 0.82, 0.91 | 0.81, 0.83, 0.87 |
+| Time that the virtual CPUs waited for the host, s | 12, 1, 414 | 2, 86, 137 |
+
+The two runs without host contention differ by 75 ms in the median slot and by 70 ms at p99, which
+agrees with the trace below. The medians of the three runs show **no gain at p99** (6.03 s before,
+6.12 s after). One slow slot sets the p99 of a run this short. The run with 6.83 s had one slot
+without merged proofs; host contention is the likely cause, but that slot was not traced.
+
 ## The trace
 
 The first 28 s of `customer.toml`, with all 16 nodes on one 32-core machine without IFMA. Four
@@ -101,3 +129,6 @@ Eight lanes are idle while the other eight merge. They could prove their confirm
 the mergers right after their merges. By the cost model that finalizes about 250 ms sooner. It was
 not built, because the signatures would reach the prover before the guard's approval and the
 watermark fsync, which R5 forbids. It needs a changed rule that makes the prover part of the signer.
+
+The replica's threads wait on `crossbeam` channels, which yield the CPU several times before they
+park. That delayed the payment intake on busy cores; its cost here was not measured.
