@@ -1,11 +1,12 @@
 //! Measures the acknowledgement latency of single-payment POSTs into one node of a running devnet
-//! with 100,000 wallets or more.
+//! with 100,000 wallets or more. Its own load must have no double spends, which empty those wallets.
 //!
 //! The load is open-loop: arrivals are a Poisson process, a request that finds no idle connection
 //! opens one, and latency runs from the scheduled send. Each answer must be a 202 with the
 //! payment's id, and each payment must then be finalized.
 
 use std::{
+    collections::VecDeque,
     net::SocketAddr,
     sync::Arc,
     time::{Duration, Instant},
@@ -57,7 +58,8 @@ struct Submission {
 /// Sends pre-encoded requests, so that the client's one thread stays mostly idle.
 struct ConnectionPool {
     address: SocketAddr,
-    idle_connections: Mutex<Vec<TcpStream>>,
+    /// Used in FIFO order, so that none reaches the node's idle timeout.
+    idle_connections: Mutex<VecDeque<TcpStream>>,
 }
 
 impl ConnectionPool {
@@ -73,7 +75,7 @@ impl ConnectionPool {
         request: &str,
         expected_code: u16,
     ) -> anyhow::Result<T> {
-        let idle_connection = self.idle_connections.lock().pop();
+        let idle_connection = self.idle_connections.lock().pop_front();
         let mut connection = match idle_connection {
             Some(connection) => connection,
             None => self.open_connection().await?,
@@ -87,7 +89,7 @@ impl ConnectionPool {
                     code == expected_code,
                     "status is {code}, expected {expected_code}: {body}"
                 );
-                self.idle_connections.lock().push(connection);
+                self.idle_connections.lock().push_back(connection);
                 return Ok(serde_json::from_str(body)?);
             }
         }
