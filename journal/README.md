@@ -7,6 +7,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [protocol-family](protocol-family.md): why 3SF-mini cannot keep the promises.
 - [proposers-and-split-votes](proposers-and-split-votes.md): backup proposers, and recovery from split votes.
 - [starved-nodes](starved-nodes.md): a feedback loop in certificate pulls, and slots lost for lack of CPU.
+- [status-scaling](status-scaling.md): what all-to-all statuses cost up to 4,096 nodes.
 - [boot-id-guard](boot-id-guard.md): which of two processes with one identity exits.
 
 ## Aggregation

@@ -4,7 +4,8 @@ One node must acknowledge 9,000 single POSTs a second within 25 ms at p99. wrk s
 three-node devnet and 44 to 63 ms on the full-size one. The acknowledgement p99 of customer.toml had
 also risen from 30 to 85 ms.
 
-**The target is now met on three nodes. It is missed on a full-size devnet that has just started.**
+**The target is now met on three nodes, and in 9 of 11 runs at full size on separate machines. It is missed
+when all 16 nodes share one machine and have just started.**
 
 Machines: **B** is an idle 32-core AMD EPYC virtual machine without AVX-512 IFMA. **A** is 12 cores of a
 similar one, with IFMA disabled in the build and ext4 without a journal. Its other cores ran builds, so
@@ -42,6 +43,23 @@ The load starts as soon as node 0 is ready. A second load on the same full-size 
 18.6 and 20.1 ms (6c894b5, with the time slices set from outside). Why the first load is slower was not
 traced; page faults of a growing heap are a guess. No run lasted until a snapshot or until the removal of
 an intake segment.
+
+## On separate machines
+
+Full size at b58497f, each node on a 4-core virtual machine, beside 3,000 tx/s. Tunnels carry the traffic,
+use the node's cores and add at least 2 ms. Each column is another network; p99 in ms.
+
+| Load | 1 | 2 | 3 |
+|---|--:|--:|--:|
+| First, 20 s, client on the node's machine | 17.5 | 13.6 | 22.3 |
+| Second, the same | 16.9 | 17.4 | 26.8 |
+| Third, 20 s, client on another machine | 15.7 | 18.4 | 23.8 |
+| Three earlier networks, 40 s, client on another machine | 24.6 | error | 31.1 |
+
+On those earlier networks, the first load ended with a 422 each time. Their background load had double
+spends from the benchmark's own senders: once such a wallet has received 2 more, both halves succeed and
+leave 0. The error in the table was a closed connection. The client kept its connections in a stack, so
+most were idle for longer than the node's 30 s. It now uses a queue.
 
 ## Where the time goes
 

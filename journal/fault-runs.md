@@ -9,6 +9,38 @@
 | `one-way.toml`, 16 nodes on 8 cores, 8622cee, 2 runs of 3 (0 of 3 at 5e1ff78) | Lag 4 to 7 on two or three nodes, until up to 35 s after a heal | Each node had half a core, and [certificate pulls fed on themselves](starved-nodes.md). On 32 cores, shared with a second network, three runs passed with lag 1. |
 | 64 machines with a third cut off, 4645562 | Finalized heights fell from 60 to 0 before time 0 | An error of the run: the client had started while the previous network was still up. Its p99 was 7.45 s. A clean run passed. |
 
+## Every fault file at b58497f
+
+The files as committed, each run on eight 4-core machines with `slotfin scenario host`. Sixteen such groups ran side by side, and these are all of their runs. Lag includes clock lag; lag and recovery are maxima, in slots.
+
+| File | Passed | p99, s | Lag | Recovery |
+|---|--:|---|--:|--:|
+| bad-disks | 3 of 3 | 15.7, 17.0, 15.8 | 1 | 1.78 |
+| byzantine-equivocate | 3 of 3 | 14.0, 14.1, 29.6 | 3 |  |
+| byzantine-false-status | 3 of 3 | 6.3, 6.2, 6.4 | 1 |  |
+| byzantine-invalid | 3 of 3 | 6.7, 6.6, 6.9 | 1 |  |
+| byzantine-replay | 3 of 3 | 7.2, 7.1, 6.8 | 1 |  |
+| byzantine-withhold | 3 of 3 | 6.7, 6.8, 6.6 | 1 |  |
+| clock-skew | 3 of 3 | 6.7, 6.8, 6.8 | 1 |  |
+| delay | 3 of 3 | 6.9, 7.0, 6.9 | 1 |  |
+| kill-all | 3 of 3 | 21.1, 20.9, 20.6 | 1 | 2.09 |
+| long-pause | 3 of 3 | 7.0, 6.9, 6.8 | 1 |  |
+| loss | 3 of 3 | 6.3, 6.6, 8.5 | 2 |  |
+| one-way | 3 of 3 | 6.3, 6.4, 6.3 | 1 |  |
+| partition | 3 of 3 | infinite, infinite, infinite | 1 | 1.21 |
+| regions | 3 of 3 | 6.7, 7.0, 6.8 | 1 |  |
+| rolling-restart | 1 of 1 | 6.2 | 1 |  |
+| slow-provers | 1 of 1 | 6.1 | 1 |  |
+| small-hosts | 3 of 3 | 5.8, 6.0, 6.1 | 1 |  |
+| third-down | 3 of 3 | 6.3, 7.4, 6.3 | 1 |  |
+| uneven-fleet | 3 of 3 | 6.5, 6.8, 6.7 | 1 |  |
+
+`partition` has no quorum for longer than a payment's expiry, and `bad-disks` and `kill-all` stop every node. The 29.6 s of `byzantine-equivocate` was not traced. In an earlier run with 18.6 s, equivocating proposers split two votes, and an empty block won the second.
+
+Before that, at 6c894b5, fourteen of these files passed once each on two 8-core machines.
+
+On 16 machines under the customer's load, real partitions (5 nodes, then 8) and power loss (5 nodes, then all) passed all five checks, with lag 1. No payment was refused or expired, and the slowest recovery took 2.04 slots.
+
 ## Three networks on one machine
 
 At 42baf81, third-down, partition, long-pause, bad-disks and regions each passed three times in a row while three such networks shared 32 cores. Lag stayed at most 3. Most slots of the worse runs fell back to raw votes or leaves, and the p99 of third-down was 11.9, 7.8 and 7.7 s, against 5.9 s alone. Recovery from the partition took 1.83, 1.24 and 1.28 slots.

@@ -1,0 +1,33 @@
+# All-to-all statuses stay
+
+A node sends about four control messages to each peer in a slot: two statuses, and its share of probes and answers. That is the one cost that is linear in the node count. The question was whether it keeps a node's upload, CPU or memory from being nearly flat.
+
+## Measured
+
+4,096 validators under the customer's load, `reference` profile, b58497f, one run each. The 16 nodes share a machine; the others have one each. The 256 ran the first 100 s, which has the longer burst.
+
+| Real nodes | Cores | Most MiB | Peak upload, Mbit/s | p99, s |
+|--:|--:|--:|--:|--:|
+| 16 | 0.78 | 279 | 72 | 5.79 |
+| 64, in five regions | 0.54 | 292 | 153 | 6.63 |
+| 256 | 0.46 | 298 | 148 | 5.84 |
+
+CPU falls because the same proofs are spread over more lanes.
+
+| Simulated nodes | Control messages in a slot | Control KiB | All KiB |
+|--:|--:|--:|--:|
+| 16 | 538 | 48 | 7,416 |
+| 1,000 | 4,177 | 361 | 8,737 |
+| 4,096 | 16,132 | 1,396 | 10,138 |
+
+With 256 times the nodes, the mean upload grows by 37%, and half of that is control messages.
+
+## Options
+
+None of these was built, so their gains are arithmetic.
+
+- **Gossip or sampled statuses** would serve pulls and the failure detector, but not R6. Each node must hear from two thirds of stake, bound to its own nonce, before it signs.
+- **Witnesses aggregated over a tree** would make that logarithmic. A relayed status needs a signature, as [the audit](aggregation-audit.md) showed. Checking 2,731 signatures costs more than receiving the messages, and combining them costs a proof (R10) on the critical path. It would also change R6.
+- **No status for a new finalized round** saves a quarter of the messages, stays linear, and delays the pulls of a node that missed a confirm round.
+
+The statuses stay. Real processes were not run above 256 nodes. The simulator does not model connections, of which a node has four for each peer, so memory and CPU at 4,096 real nodes are unknown.
