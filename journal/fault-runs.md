@@ -35,7 +35,7 @@ The files as committed, each run on eight 4-core machines with `slotfin scenario
 | third-down | 3 of 3 | 6.3, 7.4, 6.3 | 1 |  |
 | uneven-fleet | 3 of 3 | 6.5, 6.8, 6.7 | 1 |  |
 
-`partition` has no quorum for longer than a payment's expiry, and `bad-disks` and `kill-all` stop every node. The 29.6 s of `byzantine-equivocate` was not traced. In an earlier run with 18.6 s, equivocating proposers split two votes, and an empty block won the second.
+`partition` has no quorum for 60 s, as long as a payment is valid, and `bad-disks` and `kill-all` stop every node. The 29.6 s of `byzantine-equivocate` was not traced. In an earlier run with 18.6 s, equivocating proposers split two votes, and an empty block won the second.
 
 Before that, at 6c894b5, fourteen of these files passed once each on two 8-core machines.
 
@@ -50,6 +50,8 @@ At 42baf81, third-down, partition, long-pause, bad-disks and regions each passed
 At 54d1e39, 16 machines of 2 cores ran at 3,000 tx/s with a kill, a pause, a partition and two wipes in each quarter. One machine was lost for good after 47 minutes; no node had reported more than 547 MiB. Two later faults thus left no quorum, and 18,287 payments were refused. The checker passed with that loss entered as a fault.
 
 ## The independent checker
+
+At 8622cee, ten runs with 8 nodes on 8 cores passed, with a lag of at most 2 and a recovery of at most 2.4 slots. Their seeds were 510454042, 382361052, 562696386, 630713550, 851231211, 823792648, 279327427, 680254824, 179108733, 341462852.
 
 Ten further runs with 8 nodes on 8 cores passed at 5e1ff78, with a lag of at most 2 and a recovery of at most 3.49 slots. Their seeds were 258703302, 318537054, 617973503, 865360711, 696824997, 812256899, 649075728, 170987953, 48973400 and 173681483.
 

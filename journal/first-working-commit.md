@@ -35,4 +35,20 @@ Alternating runs of the whole file, on 32 cores without AVX-512 IFMA. All six pa
 | Cores for each node | 0.95, 0.95, 0.95 | 0.93, 0.87, 0.89 |
 | Acknowledgement p99, ms | 29, 30, 30 | 129, 84, 89 |
 
-In the first run of 5e1ff78 the virtual CPUs waited 599 s for the host, against at most 29 s in the others. The median p99 fell by 166 ms. Acknowledgements became three times slower at p99. We suspect the lower priority of the intake threads ([overload-control.md](overload-control.md)), and did not isolate it.
+In the first run of 5e1ff78 the virtual CPUs waited 599 s for the host, against at most 29 s in the others. The median p99 fell by 166 ms. Acknowledgements became three times slower at p99. The lower priority of the intake threads was suspected, [wrongly](acknowledgement-latency.md).
+
+## Against b58497f
+
+The same method and kind of machine. All six passed.
+
+| | c0ab50c | b58497f |
+|---|---|---|
+| p50, ms | 4,133, 4,064, 5,851 | 3,877, 3,934, 3,903 |
+| p99, ms | 6,336, 6,175, 9,018 | 5,855, 6,040, 5,901 |
+| Median slot finalized after, ms | 1,928, 1,910, 3,209 | 1,819, 1,824, 1,829 |
+| Slots on merged proofs, of 50 | 50, 50, 26 | 50, 48, 50 |
+| Cores for each node | 0.97, 0.94, 1.01 | 0.81, 0.80, 0.79 |
+| Acknowledgement p99, ms | 31, 33, 1,024 | 25, 36, 26 |
+| Wait for the host's CPUs, s | 4, 2, 1,977 | 6, 235, 129 |
+
+The host starved the third run of c0ab50c, so the 435 ms between the medians is less than that commit's range. Every run of b58497f still had a lower p99 than every run of c0ab50c. Two things got worse: the median acknowledgement, from 9 to 14 ms, and the peak upload, from about 65 to 73 Mbit/s.
