@@ -59,3 +59,7 @@ The commands of `operations.md`, `clients.md`, `api.md` and `configuration.md` w
 - An observer that only one node accepts follows the chain, but stays `syncing`. Its 503 claimed that it had finalized nothing.
 - A route without parameters ignores an unknown query parameter.
 - A header of 100,000 bytes was accepted, and one of 120,000 refused: hyper checks its 64 KiB between reads.
+
+## One mutator for all fuzz tests: undone
+
+d4234f2 gave the fuzz tests shared mutators. A second review found that this weakened seven test files, whose mixes were chosen for their decoders: overwrites with `u64::MAX` fell from 25% of the replica's cases to about 1%, and edits of CSV delimiters from 80% to about 8%. They have their own mixes again. The same review found that the `expiry` check had replaced, not joined, the condition that the expiry slot has a block. That mattered only for a chain without any later block, and both now apply.

@@ -160,7 +160,14 @@ mod tests {
         for message in (0..3_000).flat_map(|_| create_messages(&mut rng)).collect::<Vec<_>>() {
             let mut packet = message.clone().into_packet(Topic::Sync, Slot(0));
             assert_eq!(Message::from_packet(&packet), Some(message));
-            packet.body = slotfin_fuzz::mutate_bytes(&mut rng, &packet.body).into();
+            let (mut bytes, offset) =
+                (packet.body.to_vec(), rng.random_range(0..packet.body.len()));
+            match rng.random_range(0..3) {
+                0 => bytes[offset] = rng.random(),
+                1 => bytes.truncate(offset),
+                _ => rng.fill(&mut bytes[offset..]),
+            }
+            packet.body = bytes.into();
             if let Some(decoded) = Message::from_packet(&packet) {
                 assert_eq!(decoded.into_packet(Topic::Sync, Slot(0)).body, packet.body);
             }

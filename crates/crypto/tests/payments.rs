@@ -109,17 +109,20 @@ fn each_backend_signs_as_zebra() {
 #[test]
 fn mutated_payments_are_judged_as_by_zebra() {
     let mut generator = StdRng::seed_from_u64(1);
-    let mut payments: Vec<_> = (0..1_500).map(|index| create_payment(index % 600)).collect();
-    for payment in &mut payments {
-        let mask = 1u8 << generator.random_range(0..8);
-        match generator.random_range(0..12) {
-            0 => payment.sender.0[generator.random_range(0..32)] ^= mask,
-            1 => payment.signature.0[generator.random_range(0..64)] ^= mask,
-            2 => payment.amount ^= u64::from(mask),
-            _ => {}
+    for sender_count in [1_500, 600] {
+        let mut payments: Vec<_> =
+            (0..1_500).map(|index| create_payment(index % sender_count)).collect();
+        for payment in &mut payments {
+            let mask = 1u8 << generator.random_range(0..8);
+            match generator.random_range(0..12) {
+                0 => payment.sender.0[generator.random_range(0..32)] ^= mask,
+                1 => payment.signature.0[generator.random_range(0..64)] ^= mask,
+                2 => payment.amount ^= u64::from(mask),
+                _ => {}
+            }
         }
+        assert!((1_000..1_250).contains(&assert_agreement(&payments)));
     }
-    assert!((1_000..1_250).contains(&assert_agreement(&payments)));
 }
 
 #[test]

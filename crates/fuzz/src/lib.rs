@@ -6,22 +6,6 @@ use rand::Rng;
 const TEXT_TOKENS: &str = "\"|'|,|:|=|[|]|{|}|#|\\|\n|\r| |-|.|0|1|9|0x|null|\u{feff}|é|1e999|\
                            4294967296|18446744073709551615|18446744073709551616";
 
-/// `original`, which must not be empty, truncated, extended, partly overwritten or replaced.
-pub fn mutate_bytes(random: &mut impl Rng, original: &[u8]) -> Vec<u8> {
-    let mut bytes = original.to_vec();
-    let (offset, length) = (random.random_range(0..bytes.len()), random.random_range(1..60));
-    match random.random_range(0..10) {
-        0 => bytes.truncate(offset),
-        1 => bytes.extend(random.random_iter::<u8>().take(length)),
-        2 => bytes = random.random_iter().take(length).collect(),
-        3 => random.fill(&mut bytes[offset..]),
-        4 => bytes[offset..].iter_mut().take(1 + length % 8).for_each(|byte| *byte = 0xff),
-        5 | 6 => bytes[offset] = random.random(),
-        _ => bytes[offset] ^= 1 << random.random_range(0..8),
-    }
-    bytes
-}
-
 /// `original`, which must not be empty, with `edit_count` random bytes overwritten.
 pub fn overwrite_bytes(random: &mut impl Rng, original: &[u8], edit_count: usize) -> Vec<u8> {
     let mut bytes = original.to_vec();

@@ -1,6 +1,6 @@
 //! Balance files as spreadsheets save them: the right values, or an error with line and cause.
 
-use rand::SeedableRng as _;
+use rand::{Rng as _, SeedableRng as _};
 use slotfin_genesis::OpeningBalances;
 use slotfin_types::AccountKey;
 
@@ -87,10 +87,16 @@ fn mutated_files_never_panic_and_keep_their_total() {
     let mut generator = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let original =
         expand_keys("Soldes d'été\r\naccount,balance,note\r\n\u{feff}$1,10,é\r\n$2,20,\"a,b\"\r\n");
-    slotfin_fuzz::fuzz_text_parser(&mut generator, &original, 5_000, |bytes| {
-        let Ok(balances) = OpeningBalances::parse_csv(bytes) else { return false };
-        let total: u64 = balances.accounts.iter().map(|(_, balance)| balance).sum();
-        assert_eq!(total, balances.total_balance);
-        true
-    });
+    for _ in 0..5_000 {
+        let mut bytes = original.clone().into_bytes();
+        for _ in 0..generator.random_range(1..4) {
+            let index = generator.random_range(0..bytes.len());
+            bytes[index] =
+                [generator.random(), b'"', b',', b'\n', b'\r'][generator.random_range(0..5)];
+        }
+        if let Ok(balances) = OpeningBalances::parse_csv(&bytes) {
+            let total: u64 = balances.accounts.iter().map(|(_, balance)| balance).sum();
+            assert_eq!(total, balances.total_balance);
+        }
+    }
 }

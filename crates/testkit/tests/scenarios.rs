@@ -68,14 +68,20 @@ fn errors_name_the_key() {
 
 #[test]
 fn a_mutated_file_is_refused_or_usable() {
-    let original = include_str!("../../../scenarios/quick/degraded.toml");
-    slotfin_fuzz::fuzz_text_parser(&mut ChaCha8Rng::seed_from_u64(1), original, 2_000, |bytes| {
-        let result = Scenario::from_toml(&String::from_utf8_lossy(bytes));
-        if let Ok(Scenario { network, seed, .. }) = &result {
-            assert_eq!(Fleet::new(network, *seed).validators.len(), network.validators);
+    const CHARACTERS: &[u8] = b"0123456789-.e:,\"[]=\n x";
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..2_000 {
+        let mut bytes = include_bytes!("../../../scenarios/quick/degraded.toml").to_vec();
+        for _ in 0..rng.random_range(1..4) {
+            let index = rng.random_range(0..bytes.len());
+            bytes[index] = CHARACTERS[rng.random_range(0..CHARACTERS.len())];
         }
-        result.is_ok()
-    });
+        if let Ok(Scenario { network, seed, .. }) =
+            Scenario::from_toml(str::from_utf8(&bytes).unwrap())
+        {
+            assert_eq!(Fleet::new(&network, seed).validators.len(), network.validators);
+        }
+    }
 }
 
 #[test]

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use slotfin_fuzz::mutate_bytes;
 use slotfin_types::*;
 use ssz::{Decode, Encode};
 
@@ -91,7 +90,13 @@ fn mutated_certificates_decode_canonically_or_fail() {
 
     let mut random = ChaCha8Rng::seed_from_u64(3);
     for _ in 0..20_000 {
-        let bytes = mutate_bytes(&mut random, &original.as_ssz_bytes());
+        let mut bytes = original.as_ssz_bytes();
+        let index = random.random_range(0..bytes.len());
+        if random.random_bool(0.9) {
+            bytes[index] = random.random()
+        } else {
+            bytes.truncate(index)
+        }
         if let Ok(certificate) = Certificate::from_ssz_bytes(&bytes) {
             assert_eq!(certificate.as_ssz_bytes(), bytes);
             if certificate.get_finalized(&spec.membership).is_some() {

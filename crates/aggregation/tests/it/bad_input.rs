@@ -5,7 +5,6 @@ use rand_chacha::ChaCha8Rng;
 use slotfin_aggregation::{
     AggregationConfig, Aggregator, AggregatorInput, AggregatorOutput, encode_counted_piece,
 };
-use slotfin_fuzz::mutate_bytes;
 use slotfin_types::{NodeIndex, Packet, Slot};
 
 use crate::{
@@ -58,7 +57,13 @@ fn mutated_and_random_packets_cause_no_panic() {
         let mut cluster = Cluster::new(source.spec.clone(), &AggregationConfig::default());
         for _ in 0..2_000 {
             let packet = source.sent_packets.choose(&mut random).unwrap();
-            let body = mutate_bytes(&mut random, &packet.body);
+            let mut body = packet.body.to_vec();
+            let offset = random.random_range(0..body.len());
+            match random.random_range(0..4) {
+                0 => body.truncate(offset),
+                1 => random.fill(&mut body[offset..]),
+                _ => body[offset] ^= 1 << random.random_range(0..8),
+            }
             let packet = Packet { body: body.into(), ..packet.clone() };
             let input = AggregatorInput::Packet(NodeIndex(random.random_range(12..26)), packet);
             cluster.schedule_input(

@@ -1,11 +1,11 @@
 use rand::SeedableRng as _;
 use rand_chacha::ChaCha8Rng;
-use slotfin_fuzz::mutate_bytes;
 use slotfin_ledger::{FinalizedState, Ledger, Snapshot, SnapshotError, SnapshotLoader};
 use slotfin_types::{Height, Outcome, Payment, Slot};
 
 use crate::execution::{create_block, import_block};
 use crate::fixture::{OPENING_BALANCE, TestChain, TestNode, create_payment, derive_key};
+use crate::fuzz::mutate_bytes;
 
 fn create_loader(snapshot: &Snapshot) -> SnapshotLoader {
     let first_chunk = snapshot.encode_chunk(0).unwrap();

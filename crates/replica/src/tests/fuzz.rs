@@ -42,12 +42,17 @@ fn create_packets(harness: &Harness) -> Vec<Packet> {
     packets
 }
 
-/// One packet in eight stays valid, so that the replica makes progress.
 fn mutate_packet(packet: &Packet, random: &mut ChaCha8Rng) -> Packet {
-    if random.random_ratio(1, 8) {
-        return packet.clone();
+    let mut body = packet.body.to_vec();
+    let offset = random.random_range(0..body.len());
+    match random.random_range(0..8) {
+        0 => body.truncate(offset),
+        1 => random.fill(&mut body[offset..]),
+        2 | 3 => body[offset..].iter_mut().take(8).for_each(|byte| *byte = 0xff),
+        4..7 => body[offset] ^= 1 << random.random_range(0..8),
+        _ => {}
     }
-    Packet { body: slotfin_fuzz::mutate_bytes(random, &packet.body).into(), ..packet.clone() }
+    Packet { body: body.into(), ..packet.clone() }
 }
 
 /// Plays the signer and the verifiers, and returns the number of finalized checkpoints. Every

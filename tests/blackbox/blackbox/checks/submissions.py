@@ -19,7 +19,8 @@ def is_refusal_correct(analysis: Analysis, submission: Submission, attempt: Atte
     slot = analysis.run.get_slot(attempt.answered_ms)
     if code == "expired" and slot == payment.expiry_slot:
         # `check_expiry` checks that the node had finalized this slot's block.
-        return submission.id not in analysis.inclusions
+        has_block = any(block.slot == slot for block in analysis.chain.values())
+        return has_block and submission.id not in analysis.inclusions
     if code == "expired":
         inclusion = analysis.inclusions.get(submission.id)
         reported_height = analysis.get_reported_height(attempt.node, attempt.sent_ms)
