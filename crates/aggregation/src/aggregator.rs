@@ -108,7 +108,7 @@ impl Aggregator {
         self.context.next_wakeup.clamp(now, now.saturating_add(INTERVAL_MS))
     }
 
-    /// The nodes that this one sends pieces to, waits for, or replaces as the root prover.
+    /// The nodes that this one sends partials to, waits for, or replaces as the root prover.
     pub fn get_watched_peers(&self) -> Bitfield {
         let mut peers = self.planned_peers.clone();
         for recipient in self.rounds.values().flat_map(RoundState::iter_recipients) {
@@ -167,7 +167,7 @@ impl Aggregator {
         if !is_adjacent(slot, self.get_current_slot()) {
             return;
         }
-        // Even a roster that does not stand is planned: peers may address pieces by its plan.
+        // Even a roster that does not stand is planned: peers may address partials by its plan.
         let plans = self.planner.get_plans(roster);
         let has_voted = self.rounds.get(&slot.to_vote_round()).is_some_and(RoundState::has_voted);
         if self.roster_slot == Some(slot + 1) || has_voted && self.roster_slot == Some(slot) {

@@ -33,14 +33,14 @@ pub enum TreeShape {
 }
 
 /// Settings of the aggregator. All nodes of a network should use the same: nodes with different
-/// settings derive different plans, and their pieces are broadcast unmerged.
+/// settings derive different plans, and their partials are broadcast unmerged.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AggregationConfig {
     /// When a step starts. `interval` gives the literal five-interval schedule and costs about 2 s
     /// of latency; use it for comparisons only. See `journal/aggregation-alternatives.md`.
     pub pacing: Pacing,
-    /// The largest planned number of pieces in a vote round's certificate; 0 selects raw votes.
+    /// The largest planned number of partials in a vote round's certificate; 0 selects raw votes.
     /// The planner exceeds it if no such tree ends in time.
     pub vote_piece_limit: usize,
     /// The same limit for a confirm round. At 4,096 validators, 0 finalizes 230 to 380 ms sooner.

@@ -3,7 +3,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use slotfin_types::{Bitfield, ChainSpec, NodeIndex, Outgoing, Packet, Piece, UnixMs};
+use slotfin_types::{Bitfield, ChainSpec, NodeIndex, Outgoing, Packet, PartialCertificate, UnixMs};
 
 use crate::{AggregationConfig, AggregationCounters, AggregatorOutput, LevelCounts, Task};
 
@@ -47,12 +47,12 @@ impl Context {
         self.live_nodes.contains(node.to_usize())
     }
 
-    /// Whether `piece` is a proof of a vote round whose signers alone are a quorum.
-    pub fn is_root(&self, piece: &Piece) -> bool {
+    /// Whether `partial` is a proof of a vote round whose signers alone are a quorum.
+    pub fn is_root(&self, partial: &PartialCertificate) -> bool {
         let membership = &self.spec.membership;
-        piece.get_depth().is_some()
-            && !piece.vote.target.round.is_confirm()
-            && membership.is_quorum(membership.sum_validator_stake(&piece.signers))
+        partial.get_depth().is_some()
+            && !partial.vote.target.round.is_confirm()
+            && membership.is_quorum(membership.sum_validator_stake(&partial.signers))
     }
 
     pub fn send_packet(&mut self, recipient: NodeIndex, packet: Packet) {
@@ -76,20 +76,20 @@ impl Context {
         self.task_count
     }
 
-    pub fn start_verification(&mut self, piece: Piece) -> u64 {
+    pub fn start_verification(&mut self, partial: PartialCertificate) -> u64 {
         self.counters.verification_count += 1;
-        self.start_task(|task_id| Task::Verify { task_id, piece })
+        self.start_task(|task_id| Task::Verify { task_id, partial })
     }
 
-    /// Adds `piece` at its level to the counts that `select_counts` returns.
+    /// Adds `partial` at its level to the counts that `select_counts` returns.
     pub fn record_level(
         &mut self,
-        piece: &Piece,
+        partial: &PartialCertificate,
         select_counts: impl FnOnce(&mut AggregationCounters) -> &mut LevelCounts,
     ) {
-        let is_root = self.is_root(piece);
+        let is_root = self.is_root(partial);
         let counts = select_counts(&mut self.counters);
-        *match piece.get_depth() {
+        *match partial.get_depth() {
             _ if is_root => &mut counts.roots,
             None => &mut counts.raw_votes,
             Some(0) => &mut counts.leaves,

@@ -1,23 +1,25 @@
 //! The inputs and outputs of the aggregator.
 
-use slotfin_types::{Bitfield, NodeIndex, Outgoing, Packet, Piece, Roster, Round, Slot, Verified};
+use slotfin_types::{
+    Bitfield, NodeIndex, Outgoing, Packet, PartialCertificate, Roster, Round, Slot, Verified,
+};
 
 /// CPU work that the driver runs outside the core. Each task gets exactly one [`TaskResult`].
 #[derive(Clone, Debug)]
 pub enum Task {
-    /// Verifies a well-formed piece on the verifier pool.
+    /// Verifies a well-formed partial on the verifier pool.
     Verify {
         /// Returned in the result.
         task_id: u64,
-        /// The piece.
-        piece: Piece,
+        /// The partial.
+        partial: PartialCertificate,
     },
-    /// Merges pieces of one vote message on the prover lane. At most one lane task is outstanding.
+    /// Merges partials of one vote message on the prover lane. At most one lane task is outstanding.
     Prove {
         /// Returned in the result.
         task_id: u64,
         /// Raw votes and child proofs.
-        inputs: Vec<Verified<Piece>>,
+        inputs: Vec<Verified<PartialCertificate>>,
     },
     /// Burns the cost of the proof of a block's signature, one raw vote, on the prover lane.
     /// The same job measures the speed of a slow prover that has no other work.
@@ -32,9 +34,9 @@ pub enum Task {
 pub struct TaskResult {
     /// The task's id.
     pub task_id: u64,
-    /// The new proof, or the verified piece (for raw votes, the valid ones among them). `None` if
-    /// nothing in the piece is valid, and for `ProveProposal`.
-    pub piece: Option<Verified<Piece>>,
+    /// The new proof, or the verified partial (for raw votes, the valid ones among them). `None` if
+    /// nothing in the partial is valid, and for `ProveProposal`.
+    pub partial: Option<Verified<PartialCertificate>>,
 }
 
 /// An event for the aggregator.
@@ -52,12 +54,12 @@ pub enum AggregatorInput {
     /// This node proposed in this slot, which costs one small job.
     Proposed(Slot),
     /// The raw votes of all of this node's validators for one round.
-    OwnVotes(Verified<Piece>),
-    /// A packet of topic `Pieces` or `PieceControl` from the authenticated peer.
+    OwnVotes(Verified<PartialCertificate>),
+    /// A packet of topic `Partials` or `PartialControl` from the authenticated peer.
     Packet(NodeIndex, Packet),
     /// A task ended.
     TaskDone(TaskResult),
-    /// This node holds a certificate for this round, from counted pieces or from a pull.
+    /// This node holds a certificate for this round, from counted partials or from a pull.
     RoundCertified(Round),
 }
 
@@ -68,10 +70,10 @@ pub enum AggregatorOutput {
     Send(Outgoing),
     /// Runs a task.
     Run(Task),
-    /// A piece that counts toward certificates and fork choice: a top piece or a fallback piece.
-    Counted(Verified<Piece>),
+    /// A partial that counts toward certificates and fork choice: a top partial or a fallback partial.
+    Counted(Verified<PartialCertificate>),
     /// The root proof of a vote round.
-    Root(Verified<Piece>),
+    Root(Verified<PartialCertificate>),
     /// The peer itself sent something invalid, or withheld the output of its position.
     PeerFault(NodeIndex),
 }

@@ -16,10 +16,10 @@ pub(crate) struct JobCost {
     pub job_time_percent: u16,
 }
 
-/// One of the consecutive jobs that merge a certificate's pieces into the root proof.
+/// One of the consecutive jobs that merge a certificate's partials into the root proof.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct RootJob {
-    /// Indexes into the pieces, followed by the outputs of the earlier jobs.
+    /// Indexes into the partials, followed by the outputs of the earlier jobs.
     pub input_indexes: Vec<usize>,
     pub shape: JobShape,
     pub duration_ms: f64,

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use slotfin_types::{INTERVAL_MS, JobShape, Piece, ProverProfile, Round, UnixMs, Verified};
+use slotfin_types::{
+    INTERVAL_MS, JobShape, PartialCertificate, ProverProfile, Round, UnixMs, Verified,
+};
 
 use crate::{
     JobClass, JobReport, Task,
@@ -136,7 +138,7 @@ impl Lane {
         context: &mut Context,
         round: Round,
         class: JobClass,
-        inputs: Vec<Verified<Piece>>,
+        inputs: Vec<Verified<PartialCertificate>>,
     ) -> u64 {
         let (shape, task_id) = if inputs.is_empty() {
             (make_leaf_shape(1), context.start_task(|task_id| Task::ProveProposal { task_id }))

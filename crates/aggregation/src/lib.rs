@@ -20,7 +20,7 @@ mod round;
 pub use aggregator::Aggregator;
 pub use config::{AggregationConfig, BackupPolicy, TreeShape};
 pub use interface::*;
-pub use message::encode_counted_piece;
+pub use message::encode_counted_partial;
 pub use plan::{Plan, Plans};
 pub use planner::Planner;
 pub use report::*;

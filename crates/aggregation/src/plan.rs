@@ -46,7 +46,7 @@ pub(crate) struct Position {
     pub end_ms: f64,
 }
 
-/// The merge of a certificate's pieces into the root proof, on the first of the plan's provers.
+/// The merge of a certificate's partials into the root proof, on the first of the plan's provers.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct RootPlan {
     pub jobs: Vec<RootJob>,
@@ -93,7 +93,7 @@ impl Plan {
     }
 
     /// The predicted number of proofs in the certificate; 0 if it consists of raw votes.
-    pub fn get_piece_count(&self) -> usize {
+    pub fn get_partial_count(&self) -> usize {
         self.certificate_positions.len()
     }
 

@@ -14,7 +14,7 @@ pub enum JobClass {
     VoteRound,
     /// A position of a confirm round's certificate.
     ConfirmRound,
-    /// A merge of top pieces toward the root proof.
+    /// A merge of top partials toward the root proof.
     RootMerge,
     /// A measurement of the prover's speed.
     Background,
@@ -27,7 +27,7 @@ pub struct PositionReport {
     pub node: NodeIndex,
     /// The index of the position that consumes this one's proof.
     pub parent: Option<usize>,
-    /// Whether the proof is a piece of the certificate.
+    /// Whether the proof is a partial of the certificate.
     pub is_top: bool,
     /// The job's inputs and depth.
     pub shape: JobShape,
@@ -65,7 +65,7 @@ pub struct JobReport {
     pub end_ms: u64,
 }
 
-/// Numbers of pieces by fallback level (R11).
+/// Numbers of partials by fallback level (R11).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct LevelCounts {
     /// Root proofs.
@@ -81,9 +81,9 @@ pub struct LevelCounts {
 /// Totals since the start of the process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct AggregationCounters {
-    /// Pieces that this node counted.
+    /// Partials that this node counted.
     pub counted: LevelCounts,
-    /// Pieces that this node broadcast because a round had no quorum at its cut-off time.
+    /// Partials that this node broadcast because a round had no quorum at its cut-off time.
     pub fallback_broadcasts: LevelCounts,
     /// Inputs that this node forwarded without merging them.
     pub forwarded_unmerged: LevelCounts,
@@ -99,11 +99,11 @@ pub struct AggregationCounters {
     pub shed_job_count: u64,
     /// Jobs that were still running at their deadline.
     pub overrun_job_count: u64,
-    /// Pieces that were sent again because their aggregator failed.
+    /// Partials that were sent again because their aggregator failed.
     pub failover_count: u64,
-    /// Pieces that were handed to the verifier pool.
+    /// Partials that were handed to the verifier pool.
     pub verification_count: u64,
-    /// Requests for missing pieces that this node sent.
+    /// Requests for missing partials that this node sent.
     pub pull_count: u64,
     /// Packets that were dropped by age (R13).
     pub stale_packet_count: u64,

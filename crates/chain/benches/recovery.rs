@@ -11,8 +11,9 @@ use slotfin_chain::{ChainInput, ChainOutput, ChainSetup, OpenedChain, open_chain
 use slotfin_ledger::{ClientId, FinalizedState};
 use slotfin_storage::{DataDirectory, RealDisk};
 use slotfin_types::{
-    AccountKey, Certificate, ChainCommand, ChainEvent, ChainSpec, Checkpoint, Evidence, Genesis,
-    Hash, NodeIndex, Payment, Piece, Reference, SLOT_MS, Slot, UnixMs, Vote, hash_parts,
+    AccountKey, Certificate, ChainCommand, ChainEvent, ChainSpec, Checkpoint, Genesis, Hash,
+    NodeIndex, PartialCertificate, Payment, Reference, SLOT_MS, Signatures, Slot, UnixMs, Vote,
+    hash_parts,
 };
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
@@ -102,9 +103,9 @@ impl Pair {
     fn finalize_block(&mut self, index: usize, slot: Slot, root: Hash) -> Result<u128> {
         let source = Checkpoint { round: slot.to_vote_round(), root };
         let vote = Vote { source, target: Checkpoint { round: source.round + 1, root } };
-        let evidence = Evidence::Raw(vec![Default::default(); 2]);
+        let signatures = Signatures::Raw(vec![Default::default(); 2]);
         let proof = Arc::new(Certificate {
-            pieces: vec![Piece { vote, signers: (0..2).collect(), evidence }],
+            pieces: vec![PartialCertificate { vote, signers: (0..2).collect(), signatures }],
         });
         let command =
             ChainCommand::Finalize { checkpoint: source, proof, holders: vec![NodeIndex(0)] };

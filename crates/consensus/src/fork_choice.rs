@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use slotfin_types::{Bitfield, BlockHeader, Checkpoint, Hash, Membership, Piece, Slot, Verified};
+use slotfin_types::{
+    Bitfield, BlockHeader, Checkpoint, Hash, Membership, PartialCertificate, Slot, Verified,
+};
 
 /// The block tree and each validator's latest vote. The head depends only on the set of blocks
 /// and votes, never on their arrival order.
@@ -57,18 +59,18 @@ impl ForkChoice {
     }
 
     /// Records votes. Of two votes of one validator in one round, the higher target root stands.
-    pub fn add_votes(&mut self, piece: &Verified<Piece>) {
-        let mut signers = piece.signers.clone();
+    pub fn add_votes(&mut self, partial: &Verified<PartialCertificate>) {
+        let mut signers = partial.signers.clone();
         self.latest_votes.retain(|target, voters| {
-            if *target < piece.vote.target {
-                *voters = voters.difference(&piece.signers);
+            if *target < partial.vote.target {
+                *voters = voters.difference(&partial.signers);
             } else {
                 signers = signers.difference(voters);
             }
             !voters.is_empty()
         });
         if !signers.is_empty() {
-            self.latest_votes.entry(piece.vote.target).or_default().insert_all(&signers);
+            self.latest_votes.entry(partial.vote.target).or_default().insert_all(&signers);
         }
     }
 

@@ -1,9 +1,9 @@
-//! Counts verified pieces, and forms a certificate as soon as one exists (R3, R4).
+//! Counts verified partials, and forms a certificate as soon as one exists (R3, R4).
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use slotfin_types::{
-    Bitfield, Certificate, Checkpoint, Membership, Piece, Round, Stake, Verified, Vote,
+    Bitfield, Certificate, Checkpoint, Membership, PartialCertificate, Round, Stake, Verified, Vote,
 };
 
 #[derive(Debug, Default)]
@@ -26,10 +26,10 @@ impl Coverage {
 #[derive(Debug, Default)]
 struct VoteTally {
     coverage: Coverage,
-    pieces: Vec<Piece>,
+    pieces: Vec<PartialCertificate>,
 }
 
-/// The pieces of recent rounds.
+/// The partials of recent rounds.
 #[derive(Debug, Default)]
 pub struct Tally {
     votes: BTreeMap<Vote, VoteTally>,
@@ -37,22 +37,22 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Counts `piece`. Returns a certificate if the piece justifies its target or finalizes its
+    /// Counts `partial`. Returns a certificate if the partial justifies its target or finalizes its
     /// source.
-    pub fn add_piece(
+    pub fn add_partial(
         &mut self,
         membership: &Membership,
-        piece: Verified<Piece>,
+        partial: Verified<PartialCertificate>,
     ) -> Option<Certificate> {
-        let vote = piece.vote;
+        let vote = partial.vote;
         let justifies =
-            self.targets.entry(vote.target).or_default().add_signers(membership, &piece.signers);
+            self.targets.entry(vote.target).or_default().add_signers(membership, &partial.signers);
         let tally = self.votes.entry(vote).or_default();
-        if piece.signers.is_subset(&tally.coverage.signers) && piece.get_depth().is_none() {
+        if partial.signers.is_subset(&tally.coverage.signers) && partial.get_depth().is_none() {
             return None;
         }
-        let completes_vote = tally.coverage.add_signers(membership, &piece.signers);
-        tally.pieces.push(piece.into_inner());
+        let completes_vote = tally.coverage.add_signers(membership, &partial.signers);
+        tally.pieces.push(partial.into_inner());
         if completes_vote && vote.is_finalizing() {
             return Some(select_certificate(membership, tally.pieces.iter()));
         }
@@ -62,18 +62,18 @@ impl Tally {
         })
     }
 
-    /// Whether exactly this piece was counted, so that it needs no second verification.
-    pub fn contains(&self, piece: &Piece) -> bool {
-        self.votes.get(&piece.vote).is_some_and(|tally| tally.pieces.contains(piece))
+    /// Whether exactly this partial was counted, so that it needs no second verification.
+    pub fn contains(&self, partial: &PartialCertificate) -> bool {
+        self.votes.get(&partial.vote).is_some_and(|tally| tally.pieces.contains(partial))
     }
 
-    /// A counted piece with which `piece` shows a double vote or a surround vote.
-    pub fn find_conflict(&self, piece: &Piece) -> Option<&Piece> {
+    /// A counted partial with which `partial` shows a double vote or a surround vote.
+    pub fn find_conflict(&self, partial: &PartialCertificate) -> Option<&PartialCertificate> {
         self.votes
             .iter()
-            .filter(|(vote, _)| are_conflicting(vote, &piece.vote))
+            .filter(|(vote, _)| are_conflicting(vote, &partial.vote))
             .flat_map(|(_, tally)| &tally.pieces)
-            .find(|other| !other.signers.intersection(&piece.signers).is_empty())
+            .find(|other| !other.signers.intersection(&partial.signers).is_empty())
     }
 
     /// Whether a quorum voted in `round`, but for no single target. Votes from a source below
@@ -91,7 +91,7 @@ impl Tally {
         !is_justified && membership.is_quorum(membership.sum_validator_stake(&voters))
     }
 
-    /// Forgets the pieces whose target round is outside `rounds`.
+    /// Forgets the partials whose target round is outside `rounds`.
     pub fn retain_rounds(&mut self, rounds: std::ops::RangeInclusive<Round>) {
         self.votes.retain(|vote, _| rounds.contains(&vote.target.round));
         self.targets.retain(|target, _| rounds.contains(&target.round));
@@ -110,15 +110,15 @@ fn are_conflicting(first: &Vote, second: &Vote) -> bool {
 /// Takes the most merged and largest of `pieces` until they reach a quorum.
 fn select_certificate<'a>(
     membership: &Membership,
-    pieces: impl Iterator<Item = &'a Piece>,
+    pieces: impl Iterator<Item = &'a PartialCertificate>,
 ) -> Certificate {
     let mut candidates: Vec<_> = pieces.collect();
-    candidates.sort_by_cached_key(|piece| Reverse((piece.get_depth(), piece.signers.len())));
+    candidates.sort_by_cached_key(|partial| Reverse((partial.get_depth(), partial.signers.len())));
     let (mut certificate, mut coverage) = (Certificate::default(), Coverage::default());
-    for piece in candidates {
-        if !piece.signers.is_subset(&coverage.signers) {
-            certificate.pieces.push(piece.clone());
-            if coverage.add_signers(membership, &piece.signers) {
+    for partial in candidates {
+        if !partial.signers.is_subset(&coverage.signers) {
+            certificate.pieces.push(partial.clone());
+            if coverage.add_signers(membership, &partial.signers) {
                 break;
             }
         }

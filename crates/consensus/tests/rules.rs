@@ -22,9 +22,13 @@ fn build_vote(source_round: u64, target_round: u64, root: Hash) -> Vote {
     }
 }
 
-fn build_piece(vote: Vote, signers: &[usize]) -> Verified<Piece> {
-    let evidence = Evidence::Raw(vec![BlsSignature::default(); signers.len()]);
-    Verified::assume_verified(Piece { vote, signers: signers.iter().copied().collect(), evidence })
+fn build_partial(vote: Vote, signers: &[usize]) -> Verified<PartialCertificate> {
+    let signatures = Signatures::Raw(vec![BlsSignature::default(); signers.len()]);
+    Verified::assume_verified(PartialCertificate {
+        vote,
+        signers: signers.iter().copied().collect(),
+        signatures,
+    })
 }
 
 fn build_child(parent: &BlockHeader, slot: u64) -> BlockHeader {
@@ -71,9 +75,9 @@ fn guard_refuses_every_duty_of_a_skipped_slot() {
 fn exactly_two_thirds_justify_and_overlaps_count_once() {
     let membership = &build_spec(&[1, 1, 1]).membership;
     let (mut tally, vote) = (Tally::default(), build_vote(0, 6, ROOT));
-    assert_eq!(tally.add_piece(membership, build_piece(vote, &[0])), None);
-    assert_eq!(tally.add_piece(membership, build_piece(vote, &[0])), None);
-    let certificate = tally.add_piece(membership, build_piece(vote, &[2])).unwrap();
+    assert_eq!(tally.add_partial(membership, build_partial(vote, &[0])), None);
+    assert_eq!(tally.add_partial(membership, build_partial(vote, &[0])), None);
+    let certificate = tally.add_partial(membership, build_partial(vote, &[2])).unwrap();
     assert_eq!(certificate.get_justified(membership), Ok(vote.target));
     assert_eq!(certificate.get_finalized(membership), None);
 }
@@ -84,7 +88,7 @@ fn only_a_successor_round_finalizes() {
     for (target_round, is_final) in [(3, true), (4, true), (6, false)] {
         let vote = build_vote(2, target_round, ROOT);
         let certificate =
-            Tally::default().add_piece(membership, build_piece(vote, &[0, 1])).unwrap();
+            Tally::default().add_partial(membership, build_partial(vote, &[0, 1])).unwrap();
         assert_eq!(certificate.get_finalized(membership), is_final.then_some(vote.source));
     }
 }
@@ -93,10 +97,10 @@ fn only_a_successor_round_finalizes() {
 fn mixed_sources_justify_but_finalize_only_with_a_quorum_for_one() {
     let membership = &build_spec(&[1, 1, 1]).membership;
     let (mut tally, vote) = (Tally::default(), build_vote(2, 4, ROOT));
-    tally.add_piece(membership, build_piece(build_vote(0, 4, ROOT), &[0]));
-    let mixed = tally.add_piece(membership, build_piece(vote, &[1])).unwrap();
+    tally.add_partial(membership, build_partial(build_vote(0, 4, ROOT), &[0]));
+    let mixed = tally.add_partial(membership, build_partial(vote, &[1])).unwrap();
     assert_eq!(mixed.get_finalized(membership), None);
-    let uniform = tally.add_piece(membership, build_piece(vote, &[2])).unwrap();
+    let uniform = tally.add_partial(membership, build_partial(vote, &[2])).unwrap();
     assert_eq!(uniform.get_finalized(membership), Some(vote.source));
 }
 
@@ -104,14 +108,14 @@ fn mixed_sources_justify_but_finalize_only_with_a_quorum_for_one() {
 fn tally_finds_splits_and_conflicting_votes() {
     let membership = &build_spec(&[1, 1, 1]).membership;
     let mut tally = Tally::default();
-    tally.add_piece(membership, build_piece(build_vote(2, 4, ROOT), &[0]));
+    tally.add_partial(membership, build_partial(build_vote(2, 4, ROOT), &[0]));
     assert!(!tally.is_split(membership, Round(4), Round(0)));
     let other_vote = build_vote(2, 4, Hash([8; 32]));
-    assert!(tally.find_conflict(&build_piece(other_vote, &[0])).is_some());
-    assert!(tally.find_conflict(&build_piece(build_vote(0, 6, ROOT), &[0])).is_some());
-    assert!(tally.find_conflict(&build_piece(build_vote(2, 6, ROOT), &[0])).is_none());
-    assert!(tally.find_conflict(&build_piece(other_vote, &[1])).is_none());
-    tally.add_piece(membership, build_piece(other_vote, &[1]));
+    assert!(tally.find_conflict(&build_partial(other_vote, &[0])).is_some());
+    assert!(tally.find_conflict(&build_partial(build_vote(0, 6, ROOT), &[0])).is_some());
+    assert!(tally.find_conflict(&build_partial(build_vote(2, 6, ROOT), &[0])).is_none());
+    assert!(tally.find_conflict(&build_partial(other_vote, &[1])).is_none());
+    tally.add_partial(membership, build_partial(other_vote, &[1]));
     assert!(tally.is_split(membership, Round(4), Round(0)));
 }
 
@@ -119,8 +123,8 @@ fn tally_finds_splits_and_conflicting_votes() {
 fn votes_from_below_the_finalized_round_are_no_split() {
     let membership = &build_spec(&[1, 1, 1]).membership;
     let mut tally = Tally::default();
-    tally.add_piece(membership, build_piece(build_vote(2, 4, ROOT), &[0]));
-    tally.add_piece(membership, build_piece(build_vote(0, 4, Hash([8; 32])), &[1]));
+    tally.add_partial(membership, build_partial(build_vote(2, 4, ROOT), &[0]));
+    tally.add_partial(membership, build_partial(build_vote(0, 4, Hash([8; 32])), &[1]));
     assert!(tally.is_split(membership, Round(4), Round(0)));
     assert!(!tally.is_split(membership, Round(4), Round(2)));
 }
@@ -185,11 +189,11 @@ fn head_follows_the_latest_stake_in_any_arrival_order() {
     let (left, right) = (build_child(&genesis, 1), build_child(&genesis, 2));
     let (first_child, second_child) = (build_child(&left, 3), build_child(&left, 4));
     let mut pieces = [
-        build_piece(build_vote(0, 8, right.compute_root()), &[0]),
-        build_piece(build_vote(0, 4, right.compute_root()), &[1, 2]),
-        build_piece(build_vote(0, 8, first_child.compute_root()), &[1, 2, 3]),
+        build_partial(build_vote(0, 8, right.compute_root()), &[0]),
+        build_partial(build_vote(0, 4, right.compute_root()), &[1, 2]),
+        build_partial(build_vote(0, 8, first_child.compute_root()), &[1, 2, 3]),
         // Validator 3 equivocates.
-        build_piece(build_vote(0, 8, second_child.compute_root()), &[3]),
+        build_partial(build_vote(0, 8, second_child.compute_root()), &[3]),
     ];
     let mut random = ChaCha8Rng::seed_from_u64(2);
     for _ in 0..50 {
@@ -198,7 +202,7 @@ fn head_follows_the_latest_stake_in_any_arrival_order() {
             .into_iter()
             .for_each(|header| fork_choice.add_block(header));
         pieces.shuffle(&mut random);
-        pieces.iter().for_each(|piece| fork_choice.add_votes(piece));
+        pieces.iter().for_each(|partial| fork_choice.add_votes(partial));
         let find_head = |lock: &BlockHeader, max_slot| {
             fork_choice.find_head(&spec.membership, lock.compute_root(), Slot(max_slot))
         };

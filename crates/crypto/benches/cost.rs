@@ -7,7 +7,7 @@ mod support;
 use std::{hint::black_box, sync::Arc};
 
 use slotfin_crypto::{Prover, StandInProver, ValidatorKeys, get_thread_cpu_time};
-use slotfin_types::{JobShape, Piece, ProverProfile, Verified};
+use slotfin_types::{JobShape, PartialCertificate, ProverProfile, Verified};
 use support::Network;
 
 const TOLERANCE: f64 = 0.05;
@@ -18,7 +18,10 @@ fn measure_cpu_ms<T>(work: impl FnOnce() -> T) -> (T, f64) {
     (result, (get_thread_cpu_time() - started).as_secs_f64() * 1e3)
 }
 
-fn measure_job(prover: &StandInProver, inputs: &[Verified<Piece>]) -> (Verified<Piece>, f64) {
+fn measure_job(
+    prover: &StandInProver,
+    inputs: &[Verified<PartialCertificate>],
+) -> (Verified<PartialCertificate>, f64) {
     let shape = JobShape::from_inputs(inputs.iter().map(|input| &**input));
     let modelled_ms = ProverProfile::Reference.estimate_job_ms(shape);
     let (proof, cpu_ms) = measure_cpu_ms(|| prover.prove_votes(inputs, 1.0));
@@ -46,9 +49,9 @@ fn main() {
     for costs in [costs_by_votes, costs_by_children, costs_by_depth] {
         assert!(costs.is_sorted_by(|smaller, larger| smaller < larger));
     }
-    for (name, piece) in [("250 raw votes", &votes[0]), ("a leaf of 500 votes", &leaves[0])] {
-        let (_, real_ms) = measure_cpu_ms(|| keys.verify_piece((**piece).clone()));
-        let (_, total_ms) = measure_cpu_ms(|| prover.verify_piece((**piece).clone()));
+    for (name, partial) in [("250 raw votes", &votes[0]), ("a leaf of 500 votes", &leaves[0])] {
+        let (_, real_ms) = measure_cpu_ms(|| keys.verify_partial((**partial).clone()));
+        let (_, total_ms) = measure_cpu_ms(|| prover.verify_partial((**partial).clone()));
         println!("verify {name}: {total_ms:.1} ms, of which BLS {real_ms:.1} ms");
     }
 }

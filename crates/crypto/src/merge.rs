@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use blst::{MultiPoint, min_sig::Signature};
 use slotfin_types::{
-    Bitfield, BlsSignature, Evidence, JobShape, Piece, Proof, Repeat, ValidatorIndex, Verified,
+    Bitfield, BlsSignature, JobShape, PartialCertificate, Proof, Repeat, Signatures,
+    ValidatorIndex, Verified,
 };
 
 #[derive(Default)]
@@ -45,23 +46,25 @@ impl Sum {
 
 /// Merges `inputs` into one proof. `None` if there is none, if their vote messages differ, or if
 /// their signatures cancel.
-pub(crate) fn merge_pieces(inputs: &[Verified<Piece>]) -> Option<Verified<Piece>> {
+pub(crate) fn merge_partials(
+    inputs: &[Verified<PartialCertificate>],
+) -> Option<Verified<PartialCertificate>> {
     let vote = inputs.first()?.vote;
     if inputs.iter().any(|input| input.vote != vote) {
         return None;
     }
     // Children with small multiplicities come first, so that an overflow excludes the inflated
     // child. Raw votes come last, so that they never add a repeat.
-    let mut ordered: Vec<&Piece> = inputs.iter().map(|input| &**input).collect();
-    ordered.sort_by_cached_key(|input| match &input.evidence {
-        Evidence::Proof(proof) => (0, proof.repeats.iter().map(|entry| entry.extra_count).max()),
-        Evidence::Raw(_) => (1, None),
+    let mut ordered: Vec<&PartialCertificate> = inputs.iter().map(|input| &**input).collect();
+    ordered.sort_by_cached_key(|input| match &input.signatures {
+        Signatures::Proof(proof) => (0, proof.repeats.iter().map(|entry| entry.extra_count).max()),
+        Signatures::Raw(_) => (1, None),
     });
     let mut sum = Sum::default();
     for input in &ordered {
-        match &input.evidence {
-            Evidence::Proof(proof) => sum.add_proof(&input.signers, proof),
-            Evidence::Raw(signatures) => sum.add_raw_votes(&input.signers, signatures),
+        match &input.signatures {
+            Signatures::Proof(proof) => sum.add_proof(&input.signers, proof),
+            Signatures::Raw(signatures) => sum.add_raw_votes(&input.signers, signatures),
         }
     }
     let points = sum.signatures.iter().map(|signature| Signature::uncompress(&signature.0).ok());
@@ -77,6 +80,6 @@ pub(crate) fn merge_pieces(inputs: &[Verified<Piece>]) -> Option<Verified<Piece>
             .map(|(validator, extra_count)| Repeat { validator, extra_count })
             .collect(),
     };
-    let evidence = Evidence::Proof(proof);
-    Some(Verified::assume_verified(Piece { vote, signers: sum.signers, evidence }))
+    let signatures = Signatures::Proof(proof);
+    Some(Verified::assume_verified(PartialCertificate { vote, signers: sum.signers, signatures }))
 }

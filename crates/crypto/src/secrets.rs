@@ -6,8 +6,9 @@ use blst::min_sig::SecretKey;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use slotfin_types::{
-    BlsPublicKey, BlsSignature, ChainSpec, Evidence, Hash, NodeIdentity, NodeIndex, Piece,
-    Proposal, SignedProposal, ValidatorIndex, Verified, Vote, hash_parts, text::parse_hex,
+    BlsPublicKey, BlsSignature, ChainSpec, Hash, NodeIdentity, NodeIndex, PartialCertificate,
+    Proposal, Signatures, SignedProposal, ValidatorIndex, Verified, Vote, hash_parts,
+    text::parse_hex,
 };
 
 use crate::{
@@ -141,14 +142,19 @@ impl NodeSecrets {
 
     /// Signs `vote` with each validator's key separately (R10), on the current rayon pool.
     /// `node` must have passed [`NodeSecrets::check_validators`].
-    pub fn sign_votes(&self, spec: &ChainSpec, node: NodeIndex, vote: Vote) -> Verified<Piece> {
+    pub fn sign_votes(
+        &self,
+        spec: &ChainSpec,
+        node: NodeIndex,
+        vote: Vote,
+    ) -> Verified<PartialCertificate> {
         let table = SigningTable::new(&vote.compute_signing_root(&spec.chain_id));
         let keys = self.validator_keys.par_iter().with_min_len(MIN_SIGNATURES_PER_TASK);
         let validators = spec.membership.get_validators(node);
-        Verified::assume_verified(Piece {
+        Verified::assume_verified(PartialCertificate {
             vote,
             signers: validators.iter().map(|validator| validator.to_usize()).collect(),
-            evidence: Evidence::Raw(keys.map(|key| table.sign_digest(key)).collect()),
+            signatures: Signatures::Raw(keys.map(|key| table.sign_digest(key)).collect()),
         })
     }
 

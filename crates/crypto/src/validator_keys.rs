@@ -4,16 +4,16 @@
 use blst::{MultiPoint, min_sig::PublicKey};
 use rayon::prelude::*;
 use slotfin_types::{
-    BlsPublicKey, BlsSignature, Certificate, ChainSpec, Evidence, Hash, Piece, Proof,
-    SignedProposal, ValidatorIndex, Verified,
+    BlsPublicKey, BlsSignature, Certificate, ChainSpec, Hash, PartialCertificate, Proof,
+    Signatures, SignedProposal, ValidatorIndex, Verified,
 };
 
 use crate::{bisection::find_valid_items, bls};
 
 const POSSESSION_BATCH_SIZE: usize = 64;
-/// Enough to isolate one invalid vote in the largest piece, and three among 256. Honest nodes send
+/// Enough to isolate one invalid vote in the largest partial, and three among 256. Honest nodes send
 /// verified votes only, so the limit only bounds the work that a faulty sender causes.
-const MAX_CHECKS_PER_PIECE: usize = 48;
+const MAX_CHECKS_PER_PARTIAL: usize = 48;
 
 /// A validator key of genesis that must not be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -99,30 +99,34 @@ impl ValidatorKeys {
         .then(|| Verified::assume_verified(signed))
     }
 
-    /// Returns a valid proof unchanged, or the valid ones among raw votes. `None` if the piece is
+    /// Returns a valid proof unchanged, or the valid ones among raw votes. `None` if the partial is
     /// malformed or nothing in it is valid.
-    pub fn verify_piece(&self, piece: Piece) -> Option<Verified<Piece>> {
-        if !piece.is_well_formed(self.keys.len()) {
+    pub fn verify_partial(
+        &self,
+        partial: PartialCertificate,
+    ) -> Option<Verified<PartialCertificate>> {
+        if !partial.is_well_formed(self.keys.len()) {
             return None;
         }
-        let valid_piece = match &piece.evidence {
-            Evidence::Raw(signatures) => self.select_valid_votes(&piece, signatures),
-            Evidence::Proof(proof) => self.is_proof_valid(&piece, proof).then_some(piece),
+        let valid_partial = match &partial.signatures {
+            Signatures::Raw(signatures) => self.select_valid_votes(&partial, signatures),
+            Signatures::Proof(proof) => self.is_proof_valid(&partial, proof).then_some(partial),
         };
-        valid_piece.map(Verified::assume_verified)
+        valid_partial.map(Verified::assume_verified)
     }
 
-    /// Whether every signer of every piece signed. What the certificate justifies or finalizes is
+    /// Whether every signer of every partial signed. What the certificate justifies or finalizes is
     /// decided by [`Certificate::get_justified`] and [`Certificate::get_finalized`].
     pub fn verify_certificate_signatures(&self, certificate: &Certificate) -> bool {
-        certificate.pieces.iter().all(|piece| {
-            self.verify_piece(piece.clone()).is_some_and(|valid| valid.signers == piece.signers)
+        certificate.pieces.iter().all(|partial| {
+            self.verify_partial(partial.clone())
+                .is_some_and(|valid| valid.signers == partial.signers)
         })
     }
 
-    fn is_proof_valid(&self, piece: &Piece, proof: &Proof) -> bool {
+    fn is_proof_valid(&self, partial: &PartialCertificate, proof: &Proof) -> bool {
         let Some(signature) = bls::decode_signature(&proof.signature) else { return false };
-        let signer_keys: Vec<_> = piece.signers.iter().map(|index| self.keys[index]).collect();
+        let signer_keys: Vec<_> = partial.signers.iter().map(|index| self.keys[index]).collect();
         let mut key_sum = signer_keys.add();
         if !proof.repeats.is_empty() {
             let (keys, counts): (Vec<_>, Vec<_>) = proof
@@ -134,28 +138,32 @@ impl ValidatorKeys {
                 .unzip();
             key_sum.add_aggregate(&keys.mult(counts.as_flattened(), u32::BITS as usize));
         }
-        let digest = piece.vote.compute_signing_root(&self.chain_id);
+        let digest = partial.vote.compute_signing_root(&self.chain_id);
         bls::verify_digest(&signature, &key_sum.to_public_key(), &digest)
     }
 
-    fn select_valid_votes(&self, piece: &Piece, signatures: &[BlsSignature]) -> Option<Piece> {
+    fn select_valid_votes(
+        &self,
+        partial: &PartialCertificate,
+        signatures: &[BlsSignature],
+    ) -> Option<PartialCertificate> {
         // Each point needs its own subgroup check: the cofactor has the factor 3, so a weighted sum
         // would hide a component outside the subgroup in one batch of three.
-        let (votes, points): (Vec<_>, Vec<_>) = (piece.signers.iter().zip(signatures))
+        let (votes, points): (Vec<_>, Vec<_>) = (partial.signers.iter().zip(signatures))
             .filter_map(|(signer, bytes)| Some(((signer, *bytes), bls::decode_signature(bytes)?)))
             .unzip();
         let keys: Vec<_> = votes.iter().map(|(signer, _)| self.keys[*signer]).collect();
-        let digest = piece.vote.compute_signing_root(&self.chain_id);
-        let validity = find_valid_items(votes.len(), MAX_CHECKS_PER_PIECE, |range| {
+        let digest = partial.vote.compute_signing_root(&self.chain_id);
+        let validity = find_valid_items(votes.len(), MAX_CHECKS_PER_PARTIAL, |range| {
             bls::verify_batch(&points[range.clone()], &keys[range], &digest)
         });
         let (signers, signatures): (Vec<_>, Vec<_>) = (votes.into_iter().zip(validity))
             .filter_map(|(vote, is_valid)| is_valid.then_some(vote))
             .unzip();
-        (!signers.is_empty()).then(|| Piece {
-            vote: piece.vote,
+        (!signers.is_empty()).then(|| PartialCertificate {
+            vote: partial.vote,
             signers: signers.into_iter().collect(),
-            evidence: Evidence::Raw(signatures),
+            signatures: Signatures::Raw(signatures),
         })
     }
 }

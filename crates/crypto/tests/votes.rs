@@ -9,8 +9,8 @@ use blst::min_sig::Signature;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use slotfin_crypto::{KeyError, Prover, StandInProver, ValidatorKeys, get_thread_cpu_time};
 use slotfin_types::{
-    BlockHeader, BlsSignature, Certificate, ChainSpec, Evidence, NodeIndex, Piece, Proof, Proposal,
-    ProverProfile, Roster, Round, Verified,
+    BlockHeader, BlsSignature, Certificate, ChainSpec, NodeIndex, PartialCertificate, Proof,
+    Proposal, ProverProfile, Roster, Round, Signatures, Verified,
 };
 use support::{Network, VOTE};
 
@@ -18,18 +18,22 @@ fn create_prover(network: &Network, profile: ProverProfile) -> StandInProver {
     StandInProver::new(Arc::new(ValidatorKeys::new(&network.spec).unwrap()), profile)
 }
 
-fn prove_nodes(network: &Network, prover: &StandInProver, nodes: &[u32]) -> Verified<Piece> {
+fn prove_nodes(
+    network: &Network,
+    prover: &StandInProver,
+    nodes: &[u32],
+) -> Verified<PartialCertificate> {
     let inputs: Vec<_> = nodes.iter().map(|node| network.sign_votes(*node)).collect();
     prover.prove_votes(&inputs, 1.0).unwrap()
 }
 
-fn get_proof(piece: &mut Piece) -> &mut Proof {
-    let Evidence::Proof(proof) = &mut piece.evidence else { panic!("expected a proof") };
+fn get_proof(partial: &mut PartialCertificate) -> &mut Proof {
+    let Signatures::Proof(proof) = &mut partial.signatures else { panic!("expected a proof") };
     proof
 }
 
-fn get_signatures(piece: &mut Piece) -> &mut Vec<BlsSignature> {
-    let Evidence::Raw(signatures) = &mut piece.evidence else { panic!("expected raw votes") };
+fn get_signatures(partial: &mut PartialCertificate) -> &mut Vec<BlsSignature> {
+    let Signatures::Raw(signatures) = &mut partial.signatures else { panic!("expected raw votes") };
     signatures
 }
 
@@ -47,11 +51,11 @@ fn overlapping_children_and_raw_votes_merge_into_a_valid_proof() {
     let inputs = [network.sign_votes(1), left, right, network.sign_votes(4)];
     let root = prover.prove_votes(&inputs, 1.0).unwrap();
     assert_eq!((root.signers.len(), root.get_depth()), (15, Some(2)));
-    assert_eq!(prover.verify_piece((*root).clone()), Some(root.clone()));
+    assert_eq!(prover.verify_partial((*root).clone()), Some(root.clone()));
 
     let mut miscounted = root.into_inner();
     get_proof(&mut miscounted).repeats[0].extra_count -= 1;
-    assert_eq!(prover.verify_piece(miscounted), None);
+    assert_eq!(prover.verify_partial(miscounted), None);
 }
 
 #[test]
@@ -59,17 +63,17 @@ fn altered_proofs_are_rejected() {
     let network = Network::new(2, 3);
     let prover = create_prover(&network, ProverProfile::Test);
     let valid = prove_nodes(&network, &prover, &[0]).into_inner();
-    let is_accepted_after = |alter_piece: fn(&mut Piece)| {
-        let mut piece = valid.clone();
-        alter_piece(&mut piece);
-        prover.verify_piece(piece).is_some()
+    let is_accepted_after = |alter_partial: fn(&mut PartialCertificate)| {
+        let mut partial = valid.clone();
+        alter_partial(&mut partial);
+        prover.verify_partial(partial).is_some()
     };
     assert!(is_accepted_after(|_| ()));
-    assert!(!is_accepted_after(|piece| _ = piece.signers.insert(4)), "claims a non-signer");
-    assert!(!is_accepted_after(|piece| _ = piece.signers.insert(6)), "claims an unknown index");
-    assert!(!is_accepted_after(|piece| piece.signers.remove(0)));
-    assert!(!is_accepted_after(|piece| piece.vote.target.round = Round(4)));
-    assert!(!is_accepted_after(|piece| get_proof(piece).signature.0 = encode_infinity()));
+    assert!(!is_accepted_after(|partial| _ = partial.signers.insert(4)), "claims a non-signer");
+    assert!(!is_accepted_after(|partial| _ = partial.signers.insert(6)), "claims an unknown index");
+    assert!(!is_accepted_after(|partial| partial.signers.remove(0)));
+    assert!(!is_accepted_after(|partial| partial.vote.target.round = Round(4)));
+    assert!(!is_accepted_after(|partial| get_proof(partial).signature.0 = encode_infinity()));
 }
 
 #[test]
@@ -77,12 +81,12 @@ fn swapped_signatures_with_a_correct_sum_are_removed() {
     let network = Network::new(1, 16);
     let keys = ValidatorKeys::new(&network.spec).unwrap();
     for (left, right) in [(0, 1), (2, 13), (7, 8)] {
-        let mut piece = network.sign_votes(0).into_inner();
-        assert!(keys.verify_certificate_signatures(&Certificate { pieces: vec![piece.clone()] }));
-        get_signatures(&mut piece).swap(left, right);
-        let valid = keys.verify_piece(piece.clone()).unwrap();
+        let mut partial = network.sign_votes(0).into_inner();
+        assert!(keys.verify_certificate_signatures(&Certificate { pieces: vec![partial.clone()] }));
+        get_signatures(&mut partial).swap(left, right);
+        let valid = keys.verify_partial(partial.clone()).unwrap();
         assert_eq!(valid.signers, (0..16).filter(|index| ![left, right].contains(index)).collect());
-        assert!(!keys.verify_certificate_signatures(&Certificate { pieces: vec![piece] }));
+        assert!(!keys.verify_certificate_signatures(&Certificate { pieces: vec![partial] }));
     }
 }
 
@@ -93,13 +97,13 @@ fn corrupt_signatures_are_removed_and_the_rest_kept() {
     let mut generator = StdRng::seed_from_u64(1);
     let mut outside_subgroup_count = 0;
     for _ in 0..100 {
-        let mut piece = network.sign_votes(0).into_inner();
+        let mut partial = network.sign_votes(0).into_inner();
         let signer = generator.random_range(0..4);
-        let bytes = &mut get_signatures(&mut piece)[signer].0;
+        let bytes = &mut get_signatures(&mut partial)[signer].0;
         bytes[generator.random_range(0..48)] ^= generator.random_range(1..=255);
         let point = Signature::uncompress(bytes);
         outside_subgroup_count += usize::from(point.is_ok_and(|point| !point.subgroup_check()));
-        let valid = keys.verify_piece(piece).unwrap();
+        let valid = keys.verify_partial(partial).unwrap();
         assert_eq!(valid.signers, (0..4).filter(|index| *index != signer).collect());
     }
     assert!(outside_subgroup_count > 10);
@@ -116,7 +120,7 @@ fn inflated_multiplicities_never_make_a_merge_invalid() {
             prover.prove_votes(&inputs, 1.0).unwrap()
         });
         let merged = prover.prove_votes(&children, 1.0).unwrap();
-        inflated = prover.verify_piece(merged.into_inner()).unwrap();
+        inflated = prover.verify_partial(merged.into_inner()).unwrap();
     }
     assert_eq!(get_proof(&mut inflated.into_inner()).repeats[0].extra_count, u32::MAX);
 }
@@ -127,8 +131,8 @@ fn different_vote_messages_are_not_merged() {
     let prover = create_prover(&network, ProverProfile::Test);
     let mut other_vote = VOTE;
     other_vote.target.round = Round(4);
-    let other_piece = network.secrets[1].sign_votes(&network.spec, NodeIndex(1), other_vote);
-    assert_eq!(prover.prove_votes(&[network.sign_votes(0), other_piece], 1.0), None);
+    let other_partial = network.secrets[1].sign_votes(&network.spec, NodeIndex(1), other_vote);
+    assert_eq!(prover.prove_votes(&[network.sign_votes(0), other_partial], 1.0), None);
     assert_eq!(prover.prove_votes(&[], 1.0), None);
 }
 
@@ -139,7 +143,7 @@ fn jobs_use_at_least_their_modelled_cpu_time() {
     let inputs = [network.sign_votes(0)];
     for (slowdown, expected_ms) in [(1.0, 75 + 22), (2.0, 150 + 22), (0.1, 75 + 22)] {
         let started = get_thread_cpu_time();
-        prover.verify_piece(prover.prove_votes(&inputs, slowdown).unwrap().into_inner()).unwrap();
+        prover.verify_partial(prover.prove_votes(&inputs, slowdown).unwrap().into_inner()).unwrap();
         assert!((get_thread_cpu_time() - started).as_millis() >= expected_ms);
     }
 }
@@ -180,11 +184,11 @@ fn secrets_match_only_their_own_node() {
 fn signatures_that_cancel_give_no_proof() {
     const SIGN_FLAG: u8 = 0x20;
     let network = Network::new(1, 2);
-    let mut piece = network.sign_votes(0).into_inner();
+    let mut partial = network.sign_votes(0).into_inner();
     // The signature of the negated key.
-    let signatures = get_signatures(&mut piece);
+    let signatures = get_signatures(&mut partial);
     signatures[1] = signatures[0];
     signatures[1].0[0] ^= SIGN_FLAG;
     let prover = create_prover(&network, ProverProfile::Test);
-    assert_eq!(prover.prove_votes(&[Verified::assume_verified(piece)], 1.0), None);
+    assert_eq!(prover.prove_votes(&[Verified::assume_verified(partial)], 1.0), None);
 }

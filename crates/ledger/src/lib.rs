@@ -2,7 +2,7 @@
 //!
 //! - [`Ledger`] belongs to the chain core: it builds, validates and finalizes blocks, and takes
 //!   [`Snapshot`]s. [`StateReader`] gives other threads the finalized balances.
-//! - [`PaymentPool`] is shared: it admits payments, spreads them in batches, and turns batches
+//! - [`PaymentPool`] is shared: it admits payments, broadcasts them in batches, and turns batches
 //!   into manifests and back.
 
 mod compact_index;

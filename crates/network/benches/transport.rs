@@ -41,7 +41,7 @@ fn measure_many_peers() {
     wait_until(|| node.network.get_statistics().connections_opened >= connection_count);
     println!("connect to {PEER_COUNT} peers: {:.0?}", start.elapsed());
     for (index, peer) in (0..).zip(&peers) {
-        for topic in [Topic::Pieces, Topic::Payments, Topic::Sync] {
+        for topic in [Topic::Partials, Topic::Payments, Topic::Sync] {
             node.send_packet(index, &make_packet(topic, 0, PROOF_BYTES));
             peer.receive_packet(topic);
         }
@@ -107,7 +107,7 @@ fn measure_heal(delay_ms: u64, outage: Duration) {
         }
     };
     let send_packets = || {
-        for topic in [Topic::Control, Topic::Pieces] {
+        for topic in [Topic::Control, Topic::Partials] {
             nodes[0].send_packet(1, &make_packet(topic, 0, 100));
         }
     };
@@ -132,7 +132,7 @@ fn measure_heal(delay_ms: u64, outage: Duration) {
 fn main() {
     rlimit::increase_nofile_limit(u64::MAX).unwrap();
     measure_many_peers();
-    let proof = make_packet(Topic::Pieces, 0, 700).pad_to(PROOF_BYTES);
+    let proof = make_packet(Topic::Partials, 0, 700).pad_to(PROOF_BYTES);
     measure_throughput("proofs", &proof, 64, None);
     measure_throughput("proofs under a cap of 1,000 Mbit/s", &proof, 64, Some(1_000.0));
     measure_throughput(

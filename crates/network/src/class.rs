@@ -39,8 +39,8 @@ impl TrafficClass {
     /// The class that carries `topic`.
     pub fn from_topic(topic: Topic) -> Self {
         match topic {
-            Topic::Control | Topic::PieceControl => Self::Control,
-            Topic::Pieces | Topic::Certificates => Self::Consensus,
+            Topic::Control | Topic::PartialControl => Self::Control,
+            Topic::Partials | Topic::Certificates => Self::Consensus,
             Topic::Payments | Topic::Blocks => Self::Payments,
             Topic::Sync => Self::Sync,
         }

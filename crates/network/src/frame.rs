@@ -20,8 +20,8 @@ const MAX_RELAY_FANOUT: u32 = 128;
 /// A packet's kind is the index of its topic here.
 const TOPICS: [Topic; 7] = [
     Topic::Control,
-    Topic::PieceControl,
-    Topic::Pieces,
+    Topic::PartialControl,
+    Topic::Partials,
     Topic::Certificates,
     Topic::Payments,
     Topic::Blocks,
@@ -68,9 +68,9 @@ pub(crate) enum FrameError {
 fn check_sizes(packet: &Packet, relay_bytes: usize, body_bytes: usize) -> Result<(), FrameError> {
     let (max_body_bytes, max_padding_bytes) = match packet.topic {
         Topic::Control => (2 << 20, PROOF_BYTES),
-        Topic::PieceControl => (1 << 20, 0),
+        Topic::PartialControl => (1 << 20, 0),
         // A body carries its finality proof, which may consist of raw votes.
-        Topic::Pieces | Topic::Certificates | Topic::Blocks | Topic::Sync => {
+        Topic::Partials | Topic::Certificates | Topic::Blocks | Topic::Sync => {
             (Packet::MAX_BODY_BYTES, Genesis::MAX_VALIDATORS * RAW_VOTE_BYTES)
         }
         Topic::Payments => (Packet::MAX_BODY_BYTES, 0),
@@ -188,7 +188,11 @@ mod tests {
             topic,
             slot: Slot(random.random()),
             body: (0..random.random_range(0..50)).map(|_| random.random::<u8>()).collect(),
-            padding_bytes: if topic == Topic::Pieces { random.random_range(0..1 << 20) } else { 0 },
+            padding_bytes: if topic == Topic::Partials {
+                random.random_range(0..1 << 20)
+            } else {
+                0
+            },
             relay: random.random::<bool>().then(|| Arc::new(tree)),
         }
     }
@@ -229,7 +233,7 @@ mod tests {
 
     #[test]
     fn a_direct_frame_has_the_bytes_of_wire_version_1() {
-        let packet = Packet::new(Topic::Pieces, Slot(7), &9u8).pad_to(4);
+        let packet = Packet::new(Topic::Partials, Slot(7), &9u8).pad_to(4);
         let expected = [2, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 3, 0, 0, 0, 9];
         assert_eq!(encode_frame(&packet), expected);
     }

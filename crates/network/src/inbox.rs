@@ -38,15 +38,15 @@ pub enum ControlEvent {
     Connected(NodeIndex),
     /// The session ended, and its unsent packets were dropped.
     Disconnected(NodeIndex),
-    /// A packet of topic `Control` or `PieceControl`.
+    /// A packet of topic `Control` or `PartialControl`.
     Packet(Delivery),
 }
 
 /// The receiving ends, one for each consumer and priority.
 pub struct Inboxes {
-    /// Topics `Control` and `PieceControl`, and the sessions' events.
+    /// Topics `Control` and `PartialControl`, and the sessions' events.
     pub control: Receiver<ControlEvent>,
-    /// Topics `Pieces` and `Certificates`.
+    /// Topics `Partials` and `Certificates`.
     pub consensus: Receiver<Delivery>,
     /// Topic `Payments`.
     pub payments: Receiver<Delivery>,
@@ -93,10 +93,10 @@ impl InboxSenders {
 
     pub fn deliver_packet(&self, delivery: Delivery) {
         let inbox = match delivery.packet.topic {
-            Topic::Control | Topic::PieceControl => {
+            Topic::Control | Topic::PartialControl => {
                 return self.deliver_event(ControlEvent::Packet(delivery));
             }
-            Topic::Pieces | Topic::Certificates => &self.consensus,
+            Topic::Partials | Topic::Certificates => &self.consensus,
             Topic::Payments => &self.payments,
             Topic::Blocks => &self.blocks,
             Topic::Sync => &self.sync,

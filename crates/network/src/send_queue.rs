@@ -112,7 +112,7 @@ mod tests {
         let queue = SendQueue::new(32 * (1_000 + PACKET_OVERHEAD_BYTES));
         queue.reset_contents(true);
         let fill_queue = |origin| {
-            let packet = Packet::new(Topic::Pieces, Slot(0), &0u8).pad_to(1_000);
+            let packet = Packet::new(Topic::Partials, Slot(0), &0u8).pad_to(1_000);
             let packet =
                 Outgoing::to_members(NodeIndex(origin), &(0..9).collect(), 2, 0, packet).packet;
             let push_packet =
@@ -127,7 +127,7 @@ mod tests {
 
     #[test]
     fn overflow_drops_the_oldest_packets_and_a_closed_queue_drops_all() {
-        let make_packet = |slot| Packet::new(Topic::Pieces, Slot(slot), &0u8).pad_to(1_000);
+        let make_packet = |slot| Packet::new(Topic::Partials, Slot(slot), &0u8).pad_to(1_000);
         let queue = SendQueue::new(3 * (1_000 + PACKET_OVERHEAD_BYTES));
         assert_eq!(queue.push_packet(&make_packet(0)), 1);
         queue.reset_contents(true);

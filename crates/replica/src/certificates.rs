@@ -1,12 +1,12 @@
-//! From counted pieces to the lock and the finalized checkpoint. Each takes effect only once the
+//! From counted partials to the lock and the finalized checkpoint. Each takes effect only once the
 //! chain has made it durable.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use slotfin_aggregation::AggregatorInput;
 use slotfin_types::{
-    BlockHeader, Certificate, ChainCommand, ChainSpec, Checkpoint, INTERVAL_MS, NodeIndex, Piece,
-    RestoredChain, Round, UnixMs, Verified,
+    BlockHeader, Certificate, ChainCommand, ChainSpec, Checkpoint, INTERVAL_MS, NodeIndex,
+    PartialCertificate, RestoredChain, Round, UnixMs, Verified,
 };
 
 use crate::{CertificateLevel, Replica, message::Progress};
@@ -114,7 +114,7 @@ impl Certificates {
 }
 
 fn get_level(certificate: &Certificate) -> CertificateLevel {
-    match certificate.pieces.iter().map(Piece::get_depth).min().flatten() {
+    match certificate.pieces.iter().map(PartialCertificate::get_depth).min().flatten() {
         None => CertificateLevel::RawVotes,
         Some(0) => CertificateLevel::Leaves,
         Some(_) => CertificateLevel::MergedProofs,
@@ -122,22 +122,22 @@ fn get_level(certificate: &Certificate) -> CertificateLevel {
 }
 
 impl Replica {
-    pub(crate) fn count_piece(&mut self, piece: Verified<Piece>) {
-        self.check_vote_equivocation(&piece);
-        self.fork_choice.add_votes(&piece);
+    pub(crate) fn count_partial(&mut self, partial: Verified<PartialCertificate>) {
+        self.check_vote_equivocation(&partial);
+        self.fork_choice.add_votes(&partial);
         self.is_head_stale = true;
-        self.fetch_voted_block(&piece);
-        if let Some(certificate) = self.tally.add_piece(&self.spec.membership, piece) {
+        self.fetch_voted_block(&partial);
+        if let Some(certificate) = self.tally.add_partial(&self.spec.membership, partial) {
             self.adopt_certificate(Verified::assume_verified(certificate), None);
         }
     }
 
-    pub(crate) fn handle_root_proof(&mut self, root: Verified<Piece>) {
-        let proof = Arc::new(Certificate { pieces: vec![Piece::clone(&root)] });
+    pub(crate) fn handle_root_proof(&mut self, root: Verified<PartialCertificate>) {
+        let proof = Arc::new(Certificate { pieces: vec![PartialCertificate::clone(&root)] });
         if proof.get_justified(&self.spec.membership).is_ok() {
             self.slot_log.record_time(root.vote.get_slot(), self.now, |record| &mut record.root_ms);
         }
-        self.count_piece(root);
+        self.count_partial(root);
         if let Some(checkpoint) = proof.get_finalized(&self.spec.membership) {
             self.command_chain(ChainCommand::SaveRootProof { checkpoint, proof });
         }
@@ -150,12 +150,12 @@ impl Replica {
         sender: Option<NodeIndex>,
     ) {
         let certificate = Arc::new(certificate.into_inner());
-        let (Ok(justified), Some(first_piece)) =
+        let (Ok(justified), Some(first_partial)) =
             (certificate.get_justified(&self.spec.membership), certificate.pieces.first())
         else {
             return;
         };
-        let (round, slot) = (first_piece.vote.target.round, justified.round.to_slot());
+        let (round, slot) = (first_partial.vote.target.round, justified.round.to_slot());
         tracing::debug!(%round, root = ?justified.root, ?sender, piece_count = certificate.pieces.len(), "certificate");
         self.aggregator.handle_input(self.now, AggregatorInput::RoundCertified(round));
         self.slot_log.record_time(slot, self.now, |record| &mut record.justified_ms);
@@ -194,14 +194,14 @@ impl Replica {
     /// `sender`, then reachable hosts of the signers, which held the block when they voted.
     pub(crate) fn list_holders(
         &self,
-        pieces: &[Piece],
+        pieces: &[PartialCertificate],
         sender: Option<NodeIndex>,
     ) -> Vec<NodeIndex> {
         let membership = &self.spec.membership;
         let has_signed = |node: &NodeIndex| {
             let validators = membership.get_validators(*node);
             validators.iter().any(|validator| {
-                pieces.iter().any(|piece| piece.signers.contains(validator.to_usize()))
+                pieces.iter().any(|partial| partial.signers.contains(validator.to_usize()))
             })
         };
         // Each node starts at another index, which spreads the requests.

@@ -1,7 +1,7 @@
 //! Evidence of equivocation. A node that proposed twice for a slot is never voted for again.
 
 use slotfin_types::{
-    Bitfield, Hash, NodeIndex, Piece, SignedProposal, Slot, ValidatorIndex, Verified,
+    Bitfield, Hash, NodeIndex, PartialCertificate, SignedProposal, Slot, ValidatorIndex, Verified,
 };
 
 use crate::{Equivocation, Replica, message::ControlMessage};
@@ -24,16 +24,17 @@ impl EvidenceLog {
 }
 
 impl Replica {
-    pub(crate) fn check_vote_equivocation(&mut self, piece: &Verified<Piece>) {
-        if let Some(other) = self.tally.find_conflict(piece)
-            && let Some(validator) = other.signers.intersection(&piece.signers).find_nth(0)
+    pub(crate) fn check_vote_equivocation(&mut self, partial: &Verified<PartialCertificate>) {
+        if let Some(other) = self.tally.find_conflict(partial)
+            && let Some(validator) = other.signers.intersection(&partial.signers).find_nth(0)
             && let Some(host) = self.spec.membership.get_host(ValidatorIndex(validator as u32))
             && self.evidence.double_voters.insert(host.to_usize())
         {
-            tracing::warn!(node = %host, validator, round = %piece.vote.target.round, "validator signed conflicting votes");
-            self.evidence
-                .equivocations
-                .push(Equivocation::Votes(Box::new([other.clone(), Piece::clone(piece)])));
+            tracing::warn!(node = %host, validator, round = %partial.vote.target.round, "validator signed conflicting votes");
+            self.evidence.equivocations.push(Equivocation::Votes(Box::new([
+                other.clone(),
+                PartialCertificate::clone(partial),
+            ])));
         }
     }
 

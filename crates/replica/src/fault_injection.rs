@@ -3,10 +3,10 @@
 
 use std::collections::VecDeque;
 
-use slotfin_aggregation::encode_counted_piece;
+use slotfin_aggregation::encode_counted_partial;
 use slotfin_types::{
-    Evidence, Hash, Misbehavior, Outgoing, Piece, Proof, Proposal, SignedProposal, Topic, Verified,
-    Vote, Watermarks,
+    Hash, Misbehavior, Outgoing, PartialCertificate, Proof, Proposal, Signatures, SignedProposal,
+    Topic, Verified, Vote, Watermarks,
 };
 
 use crate::{
@@ -15,14 +15,14 @@ use crate::{
 };
 
 /// 15 slots of votes and confirm votes.
-const REPLAYED_PIECE_COUNT: usize = 30;
+const REPLAYED_PARTIAL_COUNT: usize = 30;
 
 #[derive(Default)]
 pub(crate) struct InjectedFault {
     pub misbehavior: Option<Misbehavior>,
     second_proposal: Option<Proposal>,
     second_vote: Option<Vote>,
-    old_votes: VecDeque<Piece>,
+    old_votes: VecDeque<PartialCertificate>,
 }
 
 impl InjectedFault {
@@ -78,24 +78,27 @@ impl Replica {
     }
 
     /// Returns the votes that enter the proof tree.
-    pub(crate) fn misuse_own_votes(&mut self, votes: Verified<Piece>) -> Option<Verified<Piece>> {
-        match (self.injected_fault.misbehavior, &votes.evidence) {
-            (Some(Misbehavior::Equivocate), _) => self.broadcast_piece(&votes),
-            (Some(Misbehavior::Invalid), Evidence::Raw(signatures)) => {
+    pub(crate) fn misuse_own_votes(
+        &mut self,
+        votes: Verified<PartialCertificate>,
+    ) -> Option<Verified<PartialCertificate>> {
+        match (self.injected_fault.misbehavior, &votes.signatures) {
+            (Some(Misbehavior::Equivocate), _) => self.broadcast_partial(&votes),
+            (Some(Misbehavior::Invalid), Signatures::Raw(signatures)) => {
                 let forgery =
                     Proof { depth: 1, signature: *signatures.first()?, repeats: Vec::new() };
                 let signers = (0..self.spec.membership.validator_count()).collect();
-                self.broadcast_piece(&Piece {
+                self.broadcast_partial(&PartialCertificate {
                     vote: votes.vote,
                     signers,
-                    evidence: Evidence::Proof(forgery),
+                    signatures: Signatures::Proof(forgery),
                 });
             }
             (Some(Misbehavior::Replay), _) => {
                 let mut old_votes = std::mem::take(&mut self.injected_fault.old_votes);
-                old_votes.iter().for_each(|piece| self.broadcast_piece(piece));
-                old_votes.push_front(Piece::clone(&votes));
-                old_votes.truncate(REPLAYED_PIECE_COUNT);
+                old_votes.iter().for_each(|partial| self.broadcast_partial(partial));
+                old_votes.push_front(PartialCertificate::clone(&votes));
+                old_votes.truncate(REPLAYED_PARTIAL_COUNT);
                 self.injected_fault.old_votes = old_votes;
             }
             _ => {}
@@ -103,10 +106,10 @@ impl Replica {
         (self.injected_fault.second_vote != Some(votes.vote)).then_some(votes)
     }
 
-    fn broadcast_piece(&mut self, piece: &Piece) {
+    fn broadcast_partial(&mut self, partial: &PartialCertificate) {
         let outgoing = Outgoing {
             recipients: self.list_peers(),
-            packet: encode_counted_piece(self.slot, piece),
+            packet: encode_counted_partial(self.slot, partial),
         };
         self.outputs.push_back(ReplicaOutput::Send(outgoing));
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use slotfin_aggregation::{AggregationConfig, Task, TaskResult};
 use slotfin_types::{
-    ChainCommand, ChainEvent, ChainSpec, Misbehavior, NodeIndex, Outgoing, Packet, Piece, Proposal,
-    RestoredChain, SignedProposal, Verified, Vote, Watermarks,
+    ChainCommand, ChainEvent, ChainSpec, Misbehavior, NodeIndex, Outgoing, Packet,
+    PartialCertificate, Proposal, RestoredChain, SignedProposal, Verified, Vote, Watermarks,
 };
 
 use crate::AggregatorFactory;
@@ -75,7 +75,7 @@ pub enum ReplicaInput {
     /// A notification from the chain.
     Chain(ChainEvent),
     /// The raw votes of all of the node's validators.
-    VotesSigned(Verified<Piece>),
+    VotesSigned(Verified<PartialCertificate>),
     /// The node's own proposal.
     ProposalSigned(Box<Verified<SignedProposal>>),
     /// The signature of a peer's proposal is valid. An invalid one gets no answer.

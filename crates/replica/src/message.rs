@@ -11,7 +11,7 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
-    /// What `certificate` shows if its pieces are valid; `None` if it justifies nothing.
+    /// What `certificate` shows if its partials are valid; `None` if it justifies nothing.
     pub fn from_certificate(membership: &Membership, certificate: &Certificate) -> Option<Self> {
         Some(Self {
             lock_round: certificate.get_justified(membership).ok()?.round,

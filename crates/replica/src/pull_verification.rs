@@ -6,26 +6,28 @@
 use std::collections::BTreeMap;
 
 use slotfin_aggregation::{Task, TaskResult};
-use slotfin_types::{Certificate, NodeIndex, Packet, Piece, SLOT_MS, UnixMs, Verified};
+use slotfin_types::{
+    Certificate, NodeIndex, Packet, PartialCertificate, SLOT_MS, UnixMs, Verified,
+};
 use ssz::Decode;
 
 use crate::{Replica, ReplicaOutput, message::Progress};
 
 /// Marks the task ids of pulls. The aggregator's ids are below it.
 pub(crate) const PULL_TASK_FLAG: u64 = 1 << 63;
-/// Bounds how long the current round's pieces wait behind pulled ones, and the work that an
+/// Bounds how long the current round's partials wait behind pulled ones, and the work that an
 /// invalid certificate causes.
 pub(crate) const MAX_RUNNING_TASKS: usize = 4;
 /// One certificate's verification delays further requests by at most this.
 const MAX_REQUEST_DELAY_MS: u64 = SLOT_MS / 2;
 
-/// A certificate whose pieces are being verified.
+/// A certificate whose partials are being verified.
 struct Verification {
     sender: NodeIndex,
     received_at: UnixMs,
     certificate: Certificate,
     offered: Progress,
-    unstarted_pieces: Vec<Piece>,
+    unstarted_partials: Vec<PartialCertificate>,
     /// The signer count that each running task must confirm.
     running_tasks: BTreeMap<u64, usize>,
 }
@@ -68,7 +70,7 @@ impl Replica {
             self.pull_verifications.entries.push(Verification {
                 sender: peer,
                 received_at: self.now,
-                unstarted_pieces: certificate.pieces.clone(),
+                unstarted_partials: certificate.pieces.clone(),
                 certificate,
                 offered,
                 running_tasks: BTreeMap::new(),
@@ -84,7 +86,7 @@ impl Replica {
         *running_task_count = running_task_count.saturating_sub(1);
         if let Some((sender, signer_count)) = (entries.iter_mut())
             .find_map(|entry| Some((entry.sender, entry.running_tasks.remove(&result.task_id)?)))
-            && result.piece.is_none_or(|piece| piece.signers.len() != signer_count)
+            && result.partial.is_none_or(|partial| partial.signers.len() != signer_count)
         {
             entries.retain(|entry| entry.sender != sender);
             self.exclude_peer(sender);
@@ -95,13 +97,13 @@ impl Replica {
     /// Adopts the verified certificates, discards the superseded ones, and starts further tasks.
     fn continue_verifications(&mut self) {
         for entry in &mut self.pull_verifications.entries {
-            entry.unstarted_pieces.retain(|piece| !self.tally.contains(piece));
+            entry.unstarted_partials.retain(|partial| !self.tally.contains(partial));
         }
         loop {
             let held = self.certificates.get_verified_progress();
             let has_ended = |entry: &mut Verification| {
                 !entry.offered.exceeds(held)
-                    || (entry.unstarted_pieces.is_empty() && entry.running_tasks.is_empty())
+                    || (entry.unstarted_partials.is_empty() && entry.running_tasks.is_empty())
             };
             let Some(entry) = self.pull_verifications.entries.extract_if(.., has_ended).next()
             else {
@@ -119,20 +121,20 @@ impl Replica {
     fn start_verification_tasks(&mut self) {
         let (state, profile) = (&mut self.pull_verifications, self.spec.genesis.prover_profile);
         let estimate_remaining_ms = |entry: &&mut Verification| {
-            let pieces = entry.unstarted_pieces.iter();
-            pieces.map(|piece| piece.estimate_verification_ms(profile)).sum::<f64>() as u64
+            let pieces = entry.unstarted_partials.iter();
+            pieces.map(|partial| partial.estimate_verification_ms(profile)).sum::<f64>() as u64
         };
         while state.running_task_count < MAX_RUNNING_TASKS
             && let Some(entry) = (state.entries.iter_mut())
-                .filter(|entry| !entry.unstarted_pieces.is_empty())
+                .filter(|entry| !entry.unstarted_partials.is_empty())
                 .min_by_key(estimate_remaining_ms)
-            && let Some(piece) = entry.unstarted_pieces.pop()
+            && let Some(partial) = entry.unstarted_partials.pop()
         {
             state.running_task_count += 1;
             state.started_task_count += 1;
             let task_id = PULL_TASK_FLAG | state.started_task_count;
-            entry.running_tasks.insert(task_id, piece.signers.len());
-            self.outputs.push_back(ReplicaOutput::Run(Task::Verify { task_id, piece }));
+            entry.running_tasks.insert(task_id, partial.signers.len());
+            self.outputs.push_back(ReplicaOutput::Run(Task::Verify { task_id, partial }));
         }
     }
 }

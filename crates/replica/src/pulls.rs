@@ -10,7 +10,7 @@ use crate::{
     message::{ControlMessage, Progress},
 };
 
-/// How long a voting node lets its own pieces complete a recent round before it pulls.
+/// How long a voting node lets its own partials complete a recent round before it pulls.
 const GRACE_MS: u64 = 400;
 /// The next claimant is asked after this much time beyond two round trips.
 const TIMEOUT_MS: u64 = 500;

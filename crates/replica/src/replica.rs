@@ -222,7 +222,7 @@ impl Replica {
             },
             Topic::Certificates if is_relayed => {}
             Topic::Certificates => self.handle_certificate_packet(peer, &packet),
-            Topic::Pieces | Topic::PieceControl => {
+            Topic::Partials | Topic::PartialControl => {
                 self.aggregator.handle_input(self.now, AggregatorInput::Packet(peer, packet))
             }
             Topic::Payments | Topic::Blocks | Topic::Sync => {}
@@ -283,7 +283,7 @@ impl Replica {
                     self.outputs.push_back(ReplicaOutput::Send(outgoing))
                 }
                 AggregatorOutput::Run(task) => self.outputs.push_back(ReplicaOutput::Run(task)),
-                AggregatorOutput::Counted(piece) => self.count_piece(piece),
+                AggregatorOutput::Counted(partial) => self.count_partial(partial),
                 AggregatorOutput::Root(root) => self.handle_root_proof(root),
                 AggregatorOutput::PeerFault(peer) => self.exclude_peer(peer),
             }

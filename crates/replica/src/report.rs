@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use slotfin_types::{
-    BlockHeader, Checkpoint, NodeIndex, Piece, Round, SignedProposal, Slot, Stake,
+    BlockHeader, Checkpoint, NodeIndex, PartialCertificate, Round, SignedProposal, Slot, Stake,
 };
 use utoipa::ToSchema;
 
@@ -53,7 +53,7 @@ pub struct ReplicaStatus {
     pub clock_offset_ms: i64,
 }
 
-/// The least merged kind of piece in a certificate: its fallback level (R11).
+/// The least merged kind of partial in a certificate: its fallback level (R11).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum CertificateLevel {
@@ -120,6 +120,6 @@ pub struct PeerReport {
 pub enum Equivocation {
     /// Two proposals of one node for one slot.
     Proposals(Box<[SignedProposal; 2]>),
-    /// A double vote or a surround vote by the validators in both pieces.
-    Votes(Box<[Piece; 2]>),
+    /// A double vote or a surround vote by the validators in both partials.
+    Votes(Box<[PartialCertificate; 2]>),
 }

@@ -2,8 +2,8 @@
 
 use slotfin_aggregation::AggregatorInput;
 use slotfin_types::{
-    ChainCommand, Checkpoint, Hash, INTERVAL_MS, Interval, MERGE_DEADLINE_MS, Pacing, Piece,
-    Verified, Vote,
+    ChainCommand, Checkpoint, Hash, INTERVAL_MS, Interval, MERGE_DEADLINE_MS, Pacing,
+    PartialCertificate, Verified, Vote,
 };
 
 use crate::{
@@ -160,7 +160,7 @@ impl Replica {
         true
     }
 
-    pub(crate) fn handle_own_votes(&mut self, votes: Verified<Piece>) {
+    pub(crate) fn handle_own_votes(&mut self, votes: Verified<PartialCertificate>) {
         let slot = votes.vote.get_slot();
         if votes.vote.target.round.is_confirm() {
             self.slot_log.record_time(slot, self.now, |record| &mut record.confirmed_ms);
@@ -172,14 +172,14 @@ impl Replica {
         }
     }
 
-    /// Fetches the block that `piece` votes for, if this node has no proposal of it.
-    pub(crate) fn fetch_voted_block(&mut self, piece: &Piece) {
-        let (slot, root): (_, Hash) = (piece.vote.get_slot(), piece.vote.target.root);
-        let is_outdated = piece.vote.source.round < self.certificates.finalized.checkpoint.round;
+    /// Fetches the block that `partial` votes for, if this node has no proposal of it.
+    pub(crate) fn fetch_voted_block(&mut self, partial: &PartialCertificate) {
+        let (slot, root): (_, Hash) = (partial.vote.get_slot(), partial.vote.target.root);
+        let is_outdated = partial.vote.source.round < self.certificates.finalized.checkpoint.round;
         let is_needed = !is_outdated && self.fork_choice.get_header(&root).is_none();
         let Some(state) = self.slots.get_mut(&slot).filter(|_| is_needed) else { return };
         if state.fetched_roots.len() < MAX_FETCHES_PER_SLOT && state.fetched_roots.insert(root) {
-            let holders = self.list_holders(std::slice::from_ref(piece), None);
+            let holders = self.list_holders(std::slice::from_ref(partial), None);
             self.compare_proposals(slot, root, &holders);
             self.command_chain(ChainCommand::FetchBlock { root, holders, is_justified: false });
         }

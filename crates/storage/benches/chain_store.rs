@@ -82,16 +82,16 @@ impl Workload {
 /// A certificate with the size of a confirm round's: 16 proofs over 4,096 validators.
 fn certify_block(header: &BlockHeader) -> CertifiedCheckpoint {
     let checkpoint = Checkpoint { round: header.slot.to_vote_round(), root: header.compute_root() };
-    let make_piece = |index: usize| Piece {
+    let make_partial = |index: usize| PartialCertificate {
         vote: Vote { source: checkpoint, target: checkpoint },
         signers: (256 * index..256 * (index + 1)).collect(),
-        evidence: Evidence::Proof(Proof {
+        signatures: Signatures::Proof(Proof {
             depth: 0,
             signature: BlsSignature::default(),
             repeats: Vec::new(),
         }),
     };
-    let certificate = Arc::new(Certificate { pieces: (0..16).map(make_piece).collect() });
+    let certificate = Arc::new(Certificate { pieces: (0..16).map(make_partial).collect() });
     CertifiedCheckpoint { checkpoint, certificate }
 }
 

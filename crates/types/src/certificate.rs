@@ -1,4 +1,4 @@
-//! Pieces and certificates, with the justification and finalization rules (R3, R4).
+//! Partial and complete certificates, with the justification and finalization rules (R3, R4).
 
 use std::collections::BTreeMap;
 
@@ -54,65 +54,68 @@ pub struct Proof {
     pub repeats: Vec<Repeat>,
 }
 
-/// What shows that a piece's signers signed.
+/// What shows that a partial's signers signed.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema)]
 #[ssz(enum_behaviour = "union")]
 #[serde(rename_all = "snake_case")]
-pub enum Evidence {
+#[schema(as = Evidence)]
+pub enum Signatures {
     /// One signature for each signer, in ascending validator order.
     Raw(Vec<BlsSignature>),
     /// One proof for all signers.
     Proof(Proof),
 }
 
-/// One vote message with a set of its signers: raw votes or a proof.
+/// One vote message with a set of its signers: raw votes or a proof. "Partial" for short.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema)]
-pub struct Piece {
+#[schema(as = Piece)]
+pub struct PartialCertificate {
     /// The signed message.
     pub vote: Vote,
     /// Validator indexes.
     pub signers: Bitfield,
     /// The signatures or the proof.
-    pub evidence: Evidence,
+    #[serde(rename = "evidence")]
+    pub signatures: Signatures,
 }
 
-impl Piece {
+impl PartialCertificate {
     /// The proof's depth; `None` for raw votes.
     pub fn get_depth(&self) -> Option<u8> {
-        match &self.evidence {
-            Evidence::Raw(_) => None,
-            Evidence::Proof(proof) => Some(proof.depth),
+        match &self.signatures {
+            Signatures::Raw(_) => None,
+            Signatures::Proof(proof) => Some(proof.depth),
         }
     }
 
-    /// The size to which the piece is padded on the wire.
+    /// The size to which the partial is padded on the wire.
     pub fn get_wire_bytes(&self) -> usize {
-        match &self.evidence {
-            Evidence::Raw(signatures) => signatures.len() * RAW_VOTE_BYTES,
-            Evidence::Proof(_) => PROOF_BYTES,
+        match &self.signatures {
+            Signatures::Raw(signatures) => signatures.len() * RAW_VOTE_BYTES,
+            Signatures::Proof(_) => PROOF_BYTES,
         }
     }
 
-    /// The modelled CPU time to verify the piece.
+    /// The modelled CPU time to verify the partial.
     pub fn estimate_verification_ms(&self, profile: ProverProfile) -> f64 {
-        match &self.evidence {
-            Evidence::Raw(signatures) => profile.estimate_vote_verification_ms(signatures.len()),
-            Evidence::Proof(proof) => profile.estimate_proof_verification_ms(proof.depth),
+        match &self.signatures {
+            Signatures::Raw(signatures) => profile.estimate_vote_verification_ms(signatures.len()),
+            Signatures::Proof(proof) => profile.estimate_proof_verification_ms(proof.depth),
         }
     }
 
     /// Checks everything except the signatures.
     pub fn is_well_formed(&self, validator_count: usize) -> bool {
-        let is_evidence_consistent = match &self.evidence {
-            Evidence::Raw(signatures) => signatures.len() == self.signers.len(),
-            Evidence::Proof(Proof { repeats, .. }) => {
+        let are_signatures_consistent = match &self.signatures {
+            Signatures::Raw(signatures) => signatures.len() == self.signers.len(),
+            Signatures::Proof(Proof { repeats, .. }) => {
                 repeats.is_sorted_by(|left, right| left.validator < right.validator)
                     && repeats
                         .iter()
                         .all(|repeat| self.signers.contains(repeat.validator.to_usize()))
             }
         };
-        is_evidence_consistent
+        are_signatures_consistent
             && self.vote.is_well_formed()
             && !self.signers.is_empty()
             && self.signers.fits_within(validator_count)
@@ -121,7 +124,7 @@ impl Piece {
 
 impl JobShape {
     /// The shape of the job that merges `inputs`.
-    pub fn from_inputs<'a>(inputs: impl IntoIterator<Item = &'a Piece>) -> Self {
+    pub fn from_inputs<'a>(inputs: impl IntoIterator<Item = &'a PartialCertificate>) -> Self {
         let mut shape = Self::default();
         for input in inputs {
             match input.get_depth() {
@@ -137,21 +140,21 @@ impl JobShape {
     }
 }
 
-/// Why a set of pieces justifies nothing.
+/// Why a set of partials justifies nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CertificateError {
-    /// There is no piece.
+    /// There is no partial.
     #[error("the certificate has no pieces")]
     Empty,
-    /// The piece at this index is malformed, has another target, or adds no signer.
+    /// The partial at this index is malformed, has another target, or adds no signer.
     #[error("piece {0} is malformed, has another target than piece 0, or adds no signer")]
-    InvalidPiece(usize),
+    InvalidPartial(usize),
     /// The signers' stake and the total stake.
     #[error("the signers hold stake {0} of {1}, less than two thirds")]
     NoQuorum(Stake, Stake),
 }
 
-/// Pieces for one target whose signers reach a quorum; each piece adds a signer to the ones
+/// Partials for one target whose signers reach a quorum; each partial adds a signer to the ones
 /// before it. A certificate that finalizes a checkpoint is a *finality proof*.
 ///
 /// The methods here do not check signatures.
@@ -159,8 +162,8 @@ pub enum CertificateError {
     Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema,
 )]
 pub struct Certificate {
-    /// The pieces.
-    pub pieces: Vec<Piece>,
+    /// The partials.
+    pub pieces: Vec<PartialCertificate>,
 }
 
 impl Certificate {
@@ -169,14 +172,14 @@ impl Certificate {
     pub fn get_justified(&self, membership: &Membership) -> Result<Checkpoint, CertificateError> {
         let target = self.pieces.first().ok_or(CertificateError::Empty)?.vote.target;
         let mut signers = Bitfield::default();
-        for (index, piece) in self.pieces.iter().enumerate() {
-            if piece.vote.target != target
-                || !piece.is_well_formed(membership.validator_count())
-                || piece.signers.is_subset(&signers)
+        for (index, partial) in self.pieces.iter().enumerate() {
+            if partial.vote.target != target
+                || !partial.is_well_formed(membership.validator_count())
+                || partial.signers.is_subset(&signers)
             {
-                return Err(CertificateError::InvalidPiece(index));
+                return Err(CertificateError::InvalidPartial(index));
             }
-            signers.insert_all(&piece.signers);
+            signers.insert_all(&partial.signers);
         }
         let stake = membership.sum_validator_stake(&signers);
         if !membership.is_quorum(stake) {
@@ -190,8 +193,8 @@ impl Certificate {
     pub fn get_finalized(&self, membership: &Membership) -> Option<Checkpoint> {
         self.get_justified(membership).ok()?;
         let mut signers_by_source = BTreeMap::<Checkpoint, Bitfield>::new();
-        for piece in self.pieces.iter().filter(|piece| piece.vote.is_finalizing()) {
-            signers_by_source.entry(piece.vote.source).or_default().insert_all(&piece.signers);
+        for partial in self.pieces.iter().filter(|partial| partial.vote.is_finalizing()) {
+            signers_by_source.entry(partial.vote.source).or_default().insert_all(&partial.signers);
         }
         signers_by_source
             .into_iter()
@@ -201,6 +204,6 @@ impl Certificate {
 
     /// The size to which the certificate is padded on the wire.
     pub fn get_wire_bytes(&self) -> usize {
-        self.pieces.iter().map(Piece::get_wire_bytes).sum()
+        self.pieces.iter().map(PartialCertificate::get_wire_bytes).sum()
     }
 }

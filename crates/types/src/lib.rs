@@ -28,7 +28,9 @@ mod vote;
 
 pub use bitfield::Bitfield;
 pub use block::{Block, BlockHeader, Proposal, Roster, SignedProposal};
-pub use certificate::{Certificate, CertificateError, Evidence, Piece, Proof, Repeat, Verified};
+pub use certificate::{
+    Certificate, CertificateError, PartialCertificate, Proof, Repeat, Signatures, Verified,
+};
 pub use chain_port::{ChainCommand, ChainEvent, RestoredChain};
 pub use clock::{
     INTERVAL_MS, Interval, MAX_CLOCK_SKEW_MS, MERGE_DEADLINE_MS, Pacing, SLOT_MS, SlotClock, UnixMs,

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 pub enum Misbehavior {
     /// Signs two proposals for a slot and two votes for a round.
     Equivocate,
-    /// Answers probes, but sends no pieces, certificates or blocks, and relays nothing.
+    /// Answers probes, but sends no partials, certificates or blocks, and relays nothing.
     Withhold,
     /// Proposes invalid blocks, and sends proofs that claim signers who did not sign.
     Invalid,
-    /// Sends its old pieces again under current slot headers.
+    /// Sends its old partials again under current slot headers.
     Replay,
     /// Reports a lock and a finalized round that do not exist.
     FalseStatus,

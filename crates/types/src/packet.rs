@@ -11,10 +11,10 @@ use crate::{Bitfield, NodeIndex, RelayTree, Slot};
 pub enum Topic {
     /// Probes, statuses, proposals and certificate requests. For the replica; control class.
     Control,
-    /// Small announcements and requests about pieces. For the replica; control class.
-    PieceControl,
+    /// Small announcements and requests about partials. For the replica; control class.
+    PartialControl,
     /// Raw votes and proofs. For the replica; consensus class.
-    Pieces,
+    Partials,
     /// Pulled certificates. For the replica; consensus class.
     Certificates,
     /// Payment batches and their repair. For the payment pool; payments class.
@@ -74,7 +74,8 @@ impl Packet {
 
     /// Whether queues and receivers drop the packet undecoded (R13).
     pub fn is_stale(&self, current_slot: Slot) -> bool {
-        matches!(self.topic, Topic::Pieces | Topic::PieceControl) && self.slot + 1 < current_slot
+        matches!(self.topic, Topic::Partials | Topic::PartialControl)
+            && self.slot + 1 < current_slot
             || self.relay.is_some() && !RelayTree::is_slot_relayed(self.slot, current_slot)
     }
 }

@@ -79,11 +79,11 @@ fn mutated_certificates_decode_canonically_or_fail() {
         target: Checkpoint { round: Round(2), root: Hash([1; 32]) },
     };
     let repeats = vec![Repeat { validator: ValidatorIndex(1), extra_count: 1 }];
-    let proof = Evidence::Proof(Proof { depth: 1, signature: BlsSignature::default(), repeats });
-    let raw = Evidence::Raw(vec![BlsSignature::default()]);
+    let proof = Signatures::Proof(Proof { depth: 1, signature: BlsSignature::default(), repeats });
+    let raw = Signatures::Raw(vec![BlsSignature::default()]);
     let pieces = vec![
-        Piece { vote, signers: (0..3).collect(), evidence: proof },
-        Piece { vote, signers: (3..4).collect(), evidence: raw },
+        PartialCertificate { vote, signers: (0..3).collect(), signatures: proof },
+        PartialCertificate { vote, signers: (3..4).collect(), signatures: raw },
     ];
     let original = Certificate { pieces };
     assert_eq!(original.get_finalized(&spec.membership), Some(vote.source));
@@ -101,7 +101,7 @@ fn mutated_certificates_decode_canonically_or_fail() {
             assert_eq!(certificate.as_ssz_bytes(), bytes);
             if certificate.get_finalized(&spec.membership).is_some() {
                 let signers: BTreeSet<_> =
-                    certificate.pieces.iter().flat_map(|piece| piece.signers.iter()).collect();
+                    certificate.pieces.iter().flat_map(|partial| partial.signers.iter()).collect();
                 assert!(signers.len() >= 4 && signers.iter().all(|signer| *signer < 6));
             }
         }

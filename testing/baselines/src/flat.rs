@@ -9,8 +9,8 @@ use std::{
 use slotfin_aggregation::{AggregatorInput, AggregatorOutput, Task, TaskResult};
 use slotfin_replica::Duty;
 use slotfin_types::{
-    Bitfield, ChainSpec, INTERVAL_MS, Interval, JobShape, NodeIndex, Outgoing, Packet, Piece, Slot,
-    Stake, Topic, UnixMs, Verified, Vote,
+    Bitfield, ChainSpec, INTERVAL_MS, Interval, JobShape, NodeIndex, Outgoing, Packet,
+    PartialCertificate, Slot, Stake, Topic, UnixMs, Verified, Vote,
 };
 use ssz::{Decode as _, Encode as _};
 
@@ -20,7 +20,7 @@ use crate::{
     pool::VotePool,
 };
 
-/// Distinguishes a baseline's packets from the tree's. An encoded piece follows it.
+/// Distinguishes a baseline's packets from the tree's. An encoded partial follows it.
 pub(crate) const PACKET_PREFIX: &[u8] = b"baseline";
 /// The id of every verification task.
 pub(crate) const VERIFICATION_TASK_ID: u64 = LANE_TASK_ID + 1;
@@ -33,7 +33,7 @@ pub(crate) struct FlatAggregator {
     baseline: Baseline,
     live_nodes: Bitfield,
     /// Own votes, each kept until its recipient is live.
-    unsent_votes: Vec<(NodeIndex, Verified<Piece>)>,
+    unsent_votes: Vec<(NodeIndex, Verified<PartialCertificate>)>,
     pools: BTreeMap<Vote, VotePool>,
     lane: FifoLane,
     queued_proposal_slot: Option<Slot>,
@@ -65,11 +65,11 @@ impl FlatAggregator {
                 self.handle_own_votes(&votes)
             }
             AggregatorInput::Packet(_, packet) => self.handle_packet(&packet),
-            AggregatorInput::TaskDone(TaskResult { task_id: LANE_TASK_ID, piece }) => {
-                self.handle_finished_job(now, piece)
+            AggregatorInput::TaskDone(TaskResult { task_id: LANE_TASK_ID, partial }) => {
+                self.handle_finished_job(now, partial)
             }
-            AggregatorInput::TaskDone(TaskResult { piece: Some(piece), .. }) => {
-                self.add_piece(piece)
+            AggregatorInput::TaskDone(TaskResult { partial: Some(partial), .. }) => {
+                self.add_partial(partial)
             }
             _ => {}
         }
@@ -126,10 +126,10 @@ impl FlatAggregator {
         }
     }
 
-    fn handle_own_votes(&mut self, votes: &Verified<Piece>) {
+    fn handle_own_votes(&mut self, votes: &Verified<PartialCertificate>) {
         for node in self.spec.membership.iter_nodes() {
             match self.is_recipient(node, votes.vote.get_slot()) {
-                true if node == self.node => self.add_piece(votes.clone()),
+                true if node == self.node => self.add_partial(votes.clone()),
                 true => self.unsent_votes.push((node, votes.clone())),
                 false => {}
             }
@@ -137,22 +137,23 @@ impl FlatAggregator {
     }
 
     fn handle_packet(&mut self, packet: &Packet) {
-        if let Some(Ok(piece)) = packet.body.strip_prefix(PACKET_PREFIX).map(Piece::from_ssz_bytes)
+        if let Some(Ok(partial)) =
+            packet.body.strip_prefix(PACKET_PREFIX).map(PartialCertificate::from_ssz_bytes)
         {
-            let task = Task::Verify { task_id: VERIFICATION_TASK_ID, piece };
+            let task = Task::Verify { task_id: VERIFICATION_TASK_ID, partial };
             self.outputs.push_back(AggregatorOutput::Run(task));
         }
     }
 
     /// Only proofs count toward a certificate.
-    fn add_piece(&mut self, piece: Verified<Piece>) {
-        match piece.get_depth() {
-            Some(_) => self.outputs.push_back(AggregatorOutput::Counted(piece)),
-            None => self.pools.entry(piece.vote).or_default().add_votes(piece),
+    fn add_partial(&mut self, partial: Verified<PartialCertificate>) {
+        match partial.get_depth() {
+            Some(_) => self.outputs.push_back(AggregatorOutput::Counted(partial)),
+            None => self.pools.entry(partial.vote).or_default().add_votes(partial),
         }
     }
 
-    fn handle_finished_job(&mut self, now: UnixMs, proof: Option<Verified<Piece>>) {
+    fn handle_finished_job(&mut self, now: UnixMs, proof: Option<Verified<PartialCertificate>>) {
         let Some(FinishedJob { job, wait_ms, job_ms }) = self.lane.finish_job(now) else { return };
         if let Job::Proposal(slot) = job {
             self.proved_proposal_slot = Some(slot);
@@ -161,8 +162,8 @@ impl FlatAggregator {
             let (slot, vote_count) = (proof.vote.get_slot().0, proof.signers.len());
             tracing::info!(slot, vote_count, wait_ms, job_ms, "published an aggregate");
             let peers = self.spec.membership.iter_nodes().filter(|node| *node != self.node);
-            self.send_piece(now, peers.collect(), &proof);
-            self.add_piece(proof);
+            self.send_partial(now, peers.collect(), &proof);
+            self.add_partial(proof);
         }
     }
 
@@ -170,15 +171,20 @@ impl FlatAggregator {
         let sendable =
             self.unsent_votes.extract_if(.., |(node, _)| self.live_nodes.contains(node.to_usize()));
         for (node, votes) in sendable.collect::<Vec<_>>() {
-            self.send_piece(now, vec![node], &votes);
+            self.send_partial(now, vec![node], &votes);
         }
     }
 
     /// The packet has the current slot, so that the transport's age check (R13) does not apply.
-    fn send_piece(&mut self, now: UnixMs, recipients: Vec<NodeIndex>, piece: &Piece) {
-        let body = [PACKET_PREFIX, &piece.as_ssz_bytes()].concat();
-        let packet = Packet::new(Topic::Pieces, self.spec.clock.get_slot(now), &body)
-            .pad_to(piece.get_wire_bytes());
+    fn send_partial(
+        &mut self,
+        now: UnixMs,
+        recipients: Vec<NodeIndex>,
+        partial: &PartialCertificate,
+    ) {
+        let body = [PACKET_PREFIX, &partial.as_ssz_bytes()].concat();
+        let packet = Packet::new(Topic::Partials, self.spec.clock.get_slot(now), &body)
+            .pad_to(partial.get_wire_bytes());
         self.outputs.push_back(AggregatorOutput::Send(Outgoing { recipients, packet }));
     }
 

@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 
 use slotfin_aggregation::Task;
-use slotfin_types::{Piece, Slot, UnixMs, Verified};
+use slotfin_types::{PartialCertificate, Slot, UnixMs, Verified};
 
 /// The id of every lane task. It is above the tree's task ids and below those of pulls.
 pub(crate) const LANE_TASK_ID: u64 = 1 << 48;
 
 pub(crate) enum Job {
     Proposal(Slot),
-    Aggregate(Vec<Verified<Piece>>),
+    Aggregate(Vec<Verified<PartialCertificate>>),
 }
 
 #[derive(Default)]

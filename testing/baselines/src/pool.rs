@@ -1,15 +1,17 @@
 //! The verified raw votes for one vote message, from which a flat job takes its inputs.
 
-use slotfin_types::{Bitfield, Evidence, Membership, Piece, Stake, ValidatorIndex, Verified};
+use slotfin_types::{
+    Bitfield, Membership, PartialCertificate, Signatures, Stake, ValidatorIndex, Verified,
+};
 
 #[derive(Default)]
 pub(crate) struct VotePool {
     signers: Bitfield,
-    pieces: Vec<Verified<Piece>>,
+    pieces: Vec<Verified<PartialCertificate>>,
 }
 
 impl VotePool {
-    pub fn add_votes(&mut self, votes: Verified<Piece>) {
+    pub fn add_votes(&mut self, votes: Verified<PartialCertificate>) {
         self.signers.insert_all(&votes.signers);
         self.pieces.push(votes);
     }
@@ -23,13 +25,13 @@ impl VotePool {
         self,
         membership: &Membership,
         is_full: impl Fn(usize, Stake) -> bool,
-    ) -> Vec<Verified<Piece>> {
+    ) -> Vec<Verified<PartialCertificate>> {
         let (mut vote_count, mut stake) = (0, Stake(0));
         let mut selected = Vec::new();
-        for piece in self.pieces {
-            let Evidence::Raw(signatures) = &piece.evidence else { continue };
+        for partial in self.pieces {
+            let Signatures::Raw(signatures) = &partial.signatures else { continue };
             let mut signers = Bitfield::default();
-            for signer in piece.signers.iter() {
+            for signer in partial.signers.iter() {
                 if is_full(vote_count, stake) {
                     break;
                 }
@@ -38,11 +40,11 @@ impl VotePool {
                 stake = stake + membership.get_validator_stake(ValidatorIndex(signer as u32)).0;
             }
             if !signers.is_empty() {
-                let evidence = Evidence::Raw(signatures[..signers.len()].to_vec());
-                selected.push(Verified::assume_verified(Piece {
-                    vote: piece.vote,
+                let signatures = Signatures::Raw(signatures[..signers.len()].to_vec());
+                selected.push(Verified::assume_verified(PartialCertificate {
+                    vote: partial.vote,
                     signers,
-                    evidence,
+                    signatures,
                 }));
             }
         }

@@ -3,8 +3,8 @@
 
 use slotfin_testkit::history::PaymentKind;
 use slotfin_types::{
-    Bitfield, BlsSignature, Certificate, ChainSpec, Evidence, Hash, JobShape, NodeIndex, Payment,
-    PaymentSignature, Piece, Proof, Proposal, SignedProposal, Verified, Vote,
+    Bitfield, BlsSignature, Certificate, ChainSpec, Hash, JobShape, NodeIndex, PartialCertificate,
+    Payment, PaymentSignature, Proof, Proposal, Signatures, SignedProposal, Verified, Vote,
 };
 
 /// Part of every payment signature.
@@ -43,14 +43,26 @@ impl Message {
     }
 }
 
-fn build_raw_piece(message: Message, vote: Vote, signers: Bitfield) -> Verified<Piece> {
+fn build_raw_partial(
+    message: Message,
+    vote: Vote,
+    signers: Bitfield,
+) -> Verified<PartialCertificate> {
     let signatures = signers.iter().map(|signer| message.compute_signature([signer])).collect();
-    Verified::assume_verified(Piece { vote, signers, evidence: Evidence::Raw(signatures) })
+    Verified::assume_verified(PartialCertificate {
+        vote,
+        signers,
+        signatures: Signatures::Raw(signatures),
+    })
 }
 
-pub(crate) fn sign_votes(spec: &ChainSpec, node: NodeIndex, vote: Vote) -> Verified<Piece> {
+pub(crate) fn sign_votes(
+    spec: &ChainSpec,
+    node: NodeIndex,
+    vote: Vote,
+) -> Verified<PartialCertificate> {
     let signers = spec.membership.get_validators(node).iter().map(|index| index.to_usize());
-    build_raw_piece(
+    build_raw_partial(
         Message::new(vote.compute_signing_root(&spec.chain_id)),
         vote,
         signers.collect(),
@@ -58,7 +70,10 @@ pub(crate) fn sign_votes(spec: &ChainSpec, node: NodeIndex, vote: Vote) -> Verif
 }
 
 /// The counterpart of `Prover::prove_votes`.
-pub(crate) fn prove_votes(chain_id: &Hash, inputs: &[Verified<Piece>]) -> Option<Verified<Piece>> {
+pub(crate) fn prove_votes(
+    chain_id: &Hash,
+    inputs: &[Verified<PartialCertificate>],
+) -> Option<Verified<PartialCertificate>> {
     let vote = inputs.first()?.vote;
     if inputs.iter().any(|input| input.vote != vote) {
         return None;
@@ -72,39 +87,42 @@ pub(crate) fn prove_votes(chain_id: &Hash, inputs: &[Verified<Piece>]) -> Option
         signers.insert_all(&input.signers);
     }
     let message = Message::new(vote.compute_signing_root(chain_id));
-    let evidence = Evidence::Proof(Proof {
+    let signatures = Signatures::Proof(Proof {
         depth: JobShape::from_inputs(inputs.iter().map(|input| &**input)).depth,
         signature: message.compute_signature(signers.iter()),
         repeats: Vec::new(),
     });
-    Some(Verified::assume_verified(Piece { vote, signers, evidence }))
+    Some(Verified::assume_verified(PartialCertificate { vote, signers, signatures }))
 }
 
-/// The counterpart of `Prover::verify_piece`.
-pub(crate) fn verify_piece(chain_id: &Hash, piece: Piece) -> Option<Verified<Piece>> {
-    let message = Message::new(piece.vote.compute_signing_root(chain_id));
-    match &piece.evidence {
-        Evidence::Raw(signatures) => {
-            let signers: Bitfield = (piece.signers.iter().zip(signatures))
+/// The counterpart of `Prover::verify_partial`.
+pub(crate) fn verify_partial(
+    chain_id: &Hash,
+    partial: PartialCertificate,
+) -> Option<Verified<PartialCertificate>> {
+    let message = Message::new(partial.vote.compute_signing_root(chain_id));
+    match &partial.signatures {
+        Signatures::Raw(signatures) => {
+            let signers: Bitfield = (partial.signers.iter().zip(signatures))
                 .filter(|(signer, signature)| message.compute_signature([*signer]) == **signature)
                 .map(|(signer, _)| signer)
                 .collect();
-            (!signers.is_empty()).then(|| build_raw_piece(message, piece.vote, signers))
+            (!signers.is_empty()).then(|| build_raw_partial(message, partial.vote, signers))
         }
-        Evidence::Proof(proof) => {
+        Signatures::Proof(proof) => {
             let is_valid = proof.repeats.is_empty()
-                && proof.signature == message.compute_signature(piece.signers.iter());
-            is_valid.then(|| Verified::assume_verified(piece))
+                && proof.signature == message.compute_signature(partial.signers.iter());
+            is_valid.then(|| Verified::assume_verified(partial))
         }
     }
 }
 
 pub(crate) fn verify_certificate(chain_id: &Hash, certificate: &Certificate) -> bool {
-    certificate.pieces.iter().all(|piece| is_entirely_valid(chain_id, piece))
+    certificate.pieces.iter().all(|partial| is_entirely_valid(chain_id, partial))
 }
 
-fn is_entirely_valid(chain_id: &Hash, piece: &Piece) -> bool {
-    verify_piece(chain_id, piece.clone()).is_some_and(|valid| valid.signers == piece.signers)
+fn is_entirely_valid(chain_id: &Hash, partial: &PartialCertificate) -> bool {
+    verify_partial(chain_id, partial.clone()).is_some_and(|valid| valid.signers == partial.signers)
 }
 
 fn compute_proposal_signature(
@@ -163,20 +181,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn forged_pieces_fail_verification() {
+    fn forged_partials_fail_verification() {
         let genesis = Genesis::without_keys(2, [0, 0, 1].map(|node| (NodeIndex(node), 1)));
         let spec = ChainSpec::new(genesis).unwrap();
         let source = Checkpoint::default();
         let vote = Vote { source, target: Checkpoint { round: Round(2), ..source } };
         let raw_votes = sign_votes(&spec, NodeIndex(0), vote);
         let proof = prove_votes(&spec.chain_id, std::slice::from_ref(&raw_votes)).unwrap();
-        for piece in [raw_votes, proof] {
-            let [mut other_signers, mut other_vote] = [(); 2].map(|()| (*piece).clone());
+        for partial in [raw_votes, proof] {
+            let [mut other_signers, mut other_vote] = [(); 2].map(|()| (*partial).clone());
             other_signers.signers = [1, 2].into_iter().collect();
             other_vote.vote.target.round = Round(4);
-            assert_eq!(verify_piece(&spec.chain_id, other_signers), None);
-            assert_eq!(verify_piece(&spec.chain_id, other_vote), None);
-            assert_eq!(verify_piece(&spec.chain_id, (*piece).clone()), Some(piece));
+            assert_eq!(verify_partial(&spec.chain_id, other_signers), None);
+            assert_eq!(verify_partial(&spec.chain_id, other_vote), None);
+            assert_eq!(verify_partial(&spec.chain_id, (*partial).clone()), Some(partial));
         }
     }
 }

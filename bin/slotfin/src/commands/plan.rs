@@ -44,7 +44,7 @@ pub struct Args {
     /// Upload rate of a node
     #[arg(long, default_value_t = AggregationConfig::default().link_mbit_s)]
     link_mbit_s: NonZeroU32,
-    /// Most pieces in a vote round's certificate
+    /// Most partials in a vote round's certificate
     #[arg(long, default_value_t = AggregationConfig::default().vote_piece_limit as u32)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     vote_piece_limit: u32,
@@ -130,7 +130,7 @@ fn predict_slot(args: &Args, prover_count: u32) -> anyhow::Result<Prediction> {
     let mut planner = Planner::new(Arc::new(ChainSpec::new(genesis)?), config);
     let plans = planner.get_plans(&roster);
     let (vote_tree, confirm_tree) = (plans.vote.to_report(), plans.confirm.to_report());
-    let piece_count = plans.vote.get_piece_count();
+    let piece_count = plans.vote.get_partial_count();
     let late_tree = if piece_count == 0 { planner.plan_vote_tree(&roster) } else { None };
     let certificate_ms =
         late_tree.as_ref().unwrap_or(&plans.vote).to_report().predicted_certificate_ms;

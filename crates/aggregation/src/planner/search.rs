@@ -14,18 +14,18 @@ use crate::{
     plan::{PlannedInput, Position, Route, Source},
 };
 
-/// The time that one piece fewer is worth: every node downloads and verifies each piece.
-const PIECE_COST_MS: f64 = 15.0;
+/// The time that one partial fewer is worth: every node downloads and verifies each partial.
+const PARTIAL_COST_MS: f64 = 15.0;
 /// The time that it is worth for every leaf to depend on its own host alone.
 const REMOTE_VOTES_COST_MS: f64 = 30.0;
 
 /// What a round's tree should achieve. Among trees that achieve the same, the fastest wins.
 #[derive(Clone, Copy)]
 pub(super) struct Goal {
-    /// The smallest depth of a proof in the certificate. This has priority over `piece_limit`.
+    /// The smallest depth of a proof in the certificate. This has priority over `partial_limit`.
     pub min_depth: u8,
-    pub piece_limit: usize,
-    /// The time to a certificate beyond which `piece_limit` is not worth keeping.
+    pub partial_limit: usize,
+    /// The time to a certificate beyond which `partial_limit` is not worth keeping.
     pub budget_ms: f64,
     /// The time to a certificate beyond which `min_depth` is not worth keeping either.
     pub deadline_ms: f64,
@@ -130,10 +130,10 @@ impl<'a> TreeSearch<'a> {
         let score = Score {
             is_late: certificate_ms > self.goal.deadline_ms,
             is_too_shallow: self.positions[tops[0]].shape.depth < self.goal.min_depth,
-            is_over_limit: piece_count > self.goal.piece_limit
+            is_over_limit: piece_count > self.goal.partial_limit
                 || certificate_ms > self.goal.budget_ms,
             cost_ms: certificate_ms
-                + PIECE_COST_MS * piece_count as f64
+                + PARTIAL_COST_MS * piece_count as f64
                 + REMOTE_VOTES_COST_MS * f64::from(self.has_remote_votes),
         };
         if self.is_improvement(score) {

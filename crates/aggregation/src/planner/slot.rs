@@ -62,20 +62,20 @@ impl<'a> SlotPlanner<'a> {
         Self { spec, config, roster, votes, timing, raw_plan, signing_delay_ms }
     }
 
-    /// The trees of the vote round and the confirm round. More pieces justify sooner but take
-    /// longer to merge, so a late root is traded against fewer pieces.
+    /// The trees of the vote round and the confirm round. More partials justify sooner but take
+    /// longer to merge, so a late root is traded against fewer partials.
     pub fn plan_slot(&self) -> (Plan, Plan) {
         let mut best = self.plan_rounds(self.config.vote_piece_limit);
         let max_certificate_ms = best.0.certificate_ms + MAX_ROOT_PENALTY_MS;
-        let mut piece_count = best.0.get_piece_count();
+        let mut piece_count = best.0.get_partial_count();
         while piece_count > 1 && self.classify_root(&best.0) != RootTiming::WithSlack {
             let plans = self.plan_rounds(piece_count - 1);
-            if plans.0.get_piece_count() >= piece_count
+            if plans.0.get_partial_count() >= piece_count
                 || plans.0.certificate_ms > max_certificate_ms
             {
                 break;
             }
-            piece_count = plans.0.get_piece_count();
+            piece_count = plans.0.get_partial_count();
             best = std::cmp::min_by_key(best, plans, |(vote, _)| self.classify_root(vote));
         }
         best
@@ -91,9 +91,9 @@ impl<'a> SlotPlanner<'a> {
     }
 
     /// The best tree for the vote round, even if it misses the deadline.
-    pub fn plan_vote_tree(&self, piece_limit: usize) -> Option<Plan> {
+    pub fn plan_vote_tree(&self, partial_limit: usize) -> Option<Plan> {
         self.plan_round(Goal {
-            piece_limit,
+            partial_limit,
             min_depth: 1,
             budget_ms: 3.0 * INTERVAL_MS as f64,
             deadline_ms: MERGE_DEADLINE_MS - self.signing_delay_ms,
@@ -105,8 +105,8 @@ impl<'a> SlotPlanner<'a> {
         let budget_ms = SLOT_MS as f64 - self.signing_delay_ms - start_ms;
         let is_raw_allowed = self.spec.membership.validator_count() <= MAX_RAW_FALLBACK_VOTES;
         let deadline_ms = if is_raw_allowed { budget_ms } else { f64::INFINITY };
-        let piece_limit = self.config.confirm_piece_limit;
-        self.plan_round(Goal { piece_limit, min_depth: 0, budget_ms, deadline_ms })
+        let partial_limit = self.config.confirm_piece_limit;
+        self.plan_round(Goal { partial_limit, min_depth: 0, budget_ms, deadline_ms })
             .filter(|plan| plan.certificate_ms <= deadline_ms)
     }
 
@@ -147,7 +147,7 @@ impl<'a> SlotPlanner<'a> {
     fn plan_round(&self, goal: Goal) -> Option<Plan> {
         let Self { roster, votes, timing, .. } = self;
         let required_count = votes.count_required();
-        if goal.piece_limit == 0 || required_count == 0 {
+        if goal.partial_limit == 0 || required_count == 0 {
             return None;
         }
         let membership = &self.spec.membership;

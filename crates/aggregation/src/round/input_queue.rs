@@ -7,14 +7,14 @@ use slotfin_types::NodeIndex;
 
 use crate::{
     context::Context,
-    message::{Address, AddressedPiece},
+    message::{Address, AddressedPartial},
 };
 
 const MAX_VERIFICATIONS_PER_SENDER: usize = 2;
 
 #[derive(Default)]
 struct SenderQueue {
-    waiting: VecDeque<AddressedPiece>,
+    waiting: VecDeque<AddressedPartial>,
     verification_count: usize,
 }
 
@@ -26,7 +26,7 @@ pub(super) struct InputQueue {
 }
 
 impl InputQueue {
-    pub fn add_input(&mut self, context: &mut Context, sender: NodeIndex, input: AddressedPiece) {
+    pub fn add_input(&mut self, context: &mut Context, sender: NodeIndex, input: AddressedPartial) {
         self.senders.entry(sender).or_default().waiting.push_back(input);
         self.start_verifications(context, sender);
     }
@@ -34,10 +34,10 @@ impl InputQueue {
     pub fn start_verifications(&mut self, context: &mut Context, sender: NodeIndex) {
         let queue = self.senders.entry(sender).or_default();
         while queue.verification_count < MAX_VERIFICATIONS_PER_SENDER
-            && let Some(AddressedPiece { address, piece }) = queue.waiting.pop_front()
+            && let Some(AddressedPartial { address, partial }) = queue.waiting.pop_front()
         {
             queue.verification_count += 1;
-            self.verifying.insert(context.start_verification(piece), (sender, address));
+            self.verifying.insert(context.start_verification(partial), (sender, address));
         }
     }
 

@@ -1,7 +1,7 @@
 //! One node's state for one round.
 //!
-//! A piece travels up the tree as a *submission* ([`submission`]) to the node that holds the parent
-//! *position* ([`input_queue`], [`position`]). Top pieces and fallback pieces are broadcast
+//! A partial travels up the tree as a *submission* ([`submission`]) to the node that holds the parent
+//! *position* ([`input_queue`], [`position`]). Top partials and fallback partials are broadcast
 //! ([`broadcast`], [`repair`]); each node verifies as many of them as a quorum needs ([`tally`]),
 //! and one node merges those into the root proof ([`root`]). [`quota`] bounds what a peer can cost,
 //! and [`shedding`] what a fallback can cost.
@@ -22,7 +22,8 @@ use std::{
 };
 
 use slotfin_types::{
-    Bitfield, INTERVAL_MS, Interval, NodeIndex, Pacing, Piece, Round, UnixMs, Verified, hash_parts,
+    Bitfield, INTERVAL_MS, Interval, NodeIndex, Pacing, PartialCertificate, Round, UnixMs,
+    Verified, hash_parts,
 };
 
 use self::{
@@ -41,7 +42,7 @@ use crate::{
 /// A verified input from a peer, until this node knows the plan that it is addressed by.
 struct UnroutedInput {
     address: Address,
-    piece: Verified<Piece>,
+    partial: Verified<PartialCertificate>,
     arrival_time: UnixMs,
 }
 
@@ -58,7 +59,7 @@ pub(crate) struct RoundState {
     /// The number of jobs that this node started for positions in which it has no planned part.
     backup_job_count: usize,
     submissions: Vec<Submission>,
-    /// The nodes that broadcast a piece. Where a relay can lose it, its announcement counts too.
+    /// The nodes that broadcast a partial. Where a relay can lose it, its announcement counts too.
     origins: Bitfield,
     are_duties_recorded: bool,
     broadcasts: Broadcasts,
@@ -149,15 +150,15 @@ impl RoundState {
         body: &[u8],
     ) {
         let digest = hash_parts(&[body]);
-        // A piece can arrive both from a relay and as the answer to a pull. It is charged once.
+        // A partial can arrive both from a relay and as the answer to a pull. It is charged once.
         if self.repair.has_copy(digest, origin) {
             return;
         }
-        if !self.quotas.admit_message(context, origin, message.get_piece(), body.len()) {
+        if !self.quotas.admit_message(context, origin, message.get_partial(), body.len()) {
             context.counters.refused_packet_count += 1;
             return;
         }
-        if message.get_piece().is_some() {
+        if message.get_partial().is_some() {
             self.repair.add_copy(digest, origin);
         }
         let peer_count = context.spec.membership.node_count() - 1;
@@ -171,7 +172,9 @@ impl RoundState {
                 self.repair.add_announcement(context.now, origin, announcement);
             }
             Message::Pull(id) => self.broadcasts.serve_pull(context, origin, id.digest),
-            Message::Broadcast(piece) => self.tally.add_candidate(context, origin, digest, piece),
+            Message::Broadcast(partial) => {
+                self.tally.add_candidate(context, origin, digest, partial)
+            }
             Message::Submit(_) if self.certified_time.is_some() => {}
             Message::Submit(input) => self.input_queue.add_input(context, origin, input),
         }
@@ -185,12 +188,12 @@ impl RoundState {
         let Some((sender, address)) = self.input_queue.finish_verification(result.task_id) else {
             return self.tally.handle_verification(context, &mut self.quotas, result);
         };
-        match result.piece {
-            None => self.quotas.record_invalid_piece(context, sender),
+        match result.partial {
+            None => self.quotas.record_invalid_partial(context, sender),
             Some(_) if self.certified_time.is_some() || self.quotas.is_blocked(sender) => {}
-            Some(piece) => {
+            Some(partial) => {
                 let arrival_time = context.now;
-                self.unrouted_inputs.push(UnroutedInput { address, piece, arrival_time });
+                self.unrouted_inputs.push(UnroutedInput { address, partial, arrival_time });
                 self.input_queue.start_verifications(context, sender);
             }
         }
@@ -199,7 +202,7 @@ impl RoundState {
     /// Handles the end of a lane job of this round.
     pub fn handle_proof(&mut self, context: &mut Context, result: TaskResult) {
         if self.root_merge.is_proving(result.task_id) {
-            self.handle_root_proof(context, result.piece);
+            self.handle_root_proof(context, result.partial);
         } else {
             self.handle_position_proof(context, result);
         }
@@ -236,7 +239,7 @@ impl RoundState {
     pub fn record_top_duties(&mut self, context: &mut Context, record: &mut DutyRecord) {
         if !self.are_duties_recorded
             && self.certified_time.is_some_and(|time| context.poll_deadline(time + INTERVAL_MS))
-            && self.tally.find_quorum_pieces(&context.spec.membership).is_some()
+            && self.tally.find_quorum_partials(&context.spec.membership).is_some()
         {
             self.are_duties_recorded = true;
             let tops = self.plan.positions.iter().filter(|position| position.parent.is_none());

@@ -9,8 +9,8 @@ use std::{
 };
 
 use slotfin_types::{
-    Bitfield, Interval, JobShape, Pacing, Piece, Round, Stake, UnixMs, ValidatorIndex, Verified,
-    Vote,
+    Bitfield, Interval, JobShape, Pacing, PartialCertificate, Round, Stake, UnixMs, ValidatorIndex,
+    Verified, Vote,
 };
 
 use super::{RoundState, UnroutedInput, submission::Destination};
@@ -31,7 +31,7 @@ enum Phase {
     /// `inputs` are the job's inputs, until they are forwarded because it overran.
     Proving {
         task_id: u64,
-        inputs: Vec<Verified<Piece>>,
+        inputs: Vec<Verified<PartialCertificate>>,
     },
     /// The position has sent its output, and passes on late inputs.
     Forwarding,
@@ -42,8 +42,8 @@ pub(super) struct HeldPosition {
     plan: Arc<Plan>,
     index: usize,
     phase: Phase,
-    /// Pieces that are neither in the job nor forwarded.
-    pieces: Vec<Verified<Piece>>,
+    /// Partials that are neither in the job nor forwarded.
+    pieces: Vec<Verified<PartialCertificate>>,
     /// The indexes of the planned inputs that have arrived.
     complete_inputs: Bitfield,
     /// The time at which the position stops waiting for inputs.
@@ -59,8 +59,8 @@ impl HeldPosition {
         matches!(self.phase, Phase::Proving { .. })
     }
 
-    pub fn has_job_input(&self, piece: &Verified<Piece>) -> bool {
-        matches!(&self.phase, Phase::Proving { inputs, .. } if inputs.contains(piece))
+    pub fn has_job_input(&self, partial: &Verified<PartialCertificate>) -> bool {
+        matches!(&self.phase, Phase::Proving { inputs, .. } if inputs.contains(partial))
     }
 
     /// Whether to stop collecting, given that the job must start by `latest_start`.
@@ -84,31 +84,31 @@ impl HeldPosition {
         has_all_live_inputs || context.poll_deadline(self.latest_start.min(latest_start))
     }
 
-    /// The indexes and the shape of the job's inputs: as many pieces of the message with the most
+    /// The indexes and the shape of the job's inputs: as many partials of the message with the most
     /// stake as fit into one job.
     fn select_inputs(&self, context: &Context) -> (Bitfield, JobShape) {
         let cost = JobCost::from_profile(context.spec.genesis.prover_profile);
         let mut message_stakes = BTreeMap::<Vote, Stake>::new();
         let mut ranked = Vec::new();
-        for (index, piece) in self.pieces.iter().enumerate() {
-            let stake = context.spec.membership.sum_validator_stake(&piece.signers);
-            let total = message_stakes.entry(piece.vote).or_default();
+        for (index, partial) in self.pieces.iter().enumerate() {
+            let stake = context.spec.membership.sum_validator_stake(&partial.signers);
+            let total = message_stakes.entry(partial.vote).or_default();
             *total = *total + stake.0;
-            ranked.push((Reverse((piece.get_depth().is_some(), stake)), index));
+            ranked.push((Reverse((partial.get_depth().is_some(), stake)), index));
         }
         ranked.sort();
         let best_vote = message_stakes.iter().max_by_key(|(_, stake)| **stake).map(|best| *best.0);
         let (mut indexes, mut signers) = (Bitfield::default(), Bitfield::default());
         let mut shape = JobShape::default();
         for (_, index) in ranked {
-            let piece = &*self.pieces[index];
-            let larger_shape = combine_shapes(shape, JobShape::from_inputs([piece]));
-            if Some(piece.vote) == best_vote
+            let partial = &*self.pieces[index];
+            let larger_shape = combine_shapes(shape, JobShape::from_inputs([partial]));
+            if Some(partial.vote) == best_vote
                 && cost.is_within_limit(larger_shape)
-                && !piece.signers.is_subset(&signers)
+                && !partial.signers.is_subset(&signers)
             {
                 shape = larger_shape;
-                signers.insert_all(&piece.signers);
+                signers.insert_all(&partial.signers);
                 indexes.insert(index);
             }
         }
@@ -123,8 +123,8 @@ impl HeldPosition {
         indexes: &Bitfield,
     ) {
         let mut inputs = Vec::new();
-        for (index, piece) in std::mem::take(&mut self.pieces).into_iter().enumerate() {
-            if indexes.contains(index) { &mut inputs } else { &mut self.pieces }.push(piece);
+        for (index, partial) in std::mem::take(&mut self.pieces).into_iter().enumerate() {
+            if indexes.contains(index) { &mut inputs } else { &mut self.pieces }.push(partial);
         }
         let class = if round.is_confirm() { JobClass::ConfirmRound } else { JobClass::VoteRound };
         let task_id = lane.start_job(context, round, class, inputs.clone());
@@ -133,13 +133,13 @@ impl HeldPosition {
 }
 
 impl UnroutedInput {
-    /// The addressed input of `plan`, if the piece's signers can belong to it.
+    /// The addressed input of `plan`, if the partial's signers can belong to it.
     fn find_destination(&self, context: &Context, plan: &Arc<Plan>) -> Option<Destination> {
         let route = Route {
             position_index: self.address.position_index as usize,
             input_index: self.address.input_index as usize,
         };
-        let signer = ValidatorIndex(self.piece.signers.iter().next()? as u32);
+        let signer = ValidatorIndex(self.partial.signers.iter().next()? as u32);
         let signer_host = context.spec.membership.get_host(signer)?;
         plan.has_host(&plan.get_input(route)?.source, &|host| host == signer_host)
             .then(|| Destination { plan: plan.clone(), route, is_last: self.address.is_last })
@@ -152,12 +152,12 @@ impl RoundState {
         for input in std::mem::take(&mut self.unrouted_inputs) {
             if let Some(plans) = planner.find_cached_plans(input.address.plan_id) {
                 match input.find_destination(context, plans.get_plan(self.round)) {
-                    Some(destination) => self.add_input(context, &destination, input.piece),
+                    Some(destination) => self.add_input(context, &destination, input.partial),
                     None => context.counters.refused_packet_count += 1,
                 }
             } else if context.poll_deadline(input.arrival_time + self.plan.get_input_timeout_ms()) {
-                if self.admit_forwarding(context, &input.piece) {
-                    self.broadcast_unless_covered(context, input.piece);
+                if self.admit_forwarding(context, &input.partial) {
+                    self.broadcast_unless_covered(context, input.partial);
                 }
             } else {
                 self.unrouted_inputs.push(input);
@@ -165,9 +165,13 @@ impl RoundState {
         }
     }
 
-    fn broadcast_unless_covered(&mut self, context: &mut Context, piece: Verified<Piece>) {
-        if !self.tally.find_uncovered_signers(&piece).is_empty() {
-            self.broadcast_piece(context, piece);
+    fn broadcast_unless_covered(
+        &mut self,
+        context: &mut Context,
+        partial: Verified<PartialCertificate>,
+    ) {
+        if !self.tally.find_uncovered_signers(&partial).is_empty() {
+            self.broadcast_partial(context, partial);
         }
     }
 
@@ -175,7 +179,7 @@ impl RoundState {
         &mut self,
         context: &Context,
         destination: &Destination,
-        piece: Verified<Piece>,
+        partial: Verified<PartialCertificate>,
     ) {
         let Destination { plan, route, is_last } = destination;
         let held = self.positions.entry((route.position_index, plan.id)).or_insert_with(|| {
@@ -191,7 +195,7 @@ impl RoundState {
                 latest_start: context.now + lead_ms as u64 + plan.get_input_timeout_ms(),
             }
         });
-        held.pieces.push(piece);
+        held.pieces.push(partial);
         if *is_last {
             held.complete_inputs.insert(route.input_index);
         }
@@ -217,10 +221,10 @@ impl RoundState {
                 Phase::Proving { inputs, .. } => {
                     if lane.is_overrun() || context.poll_deadline(deadline) {
                         held.pieces.append(inputs);
-                        self.forward_pieces(context, &mut held, None);
+                        self.forward_partials(context, &mut held, None);
                     }
                 }
-                Phase::Forwarding => self.forward_pieces(context, &mut held, None),
+                Phase::Forwarding => self.forward_partials(context, &mut held, None),
             }
             self.positions.insert(key, held);
         }
@@ -270,42 +274,42 @@ impl RoundState {
         {
             held.pieces.extend(inputs);
         }
-        self.forward_pieces(context, &mut held, result.piece);
+        self.forward_partials(context, &mut held, result.partial);
         self.positions.insert(key, held);
     }
 
-    /// Passes on the position's `proof`, and beside it the pieces that it does not cover.
-    fn forward_pieces(
+    /// Passes on the position's `proof`, and beside it the partials that it does not cover.
+    fn forward_partials(
         &mut self,
         context: &mut Context,
         held: &mut HeldPosition,
-        proof: Option<Verified<Piece>>,
+        proof: Option<Verified<PartialCertificate>>,
     ) {
         let is_certified = self.certified_time.is_some();
         let mut pieces = std::mem::take(&mut held.pieces);
-        pieces.retain(|piece| {
-            let is_covering = |proof: &Verified<Piece>| {
-                proof.vote == piece.vote && piece.signers.is_subset(&proof.signers)
+        pieces.retain(|partial| {
+            let is_covering = |proof: &Verified<PartialCertificate>| {
+                proof.vote == partial.vote && partial.signers.is_subset(&proof.signers)
             };
             !is_certified
                 && !proof.as_ref().is_some_and(is_covering)
-                && self.admit_forwarding(context, piece)
+                && self.admit_forwarding(context, partial)
         });
         let Some(route) = held.plan.positions[held.index].parent else {
             // Other nodes may still lack a quorum, so a finished top proof is always sent.
             if let Some(proof) = proof {
-                self.broadcast_piece(context, proof);
+                self.broadcast_partial(context, proof);
             }
-            for piece in pieces {
-                self.broadcast_unless_covered(context, piece);
+            for partial in pieces {
+                self.broadcast_unless_covered(context, partial);
             }
             return;
         };
         let mut pieces = pieces.into_iter().chain(proof.filter(|_| !is_certified)).peekable();
-        while let Some(piece) = pieces.next() {
+        while let Some(partial) = pieces.next() {
             let is_last = pieces.peek().is_none();
             let destination = Destination { plan: held.plan.clone(), route, is_last };
-            self.submit_output(context, piece, destination);
+            self.submit_output(context, partial, destination);
         }
     }
 }

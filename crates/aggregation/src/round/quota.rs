@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use slotfin_types::{Bitfield, NodeIndex, Piece, Vote};
+use slotfin_types::{Bitfield, NodeIndex, PartialCertificate, Vote};
 use ssz::Encode as _;
 
 use crate::context::Context;
@@ -36,14 +36,15 @@ impl Usage {
     fn admit_message(
         &mut self,
         context: &Context,
-        piece: Option<&Piece>,
+        partial: Option<&PartialCertificate>,
         byte_count: usize,
         divisor: usize,
     ) -> bool {
         let max_bytes =
             BASE_BYTES + BYTES_PER_VALIDATOR * context.spec.membership.validator_count();
-        let is_proof = piece.and_then(Piece::get_depth).is_some();
-        let new_vote = piece.map(|piece| piece.vote).filter(|vote| !self.votes.contains(vote));
+        let is_proof = partial.and_then(PartialCertificate::get_depth).is_some();
+        let new_vote =
+            partial.map(|partial| partial.vote).filter(|vote| !self.votes.contains(vote));
         let is_admitted = self.message_count < MAX_MESSAGE_COUNT / divisor
             && self.byte_count + byte_count <= max_bytes / divisor
             && (!is_proof || self.proof_count < MAX_PROOF_COUNT / divisor)
@@ -64,7 +65,7 @@ pub(super) struct Quotas {
     received: BTreeMap<NodeIndex, Usage>,
     /// The inputs of other nodes that this node passed on unmerged.
     forwarded: Usage,
-    /// The peers that sent an invalid piece of their own.
+    /// The peers that sent an invalid partial of their own.
     faulty_peers: Bitfield,
 }
 
@@ -74,29 +75,33 @@ impl Quotas {
         &mut self,
         context: &Context,
         origin: NodeIndex,
-        piece: Option<&Piece>,
+        partial: Option<&PartialCertificate>,
         byte_count: usize,
     ) -> bool {
         !self.is_blocked(origin)
-            && self.received.entry(origin).or_default().admit_message(context, piece, byte_count, 1)
+            && self
+                .received
+                .entry(origin)
+                .or_default()
+                .admit_message(context, partial, byte_count, 1)
     }
 
     /// Whether this node may pass on a peer's input. If not, the peer broadcasts it at the cut-off.
-    pub fn admit_forwarding(&mut self, context: &Context, piece: &Piece) -> bool {
+    pub fn admit_forwarding(&mut self, context: &Context, partial: &PartialCertificate) -> bool {
         self.forwarded.admit_message(
             context,
-            Some(piece),
-            piece.ssz_bytes_len(),
+            Some(partial),
+            partial.ssz_bytes_len(),
             FORWARDING_DIVISOR,
         )
     }
 
-    /// Whether `origin` has sent an invalid piece, so that its others are dropped unverified.
+    /// Whether `origin` has sent an invalid partial, so that its others are dropped unverified.
     pub fn is_blocked(&self, origin: NodeIndex) -> bool {
         self.faulty_peers.contains(origin.to_usize())
     }
 
-    pub fn record_invalid_piece(&mut self, context: &mut Context, origin: NodeIndex) {
+    pub fn record_invalid_partial(&mut self, context: &mut Context, origin: NodeIndex) {
         self.faulty_peers.insert(origin.to_usize());
         context.report_fault(origin);
     }

@@ -1,4 +1,4 @@
-//! The receiver's side of loss repair: pulls an announced piece that is still needed and has not
+//! The receiver's side of loss repair: pulls an announced partial that is still needed and has not
 //! arrived after the announcement's timeout.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +20,7 @@ struct Pull {
 
 #[derive(Default)]
 pub(super) struct Repair {
-    /// The digests and origins of the received packets that carry pieces. Each origin's copy
+    /// The digests and origins of the received packets that carry partials. Each origin's copy
     /// counts separately, because it is dropped unverified if that origin gets blocked.
     copies: BTreeSet<(Hash, NodeIndex)>,
     pending_pulls: Vec<Pull>,
@@ -54,7 +54,7 @@ impl Repair {
         self.pending_pulls.push(Pull { announcer, announcement, due_time });
     }
 
-    /// Sends the pulls that are due. Many nodes can announce one piece: one of them is asked at
+    /// Sends the pulls that are due. Many nodes can announce one partial: one of them is asked at
     /// first, and twice as many after each `retry_ms`.
     pub fn send_due_pulls(
         &mut self,

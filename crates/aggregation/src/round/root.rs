@@ -1,21 +1,21 @@
 //! Merges a vote round's certificate into one root proof, off the critical path.
 //!
-//! One node runs all of these jobs in turn, over whichever pieces it counted. So the root needs no
+//! One node runs all of these jobs in turn, over whichever partials it counted. So the root needs no
 //! coordination, and does not depend on which top positions were the first to finish.
 
 use std::cmp::Reverse;
 
-use slotfin_types::{JobShape, Membership, Piece, UnixMs, Verified};
+use slotfin_types::{JobShape, Membership, PartialCertificate, UnixMs, Verified};
 
 use super::{RoundState, tally::SignerSet};
 use crate::{JobClass, context::Context, duties::DutyRecord, job::JobCost, lane::Lane};
 
 #[derive(Default)]
 pub(super) struct RootMerge {
-    /// The pieces that remain to be merged, without the inputs of the running job.
-    pieces: Vec<Verified<Piece>>,
+    /// The partials that remain to be merged, without the inputs of the running job.
+    pieces: Vec<Verified<PartialCertificate>>,
     task_id: Option<u64>,
-    /// The root cannot be built in this slot, so the certificate's pieces stand in for it.
+    /// The root cannot be built in this slot, so the certificate's partials stand in for it.
     is_shed: bool,
 }
 
@@ -26,14 +26,17 @@ impl RootMerge {
 }
 
 /// The largest of `pieces`, as many as a quorum needs.
-fn select_quorum(membership: &Membership, pieces: &[Verified<Piece>]) -> Vec<Verified<Piece>> {
+fn select_quorum(
+    membership: &Membership,
+    pieces: &[Verified<PartialCertificate>],
+) -> Vec<Verified<PartialCertificate>> {
     let mut pieces = pieces.to_vec();
-    pieces.sort_by_cached_key(|piece| {
-        Reverse((piece.get_depth().is_some(), membership.sum_validator_stake(&piece.signers)))
+    pieces.sort_by_cached_key(|partial| {
+        Reverse((partial.get_depth().is_some(), membership.sum_validator_stake(&partial.signers)))
     });
     let mut selected = SignerSet::default();
-    pieces.retain(|piece| {
-        !selected.is_quorum(membership) && selected.insert_all(membership, &piece.signers)
+    pieces.retain(|partial| {
+        !selected.is_quorum(membership) && selected.insert_all(membership, &partial.signers)
     });
     pieces
 }
@@ -48,17 +51,17 @@ impl RoundState {
     }
 
     /// For a round that has ended: records whether its root arrived, if the root prover had the
-    /// pieces and the time.
+    /// partials and the time.
     pub fn record_root_duty(&self, context: &mut Context, record: &mut DutyRecord) {
         if let (Some(root), Some(certified_time)) = (&self.plan.root, self.certified_time)
-            && let Some(pieces) = self.tally.find_quorum_pieces(&context.spec.membership)
+            && let Some(pieces) = self.tally.find_quorum_partials(&context.spec.membership)
             && let Some(&node) = self.plan.provers.first()
         {
             let due_time = certified_time + (root.verified_ms - self.plan.certificate_ms) as u64;
             let was_feasible = due_time <= self.get_end_time(context)
                 && pieces
                     .iter()
-                    .all(|piece| piece.get_depth() >= self.plan.get_certificate_depth());
+                    .all(|partial| partial.get_depth() >= self.plan.get_certificate_depth());
             if was_feasible || self.tally.has_root {
                 record.record_duty(context, node, self.tally.has_root);
             }
@@ -89,12 +92,12 @@ impl RoundState {
         }
         let (merge, spec) = (&mut self.root_merge, &context.spec);
         if merge.pieces.is_empty() {
-            let Some(pieces) = self.tally.find_quorum_pieces(&spec.membership) else { return };
+            let Some(pieces) = self.tally.find_quorum_partials(&spec.membership) else { return };
             merge.pieces = select_quorum(&spec.membership, pieces);
         }
         let slot_end = spec.clock.get_slot_start(self.round.to_slot() + 1);
         let first_job = JobCost::from_profile(spec.genesis.prover_profile)
-            .schedule_root(merge.pieces.iter().map(|piece| JobShape::from_inputs([&**piece])))
+            .schedule_root(merge.pieces.iter().map(|partial| JobShape::from_inputs([&**partial])))
             .filter(|jobs| {
                 let total_ms: u64 = jobs.iter().map(|job| lane.predict_ms(job.shape)).sum();
                 context.now + total_ms <= slot_end
@@ -113,10 +116,12 @@ impl RoundState {
     pub(super) fn handle_root_proof(
         &mut self,
         context: &mut Context,
-        proof: Option<Verified<Piece>>,
+        proof: Option<Verified<PartialCertificate>>,
     ) {
         match proof {
-            Some(root) if self.root_merge.pieces.is_empty() => self.broadcast_piece(context, root),
+            Some(root) if self.root_merge.pieces.is_empty() => {
+                self.broadcast_partial(context, root)
+            }
             Some(proof) => self.root_merge.pieces.push(proof),
             None => self.root_merge.is_shed = true,
         }

@@ -1,7 +1,7 @@
 //! The limit of R11. Overload costs bytes, but bytes that cannot arrive within the slot only delay
 //! the next vote round, which then falls back too. This module decides what is dropped instead.
 
-use slotfin_types::{Piece, RAW_VOTE_BYTES, UnixMs};
+use slotfin_types::{PartialCertificate, RAW_VOTE_BYTES, UnixMs};
 
 use super::RoundState;
 use crate::context::Context;
@@ -10,7 +10,7 @@ use crate::context::Context;
 pub(crate) const MAX_RAW_FALLBACK_VOTES: usize = 8_192;
 /// The rate of a slow link, 200 Mbit/s.
 pub(super) const SLOW_LINK_BYTES_PER_MS: usize = 25_000;
-/// How long after the slot's end a slow link may carry confirm pieces: less than a leaf job.
+/// How long after the slot's end a slow link may carry confirm partials: less than a leaf job.
 const MAX_CONFIRM_OVERRUN_MS: u64 = 400;
 
 impl RoundState {
@@ -30,32 +30,33 @@ impl RoundState {
             })
     }
 
-    /// Whether `piece` consists of raw confirm votes whose slot has ended.
-    pub(super) fn is_expired(&self, context: &Context, piece: &Piece) -> bool {
+    /// Whether `partial` consists of raw confirm votes whose slot has ended.
+    pub(super) fn is_expired(&self, context: &Context, partial: &PartialCertificate) -> bool {
         self.round.is_confirm()
-            && piece.get_depth().is_none()
+            && partial.get_depth().is_none()
             && context.now >= self.get_slot_end(context)
     }
 
-    /// Whether to drop `piece`, whose broadcast would bring this node's upload in the round to
+    /// Whether to drop `partial`, whose broadcast would bring this node's upload in the round to
     /// `upload_bytes`. It assumes that all votes which are still missing travel in the same form.
-    pub(super) fn is_piece_shed(
+    pub(super) fn is_partial_shed(
         &self,
         context: &Context,
-        piece: &Piece,
+        partial: &PartialCertificate,
         upload_bytes: usize,
     ) -> bool {
-        let is_planned = piece.get_depth() >= self.plan.get_certificate_depth();
+        let is_planned = partial.get_depth() >= self.plan.get_certificate_depth();
         let validator_count = context.spec.membership.validator_count();
-        let missing_count = validator_count - self.tally.count_claimed_signers(&piece.vote.target);
-        let vote_bytes = (piece.get_wire_bytes() / piece.signers.len()).min(RAW_VOTE_BYTES);
+        let missing_count =
+            validator_count - self.tally.count_claimed_signers(&partial.vote.target);
+        let vote_bytes = (partial.get_wire_bytes() / partial.signers.len()).min(RAW_VOTE_BYTES);
         let download_bytes = missing_count * vote_bytes;
         if self.round.is_confirm() {
             let transfer_ms = (download_bytes.max(upload_bytes) / SLOW_LINK_BYTES_PER_MS) as u64;
             let is_late =
                 context.now + transfer_ms > self.get_slot_end(context) + MAX_CONFIRM_OVERRUN_MS;
-            is_late && (!is_planned || piece.get_depth().is_none())
-                || self.is_expired(context, piece)
+            is_late && (!is_planned || partial.get_depth().is_none())
+                || self.is_expired(context, partial)
         } else {
             let transfer_ms = (download_bytes / context.config.get_link_bytes_per_ms()) as u64;
             !is_planned

@@ -1,17 +1,19 @@
-//! The sender's side of the tree (R11). A node stays responsible for each piece that it passes up:
-//! it sends the piece again if the recipient dies, and broadcasts it if the round has no
-//! certificate at the cut-off time and no broadcast piece covers it. A piece that covers the
-//! node's own votes may have reached no other node, so the node then offers that piece to all.
+//! The sender's side of the tree (R11). A node stays responsible for each partial that it passes up:
+//! it sends the partial again if the recipient dies, and broadcasts it if the round has no
+//! certificate at the cut-off time and no broadcast partial covers it. A partial that covers the
+//! node's own votes may have reached no other node, so the node then offers that partial to all.
 
 use std::{cmp::Reverse, sync::Arc};
 
-use slotfin_types::{Bitfield, Evidence, NodeIndex, Piece, ValidatorIndex, Verified};
+use slotfin_types::{
+    Bitfield, NodeIndex, PartialCertificate, Signatures, ValidatorIndex, Verified,
+};
 
 use super::RoundState;
 use crate::{
     BackupPolicy, Plan,
     context::Context,
-    message::{Address, AddressedPiece, Message},
+    message::{Address, AddressedPartial, Message},
     plan::{Route, Source},
 };
 
@@ -20,37 +22,45 @@ const MAX_RESERVE_BATCH_SIZE: usize = 512;
 /// The time between fallback levels, in which the previous level is sent and verified.
 const FALLBACK_STEP_MS: u64 = 200;
 
-/// The input of a position that a piece is meant for.
+/// The input of a position that a partial is meant for.
 #[derive(Clone)]
 pub(super) struct Destination {
     pub plan: Arc<Plan>,
     pub route: Route,
-    /// Whether the position need not wait for further pieces of this input.
+    /// Whether the position need not wait for further partials of this input.
     pub is_last: bool,
 }
 
 pub(super) struct Submission {
-    piece: Verified<Piece>,
+    partial: Verified<PartialCertificate>,
     /// `None` for reserve votes.
     destination: Option<Destination>,
     recipients: Vec<NodeIndex>,
     is_own_votes: bool,
 }
 
-/// The raw votes of `signers` in `piece`; a proof cannot be split, and is returned whole. `None`
-/// if `piece` contains none of `signers`.
-fn select_signers(piece: &Verified<Piece>, signers: &Bitfield) -> Option<Verified<Piece>> {
-    let signers = Some(piece.signers.intersection(signers)).filter(|common| !common.is_empty())?;
-    let Evidence::Raw(signatures) = &piece.evidence else { return Some(piece.clone()) };
-    let selected = std::iter::zip(piece.signers.iter(), signatures)
+/// The raw votes of `signers` in `partial`; a proof cannot be split, and is returned whole. `None`
+/// if `partial` contains none of `signers`.
+fn select_signers(
+    partial: &Verified<PartialCertificate>,
+    signers: &Bitfield,
+) -> Option<Verified<PartialCertificate>> {
+    let signers =
+        Some(partial.signers.intersection(signers)).filter(|common| !common.is_empty())?;
+    let Signatures::Raw(signatures) = &partial.signatures else { return Some(partial.clone()) };
+    let selected = std::iter::zip(partial.signers.iter(), signatures)
         .filter_map(|(signer, signature)| signers.contains(signer).then_some(*signature));
-    let evidence = Evidence::Raw(selected.collect());
-    Some(Verified::assume_verified(Piece { vote: piece.vote, signers, evidence }))
+    let signatures = Signatures::Raw(selected.collect());
+    Some(Verified::assume_verified(PartialCertificate { vote: partial.vote, signers, signatures }))
 }
 
 impl RoundState {
     /// Sends this node's votes to their leaves, and keeps the others in reserve.
-    pub fn handle_own_votes(&mut self, context: &mut Context, votes: &Verified<Piece>) {
+    pub fn handle_own_votes(
+        &mut self,
+        context: &mut Context,
+        votes: &Verified<PartialCertificate>,
+    ) {
         self.vote_time.get_or_insert(context.now);
         if self.certified_time.is_some() || self.is_round_shed(context) {
             return;
@@ -67,15 +77,15 @@ impl RoundState {
                 && *host == context.node
             {
                 planned_count += ranks.len();
-                if let Some(piece) = select_votes(&ranked[ranks.clone()]) {
+                if let Some(partial) = select_votes(&ranked[ranks.clone()]) {
                     let destination = Destination { plan: plan.clone(), route, is_last: true };
-                    self.submit_own_votes(context, piece, Some(destination));
+                    self.submit_own_votes(context, partial, Some(destination));
                 }
             }
         }
         let reserve = ranked[planned_count..].chunks(MAX_RESERVE_BATCH_SIZE);
-        for piece in reserve.filter_map(select_votes) {
-            self.submit_own_votes(context, piece, None);
+        for partial in reserve.filter_map(select_votes) {
+            self.submit_own_votes(context, partial, None);
         }
         self.release_needed_reserve(context);
     }
@@ -83,13 +93,13 @@ impl RoundState {
     fn submit_own_votes(
         &mut self,
         context: &mut Context,
-        piece: Verified<Piece>,
+        partial: Verified<PartialCertificate>,
         destination: Option<Destination>,
     ) {
         let recipients = Vec::new();
         self.add_submission(
             context,
-            Submission { piece, destination, recipients, is_own_votes: true },
+            Submission { partial, destination, recipients, is_own_votes: true },
         );
     }
 
@@ -97,13 +107,13 @@ impl RoundState {
     pub(super) fn submit_output(
         &mut self,
         context: &mut Context,
-        piece: Verified<Piece>,
+        partial: Verified<PartialCertificate>,
         destination: Destination,
     ) {
         let (destination, recipients) = (Some(destination), Vec::new());
         self.add_submission(
             context,
-            Submission { piece, destination, recipients, is_own_votes: false },
+            Submission { partial, destination, recipients, is_own_votes: false },
         );
     }
 
@@ -112,16 +122,16 @@ impl RoundState {
         self.submissions.push(submission);
     }
 
-    /// Whether this node may pass on the unmerged input `piece`. Its own submissions always may.
+    /// Whether this node may pass on the unmerged input `partial`. Its own submissions always may.
     pub(super) fn admit_forwarding(
         &mut self,
         context: &mut Context,
-        piece: &Verified<Piece>,
+        partial: &Verified<PartialCertificate>,
     ) -> bool {
-        let is_admitted = self.submissions.iter().any(|submission| submission.piece == *piece)
-            || self.quotas.admit_forwarding(context, piece);
+        let is_admitted = self.submissions.iter().any(|submission| submission.partial == *partial)
+            || self.quotas.admit_forwarding(context, partial);
         if is_admitted {
-            context.record_level(piece, |counters| &mut counters.forwarded_unmerged);
+            context.record_level(partial, |counters| &mut counters.forwarded_unmerged);
         }
         is_admitted
     }
@@ -141,16 +151,16 @@ impl RoundState {
         recipients.dedup();
         for recipient in recipients.iter().filter(|node| !submission.recipients.contains(node)) {
             if *recipient == context.node {
-                self.add_input(context, destination, submission.piece.clone());
-            } else if !self.is_expired(context, &submission.piece) {
+                self.add_input(context, destination, submission.partial.clone());
+            } else if !self.is_expired(context, &submission.partial) {
                 let address = Address {
                     plan_id: plan.id,
                     position_index: route.position_index as u32,
                     input_index: route.input_index as u32,
                     is_last: *is_last,
                 };
-                let piece = (*submission.piece).clone();
-                let message = Message::Submit(AddressedPiece { address, piece });
+                let partial = (*submission.partial).clone();
+                let message = Message::Submit(AddressedPartial { address, partial });
                 context.send_packet(*recipient, message.to_packet());
             }
         }
@@ -162,13 +172,13 @@ impl RoundState {
         self.submissions.iter().flat_map(|submission| submission.recipients.iter().copied())
     }
 
-    /// Sends the pieces whose recipient died to the next candidate.
+    /// Sends the partials whose recipient died to the next candidate.
     pub fn handle_liveness_change(&mut self, context: &mut Context) {
         let mut submissions = std::mem::take(&mut self.submissions);
         for submission in &mut submissions {
             let is_dead = |node: &NodeIndex| *node != context.node && !context.is_live(*node);
             if submission.recipients.iter().any(is_dead)
-                && !self.tally.find_uncovered_signers(&submission.piece).is_empty()
+                && !self.tally.find_uncovered_signers(&submission.partial).is_empty()
             {
                 context.counters.failover_count += 1;
                 self.send_submission(context, submission);
@@ -187,14 +197,14 @@ impl RoundState {
             let reserve: Vec<_> =
                 self.submissions.extract_if(.., |submission| is_reserve(submission)).collect();
             for submission in reserve {
-                self.broadcast_fallback(context, submission.piece);
+                self.broadcast_fallback(context, submission.partial);
             }
         }
     }
 
-    fn broadcast_fallback(&mut self, context: &mut Context, piece: Verified<Piece>) {
-        context.record_level(&piece, |counters| &mut counters.fallback_broadcasts);
-        self.broadcast_piece(context, piece);
+    fn broadcast_fallback(&mut self, context: &mut Context, partial: Verified<PartialCertificate>) {
+        context.record_level(&partial, |counters| &mut counters.fallback_broadcasts);
+        self.broadcast_partial(context, partial);
     }
 
     /// Falls back one tree level at a time, so that a proof spares the bytes of its inputs.
@@ -202,14 +212,14 @@ impl RoundState {
         let cutoff_time = self.get_cutoff_time(context);
         let step_ms = FALLBACK_STEP_MS + self.plan.hop_ms;
         let top_depth = self.plan.get_certificate_depth().unwrap_or(0);
-        self.submissions.sort_by_key(|submission| Reverse(submission.piece.get_depth()));
+        self.submissions.sort_by_key(|submission| Reverse(submission.partial.get_depth()));
         for submission in std::mem::take(&mut self.submissions) {
-            let piece = &submission.piece;
-            let parent_depth = piece.get_depth().map_or(0, |depth| depth.saturating_add(1));
+            let partial = &submission.partial;
+            let parent_depth = partial.get_depth().map_or(0, |depth| depth.saturating_add(1));
             let delay_ms = step_ms * u64::from(top_depth.saturating_sub(parent_depth));
             // Raw votes that the local lane is proving wait for their much smaller proof.
-            let is_being_proved = piece.get_depth().is_none()
-                && self.positions.values().any(|held| held.has_job_input(piece));
+            let is_being_proved = partial.get_depth().is_none()
+                && self.positions.values().any(|held| held.has_job_input(partial));
             if is_being_proved
                 || !context.poll_deadline(cutoff_time + delay_ms)
                 || !self.publish_submission(context, &submission)
@@ -222,17 +232,17 @@ impl RoundState {
     /// Makes the votes of `submission` available to all nodes. Returns `false` if it leaves that
     /// to the broadcasts of other nodes for now.
     fn publish_submission(&mut self, context: &mut Context, submission: &Submission) -> bool {
-        let piece = &submission.piece;
-        let uncovered = select_signers(piece, &self.tally.find_uncovered_signers(piece));
+        let partial = &submission.partial;
+        let uncovered = select_signers(partial, &self.tally.find_uncovered_signers(partial));
         if !submission.is_own_votes {
             let Some(uncovered) = uncovered else { return false };
             self.broadcast_fallback(context, uncovered);
-        } else if let Some(superset) = self.tally.find_counted_superset(piece).cloned() {
-            self.offer_piece(context, &superset);
+        } else if let Some(superset) = self.tally.find_counted_superset(partial).cloned() {
+            self.offer_partial(context, &superset);
         } else if uncovered.is_none() && self.tally.can_reach_quorum(&context.spec.membership) {
             return false;
         } else {
-            self.broadcast_fallback(context, piece.clone());
+            self.broadcast_fallback(context, partial.clone());
         }
         true
     }

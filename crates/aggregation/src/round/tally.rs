@@ -1,16 +1,16 @@
-//! Chooses which broadcast pieces to verify: the best first, and no more than a quorum needs,
+//! Chooses which broadcast partials to verify: the best first, and no more than a quorum needs,
 //! because a verification costs up to 40 ms of CPU on every node.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use slotfin_types::{
-    Bitfield, Checkpoint, Hash, Membership, NodeIndex, Piece, Stake, Verified, Vote,
+    Bitfield, Checkpoint, Hash, Membership, NodeIndex, PartialCertificate, Stake, Verified, Vote,
 };
 
 use super::{quota::Quotas, repair::Repair};
 use crate::{AggregatorOutput, TaskResult, context::Context};
 
-/// Bounds how long the inputs of positions wait behind broadcast pieces in the verifier pool.
+/// Bounds how long the inputs of positions wait behind broadcast partials in the verifier pool.
 const MAX_CONCURRENT_VERIFICATIONS: usize = 12;
 
 /// A set of validators with their stake.
@@ -34,21 +34,21 @@ impl SignerSet {
     }
 }
 
-/// A broadcast piece that is not verified yet.
+/// A broadcast partial that is not verified yet.
 struct Candidate {
-    piece: Piece,
+    partial: PartialCertificate,
     stake: Stake,
     is_root: bool,
     origin: NodeIndex,
     digest: Hash,
 }
 
-/// The counted pieces of one vote message.
+/// The counted partials of one vote message.
 #[derive(Default)]
 struct MessageTally {
-    pieces: Vec<Verified<Piece>>,
+    pieces: Vec<Verified<PartialCertificate>>,
     counted: SignerSet,
-    /// `counted`, and the signers of the pieces under verification.
+    /// `counted`, and the signers of the partials under verification.
     expected: SignerSet,
 }
 
@@ -56,7 +56,7 @@ struct MessageTally {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Demand {
     pub is_quorum_needed: bool,
-    /// Less merged pieces wait until they complete a quorum, since better ones should follow.
+    /// Less merged partials wait until they complete a quorum, since better ones should follow.
     pub min_eager_depth: Option<u8>,
 }
 
@@ -66,7 +66,7 @@ pub(super) struct Tally {
     /// By task id.
     verifying: BTreeMap<u64, Candidate>,
     messages: BTreeMap<Vote, MessageTally>,
-    /// For each target, the signers of all broadcast pieces, verified or not.
+    /// For each target, the signers of all broadcast partials, verified or not.
     claimed: BTreeMap<Checkpoint, SignerSet>,
     /// The signers that are counted for any message.
     counted_signers: Bitfield,
@@ -77,14 +77,19 @@ pub(super) struct Tally {
 }
 
 impl Tally {
-    fn record_claim(&mut self, membership: &Membership, piece: &Piece) -> &mut MessageTally {
-        let claimed = self.claimed.entry(piece.vote.target).or_default();
+    fn record_claim(
+        &mut self,
+        membership: &Membership,
+        partial: &PartialCertificate,
+    ) -> &mut MessageTally {
+        let claimed = self.claimed.entry(partial.vote.target).or_default();
         let had_quorum = claimed.is_quorum(membership);
-        claimed.insert_all(membership, &piece.signers);
-        if claimed.is_quorum(membership) != had_quorum || !self.messages.contains_key(&piece.vote) {
+        claimed.insert_all(membership, &partial.signers);
+        if claimed.is_quorum(membership) != had_quorum || !self.messages.contains_key(&partial.vote)
+        {
             self.last_scan = None;
         }
-        self.messages.entry(piece.vote).or_default()
+        self.messages.entry(partial.vote).or_default()
     }
 
     pub fn add_candidate(
@@ -92,35 +97,35 @@ impl Tally {
         context: &Context,
         origin: NodeIndex,
         digest: Hash,
-        piece: Piece,
+        partial: PartialCertificate,
     ) {
         let membership = &context.spec.membership;
-        self.record_claim(membership, &piece);
+        self.record_claim(membership, &partial);
 
-        let stake = membership.sum_validator_stake(&piece.signers);
-        let is_root = context.is_root(&piece);
-        self.candidates.push(Candidate { piece, stake, is_root, origin, digest });
+        let stake = membership.sum_validator_stake(&partial.signers);
+        let is_root = context.is_root(&partial);
+        self.candidates.push(Candidate { partial, stake, is_root, origin, digest });
     }
 
-    /// Hands `piece` to the replica if it adds a signer or is the round's first root.
-    pub fn count_piece(&mut self, context: &mut Context, piece: Verified<Piece>) {
-        let is_first_root = !self.has_root && context.is_root(&piece);
+    /// Hands `partial` to the replica if it adds a signer or is the round's first root.
+    pub fn count_partial(&mut self, context: &mut Context, partial: Verified<PartialCertificate>) {
+        let is_first_root = !self.has_root && context.is_root(&partial);
         self.has_root |= is_first_root;
         self.last_scan = None;
-        self.counted_signers.insert_all(&piece.signers);
+        self.counted_signers.insert_all(&partial.signers);
         let membership = &context.spec.membership;
-        let message = self.record_claim(membership, &piece);
-        message.expected.insert_all(membership, &piece.signers);
-        let has_new_signer = message.counted.insert_all(membership, &piece.signers);
+        let message = self.record_claim(membership, &partial);
+        message.expected.insert_all(membership, &partial.signers);
+        let has_new_signer = message.counted.insert_all(membership, &partial.signers);
         if has_new_signer || is_first_root {
-            context.record_level(&piece, |counters| &mut counters.counted);
+            context.record_level(&partial, |counters| &mut counters.counted);
         }
         if has_new_signer {
-            message.pieces.push(piece.clone());
-            context.outputs.push_back(AggregatorOutput::Counted(piece.clone()));
+            message.pieces.push(partial.clone());
+            context.outputs.push_back(AggregatorOutput::Counted(partial.clone()));
         }
         if is_first_root {
-            context.outputs.push_back(AggregatorOutput::Root(piece));
+            context.outputs.push_back(AggregatorOutput::Root(partial));
         }
     }
 
@@ -136,17 +141,17 @@ impl Tally {
     ) {
         let Some(candidate) = self.verifying.remove(&result.task_id) else { return };
         self.last_scan = None;
-        if result.piece.as_ref().is_none_or(|valid| valid.signers != candidate.piece.signers) {
-            quotas.record_invalid_piece(context, candidate.origin);
-            let vote = candidate.piece.vote;
+        if result.partial.as_ref().is_none_or(|valid| valid.signers != candidate.partial.signers) {
+            quotas.record_invalid_partial(context, candidate.origin);
+            let vote = candidate.partial.vote;
             let message = self.messages.entry(vote).or_default();
             message.expected = message.counted.clone();
-            for other in self.verifying.values().filter(|other| other.piece.vote == vote) {
-                message.expected.insert_all(&context.spec.membership, &other.piece.signers);
+            for other in self.verifying.values().filter(|other| other.partial.vote == vote) {
+                message.expected.insert_all(&context.spec.membership, &other.partial.signers);
             }
         }
-        if let Some(piece) = result.piece {
-            self.count_piece(context, piece);
+        if let Some(partial) = result.partial {
+            self.count_partial(context, partial);
         }
     }
 
@@ -164,7 +169,7 @@ impl Tally {
         let last_scan = self.last_scan.filter(|(last_demand, _)| *last_demand == demand);
         let mut candidates = self.candidates.split_off(last_scan.map_or(0, |(_, count)| count));
         candidates.sort_by_key(|candidate| {
-            Reverse((candidate.piece.get_depth().map(|depth| depth > 0), candidate.stake))
+            Reverse((candidate.partial.get_depth().map(|depth| depth > 0), candidate.stake))
         });
         for candidate in candidates {
             if quotas.is_blocked(candidate.origin) {
@@ -174,9 +179,9 @@ impl Tally {
             {
                 self.candidates.push(candidate);
             } else {
-                let message = self.messages.entry(candidate.piece.vote).or_default();
-                message.expected.insert_all(&context.spec.membership, &candidate.piece.signers);
-                let task_id = context.start_verification(candidate.piece.clone());
+                let message = self.messages.entry(candidate.partial.vote).or_default();
+                message.expected.insert_all(&context.spec.membership, &candidate.partial.signers);
+                let task_id = context.start_verification(candidate.partial.clone());
                 self.verifying.insert(task_id, candidate);
             }
         }
@@ -192,51 +197,57 @@ impl Tally {
         if candidate.is_root {
             return !self.has_root && !self.verifying.values().any(|other| other.is_root);
         }
-        let piece = &candidate.piece;
-        let expected = &self.messages[&piece.vote].expected;
-        // With several messages, a certificate need not finalize, and pieces may show equivocation.
+        let partial = &candidate.partial;
+        let expected = &self.messages[&partial.vote].expected;
+        // With several messages, a certificate need not finalize, and partials may show equivocation.
         (demand.is_quorum_needed || self.messages.len() > 1)
             && !expected.is_quorum(membership)
-            && (piece.get_depth() >= demand.min_eager_depth
-                || self.claimed[&piece.vote.target].is_quorum(membership)
-                || self.has_double_vote(piece))
-            && !piece.signers.is_subset(&expected.signers)
+            && (partial.get_depth() >= demand.min_eager_depth
+                || self.claimed[&partial.vote.target].is_quorum(membership)
+                || self.has_double_vote(partial))
+            && !partial.signers.is_subset(&expected.signers)
     }
 
-    /// Whether a signer of `piece` is counted for another message of the round only.
-    fn has_double_vote(&self, piece: &Piece) -> bool {
-        let counted_signers = piece.signers.intersection(&self.counted_signers);
-        !counted_signers.is_subset(&self.messages[&piece.vote].counted.signers)
+    /// Whether a signer of `partial` is counted for another message of the round only.
+    fn has_double_vote(&self, partial: &PartialCertificate) -> bool {
+        let counted_signers = partial.signers.intersection(&self.counted_signers);
+        !counted_signers.is_subset(&self.messages[&partial.vote].counted.signers)
     }
 
-    /// A counted piece that contains all votes of `piece`.
-    pub fn find_counted_superset(&self, piece: &Piece) -> Option<&Verified<Piece>> {
-        let pieces = &self.messages.get(&piece.vote)?.pieces;
-        pieces.iter().find(|counted| piece.signers.is_subset(&counted.signers))
+    /// A counted partial that contains all votes of `partial`.
+    pub fn find_counted_superset(
+        &self,
+        partial: &PartialCertificate,
+    ) -> Option<&Verified<PartialCertificate>> {
+        let pieces = &self.messages.get(&partial.vote)?.pieces;
+        pieces.iter().find(|counted| partial.signers.is_subset(&counted.signers))
     }
 
-    /// Whether the received pieces, once verified, may still give a quorum.
+    /// Whether the received partials, once verified, may still give a quorum.
     pub fn can_reach_quorum(&self, membership: &Membership) -> bool {
-        !self.verifying.is_empty() || self.find_quorum_pieces(membership).is_some()
+        !self.verifying.is_empty() || self.find_quorum_partials(membership).is_some()
     }
 
-    /// The signers of `piece` that no broadcast piece contains, except pieces found invalid.
-    pub fn find_uncovered_signers(&self, piece: &Piece) -> Bitfield {
-        let candidates = self.candidates.iter().map(|candidate| &candidate.piece);
+    /// The signers of `partial` that no broadcast partial contains, except partials found invalid.
+    pub fn find_uncovered_signers(&self, partial: &PartialCertificate) -> Bitfield {
+        let candidates = self.candidates.iter().map(|candidate| &candidate.partial);
         candidates
-            .filter(|candidate| candidate.vote == piece.vote)
+            .filter(|candidate| candidate.vote == partial.vote)
             .map(|candidate| &candidate.signers)
-            .chain(self.messages.get(&piece.vote).map(|message| &message.expected.signers))
-            .fold(piece.signers.clone(), |uncovered, covered| uncovered.difference(covered))
+            .chain(self.messages.get(&partial.vote).map(|message| &message.expected.signers))
+            .fold(partial.signers.clone(), |uncovered, covered| uncovered.difference(covered))
     }
 
-    /// The number of validators in the broadcast pieces for `target`, verified or not.
+    /// The number of validators in the broadcast partials for `target`, verified or not.
     pub fn count_claimed_signers(&self, target: &Checkpoint) -> usize {
         self.claimed.get(target).map_or(0, |claimed| claimed.signers.len())
     }
 
-    /// The counted pieces of the message that has a quorum.
-    pub fn find_quorum_pieces(&self, membership: &Membership) -> Option<&[Verified<Piece>]> {
+    /// The counted partials of the message that has a quorum.
+    pub fn find_quorum_partials(
+        &self,
+        membership: &Membership,
+    ) -> Option<&[Verified<PartialCertificate>]> {
         let message = self.messages.values().find(|message| message.counted.is_quorum(membership));
         message.map(|message| message.pieces.as_slice())
     }

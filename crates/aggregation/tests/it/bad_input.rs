@@ -3,7 +3,7 @@
 use rand::{Rng as _, SeedableRng as _, seq::IndexedRandom as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_aggregation::{
-    AggregationConfig, Aggregator, AggregatorInput, AggregatorOutput, encode_counted_piece,
+    AggregationConfig, Aggregator, AggregatorInput, AggregatorOutput, encode_counted_partial,
 };
 use slotfin_types::{NodeIndex, Packet, Slot};
 
@@ -13,13 +13,13 @@ use crate::{
 };
 
 #[test]
-fn stale_and_replayed_pieces_start_no_task() {
+fn stale_and_replayed_partials_start_no_task() {
     let spec = make_even_spec(64, 4);
     let mut aggregator = Aggregator::new(spec.clone(), NodeIndex(0), Default::default());
     for slot in (1..=15).chain([19, u64::MAX / 2]).map(Slot) {
         let votes = sign_votes(&spec, 1, make_vote(slot.to_vote_round(), 0));
         for header_slot in [slot, Slot(17)] {
-            let packet = encode_counted_piece(header_slot, &votes);
+            let packet = encode_counted_partial(header_slot, &votes);
             aggregator.handle_input(17 * 4_000, AggregatorInput::Packet(NodeIndex(1), packet));
         }
         assert!(matches!(
@@ -37,8 +37,9 @@ fn invalid_proofs_cost_few_verifications_and_name_their_sender() {
     let mut cluster = Cluster::new(make_even_spec(4_096, 16), &AggregationConfig::default());
     let vote = make_vote(Slot(1).to_vote_round(), 0);
     for variant in 1..=255 {
-        let piece = make_invalid_proof(vote, (usize::from(variant)..2_800).collect(), variant);
-        let input = AggregatorInput::Packet(NodeIndex(5), encode_counted_piece(Slot(1), &piece));
+        let partial = make_invalid_proof(vote, (usize::from(variant)..2_800).collect(), variant);
+        let input =
+            AggregatorInput::Packet(NodeIndex(5), encode_counted_partial(Slot(1), &partial));
         cluster.schedule_input(4_990 + u64::from(variant) / 8, 0, input);
     }
     cluster.run_until(2, 0);

@@ -3,46 +3,46 @@
 use std::sync::Arc;
 
 use slotfin_aggregation::{
-    Aggregator, AggregatorInput, AggregatorOutput, Task, TaskResult, encode_counted_piece,
+    Aggregator, AggregatorInput, AggregatorOutput, Task, TaskResult, encode_counted_partial,
 };
 use slotfin_types::{
-    Bitfield, BlsSignature, Evidence, NodeIndex, Packet, Piece, RelayTree, Round, Slot, Topic,
-    Verified, hash_parts,
+    Bitfield, BlsSignature, NodeIndex, Packet, PartialCertificate, RelayTree, Round, Signatures,
+    Slot, Topic, Verified, hash_parts,
 };
 use ssz::Encode as _;
 
 use crate::{
     cluster::{Cluster, list_mergers, make_cluster},
-    pieces::{make_even_spec, make_invalid_proof, make_vote, merge_pieces, sign_votes},
+    pieces::{make_even_spec, make_invalid_proof, make_vote, merge_partials, sign_votes},
 };
 
 /// The vote round of slot 1.
 const ROUND: Round = Round(2);
 
-fn make_single_vote(signer: usize, fork: u8) -> Verified<Piece> {
-    Verified::assume_verified(Piece {
+fn make_single_vote(signer: usize, fork: u8) -> Verified<PartialCertificate> {
+    Verified::assume_verified(PartialCertificate {
         vote: make_vote(ROUND, fork),
         signers: [signer].into_iter().collect(),
-        evidence: Evidence::Raw(vec![BlsSignature::default()]),
+        signatures: Signatures::Raw(vec![BlsSignature::default()]),
     })
 }
 
-fn encode_broadcast(piece: &Piece) -> Packet {
-    encode_counted_piece(Slot(1), piece)
+fn encode_broadcast(partial: &PartialCertificate) -> Packet {
+    encode_counted_partial(Slot(1), partial)
 }
 
 /// A broadcast as the last node of a relay tree receives it.
-fn encode_relayed_broadcast(origin: usize, piece: &Piece) -> Packet {
+fn encode_relayed_broadcast(origin: usize, partial: &PartialCertificate) -> Packet {
     let origin = NodeIndex(origin as u32);
     let tree =
         RelayTree { origin, fanout: 8, rotation: 0, members: Bitfield::default(), signature: None };
-    Packet { relay: Some(Arc::new(tree)), ..encode_broadcast(piece) }
+    Packet { relay: Some(Arc::new(tree)), ..encode_broadcast(partial) }
 }
 
 /// A `Submit` message for a plan that no node knows.
-fn encode_submission(piece: &Piece) -> Packet {
-    let addressed_piece = ((0u64, 0u32, 0u32, true), piece.clone()).as_ssz_bytes();
-    Packet { body: [&[0], &addressed_piece[..]].concat().into(), ..encode_broadcast(piece) }
+fn encode_submission(partial: &PartialCertificate) -> Packet {
+    let addressed_partial = ((0u64, 0u32, 0u32, true), partial.clone()).as_ssz_bytes();
+    Packet { body: [&[0], &addressed_partial[..]].concat().into(), ..encode_broadcast(partial) }
 }
 
 fn send_packet(cluster: &mut Cluster, time: u64, sender: usize, recipient: usize, packet: Packet) {
@@ -59,12 +59,12 @@ fn silence_mergers(cluster: &mut Cluster, merger_count: usize) -> Vec<usize> {
 }
 
 #[test]
-fn relayed_pieces_do_not_spend_the_quota_for_the_pieces_of_the_relay() {
+fn relayed_partials_do_not_spend_the_quota_for_the_partials_of_the_relay() {
     for node_count in [16, 24] {
         let mut cluster = make_cluster(4_096, node_count);
         for variant in 1..=25 {
-            let piece = make_invalid_proof(make_vote(ROUND, 0), (0..100).collect(), variant);
-            let packet = encode_relayed_broadcast(0, &piece);
+            let partial = make_invalid_proof(make_vote(ROUND, 0), (0..100).collect(), variant);
+            let packet = encode_relayed_broadcast(0, &partial);
             for relay in 1..node_count {
                 for recipient in (1..node_count).filter(|recipient| *recipient != relay) {
                     send_packet(&mut cluster, 100, relay, recipient, packet.clone());
@@ -78,14 +78,14 @@ fn relayed_pieces_do_not_spend_the_quota_for_the_pieces_of_the_relay() {
 }
 
 #[test]
-fn forwarded_pieces_do_not_spend_the_quota_for_the_pieces_of_the_forwarder() {
+fn forwarded_partials_do_not_spend_the_quota_for_the_partials_of_the_forwarder() {
     let mut cluster = make_cluster(2_100, 4);
     cluster.nodes[3].faults.is_down = true;
     for (index, signer) in (3..2_100).step_by(4).enumerate() {
         let vote = make_single_vote(signer, 0);
-        let piece = if index < 24 { merge_pieces(&[vote]) } else { vote };
+        let partial = if index < 24 { merge_partials(&[vote]) } else { vote };
         for recipient in 0..3 {
-            send_packet(&mut cluster, 100, 3, recipient, encode_submission(&piece));
+            send_packet(&mut cluster, 100, 3, recipient, encode_submission(&partial));
         }
     }
     cluster.run_until(2, 0);
@@ -102,8 +102,8 @@ fn a_proof_that_only_its_signers_receive_reaches_all_nodes() {
             position.parent.is_some_and(|parent| positions[parent].node.to_usize() == merger)
         });
         for child in children.filter(|child| !child.is_top).map(|child| child.node.to_usize()) {
-            let leaf = merge_pieces(&[sign_votes(&cluster.spec, child, make_vote(ROUND, 0))]);
-            let packet = encode_broadcast(&merge_pieces(&[leaf]));
+            let leaf = merge_partials(&[sign_votes(&cluster.spec, child, make_vote(ROUND, 0))]);
+            let packet = encode_broadcast(&merge_partials(&[leaf]));
             send_packet(&mut cluster, 5_100, merger, child, packet);
         }
     }
@@ -111,9 +111,9 @@ fn a_proof_that_only_its_signers_receive_reaches_all_nodes() {
     assert!(cluster.get_worst_quorum(ROUND).time_ms <= 3_200);
 }
 
-/// Node 1 rebroadcasts `leaf` of node 2, which waits unverified for better pieces. Node 2 sends
+/// Node 1 rebroadcasts `leaf` of node 2, which waits unverified for better partials. Node 2 sends
 /// `origin_packet`, and node 1 gets blocked. Returns the aggregator at the cut-off time.
-fn block_first_sender(leaf: &Piece, origin_packet: Packet) -> Aggregator {
+fn block_first_sender(leaf: &PartialCertificate, origin_packet: Packet) -> Aggregator {
     let mut aggregator =
         Aggregator::new(make_even_spec(4_096, 24), NodeIndex(0), Default::default());
     let invalid = make_invalid_proof(leaf.vote, (0..4_096).collect(), 1);
@@ -123,19 +123,20 @@ fn block_first_sender(leaf: &Piece, origin_packet: Packet) -> Aggregator {
         aggregator.handle_input(4_500, AggregatorInput::Packet(NodeIndex(sender), packet));
     }
     let [task_id] = list_verification_ids(&mut aggregator)[..] else { panic!("expected one task") };
-    aggregator.handle_input(7_200, AggregatorInput::TaskDone(TaskResult { task_id, piece: None }));
+    aggregator
+        .handle_input(7_200, AggregatorInput::TaskDone(TaskResult { task_id, partial: None }));
     aggregator
 }
 
 #[test]
-fn a_piece_survives_the_blocking_of_its_first_sender() {
-    let leaf = merge_pieces(&[make_single_vote(2, 0)]);
+fn a_partial_survives_the_blocking_of_its_first_sender() {
+    let leaf = merge_partials(&[make_single_vote(2, 0)]);
     let packet = encode_broadcast(&leaf);
     assert_eq!(list_verification_ids(&mut block_first_sender(&leaf, packet.clone())).len(), 1);
 
     let announcement = (2u8, (ROUND, hash_parts(&[&packet.body])), false, 150u16);
     let mut aggregator =
-        block_first_sender(&leaf, Packet::new(Topic::PieceControl, Slot(1), &announcement));
+        block_first_sender(&leaf, Packet::new(Topic::PartialControl, Slot(1), &announcement));
     assert_eq!(aggregator.get_report().counters.pull_count, 1);
     aggregator.handle_input(7_210, AggregatorInput::Packet(NodeIndex(2), packet));
     assert_eq!(list_verification_ids(&mut aggregator).len(), 1);
@@ -154,14 +155,14 @@ fn list_verification_ids(aggregator: &mut Aggregator) -> Vec<u64> {
 fn a_burst_of_invalid_inputs_costs_two_verifications() {
     let mut aggregator = Aggregator::new(make_even_spec(64, 4), NodeIndex(0), Default::default());
     for variant in 1..=24 {
-        let piece = make_invalid_proof(make_vote(ROUND, 0), (0..8).collect(), variant);
-        let input = AggregatorInput::Packet(NodeIndex(1), encode_submission(&piece));
+        let partial = make_invalid_proof(make_vote(ROUND, 0), (0..8).collect(), variant);
+        let input = AggregatorInput::Packet(NodeIndex(1), encode_submission(&partial));
         aggregator.handle_input(4_000, input);
     }
     let task_ids = list_verification_ids(&mut aggregator);
     assert_eq!(task_ids.len(), 2);
     for task_id in task_ids {
-        let result = TaskResult { task_id, piece: None };
+        let result = TaskResult { task_id, partial: None };
         aggregator.handle_input(4_040, AggregatorInput::TaskDone(result));
     }
     assert!(list_verification_ids(&mut aggregator).is_empty());
@@ -171,7 +172,7 @@ fn a_burst_of_invalid_inputs_costs_two_verifications() {
 fn duplicates_from_a_relay_do_not_spend_the_quota_of_the_origin() {
     let mut aggregator = Aggregator::new(make_even_spec(96, 24), NodeIndex(0), Default::default());
     for signer in std::iter::repeat_n(2, 100).chain([26]) {
-        let packet = encode_relayed_broadcast(2, &merge_pieces(&[make_single_vote(signer, 0)]));
+        let packet = encode_relayed_broadcast(2, &merge_partials(&[make_single_vote(signer, 0)]));
         aggregator.handle_input(4_000, AggregatorInput::Packet(NodeIndex(1), packet));
     }
     assert_eq!(aggregator.get_report().counters.refused_packet_count, 0);
@@ -188,13 +189,13 @@ fn a_peer_may_send_32_vote_messages_in_a_round() {
 }
 
 #[test]
-fn one_invalid_piece_blocks_its_origin_on_every_relay() {
+fn one_invalid_partial_blocks_its_origin_on_every_relay() {
     let mut cluster = make_cluster(4_096, 64);
     for relay in 1..64 {
         for variant in 1..=8 {
             let signers = (relay..2_000 + relay).collect();
-            let piece = make_invalid_proof(make_vote(ROUND, 0), signers, variant);
-            let packet = encode_relayed_broadcast(0, &piece);
+            let partial = make_invalid_proof(make_vote(ROUND, 0), signers, variant);
+            let packet = encode_relayed_broadcast(0, &partial);
             for recipient in (1..64).filter(|recipient| *recipient != relay) {
                 send_packet(&mut cluster, 4_000, relay, recipient, packet.clone());
             }

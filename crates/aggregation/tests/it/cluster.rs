@@ -7,11 +7,11 @@ use slotfin_aggregation::{
     TaskResult,
 };
 use slotfin_types::{
-    Bitfield, ChainSpec, Checkpoint, JobShape, NodeIndex, Outgoing, Packet, Piece, Roster, Round,
-    SLOT_MS, Slot, Topic, UnixMs,
+    Bitfield, ChainSpec, Checkpoint, JobShape, NodeIndex, Outgoing, Packet, PartialCertificate,
+    Roster, Round, SLOT_MS, Slot, Topic, UnixMs,
 };
 
-use crate::pieces::{make_even_spec, make_vote, merge_pieces, sign_votes, verify_piece};
+use crate::pieces::{make_even_spec, make_vote, merge_partials, sign_votes, verify_partial};
 
 /// The time from a slot's start or a certificate to signed votes.
 pub const SIGNING_MS: u64 = 80;
@@ -20,7 +20,7 @@ pub const SIGNING_MS: u64 = 80;
 #[derive(Clone, Default)]
 pub struct Faults {
     pub is_down: bool,
-    /// Sends and relays no pieces.
+    /// Sends and relays no partials.
     pub is_withholding: bool,
     pub is_not_relaying: bool,
     pub is_not_voting: bool,
@@ -43,7 +43,7 @@ pub struct Quorum {
 pub struct Node {
     pub aggregator: Aggregator,
     pub faults: Faults,
-    pub counted: BTreeMap<Checkpoint, Vec<Piece>>,
+    pub counted: BTreeMap<Checkpoint, Vec<PartialCertificate>>,
     pub quorums: BTreeMap<Round, Quorum>,
     /// After the slot's start.
     pub root_times_ms: BTreeMap<Slot, u64>,
@@ -213,7 +213,9 @@ impl Cluster {
             match output {
                 AggregatorOutput::Send(outgoing) => self.send_packet(index, &outgoing),
                 AggregatorOutput::Run(task) => self.run_task(index, task),
-                AggregatorOutput::Counted(piece) => self.count_piece(index, piece.into_inner()),
+                AggregatorOutput::Counted(partial) => {
+                    self.count_partial(index, partial.into_inner())
+                }
                 AggregatorOutput::Root(root) => {
                     let slot = root.vote.get_slot();
                     node.root_times_ms.insert(slot, self.now.saturating_sub(slot.0 * SLOT_MS));
@@ -232,7 +234,7 @@ impl Cluster {
 
     /// Links carry 1 Gbit/s.
     fn send_packet(&mut self, sender: usize, Outgoing { recipients, packet }: &Outgoing) {
-        if self.nodes[sender].faults.is_withholding && packet.topic == Topic::Pieces {
+        if self.nodes[sender].faults.is_withholding && packet.topic == Topic::Partials {
             return;
         }
         self.sent_packets.push(packet.clone());
@@ -241,7 +243,7 @@ impl Cluster {
             let node = &mut self.nodes[sender];
             node.sent_bytes += packet.get_wire_bytes();
             let mut sent_ms = self.now as f64;
-            if packet.topic == Topic::Pieces {
+            if packet.topic == Topic::Partials {
                 sent_ms = sent_ms.max(node.upload_end_ms) + packet.get_wire_bytes() as f64 / 125e3;
                 node.upload_end_ms = sent_ms;
             }
@@ -254,40 +256,40 @@ impl Cluster {
         let (node, profile) = (&mut self.nodes[index], self.spec.genesis.prover_profile);
         let slowdown = node.faults.prover_slowdown.unwrap_or(1.0);
         let compute_job_end = |shape| self.now + (profile.estimate_job_ms(shape) * slowdown) as u64;
-        let (task_id, piece, end_time) = match task {
-            Task::Verify { task_id, piece } => {
+        let (task_id, partial, end_time) = match task {
+            Task::Verify { task_id, partial } => {
                 node.verifier_ends.sort_unstable();
                 node.verifier_ends[0] = node.verifier_ends[0].max(self.now)
-                    + piece.estimate_verification_ms(profile) as u64;
-                (task_id, verify_piece(piece), node.verifier_ends[0])
+                    + partial.estimate_verification_ms(profile) as u64;
+                (task_id, verify_partial(partial), node.verifier_ends[0])
             }
             Task::Prove { task_id, inputs } => {
                 let shape = JobShape::from_inputs(inputs.iter().map(|input| &**input));
                 assert!(profile.estimate_job_ms(shape) <= 800.0, "{shape:?} is too large");
-                (task_id, Some(merge_pieces(&inputs)), compute_job_end(shape))
+                (task_id, Some(merge_partials(&inputs)), compute_job_end(shape))
             }
             Task::ProveProposal { task_id } => {
                 (task_id, None, compute_job_end(JobShape { raw_votes: 1, ..JobShape::default() }))
             }
         };
-        let result = TaskResult { task_id, piece };
+        let result = TaskResult { task_id, partial };
         self.schedule_input(end_time, index, AggregatorInput::TaskDone(result));
     }
 
-    fn count_piece(&mut self, index: usize, piece: Piece) {
+    fn count_partial(&mut self, index: usize, partial: PartialCertificate) {
         let (node, membership) = (&mut self.nodes[index], &self.spec.membership);
-        let Checkpoint { round, root } = piece.vote.target;
-        let pieces = node.counted.entry(piece.vote.target).or_default();
-        pieces.push(piece);
+        let Checkpoint { round, root } = partial.vote.target;
+        let pieces = node.counted.entry(partial.vote.target).or_default();
+        pieces.push(partial);
         let mut signers = Bitfield::default();
-        pieces.iter().for_each(|piece| signers.insert_all(&piece.signers));
+        pieces.iter().for_each(|partial| signers.insert_all(&partial.signers));
         if node.quorums.contains_key(&round)
             || !membership.is_quorum(membership.sum_validator_stake(&signers))
         {
             return;
         }
         let time_ms = self.now.saturating_sub(round.to_slot().0 * SLOT_MS);
-        let min_depth = pieces.iter().map(Piece::get_depth).min().flatten();
+        let min_depth = pieces.iter().map(PartialCertificate::get_depth).min().flatten();
         node.quorums.insert(round, Quorum { time_ms, piece_count: pieces.len(), min_depth });
         self.schedule_input(self.now, index, AggregatorInput::RoundCertified(round));
         if !round.is_confirm() {

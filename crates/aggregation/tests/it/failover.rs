@@ -93,7 +93,7 @@ fn every_vote_of_a_split_round_is_counted_everywhere() {
     cluster.run_until(2, 0);
     for node in &cluster.nodes {
         let counted: Bitfield =
-            node.counted.values().flatten().flat_map(|piece| piece.signers.iter()).collect();
+            node.counted.values().flatten().flat_map(|partial| partial.signers.iter()).collect();
         assert_eq!((counted.len(), node.quorums.len()), (4_096, 0));
     }
 }

@@ -23,11 +23,11 @@ fn customer_network_justifies_on_merged_proofs_and_builds_its_root_in_time() {
 }
 
 #[test]
-fn nodes_verify_no_more_pieces_than_a_quorum_needs() {
+fn nodes_verify_no_more_partials_than_a_quorum_needs() {
     let mut cluster = Cluster::new(make_even_spec(4_096, 16), &AggregationConfig::default());
     cluster.run_until(2, 0);
     for node in &cluster.nodes {
-        // One child, 6 of the 8 top pieces, 11 of the 15 confirm leaves, and the root.
+        // One child, 6 of the 8 top partials, 11 of the 15 confirm leaves, and the root.
         assert!(node.aggregator.get_report().counters.verification_count <= 19);
     }
 }
@@ -45,14 +45,14 @@ fn predictions_match_the_runs_within_15_percent() {
 }
 
 #[test]
-fn piece_limits_select_the_certificate() {
-    for (piece_limit, min_depth) in [(0, None), (1, Some(2)), (4, Some(1))] {
-        let config = AggregationConfig { vote_piece_limit: piece_limit, ..Default::default() };
+fn partial_limits_select_the_certificate() {
+    for (partial_limit, min_depth) in [(0, None), (1, Some(2)), (4, Some(1))] {
+        let config = AggregationConfig { vote_piece_limit: partial_limit, ..Default::default() };
         let mut cluster = Cluster::new(make_even_spec(4_096, 16), &config);
         cluster.run_until(2, 0);
         let justified = cluster.get_worst_quorum(Slot(1).to_vote_round());
         assert_eq!(justified.min_depth, min_depth);
-        assert!(piece_limit == 0 || justified.piece_count <= piece_limit, "{justified:?}");
+        assert!(partial_limit == 0 || justified.piece_count <= partial_limit, "{justified:?}");
     }
 }
 

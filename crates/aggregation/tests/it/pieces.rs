@@ -1,10 +1,10 @@
-//! Networks and pieces with placeholder signatures: all zero is valid, anything else is not.
+//! Networks and partials with placeholder signatures: all zero is valid, anything else is not.
 
 use std::sync::Arc;
 
 use slotfin_types::{
-    Bitfield, BlsSignature, ChainSpec, Checkpoint, Evidence, Genesis, Hash, JobShape, NodeIndex,
-    Piece, Proof, ProverProfile, Round, Verified, Vote,
+    Bitfield, BlsSignature, ChainSpec, Checkpoint, Genesis, Hash, JobShape, NodeIndex,
+    PartialCertificate, Proof, ProverProfile, Round, Signatures, Verified, Vote,
 };
 
 /// `validators` holds each validator's host and stake.
@@ -30,16 +30,16 @@ pub fn make_vote(round: Round, fork: u8) -> Vote {
     Vote { source, target: Checkpoint { round, root } }
 }
 
-pub fn sign_votes(spec: &ChainSpec, node_index: usize, vote: Vote) -> Verified<Piece> {
+pub fn sign_votes(spec: &ChainSpec, node_index: usize, vote: Vote) -> Verified<PartialCertificate> {
     let validators = spec.membership.get_validators(NodeIndex(node_index as u32));
-    Verified::assume_verified(Piece {
+    Verified::assume_verified(PartialCertificate {
         vote,
         signers: validators.iter().map(|validator| validator.to_usize()).collect(),
-        evidence: Evidence::Raw(vec![BlsSignature::default(); validators.len()]),
+        signatures: Signatures::Raw(vec![BlsSignature::default(); validators.len()]),
     })
 }
 
-pub fn merge_pieces(inputs: &[Verified<Piece>]) -> Verified<Piece> {
+pub fn merge_partials(inputs: &[Verified<PartialCertificate>]) -> Verified<PartialCertificate> {
     let (vote, mut signers) = (inputs[0].vote, Bitfield::default());
     for input in inputs {
         assert_eq!(input.vote, vote, "a proof covers one message");
@@ -47,20 +47,24 @@ pub fn merge_pieces(inputs: &[Verified<Piece>]) -> Verified<Piece> {
     }
     let depth = JobShape::from_inputs(inputs.iter().map(|input| &**input)).depth;
     let proof = Proof { depth, signature: BlsSignature::default(), repeats: Vec::new() };
-    Verified::assume_verified(Piece { vote, signers, evidence: Evidence::Proof(proof) })
+    Verified::assume_verified(PartialCertificate {
+        vote,
+        signers,
+        signatures: Signatures::Proof(proof),
+    })
 }
 
 /// A proof that fails verification. Each nonzero `variant` gives another one.
-pub fn make_invalid_proof(vote: Vote, signers: Bitfield, variant: u8) -> Piece {
+pub fn make_invalid_proof(vote: Vote, signers: Bitfield, variant: u8) -> PartialCertificate {
     let proof = Proof { depth: 1, signature: BlsSignature([variant; 48]), repeats: Vec::new() };
-    Piece { vote, signers, evidence: Evidence::Proof(proof) }
+    PartialCertificate { vote, signers, signatures: Signatures::Proof(proof) }
 }
 
-pub fn verify_piece(piece: Piece) -> Option<Verified<Piece>> {
-    let signatures = match &piece.evidence {
-        Evidence::Raw(signatures) => signatures.as_slice(),
-        Evidence::Proof(proof) => std::slice::from_ref(&proof.signature),
+pub fn verify_partial(partial: PartialCertificate) -> Option<Verified<PartialCertificate>> {
+    let signatures = match &partial.signatures {
+        Signatures::Raw(signatures) => signatures.as_slice(),
+        Signatures::Proof(proof) => std::slice::from_ref(&proof.signature),
     };
     let is_valid = signatures.iter().all(|signature| *signature == BlsSignature::default());
-    is_valid.then(|| Verified::assume_verified(piece))
+    is_valid.then(|| Verified::assume_verified(partial))
 }

@@ -53,7 +53,7 @@ fn plans_use_live_lanes_one_short_job_at_a_time() {
 fn a_roster_without_live_nodes_selects_raw_votes() {
     let mut planner = Planner::new(make_even_spec(64, 4), AggregationConfig::default());
     let plans = planner.get_plans(&Roster { hop_ms: 0, job_time_percents: vec![0; 4] });
-    assert_eq!((plans.vote.get_piece_count(), plans.confirm.get_piece_count()), (0, 0));
+    assert_eq!((plans.vote.get_partial_count(), plans.confirm.get_partial_count()), (0, 0));
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn large_networks_justify_on_merged_proofs_within_three_intervals() {
     for (validator_count, node_count) in [(4_096, 4_096), (16_384, 64), (65_536, 256)] {
         let spec = make_even_spec(validator_count, node_count);
         let vote = Planner::new(spec, Default::default()).get_plans(&Roster::default()).vote;
-        assert!(vote.get_certificate_depth() >= Some(1) && vote.get_piece_count() <= 16);
+        assert!(vote.get_certificate_depth() >= Some(1) && vote.get_partial_count() <= 16);
         assert!(vote.to_report().predicted_certificate_ms <= 2_400);
     }
 }

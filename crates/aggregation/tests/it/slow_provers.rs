@@ -85,7 +85,8 @@ fn a_pause_neither_counts_as_a_slowdown_nor_leaves_old_work() {
     let [Task::ProveProposal { task_id }] = drain_tasks(&mut aggregator)[..] else {
         panic!("the leaf must wait for the proposal job");
     };
-    aggregator.handle_input(64_100, AggregatorInput::TaskDone(TaskResult { task_id, piece: None }));
+    aggregator
+        .handle_input(64_100, AggregatorInput::TaskDone(TaskResult { task_id, partial: None }));
     assert!(aggregator.poll_output().is_none());
     assert_eq!(aggregator.get_job_time_percent(), 100);
 }

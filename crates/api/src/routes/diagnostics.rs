@@ -5,7 +5,8 @@ use serde::Serialize;
 use slotfin_aggregation::AggregationReport;
 use slotfin_replica::{Equivocation, PeerReport, SlotRecord};
 use slotfin_types::{
-    BlockHeader, BlsSignature, Hash, NodeIndex, Piece, SignedProposal, Slot, text::decimal,
+    BlockHeader, BlsSignature, Hash, NodeIndex, PartialCertificate, SignedProposal, Slot,
+    text::decimal,
 };
 use ssz::Encode;
 use utoipa::ToSchema;
@@ -51,7 +52,7 @@ enum EquivocationEvidence {
     /// Two proposals of one node for one slot.
     Proposals { node: NodeIndex, slot: Slot, proposals: Vec<ProposalEvidence> },
     /// A double vote or a surround vote by `validators`.
-    Votes { validators: Vec<usize>, pieces: Vec<Piece> },
+    Votes { validators: Vec<usize>, pieces: Vec<PartialCertificate> },
 }
 
 #[derive(Serialize, ToSchema)]

@@ -19,10 +19,10 @@ async fn evidence_holds_both_signed_messages_and_names_the_offenders() {
         },
         signature: BlsSignature([variant; 48]),
     });
-    let pieces = [1, 2].map(|variant| Piece {
+    let pieces = [1, 2].map(|variant| PartialCertificate {
         vote: Vote { source, target: Checkpoint { round: Round(10), root: Hash([variant; 32]) } },
         signers: [variant - 1, variant].map(usize::from).into_iter().collect(),
-        evidence: Evidence::Raw(vec![BlsSignature([variant; 48]); 2]),
+        signatures: Signatures::Raw(vec![BlsSignature([variant; 48]); 2]),
     });
     let server = TestServer::start();
     server.node.state.lock().equivocations = vec![

@@ -180,10 +180,10 @@ impl Backend for FakeNode {
         let Some((block, index)) = self.locate_payment(id) else { return Ok(None) };
         let tip = *self.tip.borrow();
         let source = Checkpoint { round: tip.slot.to_vote_round(), root: tip.compute_root() };
-        let pieces = vec![Piece {
+        let pieces = vec![PartialCertificate {
             vote: Vote { source, target: Checkpoint { round: source.round + 1, ..source } },
             signers: (0..2).collect(),
-            evidence: Evidence::Raw(vec![BlsSignature::default(); 2]),
+            signatures: Signatures::Raw(vec![BlsSignature::default(); 2]),
         }];
         let blocks = &self.state.lock().blocks[block.header.height.0 as usize..];
         let headers = blocks.iter().map(|finalized| finalized.block.header).collect();

@@ -9,14 +9,15 @@ use slotfin_chain::{ChainConfig, ChainError, ChainSetup, ChainView, OpenedChain,
 use slotfin_ledger::{FinalizedState, Seed};
 use slotfin_storage::{DataDirectory, Disk as _, MemoryDisk, OpenMode};
 use slotfin_types::{
-    AccountKey, BlsSignature, Certificate, ChainEvent, ChainSpec, Checkpoint, Evidence, Genesis,
-    Hash, NodeIndex, Payment, PaymentSignature, Piece, Proof, UnixMs, Vote, hash_parts,
+    AccountKey, BlsSignature, Certificate, ChainEvent, ChainSpec, Checkpoint, Genesis, Hash,
+    NodeIndex, PartialCertificate, Payment, PaymentSignature, Proof, Signatures, UnixMs, Vote,
+    hash_parts,
 };
 
 pub const ACCOUNT_COUNT: u64 = 200;
 pub const VALID_SIGNATURE: PaymentSignature = PaymentSignature([1; 64]);
-const VALID_EVIDENCE: Evidence =
-    Evidence::Proof(Proof { depth: 1, signature: BlsSignature([1; 48]), repeats: Vec::new() });
+const VALID_SIGNATURES: Signatures =
+    Signatures::Proof(Proof { depth: 1, signature: BlsSignature([1; 48]), repeats: Vec::new() });
 
 pub fn derive_account(index: u64) -> AccountKey {
     AccountKey(hash_parts(&[&index.to_le_bytes()]).0)
@@ -42,7 +43,9 @@ pub fn create_spec(node_count: usize, max_block_payments: u32) -> Arc<ChainSpec>
 pub fn create_proof(spec: &ChainSpec, source: Checkpoint) -> Arc<Certificate> {
     let vote = Vote { source, target: Checkpoint { round: source.round + 1, ..source } };
     let signers = (0..spec.membership.validator_count()).collect();
-    Arc::new(Certificate { pieces: vec![Piece { vote, signers, evidence: VALID_EVIDENCE }] })
+    Arc::new(Certificate {
+        pieces: vec![PartialCertificate { vote, signers, signatures: VALID_SIGNATURES }],
+    })
 }
 
 /// What a node does to the packets that it sends.
@@ -81,7 +84,7 @@ impl Node {
         self.process = None;
         let (verified_count, skips_verification) =
             (self.verified_count.clone(), self.skips_verification);
-        // `VALID_EVIDENCE` stands for the aggregate signature of all validators.
+        // `VALID_SIGNATURES` stands for the aggregate signature of all validators.
         let validator_count = spec.membership.validator_count();
         let setup = ChainSetup {
             spec: spec.clone(),
@@ -96,8 +99,9 @@ impl Node {
                 payments.iter().map(is_valid).collect()
             }),
             verify_certificate: Arc::new(move |proof| {
-                proof.pieces.iter().all(|piece| {
-                    piece.evidence == VALID_EVIDENCE && piece.signers.len() == validator_count
+                proof.pieces.iter().all(|partial| {
+                    partial.signatures == VALID_SIGNATURES
+                        && partial.signers.len() == validator_count
                 })
             }),
         };

@@ -2,7 +2,8 @@
 
 use slotfin_crypto::NodeSecrets;
 use slotfin_types::{
-    ChainSpec, Checkpoint, Genesis, Hash, NodeIndex, Piece, Round, ValidatorIndex, Verified, Vote,
+    ChainSpec, Checkpoint, Genesis, Hash, NodeIndex, PartialCertificate, Round, ValidatorIndex,
+    Verified, Vote,
 };
 
 pub const VOTE: Vote = Vote {
@@ -32,7 +33,7 @@ impl Network {
         Self { spec: ChainSpec::new(genesis).expect("the genesis is valid"), secrets }
     }
 
-    pub fn sign_votes(&self, node: u32) -> Verified<Piece> {
+    pub fn sign_votes(&self, node: u32) -> Verified<PartialCertificate> {
         self.secrets[node as usize].sign_votes(&self.spec, NodeIndex(node), VOTE)
     }
 }

@@ -5,7 +5,7 @@ use rand::Rng as _;
 use slotfin_types::{Bitfield, SLOT_MS, Slot, UnixMs};
 
 use super::PaymentPool;
-use super::store::{Arrival, Respread};
+use super::store::{Arrival, Rebroadcast};
 use crate::ExecutedBlock;
 use crate::prepared::prepare_payments;
 
@@ -17,14 +17,14 @@ const LARGE_BLOCK_PAYMENTS: usize = 65_536;
 
 impl PaymentPool {
     /// Stores the payments that the pool lacks from a valid unfinalized block, so that they are
-    /// pending, and are spread if the block is orphaned (R14).
+    /// pending, and are broadcast if the block is orphaned (R14).
     pub fn add_block(&self, executed: &ExecutedBlock) {
         let (setup, header) = (&self.0.setup, executed.block.header);
         // Every node that imported the block does this, so about four of them act in each slot.
         let max_delay_slots = setup.spec.membership.node_count() as u64 / 4;
         let slot = header.slot + self.lock_pool().rng.random_range(0..=max_delay_slots);
-        let respread = Some(Respread { slot, attempt_count: 0 });
-        let arrival = Arrival { source: header.proposer, respread, ..Arrival::default() };
+        let rebroadcast = Some(Rebroadcast { slot, attempt_count: 0 });
+        let arrival = Arrival { source: header.proposer, rebroadcast, ..Arrival::default() };
         let capacity = self.get_batch_capacity();
         let chunks = executed.block.payments.chunks(capacity).zip(executed.ids.chunks(capacity));
         for (payments, ids) in chunks {

@@ -3,13 +3,13 @@
 use slotfin_types::{MAX_EXPIRY_SLOTS, Payment, PaymentId, Slot, UnixMs};
 
 use super::refusal::{Admission, ClientId, Refusal};
-use super::store::{Arrival, Respread};
+use super::store::{Arrival, Rebroadcast};
 use super::{PaymentPool, PoolState};
 use crate::prepared::{PreparedPayment, prepare_payments, resolve_accounts};
 use crate::state::FinalizedState;
 
 impl PaymentPool {
-    /// Admits or refuses each payment. An admitted one is pending at once, and is spread by a later
+    /// Admits or refuses each payment. An admitted one is pending at once, and is broadcast by a later
     /// tick; the caller saves it in the intake log before it acknowledges it. A refusal for load
     /// or finality costs no signature work. A pending or unexpired included id is never refused
     /// if its signature is valid.
@@ -55,11 +55,11 @@ impl PaymentPool {
     }
 
     /// Returns acknowledged payments from this node's intake log to the pool, without verifying
-    /// them again. Those still pending when the node has caught up are spread.
+    /// them again. Those still pending when the node has caught up are broadcast.
     pub fn restore_payments(&self, payments: &[Payment]) {
         let setup = &self.0.setup;
-        let respread = Some(Respread { slot: Slot(0), attempt_count: 0 });
-        let arrival = Arrival { source: setup.node, respread, ..Arrival::default() };
+        let rebroadcast = Some(Rebroadcast { slot: Slot(0), attempt_count: 0 });
+        let arrival = Arrival { source: setup.node, rebroadcast, ..Arrival::default() };
         for chunk in payments.chunks(self.get_batch_capacity()) {
             let payments = prepare_payments(&setup.spec.chain_id, &setup.state, chunk);
             self.with_pool_and_state(|pool, state| pool.insert_unknown(state, payments, arrival));

@@ -15,7 +15,7 @@ pub(super) const OBSERVER_ORIGIN: NodeIndex = NodeIndex(u32::MAX);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub(super) struct BatchId {
     pub origin: NodeIndex,
-    /// Random. The origin draws a new one at each start and before it spreads a batch again.
+    /// Random. The origin draws a new one at each start and before it broadcasts a batch again.
     pub epoch: u32,
     pub sequence: u32,
 }

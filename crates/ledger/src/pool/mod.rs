@@ -5,6 +5,7 @@
 //! its lock. Called from one thread, it is deterministic.
 
 mod block_limit;
+mod broadcasting;
 mod chain_events;
 mod intake;
 mod limits;
@@ -13,7 +14,6 @@ mod message;
 mod receiving;
 mod refusal;
 mod repair;
-mod spreading;
 mod store;
 
 use std::collections::BTreeMap;
@@ -32,13 +32,13 @@ use crate::compact_index::create_hasher;
 use crate::prepared::{PAYMENTS_PER_LOCK, PreparedPayment};
 use crate::state::{FinalizedState, StateReader};
 use block_limit::BlockLimit;
+use broadcasting::OpenBatch;
 use limits::RecentAdmissions;
 use message::{BatchId, MAX_BATCH_PAYMENTS, OBSERVER_ORIGIN};
 use repair::RepairState;
-use spreading::OpenBatch;
 use store::{Arrival, BatchKey, BatchStore};
 
-/// The period of announcements and of the check for batches to spread again.
+/// The period of announcements and of the check for batches to broadcast again.
 const MAINTENANCE_PERIOD_MS: u64 = 250;
 
 /// Returns, for each payment, whether its signature is valid on this chain.
@@ -72,7 +72,7 @@ pub struct PoolCounters {
     /// Batches of admitted payments sent for the first time.
     pub sealed_batches: u64,
     /// Batches sent after a timeout, a restart or an orphaned block.
-    pub respread_batches: u64,
+    pub rebroadcast_batches: u64,
     /// Peers' batches stored.
     pub received_batches: u64,
     /// Batches requested after an announcement or for a manifest.
@@ -180,7 +180,7 @@ impl PaymentPool {
         Self(Arc::new(SharedPool { setup, state }))
     }
 
-    /// Seals, announces and spreads what is due. Returns the packets to send.
+    /// Seals, announces and broadcasts what is due. Returns the packets to send.
     pub fn handle_tick(&self, now: UnixMs) -> Vec<Outgoing> {
         let (mut pool, mut output) = (self.lock_pool(), Vec::new());
         if pool.get_seal_timeout_ms(now) == Some(0) {
@@ -194,7 +194,7 @@ impl PaymentPool {
             pool.adapt_to_lag(now);
             output.extend(pool.create_announcement(now));
             if pool.check_finality(now).is_ok() {
-                pool.respread_batches(now, &mut output);
+                pool.rebroadcast_batches(now, &mut output);
             }
         }
         output

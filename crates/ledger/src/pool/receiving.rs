@@ -141,7 +141,7 @@ impl PoolState {
             source,
             time: now,
             is_authenticated,
-            respread: None,
+            rebroadcast: None,
         })
     }
 

@@ -23,9 +23,9 @@ const MAX_RETIRED_IDS: usize = 16_384;
 /// A batch's position in the store.
 pub(super) type BatchKey = usize;
 
-/// When this node spreads a batch again: once a block of `slot` with free capacity is finalized.
+/// When this node broadcasts a batch again: once a block of `slot` with free capacity is finalized.
 #[derive(Clone, Copy)]
-pub(super) struct Respread {
+pub(super) struct Rebroadcast {
     pub slot: Slot,
     pub attempt_count: u32,
 }
@@ -38,11 +38,11 @@ pub(super) struct Arrival {
     pub time: UnixMs,
     /// Whether the origin itself vouched for the batch's name.
     pub is_authenticated: bool,
-    pub respread: Option<Respread>,
+    pub rebroadcast: Option<Rebroadcast>,
 }
 
 pub(super) struct Batch {
-    /// `None` for payments from the intake log or from a full body, until they are spread.
+    /// `None` for payments from the intake log or from a full body, until they are broadcast.
     pub id: Option<BatchId>,
     pub payments: Arc<Vec<PreparedPayment>>,
     pub arrival: Arrival,

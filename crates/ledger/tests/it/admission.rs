@@ -116,7 +116,7 @@ fn under_overload_blocks_stay_full_and_a_payment_waits_at_most_two_blocks() {
         previous_ids = admitted_ids;
     }
     assert_eq!(network.full_body_count, 0);
-    assert_eq!(network.nodes[0].pool.get_stats().counters.respread_batches, 0);
+    assert_eq!(network.nodes[0].pool.get_stats().counters.rebroadcast_batches, 0);
 }
 
 #[test]

@@ -108,7 +108,7 @@ fn two_batches_with_one_name_cost_only_time() {
 }
 
 #[test]
-fn restored_payments_are_spread_unless_they_were_finalized() {
+fn restored_payments_are_broadcast_unless_they_were_finalized() {
     let mut network = TestNetwork::new(2, 1_000);
     let payments = [0, 1].map(|reference| create_payment(0, 1, 5, reference));
     network.submit_payment(0, payments[0]);

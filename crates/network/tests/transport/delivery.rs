@@ -12,8 +12,8 @@ fn each_topic_arrives_intact_in_both_directions() {
     let nodes = start_mesh(2);
     let topics = [
         Topic::Control,
-        Topic::PieceControl,
-        Topic::Pieces,
+        Topic::PartialControl,
+        Topic::Partials,
         Topic::Certificates,
         Topic::Payments,
         Topic::Blocks,
@@ -33,22 +33,23 @@ fn each_topic_arrives_intact_in_both_directions() {
 #[test]
 fn padding_crosses_the_socket() {
     let nodes = start_mesh(2);
-    let packet = make_packet(Topic::Pieces, 0, 100).pad_to(PROOF_BYTES);
+    let packet = make_packet(Topic::Partials, 0, 100).pad_to(PROOF_BYTES);
     nodes[0].send_packet(1, &packet);
-    assert_eq!(nodes[1].receive_packet(Topic::Pieces), packet);
+    assert_eq!(nodes[1].receive_packet(Topic::Partials), packet);
     assert!(nodes[0].network.get_statistics().sent_bytes > PROOF_BYTES as u64);
     assert!(nodes[1].network.get_statistics().received_bytes > PROOF_BYTES as u64);
 }
 
 #[test]
-fn sender_and_receiver_each_drop_stale_pieces() {
+fn sender_and_receiver_each_drop_stale_partials() {
     for advanced_node in 0..2 {
         let nodes = start_mesh(2);
         nodes[advanced_node].clock_ms.store(10 * SLOT_MS, Ordering::Relaxed);
         for slot in [8, 9] {
-            nodes[0].send_packet(1, &make_packet(Topic::Pieces, slot, 50_000).pad_to(PROOF_BYTES));
+            nodes[0]
+                .send_packet(1, &make_packet(Topic::Partials, slot, 50_000).pad_to(PROOF_BYTES));
         }
-        assert_eq!(nodes[1].receive_packet(Topic::Pieces).slot.0, 9);
+        assert_eq!(nodes[1].receive_packet(Topic::Partials).slot.0, 9);
         assert_eq!(nodes[advanced_node].network.get_statistics().stale_packets, 1);
     }
 }
@@ -66,7 +67,7 @@ fn an_oversized_packet_is_dropped_without_ending_the_session() {
 fn a_relayed_packet_reaches_each_member_from_its_parent_unless_that_withholds() {
     let nodes = start_mesh(7);
     let broadcast_packet = |slot| {
-        let packet = make_packet(Topic::Pieces, slot, 100).pad_to(PROOF_BYTES);
+        let packet = make_packet(Topic::Partials, slot, 100).pad_to(PROOF_BYTES);
         nodes[0].network.send(Outgoing::to_members(NodeIndex(0), &(0..7).collect(), 2, 0, packet));
     };
     broadcast_packet(1);
@@ -80,10 +81,10 @@ fn a_relayed_packet_reaches_each_member_from_its_parent_unless_that_withholds() 
         .set_faults(&NetworkFaults { is_withholding: true, ..NetworkFaults::default() });
     broadcast_packet(2);
     for receiver in [1, 2, 5, 6] {
-        assert_eq!(nodes[receiver].receive_packet(Topic::Pieces).slot.0, 2);
+        assert_eq!(nodes[receiver].receive_packet(Topic::Partials).slot.0, 2);
     }
-    nodes[1].send_packet(3, &make_packet(Topic::Pieces, 3, 1));
-    assert_eq!(nodes[3].receive_packet(Topic::Pieces).slot.0, 3);
+    nodes[1].send_packet(3, &make_packet(Topic::Partials, 3, 1));
+    assert_eq!(nodes[3].receive_packet(Topic::Partials).slot.0, 3);
 }
 
 #[test]
@@ -102,11 +103,11 @@ fn a_forged_origin_ends_the_session_of_its_sender_and_is_not_delivered() {
 fn a_duplicate_of_a_relayed_packet_is_neither_delivered_nor_forwarded() {
     let nodes = start_mesh(3);
     for slot in [1, 1, 1, 2] {
-        let packet = make_packet(Topic::Pieces, slot, 100);
+        let packet = make_packet(Topic::Partials, slot, 100);
         nodes[0].network.send(Outgoing::to_members(NodeIndex(0), &(0..3).collect(), 1, 0, packet));
     }
     for (node, expected_drop_count) in nodes[1..].iter().zip([2, 0]) {
-        assert_eq!([(); 2].map(|()| node.receive_packet(Topic::Pieces).slot.0), [1, 2]);
+        assert_eq!([(); 2].map(|()| node.receive_packet(Topic::Partials).slot.0), [1, 2]);
         assert_eq!(node.network.get_statistics().dropped_packets, expected_drop_count);
     }
 }

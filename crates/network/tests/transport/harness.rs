@@ -140,11 +140,11 @@ impl TestNode {
     #[track_caller]
     pub fn receive_packet(&self, topic: Topic) -> Packet {
         let inbox = match topic {
-            Topic::Control | Topic::PieceControl => match receive_item(&self.inboxes.control) {
+            Topic::Control | Topic::PartialControl => match receive_item(&self.inboxes.control) {
                 ControlEvent::Packet(delivery) => return delivery.packet,
                 event => panic!("expected a packet, found {event:?}"),
             },
-            Topic::Pieces | Topic::Certificates => &self.inboxes.consensus,
+            Topic::Partials | Topic::Certificates => &self.inboxes.consensus,
             Topic::Payments => &self.inboxes.payments,
             Topic::Blocks => &self.inboxes.blocks,
             Topic::Sync => &self.inboxes.sync,

@@ -35,7 +35,7 @@ pub(super) fn describe_pool(pool: &PoolStats) -> Vec<Sample> {
         ("verified_signatures_total", "Signature checks", counters.verified_signatures),
         ("discarded_payments_total", "Unusable payments from peers", counters.discarded_payments),
         ("sent_batches_total", "Batches sent for the first time", counters.sealed_batches),
-        ("resent_batches_total", "Batches sent again", counters.respread_batches),
+        ("resent_batches_total", "Batches sent again", counters.rebroadcast_batches),
         ("received_batches_total", "Batches stored for peers", counters.received_batches),
         ("requested_batches_total", "Batches pulled from peers", counters.requested_batches),
         ("dropped_packets_total", "Unusable packets from peers", counters.dropped_packets),

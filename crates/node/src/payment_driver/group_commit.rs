@@ -19,12 +19,12 @@ const MAX_COMMIT_PERIOD: Duration = Duration::from_millis(15);
 const MIN_GROUP_PAYMENTS: usize = 64;
 const MIN_GROUP_REQUESTS: usize = 16;
 
-/// Calls `spread_payments` before each write. Returns when all workers have stopped.
+/// Calls `broadcast_payments` before each write. Returns when all workers have stopped.
 pub(super) fn run_commits(
     mut log: IntakeLog,
     state: &StateReader,
     queue: &Receiver<Vec<DecidedRequest>>,
-    spread_payments: impl Fn(),
+    broadcast_payments: impl Fn(),
 ) -> anyhow::Result<()> {
     let mut commit_time = Instant::now();
     // Admission control does not limit resubmissions, so they must not grow the log. The set is
@@ -35,7 +35,7 @@ pub(super) fn run_commits(
         let (requests, payments) =
             collect_group(first_batch, queue, commit_time + MAX_COMMIT_PERIOD, &mut logged_ids);
         commit_time = Instant::now();
-        spread_payments();
+        broadcast_payments();
         log.append(&payments).context("cannot append to the intake log")?;
         requests.into_iter().for_each(DecidedRequest::send_results);
         let finalized_slot = state.get_finalized_header().slot;

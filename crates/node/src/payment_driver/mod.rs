@@ -5,7 +5,7 @@
 //!                       (check, verify, admit)  (group commit)
 //! ```
 //!
-//! A payment is spread without waiting for the disk, so the intake log's fsync delays only its
+//! A payment is broadcast without waiting for the disk, so the intake log's fsync delays only its
 //! acknowledgement, never its finality.
 
 mod admission_pacer;

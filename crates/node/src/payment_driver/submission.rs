@@ -97,7 +97,7 @@ impl PaymentHandle {
         let _ = self.requests.send(Request { client, payments, reply, arrival_time, permit });
         match results.await {
             Ok(results) => results,
-            // A thread has failed and the process is exiting. The payments may have been spread,
+            // A thread has failed and the process is exiting. The payments may have been broadcast,
             // so neither an acknowledgement nor a refusal would be true.
             Err(_) => std::future::pending().await,
         }

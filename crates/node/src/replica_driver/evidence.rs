@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crossbeam_channel::{Sender, unbounded};
 use slotfin_replica::Equivocation;
 use slotfin_storage::{DataDirectory, ValueFile};
-use slotfin_types::{Piece, SignedProposal};
+use slotfin_types::{PartialCertificate, SignedProposal};
 use ssz::Encode as _;
 use ssz_derive::{Decode, Encode};
 
@@ -21,7 +21,7 @@ const MAX_EVIDENCE_BYTES: usize = 16 << 20;
 #[ssz(enum_behaviour = "union")]
 enum Record {
     Proposals((SignedProposal, SignedProposal)),
-    Votes((Piece, Piece)),
+    Votes((PartialCertificate, PartialCertificate)),
 }
 
 impl From<&Equivocation> for Record {

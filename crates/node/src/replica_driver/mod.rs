@@ -109,7 +109,7 @@ impl ReplicaDriver {
                 return Ok(());
             }
         }
-        // A flood of control packets must not starve pieces.
+        // A flood of control packets must not starve partials.
         self.queues.consensus.try_recv().map_or(Ok(()), |delivery| self.apply_packet(delivery))
     }
 

@@ -13,7 +13,7 @@ use slotfin_types::{NodeIndex, Outgoing, PROOF_BYTES, Topic};
 use crate::{DriverContext, spawn_core_thread};
 
 /// Bounds the delay of the last copy if `link_mbit_s` is below the real rate. It is far below the
-/// time after which a recipient pulls an announced piece.
+/// time after which a recipient pulls an announced partial.
 const MAX_PACING_DURATION: Duration = Duration::from_millis(40);
 
 pub(super) struct PacedSender {
@@ -51,7 +51,9 @@ impl PacedSender {
 }
 
 fn needs_pacing(Outgoing { recipients, packet }: &Outgoing) -> bool {
-    packet.topic == Topic::Pieces && recipients.len() > 1 && packet.get_wire_bytes() >= PROOF_BYTES
+    packet.topic == Topic::Partials
+        && recipients.len() > 1
+        && packet.get_wire_bytes() >= PROOF_BYTES
 }
 
 /// One copy of `outgoing` for each recipient, with its delay, in ring order after `node`.
@@ -81,7 +83,7 @@ mod tests {
     const WIRE_BYTES: u32 = 250_000;
 
     fn create_broadcast(origin: NodeIndex, node_count: usize, fanout: u32) -> Outgoing {
-        let mut packet = Packet::new(Topic::Pieces, Slot(1), &0u8);
+        let mut packet = Packet::new(Topic::Partials, Slot(1), &0u8);
         packet.padding_bytes = WIRE_BYTES - packet.get_wire_bytes() as u32;
         Outgoing::to_members(origin, &(0..node_count).collect(), fanout, 3, packet)
     }
@@ -115,7 +117,7 @@ mod tests {
     }
 
     #[test]
-    fn only_large_pieces_for_several_recipients_are_paced() {
+    fn only_large_partials_for_several_recipients_are_paced() {
         let needs_pacing_after = |alter_broadcast: fn(&mut Outgoing)| {
             let mut broadcast = create_broadcast(NodeIndex(0), 4, 3);
             alter_broadcast(&mut broadcast);

@@ -82,15 +82,15 @@ fn start_proposal_verifier(
 
 fn run_task(prover: &impl Prover, task: Task, slowdown: f64) -> TaskResult {
     match task {
-        Task::Verify { task_id, piece } => {
-            TaskResult { task_id, piece: prover.verify_piece(piece) }
+        Task::Verify { task_id, partial } => {
+            TaskResult { task_id, partial: prover.verify_partial(partial) }
         }
         Task::Prove { task_id, inputs } => {
-            TaskResult { task_id, piece: prover.prove_votes(&inputs, slowdown) }
+            TaskResult { task_id, partial: prover.prove_votes(&inputs, slowdown) }
         }
         Task::ProveProposal { task_id } => {
             prover.prove_proposal(slowdown);
-            TaskResult { task_id, piece: None }
+            TaskResult { task_id, partial: None }
         }
     }
 }

@@ -17,9 +17,11 @@ fn create_certificate() -> Certificate {
     let vote = Vote { source, target: Checkpoint { round: Round(3), ..source } };
     let signature = BlsSignature([1; 48]);
     let repeats = vec![Repeat { validator: ValidatorIndex(1), extra_count: 1 }];
-    let proof = Evidence::Proof(Proof { depth: 1, signature, repeats });
-    let pieces = [(0..2, proof), (2..3, Evidence::Raw(vec![signature]))]
-        .map(|(signers, evidence)| Piece { vote, signers: signers.collect(), evidence });
+    let proof = Signatures::Proof(Proof { depth: 1, signature, repeats });
+    let pieces =
+        [(0..2, proof), (2..3, Signatures::Raw(vec![signature]))].map(|(signers, signatures)| {
+            PartialCertificate { vote, signers: signers.collect(), signatures }
+        });
     Certificate { pieces: pieces.into() }
 }
 
@@ -62,14 +64,16 @@ fn answer_outputs(harness: &mut Harness) -> usize {
     while let Some(output) = harness.outputs.pop() {
         match output {
             ReplicaOutput::VerifyProposal(signed) => harness.pass_verified_proposal(*signed),
-            ReplicaOutput::Run(Task::Verify { task_id, piece }) => {
-                let piece = valid.pieces.contains(&piece).then(|| Verified::assume_verified(piece));
-                harness.pass_input(ReplicaInput::TaskDone(TaskResult { task_id, piece }));
+            ReplicaOutput::Run(Task::Verify { task_id, partial }) => {
+                let partial =
+                    valid.pieces.contains(&partial).then(|| Verified::assume_verified(partial));
+                harness.pass_input(ReplicaInput::TaskDone(TaskResult { task_id, partial }));
             }
             ReplicaOutput::Sign(_, SignRequest::Vote(vote)) => {
                 let signers = Bitfield::from_iter([harness.replica.node.to_usize()]);
-                let evidence = Evidence::Raw(vec![BlsSignature::default()]);
-                let votes = Verified::assume_verified(Piece { vote, signers, evidence });
+                let signatures = Signatures::Raw(vec![BlsSignature::default()]);
+                let votes =
+                    Verified::assume_verified(PartialCertificate { vote, signers, signatures });
                 harness.pass_input(ReplicaInput::VotesSigned(votes));
             }
             ReplicaOutput::Chain(ChainCommand::Finalize { proof, .. }) => {

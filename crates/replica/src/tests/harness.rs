@@ -95,10 +95,10 @@ impl Harness {
     }
 
     pub fn count_raw_votes(&mut self, vote: Vote) {
-        self.replica.count_piece(Verified::assume_verified(Piece {
+        self.replica.count_partial(Verified::assume_verified(PartialCertificate {
             vote,
             signers: (0..NODE_COUNT).collect(),
-            evidence: Evidence::Raw(vec![BlsSignature::default(); NODE_COUNT]),
+            signatures: Signatures::Raw(vec![BlsSignature::default(); NODE_COUNT]),
         }));
     }
 

@@ -13,15 +13,15 @@ use crate::{
 
 impl Harness {
     /// One leaf proof for each validator, for the genesis block.
-    fn create_leaves(&self, target_round: u64) -> Vec<Piece> {
+    fn create_leaves(&self, target_round: u64) -> Vec<PartialCertificate> {
         let root = self.replica.spec.genesis_header.compute_root();
         let [source, target] =
             [0, target_round].map(|round| Checkpoint { round: Round(round), root });
         let proof = Proof { depth: 0, signature: BlsSignature::default(), repeats: Vec::new() };
-        let create_leaf = |signer| Piece {
+        let create_leaf = |signer| PartialCertificate {
             vote: Vote { source, target },
             signers: [signer].into_iter().collect(),
-            evidence: Evidence::Proof(proof.clone()),
+            signatures: Signatures::Proof(proof.clone()),
         };
         (0..NODE_COUNT).map(create_leaf).collect()
     }
@@ -32,7 +32,7 @@ impl Harness {
     }
 
     /// Runs for `duration_ms`, answers each pull with `pieces`, and returns the number of pulls.
-    fn answer_pulls(&mut self, duration_ms: u64, pieces: Option<&[Piece]>) -> usize {
+    fn answer_pulls(&mut self, duration_ms: u64, pieces: Option<&[PartialCertificate]>) -> usize {
         let (end_ms, mut pull_count) = (self.replica.now + duration_ms, 0);
         while self.replica.now < end_ms {
             self.run_until(self.replica.now + 1);
@@ -43,7 +43,7 @@ impl Harness {
                 };
                 if let Ok(ControlMessage::Pull(_)) = ControlMessage::from_ssz_bytes(&packet.body) {
                     pull_count += 1;
-                    if let Some(pieces) = pieces.map(<[Piece]>::to_vec) {
+                    if let Some(pieces) = pieces.map(<[PartialCertificate]>::to_vec) {
                         let certificate = Certificate { pieces };
                         let answer = Packet::new(Topic::Certificates, SLOT, &certificate)
                             .pad_to(certificate.get_wire_bytes());
@@ -59,9 +59,9 @@ impl Harness {
     fn finish_tasks(&mut self, is_valid: bool) -> usize {
         let mut task_count = 0;
         for output in std::mem::take(&mut self.outputs) {
-            if let ReplicaOutput::Run(Task::Verify { task_id, piece }) = output {
-                let piece = is_valid.then(|| Verified::assume_verified(piece));
-                self.pass_input(ReplicaInput::TaskDone(TaskResult { task_id, piece }));
+            if let ReplicaOutput::Run(Task::Verify { task_id, partial }) = output {
+                let partial = is_valid.then(|| Verified::assume_verified(partial));
+                self.pass_input(ReplicaInput::TaskDone(TaskResult { task_id, partial }));
                 task_count += 1;
             }
         }

@@ -69,17 +69,17 @@ pub fn make_chain(seed: u64, tip_height: usize, max_slot_step: u64) -> Vec<Arc<B
     blocks
 }
 
-/// An unsigned certificate with `piece_count` pieces for `block`, in its own slot.
+/// An unsigned certificate with `piece_count` partials for `block`, in its own slot.
 pub fn certify_block(block: &Block, piece_count: usize) -> CertifiedCheckpoint {
     let source =
         Checkpoint { round: block.header.slot.to_vote_round(), root: block.header.compute_root() };
     let vote = Vote { source, target: Checkpoint { round: source.round + 1, ..source } };
-    let make_piece = |index| Piece {
+    let make_partial = |index| PartialCertificate {
         vote,
         signers: Bitfield::from_iter([index]),
-        evidence: Evidence::Raw(vec![BlsSignature::default()]),
+        signatures: Signatures::Raw(vec![BlsSignature::default()]),
     };
-    let certificate = Certificate { pieces: (0..piece_count).map(make_piece).collect() };
+    let certificate = Certificate { pieces: (0..piece_count).map(make_partial).collect() };
     CertifiedCheckpoint { checkpoint: source, certificate: Arc::new(certificate) }
 }
 

@@ -1,6 +1,6 @@
 //! When modelled work ends, given a node's threads. Times are on the process's uptime clock.
 
-use slotfin_types::{Evidence, Piece, ProverProfile};
+use slotfin_types::{PartialCertificate, ProverProfile, Signatures};
 
 /// One BLS signature.
 pub(super) const SIGNATURE_MS: f64 = 0.2;
@@ -9,14 +9,17 @@ pub(super) const PAIRING_CHECK_MS: f64 = 1.1;
 /// The BLS check of one raw vote in a batch, which exceeds every profile's modelled cost.
 const RAW_VOTE_CHECK_MS: f64 = 0.11;
 
-/// The time that the stand-in prover takes to verify `piece`.
-pub(super) fn estimate_verification_ms(piece: &Piece, profile: ProverProfile) -> f64 {
-    let raw_vote_count = match &piece.evidence {
-        Evidence::Raw(signatures) => signatures.len(),
-        Evidence::Proof(_) => 0,
+/// The time that the stand-in prover takes to verify `partial`.
+pub(super) fn estimate_verification_ms(
+    partial: &PartialCertificate,
+    profile: ProverProfile,
+) -> f64 {
+    let raw_vote_count = match &partial.signatures {
+        Signatures::Raw(signatures) => signatures.len(),
+        Signatures::Proof(_) => 0,
     };
     let bls_ms = PAIRING_CHECK_MS + RAW_VOTE_CHECK_MS * raw_vote_count as f64;
-    piece.estimate_verification_ms(profile).max(bls_ms)
+    partial.estimate_verification_ms(profile).max(bls_ms)
 }
 
 /// Threads that take work from one FIFO queue.

@@ -217,7 +217,7 @@ impl Process {
             }
         }
         match packet.topic {
-            Topic::Control | Topic::PieceControl | Topic::Pieces | Topic::Certificates => {
+            Topic::Control | Topic::PartialControl | Topic::Partials | Topic::Certificates => {
                 self.replica.handle_input(now, ReplicaInput::Packet(peer, packet.clone()));
             }
             Topic::Blocks | Topic::Sync => {

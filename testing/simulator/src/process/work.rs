@@ -88,7 +88,7 @@ impl Process {
             }
             Work::Sign(_, SignRequest::Proposal(_)) => self.sample_fsync_ms(),
             Work::VerifyProposal(_) => PAIRING_CHECK_MS,
-            Work::Task(Task::Verify { piece, .. }) => estimate_verification_ms(piece, profile),
+            Work::Task(Task::Verify { partial, .. }) => estimate_verification_ms(partial, profile),
             Work::Task(Task::Prove { task_id, inputs }) => {
                 let shape = JobShape::from_inputs(inputs.iter().map(|input| &**input));
                 tracing::debug!(task_id, ?shape, "job started");
@@ -157,9 +157,9 @@ impl Process {
 
     fn run_task(&self, task: Task) -> TaskResult {
         let chain_id = &self.context.spec.chain_id;
-        let (kind, task_id, piece) = match task {
-            Task::Verify { task_id, piece } => {
-                ("verification", task_id, signatures::verify_piece(chain_id, piece))
+        let (kind, task_id, partial) = match task {
+            Task::Verify { task_id, partial } => {
+                ("verification", task_id, signatures::verify_partial(chain_id, partial))
             }
             Task::Prove { task_id, inputs } => {
                 ("job", task_id, signatures::prove_votes(chain_id, &inputs))
@@ -168,10 +168,10 @@ impl Process {
         };
         tracing::debug!(
             task_id,
-            piece = ?piece.as_ref().map(|piece| (piece.vote.target, piece.get_depth(), &piece.signers)),
+            partial = ?partial.as_ref().map(|partial| (partial.vote.target, partial.get_depth(), &partial.signers)),
             "{kind} ended"
         );
-        TaskResult { task_id, piece }
+        TaskResult { task_id, partial }
     }
 
     /// Ends the process by a power loss in the middle of its queued disk work.

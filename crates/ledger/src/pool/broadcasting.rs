@@ -4,7 +4,7 @@ use rand::Rng as _;
 use slotfin_types::{NodeIndex, Outgoing, UnixMs};
 
 use super::message::BatchId;
-use super::store::{Arrival, Batch, BatchKey, Respread, encode_batch};
+use super::store::{Arrival, Batch, BatchKey, Rebroadcast, encode_batch};
 use super::{PaymentPool, PoolState, compute_batch_capacity};
 use crate::prepared::PreparedPayment;
 
@@ -79,31 +79,31 @@ impl PoolState {
         for open in std::mem::take(&mut self.open_batches) {
             if self.get_open_batch(&open).is_some() {
                 self.counters.sealed_batches += 1;
-                output.extend(self.spread_batch(now, open.key));
+                output.extend(self.broadcast_batch(now, open.key));
             }
         }
     }
 
-    /// Spreads the batches that finalized blocks had capacity for and did not take. They get new
+    /// Broadcasts the batches that finalized blocks had capacity for and did not take. They get new
     /// names, because a forged batch may occupy the old ones at other nodes.
-    pub(super) fn respread_batches(&mut self, now: UnixMs, output: &mut Vec<Outgoing>) {
-        let batches = self.store.batches.iter().filter(|(_, batch)| self.needs_respread(batch));
+    pub(super) fn rebroadcast_batches(&mut self, now: UnixMs, output: &mut Vec<Outgoing>) {
+        let batches = self.store.batches.iter().filter(|(_, batch)| self.needs_rebroadcast(batch));
         let keys: Vec<_> = batches.map(|(key, _)| key).collect();
         if !keys.is_empty() {
             self.start_epoch();
         }
         for key in keys {
-            self.counters.respread_batches += 1;
-            output.extend(self.spread_batch(now, key));
+            self.counters.rebroadcast_batches += 1;
+            output.extend(self.broadcast_batch(now, key));
         }
     }
 
-    fn needs_respread(&self, batch: &Batch) -> bool {
+    fn needs_rebroadcast(&self, batch: &Batch) -> bool {
         let has_named_copy = |id| self.store.iter_copies(id).any(|(copy, _)| copy.id.is_some());
         // No block can take a batch without a name, so it does not wait for free capacity.
         let slot = if batch.id.is_some() { self.unfilled_slot } else { self.checkpoint_slot };
         batch.proposed_slot.is_none()
-            && batch.arrival.respread.is_some_and(|respread| respread.slot <= slot)
+            && batch.arrival.rebroadcast.is_some_and(|rebroadcast| rebroadcast.slot <= slot)
             && (batch.id.is_some()
                 || batch.iter_pending().any(|(_, copy)| !has_named_copy(copy.id)))
     }
@@ -113,7 +113,7 @@ impl PoolState {
             BatchId { epoch: self.rng.random(), sequence: 0, ..self.next_batch_id };
     }
 
-    fn spread_batch(&mut self, now: UnixMs, key: BatchKey) -> Option<Outgoing> {
+    fn broadcast_batch(&mut self, now: UnixMs, key: BatchKey) -> Option<Outgoing> {
         let (id, slot) = (self.next_batch_id, self.spec.clock.get_slot(now));
         match id.sequence.checked_add(1) {
             Some(sequence) => self.next_batch_id.sequence = sequence,
@@ -121,10 +121,12 @@ impl PoolState {
         }
         self.store.set_batch_id(key, id);
         let batch = &mut self.store.batches[key];
-        let attempt_count = batch.arrival.respread.map_or(0, |respread| respread.attempt_count) + 1;
+        let attempt_count =
+            batch.arrival.rebroadcast.map_or(0, |rebroadcast| rebroadcast.attempt_count) + 1;
         // The back-off bounds the copies that peers store if the batch did reach them.
-        let respread = Some(Respread { slot: slot + (1 << attempt_count.min(6)), attempt_count });
-        batch.arrival = Arrival { time: now, is_authenticated: true, respread, ..batch.arrival };
+        let rebroadcast =
+            Some(Rebroadcast { slot: slot + (1 << attempt_count.min(6)), attempt_count });
+        batch.arrival = Arrival { time: now, is_authenticated: true, rebroadcast, ..batch.arrival };
         let packet = encode_batch(id, &batch.payments).to_packet(slot);
 
         let is_urgent = self.get_remaining_slot_ms(now) <= URGENT_PERIOD_MS;
