@@ -113,6 +113,7 @@ fn draft_genesis(setup: &NetworkSetup) -> anyhow::Result<Genesis> {
         genesis_time_ms: setup.genesis_time_ms,
         prover_profile: setup.prover_profile,
         max_block_payments: Genesis::DEFAULT_MAX_BLOCK_PAYMENTS,
+        slot_duration_ms: slotfin_types::Timing::DEFAULT.slot_ms(),
         account_count: setup.balances.accounts.len() as u64,
         accounts_hash: Hash::default(),
         nodes,

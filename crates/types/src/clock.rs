@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Slot;
+use crate::{Slot, Timing};
 
 /// Milliseconds since the Unix epoch on the local clock, which may step in either direction.
 pub type UnixMs = u64;
@@ -47,26 +47,28 @@ pub enum Pacing {
 pub struct SlotClock {
     /// Start of slot 0.
     pub genesis_time_ms: UnixMs,
+    /// The slot duration and the times that derive from it.
+    pub timing: Timing,
 }
 
 impl SlotClock {
     /// The slot that contains `time`; slot 0 before genesis.
     pub fn get_slot(&self, time: UnixMs) -> Slot {
-        Slot(time.saturating_sub(self.genesis_time_ms) / SLOT_MS)
+        Slot(time.saturating_sub(self.genesis_time_ms) / self.timing.slot_ms())
     }
 
     /// The start of `slot`.
     pub fn get_slot_start(&self, slot: Slot) -> UnixMs {
-        self.genesis_time_ms.saturating_add(slot.0.saturating_mul(SLOT_MS))
+        self.genesis_time_ms.saturating_add(slot.0.saturating_mul(self.timing.slot_ms()))
     }
 
     /// The start of `interval` in `slot`.
     pub fn get_interval_start(&self, slot: Slot, interval: Interval) -> UnixMs {
-        self.get_slot_start(slot).saturating_add(interval as u64 * INTERVAL_MS)
+        self.get_slot_start(slot).saturating_add(interval as u64 * self.timing.interval_ms())
     }
 
     /// The end of `interval` in `slot`.
     pub fn get_interval_end(&self, slot: Slot, interval: Interval) -> UnixMs {
-        self.get_interval_start(slot, interval).saturating_add(INTERVAL_MS)
+        self.get_interval_start(slot, interval).saturating_add(self.timing.interval_ms())
     }
 }

@@ -8,7 +8,7 @@ use ssz_derive::Encode;
 
 use crate::{
     BlockHeader, BlsPublicKey, BlsSignature, Hash, MAX_CLOCK_SKEW_MS, MAX_EXPIRY_SLOTS, Membership,
-    NodeIdentity, NodeIndex, ProverProfile, SLOT_MS, SlotClock, hash_parts, text::decimal,
+    NodeIdentity, NodeIndex, ProverProfile, SlotClock, Timing, hash_parts, text::decimal,
 };
 
 /// A node of the permissioned network. Its address is configuration.
@@ -44,6 +44,9 @@ pub struct Genesis {
     pub format_version: u32,
     /// Start of slot 0.
     pub genesis_time_ms: u64,
+    /// The duration of a slot. The default is not written, so that version 1 readers accept the file.
+    #[serde(default = "get_default_slot_ms", skip_serializing_if = "is_default_slot_ms")]
+    pub slot_duration_ms: u64,
     /// The cost model of proofs.
     pub prover_profile: ProverProfile,
     /// The largest number of payments in a valid block.
@@ -56,6 +59,14 @@ pub struct Genesis {
     pub nodes: Vec<GenesisNode>,
     /// The validators, by index.
     pub validators: Vec<GenesisValidator>,
+}
+
+fn get_default_slot_ms() -> u64 {
+    Timing::DEFAULT.slot_ms()
+}
+
+fn is_default_slot_ms(slot_duration_ms: &u64) -> bool {
+    *slot_duration_ms == get_default_slot_ms()
 }
 
 impl Genesis {
@@ -80,6 +91,7 @@ impl Genesis {
         Self {
             format_version: Self::FORMAT_VERSION,
             genesis_time_ms: 0,
+            slot_duration_ms: get_default_slot_ms(),
             prover_profile: ProverProfile::Reference,
             max_block_payments: Self::DEFAULT_MAX_BLOCK_PAYMENTS,
             account_count: 0,
@@ -155,7 +167,7 @@ impl Genesis {
         let parameters = vec![
             u64::from(self.format_version),
             self.genesis_time_ms,
-            SLOT_MS,
+            self.slot_duration_ms,
             MAX_CLOCK_SKEW_MS,
             MAX_EXPIRY_SLOTS,
             self.prover_profile as u64,
@@ -201,11 +213,12 @@ impl ChainSpec {
     /// Validates `genesis`.
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.validate().map_err(GenesisError)?;
+        let timing = Timing::new(genesis.slot_duration_ms).map_err(GenesisError)?;
         let chain_id = genesis.compute_chain_id();
         Ok(Self {
             chain_id,
             membership: Membership::new(genesis.nodes.len(), &genesis.validators),
-            clock: SlotClock { genesis_time_ms: genesis.genesis_time_ms },
+            clock: SlotClock { genesis_time_ms: genesis.genesis_time_ms, timing },
             genesis_header: BlockHeader { parent_root: chain_id, ..BlockHeader::default() },
             genesis,
         })

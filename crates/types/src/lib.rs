@@ -23,7 +23,9 @@ mod profile;
 mod quantities;
 mod receipt;
 mod relay;
+mod request_scheduler;
 pub mod text;
+mod timing;
 mod vote;
 
 pub use bitfield::Bitfield;
@@ -48,4 +50,6 @@ pub use profile::{JobShape, PROOF_BYTES, ProverProfile, RAW_VOTE_BYTES};
 pub use quantities::{Height, NodeIndex, Round, Slot, Stake, ValidatorIndex};
 pub use receipt::{Receipt, ReceiptError};
 pub use relay::RelayTree;
+pub use request_scheduler::{PeerPenalties, RequestScheduler, RetryPolicy};
+pub use timing::Timing;
 pub use vote::{BlsPublicKey, BlsSignature, Checkpoint, NodeIdentity, Vote, Watermarks};

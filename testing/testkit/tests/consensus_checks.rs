@@ -17,7 +17,12 @@ fn create_root(number: u64) -> Hash {
 fn create_timeline(kind: FaultKind, nodes: &[u32]) -> Timeline {
     let nodes = nodes.iter().copied().map(NodeIndex).collect();
     let window = FaultWindow { start_ms: 20_000, end_ms: 40_000, nodes, kind };
-    Timeline::new(SlotClock { genesis_time_ms: 0 }, 0..120_000, &[1; 4], vec![window])
+    Timeline::new(
+        SlotClock { genesis_time_ms: 0, timing: slotfin_types::Timing::DEFAULT },
+        0..120_000,
+        &[1; 4],
+        vec![window],
+    )
 }
 
 fn set_finalized(status: &mut StatusSample, slot: u64) {

@@ -22,7 +22,12 @@ fn create_window(kind: FaultKind, nodes: &[u32], start_s: u64, end_s: u64) -> Fa
 }
 
 fn create_timeline(node_count: usize, windows: Vec<FaultWindow>) -> Timeline {
-    Timeline::new(SlotClock { genesis_time_ms: 0 }, 0..100_000, &vec![1; node_count], windows)
+    Timeline::new(
+        SlotClock { genesis_time_ms: 0, timing: slotfin_types::Timing::DEFAULT },
+        0..100_000,
+        &vec![1; node_count],
+        windows,
+    )
 }
 
 fn list_outages(timeline: &Timeline) -> Vec<(u64, u64)> {

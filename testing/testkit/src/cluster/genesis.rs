@@ -106,6 +106,7 @@ fn generate_genesis(
         genesis_time_ms: genesis_time_ms.unwrap_or_else(read_clock_ms),
         prover_profile: network.profile,
         max_block_payments: Genesis::DEFAULT_MAX_BLOCK_PAYMENTS,
+        slot_duration_ms: slotfin_types::Timing::DEFAULT.slot_ms(),
         account_count: network.wallets,
         accounts_hash,
         nodes: nodes.collect(),

@@ -202,7 +202,7 @@ impl RunDescription {
     }
 
     pub(crate) fn get_clock(&self) -> SlotClock {
-        SlotClock { genesis_time_ms: self.genesis_time_ms }
+        SlotClock { genesis_time_ms: self.genesis_time_ms, timing: slotfin_types::Timing::DEFAULT }
     }
 
     pub(crate) fn get_load_end_ms(&self) -> UnixMs {

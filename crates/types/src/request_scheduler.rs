@@ -1,0 +1,181 @@
+//! Decides when to request a missing item and from whom: timeouts, back-off and peer choice.
+//!
+//! The caller sends the requests and checks the answers. Failures are remembered across items, so
+//! a silent or lying peer costs one timeout and is then asked last.
+
+use std::collections::BTreeMap;
+
+use crate::{NodeIndex, UnixMs};
+
+/// The time for which a peer is asked last after a timeout or a wrong answer.
+const PENALTY_MS: u64 = 30_000;
+
+/// The timeout and the number of peers both double with each attempt, up to their maximum.
+#[derive(Clone, Copy, Debug)]
+pub struct RetryPolicy {
+    /// The time from the first attempt to the second.
+    pub initial_timeout_ms: u64,
+    /// The longest time between two attempts.
+    pub max_timeout_ms: u64,
+    /// The number of holders that the first attempt asks.
+    pub initial_fanout: usize,
+    /// The largest number of holders that one attempt asks.
+    pub max_fanout: usize,
+}
+
+impl RetryPolicy {
+    /// The timeout of the attempt with the index `attempt`.
+    pub fn get_timeout_ms(&self, attempt: u32) -> u64 {
+        self.initial_timeout_ms.saturating_mul(1 << attempt.min(16)).min(self.max_timeout_ms)
+    }
+
+    fn get_fanout(&self, attempt: u32) -> usize {
+        self.initial_fanout.saturating_mul(1 << attempt.min(16)).min(self.max_fanout)
+    }
+}
+
+/// The peers that recently timed out or gave a wrong answer.
+#[derive(Debug, Default)]
+pub struct PeerPenalties(BTreeMap<NodeIndex, UnixMs>);
+
+impl PeerPenalties {
+    /// Starts the penalty of `peer`.
+    pub fn record_failure(&mut self, now: UnixMs, peer: NodeIndex) {
+        self.0.insert(peer, now);
+    }
+
+    /// Ends the penalty of `peer`.
+    pub fn record_success(&mut self, peer: NodeIndex) {
+        self.0.remove(&peer);
+    }
+
+    /// Whether `peer` is asked last.
+    pub fn is_penalized(&self, now: UnixMs, peer: NodeIndex) -> bool {
+        self.0.get(&peer).is_some_and(|time| now.abs_diff(*time) < PENALTY_MS)
+    }
+}
+
+#[derive(Debug)]
+struct Holder {
+    peer: NodeIndex,
+    request_count: u32,
+    is_awaited: bool,
+}
+
+#[derive(Debug)]
+struct Item {
+    /// In the order in which they were added, which is the order of preference.
+    holders: Vec<Holder>,
+    attempt_count: u32,
+    due_time: UnixMs,
+}
+
+/// The open requests for items of type `K`. The caller bounds their number.
+#[derive(Debug)]
+pub struct RequestScheduler<K> {
+    items: BTreeMap<K, Item>,
+    penalties: PeerPenalties,
+}
+
+impl<K> Default for RequestScheduler<K> {
+    fn default() -> Self {
+        Self { items: BTreeMap::new(), penalties: PeerPenalties::default() }
+    }
+}
+
+impl<K: Ord + Clone> RequestScheduler<K> {
+    /// Records that `peer` holds the missing item `key`. The first attempt is made at the earliest
+    /// `due_time` of its holders.
+    pub fn add_holder(&mut self, key: K, peer: NodeIndex, due_time: UnixMs) {
+        let item =
+            self.items.entry(key).or_insert(Item { holders: vec![], attempt_count: 0, due_time });
+        if item.attempt_count == 0 {
+            item.due_time = item.due_time.min(due_time);
+        }
+        if item.holders.iter().all(|holder| holder.peer != peer) {
+            item.holders.push(Holder { peer, request_count: 0, is_awaited: false });
+        }
+    }
+
+    /// The number of missing items.
+    pub fn item_count(&self) -> usize {
+        self.items.len()
+    }
+
+    /// Whether `key` is missing, and `peer` was asked for it.
+    pub fn is_requested_from(&self, key: &K, peer: NodeIndex) -> bool {
+        let was_asked = |holder: &Holder| holder.peer == peer && holder.request_count > 0;
+        self.items.get(key).is_some_and(|item| item.holders.iter().any(was_asked))
+    }
+
+    /// Removes `key`, which `peer` has delivered.
+    pub fn complete_item(&mut self, key: &K, peer: NodeIndex) {
+        if self.is_requested_from(key, peer) {
+            self.penalties.record_success(peer);
+        }
+        self.items.remove(key);
+    }
+
+    /// Removes `peer` as a holder of `key` after a refusal or a wrong answer. The next attempt is
+    /// due at once if no other answer is awaited.
+    pub fn record_failure(&mut self, now: UnixMs, key: &K, peer: NodeIndex) {
+        self.penalties.record_failure(now, peer);
+        let Some(item) = self.items.get_mut(key) else { return };
+        item.holders.retain(|holder| holder.peer != peer);
+        if !item.holders.iter().any(|holder| holder.is_awaited) {
+            item.due_time = item.due_time.min(now);
+        }
+    }
+
+    /// Removes the items that are no longer needed.
+    pub fn retain_items(&mut self, mut is_needed: impl FnMut(&K) -> bool) {
+        self.items.retain(|key, _| is_needed(key));
+    }
+
+    /// Returns the requests to send at `now`, in the order of their keys.
+    ///
+    /// `admit_request` is called for each candidate, best first, and a request that it admits is
+    /// returned, so it can test reachability and charge a budget. An item without an admitted
+    /// request stays due.
+    pub fn poll_requests(
+        &mut self,
+        now: UnixMs,
+        policy: &RetryPolicy,
+        mut admit_request: impl FnMut(&K, NodeIndex) -> bool,
+    ) -> Vec<(K, NodeIndex)> {
+        let mut requests = Vec::new();
+        for (key, item) in &mut self.items {
+            if item.attempt_count > 0 {
+                // The clock may have stepped back.
+                item.due_time = item.due_time.min(now + policy.max_timeout_ms);
+            }
+            if now < item.due_time {
+                continue;
+            }
+            for holder in item.holders.iter_mut().filter(|holder| holder.is_awaited) {
+                holder.is_awaited = false;
+                self.penalties.record_failure(now, holder.peer);
+            }
+            let mut candidates: Vec<_> = item.holders.iter_mut().collect();
+            candidates.sort_by_cached_key(|holder| {
+                (holder.request_count, self.penalties.is_penalized(now, holder.peer))
+            });
+            let earlier_count = requests.len();
+            let admitted = candidates.into_iter().filter(|holder| admit_request(key, holder.peer));
+            for holder in admitted.take(policy.get_fanout(item.attempt_count)) {
+                (holder.request_count, holder.is_awaited) = (holder.request_count + 1, true);
+                requests.push((key.clone(), holder.peer));
+            }
+            if requests.len() > earlier_count {
+                item.due_time = now + policy.get_timeout_ms(item.attempt_count);
+                item.attempt_count += 1;
+            }
+        }
+        requests
+    }
+
+    /// The earliest time after `now` at which an attempt is due.
+    pub fn get_next_wakeup(&self, now: UnixMs) -> Option<UnixMs> {
+        self.items.values().map(|item| item.due_time).filter(|time| *time > now).min()
+    }
+}
