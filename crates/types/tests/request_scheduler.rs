@@ -27,7 +27,8 @@ fn timeout_and_fanout_double_up_to_their_maximum() {
 fn a_silent_peer_is_asked_last_for_other_items() {
     let mut scheduler = RequestScheduler::default();
     add_holders(&mut scheduler, 0, 2);
-    assert_eq!([poll_peers(&mut scheduler, 0), poll_peers(&mut scheduler, 100)], [[0], [1]]);
+    assert_eq!(poll_peers(&mut scheduler, 0), [0]);
+    assert_eq!(poll_peers(&mut scheduler, 100), [1, 0]);
     scheduler.complete_item(&0, NodeIndex(1));
     add_holders(&mut scheduler, 1, 2);
     assert_eq!(poll_peers(&mut scheduler, 110), [1]);
