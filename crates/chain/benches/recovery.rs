@@ -8,7 +8,8 @@ use std::{error::Error, path::Path, sync::Arc, time::Instant};
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_chain::{ChainInput, ChainOutput, ChainSetup, OpenedChain, open_chain};
-use slotfin_ledger::{ClientId, FinalizedState};
+use slotfin_ledger::FinalizedState;
+use slotfin_mempool::ClientId;
 use slotfin_storage::{DataDirectory, RealDisk};
 use slotfin_types::{
     AccountKey, Certificate, ChainCommand, ChainEvent, ChainSpec, Checkpoint, Genesis, Hash,

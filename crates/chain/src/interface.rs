@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use slotfin_ledger::{PaymentVerifier, Seed};
+use slotfin_ledger::Seed;
+use slotfin_mempool::PaymentVerifier;
 use slotfin_storage::{DataDirectory, StorageError};
 use slotfin_types::{
     Certificate, ChainCommand, ChainEvent, ChainSpec, Hash, Height, NodeIndex, Outgoing, Packet,

@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use slotfin_ledger::{FinalizedState, Ledger, PaymentPool, PoolSetup, Seed, SnapshotLoader};
+use slotfin_ledger::{FinalizedState, Ledger, Seed, SnapshotLoader};
+use slotfin_mempool::{PaymentPool, PoolSetup};
 use slotfin_storage::{ChainReader, ChainStore, SnapshotStore};
 use slotfin_types::{Hash, Height, RestoredChain};
 

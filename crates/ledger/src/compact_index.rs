@@ -5,10 +5,13 @@ use hashbrown::HashTable;
 
 use crate::Seed;
 
-pub(crate) type KeyedHasher = ahash::RandomState;
-pub(crate) type KeyedMap<K, V> = std::collections::HashMap<K, V, KeyedHasher>;
+/// A hasher with a secret key.
+pub type KeyedHasher = ahash::RandomState;
+/// A hash map with a secret key.
+pub type KeyedMap<K, V> = std::collections::HashMap<K, V, KeyedHasher>;
 
-pub(crate) fn create_hasher(seed: &Seed) -> KeyedHasher {
+/// Derives the key of the hasher from `seed`.
+pub fn create_hasher(seed: &Seed) -> KeyedHasher {
     let digest = slotfin_types::hash_parts(&[b"slotfin/ledger/hasher", seed]);
     let get_word = |index: usize| u64::from_le_bytes(digest.0.as_chunks().0[index]);
     KeyedHasher::with_seeds(get_word(0), get_word(1), get_word(2), get_word(3))
@@ -16,9 +19,10 @@ pub(crate) fn create_hasher(seed: &Seed) -> KeyedHasher {
 
 /// The keyed hash of an account key or a payment id.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct KeyHash(u32);
+pub struct KeyHash(u32);
 
 impl KeyHash {
+    /// Hashes `key`.
     pub fn new(hasher: &KeyedHasher, key: &[u8; 32]) -> Self {
         Self(hasher.hash_one(key) as u32)
     }
@@ -31,32 +35,38 @@ impl KeyHash {
 
 /// A multimap from a key's hash to positions. The caller compares the keys at those positions.
 #[derive(Default)]
-pub(crate) struct CompactIndex(HashTable<(KeyHash, u32)>);
+pub struct CompactIndex(HashTable<(KeyHash, u32)>);
 
 impl CompactIndex {
+    /// An index that holds `entry_count` entries without reallocation.
     pub fn with_capacity(entry_count: usize) -> Self {
         Self(HashTable::with_capacity(entry_count))
     }
 
+    /// Allocates for `additional_count` more entries.
     pub fn reserve(&mut self, additional_count: usize) {
         self.0.reserve(additional_count, |entry| entry.0.to_table_hash());
     }
 
+    /// Adds an entry, also if `hash` has one already.
     pub fn insert(&mut self, hash: KeyHash, position: u32) {
         self.0
             .insert_unique(hash.to_table_hash(), (hash, position), |entry| entry.0.to_table_hash());
     }
 
+    /// The first position of `hash` for which `is_match` holds.
     pub fn find_position(&self, hash: KeyHash, is_match: impl Fn(u32) -> bool) -> Option<u32> {
         let entry = self.0.find(hash.to_table_hash(), |entry| entry.0 == hash && is_match(entry.1));
         entry.map(|entry| entry.1)
     }
 
+    /// All positions of `hash`.
     pub fn iter_positions(&self, hash: KeyHash) -> impl Iterator<Item = u32> {
         let entries = self.0.iter_hash(hash.to_table_hash());
         entries.filter(move |entry| entry.0 == hash).map(|entry| entry.1)
     }
 
+    /// Removes the first position of `hash` for which `is_match` holds.
     pub fn remove_position(
         &mut self,
         hash: KeyHash,

@@ -8,7 +8,6 @@ use slotfin_types::{
 };
 
 use crate::execution::{Execution, ParentState, execute_candidates};
-use crate::pool::{Candidates, PaymentPool};
 use crate::prepared::{PreparedPayment, prepare_payments};
 use crate::snapshot::Snapshot;
 use crate::state::{FinalizedState, Overlay, StateReader, StateVersion};
@@ -81,16 +80,17 @@ impl Ledger {
         self.get_version(root).ok().map(|version| version.compute_root())
     }
 
-    /// Builds and imports a block of at most `max_count` payments from the pool's oldest batches.
-    /// Returns it with its manifest.
-    pub fn build_block(
+    /// Builds and imports a block of at most `max_count` payments from the groups that
+    /// `select_groups` returns. Its argument tells whether the block may hold a payment. Returns the
+    /// block and, for each group, whether the block holds any of its payments.
+    pub fn build_block<'a>(
         &mut self,
-        pool: &PaymentPool,
         slot: Slot,
         proposer: NodeIndex,
         parent_root: Hash,
         max_count: usize,
-    ) -> Result<(ExecutedBlock, Vec<u8>), BlockError> {
+        select_groups: impl FnOnce(&dyn Fn(&PreparedPayment) -> bool) -> Vec<&'a [PreparedPayment]>,
+    ) -> Result<(ExecutedBlock, Vec<bool>), BlockError> {
         let parent = self.get_version(&parent_root)?;
         let header = BlockHeader {
             slot,
@@ -104,28 +104,30 @@ impl Ledger {
         let max_count = max_count.min(self.spec.genesis.max_block_payments as usize);
         // R15: without finality, more payments would only grow the unfinalized chain.
         let has_backlog = self.iter_nonempty_overlays(&parent_root).count() >= 3;
-        let mut candidates = if has_backlog { Candidates::default() } else { pool.list_batches() };
-        let execution = self.with_parent_state(&header, &parent, |state| {
-            candidates.select_oldest(max_count, |prepared| state.is_includable(slot, prepared));
-            execute_candidates(state, slot, &candidates.to_groups(), max_count)
+        let mut execution = self.with_parent_state(&header, &parent, |state| {
+            let groups = match has_backlog {
+                true => Vec::new(),
+                false => select_groups(&|prepared| state.is_includable(slot, prepared)),
+            };
+            execute_candidates(state, slot, &groups, max_count)
         });
-        let manifest = pool.create_manifest(slot, &candidates, &execution.used_groups);
+        let used_groups = std::mem::take(&mut execution.used_groups);
         let header = BlockHeader {
             payment_count: execution.payments.len() as u32,
             payments_root: execution.payments_root,
             ..header
         };
-        Ok((self.insert_overlay(header, execution, parent), manifest))
+        Ok((self.insert_overlay(header, execution, parent), used_groups))
     }
 
-    /// Imports a block whose manifest resolved to `candidates`.
+    /// Imports a block whose manifest resolved to `groups`.
     pub fn import_candidates(
         &mut self,
         header: &BlockHeader,
-        candidates: &Candidates,
+        groups: &[&[PreparedPayment]],
     ) -> Result<ExecutedBlock, BlockError> {
         let parent = self.check_header(header)?;
-        let execution = self.execute_body(header, &parent, &candidates.to_groups());
+        let execution = self.execute_body(header, &parent, groups);
         if !is_committed(header, &execution) {
             return Err(BlockError::BodyMismatch);
         }

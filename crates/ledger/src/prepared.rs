@@ -6,17 +6,20 @@ use slotfin_types::{Hash, Outcome, Payment, PaymentId};
 use crate::state::{AccountIndex, StateReader};
 
 /// The number of payments handled for each acquisition of a shared lock.
-pub(crate) const PAYMENTS_PER_LOCK: usize = 2_048;
+pub const PAYMENTS_PER_LOCK: usize = 2_048;
 
+/// A payment with its hashes and account indexes.
 #[derive(Clone, Copy)]
-pub(crate) struct PreparedPayment {
+pub struct PreparedPayment {
+    /// The payment as submitted.
     pub payment: Payment,
+    /// The id on this chain.
     pub id: PaymentId,
     /// The Merkle leaf for [`Outcome::Paid`].
     pub paid_leaf: Hash,
     /// `None` if the account was not finalized on arrival. A finalized index never changes.
-    pub sender: Option<AccountIndex>,
-    pub recipient: Option<AccountIndex>,
+    pub(crate) sender: Option<AccountIndex>,
+    pub(crate) recipient: Option<AccountIndex>,
 }
 
 impl PreparedPayment {
@@ -27,7 +30,8 @@ impl PreparedPayment {
     }
 }
 
-pub(crate) fn resolve_accounts(state: &StateReader, payments: &mut [PreparedPayment]) {
+/// Looks up the finalized accounts of each sender and recipient.
+pub fn resolve_accounts(state: &StateReader, payments: &mut [PreparedPayment]) {
     for chunk in payments.chunks_mut(PAYMENTS_PER_LOCK) {
         let state = state.lock_state();
         for prepared in chunk {
@@ -37,7 +41,8 @@ pub(crate) fn resolve_accounts(state: &StateReader, payments: &mut [PreparedPaym
     }
 }
 
-pub(crate) fn prepare_payments(
+/// Hashes `payments` and looks up their accounts.
+pub fn prepare_payments(
     chain_id: &Hash,
     state: &StateReader,
     payments: &[Payment],

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_ledger::{Admission, Refusal};
+use slotfin_mempool::{Admission, Refusal};
 use slotfin_replica::SyncState;
 use slotfin_storage::MemoryDisk;
 use slotfin_testkit::{

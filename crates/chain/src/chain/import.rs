@@ -37,7 +37,7 @@ impl Chain {
         let delay_ms =
             self.context.now.saturating_sub(self.context.spec.clock.get_slot_start(slot));
         let max_count = self.pool.get_block_limit(delay_ms);
-        match self.ledger.build_block(&self.pool, slot, self.node, parent_root, max_count) {
+        match self.pool.build_block(&mut self.ledger, slot, self.node, parent_root, max_count) {
             Ok((executed, manifest)) => {
                 let header = executed.block.header;
                 self.context.emit_event(ChainEvent::BlockBuilt { header, manifest });

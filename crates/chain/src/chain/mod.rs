@@ -21,7 +21,8 @@ use std::{
     sync::Arc,
 };
 
-use slotfin_ledger::{ExecutedBlock, Ledger, PaymentPool, Seed};
+use slotfin_ledger::{ExecutedBlock, Ledger, Seed};
+use slotfin_mempool::PaymentPool;
 use slotfin_storage::{CertifiedCheckpoint, StoredChain};
 use slotfin_types::{Block, ChainCommand, ChainEvent, Hash, NodeIndex, SLOT_MS, Slot, UnixMs};
 

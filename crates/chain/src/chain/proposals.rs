@@ -3,7 +3,8 @@
 
 use std::cmp::Reverse;
 
-use slotfin_ledger::{BlockError, Candidates, Resolution};
+use slotfin_ledger::BlockError;
+use slotfin_mempool::{Candidates, Resolution};
 use slotfin_types::{BlockHeader, ChainEvent, Hash, UnixMs};
 
 use super::{ABANDON_MS, Chain};
@@ -86,17 +87,19 @@ impl Chain {
         }
         match self.resolve_manifest(proposal) {
             Some(_) if !has_parent => return false,
-            Some(candidates) => match self.ledger.import_candidates(&header, &candidates) {
-                Ok(executed) => {
-                    self.insert_block(executed);
-                    return true;
+            Some(candidates) => {
+                match self.ledger.import_candidates(&header, &candidates.to_groups()) {
+                    Ok(executed) => {
+                        self.insert_block(executed);
+                        return true;
+                    }
+                    Err(BlockError::BodyMismatch) => proposal.manifest = None,
+                    Err(error) => {
+                        self.reject_block(root, &error.to_string());
+                        return true;
+                    }
                 }
-                Err(BlockError::BodyMismatch) => proposal.manifest = None,
-                Err(error) => {
-                    self.reject_block(root, &error.to_string());
-                    return true;
-                }
-            },
+            }
             None => {}
         }
         let fallback_ms =

@@ -5,7 +5,8 @@ mod server;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use slotfin_ledger::{PaymentPool, Snapshot};
+use slotfin_ledger::Snapshot;
+use slotfin_mempool::PaymentPool;
 use slotfin_storage::{CertifiedCheckpoint, ChainStore, SnapshotStore, StorageError};
 use slotfin_types::{ChainSpec, Hash};
 

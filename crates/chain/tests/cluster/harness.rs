@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_chain::{ChainInput, ChainOutput, Job, JobLane, PaymentStatus};
-use slotfin_ledger::ClientId;
+use slotfin_mempool::ClientId;
 use slotfin_types::{
     BlockHeader, ChainCommand, ChainEvent, ChainSpec, Checkpoint, Genesis, Hash, Height, NodeIndex,
     Outgoing, Packet, Payment, PaymentId, PaymentSignature, Reference, SLOT_MS, Slot, Topic,

@@ -83,16 +83,18 @@ impl FinalizedState {
         self.indexes.find_account(&self.version.accounts, key)
     }
 
-    pub(crate) fn get_balance(&self, key: &AccountKey) -> u64 {
+    /// The balance of `key`, or 0 without an account.
+    pub fn get_balance(&self, key: &AccountKey) -> u64 {
         self.find_account(key).map_or(0, |account| self.version.accounts.get_balance(account))
     }
 
-    pub(crate) fn is_included(&self, id: &PaymentId) -> bool {
+    /// Whether a finalized block holds the unexpired `id`.
+    pub fn is_included(&self, id: &PaymentId) -> bool {
         self.indexes.ids.contains(KeyHash::new(&self.indexes.hasher, &id.0), id)
     }
 
     /// Whether no later block may hold `id`, because it is included or has expired.
-    pub(crate) fn is_terminal(&self, id: &PaymentId) -> bool {
+    pub fn is_terminal(&self, id: &PaymentId) -> bool {
         id.get_expiry_slot() <= self.version.header.slot || self.is_included(id)
     }
 
@@ -134,7 +136,7 @@ impl StateReader {
     }
 
     /// A thread that needs the pool's lock too takes that one first.
-    pub(crate) fn lock_state(&self) -> RwLockReadGuard<'_, FinalizedState> {
+    pub fn lock_state(&self) -> RwLockReadGuard<'_, FinalizedState> {
         self.0.read()
     }
 

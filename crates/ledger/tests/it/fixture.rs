@@ -1,11 +1,10 @@
 //! A chain with funded wallets. A signature is valid unless its first byte is `BAD_SIGNATURE`.
+#![allow(dead_code, reason = "the tests of two crates and a benchmark each use a part")]
 
 use std::sync::Arc;
 
-use slotfin_ledger::{
-    Admission, BlockError, ClientId, ExecutedBlock, FinalizedState, Ledger, PaymentPool, PoolSetup,
-    Refusal, Resolution,
-};
+use slotfin_ledger::{BlockError, ExecutedBlock, FinalizedState, Ledger};
+use slotfin_mempool::{Admission, ClientId, PaymentPool, PoolSetup, Refusal, Resolution};
 use slotfin_types::{
     AccountKey, ChainSpec, Genesis, Hash, NodeIndex, Payment, Reference, Slot, UnixMs, hash_parts,
 };
@@ -95,7 +94,9 @@ impl TestNode {
 
     pub fn build_on_tip(&mut self, slot: u64) -> (ExecutedBlock, Vec<u8>) {
         let (parent_root, max_count) = (self.get_tip_root(), self.pool.get_block_limit(0));
-        self.ledger.build_block(&self.pool, Slot(slot), self.index, parent_root, max_count).unwrap()
+        self.pool
+            .build_block(&mut self.ledger, Slot(slot), self.index, parent_root, max_count)
+            .unwrap()
     }
 
     pub fn import_manifest(
@@ -106,7 +107,7 @@ impl TestNode {
         let Resolution::Ready(candidates) = self.pool.resolve_manifest(0, header, manifest) else {
             panic!("node {} cannot resolve the manifest of slot {}", self.index, header.slot);
         };
-        self.ledger.import_candidates(header, &candidates)
+        self.ledger.import_candidates(header, &candidates.to_groups())
     }
 
     pub fn finalize_block(&mut self, block: &ExecutedBlock) {

@@ -5,7 +5,7 @@ use slotfin_types::{Height, Outcome, Payment, Slot};
 
 use crate::execution::{create_block, import_block};
 use crate::fixture::{OPENING_BALANCE, TestChain, TestNode, create_payment, derive_key};
-use crate::fuzz::mutate_bytes;
+use crate::mutation::mutate_bytes;
 
 fn create_loader(snapshot: &Snapshot) -> SnapshotLoader {
     let first_chunk = snapshot.encode_chunk(0).unwrap();

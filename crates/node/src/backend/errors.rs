@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use slotfin_api::ApiError;
-use slotfin_ledger::Refusal;
+use slotfin_mempool::Refusal;
 use slotfin_storage::HistoryError;
 use slotfin_types::api::ErrorCode;
 

@@ -16,7 +16,7 @@ use slotfin_api::{
     Admission, ApiError, ApiResult, ApiServer, Backend, FinalizedBlock, Sample, ThreadHooks,
 };
 use slotfin_chain::{ChainView, PaymentStatus as ChainStatus, SyncStage};
-use slotfin_ledger::ClientId;
+use slotfin_mempool::ClientId;
 use slotfin_replica::{Equivocation, PeerReport, ReplicaStatus, SlotRecord};
 use slotfin_storage::PaymentLocation;
 use slotfin_types::{
@@ -141,7 +141,7 @@ impl Backend for NodeBackend {
     ) -> BoxFuture<'_, Vec<ApiResult<Admission>>> {
         let client = ClientId(self.client_hasher.hash_one(client));
         let convert_result = |result| match result {
-            Ok(slotfin_ledger::Admission { id, is_included }) => Ok(Admission { id, is_included }),
+            Ok(slotfin_mempool::Admission { id, is_included }) => Ok(Admission { id, is_included }),
             Err(refusal) => Err(convert_refusal(refusal)),
         };
         Box::pin(async move {

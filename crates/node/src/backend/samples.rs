@@ -2,7 +2,7 @@
 
 use slotfin_api::Sample;
 use slotfin_chain::ChainProgress;
-use slotfin_ledger::PoolStats;
+use slotfin_mempool::PoolStats;
 use slotfin_network::NetworkStatistics;
 
 fn create_samples(prefix: &str, rows: &[(&str, &str, u64)]) -> Vec<Sample> {

@@ -10,7 +10,8 @@ use slotfin_chain::{
     CertificateVerifier, Chain, ChainExecutor, ChainInput, ChainOutput, ChainSetup, ChainView,
     OpenedChain,
 };
-use slotfin_ledger::{FinalizedState, PaymentPool, Seed};
+use slotfin_ledger::{FinalizedState, Seed};
+use slotfin_mempool::PaymentPool;
 use slotfin_network::Delivery;
 use slotfin_storage::DataDirectory;
 use slotfin_types::{ChainCommand, ChainEvent, RestoredChain};

@@ -22,7 +22,7 @@ use anyhow::Context as _;
 use crossbeam_channel::{Receiver, Sender};
 use rayon::prelude::*;
 use slotfin_crypto::verify_payments;
-use slotfin_ledger::{PaymentPool, PaymentVerifier};
+use slotfin_mempool::{PaymentPool, PaymentVerifier};
 use slotfin_network::Delivery;
 use slotfin_storage::{DataDirectory, IntakeLog};
 use slotfin_types::Hash;

@@ -6,7 +6,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use slotfin_ledger::ClientId;
+use slotfin_mempool::ClientId;
 
 const MAX_QUEUED_PAYMENTS: usize = 65_536;
 pub(super) const MAX_CLIENT_PAYMENTS: usize = MAX_QUEUED_PAYMENTS / 2;

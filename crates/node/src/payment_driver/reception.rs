@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 use slotfin_crypto::get_thread_cpu_time;
-use slotfin_ledger::PaymentPool;
+use slotfin_mempool::PaymentPool;
 use slotfin_network::Delivery;
 use slotfin_types::{Payment, SLOT_MS};
 

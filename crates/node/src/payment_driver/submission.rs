@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
 use parking_lot::Mutex;
-use slotfin_ledger::{Admission, ClientId, Overload, PaymentPool, Refusal};
+use slotfin_mempool::{Admission, ClientId, Overload, PaymentPool, Refusal};
 use slotfin_types::{Payment, PaymentId};
 use tokio::sync::oneshot;
 

@@ -5,7 +5,8 @@ use std::task::{Context, Waker};
 use std::thread::JoinHandle;
 
 use slotfin_crypto::WalletKey;
-use slotfin_ledger::{Admission, ClientId, FinalizedState, Ledger, PoolSetup, Refusal};
+use slotfin_ledger::{FinalizedState, Ledger};
+use slotfin_mempool::{Admission, ClientId, PoolSetup, Refusal};
 use slotfin_storage::MemoryDisk;
 use slotfin_types::{AccountKey, ChainSpec, Genesis, NodeIndex, Payment, Reference, Slot};
 
@@ -127,5 +128,5 @@ async fn a_full_queue_refuses_only_unknown_ids() {
     let admission = handle.submit_payments(ClientId(0), vec![known]).await[0].unwrap();
     let payments = [known, unknown].repeat(queue_quota::MAX_CLIENT_PAYMENTS);
     let results = handle.submit_payments(ClientId(0), payments).await;
-    assert_eq!(results[..2], [Ok(admission), Err(slotfin_ledger::Overload::Queue.into())]);
+    assert_eq!(results[..2], [Ok(admission), Err(slotfin_mempool::Overload::Queue.into())]);
 }

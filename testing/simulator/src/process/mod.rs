@@ -12,7 +12,8 @@ use rand_chacha::ChaCha8Rng;
 use slotfin_chain::{
     Chain, ChainExecutor, ChainInput, ChainOutput, ChainSetup, ChainView, OpenedChain, open_chain,
 };
-use slotfin_ledger::{Admission, ClientId, FinalizedState, PaymentPool, Refusal};
+use slotfin_ledger::FinalizedState;
+use slotfin_mempool::{Admission, ClientId, PaymentPool, Refusal};
 use slotfin_replica::{Replica, ReplicaInput, ReplicaOutput, ReplicaSetup};
 use slotfin_storage::{DataDirectory, IntakeLog, MemoryDisk, WatermarkFile};
 use slotfin_testkit::{conditions::NodeConditions, history::AuditEntry};

@@ -1,12 +1,12 @@
 //! Seals this node's admitted payments into batches and sends them, again if no block takes them.
 
 use rand::Rng as _;
+use slotfin_ledger::PreparedPayment;
 use slotfin_types::{NodeIndex, Outgoing, UnixMs};
 
 use super::message::BatchId;
 use super::store::{Arrival, Batch, BatchKey, Rebroadcast, encode_batch};
 use super::{PaymentPool, PoolState, compute_batch_capacity};
-use crate::prepared::PreparedPayment;
 
 /// The fanout of a batch's relay tree.
 const RELAY_FANOUT: u32 = 16;

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng as _;
+use slotfin_ledger::PreparedPayment;
 use slotfin_types::{NodeIndex, Outgoing, Slot, UnixMs};
 
 use super::PoolState;
 use super::message::{BatchId, BatchRange, PoolMessage, iter_batch_ids};
-use crate::prepared::PreparedPayment;
 
 /// A younger batch is not announced, because it is probably still in transit.
 const MIN_ANNOUNCED_AGE_MS: u64 = 400;

@@ -1,12 +1,11 @@
 //! Clients' submissions: the checks before and after signature verification.
 
+use slotfin_ledger::{FinalizedState, PreparedPayment, prepare_payments, resolve_accounts};
 use slotfin_types::{MAX_EXPIRY_SLOTS, Payment, PaymentId, Slot, UnixMs};
 
 use super::refusal::{Admission, ClientId, Refusal};
 use super::store::{Arrival, Rebroadcast};
 use super::{PaymentPool, PoolState};
-use crate::prepared::{PreparedPayment, prepare_payments, resolve_accounts};
-use crate::state::FinalizedState;
 
 impl PaymentPool {
     /// Admits or refuses each payment. An admitted one is pending at once, and is broadcast by a later

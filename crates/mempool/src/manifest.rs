@@ -7,13 +7,13 @@
 use std::sync::Arc;
 
 use rand::Rng as _;
-use slotfin_types::{BlockHeader, NodeIndex, Outgoing, Slot, UnixMs};
+use slotfin_ledger::{BlockError, ExecutedBlock, Ledger, PreparedPayment};
+use slotfin_types::{BlockHeader, Hash, NodeIndex, Outgoing, Slot, UnixMs};
 use ssz::Encode as _;
 
 use super::message::{BatchId, BatchRange, decode_manifest, iter_batch_ids};
 use super::store::Batch;
 use super::{PaymentPool, PoolState};
-use crate::prepared::PreparedPayment;
 
 /// A manifest's missing batch is requested again after this time.
 const MANIFEST_RETRY_MS: u64 = 100;
@@ -49,12 +49,13 @@ impl CandidateBatch {
 pub struct Candidates(Vec<CandidateBatch>);
 
 impl Candidates {
-    pub(crate) fn to_groups(&self) -> Vec<&[PreparedPayment]> {
+    /// The payments of each batch, for [`Ledger::import_candidates`].
+    pub fn to_groups(&self) -> Vec<&[PreparedPayment]> {
         self.0.iter().map(|batch| batch.payments.as_slice()).collect()
     }
 
     /// Keeps the oldest batches that fit in a block of `max_count` payments and in a manifest.
-    pub(crate) fn select_oldest(
+    fn select_oldest(
         &mut self,
         max_count: usize,
         is_includable: impl Fn(&PreparedPayment) -> bool,
@@ -84,19 +85,36 @@ impl Candidates {
 }
 
 impl PaymentPool {
-    pub(crate) fn list_batches(&self) -> Candidates {
+    /// Builds and imports a block of at most `max_count` payments from the oldest batches. Returns
+    /// it with its manifest.
+    pub fn build_block(
+        &self,
+        ledger: &mut Ledger,
+        slot: Slot,
+        proposer: NodeIndex,
+        parent_root: Hash,
+        max_count: usize,
+    ) -> Result<(ExecutedBlock, Vec<u8>), BlockError> {
+        let mut candidates = self.list_batches();
+        let (executed, used_groups) =
+            ledger.build_block(slot, proposer, parent_root, max_count, |is_includable| {
+                candidates.select_oldest(
+                    max_count.min(self.0.setup.spec.genesis.max_block_payments as usize),
+                    is_includable,
+                );
+                candidates.to_groups()
+            })?;
+        Ok((executed, self.create_manifest(slot, &candidates, &used_groups)))
+    }
+
+    fn list_batches(&self) -> Candidates {
         let store = &self.lock_pool().store;
         let batches =
             store.keys.iter().map(|(id, key)| CandidateBatch::new(*id, &store.batches[*key]));
         Candidates(batches.collect())
     }
 
-    pub(crate) fn create_manifest(
-        &self,
-        slot: Slot,
-        batches: &Candidates,
-        used: &[bool],
-    ) -> Vec<u8> {
+    fn create_manifest(&self, slot: Slot, batches: &Candidates, used: &[bool]) -> Vec<u8> {
         let used_batches = batches.0.iter().zip(used).filter(|(_, is_used)| **is_used);
         let ranges = BatchRange::from_ids(used_batches.map(|(batch, _)| batch.id));
         self.lock_pool().propose_batches(slot, &ranges);

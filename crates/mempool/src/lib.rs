@@ -22,15 +22,14 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
+use slotfin_ledger::{
+    FinalizedState, PAYMENTS_PER_LOCK, PreparedPayment, Seed, StateReader, create_hasher,
+};
 use slotfin_types::{Bitfield, ChainSpec, NodeIndex, Outgoing, Payment, PaymentId, Slot, UnixMs};
 
 pub use manifest::{Candidates, Resolution};
 pub use refusal::{Admission, ClientId, FinalityLoss, Overload, Refusal};
 
-use crate::Seed;
-use crate::compact_index::create_hasher;
-use crate::prepared::{PAYMENTS_PER_LOCK, PreparedPayment};
-use crate::state::{FinalizedState, StateReader};
 use block_limit::BlockLimit;
 use broadcasting::OpenBatch;
 use limits::RecentAdmissions;

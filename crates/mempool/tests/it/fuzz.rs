@@ -1,24 +1,11 @@
 use rand::seq::IndexedRandom as _;
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_ledger::Resolution;
+use slotfin_mempool::Resolution;
 use slotfin_types::{NodeIndex, Packet};
 
 use crate::fixture::{TestChain, create_payment};
-
-/// Truncates, extends, overwrites or replaces `original`.
-pub fn mutate_bytes(rng: &mut ChaCha8Rng, original: &[u8]) -> Vec<u8> {
-    let mut bytes = original.to_vec();
-    let (offset, length) = (rng.random_range(0..bytes.len()), rng.random_range(1..60));
-    match rng.random_range(0..5) {
-        0 => bytes.truncate(offset),
-        1 => bytes.extend(rng.random_iter::<u8>().take(length)),
-        2 => bytes[offset] ^= 1 << rng.random_range(0..8),
-        3 => bytes.iter_mut().skip(offset).take(length % 9).for_each(|byte| *byte = 0xff),
-        _ => bytes = rng.random_iter().take(length).collect(),
-    }
-    bytes
-}
+use crate::mutation::mutate_bytes;
 
 #[test]
 fn mutated_packets_leave_only_valid_payments_and_no_memory() {
@@ -58,7 +45,7 @@ fn a_mutated_manifest_never_yields_another_body() {
     for _ in 0..5_000 {
         match node.pool.resolve_manifest(4_000, &header, &mutate_bytes(&mut rng, &manifest)) {
             Resolution::Ready(candidates) => {
-                let result = node.ledger.import_candidates(&header, &candidates);
+                let result = node.ledger.import_candidates(&header, &candidates.to_groups());
                 assert!(result.ok().is_none_or(|executed| executed.block == built.block));
                 result_counts[0] += 1;
             }

@@ -2,12 +2,11 @@
 
 use parking_lot::MutexGuard;
 use rand::Rng as _;
+use slotfin_ledger::{ExecutedBlock, prepare_payments};
 use slotfin_types::{Bitfield, SLOT_MS, Slot, UnixMs};
 
 use super::PaymentPool;
 use super::store::{Arrival, Rebroadcast};
-use crate::ExecutedBlock;
-use crate::prepared::prepare_payments;
 
 /// An acknowledgement takes the lock five times, so each wait for it must be short.
 const REMOVALS_PER_LOCK: usize = 1_024;

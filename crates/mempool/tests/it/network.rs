@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use slotfin_ledger::{ExecutedBlock, Resolution};
+use slotfin_ledger::ExecutedBlock;
+use slotfin_mempool::Resolution;
 use slotfin_types::{NodeIndex, Outgoing, Payment, PaymentId, SLOT_MS, UnixMs};
 
 use crate::fixture::{TestChain, TestNode};

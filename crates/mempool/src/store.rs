@@ -7,11 +7,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use slab::Slab;
+use slotfin_ledger::{CompactIndex, KeyHash, KeyedHasher, PreparedPayment};
 use slotfin_types::{NodeIndex, PaymentId, Slot, UnixMs};
 
 use super::message::{BatchId, BatchMessage, MAX_BATCH_PAYMENTS, PoolMessage};
-use crate::compact_index::{CompactIndex, KeyHash, KeyedHasher};
-use crate::prepared::PreparedPayment;
 
 /// The memory of one stored payment with its index entry.
 pub(super) const PAYMENT_BYTES: usize = size_of::<PreparedPayment>() + 16;

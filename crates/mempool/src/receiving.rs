@@ -1,12 +1,11 @@
 //! Peers' packets. A batch's payments are hashed and verified outside the pool's lock.
 
+use slotfin_ledger::{FinalizedState, PreparedPayment, prepare_payments};
 use slotfin_types::{MAX_EXPIRY_SLOTS, NodeIndex, Outgoing, Packet, SLOT_MS, UnixMs};
 
 use super::message::{BatchId, BatchMessage, OBSERVER_ORIGIN, PoolMessage};
 use super::store::{Arrival, encode_batch};
 use super::{PaymentPool, PoolState};
-use crate::prepared::{PreparedPayment, prepare_payments};
-use crate::state::FinalizedState;
 
 /// Older packets are dropped undecoded, so that a node back from a pause does not verify a backlog
 /// of payments that are already finalized. Repair recovers those that are not.

@@ -1,12 +1,12 @@
 //! Admission control (R15) and the pool's memory bounds. Admission scales with the adaptive block
 //! limit, and memory with `max_block_payments`.
 
+use slotfin_ledger::{KeyedHasher, KeyedMap};
 use slotfin_types::{AccountKey, NodeIndex, Slot, UnixMs};
 
 use super::PoolState;
 use super::refusal::{ClientId, FinalityLoss, Overload};
 use super::store::PAYMENT_BYTES;
-use crate::compact_index::{KeyedHasher, KeyedMap};
 
 /// The largest clock lag that the protocol promises with a connected quorum.
 const MAX_LAG_SLOTS: u64 = 3;

@@ -1,4 +1,4 @@
-use slotfin_ledger::{Admission, ClientId, FinalityLoss, Overload, Refusal};
+use slotfin_mempool::{Admission, ClientId, FinalityLoss, Overload, Refusal};
 use slotfin_types::{Payment, SLOT_MS, Slot};
 
 use crate::fixture::{BAD_SIGNATURE, OPENING_BALANCE, TestChain, TestNode, create_payment};

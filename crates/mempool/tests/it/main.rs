@@ -1,0 +1,12 @@
+//! Tests of the pool through its public interface.
+#![allow(clippy::unwrap_used, reason = "a failed step must fail the test")]
+
+mod admission;
+mod dissemination;
+#[path = "../../../ledger/tests/it/fixture.rs"]
+mod fixture;
+mod fuzz;
+#[path = "../../../ledger/tests/it/mutation.rs"]
+mod mutation;
+mod network;
+mod relays;
