@@ -1,0 +1,96 @@
+//! Files written by the first release (commit eacad40) open whole. Never regenerate
+//! `fixtures/version-1`: a new format version gets a directory of its own.
+#![allow(clippy::unwrap_used, reason = "a failed setup step fails the test")]
+
+mod support;
+
+use std::{
+    fs::{self, File, Permissions},
+    os::unix::fs::PermissionsExt as _,
+    path::Path,
+    process::Command,
+};
+
+use serde_json::{Value, json};
+use slotfin_crypto::NodeSecrets;
+use slotfin_testkit::reserve_ports;
+use support::{ChildGuard, assert_output, create_command, fetch_json, read_json, wait_until};
+
+const CHAIN_ID: &str = "4c4ecb94b0a14eb2117fda51041276b68fd4f7775575ed06b6161132c83db3ac";
+
+/// Git does not store the mode that key files need.
+fn copy_fixture() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-1/.");
+    let status = Command::new("cp").arg("-R").args([&source, directory.path()]).status();
+    assert!(status.unwrap().success());
+    for name in ["north.key", "south.key", "shop.key", "payer.wallet", "payee.wallet"] {
+        let path = directory.path().join(format!("{name}.json"));
+        fs::set_permissions(path, Permissions::from_mode(0o600)).unwrap();
+    }
+    directory
+}
+
+#[track_caller]
+fn run_json_command(directory: &Path, arguments: &str) -> Value {
+    let output = create_command(directory, arguments).arg("--json").output().unwrap();
+    assert!(output.status.success(), "{arguments}: {output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[test]
+fn offline_commands_read_every_version_1_file() {
+    let fixture = copy_fixture();
+    let directory = fixture.path();
+    let report = run_json_command(directory, "verify-data --config north.toml");
+    let expected = json!({
+        "finalized_height": 5, "block_count": 5, "payment_count": 4, "proof_count": 5,
+        "snapshot_heights": [4], "intake_payment_count": 5, "missing_ranges": [], "defects": [],
+        "watermarks": { "source_round": 10, "target_round": 11, "proposal_slot": 5 },
+    });
+    for (field, value) in expected.as_object().unwrap() {
+        assert_eq!(report[field], *value, "{field}");
+    }
+    let watermarks = "source round 10, target round 11, proposal slot 5";
+    assert_output(directory, "watermarks export --config north.toml", 0, watermarks);
+    run_json_command(directory, "receipt verify receipt.json --genesis genesis.json");
+    for name in ["south.key.json", "shop.key.json"] {
+        NodeSecrets::read_file(&directory.join(name)).unwrap();
+    }
+    let audit_command = format!(
+        "genesis north.public.json=900 south.public.json=100 --balances balances.csv --out audit \
+         --genesis-time-ms {}",
+        read_json(directory.join("genesis.json"))["genesis_time_ms"]
+    );
+    assert_eq!(run_json_command(directory, &audit_command)["chain_id"], CHAIN_ID);
+}
+
+#[test]
+fn a_node_continues_a_version_1_chain_without_an_operator() {
+    let fixture = copy_fixture();
+    let directory = fixture.path();
+    let ports = reserve_ports(None, 3).unwrap();
+    let mut config = fs::read_to_string(directory.join("north.toml")).unwrap();
+    for (fixture_port, reserved) in [":28310\"", ":29310\"", ":29311\""].iter().zip(&ports) {
+        config = config.replace(fixture_port, &format!(":{}\"", reserved.port));
+    }
+    fs::write(directory.join("north.toml"), config).unwrap();
+    let log_file = File::create(directory.join("north.log")).unwrap();
+    let mut command = create_command(directory, "node --config north.toml");
+    let _node = ChildGuard::spawn(command.env_remove("SLOTFIN_LOG").stderr(log_file));
+    let url = format!("http://127.0.0.1:{}", ports[0].port);
+    let fetch_route = |route: &str| fetch_json(&format!("{url}{route}"), None).unwrap_or_default();
+    wait_until(|| fetch_route("/v1/status")["sync_state"] == "ready");
+    let log = fs::read_to_string(directory.join("north.log")).unwrap();
+    assert!(log.contains("snapshot_height=4 state_height=5"), "{log}");
+
+    let receipt = read_json(directory.join("receipt.json"));
+    let (id, payee) = (receipt["id"].as_str().unwrap(), &receipt["payment"]["recipient"]);
+    assert_eq!(fetch_route(&format!("/v1/payments/{id}"))["status"], "finalized");
+    assert_output(directory, &format!("receipt fetch {id} --out new.json --node {url}"), 0, "");
+    assert_eq!(read_json(directory.join("new.json")), receipt);
+    let payment = format!("--key-file payer.wallet.json --to {}", payee.as_str().unwrap());
+    run_json_command(directory, &format!("pay {payment} --amount 600000 --wait --node {url}"));
+    let arguments = format!("balance --key-file payee.wallet.json --node {url}");
+    assert_eq!(run_json_command(directory, &arguments)["balance"], "604321");
+}
