@@ -1,20 +1,18 @@
 //! The aggregator's entry point: it keeps the rounds of the current slots (R13), dispatches inputs
-//! to them, and offers the prover lane to the job classes in order of priority (R12).
+//! to them, and offers the prover to the job classes in order of priority (R12).
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use slotfin_types::{
-    Bitfield, ChainSpec, INTERVAL_MS, NodeIndex, Packet, Roster, Round, SLOT_MS, Slot, UnixMs,
-};
+use slotfin_types::{Bitfield, ChainSpec, NodeIndex, Packet, Roster, Round, Slot, UnixMs};
 
 use crate::{
     AggregationConfig, AggregationReport, AggregatorInput, AggregatorOutput, JobClass, Planner,
     Plans, TaskResult,
     context::Context,
     duties::DutyRecord,
-    job::make_leaf_shape,
-    lane::{Admission, Lane, quantize_percent},
+    job::{JobCost, make_leaf_shape},
     message::Message,
+    prover_scheduler::{Admission, ProverScheduler, quantize_percent},
     round::RoundState,
 };
 
@@ -36,8 +34,8 @@ pub struct Aggregator {
     certified_round: Round,
     top_duties: DutyRecord,
     root_duties: DutyRecord,
-    lane: Lane,
-    /// The slot at whose start the lane is reserved for a proposal.
+    prover: ProverScheduler,
+    /// The slot at whose start the prover is reserved for a proposal.
     reserved_slot: Option<Slot>,
     /// The slot whose proposal job has yet to start.
     proposed_slot: Option<Slot>,
@@ -49,7 +47,7 @@ impl Aggregator {
         let mut planner = Planner::new(spec.clone(), config.clone());
         let plans = planner.get_plans(&Roster::default());
         Self {
-            lane: Lane::new(spec.genesis.prover_profile),
+            prover: ProverScheduler::new(JobCost::from_spec(&spec)),
             context: Context::new(spec, node, config),
             planned_peers: list_planned_peers(&plans, node),
             planner,
@@ -68,7 +66,7 @@ impl Aggregator {
     pub fn handle_input(&mut self, now: UnixMs, input: AggregatorInput) {
         let previous_time = std::mem::replace(&mut self.context.now, now);
         self.context.next_wakeup = UnixMs::MAX;
-        self.lane.advance_time(&mut self.context, previous_time);
+        self.prover.advance_time(&mut self.context, previous_time);
         self.drop_stale_rounds();
         match input {
             AggregatorInput::Tick => {}
@@ -105,7 +103,8 @@ impl Aggregator {
 
     /// The time of the next [`AggregatorInput::Tick`], at most one interval after `now`.
     pub fn get_next_wakeup(&self, now: UnixMs) -> UnixMs {
-        self.context.next_wakeup.clamp(now, now.saturating_add(INTERVAL_MS))
+        let interval_ms = self.context.spec.clock.timing.interval_ms();
+        self.context.next_wakeup.clamp(now, now.saturating_add(interval_ms))
     }
 
     /// The nodes that this one sends partials to, waits for, or replaces as the root prover.
@@ -120,7 +119,7 @@ impl Aggregator {
 
     /// This node's measured job time as a percentage of the modelled time, in coarse steps.
     pub fn get_job_time_percent(&self) -> u16 {
-        quantize_percent(self.lane.get_measured_cost().job_time_percent)
+        quantize_percent(self.prover.get_measured_cost().job_time_percent)
     }
 
     /// The current plans, recent jobs and counters.
@@ -129,7 +128,7 @@ impl Aggregator {
             slot: self.get_current_slot(),
             vote_plan: self.plans.vote.to_report(),
             confirm_plan: self.plans.confirm.to_report(),
-            recent_jobs: self.lane.recent_jobs.iter().cloned().collect(),
+            recent_jobs: self.prover.list_recent_jobs(),
             job_time_percent: self.get_job_time_percent(),
             counters: self.context.counters,
         }
@@ -167,7 +166,7 @@ impl Aggregator {
         if !is_adjacent(slot, self.get_current_slot()) {
             return;
         }
-        // Even a roster that does not stand is planned: peers may address partials by its plan.
+        // A roster that this node does not adopt is planned too: peers may address partials by its plan.
         let plans = self.planner.get_plans(roster);
         let has_voted = self.rounds.get(&slot.to_vote_round()).is_some_and(RoundState::has_voted);
         if self.roster_slot == Some(slot + 1) || has_voted && self.roster_slot == Some(slot) {
@@ -207,7 +206,7 @@ impl Aggregator {
 
     fn handle_task_result(&mut self, result: TaskResult) {
         let context = &mut self.context;
-        if let Some(round) = self.lane.finish_job(context, result.task_id) {
+        if let Some(round) = self.prover.finish_job(context, result.task_id) {
             if let Some(state) = self.rounds.get_mut(&round) {
                 state.handle_proof(context, result);
             }
@@ -225,31 +224,37 @@ impl Aggregator {
             let rounds = self.rounds.iter_mut();
             for (round, state) in rounds.filter(|(round, _)| round.is_confirm() == is_confirm) {
                 let is_next_slot_reserved = self.reserved_slot == Some(round.to_slot() + 1);
-                let deadline = state.get_job_deadline(&self.context, is_next_slot_reserved);
-                state.advance(&mut self.context, &self.planner, &mut self.lane, deadline);
+                let deadline =
+                    state.schedule().get_job_deadline(&self.context, is_next_slot_reserved);
+                state.run_due_work(&mut self.context, &self.planner, &mut self.prover, deadline);
                 state.record_top_duties(&mut self.context, &mut self.top_duties);
             }
         }
         self.start_root_job();
         self.start_background_job();
-        self.lane.schedule_wakeup(&mut self.context);
+        self.prover.schedule_wakeup(&mut self.context);
     }
 
     fn start_proposal_job(&mut self) {
         let Some(slot) = self.proposed_slot else { return };
         let context = &mut self.context;
         let deadline = context.spec.clock.get_slot_start(slot + 1);
-        match self.lane.admit_job(context, make_leaf_shape(1), deadline) {
+        match self.prover.admit_job(context, make_leaf_shape(1), deadline) {
             Admission::Wait => return,
             Admission::Shed => context.counters.shed_job_count += 1,
             Admission::Start => {
-                self.lane.start_job(context, slot.to_vote_round(), JobClass::Proposal, Vec::new());
+                self.prover.start_job(
+                    context,
+                    slot.to_vote_round(),
+                    JobClass::Proposal,
+                    Vec::new(),
+                );
             }
         }
         self.proposed_slot = None;
     }
 
-    /// Merges toward the current slot's root, unless the lane is reserved for its confirm round.
+    /// Merges toward the current slot's root, unless the prover is reserved for its confirm round.
     fn start_root_job(&mut self) {
         let slot = self.get_current_slot();
         let context = &mut self.context;
@@ -257,7 +262,7 @@ impl Aggregator {
             .rounds
             .get(&slot.to_vote_round())
             .filter(|state| state.is_building_root(context))
-            .and_then(RoundState::get_certified_time)
+            .and_then(|state| state.schedule().certified_time())
         else {
             return;
         };
@@ -267,23 +272,24 @@ impl Aggregator {
         if reservation_end.is_none_or(|end| self.context.poll_deadline(end))
             && let Some(state) = self.rounds.get_mut(&slot.to_vote_round())
         {
-            state.start_root_job(&mut self.context, &mut self.lane);
+            state.start_root_job(&mut self.context, &mut self.prover);
         }
     }
 
     /// Measures a slow prover that gets no jobs, so that plans use it again once it recovers.
     fn start_background_job(&mut self) {
-        let Some(idle_ms) = self.lane.get_idle_ms().filter(|_| self.get_job_time_percent() > 100)
+        let Some(idle_ms) = self.prover.get_idle_ms().filter(|_| self.get_job_time_percent() > 100)
         else {
             return;
         };
         let has_planned_job = [&self.plans.vote, &self.plans.confirm]
             .iter()
             .any(|plan| plan.find_last_job_end_ms(self.context.node).is_some());
-        let period_ms = if has_planned_job { SLOT_MS } else { INTERVAL_MS };
+        let timing = self.context.spec.clock.timing;
+        let period_ms = if has_planned_job { timing.slot_ms() } else { timing.interval_ms() };
         if self.context.poll_deadline(self.context.now + period_ms.saturating_sub(idle_ms)) {
             let round = self.get_current_slot().to_vote_round();
-            self.lane.start_job(&mut self.context, round, JobClass::Background, Vec::new());
+            self.prover.start_job(&mut self.context, round, JobClass::Background, Vec::new());
         }
     }
 }

@@ -44,8 +44,8 @@ pub struct TaskResult {
 pub enum AggregatorInput {
     /// Time passed.
     Tick,
-    /// The roster of a proposal for the slot. The last one before this node's own votes stands;
-    /// without any, the previous slot's does.
+    /// The roster of a proposal for the slot. The node uses the last one before its own votes, or
+    /// the previous slot's if there is none.
     Roster(Slot, Roster),
     /// The set of live nodes changed. It contains this node while it is able to do its duties.
     LiveNodes(Bitfield),

@@ -1,10 +1,8 @@
 //! The size limit of a proving job, and the packing of inputs under it. The planner and the
 //! running rounds share this, so that predictions and execution agree.
 
-use slotfin_types::{INTERVAL_MS, JobShape, ProverProfile};
+use slotfin_types::{ChainSpec, JobShape, ProverProfile};
 
-/// The longest job: one interval, less a margin for the granularity of the CPU clock.
-const MAX_JOB_MS: f64 = INTERVAL_MS as f64 - 5.0;
 /// The most raw votes and children of a job for which the cost model was fitted.
 const MAX_RAW_VOTES: usize = 2_048;
 pub(crate) const MAX_CHILDREN: usize = 8;
@@ -14,6 +12,7 @@ pub(crate) const MAX_CHILDREN: usize = 8;
 pub(crate) struct JobCost {
     pub profile: ProverProfile,
     pub job_time_percent: u16,
+    pub max_job_ms: u64,
 }
 
 /// One of the consecutive jobs that merge a certificate's partials into the root proof.
@@ -52,8 +51,9 @@ pub(crate) fn combine_shapes(left: JobShape, right: JobShape) -> JobShape {
 
 impl JobCost {
     /// The cost on a prover that runs at the profile's speed.
-    pub fn from_profile(profile: ProverProfile) -> Self {
-        Self { profile, job_time_percent: 100 }
+    pub fn from_spec(spec: &ChainSpec) -> Self {
+        let max_job_ms = spec.clock.timing.max_job_ms();
+        Self { profile: spec.genesis.prover_profile, job_time_percent: 100, max_job_ms }
     }
 
     pub fn estimate_ms(self, shape: JobShape) -> f64 {
@@ -63,7 +63,7 @@ impl JobCost {
     pub fn is_within_limit(self, shape: JobShape) -> bool {
         shape.raw_votes <= MAX_RAW_VOTES
             && shape.children <= MAX_CHILDREN
-            && self.estimate_ms(shape) <= MAX_JOB_MS
+            && self.estimate_ms(shape) <= self.max_job_ms as f64
     }
 
     /// The number of votes in the largest leaf; 0 if no leaf is within the limit.
@@ -74,11 +74,11 @@ impl JobCost {
         })
     }
 
-    /// The jobs that merge `pieces`, each given as the shape of a job over it alone, into one
+    /// The jobs that merge `partials`, each given as the shape of a job over it alone, into one
     /// proof. `None` if that needs a job beyond the limit.
-    pub fn schedule_root(self, pieces: impl Iterator<Item = JobShape>) -> Option<Vec<RootJob>> {
-        let mut remaining: Vec<(usize, JobShape)> = pieces.enumerate().collect();
-        let piece_count = remaining.len();
+    pub fn schedule_root(self, partials: impl Iterator<Item = JobShape>) -> Option<Vec<RootJob>> {
+        let mut remaining: Vec<(usize, JobShape)> = partials.enumerate().collect();
+        let partial_count = remaining.len();
         let mut jobs = Vec::new();
         while remaining.len() > 1 {
             remaining.sort_by_key(|(_, input)| input.raw_votes + input.signers_in_children);
@@ -92,7 +92,7 @@ impl JobCost {
                 .skip(1)
                 .last()?;
             let input_indexes = remaining.drain(..=last_index).map(|(index, _)| index).collect();
-            remaining.push((piece_count + jobs.len(), make_parent_shape(shape)));
+            remaining.push((partial_count + jobs.len(), make_parent_shape(shape)));
             jobs.push(RootJob { input_indexes, shape, duration_ms: self.estimate_ms(shape) });
         }
         Some(jobs)

@@ -10,10 +10,10 @@ mod context;
 mod duties;
 mod interface;
 mod job;
-mod lane;
 mod message;
 mod plan;
 mod planner;
+mod prover_scheduler;
 mod report;
 mod round;
 

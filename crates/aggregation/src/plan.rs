@@ -5,7 +5,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use slotfin_types::{Bitfield, JobShape, NodeIndex, Round, Stake};
+use slotfin_types::{Bitfield, JobShape, NodeIndex, Round, Stake, Timing};
 
 use crate::{PlanReport, PositionReport, job::RootJob};
 
@@ -86,10 +86,9 @@ impl Plans {
 }
 
 impl Plan {
-    /// The assumed time from the slot's start to signed votes, and from a certificate to signed
-    /// confirm votes: message exchanges, an fsync and the signatures.
+    /// See [`Timing::signing_delay_ms`].
     pub fn get_signing_delay_ms(&self) -> u64 {
-        80 + 2 * self.hop_ms
+        Timing::signing_delay_ms(self.hop_ms)
     }
 
     /// The predicted number of proofs in the certificate; 0 if it consists of raw votes.
@@ -104,7 +103,7 @@ impl Plan {
 
     /// How long a position waits for a live input beyond its planned arrival.
     pub(crate) fn get_input_timeout_ms(&self) -> u64 {
-        300 + 2 * self.hop_ms
+        Timing::input_timeout_ms(self.hop_ms)
     }
 
     pub(crate) fn get_input(&self, route: Route) -> Option<&PlannedInput> {

@@ -1,7 +1,7 @@
 //! What the aggregator shows to the metrics and the dashboard.
 
 use serde::Serialize;
-use slotfin_types::{JobShape, NodeIndex, Slot};
+use slotfin_types::{JobShape, NodeIndex, Round, Slot};
 use utoipa::ToSchema;
 
 /// The priority of a job on the prover lane, highest first (R12).
@@ -18,6 +18,13 @@ pub enum JobClass {
     RootMerge,
     /// A measurement of the prover's speed.
     Background,
+}
+
+impl JobClass {
+    /// The class of the positions of `round`.
+    pub(crate) fn from_round(round: Round) -> Self {
+        if round.is_confirm() { Self::ConfirmRound } else { Self::VoteRound }
+    }
 }
 
 /// One position of a plan. Times are milliseconds after the round's votes are signed.

@@ -3,12 +3,12 @@
 //!
 //! It selects the votes to prove ([`votes`]), tries several ways to cut them into leaves
 //! ([`leaves`]), searches the fan-ins above each ([`search`]), and keeps the tree that is predicted
-//! ([`timing`]) to reach a quorum first. [`slot`] fits both rounds and the root onto the lanes.
+//! ([`latency`]) to reach a quorum first. [`slot`] fits both rounds and the root onto the lanes.
 
+mod latency;
 mod leaves;
 mod search;
 mod slot;
-mod timing;
 mod votes;
 
 use std::{collections::VecDeque, sync::Arc};
@@ -17,7 +17,7 @@ use slotfin_types::{ChainSpec, Roster, hash_parts};
 use ssz::Encode as _;
 
 use self::slot::SlotPlanner;
-use crate::{AggregationConfig, Plan, Plans, lane::quantize_percent};
+use crate::{AggregationConfig, Plan, Plans, prover_scheduler::quantize_percent};
 
 /// The number of rosters whose plans are kept.
 const CACHE_CAPACITY: usize = 4;

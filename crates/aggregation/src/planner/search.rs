@@ -7,7 +7,7 @@ use std::{
 
 use slotfin_types::NodeIndex;
 
-use super::{leaves::Leaf, timing::Timing, votes::LiveVotes};
+use super::{latency::LatencyModel, leaves::Leaf, votes::LiveVotes};
 use crate::{
     Plan,
     job::{JobCost, MAX_CHILDREN, combine_shapes, make_leaf_shape, make_parent_shape},
@@ -45,7 +45,7 @@ type LaneEnds = BTreeMap<NodeIndex, f64>;
 
 pub(super) struct TreeSearch<'a> {
     votes: &'a LiveVotes<'a>,
-    timing: &'a Timing,
+    latency: &'a LatencyModel,
     goal: Goal,
     /// The tree under construction.
     positions: Vec<Position>,
@@ -54,8 +54,8 @@ pub(super) struct TreeSearch<'a> {
 }
 
 impl<'a> TreeSearch<'a> {
-    pub fn new(votes: &'a LiveVotes<'a>, timing: &'a Timing, goal: Goal) -> Self {
-        Self { votes, timing, goal, positions: Vec::new(), has_remote_votes: false, best: None }
+    pub fn new(votes: &'a LiveVotes<'a>, latency: &'a LatencyModel, goal: Goal) -> Self {
+        Self { votes, latency, goal, positions: Vec::new(), has_remote_votes: false, best: None }
     }
 
     /// Evaluates the trees whose leaves are `layout`.
@@ -125,23 +125,23 @@ impl<'a> TreeSearch<'a> {
 
     fn evaluate_tree(&mut self, provers: &[NodeIndex], tops: &[usize]) {
         let top_positions = tops.iter().map(|index| &self.positions[*index]);
-        let (piece_count, certificate_ms) =
-            self.timing.predict_certificate(top_positions, self.votes);
+        let (partial_count, certificate_ms) =
+            self.latency.predict_certificate(top_positions, self.votes);
         let score = Score {
             is_late: certificate_ms > self.goal.deadline_ms,
             is_too_shallow: self.positions[tops[0]].shape.depth < self.goal.min_depth,
-            is_over_limit: piece_count > self.goal.partial_limit
+            is_over_limit: partial_count > self.goal.partial_limit
                 || certificate_ms > self.goal.budget_ms,
             cost_ms: certificate_ms
-                + PARTIAL_COST_MS * piece_count as f64
+                + PARTIAL_COST_MS * partial_count as f64
                 + REMOTE_VOTES_COST_MS * f64::from(self.has_remote_votes),
         };
         if self.is_improvement(score) {
             let plan = Plan {
-                hop_ms: self.timing.hop_ms as u64,
+                hop_ms: self.latency.hop_ms as u64,
                 positions: self.positions.clone(),
                 provers: provers.to_vec(),
-                certificate_positions: tops[..piece_count].to_vec(),
+                certificate_positions: tops[..partial_count].to_vec(),
                 certificate_ms,
                 ..Plan::default()
             };
@@ -174,7 +174,7 @@ impl<'a> TreeSearch<'a> {
         let Leaf { node, segments, vote_count } = leaf;
         let remote_segments = segments.iter().filter(|(host, _)| *host != node);
         let remote_count = remote_segments.map(|(_, ranks)| ranks.len()).sum();
-        let delivery_ms = self.timing.predict_vote_delivery_ms(remote_count);
+        let delivery_ms = self.latency.predict_vote_delivery_ms(remote_count);
         let (stakes, inputs): (Vec<_>, Vec<_>) = segments
             .into_iter()
             .map(|(host, ranks)| {
@@ -210,7 +210,7 @@ impl<'a> TreeSearch<'a> {
         let mut nodes = children.clone().rev().map(|child| child.node);
         let node = nodes.clone().min_by_key(|node| get_lane_end(*node).max(last_end_ms) as u64)?;
         let remote_count = nodes.clone().filter(|other| *other != node).count();
-        let delivery_ms = self.timing.predict_proof_delivery_ms(remote_count, shape.depth - 1);
+        let delivery_ms = self.latency.predict_proof_delivery_ms(remote_count, shape.depth - 1);
         let inputs: Vec<_> = std::iter::zip(child_indexes, children.clone())
             .map(|(index, child)| PlannedInput {
                 source: Source::Child(*index),

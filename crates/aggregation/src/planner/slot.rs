@@ -2,14 +2,12 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use slotfin_types::{
-    ChainSpec, INTERVAL_MS, NodeIndex, PROOF_BYTES, RAW_VOTE_BYTES, Roster, SLOT_MS,
-};
+use slotfin_types::{ChainSpec, NodeIndex, PROOF_BYTES, RAW_VOTE_BYTES, Roster, Timing};
 
 use super::{
+    latency::LatencyModel,
     leaves,
     search::{Goal, TreeSearch},
-    timing::Timing,
     votes::LiveVotes,
 };
 use crate::{
@@ -21,10 +19,6 @@ use crate::{
 
 /// A prover whose largest leaf is smaller than this saves too few bytes to be worth a job.
 const MIN_USEFUL_LEAF_SIZE: usize = 3 * PROOF_BYTES / (2 * RAW_VOTE_BYTES);
-/// The end of the merge interval, after the slot's start.
-const MERGE_DEADLINE_MS: f64 = slotfin_types::MERGE_DEADLINE_MS as f64;
-/// A root that is predicted later than this has too little slack for CPU contention.
-const ROOT_TARGET_MS: f64 = MERGE_DEADLINE_MS - 400.0;
 /// The delay of the vote round's certificate that a timely root is worth.
 const MAX_ROOT_PENALTY_MS: f64 = 80.0;
 
@@ -43,6 +37,7 @@ pub(super) struct SlotPlanner<'a> {
     config: &'a AggregationConfig,
     roster: &'a Roster,
     votes: LiveVotes<'a>,
+    latency: LatencyModel,
     timing: Timing,
     /// The plan without positions, in which every host broadcasts its votes.
     raw_plan: Plan,
@@ -52,14 +47,23 @@ pub(super) struct SlotPlanner<'a> {
 impl<'a> SlotPlanner<'a> {
     pub fn new(spec: &'a ChainSpec, config: &'a AggregationConfig, roster: &'a Roster) -> Self {
         let votes = LiveVotes::new(&spec.membership, roster);
-        let timing = Timing::new(spec.genesis.prover_profile, config, roster);
+        let latency = LatencyModel::new(spec.genesis.prover_profile, config, roster);
         let raw_plan = Plan {
             hop_ms: roster.hop_ms.into(),
-            certificate_ms: timing.predict_raw_certificate_ms(&votes),
+            certificate_ms: latency.predict_raw_certificate_ms(&votes),
             ..Plan::default()
         };
         let signing_delay_ms = raw_plan.get_signing_delay_ms() as f64;
-        Self { spec, config, roster, votes, timing, raw_plan, signing_delay_ms }
+        Self {
+            spec,
+            config,
+            roster,
+            votes,
+            latency,
+            timing: spec.clock.timing,
+            raw_plan,
+            signing_delay_ms,
+        }
     }
 
     /// The trees of the vote round and the confirm round. More partials justify sooner but take
@@ -67,15 +71,15 @@ impl<'a> SlotPlanner<'a> {
     pub fn plan_slot(&self) -> (Plan, Plan) {
         let mut best = self.plan_rounds(self.config.vote_piece_limit);
         let max_certificate_ms = best.0.certificate_ms + MAX_ROOT_PENALTY_MS;
-        let mut piece_count = best.0.get_partial_count();
-        while piece_count > 1 && self.classify_root(&best.0) != RootTiming::WithSlack {
-            let plans = self.plan_rounds(piece_count - 1);
-            if plans.0.get_partial_count() >= piece_count
+        let mut partial_count = best.0.get_partial_count();
+        while partial_count > 1 && self.classify_root(&best.0) != RootTiming::WithSlack {
+            let plans = self.plan_rounds(partial_count - 1);
+            if plans.0.get_partial_count() >= partial_count
                 || plans.0.certificate_ms > max_certificate_ms
             {
                 break;
             }
-            piece_count = plans.0.get_partial_count();
+            partial_count = plans.0.get_partial_count();
             best = std::cmp::min_by_key(best, plans, |(vote, _)| self.classify_root(vote));
         }
         best
@@ -83,8 +87,12 @@ impl<'a> SlotPlanner<'a> {
 
     fn classify_root(&self, vote: &Plan) -> RootTiming {
         match vote.root.as_ref().map(|root| self.signing_delay_ms + root.verified_ms) {
-            Some(..=ROOT_TARGET_MS) => RootTiming::WithSlack,
-            Some(..=MERGE_DEADLINE_MS) => RootTiming::ByDeadline,
+            Some(time_ms) if time_ms <= self.timing.root_target_ms() as f64 => {
+                RootTiming::WithSlack
+            }
+            Some(time_ms) if time_ms <= self.timing.merge_deadline_ms() as f64 => {
+                RootTiming::ByDeadline
+            }
             Some(_) => RootTiming::InSlot,
             None => RootTiming::Absent,
         }
@@ -95,14 +103,14 @@ impl<'a> SlotPlanner<'a> {
         self.plan_round(Goal {
             partial_limit,
             min_depth: 1,
-            budget_ms: 3.0 * INTERVAL_MS as f64,
-            deadline_ms: MERGE_DEADLINE_MS - self.signing_delay_ms,
+            budget_ms: 3.0 * self.timing.interval_ms() as f64,
+            deadline_ms: self.timing.merge_deadline_ms() as f64 - self.signing_delay_ms,
         })
     }
 
     /// The tree of a confirm round that starts at `start_ms`; `None` if raw votes serve better.
     fn plan_confirm_tree(&self, start_ms: f64) -> Option<Plan> {
-        let budget_ms = SLOT_MS as f64 - self.signing_delay_ms - start_ms;
+        let budget_ms = self.timing.slot_ms() as f64 - self.signing_delay_ms - start_ms;
         let is_raw_allowed = self.spec.membership.validator_count() <= MAX_RAW_FALLBACK_VOTES;
         let deadline_ms = if is_raw_allowed { budget_ms } else { f64::INFINITY };
         let partial_limit = self.config.confirm_piece_limit;
@@ -111,8 +119,10 @@ impl<'a> SlotPlanner<'a> {
     }
 
     fn plan_rounds(&self, vote_piece_limit: usize) -> (Plan, Plan) {
-        let max_certificate_ms =
-            self.raw_plan.certificate_ms.max(MERGE_DEADLINE_MS - self.signing_delay_ms);
+        let max_certificate_ms = self
+            .raw_plan
+            .certificate_ms
+            .max(self.timing.merge_deadline_ms() as f64 - self.signing_delay_ms);
         let mut vote = self
             .plan_vote_tree(vote_piece_limit)
             .filter(|plan| plan.certificate_ms <= max_certificate_ms)
@@ -145,18 +155,18 @@ impl<'a> SlotPlanner<'a> {
 
     /// The best tree for `goal`; `None` if the provers cannot prove a quorum.
     fn plan_round(&self, goal: Goal) -> Option<Plan> {
-        let Self { roster, votes, timing, .. } = self;
+        let Self { roster, votes, latency, .. } = self;
         let required_count = votes.count_required();
         if goal.partial_limit == 0 || required_count == 0 {
             return None;
         }
         let membership = &self.spec.membership;
         let preferred_count = votes.count_preferred(self.config.tree_shape);
-        let mut search = TreeSearch::new(votes, timing, goal);
+        let mut search = TreeSearch::new(votes, latency, goal);
         let percents: BTreeSet<u16> = roster.job_time_percents.iter().copied().collect();
         // Each pass uses the provers up to one job time, and plans as if all were that slow.
         for &job_time_percent in percents.range(1..) {
-            let cost = JobCost { profile: self.spec.genesis.prover_profile, job_time_percent };
+            let cost = JobCost { job_time_percent, ..JobCost::from_spec(self.spec) };
             let max_leaf_size = cost.find_max_leaf_size();
             if max_leaf_size < MIN_USEFUL_LEAF_SIZE {
                 break;
@@ -180,15 +190,15 @@ impl<'a> SlotPlanner<'a> {
     /// The root merge of `vote` that starts at `start_ms`; `None` if it cannot end in the slot.
     fn plan_root(&self, vote: &Plan, start_ms: f64) -> Option<RootPlan> {
         let job_time_percent = self.roster.job_time_percents[vote.provers.first()?.to_usize()];
-        let cost = JobCost { profile: self.spec.genesis.prover_profile, job_time_percent };
+        let cost = JobCost { job_time_percent, ..JobCost::from_spec(self.spec) };
         let tops = vote.certificate_positions.iter().map(|index| vote.positions[*index].shape);
         let jobs = cost.schedule_root(tops.map(make_parent_shape))?;
         let Some(last_job) = jobs.last() else {
             return Some(RootPlan { jobs, start_ms, verified_ms: vote.certificate_ms });
         };
         let end_ms = start_ms + jobs.iter().map(|job| job.duration_ms).sum::<f64>();
-        let verified_ms = end_ms + self.timing.predict_publication_ms(last_job.shape.depth);
-        (self.signing_delay_ms + end_ms <= SLOT_MS as f64).then_some(RootPlan {
+        let verified_ms = end_ms + self.latency.predict_publication_ms(last_job.shape.depth);
+        (self.signing_delay_ms + end_ms <= self.timing.slot_ms() as f64).then_some(RootPlan {
             jobs,
             start_ms,
             verified_ms,

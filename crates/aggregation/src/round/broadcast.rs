@@ -1,14 +1,21 @@
-//! Sends a partial to all live nodes. The origin also announces it to every node directly, and serves
-//! the pulls of those that lost it.
+//! The partials that all nodes count. An origin sends a partial to the live nodes, announces it to
+//! every node directly, and serves the pulls of those that lost it.
 
 use std::collections::BTreeMap;
 
 use slotfin_types::{
-    Bitfield, Hash, NodeIndex, Outgoing, Packet, PartialCertificate, Verified, hash_parts,
+    Bitfield, Hash, NodeIndex, Outgoing, Packet, PartialCertificate, Timing, Verified, hash_parts,
 };
 
-use super::{RoundState, shedding::SLOW_LINK_BYTES_PER_MS};
+use super::{
+    Schedule,
+    quota::Quotas,
+    repair::Repair,
+    shedding::{SLOW_LINK_BYTES_PER_MS, is_partial_shed},
+    tally::{Demand, Tally},
+};
 use crate::{
+    TaskResult,
     context::Context,
     message::{Announcement, Message, PartialId},
 };
@@ -24,7 +31,6 @@ const MAX_PULLS_PER_PARTIAL: usize = 32;
 /// The size of all answers to the pulls of one round. Nodes that are catching up would otherwise
 /// each pull all raw votes of a large host, and leave it no upload for the blocks that they need.
 const MAX_PULLED_BYTES: usize = 8 << 20;
-const MIN_PULL_TIMEOUT_MS: u64 = 150;
 /// The hops that a pull timeout allows for a relay tree.
 const RELAY_HOP_COUNT: u64 = 3;
 
@@ -40,15 +46,86 @@ fn encode_broadcast(partial: &PartialCertificate) -> (Packet, Hash) {
     (packet, digest)
 }
 
+/// Addresses the `packet` of `partial` to the live nodes; `digest` selects the relay tree.
+fn address_broadcast(
+    context: &Context,
+    schedule: &Schedule,
+    partial: &PartialCertificate,
+    packet: Packet,
+    digest: Hash,
+) -> Outgoing {
+    let peer_count = context.live_nodes.len() - usize::from(context.is_live(context.node));
+    let is_fallback = partial.get_depth() < schedule.plan().get_certificate_depth().or(Some(0));
+    let fanout = if is_fallback && peer_count <= MAX_DIRECT_FALLBACK_PEERS {
+        peer_count
+    } else {
+        choose_fanout(peer_count)
+    };
+    let rotation = u32::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
+    let mut outgoing =
+        Outgoing::to_members(context.node, &context.live_nodes, fanout as u32, rotation, packet);
+    // A node that is catching up would otherwise pull the same proofs later, as a certificate.
+    let membership = &context.spec.membership;
+    if partial.get_depth().is_some() && membership.node_count() <= MAX_DIRECT_PEERS {
+        let others = membership.iter_nodes().filter(|node| *node != context.node);
+        outgoing.recipients.extend(others.filter(|node| !context.is_live(*node)));
+    }
+    outgoing
+}
+
 #[derive(Default)]
 pub(super) struct Broadcasts {
     /// The partials that this node announced, by digest, each with the nodes that pulled it.
     sent: BTreeMap<Hash, (Packet, Bitfield)>,
     sent_bytes: usize,
     pulled_bytes: usize,
+    /// The peers that broadcast a partial. Where a relay can lose it, its announcement counts too.
+    origins: Bitfield,
+    repair: Repair,
+    tally: Tally,
 }
 
 impl Broadcasts {
+    pub fn tally(&self) -> &Tally {
+        &self.tally
+    }
+
+    pub fn has_broadcast(&self, peer: NodeIndex) -> bool {
+        self.origins.contains(peer.to_usize())
+    }
+
+    /// Whether `origin` has already delivered the packet body with `digest`.
+    pub fn has_copy(&self, digest: Hash, origin: NodeIndex) -> bool {
+        self.repair.has_copy(digest, origin)
+    }
+
+    pub fn add_copy(&mut self, digest: Hash, origin: NodeIndex) {
+        self.repair.add_copy(digest, origin);
+    }
+
+    pub fn handle_broadcast(
+        &mut self,
+        context: &Context,
+        origin: NodeIndex,
+        digest: Hash,
+        partial: PartialCertificate,
+    ) {
+        self.origins.insert(origin.to_usize());
+        self.tally.add_candidate(context, origin, digest, partial);
+    }
+
+    pub fn handle_announcement(
+        &mut self,
+        context: &Context,
+        origin: NodeIndex,
+        announcement: Announcement,
+    ) {
+        if context.spec.membership.node_count() - 1 > MAX_DIRECT_PEERS {
+            self.origins.insert(origin.to_usize());
+        }
+        self.repair.add_announcement(context, origin, announcement);
+    }
+
     pub fn serve_pull(&mut self, context: &mut Context, peer: NodeIndex, digest: Hash) {
         if let Some((packet, served_peers)) = self.sent.get_mut(&digest)
             && served_peers.len() < MAX_PULLS_PER_PARTIAL
@@ -59,83 +136,96 @@ impl Broadcasts {
             context.send_packet(peer, packet.clone());
         }
     }
-}
 
-impl RoundState {
-    /// Addresses the `packet` of `partial` to the live nodes; `digest` selects the relay tree.
-    fn address_broadcast(
-        &self,
-        context: &Context,
-        partial: &PartialCertificate,
-        packet: Packet,
-        digest: Hash,
-    ) -> Outgoing {
-        let peer_count = context.live_nodes.len() - usize::from(context.is_live(context.node));
-        let is_fallback = partial.get_depth() < self.plan.get_certificate_depth().or(Some(0));
-        let fanout = if is_fallback && peer_count <= MAX_DIRECT_FALLBACK_PEERS {
-            peer_count
-        } else {
-            choose_fanout(peer_count)
-        };
-        let rotation = u32::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
-        let mut outgoing = Outgoing::to_members(
-            context.node,
-            &context.live_nodes,
-            fanout as u32,
-            rotation,
-            packet,
-        );
-        // A node that is catching up would otherwise pull the same proofs later, as a certificate.
-        let membership = &context.spec.membership;
-        if partial.get_depth().is_some() && membership.node_count() <= MAX_DIRECT_PEERS {
-            let others = membership.iter_nodes().filter(|node| *node != context.node);
-            outgoing.recipients.extend(others.filter(|node| !context.is_live(*node)));
+    pub fn handle_verification(
+        &mut self,
+        context: &mut Context,
+        quotas: &mut Quotas,
+        result: TaskResult,
+    ) {
+        self.tally.handle_verification(context, quotas, result);
+    }
+
+    /// Starts the verifications that `demand` needs.
+    pub fn start_verifications(&mut self, context: &mut Context, quotas: &Quotas, demand: Demand) {
+        for (digest, origin) in self.tally.start_verifications(context, quotas, demand) {
+            self.repair.remove_copy(digest, origin);
         }
-        outgoing
+    }
+
+    pub fn send_due_pulls(&mut self, context: &mut Context, schedule: &Schedule) {
+        self.repair.send_due_pulls(context, schedule, self.tally.has_root());
     }
 
     /// Sends `partial` to all nodes, and counts it here.
-    pub(super) fn broadcast_partial(
+    pub fn broadcast_partial(
         &mut self,
         context: &mut Context,
+        schedule: &Schedule,
         partial: Verified<PartialCertificate>,
     ) {
         let (packet, digest) = encode_broadcast(&partial);
-        let outgoing = self.address_broadcast(context, &partial, packet.clone(), digest);
-        let upload_bytes = packet.get_wire_bytes() * outgoing.recipients.len();
-        if self.is_partial_shed(context, &partial, self.broadcasts.sent_bytes + upload_bytes) {
+        let outgoing = address_broadcast(context, schedule, &partial, packet.clone(), digest);
+        let sent_bytes = self.sent_bytes + packet.get_wire_bytes() * outgoing.recipients.len();
+        let claimed_count = self.tally.count_claimed_signers(&partial.vote.target);
+        if is_partial_shed(context, schedule, &partial, claimed_count, sent_bytes) {
             return;
         }
-        self.broadcasts.sent_bytes += upload_bytes;
+        self.sent_bytes = sent_bytes;
         let hop_count = if outgoing.packet.relay.is_some() { RELAY_HOP_COUNT } else { 1 };
         context.send_outgoing(outgoing);
-        self.announce_partial(context, &partial, packet, digest, hop_count);
+        self.announce_partial(
+            context,
+            &partial,
+            packet,
+            digest,
+            hop_count * schedule.plan().hop_ms,
+        );
         self.tally.count_partial(context, partial);
     }
 
-    /// Lets all nodes pull a counted `partial`, whose origin may have sent it to only some of them.
-    pub(super) fn offer_partial(&mut self, context: &mut Context, partial: &PartialCertificate) {
-        let (packet, digest) = encode_broadcast(partial);
-        if !self.broadcasts.sent.contains_key(&digest) {
-            self.announce_partial(context, partial, packet, digest, RELAY_HOP_COUNT);
+    /// Broadcasts `partial` if it has a signer that no broadcast partial contains.
+    pub fn broadcast_unless_covered(
+        &mut self,
+        context: &mut Context,
+        schedule: &Schedule,
+        partial: Verified<PartialCertificate>,
+    ) {
+        if !self.tally.find_uncovered_signers(&partial).is_empty() {
+            self.broadcast_partial(context, schedule, partial);
         }
     }
 
+    /// Lets all nodes pull a counted `partial`, whose origin may have sent it to only some of them.
+    pub fn offer_partial(
+        &mut self,
+        context: &mut Context,
+        schedule: &Schedule,
+        partial: &PartialCertificate,
+    ) {
+        let (packet, digest) = encode_broadcast(partial);
+        if !self.sent.contains_key(&digest) {
+            let delay_ms = RELAY_HOP_COUNT * schedule.plan().hop_ms;
+            self.announce_partial(context, partial, packet, digest, delay_ms);
+        }
+    }
+
+    /// Announces `partial`, which reaches the other nodes over links with `delay_ms` in total.
     fn announce_partial(
         &mut self,
         context: &mut Context,
         partial: &PartialCertificate,
         packet: Packet,
         digest: Hash,
-        hop_count: u64,
+        delay_ms: u64,
     ) {
-        self.broadcasts.sent.insert(digest, (packet, Bitfield::default()));
+        self.sent.insert(digest, (packet, Bitfield::default()));
         self.repair.add_copy(digest, context.node);
         // The timeout assumes a slow link, so that a partial that is only queued is not pulled.
-        let transfer_ms = (self.broadcasts.sent_bytes / SLOW_LINK_BYTES_PER_MS) as u64;
-        let timeout_ms = MIN_PULL_TIMEOUT_MS + hop_count * self.plan.hop_ms + transfer_ms;
+        let transfer_ms = (self.sent_bytes / SLOW_LINK_BYTES_PER_MS) as u64;
+        let timeout_ms = Timing::partial_loss_timeout_ms(delay_ms + transfer_ms);
         let announcement = Message::Announce(Announcement {
-            id: PartialId { round: self.round, digest },
+            id: PartialId { round: partial.vote.target.round, digest },
             is_root: context.is_root(partial),
             timeout_ms: timeout_ms.try_into().unwrap_or(u16::MAX),
         });

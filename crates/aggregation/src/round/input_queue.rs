@@ -1,13 +1,19 @@
 //! Verifies the inputs that peers submit, two of each peer at a time. So a burst from one peer
 //! neither delays the others in the verifier pool nor outlasts its round there (R13).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
-use slotfin_types::NodeIndex;
+use slotfin_types::{NodeIndex, PartialCertificate, UnixMs, ValidatorIndex, Verified};
 
+use super::{Schedule, quota::Quotas, submission::Destination};
 use crate::{
+    Plan, Planner, TaskResult,
     context::Context,
     message::{Address, AddressedPartial},
+    plan::Route,
 };
 
 const MAX_VERIFICATIONS_PER_SENDER: usize = 2;
@@ -18,11 +24,33 @@ struct SenderQueue {
     verification_count: usize,
 }
 
+/// A verified input from a peer, until this node knows the plan that it is addressed by.
+struct UnroutedInput {
+    address: Address,
+    partial: Verified<PartialCertificate>,
+    arrival_time: UnixMs,
+}
+
+impl UnroutedInput {
+    /// The addressed input of `plan`, if the partial's signers can belong to it.
+    fn find_destination(&self, context: &Context, plan: &Arc<Plan>) -> Option<Destination> {
+        let route = Route {
+            position_index: self.address.position_index as usize,
+            input_index: self.address.input_index as usize,
+        };
+        let signer = ValidatorIndex(self.partial.signers.iter().next()? as u32);
+        let signer_host = context.spec.membership.get_host(signer)?;
+        plan.has_host(&plan.get_input(route)?.source, &|host| host == signer_host)
+            .then(|| Destination { plan: plan.clone(), route, is_last: self.address.is_last })
+    }
+}
+
 #[derive(Default)]
 pub(super) struct InputQueue {
     senders: BTreeMap<NodeIndex, SenderQueue>,
     /// The senders and addresses of the inputs under verification, by task id.
     verifying: BTreeMap<u64, (NodeIndex, Address)>,
+    unrouted: Vec<UnroutedInput>,
 }
 
 impl InputQueue {
@@ -31,7 +59,7 @@ impl InputQueue {
         self.start_verifications(context, sender);
     }
 
-    pub fn start_verifications(&mut self, context: &mut Context, sender: NodeIndex) {
+    fn start_verifications(&mut self, context: &mut Context, sender: NodeIndex) {
         let queue = self.senders.entry(sender).or_default();
         while queue.verification_count < MAX_VERIFICATIONS_PER_SENDER
             && let Some(AddressedPartial { address, partial }) = queue.waiting.pop_front()
@@ -45,10 +73,51 @@ impl InputQueue {
         self.verifying.contains_key(&task_id)
     }
 
-    /// The sender and the address of the input of `task_id`; `None` for any other task.
-    pub fn finish_verification(&mut self, task_id: u64) -> Option<(NodeIndex, Address)> {
-        let (sender, address) = self.verifying.remove(&task_id)?;
-        self.senders.get_mut(&sender)?.verification_count -= 1;
-        Some((sender, address))
+    pub fn handle_verification(
+        &mut self,
+        context: &mut Context,
+        schedule: &Schedule,
+        quotas: &mut Quotas,
+        result: TaskResult,
+    ) {
+        let Some((sender, address)) = self.verifying.remove(&result.task_id) else { return };
+        self.senders.entry(sender).or_default().verification_count -= 1;
+        match result.partial {
+            None => quotas.record_invalid_partial(context, sender),
+            Some(_) if schedule.is_certified() || quotas.is_blocked(sender) => {}
+            Some(partial) => {
+                self.unrouted.push(UnroutedInput { address, partial, arrival_time: context.now });
+                self.start_verifications(context, sender);
+            }
+        }
+    }
+
+    pub fn clear_unrouted_inputs(&mut self) {
+        self.unrouted.clear();
+    }
+
+    /// Removes the verified inputs whose plan is known, each with its destination, and those whose
+    /// plan is still unknown after the input timeout, with `None`.
+    pub fn take_routed_inputs(
+        &mut self,
+        context: &mut Context,
+        schedule: &Schedule,
+        planner: &Planner,
+    ) -> Vec<(Option<Destination>, Verified<PartialCertificate>)> {
+        let timeout_ms = schedule.plan().get_input_timeout_ms();
+        let mut routed = Vec::new();
+        for input in std::mem::take(&mut self.unrouted) {
+            if let Some(plans) = planner.find_cached_plans(input.address.plan_id) {
+                match input.find_destination(context, plans.get_plan(schedule.round())) {
+                    Some(destination) => routed.push((Some(destination), input.partial)),
+                    None => context.counters.refused_packet_count += 1,
+                }
+            } else if context.poll_deadline(input.arrival_time + timeout_ms) {
+                routed.push((None, input.partial));
+            } else {
+                self.unrouted.push(input);
+            }
+        }
+        routed
     }
 }

@@ -4,7 +4,8 @@
 //! *position* ([`input_queue`], [`position`]). Top partials and fallback partials are broadcast
 //! ([`broadcast`], [`repair`]); each node verifies as many of them as a quorum needs ([`tally`]),
 //! and one node merges those into the root proof ([`root`]). [`quota`] bounds what a peer can cost,
-//! and [`shedding`] what a fallback can cost.
+//! and [`shedding`] what a fallback can cost. Each part owns its state and reads the round's
+//! [`schedule`]; [`RoundState`] moves partials between them.
 
 mod broadcast;
 mod input_queue;
@@ -12,133 +13,95 @@ mod position;
 mod quota;
 mod repair;
 mod root;
+mod schedule;
 mod shedding;
 mod submission;
 mod tally;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
-use slotfin_types::{
-    Bitfield, INTERVAL_MS, Interval, NodeIndex, Pacing, PartialCertificate, Round, UnixMs,
-    Verified, hash_parts,
-};
+use slotfin_types::{NodeIndex, PartialCertificate, Round, UnixMs, Verified, hash_parts};
 
 use self::{
-    broadcast::Broadcasts, input_queue::InputQueue, position::HeldPosition, quota::Quotas,
-    repair::Repair, root::RootMerge, submission::Submission, tally::Tally,
+    broadcast::Broadcasts,
+    input_queue::InputQueue,
+    position::{PositionOutput, Positions},
+    quota::Quotas,
+    root::RootMerge,
+    schedule::Schedule,
+    submission::{Destination, Submissions},
 };
 pub(crate) use self::{broadcast::choose_fanout, shedding::MAX_RAW_FALLBACK_VOTES};
 use crate::{
-    Plan, Planner, TaskResult,
-    context::Context,
-    duties::DutyRecord,
-    lane::Lane,
-    message::{Address, Message},
+    Plan, Planner, TaskResult, context::Context, duties::DutyRecord, message::Message,
+    prover_scheduler::ProverScheduler,
 };
 
-/// A verified input from a peer, until this node knows the plan that it is addressed by.
-struct UnroutedInput {
-    address: Address,
-    partial: Verified<PartialCertificate>,
-    arrival_time: UnixMs,
-}
-
 pub(crate) struct RoundState {
-    round: Round,
-    /// Routes this node's own votes and sets its timeouts. Held positions keep their own plans.
-    plan: Arc<Plan>,
-    vote_time: Option<UnixMs>,
-    certified_time: Option<UnixMs>,
-    input_queue: InputQueue,
-    unrouted_inputs: Vec<UnroutedInput>,
-    /// By position index and plan id, so that children precede their parents.
-    positions: BTreeMap<(usize, u64), HeldPosition>,
-    /// The number of jobs that this node started for positions in which it has no planned part.
-    backup_job_count: usize,
-    submissions: Vec<Submission>,
-    /// The nodes that broadcast a partial. Where a relay can lose it, its announcement counts too.
-    origins: Bitfield,
-    are_duties_recorded: bool,
-    broadcasts: Broadcasts,
-    repair: Repair,
-    tally: Tally,
-    root_merge: RootMerge,
+    schedule: Schedule,
     quotas: Quotas,
+    input_queue: InputQueue,
+    positions: Positions,
+    submissions: Submissions,
+    broadcasts: Broadcasts,
+    root_merge: RootMerge,
+    are_duties_recorded: bool,
 }
 
 impl RoundState {
     pub fn new(round: Round, plan: Arc<Plan>) -> Self {
         Self {
-            round,
-            plan,
-            vote_time: None,
-            certified_time: None,
-            input_queue: InputQueue::default(),
-            unrouted_inputs: Vec::new(),
-            positions: BTreeMap::new(),
-            backup_job_count: 0,
-            submissions: Vec::new(),
-            origins: Bitfield::default(),
-            are_duties_recorded: false,
-            broadcasts: Broadcasts::default(),
-            repair: Repair::default(),
-            tally: Tally::default(),
-            root_merge: RootMerge::default(),
+            schedule: Schedule::new(round, plan),
             quotas: Quotas::default(),
+            input_queue: InputQueue::default(),
+            positions: Positions::default(),
+            submissions: Submissions::default(),
+            broadcasts: Broadcasts::default(),
+            root_merge: RootMerge::default(),
+            are_duties_recorded: false,
         }
     }
 
+    pub fn schedule(&self) -> &Schedule {
+        &self.schedule
+    }
+
     pub fn set_plan(&mut self, plan: Arc<Plan>) {
-        self.plan = plan;
+        self.schedule.set_plan(plan);
     }
 
     pub fn has_voted(&self) -> bool {
-        self.vote_time.is_some()
-    }
-
-    pub fn get_certified_time(&self) -> Option<UnixMs> {
-        self.certified_time
+        self.schedule.vote_time().is_some()
     }
 
     /// Ends failovers and fallbacks, and cancels the jobs that have not started.
     pub fn mark_certified(&mut self, now: UnixMs) {
-        self.certified_time.get_or_insert(now);
+        self.schedule.record_certificate(now);
         self.submissions.clear();
-        self.unrouted_inputs.clear();
-        self.positions.retain(|_, position| position.is_proving());
+        self.input_queue.clear_unrouted_inputs();
+        self.positions.retain_running_jobs();
     }
 
-    /// The time by which this round's jobs must end. A confirm round yields the lane to the next
-    /// slot's proposal if that is reserved, and otherwise to the next slot's votes (R12).
-    pub fn get_job_deadline(&self, context: &Context, is_next_slot_reserved: bool) -> UnixMs {
-        if self.round.is_confirm() && !is_next_slot_reserved {
-            self.get_end_time(context) + self.plan.get_signing_delay_ms()
-        } else {
-            self.get_end_time(context)
+    /// The nodes that hold this node's submissions.
+    pub fn iter_recipients(&self) -> impl Iterator<Item = NodeIndex> {
+        self.submissions.iter_recipients()
+    }
+
+    pub fn handle_own_votes(
+        &mut self,
+        context: &mut Context,
+        votes: &Verified<PartialCertificate>,
+    ) {
+        self.schedule.record_vote(context.now);
+        if !self.schedule.is_certified() && !shedding::is_round_shed(context, &self.schedule) {
+            self.submissions.submit_votes(context, self.schedule.plan(), votes);
+            self.submissions.release_needed_reserve(context, &self.schedule, &mut self.broadcasts);
         }
     }
 
-    /// The end of the interval in which the round should have its certificate.
-    fn get_end_time(&self, context: &Context) -> UnixMs {
-        let interval = if self.round.is_confirm() { Interval::Confirm } else { Interval::Merge };
-        context.spec.clock.get_interval_end(self.round.to_slot(), interval)
-    }
-
-    /// The time at which the tree counts as failed if the round has no certificate (R11).
-    fn get_cutoff_time(&self, context: &Context) -> UnixMs {
-        let end_time = self.get_end_time(context);
-        let timeout_ms =
-            (1.35 * self.plan.certificate_ms) as u64 + self.plan.get_input_timeout_ms();
-        match self.vote_time {
-            Some(vote_time) if self.round.is_confirm() => vote_time + timeout_ms,
-            Some(vote_time) if context.config.pacing == Pacing::Eager => {
-                end_time.min(vote_time + timeout_ms)
-            }
-            _ => end_time,
-        }
+    pub fn handle_liveness_change(&mut self, context: &mut Context) {
+        self.submissions.replace_dead_recipients(context, &self.broadcasts);
+        self.submissions.release_needed_reserve(context, &self.schedule, &mut self.broadcasts);
     }
 
     /// Handles a well-formed `message` of `origin`, decoded from `body`.
@@ -149,102 +112,197 @@ impl RoundState {
         message: Message,
         body: &[u8],
     ) {
-        let digest = hash_parts(&[body]);
-        // A partial can arrive both from a relay and as the answer to a pull. It is charged once.
-        if self.repair.has_copy(digest, origin) {
-            return;
-        }
-        if !self.quotas.admit_message(context, origin, message.get_partial(), body.len()) {
+        let partial = message.get_partial();
+        if !self.quotas.has_room(context, origin, partial, body.len()) {
             context.counters.refused_packet_count += 1;
             return;
         }
-        if message.get_partial().is_some() {
-            self.repair.add_copy(digest, origin);
+        let digest = partial.map(|_| hash_parts(&[body])).unwrap_or_default();
+        if partial.is_some() {
+            // A partial can arrive from a relay and as the answer to a pull. It is charged once.
+            if self.broadcasts.has_copy(digest, origin) {
+                return;
+            }
+            self.broadcasts.add_copy(digest, origin);
         }
-        let peer_count = context.spec.membership.node_count() - 1;
-        let uses_relays = choose_fanout(peer_count) < peer_count;
-        let is_broadcast = matches!(message, Message::Broadcast(_));
-        if is_broadcast || uses_relays && matches!(message, Message::Announce(_)) {
-            self.origins.insert(origin.to_usize());
-        }
+        self.quotas.charge_message(origin, partial, body.len());
         match message {
             Message::Announce(announcement) => {
-                self.repair.add_announcement(context.now, origin, announcement);
+                self.broadcasts.handle_announcement(context, origin, announcement);
             }
             Message::Pull(id) => self.broadcasts.serve_pull(context, origin, id.digest),
             Message::Broadcast(partial) => {
-                self.tally.add_candidate(context, origin, digest, partial)
+                self.broadcasts.handle_broadcast(context, origin, digest, partial);
             }
-            Message::Submit(_) if self.certified_time.is_some() => {}
+            Message::Submit(_) if self.schedule.is_certified() => {}
             Message::Submit(input) => self.input_queue.add_input(context, origin, input),
         }
     }
 
     pub fn is_verifying(&self, task_id: u64) -> bool {
-        self.input_queue.is_verifying(task_id) || self.tally.is_verifying(task_id)
+        self.input_queue.is_verifying(task_id) || self.broadcasts.tally().is_verifying(task_id)
     }
 
     pub fn handle_verification(&mut self, context: &mut Context, result: TaskResult) {
-        let Some((sender, address)) = self.input_queue.finish_verification(result.task_id) else {
-            return self.tally.handle_verification(context, &mut self.quotas, result);
-        };
-        match result.partial {
-            None => self.quotas.record_invalid_partial(context, sender),
-            Some(_) if self.certified_time.is_some() || self.quotas.is_blocked(sender) => {}
-            Some(partial) => {
-                let arrival_time = context.now;
-                self.unrouted_inputs.push(UnroutedInput { address, partial, arrival_time });
-                self.input_queue.start_verifications(context, sender);
-            }
+        if self.input_queue.is_verifying(result.task_id) {
+            self.input_queue.handle_verification(context, &self.schedule, &mut self.quotas, result);
+        } else {
+            self.broadcasts.handle_verification(context, &mut self.quotas, result);
         }
     }
 
-    /// Handles the end of a lane job of this round.
+    /// Handles the end of a proving job of this round.
     pub fn handle_proof(&mut self, context: &mut Context, result: TaskResult) {
         if self.root_merge.is_proving(result.task_id) {
-            self.handle_root_proof(context, result.partial);
-        } else {
-            self.handle_position_proof(context, result);
+            if let Some(root) = self.root_merge.finish_job(result.partial) {
+                self.broadcasts.broadcast_partial(context, &self.schedule, root);
+            }
+        } else if let Some(output) = self.positions.finish_job(result.task_id, result.partial) {
+            self.forward_output(context, output);
         }
     }
 
     /// Does the work that is due. Jobs must end by `job_deadline`.
-    pub fn advance(
+    pub fn run_due_work(
         &mut self,
         context: &mut Context,
         planner: &Planner,
-        lane: &mut Lane,
+        prover: &mut ProverScheduler,
         job_deadline: UnixMs,
     ) {
-        self.route_inputs(context, planner);
-        self.advance_positions(context, lane, job_deadline);
+        self.route_peer_inputs(context, planner);
+        self.route_local_inputs(context.now);
+        let round = self.schedule.round();
+        while let Some(output) = self.positions.poll_output(context, prover, round, job_deadline) {
+            self.forward_output(context, output);
+        }
 
-        let is_certified = self.certified_time.is_some();
-        let is_past_cutoff = !is_certified && context.poll_deadline(self.get_cutoff_time(context));
+        let is_certified = self.schedule.is_certified();
+        let is_past_cutoff =
+            !is_certified && context.poll_deadline(self.schedule.get_cutoff_time(context));
         let demand = tally::Demand {
             is_quorum_needed: !is_certified || self.is_building_root(context),
-            min_eager_depth: self.plan.get_certificate_depth().filter(|_| !is_past_cutoff),
+            min_eager_depth: self
+                .schedule
+                .plan()
+                .get_certificate_depth()
+                .filter(|_| !is_past_cutoff),
         };
-        self.tally.start_verifications(context, &self.quotas, &mut self.repair, demand);
+        self.broadcasts.start_verifications(context, &self.quotas, demand);
         if is_past_cutoff {
-            self.broadcast_uncovered_submissions(context);
+            self.submissions.broadcast_uncovered_partials(
+                context,
+                &self.schedule,
+                &mut self.broadcasts,
+                |partial| self.positions.is_job_input(partial),
+            );
         }
-        self.repair.send_due_pulls(context, self.plan.get_input_timeout_ms(), |announcement| {
-            if announcement.is_root { !self.tally.has_root } else { !is_certified }
-        });
+        self.broadcasts.send_due_pulls(context, &self.schedule);
+    }
+
+    /// Moves verified inputs to their positions. An input whose plan stays unknown is broadcast.
+    fn route_peer_inputs(&mut self, context: &mut Context, planner: &Planner) {
+        let inputs = self.input_queue.take_routed_inputs(context, &self.schedule, planner);
+        for (destination, partial) in inputs {
+            if let Some(destination) = destination {
+                self.positions.add_input(context.now, destination, partial);
+            } else if self.admit_forwarding(context, &partial) {
+                self.broadcasts.broadcast_unless_covered(context, &self.schedule, partial);
+            }
+        }
+    }
+
+    fn route_local_inputs(&mut self, now: UnixMs) {
+        for (destination, partial) in self.submissions.take_local_inputs() {
+            self.positions.add_input(now, destination, partial);
+        }
+    }
+
+    /// Whether this node may pass on the unmerged input `partial`. Its own submissions always may.
+    fn admit_forwarding(
+        &mut self,
+        context: &mut Context,
+        partial: &Verified<PartialCertificate>,
+    ) -> bool {
+        let is_admitted =
+            self.submissions.contains(partial) || self.quotas.admit_forwarding(context, partial);
+        if is_admitted {
+            context.record_level(partial, |counters| &mut counters.forwarded_unmerged);
+        }
+        is_admitted
+    }
+
+    /// Submits the output of a position to its parent, or broadcasts that of a top position.
+    fn forward_output(&mut self, context: &mut Context, output: PositionOutput) {
+        let PositionOutput { plan, parent, proof, mut unmerged } = output;
+        let is_certified = self.schedule.is_certified();
+        unmerged.retain(|partial| !is_certified && self.admit_forwarding(context, partial));
+        let Some(route) = parent else {
+            // Other nodes may still lack a quorum, so a finished top proof is always sent.
+            if let Some(proof) = proof {
+                self.broadcasts.broadcast_partial(context, &self.schedule, proof);
+            }
+            for partial in unmerged {
+                self.broadcasts.broadcast_unless_covered(context, &self.schedule, partial);
+            }
+            return;
+        };
+        let mut partials = unmerged.into_iter().chain(proof.filter(|_| !is_certified)).peekable();
+        while let Some(partial) = partials.next() {
+            let is_last = partials.peek().is_none();
+            let destination = Destination { plan: plan.clone(), route, is_last };
+            self.submissions.submit_output(context, partial, destination);
+        }
+        self.route_local_inputs(context.now);
+    }
+
+    /// Whether this node is the first live candidate for a root proof that is still missing.
+    pub fn is_building_root(&self, context: &Context) -> bool {
+        self.root_merge.is_assigned(context, &self.schedule, self.broadcasts.tally())
+    }
+
+    pub fn start_root_job(&mut self, context: &mut Context, prover: &mut ProverScheduler) {
+        self.root_merge.start_job(context, &self.schedule, self.broadcasts.tally(), prover);
+    }
+
+    /// For a confirm round whose vote round was certified at `certified_time`: the time until which
+    /// the prover is reserved for this node's planned jobs. `None` if none is left (R12).
+    pub fn find_reservation_end(
+        &self,
+        context: &Context,
+        certified_time: UnixMs,
+    ) -> Option<UnixMs> {
+        let plan = self.schedule.plan();
+        let index = plan.positions.iter().rposition(|position| position.node == context.node)?;
+        let vote_time =
+            self.schedule.vote_time().unwrap_or(certified_time + plan.get_signing_delay_ms());
+        let is_pending =
+            !self.schedule.is_certified() && !self.positions.has_left_collection(plan, index);
+        is_pending.then(|| {
+            vote_time + plan.positions[index].start_ms as u64 + 2 * plan.get_input_timeout_ms()
+        })
+    }
+
+    /// For a round that has ended: records whether the root prover did its duty.
+    pub fn record_root_duty(&self, context: &mut Context, record: &mut DutyRecord) {
+        root::record_root_duty(context, &self.schedule, self.broadcasts.tally(), record);
     }
 
     /// Records which top positions were broadcast, once late proofs have had time to arrive. A node
     /// that counted no quorum itself may be the one that is cut off, so it records nothing.
     pub fn record_top_duties(&mut self, context: &mut Context, record: &mut DutyRecord) {
+        let grace_ms = context.spec.clock.timing.max_job_ms();
         if !self.are_duties_recorded
-            && self.certified_time.is_some_and(|time| context.poll_deadline(time + INTERVAL_MS))
-            && self.tally.find_quorum_partials(&context.spec.membership).is_some()
+            && self
+                .schedule
+                .certified_time()
+                .is_some_and(|time| context.poll_deadline(time + grace_ms))
+            && self.broadcasts.tally().find_quorum_partials(&context.spec.membership).is_some()
         {
             self.are_duties_recorded = true;
-            let tops = self.plan.positions.iter().filter(|position| position.parent.is_none());
+            let tops = self.schedule.plan().positions.iter().filter(|top| top.parent.is_none());
             for node in tops.map(|top| top.node).collect::<BTreeSet<_>>() {
-                record.record_duty(context, node, self.origins.contains(node.to_usize()));
+                record.record_duty(context, node, self.broadcasts.has_broadcast(node));
             }
         }
     }

@@ -1,25 +1,19 @@
 //! The receiver's side of the tree (R11). A node that receives an input takes the position: it
 //! collects the live inputs, proves once, and forwards whatever it could not merge.
 
-use std::{
-    cmp::Reverse,
-    collections::BTreeMap,
-    ops::Bound::{Excluded, Unbounded},
-    sync::Arc,
-};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use slotfin_types::{
-    Bitfield, Interval, JobShape, Pacing, PartialCertificate, Round, Stake, UnixMs, ValidatorIndex,
-    Verified, Vote,
+    Bitfield, Interval, JobShape, Pacing, PartialCertificate, Round, Stake, UnixMs, Verified, Vote,
 };
 
-use super::{RoundState, UnroutedInput, submission::Destination};
+use super::submission::Destination;
 use crate::{
-    JobClass, Plan, Planner, TaskResult,
+    JobClass, Plan,
     context::Context,
     job::{JobCost, combine_shapes},
-    lane::{Admission, Lane},
     plan::{PlannedInput, Route},
+    prover_scheduler::{Admission, ProverScheduler},
 };
 
 /// The most jobs of one round for positions in which the plan gives this node no part. This
@@ -37,13 +31,23 @@ enum Phase {
     Forwarding,
 }
 
+/// What a position passes on.
+pub(super) struct PositionOutput {
+    pub plan: Arc<Plan>,
+    /// `None` for a top position.
+    pub parent: Option<Route>,
+    pub proof: Option<Verified<PartialCertificate>>,
+    /// The inputs that `proof` does not cover.
+    pub unmerged: Vec<Verified<PartialCertificate>>,
+}
+
 /// A position that this node took.
-pub(super) struct HeldPosition {
+struct HeldPosition {
     plan: Arc<Plan>,
     index: usize,
     phase: Phase,
     /// Partials that are neither in the job nor forwarded.
-    pieces: Vec<Verified<PartialCertificate>>,
+    partials: Vec<Verified<PartialCertificate>>,
     /// The indexes of the planned inputs that have arrived.
     complete_inputs: Bitfield,
     /// The time at which the position stops waiting for inputs.
@@ -51,18 +55,6 @@ pub(super) struct HeldPosition {
 }
 
 impl HeldPosition {
-    pub fn is_collecting(&self) -> bool {
-        matches!(self.phase, Phase::Collecting)
-    }
-
-    pub fn is_proving(&self) -> bool {
-        matches!(self.phase, Phase::Proving { .. })
-    }
-
-    pub fn has_job_input(&self, partial: &Verified<PartialCertificate>) -> bool {
-        matches!(&self.phase, Phase::Proving { inputs, .. } if inputs.contains(partial))
-    }
-
     /// Whether to stop collecting, given that the job must start by `latest_start`.
     fn poll_ready(&self, context: &mut Context, round: Round, latest_start: UnixMs) -> bool {
         let position = &self.plan.positions[self.index];
@@ -87,10 +79,10 @@ impl HeldPosition {
     /// The indexes and the shape of the job's inputs: as many partials of the message with the most
     /// stake as fit into one job.
     fn select_inputs(&self, context: &Context) -> (Bitfield, JobShape) {
-        let cost = JobCost::from_profile(context.spec.genesis.prover_profile);
+        let cost = JobCost::from_spec(&context.spec);
         let mut message_stakes = BTreeMap::<Vote, Stake>::new();
         let mut ranked = Vec::new();
-        for (index, partial) in self.pieces.iter().enumerate() {
+        for (index, partial) in self.partials.iter().enumerate() {
             let stake = context.spec.membership.sum_validator_stake(&partial.signers);
             let total = message_stakes.entry(partial.vote).or_default();
             *total = *total + stake.0;
@@ -101,7 +93,7 @@ impl HeldPosition {
         let (mut indexes, mut signers) = (Bitfield::default(), Bitfield::default());
         let mut shape = JobShape::default();
         for (_, index) in ranked {
-            let partial = &*self.pieces[index];
+            let partial = &*self.partials[index];
             let larger_shape = combine_shapes(shape, JobShape::from_inputs([partial]));
             if Some(partial.vote) == best_vote
                 && cost.is_within_limit(larger_shape)
@@ -115,201 +107,157 @@ impl HeldPosition {
         (indexes, shape)
     }
 
-    fn start_job(
+    /// Ends the collection once it is due: starts the job, or forwards the inputs if the job is
+    /// useless, over the limit on `backup_job_count`, or too late for `deadline`.
+    fn try_start_job(
         &mut self,
         context: &mut Context,
-        lane: &mut Lane,
+        prover: &mut ProverScheduler,
         round: Round,
-        indexes: &Bitfield,
+        deadline: UnixMs,
+        backup_job_count: &mut usize,
     ) {
-        let mut inputs = Vec::new();
-        for (index, partial) in std::mem::take(&mut self.pieces).into_iter().enumerate() {
-            if indexes.contains(index) { &mut inputs } else { &mut self.pieces }.push(partial);
+        let position = &self.plan.positions[self.index];
+        let latest_start = deadline.saturating_sub(prover.predict_ms(position.shape) * 11 / 10);
+        if !prover.is_overrun() && !self.poll_ready(context, round, latest_start) {
+            return;
         }
-        let class = if round.is_confirm() { JobClass::ConfirmRound } else { JobClass::VoteRound };
-        let task_id = lane.start_job(context, round, class, inputs.clone());
-        self.phase = Phase::Proving { task_id, inputs };
-    }
-}
-
-impl UnroutedInput {
-    /// The addressed input of `plan`, if the partial's signers can belong to it.
-    fn find_destination(&self, context: &Context, plan: &Arc<Plan>) -> Option<Destination> {
-        let route = Route {
-            position_index: self.address.position_index as usize,
-            input_index: self.address.input_index as usize,
-        };
-        let signer = ValidatorIndex(self.partial.signers.iter().next()? as u32);
-        let signer_host = context.spec.membership.get_host(signer)?;
-        plan.has_host(&plan.get_input(route)?.source, &|host| host == signer_host)
-            .then(|| Destination { plan: plan.clone(), route, is_last: self.address.is_last })
-    }
-}
-
-impl RoundState {
-    /// Moves verified inputs to their positions. An input whose plan stays unknown is broadcast.
-    pub(super) fn route_inputs(&mut self, context: &mut Context, planner: &Planner) {
-        for input in std::mem::take(&mut self.unrouted_inputs) {
-            if let Some(plans) = planner.find_cached_plans(input.address.plan_id) {
-                match input.find_destination(context, plans.get_plan(self.round)) {
-                    Some(destination) => self.add_input(context, &destination, input.partial),
-                    None => context.counters.refused_packet_count += 1,
+        let is_own_input =
+            |input: &PlannedInput| self.plan.get_sender(&input.source) == context.node;
+        let is_backup = position.node != context.node && !position.inputs.iter().any(is_own_input);
+        let (indexes, shape) = self.select_inputs(context);
+        let is_useful = shape.raw_votes > 0 || shape.children > 1;
+        if !is_useful || is_backup && *backup_job_count == MAX_BACKUP_JOBS {
+            self.phase = Phase::Forwarding;
+            return;
+        }
+        match prover.admit_job(context, shape, deadline) {
+            Admission::Wait => {}
+            Admission::Shed => {
+                context.counters.shed_job_count += 1;
+                self.phase = Phase::Forwarding;
+            }
+            Admission::Start => {
+                *backup_job_count += usize::from(is_backup);
+                let mut inputs = Vec::new();
+                for (index, partial) in std::mem::take(&mut self.partials).into_iter().enumerate() {
+                    if indexes.contains(index) { &mut inputs } else { &mut self.partials }
+                        .push(partial);
                 }
-            } else if context.poll_deadline(input.arrival_time + self.plan.get_input_timeout_ms()) {
-                if self.admit_forwarding(context, &input.partial) {
-                    self.broadcast_unless_covered(context, input.partial);
-                }
-            } else {
-                self.unrouted_inputs.push(input);
+                let class = JobClass::from_round(round);
+                let task_id = prover.start_job(context, round, class, inputs.clone());
+                self.phase = Phase::Proving { task_id, inputs };
             }
         }
     }
 
-    fn broadcast_unless_covered(
-        &mut self,
-        context: &mut Context,
-        partial: Verified<PartialCertificate>,
-    ) {
-        if !self.tally.find_uncovered_signers(&partial).is_empty() {
-            self.broadcast_partial(context, partial);
+    /// Removes the partials of the position, and returns those that `proof` does not cover.
+    fn take_output(&mut self, proof: Option<Verified<PartialCertificate>>) -> PositionOutput {
+        let mut unmerged = std::mem::take(&mut self.partials);
+        if let Some(proof) = &proof {
+            unmerged.retain(|input| {
+                input.vote != proof.vote || !input.signers.is_subset(&proof.signers)
+            });
         }
+        let parent = self.plan.positions[self.index].parent;
+        PositionOutput { plan: self.plan.clone(), parent, proof, unmerged }
+    }
+}
+
+/// The positions that this node took in one round.
+#[derive(Default)]
+pub(super) struct Positions {
+    /// By position index and plan id, so that children precede their parents.
+    held: BTreeMap<(usize, u64), HeldPosition>,
+    /// The number of jobs that this node started for positions in which it has no planned part.
+    backup_job_count: usize,
+}
+
+impl Positions {
+    /// Drops the positions that run no job.
+    pub fn retain_running_jobs(&mut self) {
+        self.held.retain(|_, held| matches!(held.phase, Phase::Proving { .. }));
     }
 
-    pub(super) fn add_input(
+    /// Whether the job of the position with `index` in `plan` was started or given up.
+    pub fn has_left_collection(&self, plan: &Plan, index: usize) -> bool {
+        self.held
+            .get(&(index, plan.id))
+            .is_some_and(|held| !matches!(held.phase, Phase::Collecting))
+    }
+
+    pub fn is_job_input(&self, partial: &Verified<PartialCertificate>) -> bool {
+        self.held.values().any(
+            |held| matches!(&held.phase, Phase::Proving { inputs, .. } if inputs.contains(partial)),
+        )
+    }
+
+    pub fn add_input(
         &mut self,
-        context: &Context,
-        destination: &Destination,
+        now: UnixMs,
+        Destination { plan, route, is_last }: Destination,
         partial: Verified<PartialCertificate>,
     ) {
-        let Destination { plan, route, is_last } = destination;
-        let held = self.positions.entry((route.position_index, plan.id)).or_insert_with(|| {
-            // The first input dates the round, so that no clock needs to agree with another.
+        let held = self.held.entry((route.position_index, plan.id)).or_insert_with(|| {
+            // The timeout counts from the first input's arrival, so it needs no common clock.
             let position = &plan.positions[route.position_index];
             let lead_ms = position.start_ms - position.inputs[route.input_index].arrival_ms;
             HeldPosition {
-                plan: plan.clone(),
+                latest_start: now + lead_ms as u64 + plan.get_input_timeout_ms(),
+                plan,
                 index: route.position_index,
                 phase: Phase::Collecting,
-                pieces: Vec::new(),
+                partials: Vec::new(),
                 complete_inputs: Bitfield::default(),
-                latest_start: context.now + lead_ms as u64 + plan.get_input_timeout_ms(),
             }
         });
-        held.pieces.push(partial);
-        if *is_last {
+        held.partials.push(partial);
+        if is_last {
             held.complete_inputs.insert(route.input_index);
         }
     }
 
-    /// Advances the positions from the leaves up, including those that their children open.
-    pub(super) fn advance_positions(
+    /// Advances the positions from the leaves up, until one has partials to forward. The caller
+    /// routes those, which can open the parent position, and calls again.
+    pub fn poll_output(
         &mut self,
         context: &mut Context,
-        lane: &mut Lane,
+        prover: &mut ProverScheduler,
+        round: Round,
         deadline: UnixMs,
-    ) {
-        let mut lower_bound = Unbounded;
-        while let Some((&key, _)) = self.positions.range((lower_bound, Unbounded)).next()
-            && let Some(mut held) = self.positions.remove(&key)
-        {
-            lower_bound = Excluded(key);
+    ) -> Option<PositionOutput> {
+        self.held.values_mut().find_map(|held| {
             if matches!(held.phase, Phase::Collecting) {
-                self.try_start_job(context, lane, &mut held, deadline);
+                held.try_start_job(context, prover, round, deadline, &mut self.backup_job_count);
             }
             match &mut held.phase {
-                Phase::Collecting => {}
+                Phase::Collecting => return None,
                 Phase::Proving { inputs, .. } => {
-                    if lane.is_overrun() || context.poll_deadline(deadline) {
-                        held.pieces.append(inputs);
-                        self.forward_partials(context, &mut held, None);
+                    if !prover.is_overrun() && !context.poll_deadline(deadline) {
+                        return None;
                     }
+                    held.partials.append(inputs);
                 }
-                Phase::Forwarding => self.forward_partials(context, &mut held, None),
+                Phase::Forwarding => {}
             }
-            self.positions.insert(key, held);
-        }
+            (!held.partials.is_empty()).then(|| held.take_output(None))
+        })
     }
 
-    fn try_start_job(
+    /// Ends the job with `task_id`, and returns the output of its position.
+    pub fn finish_job(
         &mut self,
-        context: &mut Context,
-        lane: &mut Lane,
-        held: &mut HeldPosition,
-        deadline: UnixMs,
-    ) {
-        let position = &held.plan.positions[held.index];
-        let is_own_input =
-            |input: &PlannedInput| held.plan.get_sender(&input.source) == context.node;
-        let is_backup = position.node != context.node && !position.inputs.iter().any(is_own_input);
-        let latest_start = deadline.saturating_sub(lane.predict_ms(position.shape) * 11 / 10);
-        if !lane.is_overrun() && !held.poll_ready(context, self.round, latest_start) {
-            return;
-        }
-        let (indexes, shape) = held.select_inputs(context);
-        let is_useful = shape.raw_votes > 0 || shape.children > 1;
-        if !is_useful || is_backup && self.backup_job_count == MAX_BACKUP_JOBS {
-            held.phase = Phase::Forwarding;
-            return;
-        }
-        match lane.admit_job(context, shape, deadline) {
-            Admission::Wait => {}
-            Admission::Shed => {
-                context.counters.shed_job_count += 1;
-                held.phase = Phase::Forwarding;
-            }
-            Admission::Start => {
-                self.backup_job_count += usize::from(is_backup);
-                held.start_job(context, lane, self.round, &indexes);
-            }
-        }
-    }
-
-    pub(super) fn handle_position_proof(&mut self, context: &mut Context, result: TaskResult) {
-        let is_finished = |_: &(usize, u64), held: &mut HeldPosition| matches!(held.phase, Phase::Proving { task_id, .. } if task_id == result.task_id);
-        let Some((key, mut held)) = self.positions.extract_if(.., is_finished).next() else {
-            return;
-        };
+        task_id: u64,
+        proof: Option<Verified<PartialCertificate>>,
+    ) -> Option<PositionOutput> {
+        let held = self.held.values_mut().find(
+            |held| matches!(held.phase, Phase::Proving { task_id: id, .. } if id == task_id),
+        )?;
         // The prover can fail, or omit an input.
         if let Phase::Proving { inputs, .. } = std::mem::replace(&mut held.phase, Phase::Forwarding)
         {
-            held.pieces.extend(inputs);
+            held.partials.extend(inputs);
         }
-        self.forward_partials(context, &mut held, result.partial);
-        self.positions.insert(key, held);
-    }
-
-    /// Passes on the position's `proof`, and beside it the partials that it does not cover.
-    fn forward_partials(
-        &mut self,
-        context: &mut Context,
-        held: &mut HeldPosition,
-        proof: Option<Verified<PartialCertificate>>,
-    ) {
-        let is_certified = self.certified_time.is_some();
-        let mut pieces = std::mem::take(&mut held.pieces);
-        pieces.retain(|partial| {
-            let is_covering = |proof: &Verified<PartialCertificate>| {
-                proof.vote == partial.vote && partial.signers.is_subset(&proof.signers)
-            };
-            !is_certified
-                && !proof.as_ref().is_some_and(is_covering)
-                && self.admit_forwarding(context, partial)
-        });
-        let Some(route) = held.plan.positions[held.index].parent else {
-            // Other nodes may still lack a quorum, so a finished top proof is always sent.
-            if let Some(proof) = proof {
-                self.broadcast_partial(context, proof);
-            }
-            for partial in pieces {
-                self.broadcast_unless_covered(context, partial);
-            }
-            return;
-        };
-        let mut pieces = pieces.into_iter().chain(proof.filter(|_| !is_certified)).peekable();
-        while let Some(partial) = pieces.next() {
-            let is_last = pieces.peek().is_none();
-            let destination = Destination { plan: held.plan.clone(), route, is_last };
-            self.submit_output(context, partial, destination);
-        }
+        Some(held.take_output(proof))
     }
 }

@@ -32,9 +32,9 @@ struct Usage {
 }
 
 impl Usage {
-    /// Charges a message of `byte_count` bytes if it fits the limits divided by `divisor`.
-    fn admit_message(
-        &mut self,
+    /// Whether a message of `byte_count` bytes fits the limits divided by `divisor`.
+    fn has_room(
+        &self,
         context: &Context,
         partial: Option<&PartialCertificate>,
         byte_count: usize,
@@ -43,19 +43,18 @@ impl Usage {
         let max_bytes =
             BASE_BYTES + BYTES_PER_VALIDATOR * context.spec.membership.validator_count();
         let is_proof = partial.and_then(PartialCertificate::get_depth).is_some();
-        let new_vote =
-            partial.map(|partial| partial.vote).filter(|vote| !self.votes.contains(vote));
-        let is_admitted = self.message_count < MAX_MESSAGE_COUNT / divisor
+        let has_new_vote = partial.is_some_and(|partial| !self.votes.contains(&partial.vote));
+        self.message_count < MAX_MESSAGE_COUNT / divisor
             && self.byte_count + byte_count <= max_bytes / divisor
             && (!is_proof || self.proof_count < MAX_PROOF_COUNT / divisor)
-            && (new_vote.is_none() || self.votes.len() < MAX_VOTE_COUNT / divisor);
-        if is_admitted {
-            self.message_count += 1;
-            self.byte_count += byte_count;
-            self.proof_count += usize::from(is_proof);
-            self.votes.extend(new_vote);
-        }
-        is_admitted
+            && (!has_new_vote || self.votes.len() < MAX_VOTE_COUNT / divisor)
+    }
+
+    fn charge_message(&mut self, partial: Option<&PartialCertificate>, byte_count: usize) {
+        self.message_count += 1;
+        self.byte_count += byte_count;
+        self.proof_count += usize::from(partial.and_then(PartialCertificate::get_depth).is_some());
+        self.votes.extend(partial.map(|partial| partial.vote));
     }
 }
 
@@ -70,30 +69,36 @@ pub(super) struct Quotas {
 }
 
 impl Quotas {
-    /// Charges a message of `byte_count` bytes to `origin`; returns whether it is within the quota.
-    pub fn admit_message(
-        &mut self,
+    /// Whether `origin` is not blocked, and its quota has room for a message of `byte_count` bytes.
+    pub fn has_room(
+        &self,
         context: &Context,
         origin: NodeIndex,
         partial: Option<&PartialCertificate>,
         byte_count: usize,
     ) -> bool {
-        !self.is_blocked(origin)
-            && self
-                .received
-                .entry(origin)
-                .or_default()
-                .admit_message(context, partial, byte_count, 1)
+        let unused = Usage::default();
+        let usage = self.received.get(&origin).unwrap_or(&unused);
+        !self.is_blocked(origin) && usage.has_room(context, partial, byte_count, 1)
+    }
+
+    pub fn charge_message(
+        &mut self,
+        origin: NodeIndex,
+        partial: Option<&PartialCertificate>,
+        byte_count: usize,
+    ) {
+        self.received.entry(origin).or_default().charge_message(partial, byte_count);
     }
 
     /// Whether this node may pass on a peer's input. If not, the peer broadcasts it at the cut-off.
     pub fn admit_forwarding(&mut self, context: &Context, partial: &PartialCertificate) -> bool {
-        self.forwarded.admit_message(
-            context,
-            Some(partial),
-            partial.ssz_bytes_len(),
-            FORWARDING_DIVISOR,
-        )
+        let (byte_count, partial) = (partial.ssz_bytes_len(), Some(partial));
+        let is_admitted = self.forwarded.has_room(context, partial, byte_count, FORWARDING_DIVISOR);
+        if is_admitted {
+            self.forwarded.charge_message(partial, byte_count);
+        }
+        is_admitted
     }
 
     /// Whether `origin` has sent an invalid partial, so that its others are dropped unverified.

@@ -3,86 +3,95 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use slotfin_types::{Bitfield, Hash, NodeIndex, UnixMs};
+use slotfin_types::{Hash, NodeIndex, RequestScheduler, Timing, UnixMs};
 
+use super::Schedule;
 use crate::{
     context::Context,
-    message::{Announcement, Message},
+    message::{Announcement, Message, PartialId},
 };
 
-const MAX_PULL_TIMEOUT_MS: u16 = 2_000;
+/// A partial as an announcer describes it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct AnnouncedPartial {
+    digest: Hash,
+    is_root: bool,
+}
 
-struct Pull {
-    announcer: NodeIndex,
-    announcement: Announcement,
-    due_time: UnixMs,
+/// What this node knows about the partial with one digest.
+#[derive(Default)]
+struct Availability {
+    /// The origins of the received copies. Each counts separately, because it is dropped
+    /// unverified if its origin gets blocked.
+    copy_origins: BTreeSet<NodeIndex>,
+    /// The announcements that a copy made unnecessary are needed again if that copy is dropped.
+    announcements: Vec<(NodeIndex, AnnouncedPartial, UnixMs)>,
 }
 
 #[derive(Default)]
 pub(super) struct Repair {
-    /// The digests and origins of the received packets that carry partials. Each origin's copy
-    /// counts separately, because it is dropped unverified if that origin gets blocked.
-    copies: BTreeSet<(Hash, NodeIndex)>,
-    pending_pulls: Vec<Pull>,
-    /// The pulls that a received copy made unnecessary.
-    satisfied_pulls: Vec<Pull>,
-    /// For each pulled digest, the time of the first pull and the nodes that were asked.
-    requests: BTreeMap<Hash, (UnixMs, Bitfield)>,
+    partials: BTreeMap<Hash, Availability>,
+    requests: RequestScheduler<AnnouncedPartial>,
+    /// A node serves a partial to each peer once, so no pull is repeated.
+    sent_pulls: BTreeSet<(Hash, NodeIndex)>,
 }
 
 impl Repair {
     pub fn has_copy(&self, digest: Hash, origin: NodeIndex) -> bool {
-        self.copies.contains(&(digest, origin))
+        self.partials.get(&digest).is_some_and(|partial| partial.copy_origins.contains(&origin))
     }
 
     pub fn add_copy(&mut self, digest: Hash, origin: NodeIndex) {
-        self.copies.insert((digest, origin));
+        self.partials.entry(digest).or_default().copy_origins.insert(origin);
+        for is_root in [false, true] {
+            self.requests.complete_item(&AnnouncedPartial { digest, is_root }, origin);
+        }
     }
 
     pub fn remove_copy(&mut self, digest: Hash, origin: NodeIndex) {
-        self.copies.remove(&(digest, origin));
-        self.pending_pulls.append(&mut self.satisfied_pulls);
+        if let Some(availability) = self.partials.get_mut(&digest)
+            && availability.copy_origins.remove(&origin)
+            && availability.copy_origins.is_empty()
+        {
+            for (announcer, partial, due_time) in &availability.announcements {
+                self.requests.add_holder(*partial, *announcer, *due_time);
+            }
+        }
     }
 
     pub fn add_announcement(
         &mut self,
-        now: UnixMs,
+        context: &Context,
         announcer: NodeIndex,
-        announcement: Announcement,
+        Announcement { id, is_root, timeout_ms }: Announcement,
     ) {
-        let due_time = now + u64::from(announcement.timeout_ms.min(MAX_PULL_TIMEOUT_MS));
-        self.pending_pulls.push(Pull { announcer, announcement, due_time });
+        let max_timeout_ms = context.spec.clock.timing.max_partial_loss_timeout_ms();
+        let due_time = context.now + max_timeout_ms.min(timeout_ms.into());
+        let partial = AnnouncedPartial { digest: id.digest, is_root };
+        let availability = self.partials.entry(id.digest).or_default();
+        availability.announcements.push((announcer, partial, due_time));
+        if availability.copy_origins.is_empty() {
+            self.requests.add_holder(partial, announcer, due_time);
+        }
     }
 
-    /// Sends the pulls that are due. Many nodes can announce one partial: one of them is asked at
-    /// first, and twice as many after each `retry_ms`.
-    pub fn send_due_pulls(
-        &mut self,
-        context: &mut Context,
-        retry_ms: u64,
-        is_needed: impl Fn(&Announcement) -> bool,
-    ) {
-        let has_copy = |pull: &mut Pull| {
-            let digest = pull.announcement.id.digest;
-            self.copies.range((digest, NodeIndex(0))..).next().is_some_and(|copy| copy.0 == digest)
-        };
-        self.satisfied_pulls.extend(self.pending_pulls.extract_if(.., has_copy));
-        self.pending_pulls.retain(|Pull { announcer, announcement, due_time }| {
-            if !is_needed(announcement) {
-                return false;
-            }
-            if !context.poll_deadline(*due_time) {
-                return true;
-            }
-            let request = self.requests.entry(announcement.id.digest);
-            let (first_time, asked_nodes) = request.or_insert((context.now, Bitfield::default()));
-            let retry_count = u64::from((asked_nodes.len() + 1).ilog2());
-            let is_due = context.poll_deadline(*first_time + retry_count * retry_ms);
-            if is_due && asked_nodes.insert(announcer.to_usize()) {
-                context.counters.pull_count += 1;
-                context.send_packet(*announcer, Message::Pull(announcement.id).to_packet());
-            }
-            !is_due
+    /// Sends the pulls that are due: for a root unless `has_root`, and for other partials until
+    /// the round is certified.
+    pub fn send_due_pulls(&mut self, context: &mut Context, schedule: &Schedule, has_root: bool) {
+        self.requests.retain_items(|partial| {
+            if partial.is_root { !has_root } else { !schedule.is_certified() }
         });
+        let policy = Timing::partial_pull_policy(schedule.plan().hop_ms);
+        let pulls = self.requests.poll_requests(context.now, &policy, |partial, announcer| {
+            self.sent_pulls.insert((partial.digest, announcer))
+        });
+        for (partial, announcer) in pulls {
+            let id = PartialId { round: schedule.round(), digest: partial.digest };
+            context.counters.pull_count += 1;
+            context.send_packet(announcer, Message::Pull(id).to_packet());
+        }
+        if let Some(wakeup) = self.requests.get_next_wakeup(context.now) {
+            context.poll_deadline(wakeup);
+        }
     }
 }

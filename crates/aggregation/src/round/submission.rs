@@ -6,10 +6,10 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use slotfin_types::{
-    Bitfield, NodeIndex, PartialCertificate, Signatures, ValidatorIndex, Verified,
+    Bitfield, NodeIndex, PartialCertificate, Signatures, Timing, ValidatorIndex, Verified,
 };
 
-use super::RoundState;
+use super::{Schedule, broadcast::Broadcasts, shedding::is_expired};
 use crate::{
     BackupPolicy, Plan,
     context::Context,
@@ -19,8 +19,6 @@ use crate::{
 
 /// The most reserve votes in one packet, about 1.1 MiB on the wire.
 const MAX_RESERVE_BATCH_SIZE: usize = 512;
-/// The time between fallback levels, in which the previous level is sent and verified.
-const FALLBACK_STEP_MS: u64 = 200;
 
 /// The input of a position that a partial is meant for.
 #[derive(Clone)]
@@ -31,7 +29,7 @@ pub(super) struct Destination {
     pub is_last: bool,
 }
 
-pub(super) struct Submission {
+struct Submission {
     partial: Verified<PartialCertificate>,
     /// `None` for reserve votes.
     destination: Option<Destination>,
@@ -54,24 +52,77 @@ fn select_signers(
     Some(Verified::assume_verified(PartialCertificate { vote: partial.vote, signers, signatures }))
 }
 
-impl RoundState {
-    /// Sends this node's votes to their leaves, and keeps the others in reserve.
-    pub fn handle_own_votes(
+fn broadcast_fallback(
+    context: &mut Context,
+    schedule: &Schedule,
+    broadcasts: &mut Broadcasts,
+    partial: Verified<PartialCertificate>,
+) {
+    context.record_level(&partial, |counters| &mut counters.fallback_broadcasts);
+    broadcasts.broadcast_partial(context, schedule, partial);
+}
+
+impl Submission {
+    /// Makes the votes available to all nodes. Returns `false` if it leaves that to the broadcasts
+    /// of other nodes for now.
+    fn publish_votes(
+        &self,
+        context: &mut Context,
+        schedule: &Schedule,
+        broadcasts: &mut Broadcasts,
+    ) -> bool {
+        let (partial, tally) = (&self.partial, broadcasts.tally());
+        let uncovered = select_signers(partial, &tally.find_uncovered_signers(partial));
+        if !self.is_own_votes {
+            let Some(uncovered) = uncovered else { return false };
+            broadcast_fallback(context, schedule, broadcasts, uncovered);
+        } else if let Some(superset) = tally.find_counted_superset(partial).cloned() {
+            broadcasts.offer_partial(context, schedule, &superset);
+        } else if uncovered.is_none() && tally.can_reach_quorum(&context.spec.membership) {
+            return false;
+        } else {
+            broadcast_fallback(context, schedule, broadcasts, partial.clone());
+        }
+        true
+    }
+}
+
+/// The partials that this node is responsible for.
+#[derive(Default)]
+pub(super) struct Submissions {
+    submissions: Vec<Submission>,
+    /// The inputs for this node's own positions, until the round moves them there.
+    local_inputs: Vec<(Destination, Verified<PartialCertificate>)>,
+}
+
+impl Submissions {
+    pub fn clear(&mut self) {
+        self.submissions.clear();
+        self.local_inputs.clear();
+    }
+
+    pub fn contains(&self, partial: &Verified<PartialCertificate>) -> bool {
+        self.submissions.iter().any(|submission| submission.partial == *partial)
+    }
+
+    pub fn take_local_inputs(&mut self) -> Vec<(Destination, Verified<PartialCertificate>)> {
+        std::mem::take(&mut self.local_inputs)
+    }
+
+    /// Sends this node's `votes` to their leaves in `plan`, and keeps the others in reserve.
+    pub fn submit_votes(
         &mut self,
         context: &mut Context,
+        plan: &Arc<Plan>,
         votes: &Verified<PartialCertificate>,
     ) {
-        self.vote_time.get_or_insert(context.now);
-        if self.certified_time.is_some() || self.is_round_shed(context) {
-            return;
-        }
         let membership = &context.spec.membership;
         let mut ranked = membership.get_validators(context.node).to_vec();
         ranked.sort_by_key(|validator| Reverse(membership.get_validator_stake(*validator)));
         let select_votes = |validators: &[ValidatorIndex]| {
             select_signers(votes, &validators.iter().map(|index| index.to_usize()).collect())
         };
-        let (plan, mut planned_count) = (self.plan.clone(), 0);
+        let mut planned_count = 0;
         for (route, source) in plan.iter_sources() {
             if let Source::Votes { host, ranks, .. } = source
                 && *host == context.node
@@ -87,7 +138,6 @@ impl RoundState {
         for partial in reserve.filter_map(select_votes) {
             self.submit_own_votes(context, partial, None);
         }
-        self.release_needed_reserve(context);
     }
 
     fn submit_own_votes(
@@ -104,7 +154,7 @@ impl RoundState {
     }
 
     /// Passes up a proof of one of this node's positions, or an input that it did not merge.
-    pub(super) fn submit_output(
+    pub fn submit_output(
         &mut self,
         context: &mut Context,
         partial: Verified<PartialCertificate>,
@@ -122,20 +172,6 @@ impl RoundState {
         self.submissions.push(submission);
     }
 
-    /// Whether this node may pass on the unmerged input `partial`. Its own submissions always may.
-    pub(super) fn admit_forwarding(
-        &mut self,
-        context: &mut Context,
-        partial: &Verified<PartialCertificate>,
-    ) -> bool {
-        let is_admitted = self.submissions.iter().any(|submission| submission.partial == *partial)
-            || self.quotas.admit_forwarding(context, partial);
-        if is_admitted {
-            context.record_level(partial, |counters| &mut counters.forwarded_unmerged);
-        }
-        is_admitted
-    }
-
     /// Sends `submission` to the first live candidate for its position, unless that has it.
     fn send_submission(&mut self, context: &mut Context, submission: &mut Submission) {
         let Some(destination) = &submission.destination else { return };
@@ -151,8 +187,8 @@ impl RoundState {
         recipients.dedup();
         for recipient in recipients.iter().filter(|node| !submission.recipients.contains(node)) {
             if *recipient == context.node {
-                self.add_input(context, destination, submission.partial.clone());
-            } else if !self.is_expired(context, &submission.partial) {
+                self.local_inputs.push((destination.clone(), submission.partial.clone()));
+            } else if !is_expired(context, &submission.partial) {
                 let address = Address {
                     plan_id: plan.id,
                     position_index: route.position_index as u32,
@@ -173,77 +209,66 @@ impl RoundState {
     }
 
     /// Sends the partials whose recipient died to the next candidate.
-    pub fn handle_liveness_change(&mut self, context: &mut Context) {
+    pub fn replace_dead_recipients(&mut self, context: &mut Context, broadcasts: &Broadcasts) {
         let mut submissions = std::mem::take(&mut self.submissions);
         for submission in &mut submissions {
             let is_dead = |node: &NodeIndex| *node != context.node && !context.is_live(*node);
             if submission.recipients.iter().any(is_dead)
-                && !self.tally.find_uncovered_signers(&submission.partial).is_empty()
+                && !broadcasts.tally().find_uncovered_signers(&submission.partial).is_empty()
             {
                 context.counters.failover_count += 1;
                 self.send_submission(context, submission);
             }
         }
         self.submissions = submissions;
-        self.release_needed_reserve(context);
     }
 
     /// Broadcasts the reserve votes if the planned votes of the live hosts are not a quorum.
-    fn release_needed_reserve(&mut self, context: &mut Context) {
+    pub fn release_needed_reserve(
+        &mut self,
+        context: &mut Context,
+        schedule: &Schedule,
+        broadcasts: &mut Broadcasts,
+    ) {
         let is_reserve = |submission: &Submission| submission.destination.is_none();
         if self.submissions.iter().any(is_reserve)
-            && !context.spec.membership.is_quorum(self.plan.sum_planned_stake(&context.live_nodes))
+            && !context
+                .spec
+                .membership
+                .is_quorum(schedule.plan().sum_planned_stake(&context.live_nodes))
         {
             let reserve: Vec<_> =
                 self.submissions.extract_if(.., |submission| is_reserve(submission)).collect();
             for submission in reserve {
-                self.broadcast_fallback(context, submission.partial);
+                broadcast_fallback(context, schedule, broadcasts, submission.partial);
             }
         }
     }
 
-    fn broadcast_fallback(&mut self, context: &mut Context, partial: Verified<PartialCertificate>) {
-        context.record_level(&partial, |counters| &mut counters.fallback_broadcasts);
-        self.broadcast_partial(context, partial);
-    }
-
     /// Falls back one tree level at a time, so that a proof spares the bytes of its inputs.
-    pub(super) fn broadcast_uncovered_submissions(&mut self, context: &mut Context) {
-        let cutoff_time = self.get_cutoff_time(context);
-        let step_ms = FALLBACK_STEP_MS + self.plan.hop_ms;
-        let top_depth = self.plan.get_certificate_depth().unwrap_or(0);
+    pub fn broadcast_uncovered_partials(
+        &mut self,
+        context: &mut Context,
+        schedule: &Schedule,
+        broadcasts: &mut Broadcasts,
+        is_job_input: impl Fn(&Verified<PartialCertificate>) -> bool,
+    ) {
+        let cutoff_time = schedule.get_cutoff_time(context);
+        let step_ms = Timing::fallback_step_ms(schedule.plan().hop_ms);
+        let top_depth = schedule.plan().get_certificate_depth().unwrap_or(0);
         self.submissions.sort_by_key(|submission| Reverse(submission.partial.get_depth()));
         for submission in std::mem::take(&mut self.submissions) {
             let partial = &submission.partial;
             let parent_depth = partial.get_depth().map_or(0, |depth| depth.saturating_add(1));
             let delay_ms = step_ms * u64::from(top_depth.saturating_sub(parent_depth));
-            // Raw votes that the local lane is proving wait for their much smaller proof.
-            let is_being_proved = partial.get_depth().is_none()
-                && self.positions.values().any(|held| held.has_job_input(partial));
+            // Raw votes that the local prover is proving wait for their much smaller proof.
+            let is_being_proved = partial.get_depth().is_none() && is_job_input(partial);
             if is_being_proved
                 || !context.poll_deadline(cutoff_time + delay_ms)
-                || !self.publish_submission(context, &submission)
+                || !submission.publish_votes(context, schedule, broadcasts)
             {
                 self.submissions.push(submission);
             }
         }
-    }
-
-    /// Makes the votes of `submission` available to all nodes. Returns `false` if it leaves that
-    /// to the broadcasts of other nodes for now.
-    fn publish_submission(&mut self, context: &mut Context, submission: &Submission) -> bool {
-        let partial = &submission.partial;
-        let uncovered = select_signers(partial, &self.tally.find_uncovered_signers(partial));
-        if !submission.is_own_votes {
-            let Some(uncovered) = uncovered else { return false };
-            self.broadcast_fallback(context, uncovered);
-        } else if let Some(superset) = self.tally.find_counted_superset(partial).cloned() {
-            self.offer_partial(context, &superset);
-        } else if uncovered.is_none() && self.tally.can_reach_quorum(&context.spec.membership) {
-            return false;
-        } else {
-            self.broadcast_fallback(context, partial.clone());
-        }
-        true
     }
 }

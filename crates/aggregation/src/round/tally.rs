@@ -7,7 +7,7 @@ use slotfin_types::{
     Bitfield, Checkpoint, Hash, Membership, NodeIndex, PartialCertificate, Stake, Verified, Vote,
 };
 
-use super::{quota::Quotas, repair::Repair};
+use super::quota::Quotas;
 use crate::{AggregatorOutput, TaskResult, context::Context};
 
 /// Bounds how long the inputs of positions wait behind broadcast partials in the verifier pool.
@@ -46,7 +46,7 @@ struct Candidate {
 /// The counted partials of one vote message.
 #[derive(Default)]
 struct MessageTally {
-    pieces: Vec<Verified<PartialCertificate>>,
+    partials: Vec<Verified<PartialCertificate>>,
     counted: SignerSet,
     /// `counted`, and the signers of the partials under verification.
     expected: SignerSet,
@@ -70,13 +70,17 @@ pub(super) struct Tally {
     claimed: BTreeMap<Checkpoint, SignerSet>,
     /// The signers that are counted for any message.
     counted_signers: Bitfield,
-    pub has_root: bool,
+    has_root: bool,
     /// A demand, and the number of leading candidates that are not worth verifying under it. It is
     /// reset by each change that can affect them, so that a new candidate costs no full scan.
     last_scan: Option<(Demand, usize)>,
 }
 
 impl Tally {
+    pub fn has_root(&self) -> bool {
+        self.has_root
+    }
+
     fn record_claim(
         &mut self,
         membership: &Membership,
@@ -121,7 +125,7 @@ impl Tally {
             context.record_level(&partial, |counters| &mut counters.counted);
         }
         if has_new_signer {
-            message.pieces.push(partial.clone());
+            message.partials.push(partial.clone());
             context.outputs.push_back(AggregatorOutput::Counted(partial.clone()));
         }
         if is_first_root {
@@ -155,16 +159,17 @@ impl Tally {
         }
     }
 
-    /// Starts the verifications that `demand` needs, and drops the candidates of blocked origins.
+    /// Starts the verifications that `demand` needs. Drops the candidates of blocked origins, and
+    /// returns their digests and origins.
     pub fn start_verifications(
         &mut self,
         context: &mut Context,
         quotas: &Quotas,
-        repair: &mut Repair,
         demand: Demand,
-    ) {
+    ) -> Vec<(Hash, NodeIndex)> {
+        let mut dropped = Vec::new();
         if self.verifying.len() >= MAX_CONCURRENT_VERIFICATIONS {
-            return;
+            return dropped;
         }
         let last_scan = self.last_scan.filter(|(last_demand, _)| *last_demand == demand);
         let mut candidates = self.candidates.split_off(last_scan.map_or(0, |(_, count)| count));
@@ -173,7 +178,7 @@ impl Tally {
         });
         for candidate in candidates {
             if quotas.is_blocked(candidate.origin) {
-                repair.remove_copy(candidate.digest, candidate.origin);
+                dropped.push((candidate.digest, candidate.origin));
             } else if self.verifying.len() >= MAX_CONCURRENT_VERIFICATIONS
                 || !self.is_worth_verifying(&context.spec.membership, &candidate, demand)
             {
@@ -186,6 +191,7 @@ impl Tally {
             }
         }
         self.last_scan = Some((demand, self.candidates.len()));
+        dropped
     }
 
     fn is_worth_verifying(
@@ -219,8 +225,8 @@ impl Tally {
         &self,
         partial: &PartialCertificate,
     ) -> Option<&Verified<PartialCertificate>> {
-        let pieces = &self.messages.get(&partial.vote)?.pieces;
-        pieces.iter().find(|counted| partial.signers.is_subset(&counted.signers))
+        let partials = &self.messages.get(&partial.vote)?.partials;
+        partials.iter().find(|counted| partial.signers.is_subset(&counted.signers))
     }
 
     /// Whether the received partials, once verified, may still give a quorum.
@@ -249,6 +255,6 @@ impl Tally {
         membership: &Membership,
     ) -> Option<&[Verified<PartialCertificate>]> {
         let message = self.messages.values().find(|message| message.counted.is_quorum(membership));
-        message.map(|message| message.pieces.as_slice())
+        message.map(|message| message.partials.as_slice())
     }
 }

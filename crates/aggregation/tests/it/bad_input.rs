@@ -9,7 +9,7 @@ use slotfin_types::{NodeIndex, Packet, Slot};
 
 use crate::{
     cluster::Cluster,
-    pieces::{make_even_spec, make_invalid_proof, make_vote, sign_votes},
+    partials::{make_even_spec, make_invalid_proof, make_vote, sign_votes},
 };
 
 #[test]

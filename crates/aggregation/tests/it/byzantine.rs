@@ -13,7 +13,7 @@ use ssz::Encode as _;
 
 use crate::{
     cluster::{Cluster, list_mergers, make_cluster},
-    pieces::{make_even_spec, make_invalid_proof, make_vote, merge_partials, sign_votes},
+    partials::{make_even_spec, make_invalid_proof, make_vote, merge_partials, sign_votes},
 };
 
 /// The vote round of slot 1.

@@ -11,7 +11,7 @@ use slotfin_types::{
     Roster, Round, SLOT_MS, Slot, Topic, UnixMs,
 };
 
-use crate::pieces::{make_even_spec, make_vote, merge_partials, sign_votes, verify_partial};
+use crate::partials::{make_even_spec, make_vote, merge_partials, sign_votes, verify_partial};
 
 /// The time from a slot's start or a certificate to signed votes.
 pub const SIGNING_MS: u64 = 80;
@@ -36,7 +36,7 @@ pub struct Faults {
 pub struct Quorum {
     /// After the slot's start.
     pub time_ms: u64,
-    pub piece_count: usize,
+    pub partial_count: usize,
     pub min_depth: Option<u8>,
 }
 
@@ -144,11 +144,11 @@ impl Cluster {
     /// The worst time, size and depth among the quorums of the running nodes.
     #[track_caller]
     pub fn get_worst_quorum(&self, round: Round) -> Quorum {
-        let mut worst = Quorum { time_ms: 0, piece_count: 0, min_depth: Some(u8::MAX) };
+        let mut worst = Quorum { time_ms: 0, partial_count: 0, min_depth: Some(u8::MAX) };
         for node in self.iter_running() {
             let Some(quorum) = node.quorums.get(&round) else { panic!("round {round}: no quorum") };
             worst.time_ms = worst.time_ms.max(quorum.time_ms);
-            worst.piece_count = worst.piece_count.max(quorum.piece_count);
+            worst.partial_count = worst.partial_count.max(quorum.partial_count);
             worst.min_depth = worst.min_depth.min(quorum.min_depth);
         }
         worst
@@ -279,18 +279,18 @@ impl Cluster {
     fn count_partial(&mut self, index: usize, partial: PartialCertificate) {
         let (node, membership) = (&mut self.nodes[index], &self.spec.membership);
         let Checkpoint { round, root } = partial.vote.target;
-        let pieces = node.counted.entry(partial.vote.target).or_default();
-        pieces.push(partial);
+        let partials = node.counted.entry(partial.vote.target).or_default();
+        partials.push(partial);
         let mut signers = Bitfield::default();
-        pieces.iter().for_each(|partial| signers.insert_all(&partial.signers));
+        partials.iter().for_each(|partial| signers.insert_all(&partial.signers));
         if node.quorums.contains_key(&round)
             || !membership.is_quorum(membership.sum_validator_stake(&signers))
         {
             return;
         }
         let time_ms = self.now.saturating_sub(round.to_slot().0 * SLOT_MS);
-        let min_depth = pieces.iter().map(PartialCertificate::get_depth).min().flatten();
-        node.quorums.insert(round, Quorum { time_ms, piece_count: pieces.len(), min_depth });
+        let min_depth = partials.iter().map(PartialCertificate::get_depth).min().flatten();
+        node.quorums.insert(round, Quorum { time_ms, partial_count: partials.len(), min_depth });
         self.schedule_input(self.now, index, AggregatorInput::RoundCertified(round));
         if !round.is_confirm() {
             self.schedule_votes(index, round + 1, root.0[0], 0);

@@ -7,7 +7,7 @@ use slotfin_types::{Bitfield, ProverProfile, Slot};
 
 use crate::{
     cluster::{Cluster, list_mergers, make_cluster},
-    pieces::make_spec,
+    partials::make_spec,
 };
 
 #[test]

@@ -5,7 +5,7 @@ use slotfin_types::{Pacing, ProverProfile, Slot};
 
 use crate::{
     cluster::{Cluster, SIGNING_MS},
-    pieces::{make_even_spec, make_spec},
+    partials::{make_even_spec, make_spec},
 };
 
 #[test]
@@ -52,7 +52,7 @@ fn partial_limits_select_the_certificate() {
         cluster.run_until(2, 0);
         let justified = cluster.get_worst_quorum(Slot(1).to_vote_round());
         assert_eq!(justified.min_depth, min_depth);
-        assert!(partial_limit == 0 || justified.piece_count <= partial_limit, "{justified:?}");
+        assert!(partial_limit == 0 || justified.partial_count <= partial_limit, "{justified:?}");
     }
 }
 

@@ -5,6 +5,6 @@ mod byzantine;
 mod cluster;
 mod failover;
 mod healthy;
-mod pieces;
+mod partials;
 mod planner;
 mod slow_provers;

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use slotfin_aggregation::{AggregationConfig, PlanReport, Planner, TreeShape};
 use slotfin_types::{ProverProfile, Roster};
 
-use crate::pieces::{make_even_spec, make_spec};
+use crate::partials::{make_even_spec, make_spec};
 
 fn check_plan(plan: &PlanReport, roster: &Roster, seed: u64) {
     let mut lane_ends = BTreeMap::new();

@@ -7,7 +7,7 @@ use slotfin_types::{NodeIndex, Slot};
 
 use crate::{
     cluster::Cluster,
-    pieces::{make_even_spec, make_vote, sign_votes},
+    partials::{make_even_spec, make_vote, sign_votes},
 };
 
 fn drain_tasks(aggregator: &mut Aggregator) -> Vec<Task> {

@@ -4,6 +4,8 @@
 //! [`Timing`]. A position inside the slot scales with the slot; a timeout that depends on the
 //! network does not.
 
+mod aggregation;
+
 use std::ops::RangeInclusive;
 
 /// The protocol's times for one slot duration, in milliseconds.

@@ -1,10 +1,8 @@
-//! The prover lane: the one running job, the measured speed, and the admission rule of R12.
+//! Schedules the prover: the one running job, the measured speed, and the admission rule of R12.
 
 use std::collections::VecDeque;
 
-use slotfin_types::{
-    INTERVAL_MS, JobShape, PartialCertificate, ProverProfile, Round, UnixMs, Verified,
-};
+use slotfin_types::{JobShape, PartialCertificate, Round, UnixMs, Verified};
 
 use crate::{
     JobClass, JobReport, Task,
@@ -16,8 +14,8 @@ use crate::{
 const PERCENT_STEPS: [u16; 9] = [100, 150, 200, 275, 400, 800, 1_600, 3_200, 6_400];
 /// A single job at least this slow changes the estimate; a smaller slowdown needs two in a row.
 const CONCLUSIVE_PERCENT: u16 = 250;
-/// A job that is predicted to block the lane for longer than this is not started.
-const MAX_PREDICTED_MS: u64 = 2 * INTERVAL_MS;
+/// A job that is predicted to take more than this many times the longest job is not started.
+const MAX_SLOWDOWN: u64 = 2;
 /// The period of wakeups while a job runs.
 const HEARTBEAT_MS: u64 = 250;
 /// A longer gap between inputs means a pause or a clock step, which spoils the job's measurement.
@@ -29,7 +27,7 @@ pub(crate) fn quantize_percent(percent: u16) -> u16 {
     PERCENT_STEPS.into_iter().rfind(|step| *step <= percent).unwrap_or(100)
 }
 
-/// The lane's answer to a job that is ready.
+/// The scheduler's answer to a job that is ready.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Admission {
     Start,
@@ -50,18 +48,23 @@ struct RunningJob {
     timeout_ms: u64,
 }
 
-pub(crate) struct Lane {
-    profile: ProverProfile,
+pub(crate) struct ProverScheduler {
+    /// At the modelled speed.
+    cost: JobCost,
     running: Option<RunningJob>,
     /// The times of the last two jobs as percentages of their modelled times, oldest first.
     samples: [u16; 2],
     idle_ms: u64,
-    pub recent_jobs: VecDeque<JobReport>,
+    recent_jobs: VecDeque<JobReport>,
 }
 
-impl Lane {
-    pub fn new(profile: ProverProfile) -> Self {
-        Self { profile, running: None, samples: [100; 2], idle_ms: 0, recent_jobs: VecDeque::new() }
+impl ProverScheduler {
+    pub fn new(cost: JobCost) -> Self {
+        Self { cost, running: None, samples: [100; 2], idle_ms: 0, recent_jobs: VecDeque::new() }
+    }
+
+    pub fn list_recent_jobs(&self) -> Vec<JobReport> {
+        self.recent_jobs.iter().cloned().collect()
     }
 
     /// Accounts for the time from `previous_time` to the current input.
@@ -95,7 +98,7 @@ impl Lane {
     }
 
     fn measure_percent(&self, job: &RunningJob) -> u16 {
-        let modelled_ms = self.profile.estimate_job_ms(job.shape);
+        let modelled_ms = self.cost.estimate_ms(job.shape);
         if modelled_ms > 0.0 { (100.0 * job.elapsed_ms as f64 / modelled_ms) as u16 } else { 100 }
     }
 
@@ -104,7 +107,7 @@ impl Lane {
         let [older, newer] = self.samples;
         let latest = newer.max(self.running.as_ref().map_or(0, |job| self.measure_percent(job)));
         let percent = if latest >= CONCLUSIVE_PERCENT { latest } else { older.min(newer) };
-        JobCost { profile: self.profile, job_time_percent: percent.max(100) }
+        JobCost { job_time_percent: percent.max(100), ..self.cost }
     }
 
     pub fn predict_ms(&self, shape: JobShape) -> u64 {
@@ -120,7 +123,7 @@ impl Lane {
             .map(|job| self.predict_ms(job.shape).saturating_sub(job.elapsed_ms));
         let latest_start = deadline.saturating_sub(predicted_ms);
         if self.is_overrun()
-            || predicted_ms > MAX_PREDICTED_MS
+            || predicted_ms > MAX_SLOWDOWN * self.cost.max_job_ms
             || context.now + wait_ms.unwrap_or(0) >= latest_start
         {
             Admission::Shed
@@ -132,7 +135,7 @@ impl Lane {
         }
     }
 
-    /// Starts a job over `inputs` on the idle lane. Without inputs it proves one signature.
+    /// Starts a job over `inputs` on the idle prover. Without inputs it proves one signature.
     pub fn start_job(
         &mut self,
         context: &mut Context,
@@ -163,7 +166,7 @@ impl Lane {
         let job = self.running.take_if(|job| job.task_id == task_id)?;
         self.samples = [self.samples[1], self.measure_percent(&job)];
         self.idle_ms = 0;
-        let modelled_ms = self.profile.estimate_job_ms(job.shape) as u64;
+        let modelled_ms = self.cost.estimate_ms(job.shape) as u64;
         let counters = &mut context.counters;
         counters.job_count += 1;
         counters.job_time_ms += job.elapsed_ms;

@@ -5,7 +5,7 @@ use slotfin_types::{PROOF_BYTES, ProverProfile, RAW_VOTE_BYTES, Roster, Stake};
 use super::votes::LiveVotes;
 use crate::{AggregationConfig, plan::Position, round::choose_fanout};
 
-pub(super) struct Timing {
+pub(super) struct LatencyModel {
     pub hop_ms: f64,
     profile: ProverProfile,
     bytes_per_ms: f64,
@@ -13,7 +13,7 @@ pub(super) struct Timing {
     peer_count: usize,
 }
 
-impl Timing {
+impl LatencyModel {
     pub fn new(profile: ProverProfile, config: &AggregationConfig, roster: &Roster) -> Self {
         let live_count = roster.job_time_percents.iter().filter(|percent| **percent > 0).count();
         Self {

@@ -1,0 +1,88 @@
+//! The plan of a round, the round's progress, and the deadlines that follow from both.
+
+use std::sync::Arc;
+
+use slotfin_types::{Interval, Pacing, Round, Timing, UnixMs};
+
+use crate::{Plan, context::Context};
+
+pub(crate) struct Schedule {
+    round: Round,
+    /// Routes this node's own votes and sets its timeouts. Held positions keep their own plans.
+    plan: Arc<Plan>,
+    vote_time: Option<UnixMs>,
+    certified_time: Option<UnixMs>,
+}
+
+impl Schedule {
+    pub(super) fn new(round: Round, plan: Arc<Plan>) -> Self {
+        Self { round, plan, vote_time: None, certified_time: None }
+    }
+
+    pub fn round(&self) -> Round {
+        self.round
+    }
+
+    pub fn plan(&self) -> &Arc<Plan> {
+        &self.plan
+    }
+
+    /// When the signer released this node's votes.
+    pub fn vote_time(&self) -> Option<UnixMs> {
+        self.vote_time
+    }
+
+    /// When this node first held a certificate of the round, or of a later one.
+    pub fn certified_time(&self) -> Option<UnixMs> {
+        self.certified_time
+    }
+
+    pub fn is_certified(&self) -> bool {
+        self.certified_time.is_some()
+    }
+
+    pub(super) fn set_plan(&mut self, plan: Arc<Plan>) {
+        self.plan = plan;
+    }
+
+    pub(super) fn record_vote(&mut self, now: UnixMs) {
+        self.vote_time.get_or_insert(now);
+    }
+
+    pub(super) fn record_certificate(&mut self, now: UnixMs) {
+        self.certified_time.get_or_insert(now);
+    }
+
+    /// The time by which this round's jobs must end. A confirm round yields the prover to the next
+    /// slot's proposal if that is reserved, and otherwise to the next slot's votes (R12).
+    pub fn get_job_deadline(&self, context: &Context, is_next_slot_reserved: bool) -> UnixMs {
+        if self.round.is_confirm() && !is_next_slot_reserved {
+            self.get_end_time(context) + self.plan.get_signing_delay_ms()
+        } else {
+            self.get_end_time(context)
+        }
+    }
+
+    /// The end of the interval in which the round should have its certificate.
+    pub fn get_end_time(&self, context: &Context) -> UnixMs {
+        let interval = if self.round.is_confirm() { Interval::Confirm } else { Interval::Merge };
+        context.spec.clock.get_interval_end(self.round.to_slot(), interval)
+    }
+
+    pub fn get_slot_end(&self, context: &Context) -> UnixMs {
+        context.spec.clock.get_slot_start(self.round.to_slot() + 1)
+    }
+
+    /// The time at which the tree counts as failed if the round has no certificate (R11).
+    pub fn get_cutoff_time(&self, context: &Context) -> UnixMs {
+        let end_time = self.get_end_time(context);
+        let timeout_ms = Timing::tree_timeout_ms(self.plan.certificate_ms as u64, self.plan.hop_ms);
+        match self.vote_time {
+            Some(vote_time) if self.round.is_confirm() => vote_time + timeout_ms,
+            Some(vote_time) if context.config.pacing == Pacing::Eager => {
+                end_time.min(vote_time + timeout_ms)
+            }
+            _ => end_time,
+        }
+    }
+}
