@@ -8,7 +8,7 @@ pub const CONNECTIONS_PER_PEER: usize = 4;
 
 const MIB: usize = 1 << 20;
 
-/// In descending order of priority.
+/// A group of topics that share a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[ssz(enum_behaviour = "tag")]
 pub enum TrafficClass {
@@ -16,10 +16,10 @@ pub enum TrafficClass {
     Control,
     /// Votes, proofs and certificates.
     Consensus,
-    /// Payment batches and unfinalized blocks.
+    /// Payment batches.
     Payments,
-    /// Finalized history and snapshots.
-    Sync,
+    /// Unfinalized blocks, finalized history and snapshots.
+    Chain,
 }
 
 /// The limits of one traffic class.
@@ -34,15 +34,15 @@ pub(crate) struct ClassLimits {
 
 impl TrafficClass {
     pub(crate) const ALL: [Self; CONNECTIONS_PER_PEER] =
-        [Self::Control, Self::Consensus, Self::Payments, Self::Sync];
+        [Self::Control, Self::Consensus, Self::Payments, Self::Chain];
 
     /// The class that carries `topic`.
     pub fn from_topic(topic: Topic) -> Self {
         match topic {
-            Topic::Control | Topic::PartialControl => Self::Control,
+            Topic::Control | Topic::PartialControl | Topic::PaymentControl => Self::Control,
             Topic::Partials | Topic::Certificates => Self::Consensus,
-            Topic::Payments | Topic::Blocks => Self::Payments,
-            Topic::Sync => Self::Sync,
+            Topic::Payments => Self::Payments,
+            Topic::Blocks | Topic::Sync => Self::Chain,
         }
     }
 
@@ -50,7 +50,7 @@ impl TrafficClass {
         let (send_queue_mib, peer_quota_mib, total_quota_mib) = match self {
             Self::Control => (8, 2, 64),
             Self::Consensus => (64, 16, 256),
-            Self::Payments | Self::Sync => (32, 16, 128),
+            Self::Payments | Self::Chain => (32, 16, 128),
         };
         ClassLimits {
             send_queue_bytes: send_queue_mib * MIB,

@@ -18,12 +18,13 @@ const MAX_RELAY_BYTES: usize = 64 + Genesis::MAX_NODES / 8 + SIGNATURE_BYTES;
 const MAX_RELAY_FANOUT: u32 = 128;
 
 /// A packet's kind is the index of its topic here.
-const TOPICS: [Topic; 7] = [
+const TOPICS: [Topic; 8] = [
     Topic::Control,
     Topic::PartialControl,
     Topic::Partials,
     Topic::Certificates,
     Topic::Payments,
+    Topic::PaymentControl,
     Topic::Blocks,
     Topic::Sync,
 ];
@@ -68,7 +69,7 @@ pub(crate) enum FrameError {
 fn check_sizes(packet: &Packet, relay_bytes: usize, body_bytes: usize) -> Result<(), FrameError> {
     let (max_body_bytes, max_padding_bytes) = match packet.topic {
         Topic::Control => (2 << 20, PROOF_BYTES),
-        Topic::PartialControl => (1 << 20, 0),
+        Topic::PartialControl | Topic::PaymentControl => (1 << 20, 0),
         // A body carries its finality proof, which may consist of raw votes.
         Topic::Partials | Topic::Certificates | Topic::Blocks | Topic::Sync => {
             (Packet::MAX_BODY_BYTES, Genesis::MAX_VALIDATORS * RAW_VOTE_BYTES)

@@ -125,7 +125,7 @@ mod tests {
             let hello = Hello {
                 chain_id: Hash(random.random()),
                 boot: Boot { start_time_ms: random.random(), boot_id: random.random() },
-                purpose: Purpose { class: TrafficClass::Sync, session_id: random.random() },
+                purpose: Purpose { class: TrafficClass::Chain, session_id: random.random() },
             };
             let mut bytes = (WIRE_VERSION, hello).as_ssz_bytes();
             assert_eq!(read_hello(&mut &bytes[..], hello.chain_id).await.unwrap(), hello);

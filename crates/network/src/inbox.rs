@@ -50,6 +50,8 @@ pub struct Inboxes {
     pub consensus: Receiver<Delivery>,
     /// Topic `Payments`.
     pub payments: Receiver<Delivery>,
+    /// Topic `PaymentControl`.
+    pub payment_control: Receiver<Delivery>,
     /// Topic `Blocks`.
     pub blocks: Receiver<Delivery>,
     /// Topic `Sync`.
@@ -61,18 +63,20 @@ pub(crate) struct InboxSenders {
     control: Sender<ControlEvent>,
     consensus: Sender<Delivery>,
     payments: Sender<Delivery>,
+    payment_control: Sender<Delivery>,
     blocks: Sender<Delivery>,
     sync: Sender<Delivery>,
 }
 
 pub(crate) fn create_inboxes() -> (InboxSenders, Inboxes) {
     let control = unbounded();
-    let [consensus, payments, blocks, sync] = std::array::from_fn(|_| unbounded());
+    let [consensus, payments, payment_control, blocks, sync] = std::array::from_fn(|_| unbounded());
     (
         InboxSenders {
             control: control.0,
             consensus: consensus.0,
             payments: payments.0,
+            payment_control: payment_control.0,
             blocks: blocks.0,
             sync: sync.0,
         },
@@ -80,6 +84,7 @@ pub(crate) fn create_inboxes() -> (InboxSenders, Inboxes) {
             control: control.1,
             consensus: consensus.1,
             payments: payments.1,
+            payment_control: payment_control.1,
             blocks: blocks.1,
             sync: sync.1,
         },
@@ -98,6 +103,7 @@ impl InboxSenders {
             }
             Topic::Partials | Topic::Certificates => &self.consensus,
             Topic::Payments => &self.payments,
+            Topic::PaymentControl => &self.payment_control,
             Topic::Blocks => &self.blocks,
             Topic::Sync => &self.sync,
         };

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use parking_lot::Mutex;
-use slotfin_types::{NodeIndex, Packet};
+use slotfin_types::{NodeIndex, Packet, Topic};
 use tokio::sync::Notify;
 
 /// Charged for each packet, which bounds the number of small ones.
@@ -38,7 +38,8 @@ fn compute_cost(packet: &Packet) -> usize {
     packet.get_wire_bytes() + PACKET_OVERHEAD_BYTES
 }
 
-/// A FIFO queue that is bounded in wire bytes. It is open while the peer has a session.
+/// A queue that is bounded in wire bytes. It is open while the peer has a session. The order is
+/// FIFO, except that `Topic::Blocks` passes `Topic::Sync`.
 pub(crate) struct SendQueue {
     capacity_bytes: usize,
     contents: Mutex<Contents>,
@@ -70,7 +71,13 @@ impl SendQueue {
         if let Some(tree) = &packet.relay {
             *contents.origin_byte_counts.entry(tree.origin).or_default() += cost;
         }
-        contents.packets.push_back(packet.clone());
+        let index = match packet.topic {
+            Topic::Blocks => {
+                contents.packets.partition_point(|queued| queued.topic == Topic::Blocks)
+            }
+            _ => contents.packets.len(),
+        };
+        contents.packets.insert(index, packet.clone());
         drop(contents);
         self.packet_added.notify_one();
         dropped_count
@@ -103,7 +110,7 @@ impl SendQueue {
 
 #[cfg(test)]
 mod tests {
-    use slotfin_types::{Outgoing, Slot, Topic};
+    use slotfin_types::{Outgoing, Slot};
 
     use super::*;
 
@@ -123,6 +130,19 @@ mod tests {
             assert_eq!([0, 0, 1, 2].map(fill_queue), [8, 0, 4, 2]);
             assert_eq!(std::iter::from_fn(|| queue.pop_packet()).count(), 14);
         }
+    }
+
+    #[test]
+    fn current_blocks_pass_history() {
+        let queue = SendQueue::new(1 << 20);
+        queue.reset_contents(true);
+        for (topic, slot) in
+            [Topic::Sync, Topic::Blocks, Topic::Sync, Topic::Blocks].iter().zip(0..)
+        {
+            queue.push_packet(&Packet::new(*topic, Slot(slot), &0u8));
+        }
+        let slots = std::iter::from_fn(|| queue.pop_packet()).map(|packet| packet.slot.0);
+        assert_eq!(slots.collect::<Vec<_>>(), [1, 3, 0, 2]);
     }
 
     #[test]

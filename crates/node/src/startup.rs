@@ -139,7 +139,7 @@ fn start_drivers(
     inboxes: Inboxes,
     api_listener: TcpListener,
 ) -> anyhow::Result<ApiServer> {
-    let Inboxes { control, consensus, payments, blocks, sync } = inboxes;
+    let Inboxes { control, consensus, payments, blocks, sync, .. } = inboxes;
     let audit_path = context.config.audit_log.as_deref();
     let signer = Signer::open(context.spec.clone(), context.node, secrets, directory, audit_path)?;
     // The API starts before the slow steps, so that `/v1/status` is answered during them.

@@ -225,7 +225,7 @@ impl Replica {
             Topic::Partials | Topic::PartialControl => {
                 self.aggregator.handle_input(self.now, AggregatorInput::Packet(peer, packet))
             }
-            Topic::Payments | Topic::Blocks | Topic::Sync => {}
+            Topic::Payments | Topic::PaymentControl | Topic::Blocks | Topic::Sync => {}
         }
     }
 

@@ -19,9 +19,11 @@ pub enum Topic {
     Certificates,
     /// Payment batches and their repair. For the payment pool; payments class.
     Payments,
-    /// Bodies of unfinalized blocks. For the chain; payments class.
+    /// Receipts, announcements and requests of batches. For the payment pool; control class.
+    PaymentControl,
+    /// Bodies of unfinalized blocks. For the chain; chain class, ahead of `Sync`.
     Blocks,
-    /// Finalized history and snapshots. For the chain; sync class.
+    /// Finalized history and snapshots. For the chain; chain class.
     Sync,
 }
 

@@ -83,7 +83,8 @@ impl Cluster {
         let mut active: Bitfield = (timers.map(NodeIndex::to_usize))
             .filter(|index| self.wakeups[*index] == Some(self.now))
             .collect();
-        self.network.deliver_due_events(self.now, |node, event| {
+        let conditions = Conditions::new(&self.fault_windows, self.now);
+        self.network.deliver_due_events(self.now, &conditions, |node, event| {
             self.hosts[node.to_usize()].inbox.push(event);
             active.insert(node.to_usize());
         });

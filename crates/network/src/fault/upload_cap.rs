@@ -1,5 +1,5 @@
-//! The injected cap on a node's upload. A higher traffic class never waits for a lower one, and
-//! the connections of one class take turns chunk by chunk.
+//! The injected cap on a node's upload. Control goes first, then consensus. The other connections
+//! take turns chunk by chunk, as TCP flows share a link.
 
 use std::{
     sync::atomic::{AtomicU64, Ordering},
@@ -42,10 +42,11 @@ impl UploadCap {
         }
     }
 
-    /// Charges `duration` to `class` and to all lower classes, and returns its end.
+    /// Charges `duration` to `class` and to all classes of equal or lower priority, and returns its end.
     fn reserve_time(&self, class: TrafficClass, duration: Duration, now: Instant) -> Instant {
         let mut busy_until = self.busy_until.lock();
-        for delayed_class in TrafficClass::ALL.into_iter().skip(class as usize) {
+        let priority = (class as usize).min(TrafficClass::Payments as usize);
+        for delayed_class in TrafficClass::ALL.into_iter().skip(priority) {
             let start = busy_until[delayed_class].unwrap_or(now).max(now);
             busy_until[delayed_class] = Some(start + duration);
         }
@@ -58,13 +59,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_class_waits_for_higher_classes_only() {
+    fn a_class_never_waits_for_a_lower_priority() {
         let (cap, now, second) = (UploadCap::default(), Instant::now(), Duration::from_secs(1));
         for (class, expected_seconds) in [
-            (TrafficClass::Sync, 1),
+            (TrafficClass::Chain, 1),
             (TrafficClass::Control, 1),
             (TrafficClass::Consensus, 2),
-            (TrafficClass::Sync, 4),
+            (TrafficClass::Chain, 4),
+            (TrafficClass::Payments, 5),
         ] {
             assert_eq!(cap.reserve_time(class, second, now), now + expected_seconds * second);
         }

@@ -16,6 +16,7 @@ fn each_topic_arrives_intact_in_both_directions() {
         Topic::Partials,
         Topic::Certificates,
         Topic::Payments,
+        Topic::PaymentControl,
         Topic::Blocks,
         Topic::Sync,
     ];

@@ -146,6 +146,7 @@ impl TestNode {
             },
             Topic::Partials | Topic::Certificates => &self.inboxes.consensus,
             Topic::Payments => &self.inboxes.payments,
+            Topic::PaymentControl => &self.inboxes.payment_control,
             Topic::Blocks => &self.inboxes.blocks,
             Topic::Sync => &self.inboxes.sync,
         };

@@ -2,6 +2,7 @@
 //! cap. As with TCP, loss and short partitions delay packets, and a disconnection drops them.
 
 mod sessions;
+mod uplink;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,22 +11,20 @@ use std::{
 
 use rand::SeedableRng as _;
 use rand_chacha::ChaCha8Rng;
-use slotfin_network::{CONNECTIONS_PER_PEER, LinkFault, TrafficClass, sample_delay_ms};
+use slotfin_network::{LinkFault, TrafficClass, sample_delay_ms};
 use slotfin_testkit::{conditions::Conditions, scenario::Impairment};
 use slotfin_types::{NodeIndex, Outgoing, Packet, UnixMs};
 
 use crate::{context::Context, event_queue::EventQueue, report::TrafficCounters};
 use sessions::{STALL_TIMEOUT_MS, Sessions};
+use uplink::Uplink;
 
 /// The one-way delay inside a site. It also makes the nodes independent within a millisecond.
 const MIN_DELAY_MS: u64 = 1;
 /// The frame header and one TLS record's overhead.
 const FRAME_OVERHEAD_BYTES: u64 = 43;
-/// Stands for the bound on send queues: a packet that would wait longer is dropped.
-const MAX_QUEUE_DELAY_MS: u64 = 10_000;
 /// The end of a stream whose packets never arrive, because its connection will be replaced.
 const STALLED_STREAM_END: UnixMs = UnixMs::MAX;
-const NS_PER_MS: u64 = 1_000_000;
 
 /// What the transport reports to a node.
 pub(crate) enum TransportEvent {
@@ -47,8 +46,10 @@ pub(crate) struct Network {
     in_transit: EventQueue<Transmission>,
     /// Sent into a partition on a connection that has not timed out yet.
     blocked: Vec<Transmission>,
-    /// For each node and class, when its bytes and those of the higher classes will have left.
-    upload_ends_ns: Vec<[u64; CONNECTIONS_PER_PEER]>,
+    uplinks: Vec<Uplink>,
+    /// The nodes with an entry in `uplink_wakeups`.
+    busy_senders: BTreeSet<NodeIndex>,
+    uplink_wakeups: EventQueue<NodeIndex>,
     /// The last arrival on each stream that has an injected delay, which keeps it in order.
     stream_ends_ms: BTreeMap<(NodeIndex, NodeIndex, usize), UnixMs>,
     pub sent_traffic: Vec<TrafficCounters>,
@@ -57,20 +58,30 @@ pub(crate) struct Network {
 impl Network {
     pub fn new(context: Arc<Context>, seed: u64) -> Self {
         let node_count = context.scenario.network.nodes;
+        let node_mbit_s = context.scenario.network.node_mbit_s;
         Self {
             sessions: Sessions::new(context.clone(), !seed),
             context,
             rng: ChaCha8Rng::seed_from_u64(seed),
             in_transit: EventQueue::default(),
             blocked: Vec::new(),
-            upload_ends_ns: vec![Default::default(); node_count],
+            uplinks: (0..node_count).map(|_| Uplink::new(node_mbit_s)).collect(),
+            busy_senders: BTreeSet::new(),
+            uplink_wakeups: EventQueue::default(),
             stream_ends_ms: BTreeMap::new(),
             sent_traffic: vec![TrafficCounters::default(); node_count],
         }
     }
 
     pub fn get_next_time(&self) -> Option<UnixMs> {
-        self.in_transit.get_next_time().into_iter().chain(self.sessions.get_next_time()).min()
+        [
+            self.in_transit.get_next_time(),
+            self.sessions.get_next_time(),
+            self.uplink_wakeups.get_next_time(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Starts the timeouts and reconnections that follow from new `conditions`.
@@ -92,28 +103,36 @@ impl Network {
         assert!(!recipients.contains(&sender), "node {sender} sends {:?} to itself", packet.topic);
         assert!(packet.body.len() <= Packet::MAX_BODY_BYTES, "oversized {:?}", packet.topic);
         recipients.retain(|receiver| self.sessions.is_open(sender, *receiver));
-        let class = TrafficClass::from_topic(packet.topic) as usize;
-        let upload_ends_ns = &mut self.upload_ends_ns[sender.to_usize()];
-        let start_ms = now.max(upload_ends_ns[class] / NS_PER_MS);
-        let sender_clock =
-            start_ms.saturating_add_signed(conditions.get_node(sender).clock_skew_ms);
-        let is_stale = packet.is_stale(self.context.spec.clock.get_slot(sender_clock));
-        if recipients.is_empty() || is_stale || start_ms > now + MAX_QUEUE_DELAY_MS {
-            return;
+        if !recipients.is_empty() {
+            let packet_bytes = self.context.scale_wire_bytes(&packet) + FRAME_OVERHEAD_BYTES;
+            let byte_count = packet_bytes * recipients.len() as u64;
+            self.uplinks[sender.to_usize()]
+                .push_packet(Outgoing { recipients, packet }, byte_count);
+            self.advance_uplink(now, conditions, sender);
         }
-        let packet_bytes = self.context.scale_wire_bytes(&packet) + FRAME_OVERHEAD_BYTES;
-        let byte_count = packet_bytes * recipients.len() as u64;
-        let duration_ns = byte_count * 8_000 / self.context.scenario.network.node_mbit_s;
-        for end_ns in &mut upload_ends_ns[class..] {
-            *end_ns = (*end_ns).max(now * NS_PER_MS) + duration_ns;
+    }
+
+    /// Transmits what leaves the uplink of `sender` in the millisecond `now`.
+    fn advance_uplink(&mut self, now: UnixMs, conditions: &Conditions, sender: NodeIndex) {
+        let index = sender.to_usize();
+        let sender_clock = now.saturating_add_signed(conditions.get_node(sender).clock_skew_ms);
+        let slot = self.context.spec.clock.get_slot(sender_clock);
+        while let Some(Outgoing { recipients, packet }) =
+            self.uplinks[index].poll_departure(now, &mut self.sent_traffic[index], |outgoing| {
+                let is_open = |receiver: &NodeIndex| self.sessions.is_open(sender, *receiver);
+                outgoing.packet.is_stale(slot) || !outgoing.recipients.iter().any(is_open)
+            })
+        {
+            let packet = Arc::new(packet);
+            for receiver in recipients {
+                if self.sessions.is_open(sender, receiver) {
+                    let transmission = Transmission { sender, receiver, packet: packet.clone() };
+                    self.transmit_packet(now, conditions, transmission);
+                }
+            }
         }
-        let departure_ms = upload_ends_ns[class] / NS_PER_MS;
-        let traffic = &mut self.sent_traffic[sender.to_usize()];
-        traffic.record_packets(departure_ms, packet.topic, recipients.len() as u64, byte_count);
-        let packet = Arc::new(packet);
-        for receiver in recipients {
-            let transmission = Transmission { sender, receiver, packet: packet.clone() };
-            self.transmit_packet(departure_ms, conditions, transmission);
+        if !self.uplinks[index].is_idle() && self.busy_senders.insert(sender) {
+            self.uplink_wakeups.push_event(now + 1, sender);
         }
     }
 
@@ -155,6 +174,7 @@ impl Network {
     pub fn deliver_due_events(
         &mut self,
         now: UnixMs,
+        conditions: &Conditions,
         mut deliver_event: impl FnMut(NodeIndex, TransportEvent),
     ) {
         let mut closed_links = BTreeSet::new();
@@ -168,6 +188,12 @@ impl Network {
             self.blocked.retain(|item| !closed_links.contains(&(item.sender, item.receiver)));
             self.stream_ends_ms
                 .retain(|(sender, receiver, _), _| !closed_links.contains(&(*sender, *receiver)));
+        }
+        while let Some((_, senders)) = self.uplink_wakeups.pop_due_events(now) {
+            for sender in senders {
+                self.busy_senders.remove(&sender);
+                self.advance_uplink(now, conditions, sender);
+            }
         }
         while let Some((_, transmissions)) = self.in_transit.pop_due_events(now) {
             for Transmission { sender, receiver, packet } in transmissions {

@@ -224,7 +224,7 @@ impl Process {
             Topic::Blocks | Topic::Sync => {
                 self.pass_chain_input(ChainInput::Packet(peer, packet.clone()));
             }
-            Topic::Payments => {
+            Topic::Payments | Topic::PaymentControl => {
                 effects.packets.extend(self.pool.handle_packet(now, peer, packet));
                 self.pass_chain_input(ChainInput::BatchesArrived);
             }
