@@ -22,6 +22,7 @@ pub use ed25519::{
     verify_payments,
 };
 pub use key_file::KeyFileError;
-pub use prover::{Prover, StandInProver};
+pub use prover::StandInProver;
 pub use secrets::{NodeSecrets, is_devnet_identity};
+pub use slotfin_types::Prover;
 pub use validator_keys::{KeyError, ValidatorKeys};

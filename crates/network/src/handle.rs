@@ -6,7 +6,7 @@ use std::{
 };
 
 use aws_lc_rs::signature::Ed25519KeyPair;
-use slotfin_types::{ChainSpec, NodeIdentity, NodeIndex, Outgoing, Topic, UnixMs};
+use slotfin_types::{ChainSpec, NodeIdentity, NodeIndex, Outgoing, UnixMs};
 use tokio::task::JoinSet;
 
 use crate::{
@@ -102,7 +102,7 @@ impl Network {
             read_clock: setup.read_clock,
             supersession_reporters: Default::default(),
             upload_cap: Default::default(),
-            is_withholding: Default::default(),
+            is_relay_disabled: Default::default(),
             counters: Default::default(),
         });
         let sessions = peers
@@ -129,11 +129,6 @@ impl Network {
             tracing::error!(%error, "dropped an outgoing packet");
             return state.counters.dropped_packets.add_count(recipients.len());
         }
-        if matches!(packet.topic, Topic::Blocks | Topic::Sync)
-            && state.is_withholding.load(Ordering::Relaxed)
-        {
-            return;
-        }
         let class = TrafficClass::from_topic(packet.topic);
         let push_packet =
             |node| state.peers.get(node).map_or(1, |peer| peer.queues[class].push_packet(&packet));
@@ -147,7 +142,7 @@ impl Network {
             peer.link.set_fault(links.get(node).copied());
         }
         self.state.upload_cap.set_rate(faults.upload_mbit_s);
-        self.state.is_withholding.store(faults.is_withholding, Ordering::Relaxed);
+        self.state.is_relay_disabled.store(faults.is_relay_disabled, Ordering::Relaxed);
     }
 
     /// The current counters.

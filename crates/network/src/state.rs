@@ -124,7 +124,7 @@ pub(crate) struct NetworkState {
     /// The peers whose last verdict on this process was `Superseded`.
     pub supersession_reporters: watch::Sender<Bitfield>,
     pub upload_cap: UploadCap,
-    pub is_withholding: AtomicBool,
+    pub is_relay_disabled: AtomicBool,
     pub counters: Counters,
 }
 
@@ -140,7 +140,7 @@ impl NetworkState {
     /// Queues a received packet for this node's children in its relay tree, if it has one.
     pub fn forward_packet(&self, packet: &Packet) {
         let Some(tree) = &packet.relay else { return };
-        if self.is_withholding.load(Ordering::Relaxed) {
+        if self.is_relay_disabled.load(Ordering::Relaxed) {
             return;
         }
         for child in tree.get_children(self.node).iter().filter_map(|node| self.peers.get(node)) {

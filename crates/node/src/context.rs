@@ -6,7 +6,7 @@ use slotfin_network::Network;
 use slotfin_types::{ChainSpec, NodeIndex};
 use tokio::sync::watch;
 
-use crate::{Clock, FaultSettings, NodeConfig};
+use crate::{Clock, Executor, FaultSettings, NodeConfig};
 
 /// The parameters and shared services of one node.
 #[derive(Clone)]
@@ -21,6 +21,8 @@ pub struct DriverContext {
     pub config: Arc<NodeConfig>,
     /// The transport.
     pub network: Network,
+    /// Executes effects, which includes sending packets.
+    pub executor: Arc<Executor>,
     /// The clock.
     pub clock: Clock,
     /// The injected faults.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use slotfin_crypto::get_thread_cpu_time;
 
-use crate::{threads::LowPriority, time_slice::TimeSlice};
+use crate::threads::LowPriority;
 
 /// The budget is the elapsed time divided by this.
 const BUDGET_DIVISOR: u32 = 5;
@@ -50,19 +50,14 @@ impl CpuBudget {
 /// Repeats `run_step` until it breaks. A step should use at most [`MAX_BURST`] of CPU time.
 ///
 /// Raising a thread's priority needs a privilege, so the steps over the budget run on a temporary
-/// thread, while the calling thread waits. `time_slice` applies within the budget.
+/// thread, while the calling thread waits.
 pub(crate) fn run_with_cpu_budget<T: Send>(
-    time_slice: TimeSlice,
     mut run_step: impl FnMut() -> ControlFlow<T> + Send,
 ) -> anyhow::Result<T> {
-    time_slice.apply_to_thread();
     let mut budget = CpuBudget::default();
     loop {
         let flow = if budget.is_exceeded {
-            LowPriority::Intake.run_on_new_thread(|| {
-                TimeSlice::Default.apply_to_thread();
-                budget.run_until_change(&mut run_step)
-            })?
+            LowPriority::Intake.run_on_new_thread(|| budget.run_until_change(&mut run_step))?
         } else {
             budget.run_until_change(&mut run_step)
         };

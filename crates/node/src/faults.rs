@@ -3,14 +3,16 @@
 use std::{
     io::ErrorKind,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context as _, ensure};
 use serde::{Deserialize, Serialize};
+use slotfin_core::Interceptor;
 use slotfin_crypto::is_devnet_identity;
 use slotfin_network::{LinkFault, Network, NetworkFaults};
-use slotfin_types::{Misbehavior, NodeIdentity};
+use slotfin_types::NodeIdentity;
 use tokio::sync::watch;
 
 use crate::{Clock, config::MAX_OBSERVERS, spawn_core_thread};
@@ -29,8 +31,8 @@ pub struct FaultSettings {
     pub clock_skew_ms: i64,
     /// Multiplies the CPU time of proving jobs. At least 1.
     pub prover_slowdown: f64,
-    /// The Byzantine behavior.
-    pub misbehavior: Option<Misbehavior>,
+    /// The name of a behavior of the node's interceptor.
+    pub misbehavior: Option<String>,
 }
 
 impl Default for FaultSettings {
@@ -77,12 +79,24 @@ impl FaultSettings {
         Ok(settings)
     }
 
-    fn apply_faults(&self, clock: &Clock, network: &Network) {
+    fn apply_faults(
+        &self,
+        clock: &Clock,
+        network: &Network,
+        interceptor: Option<&dyn Interceptor>,
+    ) -> anyhow::Result<()> {
+        match interceptor {
+            Some(interceptor) => interceptor.select_behavior(self.misbehavior.as_deref())?,
+            None => ensure!(
+                self.misbehavior.is_none(),
+                "misbehavior is set, but the node has no interceptor"
+            ),
+        }
         clock.set_skew_ms(self.clock_skew_ms);
         network.set_faults(&NetworkFaults {
             links: self.links.clone(),
             upload_mbit_s: self.upload_mbit_s,
-            is_withholding: self.misbehavior == Some(Misbehavior::Withhold),
+            is_relay_disabled: interceptor.is_some_and(|interceptor| !interceptor.is_relaying()),
         });
         tracing::info!(
             blocked_links = self.links.iter().filter(|link| link.blocked).count(),
@@ -91,6 +105,7 @@ impl FaultSettings {
             misbehavior = ?self.misbehavior,
             "applied injected faults"
         );
+        Ok(())
     }
 }
 
@@ -100,6 +115,7 @@ pub(crate) fn watch_fault_file(
     identity: NodeIdentity,
     clock: Clock,
     network: Network,
+    interceptor: Option<Arc<dyn Interceptor>>,
 ) -> anyhow::Result<watch::Receiver<FaultSettings>> {
     let Some(path) = path else { return Ok(watch::channel(FaultSettings::default()).1) };
     // An observer's key may be derived from any index after the genesis nodes.
@@ -110,24 +126,27 @@ pub(crate) fn watch_fault_file(
          into a real network"
     );
     let (sender, receiver) = watch::channel(FaultSettings::read_file(&path)?);
-    receiver.borrow().apply_faults(&clock, &network);
+    let apply_faults = move |settings: &FaultSettings| {
+        settings.apply_faults(&clock, &network, interceptor.as_deref())
+    };
+    apply_faults(&receiver.borrow())
+        .with_context(|| format!("cannot load fault_file {}", path.display()))?;
     let mut was_readable = true;
     spawn_core_thread("faults", move || {
         loop {
             std::thread::sleep(POLL_INTERVAL);
-            let result = FaultSettings::read_file(&path);
-            let is_readable = result.is_ok();
-            match result {
-                Ok(settings) if settings != *sender.borrow() => {
-                    settings.apply_faults(&clock, &network);
+            let result = FaultSettings::read_file(&path).and_then(|settings| {
+                if settings != *sender.borrow() {
+                    apply_faults(&settings)?;
                     sender.send_replace(settings);
                 }
-                Err(error) if was_readable => {
-                    tracing::warn!("keeping the previous faults: {error:#}")
-                }
-                _ => {}
+                Ok(())
+            });
+            if std::mem::replace(&mut was_readable, result.is_ok())
+                && let Err(error) = result
+            {
+                tracing::warn!("keeping the previous faults: {error:#}");
             }
-            was_readable = is_readable;
         }
     });
     Ok(receiver)
@@ -161,7 +180,7 @@ mod tests {
         let settings = FaultSettings {
             links: vec![link],
             upload_mbit_s: Some(100.0),
-            misbehavior: Some(Misbehavior::Withhold),
+            misbehavior: Some("withhold".into()),
             ..Default::default()
         };
         let text = serde_json::to_string_pretty(&settings).unwrap();

@@ -1,5 +1,6 @@
-//! One node as a process: wires the pure cores to threads, the clock, sockets and the disk.
+//! One node as a process: executes the effects of `slotfin-core` on threads, sockets and a disk.
 
+mod audit_log;
 mod backend;
 mod chain_driver;
 mod clock;
@@ -7,20 +8,24 @@ mod config;
 mod context;
 mod cpu_budget;
 mod descriptors;
+mod executor;
 mod fatal;
 mod faults;
 mod key_cache;
 mod log_queue;
+mod paced_sender;
 mod payment_driver;
 mod replica_driver;
 mod scrub;
+mod signing_keys;
 mod startup;
 mod threads;
-mod time_slice;
+mod workers;
 
 pub use clock::Clock;
 pub use config::{ApiConfig, NetworkConfig, NodeConfig, PeerConfig};
 pub use context::DriverContext;
+pub use executor::Executor;
 pub use fatal::{exit_with_error, spawn_core_thread};
 pub use faults::FaultSettings;
 pub use log_queue::LogQueue;

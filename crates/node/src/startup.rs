@@ -9,27 +9,31 @@ use std::{
 };
 
 use anyhow::Context as _;
-use crossbeam_channel::{bounded, unbounded};
 use slotfin_api::ApiServer;
-use slotfin_crypto::NodeSecrets;
+use slotfin_core::{EvidenceStore, InterceptorFactory, ReplicaCore, Signer, Workers};
+use slotfin_crypto::{NodeSecrets, StandInProver};
 use slotfin_network::{Inboxes, Network, NetworkService, NetworkSetup, ServiceError};
+use slotfin_replica::ReplicaSetup;
 use slotfin_storage::{DataDirectory, RealDisk};
 use slotfin_types::{ChainSpec, text::decode_text};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    Clock, DriverContext, NodeConfig, backend, chain_driver,
+    Clock, DriverContext, Executor, NodeConfig,
+    audit_log::AuditLog,
+    backend, chain_driver,
     descriptors::fit_connection_limits,
     faults::watch_fault_file,
     key_cache::load_validator_keys,
+    paced_sender::PacedSender,
     payment_driver,
-    replica_driver::{Publisher, ReplicaQueues, Signer, start_replica},
+    replica_driver::{Publisher, start_replica},
     scrub::start_scrub,
+    signing_keys::BlsSigningKeys,
     threads::ThreadCounts,
+    workers::start_workers,
 };
 
-/// Hours of commands, so the queue fills, and the node stops, only if the chain's thread hangs.
-const MAX_QUEUED_CHAIN_COMMANDS: usize = 16_384;
 /// Lets the last acknowledged payments leave in a batch before the connections close.
 const SHUTDOWN_FLUSH_DELAY: Duration = Duration::from_millis(200);
 
@@ -43,13 +47,17 @@ pub enum StopReason {
 }
 
 /// Runs a node. The process must exit when this returns, because the node's threads never end.
-pub fn run_node(mut config: NodeConfig) -> anyhow::Result<StopReason> {
+/// Only a test harness passes an `interceptor_factory`.
+pub fn run_node(
+    mut config: NodeConfig,
+    interceptor_factory: Option<InterceptorFactory>,
+) -> anyhow::Result<StopReason> {
     let start = Instant::now();
     let runtime = ThreadCounts::from_available_cores().start_shared_pools()?;
     let spec = Arc::new(read_genesis(&config.genesis_file)?);
     fit_connection_limits(&mut config, spec.membership.node_count())?;
     let secrets = NodeSecrets::read_file(&config.key_file).context("cannot load key_file")?;
-    let (context, inboxes, service) = create_context(config, spec, &secrets)?;
+    let (context, inboxes, service) = create_context(config, spec, &secrets, interceptor_factory)?;
     let DriverContext { config, spec, .. } = &context;
 
     let disk = Arc::new(RealDisk::new(&config.data_dir));
@@ -84,6 +92,7 @@ fn create_context(
     config: NodeConfig,
     spec: Arc<ChainSpec>,
     secrets: &NodeSecrets,
+    interceptor_factory: Option<InterceptorFactory>,
 ) -> anyhow::Result<(DriverContext, Inboxes, NetworkService)> {
     let (clock, boot_id, identity) = (Clock::default(), rand::random(), secrets.get_identity());
     let network_clock = clock.clone();
@@ -125,10 +134,38 @@ fn create_context(
     {
         tracing::warn!(listen = %config.network.listen, "network.listen is a loopback address, so remote peers cannot dial this node");
     }
-    let faults =
-        watch_fault_file(config.fault_file.clone(), identity, clock.clone(), network.clone())?;
+    let interceptor = interceptor_factory.map(|factory| factory.0(&spec, node));
+    let faults = watch_fault_file(
+        config.fault_file.clone(),
+        identity,
+        clock.clone(),
+        network.clone(),
+        interceptor.clone(),
+    )?;
+    let sender =
+        PacedSender::start_thread(network.clone(), config.protocol.aggregation.link_mbit_s.get());
+    let executor = Arc::new(Executor::new(clock.clone(), interceptor, sender));
     let config = Arc::new(config);
-    Ok((DriverContext { spec, node, boot_id, config, network, clock, faults }, inboxes, service))
+    Ok((
+        DriverContext { spec, node, boot_id, config, network, executor, clock, faults },
+        inboxes,
+        service,
+    ))
+}
+
+fn open_signer(
+    context: &DriverContext,
+    secrets: NodeSecrets,
+    directory: &DataDirectory,
+) -> anyhow::Result<Signer> {
+    let (spec, node) = (context.spec.clone(), context.node);
+    let keys = Arc::new(BlsSigningKeys::new(spec.clone(), node, secrets)?);
+    let mut audit_log = context.config.audit_log.as_deref().map(AuditLog::open).transpose()?;
+    let record_audit_entry = move |request: &_| {
+        let validators = spec.membership.get_validators(node);
+        audit_log.as_mut().map_or(Ok(()), |log| log.append_line(validators, request))
+    };
+    Ok(Signer::open(directory, keys, Box::new(record_audit_entry))?)
 }
 
 /// Loads the node's state, and starts the chain, the payment pool, the replica and the API.
@@ -140,10 +177,11 @@ fn start_drivers(
     api_listener: TcpListener,
 ) -> anyhow::Result<ApiServer> {
     let Inboxes { control, consensus, payments, blocks, sync, .. } = inboxes;
-    let audit_path = context.config.audit_log.as_deref();
-    let signer = Signer::open(context.spec.clone(), context.node, secrets, directory, audit_path)?;
+    let signer = open_signer(context, secrets, directory)?;
+    let (evidence, evidence_file) = EvidenceStore::open(directory)?;
     // The API starts before the slow steps, so that `/v1/status` is answered during them.
-    let ((publisher, replica), loaded) = (Publisher::open(directory)?, Arc::new(OnceLock::new()));
+    let ((publisher, replica), loaded) =
+        (Publisher::open(directory, &evidence)?, Arc::new(OnceLock::new()));
     let api_server = backend::start_api(context, api_listener, replica, loaded.clone())?;
     let keys = Arc::new(load_validator_keys(&context.spec, directory)?);
 
@@ -160,14 +198,28 @@ fn start_drivers(
         payments,
         chain.get_batch_notifier(),
     )?;
-    let (chain_commands, command_receiver) = bounded(MAX_QUEUED_CHAIN_COMMANDS);
-    // The replica never blocks, and takes these events before any packet.
-    let (event_sender, chain_events) = unbounded();
-    let chain_view = chain.start(command_receiver, event_sender, blocks, sync);
+    let replica_setup = ReplicaSetup {
+        spec: context.spec.clone(),
+        config: context.config.protocol.clone(),
+        node: context.node,
+        boot_id: context.boot_id,
+        watermarks: signer.get_watermarks(),
+        restored,
+    };
+    let workers = Workers {
+        signer: signer.into(),
+        prover: Arc::new(StandInProver::new(keys.clone(), context.spec.genesis.prover_profile)),
+        verify_proposal: Box::new(move |signed| keys.verify_proposal(signed)),
+        chain: chain.get_job_executor(),
+        evidence: evidence_file.into(),
+    };
+    start_workers(context, workers);
+    let chain_view = chain.start(blocks, sync);
     start_scrub(chain_view.get_reader().clone());
     loaded.get_or_init(|| backend::LoadedState { chain: chain_view, payments: payment_handle });
-    let queues = ReplicaQueues { control, consensus, chain_commands, chain_events };
-    start_replica(context, signer, publisher, keys, restored, queues);
+    let interceptor = context.executor.get_interceptor();
+    let replica = ReplicaCore::new(replica_setup, evidence, interceptor, context.clock.read_ms());
+    start_replica(context, replica, publisher, control, consensus);
     Ok(api_server)
 }
 

@@ -4,18 +4,9 @@
 use std::{fmt, sync::Arc};
 
 use slotfin_aggregation::{AggregationReport, Aggregator, AggregatorInput, AggregatorOutput};
-use slotfin_types::{Bitfield, Slot, UnixMs};
+use slotfin_types::{Bitfield, UnixMs};
 
 use crate::ReplicaSetup;
-
-/// A step of the current slot that ends in a signature.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Duty {
-    /// Building and signing a block.
-    Propose,
-    /// Signing the vote round's votes.
-    Vote,
-}
 
 /// A design of aggregation. [`Aggregator`] is the only one in the `slotfin` binary.
 pub trait Aggregation: Send {
@@ -31,8 +22,6 @@ pub trait Aggregation: Send {
     fn get_job_time_percent(&self) -> u16;
     /// See [`Aggregator::get_report`].
     fn get_report(&self) -> AggregationReport;
-    /// Whether `duty`, which is due, may start. After `false`, the replica asks with each input.
-    fn admit_duty(&mut self, now: UnixMs, duty: Duty, head_slot: Slot) -> bool;
 }
 
 impl Aggregation for Aggregator {
@@ -58,11 +47,6 @@ impl Aggregation for Aggregator {
 
     fn get_report(&self) -> AggregationReport {
         Aggregator::get_report(self)
-    }
-
-    /// No duty waits for the prover (R12), or depends on the age of the head.
-    fn admit_duty(&mut self, _now: UnixMs, _duty: Duty, _head_slot: Slot) -> bool {
-        true
     }
 }
 

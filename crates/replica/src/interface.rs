@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use slotfin_aggregation::{AggregationConfig, Task, TaskResult};
 use slotfin_types::{
-    ChainCommand, ChainEvent, ChainSpec, Misbehavior, NodeIndex, Outgoing, Packet,
-    PartialCertificate, Proposal, RestoredChain, SignedProposal, Verified, Vote, Watermarks,
+    ChainCommand, ChainEvent, ChainSpec, NodeIndex, Outgoing, Packet, PartialCertificate, Proposal,
+    RestoredChain, SignedProposal, Verified, Vote, Watermarks,
 };
 
 use crate::AggregatorFactory;
@@ -82,8 +82,6 @@ pub enum ReplicaInput {
     ProposalVerified(Box<Verified<SignedProposal>>),
     /// A task ended.
     TaskDone(TaskResult),
-    /// Starts or ends injected misbehavior. Only on test networks.
-    SetMisbehavior(Option<Misbehavior>),
 }
 
 /// An action of the replica.

@@ -7,10 +7,9 @@
 mod aggregation;
 mod certificates;
 mod evidence;
-mod fault_injection;
 mod inspection;
 mod interface;
-mod message;
+pub mod message;
 mod peers;
 mod probes;
 mod proposals;
@@ -25,7 +24,7 @@ mod slot_log;
 mod tests;
 mod votes;
 
-pub use aggregation::{Aggregation, AggregatorFactory, Duty};
+pub use aggregation::{Aggregation, AggregatorFactory};
 pub use interface::*;
 pub use replica::Replica;
 pub use report::*;

@@ -5,8 +5,10 @@ use ssz_derive::{Decode, Encode};
 
 /// The rounds of a node's lock and of its finalized checkpoint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
-pub(crate) struct Progress {
+pub struct Progress {
+    /// The round of the highest saved justified checkpoint.
     pub lock_round: Round,
+    /// The round of the finalized checkpoint.
     pub finalized_round: Round,
 }
 
@@ -27,36 +29,50 @@ impl Progress {
 
 /// What a node claims about itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
-pub(crate) struct Status {
+pub struct Status {
+    /// The boot id of the sender's process.
     pub boot_id: u64,
+    /// The sender's lock and finalized checkpoint.
     pub progress: Progress,
     /// The node does its duties from this slot on; the largest slot while it cannot sign.
     pub first_duty_slot: Slot,
+    /// The sender's proving time, relative to the profile.
     pub job_time_percent: u16,
 }
 
 /// A request for a fresh status. The boot id and the nonce together are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub(crate) struct Probe {
+pub struct Probe {
+    /// The boot id of the sender's process.
     pub boot_id: u64,
+    /// Binds an answer to this probe.
     pub nonce: u64,
+    /// The sender's clock.
     pub sent_at: UnixMs,
 }
 
 /// A status that is bound to a probe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub(crate) struct Answer {
+pub struct Answer {
+    /// The probe that is answered.
     pub probe: Probe,
+    /// The answering node's clock.
     pub clock: UnixMs,
+    /// The answering node's status.
     pub status: Status,
 }
 
+/// The body of a `Topic::Control` packet.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[ssz(enum_behaviour = "union")]
-pub(crate) enum ControlMessage {
+pub enum ControlMessage {
+    /// Announces a changed status.
     Status(Status),
+    /// Asks for an answer.
     Probe(Probe),
+    /// Answers a probe.
     Answer(Answer),
+    /// Announces or echoes a block.
     Proposal(SignedProposal),
     /// Asks for the certificates above the sender's progress.
     Pull(Progress),

@@ -9,7 +9,7 @@ use slotfin_types::{
     Proposal, Roster, SignedProposal, Slot, Topic, UnixMs, Verified,
 };
 
-use crate::{Duty, Replica, ReplicaOutput, SignRequest, message::ControlMessage};
+use crate::{Replica, ReplicaOutput, SignRequest, message::ControlMessage};
 
 /// The first backup proposes this long after a round trip, if it holds no validated block.
 const FIRST_BACKUP_DELAY_MS: u64 = 300;
@@ -178,7 +178,6 @@ impl Replica {
     pub(crate) fn propose_if_due(&mut self) {
         if let Some(offset_ms) = self.get_proposal_offset_ms()
             && self.is_due(self.spec.clock.get_slot_start(self.slot) + offset_ms)
-            && self.aggregator.admit_duty(self.now, Duty::Propose, self.head.slot)
             && let Some(state) = self.slots.get_mut(&self.slot)
         {
             state.has_requested_block = true;
@@ -215,7 +214,10 @@ impl Replica {
                 roster: self.build_roster(),
                 manifest,
             };
-            self.request_signature(watermarks, SignRequest::Proposal(Box::new(proposal)));
+            self.outputs.push_back(ReplicaOutput::Sign(
+                watermarks,
+                SignRequest::Proposal(Box::new(proposal)),
+            ));
         }
     }
 
@@ -230,10 +232,7 @@ impl Replica {
         let fanout = (DIRECT_UPLOAD_BYTES / packet.get_wire_bytes()).max(MIN_FANOUT);
         let is_direct = node_count <= fanout;
         let members: Bitfield = (0..node_count)
-            .filter(|node| {
-                (is_direct || self.reachable_peers.contains(*node))
-                    && !self.is_hidden_from(&signed, *node)
-            })
+            .filter(|node| is_direct || self.reachable_peers.contains(*node))
             .collect();
         // Two trees with disjoint relays, so that one failed relay delays nobody.
         for tree_index in 0..if is_direct { 1 } else { 2 } {

@@ -18,7 +18,6 @@ use crate::{
     aggregation::create_aggregator,
     certificates::Certificates,
     evidence::EvidenceLog,
-    fault_injection::InjectedFault,
     message::ControlMessage,
     peers::Peers,
     probes::Probes,
@@ -80,7 +79,6 @@ pub struct Replica {
 
     pub(crate) evidence: EvidenceLog,
     pub(crate) slot_log: SlotLog,
-    pub(crate) injected_fault: InjectedFault,
 }
 
 impl Replica {
@@ -123,7 +121,6 @@ impl Replica {
             pull_server: PullServer::default(),
             evidence: EvidenceLog::default(),
             slot_log: SlotLog::new(spec.clock),
-            injected_fault: InjectedFault::default(),
             spec,
             config,
         };
@@ -156,17 +153,13 @@ impl Replica {
             ReplicaInput::TaskDone(result) => {
                 self.aggregator.handle_input(now, AggregatorInput::TaskDone(result))
             }
-            ReplicaInput::SetMisbehavior(misbehavior) => {
-                self.injected_fault.misbehavior = misbehavior
-            }
         }
         self.run_due_steps();
     }
 
     /// The next action for the driver.
     pub fn poll_output(&mut self) -> Option<ReplicaOutput> {
-        std::iter::from_fn(|| self.outputs.pop_front())
-            .find(|output| !self.injected_fault.withholds(output))
+        self.outputs.pop_front()
     }
 
     /// When the replica needs a tick if no other input arrives.
@@ -339,9 +332,8 @@ impl Replica {
         self.outputs.push_back(ReplicaOutput::Chain(command));
     }
 
-    pub(crate) fn send_control(&mut self, recipients: Vec<NodeIndex>, mut message: ControlMessage) {
+    pub(crate) fn send_control(&mut self, recipients: Vec<NodeIndex>, message: ControlMessage) {
         if !recipients.is_empty() {
-            self.falsify_status(&mut message);
             let packet = Packet::new(Topic::Control, self.slot, &message);
             self.outputs.push_back(ReplicaOutput::Send(Outgoing { recipients, packet }));
         }

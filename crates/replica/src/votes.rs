@@ -7,7 +7,7 @@ use slotfin_types::{
 };
 
 use crate::{
-    Duty, Replica, SignRequest,
+    Replica, ReplicaOutput, SignRequest,
     proposals::{SlotState, Validity},
 };
 
@@ -114,7 +114,6 @@ impl Replica {
         };
         if !self.is_due(self.spec.clock.get_slot_start(self.slot) + offset_ms)
             || !self.is_interval_open(Interval::Vote)
-            || !self.aggregator.admit_duty(self.now, Duty::Vote, self.head.slot)
         {
             return;
         }
@@ -156,7 +155,7 @@ impl Replica {
         let vote = Vote { source: self.certificates.lock.checkpoint, target };
         let Ok(watermarks) = self.guard.approve_vote(&vote) else { return false };
         tracing::debug!(?vote, "signing");
-        self.request_signature(watermarks, SignRequest::Vote(vote));
+        self.outputs.push_back(ReplicaOutput::Sign(watermarks, SignRequest::Vote(vote)));
         true
     }
 
@@ -167,9 +166,7 @@ impl Replica {
         } else {
             self.slot_log.record_time(slot, self.now, |record| &mut record.voted_ms);
         }
-        if let Some(votes) = self.misuse_own_votes(votes) {
-            self.aggregator.handle_input(self.now, AggregatorInput::OwnVotes(votes));
-        }
+        self.aggregator.handle_input(self.now, AggregatorInput::OwnVotes(votes));
     }
 
     /// Fetches the block that `partial` votes for, if this node has no proposal of it.

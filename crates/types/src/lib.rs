@@ -16,10 +16,11 @@ mod genesis;
 mod hash;
 mod membership;
 pub mod merkle;
-mod misbehavior;
 mod packet;
 mod payment;
+mod prepared;
 mod profile;
+mod prover;
 mod quantities;
 mod receipt;
 mod relay;
@@ -40,13 +41,14 @@ pub use clock::{
 pub use genesis::{ChainSpec, Genesis, GenesisError, GenesisNode, GenesisValidator};
 pub use hash::{Hash, hash_parts};
 pub use membership::Membership;
-pub use misbehavior::Misbehavior;
 pub use packet::{Outgoing, Packet, Topic};
 pub use payment::{
     AccountKey, MAX_EXPIRY_SLOTS, Outcome, PAYMENT_NAMESPACE, Payment, PaymentId, PaymentSignature,
     Reference,
 };
+pub use prepared::PreparedPartial;
 pub use profile::{JobShape, PROOF_BYTES, ProverProfile, RAW_VOTE_BYTES};
+pub use prover::Prover;
 pub use quantities::{Height, NodeIndex, Round, Slot, Stake, ValidatorIndex};
 pub use receipt::{Receipt, ReceiptError};
 pub use relay::RelayTree;

@@ -3,10 +3,10 @@
 use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use slotfin_replica::AggregatorFactory;
+use slotfin_core::InterceptorFactory;
 use slotfin_types::Slot;
 
-use crate::switch::SwitchingAggregator;
+use crate::interceptor::BaselineInterceptor;
 
 /// A design with one flat proving job for each slot and aggregator, and no confirm round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,8 +34,10 @@ pub struct BaselineSchedule {
 }
 
 impl BaselineSchedule {
-    /// The value for `ProtocolConfig::aggregator_factory` of every node.
-    pub fn into_factory(self) -> AggregatorFactory {
-        AggregatorFactory(Arc::new(move |setup| Box::new(SwitchingAggregator::new(setup, &self))))
+    /// Creates the interceptor of every node.
+    pub fn into_factory(self) -> InterceptorFactory {
+        InterceptorFactory(Arc::new(move |spec, node| {
+            Arc::new(BaselineInterceptor::new(spec, node, self.clone()))
+        }))
     }
 }

@@ -7,7 +7,6 @@ use std::{
 };
 
 use slotfin_aggregation::{AggregatorInput, AggregatorOutput, Task, TaskResult};
-use slotfin_replica::Duty;
 use slotfin_types::{
     Bitfield, ChainSpec, INTERVAL_MS, Interval, JobShape, NodeIndex, Outgoing, Packet,
     PartialCertificate, Slot, Stake, Topic, UnixMs, Verified, Vote,
@@ -24,8 +23,6 @@ use crate::{
 pub(crate) const PACKET_PREFIX: &[u8] = b"baseline";
 /// The id of every verification task.
 pub(crate) const VERIFICATION_TASK_ID: u64 = LANE_TASK_ID + 1;
-/// The stale-view guard: a node whose head is older than this assumes that it is behind.
-const MAX_HEAD_AGE_SLOTS: u64 = 4;
 
 pub(crate) struct FlatAggregator {
     spec: Arc<ChainSpec>,
@@ -37,7 +34,6 @@ pub(crate) struct FlatAggregator {
     pools: BTreeMap<Vote, VotePool>,
     lane: FifoLane,
     queued_proposal_slot: Option<Slot>,
-    proved_proposal_slot: Option<Slot>,
     outputs: VecDeque<AggregatorOutput>,
 }
 
@@ -52,7 +48,6 @@ impl FlatAggregator {
             pools: BTreeMap::new(),
             lane: FifoLane::default(),
             queued_proposal_slot: None,
-            proved_proposal_slot: None,
             outputs: VecDeque::new(),
         }
     }
@@ -87,17 +82,16 @@ impl FlatAggregator {
         now + INTERVAL_MS - now.saturating_sub(self.spec.clock.genesis_time_ms) % INTERVAL_MS
     }
 
-    pub fn admit_duty(&mut self, now: UnixMs, duty: Duty, head_slot: Slot) -> bool {
-        let slot = self.spec.clock.get_slot(now);
-        match duty {
-            _ if self.baseline != Baseline::SharedLane => true,
-            _ if head_slot + MAX_HEAD_AGE_SLOTS < slot => false,
-            Duty::Vote => true,
-            Duty::Propose => {
-                self.queue_proposal_job(now, slot);
-                self.start_job(now);
-                self.proved_proposal_slot == Some(slot)
-            }
+    /// Queues the proof of this node's block of `slot`. Returns its task if the lane was idle.
+    pub fn start_proposal_job(&mut self, now: UnixMs, slot: Slot) -> Option<Task> {
+        self.queue_proposal_job(now, slot);
+        self.lane.start_job(now)
+    }
+
+    pub fn get_running_proposal_slot(&self) -> Option<Slot> {
+        match self.lane.get_running_job()? {
+            Job::Proposal(slot) => Some(*slot),
+            Job::Aggregate(_) => None,
         }
     }
 
@@ -154,10 +148,7 @@ impl FlatAggregator {
     }
 
     fn handle_finished_job(&mut self, now: UnixMs, proof: Option<Verified<PartialCertificate>>) {
-        let Some(FinishedJob { job, wait_ms, job_ms }) = self.lane.finish_job(now) else { return };
-        if let Job::Proposal(slot) = job {
-            self.proved_proposal_slot = Some(slot);
-        }
+        let Some(FinishedJob { wait_ms, job_ms }) = self.lane.finish_job(now) else { return };
         if let Some(proof) = proof {
             let (slot, vote_count) = (proof.vote.get_slot().0, proof.signers.len());
             tracing::info!(slot, vote_count, wait_ms, job_ms, "published an aggregate");

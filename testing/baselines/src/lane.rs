@@ -21,7 +21,6 @@ pub(crate) struct FifoLane {
 }
 
 pub(crate) struct FinishedJob {
-    pub job: Job,
     pub wait_ms: u64,
     pub job_ms: u64,
 }
@@ -41,11 +40,15 @@ impl FifoLane {
         })
     }
 
+    /// The job whose task is outstanding.
+    pub fn get_running_job(&self) -> Option<&Job> {
+        self.running_since.and(self.queue.front()).map(|(_, job)| job)
+    }
+
     pub fn finish_job(&mut self, now: UnixMs) -> Option<FinishedJob> {
         let start_time = self.running_since.take()?;
-        let (arrival_time, job) = self.queue.pop_front()?;
+        let (arrival_time, _) = self.queue.pop_front()?;
         Some(FinishedJob {
-            job,
             wait_ms: start_time.abs_diff(arrival_time),
             job_ms: now.abs_diff(start_time),
         })

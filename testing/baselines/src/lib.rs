@@ -7,6 +7,7 @@
 mod baseline;
 mod cases;
 mod flat;
+mod interceptor;
 mod lane;
 mod pool;
 mod switch;

@@ -1,13 +1,13 @@
 //! Routes each input to the baseline or to the proof tree, by the slot that it belongs to.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
+use parking_lot::Mutex;
 use slotfin_aggregation::{AggregationReport, Aggregator, AggregatorInput, AggregatorOutput};
-use slotfin_replica::{Aggregation, Duty, ReplicaSetup};
+use slotfin_replica::{Aggregation, ReplicaSetup};
 use slotfin_types::{Bitfield, Slot, SlotClock, UnixMs};
 
 use crate::{
-    BaselineSchedule,
     flat::{FlatAggregator, PACKET_PREFIX, VERIFICATION_TASK_ID},
     lane::LANE_TASK_ID,
 };
@@ -15,16 +15,20 @@ use crate::{
 pub(crate) struct SwitchingAggregator {
     clock: SlotClock,
     baseline_slots: Range<Slot>,
-    flat: FlatAggregator,
+    flat: Arc<Mutex<FlatAggregator>>,
     tree: Aggregator,
 }
 
 impl SwitchingAggregator {
-    pub fn new(setup: &ReplicaSetup, schedule: &BaselineSchedule) -> Self {
+    pub fn new(
+        setup: &ReplicaSetup,
+        baseline_slots: Range<Slot>,
+        flat: Arc<Mutex<FlatAggregator>>,
+    ) -> Self {
         Self {
             clock: setup.spec.clock,
-            baseline_slots: schedule.slots.clone(),
-            flat: FlatAggregator::new(setup.spec.clone(), setup.node, schedule.baseline),
+            baseline_slots,
+            flat,
             tree: Aggregator::new(setup.spec.clone(), setup.node, setup.config.aggregation.clone()),
         }
     }
@@ -56,20 +60,20 @@ impl Aggregation for SwitchingAggregator {
             }
         };
         if is_baseline_only {
-            return self.flat.handle_input(now, input);
+            return self.flat.lock().handle_input(now, input);
         }
         if matches!(input, AggregatorInput::Tick | AggregatorInput::LiveNodes(_)) {
-            self.flat.handle_input(now, input.clone());
+            self.flat.lock().handle_input(now, input.clone());
         }
         self.tree.handle_input(now, input);
     }
 
     fn poll_output(&mut self) -> Option<AggregatorOutput> {
-        self.flat.poll_output().or_else(|| self.tree.poll_output())
+        self.flat.lock().poll_output().or_else(|| self.tree.poll_output())
     }
 
     fn get_next_wakeup(&self, now: UnixMs) -> UnixMs {
-        let wakeup = self.flat.get_next_wakeup(now);
+        let wakeup = self.flat.lock().get_next_wakeup(now);
         if self.is_tree_suspended(now) {
             wakeup
         } else {
@@ -87,10 +91,5 @@ impl Aggregation for SwitchingAggregator {
 
     fn get_report(&self) -> AggregationReport {
         self.tree.get_report()
-    }
-
-    fn admit_duty(&mut self, now: UnixMs, duty: Duty, head_slot: Slot) -> bool {
-        !self.baseline_slots.contains(&self.clock.get_slot(now))
-            || self.flat.admit_duty(now, duty, head_slot)
     }
 }

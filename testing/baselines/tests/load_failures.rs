@@ -10,8 +10,11 @@ use slotfin_testkit::{check::Check, scenario::Scenario};
 use slotfin_types::{JobShape, ProverProfile, Slot};
 
 fn simulate_network(scenario: &Scenario, schedule: Option<BaselineSchedule>) -> SimulationReport {
-    let mut options = Options { payment_scale: NonZeroU32::new(50), ..Options::default() };
-    options.protocol.aggregator_factory = schedule.map(BaselineSchedule::into_factory);
+    let options = Options {
+        payment_scale: NonZeroU32::new(50),
+        interceptor_factory: schedule.map(BaselineSchedule::into_factory),
+        ..Options::default()
+    };
     simulate_scenario(scenario, &options).expect("the network becomes ready")
 }
 

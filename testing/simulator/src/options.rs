@@ -1,5 +1,6 @@
 //! The settings of a simulation that a scenario file does not hold.
 
+use slotfin_core::InterceptorFactory;
 use slotfin_replica::ProtocolConfig;
 use slotfin_testkit::scenario::{NetworkSettings, Scenario, ScenarioError};
 use slotfin_types::ProverProfile;
@@ -14,6 +15,8 @@ pub struct Options {
     pub payment_scale: Option<std::num::NonZeroU32>,
     /// The cores with which a node signs and verifies, besides its prover lane.
     pub verifier_cores: std::num::NonZeroUsize,
+    /// Wraps every node, except while a fault makes it Byzantine.
+    pub interceptor_factory: Option<InterceptorFactory>,
 }
 
 impl Default for Options {
@@ -21,6 +24,7 @@ impl Default for Options {
         Self {
             protocol: ProtocolConfig::default(),
             payment_scale: None,
+            interceptor_factory: None,
             verifier_cores: const { std::num::NonZeroUsize::new(4).unwrap() },
         }
     }

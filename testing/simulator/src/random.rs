@@ -8,6 +8,7 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use rand_chacha::ChaCha8Rng;
+use slotfin_adversary::Misbehavior;
 use slotfin_testkit::{
     fleet::{Distribution, Fleet},
     scenario::{
@@ -15,7 +16,7 @@ use slotfin_testkit::{
         TrafficSettings,
     },
 };
-use slotfin_types::{MAX_CLOCK_SKEW_MS, Misbehavior, NodeIndex, ProverProfile};
+use slotfin_types::{MAX_CLOCK_SKEW_MS, NodeIndex, ProverProfile};
 
 use crate::Overrides;
 

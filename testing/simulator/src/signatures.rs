@@ -1,14 +1,49 @@
 //! Checksums in place of signatures. They cost nanoseconds, and they are sound against the cores,
 //! which cannot call this module: a changed message or a claimed non-signer fails verification.
 
+use std::sync::Arc;
+
+use slotfin_core::SigningKeys;
 use slotfin_testkit::history::PaymentKind;
 use slotfin_types::{
     Bitfield, BlsSignature, Certificate, ChainSpec, Hash, JobShape, NodeIndex, PartialCertificate,
-    Payment, PaymentSignature, Proof, Proposal, Signatures, SignedProposal, Verified, Vote,
+    Payment, PaymentSignature, Proof, Proposal, Prover, Signatures, SignedProposal, Verified, Vote,
 };
 
 /// Part of every payment signature.
 const PAYMENT_MARKER: &[u8; 8] = b"#payment";
+
+/// The keys and the prover of one node. Their cost passes in virtual time.
+pub(crate) struct ChecksumKeys {
+    pub spec: Arc<ChainSpec>,
+    pub node: NodeIndex,
+}
+
+impl SigningKeys for ChecksumKeys {
+    fn sign_votes(&self, vote: Vote) -> Verified<PartialCertificate> {
+        sign_votes(&self.spec, self.node, vote)
+    }
+
+    fn sign_proposal(&self, proposal: Proposal) -> Option<Verified<SignedProposal>> {
+        Some(sign_proposal(&self.spec.chain_id, self.node, proposal))
+    }
+}
+
+impl Prover for ChecksumKeys {
+    fn verify_partial(&self, partial: PartialCertificate) -> Option<Verified<PartialCertificate>> {
+        verify_partial(&self.spec.chain_id, partial)
+    }
+
+    fn prove_votes(
+        &self,
+        inputs: &[Verified<PartialCertificate>],
+        _slowdown: f64,
+    ) -> Option<Verified<PartialCertificate>> {
+        prove_votes(&self.spec.chain_id, inputs)
+    }
+
+    fn prove_proposal(&self, _slowdown: f64) {}
+}
 
 /// The SplitMix64 finalizer.
 fn mix_bits(value: u64) -> u64 {
@@ -56,11 +91,7 @@ fn build_raw_partial(
     })
 }
 
-pub(crate) fn sign_votes(
-    spec: &ChainSpec,
-    node: NodeIndex,
-    vote: Vote,
-) -> Verified<PartialCertificate> {
+fn sign_votes(spec: &ChainSpec, node: NodeIndex, vote: Vote) -> Verified<PartialCertificate> {
     let signers = spec.membership.get_validators(node).iter().map(|index| index.to_usize());
     build_raw_partial(
         Message::new(vote.compute_signing_root(&spec.chain_id)),
@@ -69,8 +100,7 @@ pub(crate) fn sign_votes(
     )
 }
 
-/// The counterpart of `Prover::prove_votes`.
-pub(crate) fn prove_votes(
+fn prove_votes(
     chain_id: &Hash,
     inputs: &[Verified<PartialCertificate>],
 ) -> Option<Verified<PartialCertificate>> {
@@ -95,8 +125,7 @@ pub(crate) fn prove_votes(
     Some(Verified::assume_verified(PartialCertificate { vote, signers, signatures }))
 }
 
-/// The counterpart of `Prover::verify_partial`.
-pub(crate) fn verify_partial(
+fn verify_partial(
     chain_id: &Hash,
     partial: PartialCertificate,
 ) -> Option<Verified<PartialCertificate>> {
@@ -133,11 +162,7 @@ fn compute_proposal_signature(
     Message::new(proposal.compute_signing_root(chain_id)).compute_signature([node.to_usize()])
 }
 
-pub(crate) fn sign_proposal(
-    chain_id: &Hash,
-    node: NodeIndex,
-    proposal: Proposal,
-) -> Verified<SignedProposal> {
+fn sign_proposal(chain_id: &Hash, node: NodeIndex, proposal: Proposal) -> Verified<SignedProposal> {
     let signature = compute_proposal_signature(chain_id, node, &proposal);
     Verified::assume_verified(SignedProposal { proposal, signature })
 }

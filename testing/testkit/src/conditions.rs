@@ -2,7 +2,8 @@
 //! the timeline derives health from it.
 
 use serde::{Deserialize, Serialize};
-use slotfin_types::{Misbehavior, NodeIndex, UnixMs};
+use slotfin_adversary::Misbehavior;
+use slotfin_types::{NodeIndex, UnixMs};
 
 use crate::scenario::{FaultKind, Impairment, NetworkSettings};
 

@@ -46,7 +46,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     config.audit_log = args.audit_log.or(config.audit_log);
     config.network.listen = args.network_listen.unwrap_or(config.network.listen);
     config.api.listen = args.api_listen.unwrap_or(config.api.listen);
-    let result = run_node(config);
+    // A node refuses a fault file unless its keys are the public ones of a devnet.
+    let adversary = config.fault_file.is_some().then(slotfin_adversary::create_devnet_factory);
+    let result = run_node(config, adversary);
     let is_log_written = LogQueue::get_global().wait_until_written();
     match result {
         Ok(StopReason::Signal) => Ok(ExitCode::SUCCESS),

@@ -86,7 +86,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { nodes, validators, profile, duration_s, payment_scale, verifier_cores, .. } = args;
     let overrides = Overrides { nodes, validators, profile, duration_s };
     let protocol = toml::from_str(&args.protocol.join("\n")).context("invalid --protocol")?;
-    let options = Options { protocol, payment_scale, verifier_cores };
+    let options = Options { interceptor_factory: None, protocol, payment_scale, verifier_cores };
     let has_passed = match (&args.file, args.seed) {
         (Some(path), seed) => {
             let mut scenario = overrides.apply_to_scenario(Scenario::from_file(path)?)?;

@@ -39,6 +39,6 @@ pub struct NetworkFaults {
     pub links: Vec<LinkFault>,
     /// The cap on the total upload.
     pub upload_mbit_s: Option<f64>,
-    /// The node relays nothing, and sends no packet of topic `Blocks` or `Sync`.
-    pub is_withholding: bool,
+    /// Received packets are not forwarded along their relay trees.
+    pub is_relay_disabled: bool,
 }

@@ -79,7 +79,7 @@ fn a_relayed_packet_reaches_each_member_from_its_parent_unless_that_withholds() 
 
     nodes[1]
         .network
-        .set_faults(&NetworkFaults { is_withholding: true, ..NetworkFaults::default() });
+        .set_faults(&NetworkFaults { is_relay_disabled: true, ..NetworkFaults::default() });
     broadcast_packet(2);
     for receiver in [1, 2, 5, 6] {
         assert_eq!(nodes[receiver].receive_packet(Topic::Partials).slot.0, 2);
@@ -152,7 +152,7 @@ fn delay_jitter_loss_and_a_cap_neither_lose_nor_reorder_packets() {
     nodes[0].network.set_faults(&NetworkFaults {
         links: vec![link],
         upload_mbit_s: Some(40.0),
-        is_withholding: false,
+        is_relay_disabled: false,
     });
     let packets: Vec<_> = (0..100).map(|slot| make_packet(Topic::Payments, slot, 20_000)).collect();
     packets.iter().for_each(|packet| nodes[0].send_packet(1, packet));

@@ -28,7 +28,7 @@ use tokio::sync::watch;
 use self::errors::{convert_history_error, convert_refusal};
 use crate::{
     DriverContext, ReplicaHandle, cpu_budget::run_with_cpu_budget, exit_with_error,
-    payment_driver::PaymentHandle, threads::LowPriority, time_slice::TimeSlice,
+    payment_driver::PaymentHandle, threads::LowPriority,
 };
 
 /// The payment index keeps the filters for ids that expired at most this long ago in memory.
@@ -36,8 +36,7 @@ const RECENT_EXPIRY_SLOTS: u64 = 100;
 
 const THREAD_HOOKS: ThreadHooks = ThreadHooks {
     run_worker: |run_step| {
-        run_with_cpu_budget(TimeSlice::Http, run_step)
-            .unwrap_or_else(|error| exit_with_error(error))
+        run_with_cpu_budget(run_step).unwrap_or_else(|error| exit_with_error(error))
     },
     prepare_blocking_thread: || {
         LowPriority::Intake.apply_to_thread().unwrap_or_else(|error| exit_with_error(error))

@@ -1,23 +1,19 @@
-//! Runs the chain core on one thread, and its jobs on the threads of their lanes.
-
-mod workers;
+//! Loads the chain, and runs it on one thread.
 
 use std::{fs::File, io::BufReader};
 
 use anyhow::Context as _;
 use crossbeam_channel::{Receiver, Sender, select_biased};
 use slotfin_chain::{
-    CertificateVerifier, Chain, ChainExecutor, ChainInput, ChainOutput, ChainSetup, ChainView,
-    OpenedChain,
+    CertificateVerifier, Chain, ChainExecutor, ChainInput, ChainSetup, ChainView, OpenedChain,
 };
 use slotfin_ledger::{FinalizedState, Seed};
 use slotfin_mempool::PaymentPool;
 use slotfin_network::Delivery;
 use slotfin_storage::DataDirectory;
-use slotfin_types::{ChainCommand, ChainEvent, RestoredChain};
+use slotfin_types::RestoredChain;
 
 use crate::{DriverContext, payment_driver::create_verifier, spawn_core_thread};
-use workers::Workers;
 
 /// A restored chain whose threads have not started.
 pub(crate) struct ChainDriver {
@@ -66,6 +62,11 @@ fn load_genesis_state(context: &DriverContext, seed: Seed) -> Result<FinalizedSt
 }
 
 impl ChainDriver {
+    /// What runs the chain's jobs.
+    pub fn get_job_executor(&self) -> ChainExecutor {
+        self.executor.clone()
+    }
+
     /// The node's payment pool.
     pub fn get_pool(&self) -> PaymentPool {
         self.pool.clone()
@@ -76,36 +77,29 @@ impl ChainDriver {
         self.batch_notifier.clone()
     }
 
-    /// Starts the threads. `blocks` carries `Topic::Blocks`, and `sync` carries `Topic::Sync`.
-    pub fn start(
-        self,
-        commands: Receiver<ChainCommand>,
-        events: Sender<ChainEvent>,
-        blocks: Receiver<Delivery>,
-        sync: Receiver<Delivery>,
-    ) -> ChainView {
+    /// Starts the thread. `blocks` carries `Topic::Blocks`, and `sync` carries `Topic::Sync`.
+    pub fn start(self, blocks: Receiver<Delivery>, sync: Receiver<Delivery>) -> ChainView {
         let view = self.view.clone();
-        spawn_core_thread("chain", move || self.run_core(&commands, &events, &blocks, &sync));
+        spawn_core_thread("chain", move || self.run_core(&blocks, &sync));
         view
     }
 
     fn run_core(
         mut self,
-        commands: &Receiver<ChainCommand>,
-        events: &Sender<ChainEvent>,
         blocks: &Receiver<Delivery>,
         sync: &Receiver<Delivery>,
     ) -> anyhow::Result<()> {
-        let (workers, results) = Workers::start(&self.executor);
-        let clock = &self.context.clock;
-        let to_input =
-            |delivery: Delivery| ChainInput::Packet(delivery.sender, delivery.packet.clone());
+        let DriverContext { clock, executor, .. } = &self.context;
+        let inputs = executor.get_chain_inputs();
+        let to_input = |delivery: Delivery| match executor.admit_delivery(&delivery) {
+            true => ChainInput::Packet(delivery.sender, delivery.packet),
+            false => ChainInput::Tick,
+        };
         loop {
             let timeout = clock.compute_timeout(self.chain.get_next_wakeup(clock.read_ms()));
             // In order of priority: a flood of packets never delays consensus.
             let input = select_biased! {
-                recv(commands) -> command => ChainInput::Command(command?),
-                recv(results) -> result => ChainInput::JobDone(result?),
+                recv(inputs) -> input => input?,
                 recv(self.batch_signals) -> _ => ChainInput::BatchesArrived,
                 recv(blocks) -> delivery => to_input(delivery?),
                 recv(sync) -> delivery => to_input(delivery?),
@@ -113,14 +107,9 @@ impl ChainDriver {
             };
             self.chain.handle_input(clock.read_ms(), input);
             while let Some(output) = self.chain.poll_output() {
-                match output {
-                    ChainOutput::Event(event) => events.send(event)?,
-                    ChainOutput::Send(outgoing) => self.context.network.send(outgoing),
-                    ChainOutput::Run(job) => workers.submit_job(job)?,
-                    ChainOutput::Fatal(error) => return Err(error.into()),
-                }
+                executor.execute_effect(output.into());
                 // A command or a finished fsync does not wait for a whole run of imports.
-                if !commands.is_empty() || !results.is_empty() {
+                if !inputs.is_empty() {
                     break;
                 }
             }

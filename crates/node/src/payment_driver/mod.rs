@@ -29,7 +29,7 @@ use slotfin_types::Hash;
 
 pub use submission::PaymentHandle;
 
-use crate::{DriverContext, spawn_core_thread, threads::LowPriority, time_slice::TimeSlice};
+use crate::{DriverContext, spawn_core_thread, threads::LowPriority};
 use reception::{ReceptionBacklog, ReceptionWorker};
 use submission::SubmissionWorker;
 
@@ -73,7 +73,6 @@ pub fn start_payment_driver(
     );
     let (log_context, log_pool) = (context.clone(), pool.clone());
     spawn_core_thread("intake-log", move || {
-        TimeSlice::IntakeLog.apply_to_thread();
         group_commit::run_commits(log, log_pool.get_state_reader(), &commits, || {
             log_pool.request_seal();
             tick_pool(&log_context, &log_pool);
@@ -105,7 +104,7 @@ pub fn start_payment_driver(
 
 fn tick_pool(context: &DriverContext, pool: &PaymentPool) {
     let packets = pool.handle_tick(context.clock.read_ms());
-    packets.into_iter().for_each(|outgoing| context.network.send(outgoing));
+    packets.into_iter().for_each(|outgoing| context.executor.send_packet(outgoing));
 }
 
 fn run_timer(

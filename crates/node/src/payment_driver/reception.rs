@@ -58,11 +58,13 @@ impl ReceptionWorker {
         loop {
             let group = self.collect_group()?;
             let (start, start_cpu_time) = (Instant::now(), get_thread_cpu_time());
-            let packets = group.iter().map(|delivery| (delivery.sender, &delivery.packet));
+            let admitted =
+                group.iter().filter(|delivery| self.context.executor.admit_delivery(delivery));
+            let packets = admitted.map(|delivery| (delivery.sender, &delivery.packet));
             let answers = self.pool.handle_packets(self.context.clock.read_ms(), packets);
             let wait_time = start.elapsed().saturating_sub(get_thread_cpu_time() - start_cpu_time);
             self.backlog.pacer.lock().record_wait(Instant::now(), wait_time);
-            answers.into_iter().for_each(|answer| self.context.network.send(answer));
+            answers.into_iter().for_each(|answer| self.context.executor.send_packet(answer));
             // A full channel already holds a signal.
             let _ = self.batch_notifier.try_send(());
         }

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 use super::queue_quota::{QueuePermit, QueueQuota};
 use super::reception::ReceptionBacklog;
-use crate::{Clock, cpu_budget::run_with_cpu_budget, time_slice::TimeSlice};
+use crate::{Clock, cpu_budget::run_with_cpu_budget};
 
 /// A micro-batch takes no further request once it has this many payments.
 const MAX_MICRO_BATCH_PAYMENTS: usize = 512;
@@ -148,7 +148,7 @@ impl SubmissionWorker {
 
     /// Returns when all handles are dropped.
     pub fn run_batches(&self) -> anyhow::Result<()> {
-        run_with_cpu_budget(TimeSlice::Submissions, || {
+        run_with_cpu_budget(|| {
             match self.collect_requests().map(|requests| self.decide_requests(requests)) {
                 Some(Ok(())) => ControlFlow::Continue(()),
                 result => ControlFlow::Break(result.unwrap_or(Ok(()))),

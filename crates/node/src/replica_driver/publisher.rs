@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use slotfin_aggregation::AggregationReport;
+use slotfin_core::{EvidenceStore, ReplicaCore};
 use slotfin_replica::{
-    Equivocation, PeerReport, Replica, ReplicaStatus, SigningBlocker, SlotRecord, SyncState,
+    Equivocation, PeerReport, ReplicaStatus, SigningBlocker, SlotRecord, SyncState,
 };
 use slotfin_storage::{ChainStore, DataDirectory};
 use slotfin_types::{Checkpoint, Round, Stake, UnixMs};
 use tokio::sync::watch;
-
-use super::evidence::EvidenceStore;
 
 const REPORT_INTERVAL_MS: u64 = 200;
 
@@ -54,29 +53,30 @@ impl ReplicaHandle {
 pub(crate) struct Publisher {
     status: watch::Sender<ReplicaStatus>,
     reports: watch::Sender<Arc<ReplicaReports>>,
-    evidence: EvidenceStore,
     last_report: UnixMs,
 }
 
 impl Publisher {
     /// Publishes the checkpoints and the evidence on disk, which stand until the replica starts.
-    pub fn open(directory: &DataDirectory) -> anyhow::Result<(Self, ReplicaHandle)> {
+    pub fn open(
+        directory: &DataDirectory,
+        evidence: &EvidenceStore,
+    ) -> anyhow::Result<(Self, ReplicaHandle)> {
         let status = watch::Sender::new(read_stored_status(directory)?);
-        let mut evidence = EvidenceStore::open(directory)?;
-        let equivocations = evidence.merge_equivocations(&[]);
+        let equivocations = evidence.get_equivocations();
         let reports =
             watch::Sender::new(Arc::new(ReplicaReports { equivocations, ..Default::default() }));
         let handle = ReplicaHandle { status: status.subscribe(), reports: reports.subscribe() };
-        Ok((Self { status, reports, evidence, last_report: 0 }, handle))
+        Ok((Self { status, reports, last_report: 0 }, handle))
     }
 
-    pub fn publish_state(&mut self, replica: &Replica, now: UnixMs) {
+    pub fn publish_state(&mut self, replica: &ReplicaCore, now: UnixMs) {
         let (previous, status) = (*self.status.borrow(), replica.get_status());
         if status.finalized != previous.finalized
             || now.abs_diff(self.last_report) >= REPORT_INTERVAL_MS
         {
             self.last_report = now;
-            self.reports.send_replace(collect_reports(replica, &mut self.evidence));
+            self.reports.send_replace(collect_reports(replica));
         }
         if status != previous {
             self.status.send_replace(status);
@@ -106,12 +106,12 @@ fn read_stored_status(directory: &DataDirectory) -> anyhow::Result<ReplicaStatus
     })
 }
 
-fn collect_reports(replica: &Replica, evidence: &mut EvidenceStore) -> Arc<ReplicaReports> {
+fn collect_reports(replica: &ReplicaCore) -> Arc<ReplicaReports> {
     Arc::new(ReplicaReports {
         slots: replica.get_slot_records(),
         peers: replica.get_peer_reports(),
         aggregation: replica.get_aggregation_report(),
-        equivocations: evidence.merge_equivocations(replica.get_equivocations()),
+        equivocations: replica.get_evidence(),
     })
 }
 

@@ -28,11 +28,13 @@ pub(super) struct WorkerPool {
     end_times_ms: Vec<f64>,
     /// The work that was scheduled since the last [`WorkerPool::take_busy_ms`].
     busy_ms: f64,
+    /// The items that have not ended.
+    pub item_count: usize,
 }
 
 impl WorkerPool {
     pub fn new(thread_count: usize) -> Self {
-        Self { end_times_ms: vec![0.0; thread_count], busy_ms: 0.0 }
+        Self { end_times_ms: vec![0.0; thread_count], busy_ms: 0.0, item_count: 0 }
     }
 
     /// Queues work of `duration_ms`, and returns when it ends: always after `uptime_ms`.

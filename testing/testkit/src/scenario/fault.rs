@@ -1,7 +1,7 @@
 //! The `[[fault]]` entries of a scenario.
 
 use serde::{Deserialize, Serialize};
-use slotfin_types::Misbehavior;
+use slotfin_adversary::Misbehavior;
 
 use super::{MAX_DURATION_S, Scenario, ScenarioError, Target, check_range, convert_to_ms};
 

@@ -73,7 +73,6 @@ pub fn run_node(config_path: &Path) -> anyhow::Result<()> {
     let schedule_json = fs::read(&schedule_path)
         .with_context(|| format!("cannot read {}", schedule_path.display()))?;
     let schedule: Option<BaselineSchedule> = serde_json::from_slice(&schedule_json)?;
-    let mut config = NodeConfig::read_file(config_path)?;
-    config.protocol.aggregator_factory = schedule.map(BaselineSchedule::into_factory);
-    slotfin_node::run_node(config).map(drop)
+    let config = NodeConfig::read_file(config_path)?;
+    slotfin_node::run_node(config, schedule.map(BaselineSchedule::into_factory)).map(drop)
 }

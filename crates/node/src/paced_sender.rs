@@ -10,34 +10,36 @@ use crossbeam_channel::{Sender, bounded};
 use slotfin_network::Network;
 use slotfin_types::{NodeIndex, Outgoing, PROOF_BYTES, Topic};
 
-use crate::{DriverContext, spawn_core_thread};
+use crate::spawn_core_thread;
 
 /// Bounds the delay of the last copy if `link_mbit_s` is below the real rate. It is far below the
 /// time after which a recipient pulls an announced partial.
 const MAX_PACING_DURATION: Duration = Duration::from_millis(40);
 
-pub(super) struct PacedSender {
+pub(crate) struct PacedSender {
     network: Network,
     /// Has no capacity, so it accepts a broadcast only while the thread is idle.
     broadcasts: Sender<Outgoing>,
 }
 
 impl PacedSender {
-    pub fn start_thread(context: &DriverContext) -> Self {
-        let (network, node) = (context.network.clone(), context.node);
-        let link_mbit_s = context.config.protocol.aggregation.link_mbit_s.get();
+    pub fn start_thread(network: Network, link_mbit_s: u32) -> Self {
+        let node = network.get_node_index();
         let (broadcasts, receiver) = bounded(0);
+        // A failed start drops the sender. This thread must not end first and hide that failure.
+        let (own_sender, paced_network) = (broadcasts.clone(), network.clone());
         spawn_core_thread("pacer", move || {
+            let _open_channel = own_sender;
             loop {
                 let copies = schedule_copies(node, link_mbit_s, receiver.recv()?);
                 let started = Instant::now();
                 for (delay, copy) in copies {
                     std::thread::sleep(delay.saturating_sub(started.elapsed()));
-                    network.send(copy);
+                    paced_network.send(copy);
                 }
             }
         });
-        Self { network: context.network.clone(), broadcasts }
+        Self { network, broadcasts }
     }
 
     /// Never blocks. A broadcast that overlaps the previous one is sent without pacing.

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::behavior::Behavior;
+
 /// How a node of a test network deviates from the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -16,4 +18,16 @@ pub enum Misbehavior {
     Replay,
     /// Reports a lock and a finalized round that do not exist.
     FalseStatus,
+}
+
+impl Misbehavior {
+    pub(crate) fn create_behavior(self) -> Box<dyn Behavior> {
+        match self {
+            Self::Equivocate => Box::new(crate::equivocate::Equivocate::default()),
+            Self::Withhold => Box::new(crate::withhold::Withhold),
+            Self::Invalid => Box::new(crate::invalid::Invalid),
+            Self::Replay => Box::new(crate::replay::Replay::default()),
+            Self::FalseStatus => Box::new(crate::false_status::FalseStatus),
+        }
+    }
 }

@@ -10,14 +10,14 @@ use std::{
 };
 
 use anyhow::Context as _;
-use serde_json::json;
+use slotfin_core::format_audit_line;
 use slotfin_replica::SignRequest;
 use slotfin_types::ValidatorIndex;
 
 /// Above the length of a line that lists the largest possible validator set.
 const MAX_LINE_BYTES: u64 = 1 << 20;
 
-pub(super) struct AuditLog {
+pub(crate) struct AuditLog {
     path: PathBuf,
     file: File,
 }
@@ -35,26 +35,8 @@ impl AuditLog {
         validators: &[ValidatorIndex],
         request: &SignRequest,
     ) -> anyhow::Result<()> {
-        let entry = match request {
-            SignRequest::Vote(vote) => json!({
-                "kind": "vote",
-                "validators": validators,
-                "slot": vote.get_slot(),
-                "head": vote.target.root,
-                "source_round": vote.source.round,
-                "source_root": vote.source.root,
-                "target_round": vote.target.round,
-                "target_root": vote.target.root,
-            }),
-            SignRequest::Proposal(proposal) => json!({
-                "kind": "proposal",
-                "validators": validators.get(..1),
-                "slot": proposal.header.slot,
-                "root": proposal.header.compute_root(),
-            }),
-        };
         self.file
-            .write_all(format!("{entry}\n").as_bytes())
+            .write_all(format_audit_line(validators, request).as_bytes())
             .with_context(|| format!("cannot write audit_log {}", self.path.display()))
     }
 }
@@ -73,4 +55,25 @@ fn open_file(path: &Path) -> io::Result<File> {
         file.set_len(length - torn_bytes as u64)?;
     }
     Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use slotfin_types::{Checkpoint, Vote};
+
+    use super::*;
+
+    #[test]
+    fn a_new_line_replaces_a_torn_line() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("audit.jsonl");
+        std::fs::write(&path, "{}\n{\"kind\":\"vo").unwrap();
+        let request = SignRequest::Vote(Vote {
+            source: Checkpoint::default(),
+            target: Checkpoint::default(),
+        });
+        AuditLog::open(&path).unwrap().append_line(&[], &request).unwrap();
+        let expected = format!("{{}}\n{}", format_audit_line(&[], &request));
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
+    }
 }

@@ -1,0 +1,46 @@
+//! The routing table: where each output of a state machine goes.
+
+use slotfin_chain::{ChainInput, ChainOutput};
+use slotfin_replica::{ReplicaInput, ReplicaOutput};
+use slotfin_types::Outgoing;
+
+use crate::Work;
+
+/// An action that a driver executes without inspecting it. Effects for one destination keep their
+/// order.
+#[derive(Debug)]
+pub enum Effect {
+    /// Passes a packet to the transport.
+    Send(Outgoing),
+    /// Passes an input to the replica.
+    Replica(ReplicaInput),
+    /// Passes an input to the chain.
+    Chain(ChainInput),
+    /// Appends blocking work to [`Work::get_queue`].
+    Run(Work),
+    /// Ends the process.
+    Stop(anyhow::Error),
+}
+
+impl From<ReplicaOutput> for Effect {
+    fn from(output: ReplicaOutput) -> Self {
+        match output {
+            ReplicaOutput::Send(outgoing) => Self::Send(outgoing),
+            ReplicaOutput::Chain(command) => Self::Chain(ChainInput::Command(command)),
+            ReplicaOutput::Sign(watermarks, request) => Self::Run(Work::Sign(watermarks, request)),
+            ReplicaOutput::VerifyProposal(signed) => Self::Run(Work::VerifyProposal(signed)),
+            ReplicaOutput::Run(task) => Self::Run(Work::Task(task)),
+        }
+    }
+}
+
+impl From<ChainOutput> for Effect {
+    fn from(output: ChainOutput) -> Self {
+        match output {
+            ChainOutput::Event(event) => Self::Replica(ReplicaInput::Chain(event)),
+            ChainOutput::Send(outgoing) => Self::Send(outgoing),
+            ChainOutput::Run(job) => Self::Run(Work::Job(job)),
+            ChainOutput::Fatal(error) => Self::Stop(error.into()),
+        }
+    }
+}

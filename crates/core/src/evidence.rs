@@ -1,0 +1,96 @@
+//! Keeps evidence of equivocation across restarts. A worker queue writes it, so the replica never
+//! waits for the disk.
+
+use std::sync::Arc;
+
+use slotfin_replica::Equivocation;
+use slotfin_storage::{DataDirectory, StorageError, ValueFile};
+use slotfin_types::{PartialCertificate, SignedProposal};
+use ssz::Encode as _;
+use ssz_derive::{Decode, Encode};
+
+/// The earliest evidence is kept, so that an offender cannot displace it with more.
+const MAX_EQUIVOCATIONS: usize = 256;
+const MAX_EVIDENCE_BYTES: usize = 16 << 20;
+
+/// The disk format of an [`Equivocation`].
+#[derive(Encode, Decode)]
+#[ssz(enum_behaviour = "union")]
+enum Record {
+    Proposals((SignedProposal, SignedProposal)),
+    Votes((PartialCertificate, PartialCertificate)),
+}
+
+impl From<&Equivocation> for Record {
+    fn from(equivocation: &Equivocation) -> Self {
+        match equivocation.clone() {
+            Equivocation::Proposals(pair) => Self::Proposals((*pair).into()),
+            Equivocation::Votes(pair) => Self::Votes((*pair).into()),
+        }
+    }
+}
+
+impl From<&Record> for Equivocation {
+    fn from(record: &Record) -> Self {
+        match record {
+            Record::Proposals(pair) => Self::Proposals(Box::new(pair.clone().into())),
+            Record::Votes(pair) => Self::Votes(Box::new(pair.clone().into())),
+        }
+    }
+}
+
+/// The evidence in memory, which decides what is saved.
+pub struct EvidenceStore {
+    equivocations: Arc<Vec<Equivocation>>,
+    byte_count: usize,
+    /// How many items of the replica's list were examined.
+    examined_count: usize,
+}
+
+/// The evidence on disk.
+pub struct EvidenceFile {
+    file: ValueFile<Vec<Record>>,
+    records: Vec<Record>,
+}
+
+impl EvidenceFile {
+    pub(crate) fn append_equivocation(
+        &mut self,
+        equivocation: &Equivocation,
+    ) -> Result<(), StorageError> {
+        self.records.push(equivocation.into());
+        self.file.save_value(&self.records)
+    }
+}
+
+impl EvidenceStore {
+    /// Reads the evidence in `directory`.
+    pub fn open(directory: &DataDirectory) -> Result<(Self, EvidenceFile), StorageError> {
+        let (file, records) = ValueFile::<Vec<Record>>::open(directory, "evidence")?;
+        let records = records.unwrap_or_default();
+        let equivocations = Arc::new(records.iter().map(Equivocation::from).collect());
+        let store = Self { equivocations, byte_count: records.ssz_bytes_len(), examined_count: 0 };
+        Ok((store, EvidenceFile { file, records }))
+    }
+
+    /// All stored evidence, oldest first.
+    pub fn get_equivocations(&self) -> Arc<Vec<Equivocation>> {
+        self.equivocations.clone()
+    }
+
+    /// Stores and returns the next new item of the append-only list `found`.
+    pub(crate) fn admit_next(&mut self, found: &[Equivocation]) -> Option<Equivocation> {
+        loop {
+            let equivocation = found.get(self.examined_count)?;
+            self.examined_count += 1;
+            if self.equivocations.len() < MAX_EQUIVOCATIONS
+                && self.byte_count < MAX_EVIDENCE_BYTES
+                && !self.equivocations.contains(equivocation)
+            {
+                self.byte_count += Record::from(equivocation).ssz_bytes_len();
+                Arc::make_mut(&mut self.equivocations).push(equivocation.clone());
+                return Some(equivocation.clone());
+            }
+        }
+    }
+}

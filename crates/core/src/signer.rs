@@ -1,0 +1,111 @@
+//! The only holder of the validators' secret keys. It enforces R5 itself, so that no fault in the
+//! replica can make a node sign conflicting messages.
+
+use std::sync::Arc;
+
+use slotfin_consensus::{SigningGuard, SigningRefusal};
+use slotfin_replica::{ReplicaInput, SignRequest};
+use slotfin_storage::{DataDirectory, StorageError, WatermarkFile};
+use slotfin_types::{PartialCertificate, PreparedPartial, Verified, Vote, Watermarks};
+
+use crate::{AuditSink, SigningKeys};
+
+/// Why nothing was released. The replica requests only what its own guard allows, so the node
+/// stops after any of these.
+#[derive(Debug, thiserror::Error)]
+pub enum SignerError {
+    /// The message could conflict with a released one.
+    #[error("the signer refuses a request")]
+    Refused(#[from] SigningRefusal),
+    /// The watermarks are not durable.
+    #[error("cannot save the signing watermarks")]
+    Storage(#[from] StorageError),
+    /// The audit line was not written.
+    #[error(transparent)]
+    Audit(anyhow::Error),
+    /// There is no key for a proposal.
+    #[error("a node without validators was asked to sign a proposal")]
+    NoValidators,
+}
+
+/// Prepares and releases the signatures of one node's validators.
+pub struct Signer {
+    keys: Arc<dyn SigningKeys>,
+    guard: SigningGuard,
+    watermark_file: WatermarkFile,
+    record_audit_entry: AuditSink,
+    /// The last prepared votes, which a release of the same vote reuses.
+    prepared_votes: Option<Verified<PartialCertificate>>,
+}
+
+impl Signer {
+    /// Continues from the watermarks in `directory`.
+    pub fn open(
+        directory: &DataDirectory,
+        keys: Arc<dyn SigningKeys>,
+        record_audit_entry: AuditSink,
+    ) -> Result<Self, StorageError> {
+        let watermark_file = WatermarkFile::open(directory)?;
+        let guard = SigningGuard::new(watermark_file.get_watermarks());
+        Ok(Self { keys, guard, watermark_file, record_audit_entry, prepared_votes: None })
+    }
+
+    /// The watermarks on disk.
+    pub fn get_watermarks(&self) -> Watermarks {
+        self.watermark_file.get_watermarks()
+    }
+
+    /// Signs `vote` for the local prover alone, and changes no watermark. `None` if the guard
+    /// would refuse its release.
+    pub fn prepare_votes(&mut self, vote: Vote) -> Option<PreparedPartial> {
+        let mut trial_guard = self.guard;
+        trial_guard.approve_vote(&vote).ok()?;
+        let votes = self.prepared_votes.insert(self.keys.sign_votes(vote));
+        Some(PreparedPartial::new(votes.clone()))
+    }
+
+    /// Applies the guard, fsyncs the watermarks, records the audit entry, and only then returns the
+    /// signatures. The saved watermarks are at least `min_watermarks`, which include the duties
+    /// that the replica skipped (R7).
+    pub fn release_signatures(
+        &mut self,
+        min_watermarks: Watermarks,
+        request: &SignRequest,
+    ) -> Result<ReplicaInput, SignerError> {
+        let keys = self.keys.clone();
+        match request {
+            SignRequest::Vote(vote) => {
+                self.guard.approve_vote(vote)?;
+                let wait_for_votes = match self.prepared_votes.take_if(|votes| votes.vote == *vote)
+                {
+                    Some(votes) => Box::new(|| votes),
+                    None => keys.start_signing_votes(*vote),
+                };
+                self.record_release(min_watermarks, request)?;
+                Ok(ReplicaInput::VotesSigned(wait_for_votes()))
+            }
+            SignRequest::Proposal(proposal) => {
+                self.guard.approve_proposal(proposal.header.slot)?;
+                let signed =
+                    keys.sign_proposal((**proposal).clone()).ok_or(SignerError::NoValidators)?;
+                self.record_release(min_watermarks, request)?;
+                Ok(ReplicaInput::ProposalSigned(Box::new(signed)))
+            }
+        }
+    }
+
+    fn record_release(
+        &mut self,
+        min_watermarks: Watermarks,
+        request: &SignRequest,
+    ) -> Result<(), SignerError> {
+        let approved = self.guard.get_watermarks();
+        self.guard = SigningGuard::new(Watermarks {
+            source_round: approved.source_round.max(min_watermarks.source_round),
+            target_round: approved.target_round.max(min_watermarks.target_round),
+            proposal_slot: approved.proposal_slot.max(min_watermarks.proposal_slot),
+        });
+        self.watermark_file.save(self.guard.get_watermarks())?;
+        (self.record_audit_entry)(request).map_err(SignerError::Audit)
+    }
+}

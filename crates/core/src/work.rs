@@ -1,0 +1,99 @@
+//! The blocking work that runs outside the state machines, and the effect that each item ends in.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use slotfin_aggregation::{Task, TaskResult};
+use slotfin_chain::{ChainExecutor, ChainInput, Job, JobLane};
+use slotfin_replica::{Equivocation, ReplicaInput, SignRequest};
+use slotfin_types::{Prover, SignedProposal, Watermarks};
+
+use crate::{Effect, EvidenceFile, ProposalVerifier, Signer, WorkerQueue};
+
+/// The argument of [`Workers::run_work`].
+#[derive(Debug)]
+pub enum Work {
+    /// Releases signatures (R5). The watermarks are those of the replica.
+    Sign(Watermarks, SignRequest),
+    /// Checks a proposal's signature.
+    VerifyProposal(Box<SignedProposal>),
+    /// Verifies or proves votes.
+    Task(Task),
+    /// Runs a job of the chain.
+    Job(Job),
+    /// Appends to the evidence file.
+    SaveEvidence(Equivocation),
+}
+
+impl Work {
+    /// The queue in which the item waits.
+    pub fn get_queue(&self) -> WorkerQueue {
+        match self {
+            Self::Sign(..) => WorkerQueue::Signer,
+            Self::VerifyProposal(_) => WorkerQueue::Proposals,
+            Self::Task(Task::Verify { .. }) => WorkerQueue::Verifier,
+            Self::Task(Task::Prove { .. } | Task::ProveProposal { .. }) => WorkerQueue::Prover,
+            Self::Job(job) => match job.get_lane() {
+                JobLane::Store => WorkerQueue::Store,
+                JobLane::Verify => WorkerQueue::Bodies,
+                JobLane::Serve => WorkerQueue::Serve,
+                JobLane::Background => WorkerQueue::Background,
+            },
+            Self::SaveEvidence(_) => WorkerQueue::Evidence,
+        }
+    }
+}
+
+/// What the threads of all queues share. Each mutex is locked by the one thread of its queue.
+pub struct Workers {
+    /// The holder of the validators' keys.
+    pub signer: Mutex<Signer>,
+    /// Checks proposals.
+    pub verify_proposal: ProposalVerifier,
+    /// Verifies and proves votes.
+    pub prover: Arc<dyn Prover>,
+    /// Runs the jobs of the chain.
+    pub chain: ChainExecutor,
+    /// Saves evidence.
+    pub evidence: Mutex<EvidenceFile>,
+}
+
+impl Workers {
+    /// Runs `work` on the calling thread. After an error, the node must stop. `prover_slowdown` is
+    /// passed to the [`Prover`].
+    pub fn run_work(&self, work: Work, prover_slowdown: f64) -> anyhow::Result<Option<Effect>> {
+        Ok(match work {
+            Work::Sign(watermarks, request) => {
+                Some(Effect::Replica(self.signer.lock().release_signatures(watermarks, &request)?))
+            }
+            Work::VerifyProposal(signed) => (self.verify_proposal)(*signed).map(|verified| {
+                Effect::Replica(ReplicaInput::ProposalVerified(Box::new(verified)))
+            }),
+            Work::Task(task) => Some(self.run_task(task, prover_slowdown)),
+            Work::Job(job) => Some(Effect::Chain(ChainInput::JobDone(self.chain.run_job(job)))),
+            Work::SaveEvidence(equivocation) => {
+                self.evidence.lock().append_equivocation(&equivocation)?;
+                None
+            }
+        })
+    }
+
+    fn run_task(&self, task: Task, slowdown: f64) -> Effect {
+        let (task_id, partial) = match task {
+            Task::Verify { task_id, partial } => (task_id, self.prover.verify_partial(partial)),
+            Task::Prove { task_id, inputs } => {
+                (task_id, self.prover.prove_votes(&inputs, slowdown))
+            }
+            Task::ProveProposal { task_id } => {
+                self.prover.prove_proposal(slowdown);
+                (task_id, None)
+            }
+        };
+        tracing::debug!(
+            task_id,
+            partial = ?partial.as_ref().map(|partial| (partial.vote.target, partial.get_depth(), &partial.signers)),
+            "task ended"
+        );
+        Effect::Replica(ReplicaInput::TaskDone(TaskResult { task_id, partial }))
+    }
+}

@@ -1,0 +1,93 @@
+//! The queues of blocking work: their threads, their capacities and their overflow rules.
+
+/// A FIFO queue with threads of its own, so that no kind of work waits behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WorkerQueue {
+    /// The signer and its watermark file.
+    Signer,
+    /// The signatures of proposals.
+    Proposals,
+    /// The verification of votes and proofs.
+    Verifier,
+    /// The node's one prover (R10).
+    Prover,
+    /// The writes of the chain.
+    Store,
+    /// The checks of downloaded block bodies.
+    Bodies,
+    /// Answers to peers' requests for blocks and snapshots.
+    Serve,
+    /// Snapshots, at a low priority.
+    Background,
+    /// The evidence file.
+    Evidence,
+}
+
+/// A queue that only a hung disk can fill is full. The node must stop.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the {queue:?} queue is full with {queued_count} items")]
+pub struct QueueOverflow {
+    queue: WorkerQueue,
+    queued_count: usize,
+}
+
+/// A slot has three requests.
+const MAX_QUEUED_SIGN_REQUESTS: usize = 256;
+const MAX_QUEUED_PROPOSALS: usize = 512;
+
+impl WorkerQueue {
+    /// All queues, each at the index of its discriminant.
+    pub const ALL: [Self; 9] = [
+        Self::Signer,
+        Self::Proposals,
+        Self::Verifier,
+        Self::Prover,
+        Self::Store,
+        Self::Bodies,
+        Self::Serve,
+        Self::Background,
+        Self::Evidence,
+    ];
+
+    /// The number of items that run at once on a node with `verifier_count` verifier threads.
+    pub fn get_thread_count(self, verifier_count: usize) -> usize {
+        match self {
+            Self::Verifier => verifier_count,
+            Self::Bodies => slotfin_chain::JobLane::Verify.get_concurrency(),
+            Self::Serve => slotfin_chain::JobLane::Serve.get_concurrency(),
+            _ => 1,
+        }
+    }
+
+    /// Whether an item may join `queued_count` others. One that may not is dropped, like a lost
+    /// packet. The state machines limit their outstanding items in the queues without a capacity.
+    pub fn admit_item(self, queued_count: usize) -> Result<bool, QueueOverflow> {
+        match self {
+            Self::Signer if queued_count >= MAX_QUEUED_SIGN_REQUESTS => {
+                Err(QueueOverflow { queue: self, queued_count })
+            }
+            Self::Proposals => Ok(queued_count < MAX_QUEUED_PROPOSALS),
+            _ => Ok(true),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn discriminants_index_the_list_of_queues() {
+        assert!(WorkerQueue::ALL.iter().map(|queue| *queue as usize).eq(0..WorkerQueue::ALL.len()));
+    }
+
+    #[test]
+    fn only_proposals_are_dropped_and_only_a_full_signer_stops_the_node() {
+        for queue in WorkerQueue::ALL {
+            assert_eq!(queue.admit_item(0), Ok(true));
+            let result = queue.admit_item(usize::MAX);
+            assert_eq!(result.is_err(), queue == WorkerQueue::Signer);
+            assert_eq!(result == Ok(false), queue == WorkerQueue::Proposals);
+        }
+    }
+}

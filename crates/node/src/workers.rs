@@ -1,0 +1,36 @@
+//! The threads of the core's worker queues.
+
+use std::sync::Arc;
+
+use slotfin_core::{WorkerQueue, Workers};
+
+use crate::{
+    DriverContext, spawn_core_thread,
+    threads::{LowPriority, ThreadCounts},
+};
+
+pub(crate) fn start_workers(context: &DriverContext, workers: Workers) {
+    let workers = Arc::new(workers);
+    let verifier_count = ThreadCounts::from_available_cores()
+        .count_verifiers(context.config.protocol.aggregation.verifier_core_count.get());
+    for queue in WorkerQueue::ALL {
+        for _ in 0..queue.get_thread_count(verifier_count) {
+            let (context, workers) = (context.clone(), workers.clone());
+            let name = format!("{queue:?}").to_lowercase();
+            spawn_core_thread(&name, move || run_queue(&context, &workers, queue));
+        }
+    }
+}
+
+fn run_queue(context: &DriverContext, workers: &Workers, queue: WorkerQueue) -> anyhow::Result<()> {
+    if queue == WorkerQueue::Background {
+        LowPriority::Background.apply_to_thread()?;
+    }
+    for work in context.executor.get_work_items(queue) {
+        let prover_slowdown = context.faults.borrow().prover_slowdown;
+        if let Some(effect) = workers.run_work(work, prover_slowdown)? {
+            context.executor.execute_effect(effect);
+        }
+    }
+    Ok(())
+}

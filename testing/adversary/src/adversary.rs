@@ -1,0 +1,64 @@
+//! Applies the behavior that a fault schedule has selected for a node.
+
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use parking_lot::Mutex;
+use serde::{
+    Deserialize as _,
+    de::value::{Error, StrDeserializer},
+};
+use slotfin_core::{Effect, Interceptor, SigningKeys};
+use slotfin_types::{ChainSpec, NodeIndex, Packet, UnixMs};
+
+use crate::{
+    Misbehavior,
+    behavior::{Behavior, FaultyNode},
+};
+
+/// The interceptor of a node that can turn Byzantine. Until then, it changes nothing.
+pub struct Adversary {
+    node: FaultyNode,
+    active: Mutex<Option<(Misbehavior, Box<dyn Behavior>)>>,
+}
+
+impl Adversary {
+    /// `keys` are those of the validators of node `index`.
+    pub fn new(spec: Arc<ChainSpec>, index: NodeIndex, keys: Arc<dyn SigningKeys>) -> Self {
+        Self { node: FaultyNode { spec, index, keys }, active: Mutex::default() }
+    }
+
+    /// Starts or ends a behavior. One that is already active keeps its state.
+    pub fn set_misbehavior(&self, misbehavior: Option<Misbehavior>) {
+        let mut active = self.active.lock();
+        if active.as_ref().map(|(current, _)| *current) != misbehavior {
+            *active = misbehavior.map(|selected| (selected, selected.create_behavior()));
+        }
+    }
+}
+
+impl Interceptor for Adversary {
+    fn rewrite_effect(&self, now: UnixMs, effect: Effect) -> Vec<Effect> {
+        match &mut *self.active.lock() {
+            Some((_, behavior)) => behavior.rewrite_effect(&self.node, now, effect),
+            None => vec![effect],
+        }
+    }
+
+    fn admit_packet(&self, now: UnixMs, peer: NodeIndex, packet: &Packet) -> bool {
+        self.active
+            .lock()
+            .as_mut()
+            .is_none_or(|(_, behavior)| behavior.admit_packet(now, peer, packet))
+    }
+
+    fn is_relaying(&self) -> bool {
+        self.active.lock().as_ref().is_none_or(|(_, behavior)| behavior.is_relaying())
+    }
+
+    fn select_behavior(&self, name: Option<&str>) -> anyhow::Result<()> {
+        let parsed = name.map(|name| Misbehavior::deserialize(StrDeserializer::<Error>::new(name)));
+        self.set_misbehavior(parsed.transpose().context("misbehavior")?);
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! The start of a process.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        mpsc::{self, Receiver},
+    },
+};
+
+use rand::{Rng as _, SeedableRng as _};
+use rand_chacha::ChaCha8Rng;
+use slotfin_adversary::Adversary;
+use slotfin_chain::{ChainSetup, OpenedChain, open_chain};
+use slotfin_core::{
+    AuditSink, EvidenceStore, ReplicaCore, Signer, WorkerQueue, Workers, format_audit_line,
+};
+use slotfin_ledger::FinalizedState;
+use slotfin_replica::ReplicaSetup;
+use slotfin_storage::{DataDirectory, IntakeLog, MemoryDisk};
+use slotfin_testkit::{conditions::NodeConditions, history::AuditEntry};
+use slotfin_types::{ChainSpec, NodeIndex};
+
+use super::{Process, ProcessTime, cpu::WorkerPool};
+use crate::{
+    context::Context,
+    event_queue::EventQueue,
+    signatures::{self, ChecksumKeys},
+};
+
+fn create_audit_sink(spec: &ChainSpec, node: NodeIndex) -> (AuditSink, Receiver<AuditEntry>) {
+    // All validators of a node sign the same votes, so the first stands for them.
+    let validator = spec.membership.get_validators(node).first().copied();
+    let (sender, entries) = mpsc::channel();
+    let record_entry = move |request: &_| {
+        let entry = serde_json::from_str(&format_audit_line(validator.as_slice(), request))?;
+        tracing::debug!("signed {entry:?}");
+        Ok(sender.send(entry)?)
+    };
+    (Box::new(record_entry), entries)
+}
+
+impl Process {
+    /// Opens `disk` as a node does at start-up.
+    pub fn start(
+        context: Arc<Context>,
+        node: NodeIndex,
+        disk: &MemoryDisk,
+        seed: u64,
+        time: ProcessTime,
+        conditions: NodeConditions,
+    ) -> anyhow::Result<Self> {
+        let (spec, mut rng) = (&context.spec, ChaCha8Rng::seed_from_u64(seed));
+        let directory = DataDirectory::open(Arc::new(disk.clone()), spec)?;
+        let keys = Arc::new(ChecksumKeys { spec: spec.clone(), node });
+        let (audit_sink, audit_entries) = create_audit_sink(spec, node);
+        let signer = Signer::open(&directory, keys.clone(), audit_sink)?;
+        let (evidence, evidence_file) = EvidenceStore::open(&directory)?;
+        let (chain_id, chain_seed) = (spec.chain_id, rng.random());
+        let chain_setup = ChainSetup {
+            spec: spec.clone(),
+            config: context.chain_config.clone(),
+            node,
+            directory: directory.clone(),
+            seed: chain_seed,
+            verify_payments: Arc::new(signatures::verify_payments),
+            verify_certificate: Arc::new(move |proof| {
+                signatures::verify_certificate(&chain_id, proof)
+            }),
+        };
+        let OpenedChain { chain, executor, view, pool, restored } =
+            open_chain(chain_setup, || {
+                FinalizedState::from_genesis(spec, &context.accounts[..], chain_seed)
+                    .map_err(|error| error.to_string())
+            })?;
+        let intake_log = IntakeLog::open(&directory, restored.finalized_header.slot, |payments| {
+            pool.restore_payments(&payments);
+        })?;
+        let replica_setup = ReplicaSetup {
+            spec: spec.clone(),
+            config: context.options.protocol.clone(),
+            node,
+            boot_id: rng.random(),
+            watermarks: signer.get_watermarks(),
+            restored,
+        };
+        let interceptor =
+            context.options.interceptor_factory.as_ref().map(|factory| factory.0(spec, node));
+        let replica =
+            ReplicaCore::new(replica_setup, evidence, interceptor.as_deref(), time.clock_ms);
+        let adversary = Adversary::new(spec.clone(), node, keys.clone());
+        adversary.set_misbehavior(conditions.misbehavior);
+        Ok(Self {
+            workers: Workers {
+                signer: signer.into(),
+                verify_proposal: Box::new(move |signed| {
+                    signatures::verify_proposal(&chain_id, signed)
+                }),
+                prover: keys,
+                chain: executor,
+                evidence: evidence_file.into(),
+            },
+            worker_pools: WorkerQueue::ALL.map(|queue| {
+                WorkerPool::new(queue.get_thread_count(context.options.verifier_cores.get()))
+            }),
+            adversary,
+            interceptor,
+            pending_effects: VecDeque::new(),
+            context,
+            node,
+            rng,
+            time,
+            conditions,
+            replica,
+            chain,
+            has_chain_input: true,
+            view,
+            pool,
+            audit_entries,
+            intake_log,
+            running_work: EventQueue::default(),
+            tick_times_ms: [0; 3],
+        })
+    }
+}
