@@ -46,6 +46,8 @@ pub trait Backend: Send + Sync + 'static {
     /// The finalized tip. The queries below see a block before it is published here.
     /// A receiver that was created before the node was ready may never be notified.
     fn subscribe_tip(&self) -> watch::Receiver<BlockHeader>;
+    /// The height below which blocks were pruned; 0 if none were.
+    fn get_first_retained_height(&self) -> Height;
     /// What the node is fetching from peers, if anything.
     fn get_sync_progress(&self) -> Option<SyncProgress>;
 

@@ -8,12 +8,17 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
+use crate::CorsOrigin;
+
 /// The address and the limits of the HTTP server. A client is one IP address.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
     /// The address of the server. It has no TLS and no authentication.
     pub listen: SocketAddr,
+    /// The origins whose pages may call the API. There are none by default, because a page in an
+    /// operator's browser could otherwise read a node on a private address.
+    pub cors_origins: Vec<CorsOrigin>,
     /// The largest number of threads that serve requests; never more than there are cores.
     pub max_threads: NonZeroU32,
     /// Open connections of all clients.
@@ -37,6 +42,7 @@ impl Default for ApiConfig {
         let to_nonzero = |value| NonZeroU32::new(value).expect("each default limit is positive");
         Self {
             listen: (Ipv4Addr::LOCALHOST, 8100).into(),
+            cors_origins: Vec::new(),
             max_threads: to_nonzero(4),
             max_connections: to_nonzero(16_384),
             max_connections_per_client: to_nonzero(12_288),

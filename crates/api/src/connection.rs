@@ -30,6 +30,7 @@ use tokio_io_timeout::TimeoutWriter;
 use crate::{
     ApiError,
     config::to_duration,
+    cors::apply_cors,
     error::RETRY_AFTER_SECONDS,
     limits::ConnectionPermit,
     routes::build_router,
@@ -98,13 +99,15 @@ async fn serve_connection(
     let mut writer = TimeoutWriter::new(&mut socket);
     writer.set_timeout(Some(to_duration(state.config.send_timeout_ms)));
     let service = service_fn(|request| async {
-        let response = handle_request(&state, &router, &permit, request).await;
+        let handler = |request| handle_request(&state, &router, &permit, request);
+        let response = apply_cors(&state.config.cors_origins, request, handler).await;
         state.metrics.count_response(response.extensions().get::<ErrorCode>().copied());
         Ok::<_, Infallible>(response)
     });
     let mut connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(to_duration(state.config.header_timeout_ms))
+        .half_close(true)
         .max_buf_size(MAX_BUFFER_BYTES)
         .serve_connection(TokioIo::new(Box::pin(writer)), service);
     // The server waits at shutdown until all such receivers are dropped.

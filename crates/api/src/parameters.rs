@@ -37,25 +37,36 @@ impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for PathSegme
 /// The decoded query of a request.
 pub(crate) struct QueryParameters(Vec<(String, String)>);
 
+impl<S: Send + Sync> FromRequestParts<S> for QueryParameters {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        Self::from_uri(&parts.uri)
+    }
+}
+
 impl QueryParameters {
-    /// Refuses unknown and repeated names, because a misspelled `recipient` that was ignored
-    /// would show a merchant the payments to all recipients.
-    pub(crate) fn from_uri(uri: &Uri, known_names: &[&str]) -> ApiResult<Self> {
-        let refuse = |message| ApiError::new(ErrorCode::Malformed, message);
-        let Query(pairs) = Query::<Vec<(String, String)>>::try_from_uri(uri)
-            .map_err(|cause| refuse(format!("the query of {uri} is invalid: {cause}")))?;
-        for (index, (name, value)) in pairs.iter().enumerate() {
+    pub(crate) fn from_uri(uri: &Uri) -> ApiResult<Self> {
+        Query::try_from_uri(uri).map(|Query(pairs)| Self(pairs)).map_err(|cause| {
+            ApiError::new(ErrorCode::Malformed, format!("the query of {uri} is invalid: {cause}"))
+        })
+    }
+
+    /// Refuses unknown and repeated names. An ignored parameter answers another question: with a
+    /// misspelled `recipient`, a merchant would see the payments to all recipients.
+    pub(crate) fn check_names(&self, known_names: &[&str]) -> ApiResult<()> {
+        let refuse = |message| Err(ApiError::new(ErrorCode::Malformed, message));
+        for (index, (name, value)) in self.0.iter().enumerate() {
             if !known_names.contains(&name.as_str()) {
-                return Err(refuse(format!(
-                    "query parameter {name:?} is unknown, expected {}",
-                    known_names.join(" or ")
-                )));
+                let expected =
+                    if known_names.is_empty() { "none".into() } else { known_names.join(" or ") };
+                return refuse(format!("query parameter {name:?} is unknown, expected {expected}"));
             }
-            if pairs[..index].iter().any(|(earlier_name, _)| earlier_name == name) {
-                return Err(refuse(format!("{name} is repeated, with value {value:?}")));
+            if self.0[..index].iter().any(|(earlier_name, _)| earlier_name == name) {
+                return refuse(format!("{name} is repeated, with value {value:?}"));
             }
         }
-        Ok(Self(pairs))
+        Ok(())
     }
 
     /// The value of `name`, if present. Letter case is ignored.

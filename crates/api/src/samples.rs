@@ -3,7 +3,7 @@
 
 use slotfin_aggregation::{AggregationReport, LevelCounts};
 use slotfin_replica::{CertificateLevel, SlotRecord};
-use slotfin_types::{INTERVAL_MS, SLOT_MS, Slot, api::StatusResponse};
+use slotfin_types::{Slot, Timing, api::StatusResponse};
 
 use crate::{Sample, routes::describe_status, state::ApiState};
 
@@ -12,7 +12,9 @@ pub(crate) fn collect_samples(state: &ApiState) -> Vec<Sample> {
     let mut samples = state.backend.collect_samples();
     samples.extend(collect_node_samples(state, &status));
     samples.extend(collect_consensus_samples(&status));
-    samples.extend(collect_slot_samples(state.backend.get_slot_records(), status.current_slot));
+    let (records, timing) =
+        (state.backend.get_slot_records(), state.backend.get_spec().clock.timing);
+    samples.extend(collect_slot_samples(records, status.current_slot, timing));
     samples.extend(collect_aggregation_samples(&state.backend.get_aggregation_report()));
     samples
 }
@@ -70,12 +72,17 @@ fn collect_consensus_samples(status: &StatusResponse) -> Vec<Sample> {
         Sample::new("slotfin_finalized_height", "Height of the finalized tip", finalized.height.0),
         Sample::new("slotfin_finality_lag_slots", "Head slot minus finalized block slot", lag.0),
         Sample::new("slotfin_clock_lag_slots", "Current slot minus finalized slot", clock_lag.0),
+        Sample::new("slotfin_stale", "1 if the node is stale", status.is_stale.into()),
         Sample::from_float("slotfin_live_stake_ratio", "Share of stake that is live", live_ratio),
         Sample::from_float("slotfin_clock_offset_seconds", "Clock minus peer median", clock_offset),
     ]
 }
 
-fn collect_slot_samples(mut records: Vec<SlotRecord>, current_slot: Slot) -> Vec<Sample> {
+fn collect_slot_samples(
+    mut records: Vec<SlotRecord>,
+    current_slot: Slot,
+    timing: Timing,
+) -> Vec<Sample> {
     records.retain(|record| record.slot < current_slot);
     let count_slots = |outcome: &str, has_outcome: &dyn Fn(&SlotRecord) -> bool| {
         let slot_count = records.iter().filter(|record| has_outcome(record)).count() as u64;
@@ -84,7 +91,7 @@ fn collect_slot_samples(mut records: Vec<SlotRecord>, current_slot: Slot) -> Vec
     };
     let count_justified =
         |outcome, level| count_slots(outcome, &|slot| slot.justified_on == Some(level));
-    let root_deadline_ms = SLOT_MS - INTERVAL_MS;
+    let root_deadline_ms = timing.merge_deadline_ms();
     vec![
         count_slots("any", &|_| true),
         count_slots("with_block", &|slot| slot.proposer.is_some()),
@@ -95,7 +102,7 @@ fn collect_slot_samples(mut records: Vec<SlotRecord>, current_slot: Slot) -> Vec
             slot.root_ms.is_some_and(|time| time <= root_deadline_ms)
         }),
         count_slots("finalized_in_slot", &|slot| {
-            slot.finalized_ms.is_some_and(|time| time <= SLOT_MS)
+            slot.finalized_ms.is_some_and(|time| time <= timing.slot_ms())
         }),
     ]
 }

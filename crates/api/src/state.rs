@@ -1,6 +1,10 @@
-//! What all request handlers share, with the readiness gate (R8) and the wake-up of waiters.
+//! What all request handlers share, with the readiness gate (R8), the staleness gate and
+//! the wake-up of waiters.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use slotfin_replica::{ReplicaStatus, SyncState};
 use slotfin_types::{
@@ -10,13 +14,19 @@ use slotfin_types::{
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    ApiConfig, ApiError, ApiResult, Backend, block_cache::BlockCache, blocking::ReadQueue,
-    latency::LatencySampler, limits::Limits, metrics::Metrics,
+    ApiConfig, ApiError, ApiResult, Backend,
+    block_cache::BlockCache,
+    blocking::ReadQueue,
+    latency::LatencySampler,
+    limits::Limits,
+    metrics::Metrics,
+    staleness::{Staleness, StalenessMonitor},
 };
 
 const MAX_CONCURRENT_LOOKUPS: usize = 8;
 /// A receipt hashes its whole block, so receipts get one core at most.
 const MAX_CONCURRENT_RECEIPTS: usize = 1;
+const STALENESS_POLL_PERIOD: Duration = Duration::from_millis(100);
 
 pub(crate) type SharedState = Arc<ApiState>;
 
@@ -32,6 +42,7 @@ pub(crate) struct ApiState {
     pub(crate) limits: Limits,
     pub(crate) metrics: Metrics,
     pub(crate) latency: LatencySampler,
+    staleness: StalenessMonitor,
     lookups: ReadQueue,
     changes: watch::Sender<()>,
 }
@@ -48,6 +59,7 @@ impl ApiState {
             limits: Limits::new(&config),
             metrics: Metrics::new(backend.get_time_ms())?,
             latency: LatencySampler::default(),
+            staleness: StalenessMonitor::new(backend.get_spec().clock.timing, Instant::now()),
             lookups: ReadQueue::new("look-ups of old payments", MAX_CONCURRENT_LOOKUPS),
             changes: watch::Sender::new(()),
             config,
@@ -72,11 +84,27 @@ impl ApiState {
         Err(ApiError::new(ErrorCode::Syncing, message.to_owned()))
     }
 
+    pub(crate) fn detect_staleness(&self) -> Option<Staleness> {
+        let finalized_slot = self.status.borrow().finalized.round.to_slot();
+        let current_slot = self.backend.get_spec().clock.get_slot(self.backend.get_time_ms());
+        self.staleness.detect_staleness(finalized_slot, current_slot, Instant::now())
+    }
+
+    /// Refuses with 503 unless the node may give an answer that a later block can change. Call it
+    /// before reading that answer, because the node may catch up between the two.
+    pub(crate) fn check_current(&self) -> ApiResult<()> {
+        self.check_ready()?;
+        self.detect_staleness().map_or(Ok(()), |cause| {
+            let message = format!("the node is stale, so ask another: {cause}");
+            Err(ApiError::new(ErrorCode::NoFinality, message))
+        })
+    }
+
     pub(crate) fn get_tip(&self) -> BlockHeader {
         *self.backend.subscribe_tip().borrow()
     }
 
-    /// Fires when the tip or the result of `check_ready` changes. Subscribe before checking either.
+    /// Fires when the tip or the result of `check_current` changes. Subscribe before the check.
     pub(crate) fn subscribe_changes(&self) -> watch::Receiver<()> {
         self.changes.subscribe()
     }
@@ -88,10 +116,17 @@ impl ApiState {
         loop {
             let sync_state = status.borrow_and_update().sync_state;
             let mut tip = self.backend.subscribe_tip();
+            let was_stale = self.detect_staleness().is_some();
+            let wait_for_staleness_change = async {
+                while self.detect_staleness().is_some() == was_stale {
+                    tokio::time::sleep(STALENESS_POLL_PERIOD).await;
+                }
+            };
             self.changes.send_replace(());
             let is_node_running = tokio::select! {
                 result = status.wait_for(|status| status.sync_state != sync_state) => result.is_ok(),
                 result = tip.changed() => result.is_ok(),
+                () = wait_for_staleness_change => true,
             };
             if !is_node_running {
                 return self.begin_shutdown();
@@ -105,11 +140,16 @@ impl ApiState {
         self.changes.send_replace(());
     }
 
+    /// The status of `id`. A stale node gives only a terminal one.
     pub(crate) async fn find_payment(&self, id: PaymentId) -> ApiResult<PaymentResponse> {
-        if let Some(result) = self.backend.find_recent_payment(&id) {
-            return result;
-        }
-        let backend = self.backend.clone();
-        self.lookups.run_read(move || backend.read_payment(&id)).await
+        let freshness = self.check_current();
+        let payment = match self.backend.find_recent_payment(&id) {
+            Some(result) => result?,
+            None => {
+                let backend = self.backend.clone();
+                self.lookups.run_read(move || backend.read_payment(&id)).await?
+            }
+        };
+        if payment.status.is_terminal() { Ok(payment) } else { freshness.map(|()| payment) }
     }
 }

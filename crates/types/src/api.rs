@@ -9,7 +9,7 @@ use crate::{
     text::decimal,
 };
 
-/// The largest number of payments in one `POST /v1/payments/batch`.
+/// The largest number of payments in one batch of submissions or of statuses.
 pub const MAX_BATCH_PAYMENTS: usize = 1_000;
 /// The `sync_state` of a node that answers data requests.
 pub const READY_SYNC_STATE: &str = "ready";
@@ -159,7 +159,7 @@ pub enum ErrorCode {
     Overloaded,
     /// 503: the node is not ready, or has not yet fetched the history that the answer needs.
     Syncing,
-    /// 503: finality has stalled, so the node admits no payments.
+    /// 503: the node sees no finality, so it admits no payments, and its answer may be out of date.
     NoFinality,
 }
 
@@ -235,7 +235,7 @@ pub struct BlockPayment {
     pub amount: u64,
     /// The last slot whose block could hold the payment.
     pub expiry_slot: u32,
-    /// The payer's idempotency key or invoice number.
+    /// The payer's label, such as an invoice number.
     pub reference: Reference,
     /// `finalized` or `declined`.
     pub status: PaymentStatus,
@@ -330,6 +330,15 @@ pub struct StatusResponse {
     pub current_slot: Slot,
     /// `ready`, or why not: `recovering` or `syncing`.
     pub sync_state: String,
+    /// Whether the node's clock lag exceeds 3 slots, or it has finalized nothing for 4 slots. It
+    /// then refuses the requests whose answer may be out of date.
+    #[serde(default)]
+    #[schema(required)]
+    pub is_stale: bool,
+    /// The height below which the node has pruned blocks; 0 if it has pruned none.
+    #[serde(default)]
+    #[schema(required)]
+    pub first_retained_height: Height,
     /// Null unless the node is fetching blocks or a snapshot.
     pub sync_progress: Option<SyncProgress>,
     /// The fork choice.

@@ -17,7 +17,7 @@ define_bytes! {
     AccountKey(32)
 }
 define_bytes! {
-    /// The payer's idempotency key or invoice number.
+    /// The payer's label for a payment, such as an invoice number. The chain allows repeats.
     Reference(16)
 }
 define_bytes! {

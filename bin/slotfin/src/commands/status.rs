@@ -12,7 +12,7 @@ use super::{
 /// The arguments of `slotfin status`.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A payment id [default: show the node, with exit code 1 unless it is ready]
+    /// A payment id [default: show the node, with exit code 1 unless it is ready and not stale]
     #[arg(required_if_eq("wait", "true"))]
     id: Option<PaymentId>,
     #[command(flatten)]
@@ -34,7 +34,11 @@ pub fn run(Args { id, waiting, nodes, output }: Args) -> anyhow::Result<ExitCode
         None => {
             let status = client.get_node_status().await?;
             output.print_result(&status, &format_node_status(&status))?;
-            Ok(if status.is_ready() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+            Ok(if status.is_ready() && !status.is_stale {
+                ExitCode::SUCCESS
+            } else {
+                ExitCode::FAILURE
+            })
         }
     }))
 }
@@ -43,12 +47,13 @@ fn format_node_status(status: &StatusResponse) -> String {
     let progress = status.sync_progress.as_ref().map(|progress| {
         format!(" ({}: {} of {})", progress.stage, progress.completed_count, progress.total_count)
     });
+    let staleness = if status.is_ready() && status.is_stale { ", but stale" } else { "" };
     let finalized = status.finalized;
     let lag_slots = status.current_slot.0.saturating_sub(finalized.checkpoint_slot.0);
     let rows = [
         ("chain id", status.chain_id.to_string()),
         ("node", status.node_index.map_or("observer".into(), |index| index.to_string())),
-        ("state", format!("{}{}", status.sync_state, progress.unwrap_or_default())),
+        ("state", format!("{}{staleness}{}", status.sync_state, progress.unwrap_or_default())),
         (
             "signing",
             status

@@ -3,7 +3,7 @@
 use axum::{
     Json,
     extract::State,
-    http::{Uri, header::CONTENT_TYPE},
+    http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
 use slotfin_types::{
@@ -30,15 +30,14 @@ pub(super) async fn get_account(
     State(state): State<SharedState>,
     PathSegment(key): PathSegment<AccountKey>,
 ) -> ApiResult<Json<AccountResponse>> {
-    state.check_ready()?;
+    state.check_current()?;
     state.backend.get_account(&key).map(Json)
 }
 
 /// A finalized block.
 #[utoipa::path(get, path = "/v1/blocks/{height}", tag = "chain",
     params(
-        ("height" = u64, Path, maximum = 18446744073709551615u64,
-            description = "Genesis is height 0."),
+        ("height" = u64, Path, description = "Genesis is height 0."),
         ("payments" = Option<bool>, Query, description = "`false` omits the list of payments."),
     ),
     responses(
@@ -50,10 +49,14 @@ pub(super) async fn get_account(
 pub(super) async fn get_block(
     State(state): State<SharedState>,
     PathSegment(height): PathSegment<u64>,
-    uri: Uri,
+    query: QueryParameters,
 ) -> ApiResult<Response> {
-    let has_payments = QueryParameters::from_uri(&uri, &["payments"])?.parse_value("payments")?;
+    let has_payments = query.parse_value("payments")?;
     state.check_ready()?;
+    let freshness = state.check_current();
+    if Height(height) > state.get_tip().height {
+        freshness?;
+    }
     if has_payments == Some(false) {
         let header = state.blocks.read_header(Height(height)).await?;
         return Ok(Json(describe_header(&header)).into_response());

@@ -7,7 +7,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use axum::{
     extract::State,
-    http::{HeaderMap, Uri},
+    http::HeaderMap,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -15,7 +15,10 @@ use slotfin_types::{
     AccountKey, Height,
     api::{ErrorCode, FINALIZED_BLOCK_EVENT},
 };
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, timeout_at},
+};
 
 use super::DataRouteErrors;
 use crate::{
@@ -40,12 +43,11 @@ const RESPONSE_HEADERS: [(&str, &str); 3] = [
 /// data. The stream ends when the node is no longer ready; resume it at any node.
 #[utoipa::path(get, path = "/v1/events", tag = "chain",
     params(
-        ("from_height" = Option<u64>, Query, maximum = 18446744073709551615u64,
+        ("from_height" = Option<u64>, Query,
             description = "The first height. The default is the next block to be finalized."),
         ("recipient" = Option<AccountKey>, Query,
             description = "Lists only the payments to this key. Each block still has an event."),
         ("Last-Event-ID" = Option<u64>, Header, nullable = false,
-            maximum = 18446744073709551615u64,
             description = "Resumes after this height. It overrides `from_height`."),
     ),
     responses(
@@ -55,10 +57,9 @@ const RESPONSE_HEADERS: [(&str, &str); 3] = [
 )]
 pub(super) async fn stream_events(
     State(state): State<SharedState>,
-    uri: Uri,
+    query: QueryParameters,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
-    let query = QueryParameters::from_uri(&uri, &["from_height", "recipient"])?;
     let recipient = query.parse_value("recipient")?;
     let from_height = query.parse_value("from_height")?.map(Height);
     let first_height = parse_last_event_id(&headers)?.map(|height| height + 1).or(from_height);
@@ -123,19 +124,21 @@ impl EventStream {
         if let Some(event) = first_event {
             self.send_event(event, &sender).await?;
         }
+        // Only a write moves this deadline. Blocks below `next_height` wake the stream too.
+        let mut keep_alive_time = Instant::now() + KEEP_ALIVE_PERIOD;
         loop {
             match self.read_event().await {
                 Ok(Some(event)) => self.send_event(event, &sender).await?,
-                Ok(None) => {
-                    if tokio::time::timeout(KEEP_ALIVE_PERIOD, changes.changed()).await.is_err() {
-                        sender.send_chunks([Bytes::from_static(b": keep-alive\n\n")]).await?;
-                    }
+                Ok(None) if timeout_at(keep_alive_time, changes.changed()).await.is_ok() => {
+                    continue;
                 }
+                Ok(None) => sender.send_chunks([Bytes::from_static(b": keep-alive\n\n")]).await?,
                 // A comment, so that each `data` line of a stream is a block.
                 Err(error) => {
                     return sender.send_chunks([format!(": {}\n\n", error.0).into()]).await;
                 }
             }
+            keep_alive_time = Instant::now() + KEEP_ALIVE_PERIOD;
         }
     }
 

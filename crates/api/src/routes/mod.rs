@@ -1,5 +1,5 @@
-//! The route table. Each handler's attribute gives its path, so the router and `/openapi.json`
-//! come from one source.
+//! The route table. Each handler's attribute gives its path and its query parameters, so the
+//! router, the refusal of unknown parameters and `/openapi.json` come from one source.
 
 mod chain;
 mod dashboard;
@@ -9,16 +9,26 @@ mod payments;
 mod status;
 mod submission;
 
+use std::sync::LazyLock;
+
 use axum::{
     Json, Router,
-    http::{Method, Uri},
+    extract::{FromRequestParts, MatchedPath},
+    http::{Method, Uri, request::Parts},
+    middleware::from_extractor,
 };
 use slotfin_types::api::{ErrorCode, ErrorResponse};
 pub(crate) use status::describe_status;
-use utoipa::{IntoResponses, OpenApi};
+use utoipa::{
+    IntoResponses, OpenApi,
+    openapi::{RefOr, path::ParameterIn},
+};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::{ApiError, state::SharedState};
+use crate::{ApiError, ApiResult, parameters::QueryParameters, state::SharedState};
+
+static DESCRIPTION: LazyLock<utoipa::openapi::OpenApi> =
+    LazyLock::new(|| build_documented_routes().into_openapi());
 
 #[derive(OpenApi)]
 #[openapi(info(
@@ -51,12 +61,14 @@ fn build_documented_routes() -> OpenApiRouter<SharedState> {
         .routes(routes!(submission::submit_payment))
         .routes(routes!(submission::submit_batch))
         .routes(routes!(payments::get_payment))
+        .routes(routes!(payments::get_payments))
         .routes(routes!(payments::get_receipt))
         .routes(routes!(chain::get_account))
         .routes(routes!(chain::get_block))
         .routes(routes!(events::stream_events))
         .routes(routes!(status::get_status))
         .routes(routes!(status::get_health))
+        .routes(routes!(status::get_liveness))
         .routes(routes!(diagnostics::get_metrics))
         .routes(routes!(diagnostics::get_slots))
         .routes(routes!(diagnostics::get_peers))
@@ -67,18 +79,42 @@ fn build_documented_routes() -> OpenApiRouter<SharedState> {
 
 pub(crate) fn build_router(state: SharedState) -> Router {
     Router::from(build_documented_routes())
+        .route_layer(from_extractor::<DocumentedQuery>())
         .merge(dashboard::build_router())
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
         .with_state(state)
 }
 
+/// Refuses a query parameter that the description of the request's route does not list.
+struct DocumentedQuery;
+
+impl FromRequestParts<()> for DocumentedQuery {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &()) -> ApiResult<Self> {
+        let path = parts.uri.query().and_then(|_| parts.extensions.get::<MatchedPath>());
+        let Some(item) = path.and_then(|path| DESCRIPTION.paths.paths.get(path.as_str())) else {
+            return Ok(Self);
+        };
+        let known_names: Vec<_> = (item.get.iter().chain(&item.post))
+            .flat_map(|operation| operation.parameters.iter().flatten())
+            .filter_map(|parameter| match parameter {
+                RefOr::T(parameter) if parameter.parameter_in == ParameterIn::Query => {
+                    Some(parameter.name.as_str())
+                }
+                _ => None,
+            })
+            .collect();
+        QueryParameters::from_uri(&parts.uri)?.check_names(&known_names).map(|()| Self)
+    }
+}
+
 /// This description.
 #[utoipa::path(get, path = "/openapi.json", tag = "node",
     responses((status = 200, description = "An OpenAPI 3.1 document.", body = Object)))]
 async fn get_openapi() -> Json<&'static utoipa::openapi::OpenApi> {
-    static DESCRIPTION: std::sync::OnceLock<utoipa::openapi::OpenApi> = std::sync::OnceLock::new();
-    Json(DESCRIPTION.get_or_init(|| build_documented_routes().into_openapi()))
+    Json(&DESCRIPTION)
 }
 
 async fn refuse_path(uri: Uri) -> ApiError {

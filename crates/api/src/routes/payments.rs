@@ -1,22 +1,50 @@
-//! The status and the receipt of a payment.
+//! The statuses and the receipts of payments.
 
-use std::time::Duration;
+use std::{ops::ControlFlow, time::Duration};
 
-use axum::{Json, extract::State, http::Uri};
+use axum::{Json, extract::State};
+use bytes::Bytes;
 use slotfin_types::{
     PaymentId, Receipt,
-    api::{ErrorCode, ErrorResponse, PaymentResponse},
+    api::{BatchItem, ErrorCode, ErrorResponse, PaymentResponse},
 };
 use tokio::time::{Instant, timeout_at};
 
-use super::DataRouteErrors;
+use super::{
+    DataRouteErrors,
+    submission::{check_batch_size, convert_to_item, parse_body},
+};
 use crate::{
     ApiError, ApiResult,
     parameters::{PathSegment, QueryParameters},
-    state::SharedState,
+    state::{ApiState, SharedState},
 };
 
 const MAX_WAIT_MS: u64 = 120_000;
+
+/// Repeats `read_answer` after each new block, until its answer is final (`Break`) or the query's
+/// `wait_ms` has passed.
+async fn wait_for_answer<T, F: Future<Output = ApiResult<ControlFlow<T, T>>>>(
+    state: &ApiState,
+    query: &QueryParameters,
+    read_answer: impl Fn() -> F,
+) -> ApiResult<T> {
+    let wait_ms = query.parse_value("wait_ms")?.unwrap_or(0).min(MAX_WAIT_MS);
+    let deadline = Instant::now() + Duration::from_millis(wait_ms);
+    let mut changes = state.subscribe_changes();
+    loop {
+        state.check_ready()?;
+        match read_answer().await? {
+            ControlFlow::Continue(_) if Instant::now() < deadline => {}
+            ControlFlow::Continue(answer) | ControlFlow::Break(answer) => return Ok(answer),
+        }
+        let _ = timeout_at(deadline, changes.changed()).await;
+    }
+}
+
+fn classify_answer<T>(is_final: bool, answer: T) -> ControlFlow<T, T> {
+    if is_final { ControlFlow::Break(answer) } else { ControlFlow::Continue(answer) }
+}
 
 /// The status of a payment.
 ///
@@ -24,7 +52,7 @@ const MAX_WAIT_MS: u64 = 120_000;
 #[utoipa::path(get, path = "/v1/payments/{id}", tag = "payments",
     params(
         ("id" = PaymentId, Path),
-        ("wait_ms" = Option<u64>, Query, maximum = 18446744073709551615u64,
+        ("wait_ms" = Option<u64>, Query,
             description = "Waits this long for a terminal status. Values over 120000 mean 120000."),
     ),
     responses((status = 200, description = "The status.", body = PaymentResponse), DataRouteErrors)
@@ -32,26 +60,56 @@ const MAX_WAIT_MS: u64 = 120_000;
 pub(super) async fn get_payment(
     State(state): State<SharedState>,
     PathSegment(id): PathSegment<PaymentId>,
-    uri: Uri,
+    query: QueryParameters,
 ) -> ApiResult<Json<PaymentResponse>> {
-    let wait_ms = QueryParameters::from_uri(&uri, &["wait_ms"])?.parse_value("wait_ms")?;
-    let deadline = Instant::now() + Duration::from_millis(wait_ms.unwrap_or(0).min(MAX_WAIT_MS));
-    let mut changes = state.subscribe_changes();
-    loop {
-        state.check_ready()?;
+    let read_status = || async {
         let payment = state.find_payment(id).await?;
-        if payment.status.is_terminal() || Instant::now() >= deadline {
-            return Ok(Json(payment));
+        Ok(classify_answer(payment.status.is_terminal(), payment))
+    };
+    wait_for_answer(&state, &query, read_status).await.map(Json)
+}
+
+/// The statuses of up to 1,000 payments.
+#[utoipa::path(post, path = "/v1/payments/statuses", tag = "payments", request_body = Vec<PaymentId>,
+    params(("wait_ms" = Option<u64>, Query,
+        description = "Waits this long for any one of them to be terminal or an error. Values over \
+                       120000 mean 120000.")),
+    responses(
+        (status = 200, description = "One result for each id, in order.", body = Vec<BatchItem>),
+        (status = 413, description = "`too_large`: over 1,000 ids.", body = ErrorResponse),
+        DataRouteErrors,
+    )
+)]
+pub(super) async fn get_payments(
+    State(state): State<SharedState>,
+    query: QueryParameters,
+    body: Bytes,
+) -> ApiResult<Json<Vec<BatchItem>>> {
+    let ids: Vec<PaymentId> = parse_body(&body, "a JSON array of payment ids")?;
+    check_batch_size(ids.len())?;
+    let read_statuses = || async {
+        let (mut items, mut is_final) = (Vec::with_capacity(ids.len()), ids.is_empty());
+        for id in &ids {
+            let result = state.find_payment(*id).await;
+            is_final |= result.as_ref().ok().is_none_or(|payment| payment.status.is_terminal());
+            items.push(convert_to_item(result));
+            tokio::task::consume_budget().await;
         }
-        let _ = timeout_at(deadline, changes.changed()).await;
-    }
+        Ok(classify_answer(is_final, items))
+    };
+    wait_for_answer(&state, &query, read_statuses).await.map(Json)
 }
 
 /// The receipt of a finalized or declined payment.
 ///
 /// It can be checked offline against genesis.
 #[utoipa::path(get, path = "/v1/payments/{id}/receipt", tag = "payments",
-    params(("id" = PaymentId, Path)),
+    params(
+        ("id" = PaymentId, Path),
+        ("wait_ms" = Option<u64>, Query,
+            description = "Waits this long for a terminal status, which another node may have \
+                           reported first. Values over 120000 mean 120000."),
+    ),
     responses(
         (status = 200, description = "The receipt.", body = Receipt),
         (status = 404, description = "`not_found`: in no finalized block.", body = ErrorResponse),
@@ -61,11 +119,12 @@ pub(super) async fn get_payment(
 pub(super) async fn get_receipt(
     State(state): State<SharedState>,
     PathSegment(id): PathSegment<PaymentId>,
+    query: QueryParameters,
 ) -> ApiResult<Json<Receipt>> {
-    state.check_ready()?;
+    let Json(payment) = get_payment(State(state.clone()), PathSegment(id), query).await?;
     let backend = state.backend.clone();
     state.receipts.run_read(move || backend.read_receipt(&id)).await?.map(Json).ok_or_else(|| {
-        let message = format!("id {id} has no receipt: the payment is in no finalized block");
+        let message = format!("id {id} has no receipt: its status is {}", payment.status);
         ApiError::new(ErrorCode::NotFound, message)
     })
 }

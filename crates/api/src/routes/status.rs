@@ -4,12 +4,8 @@ use std::time::Duration;
 
 use axum::{Json, extract::State};
 use serde::Serialize;
-use slotfin_types::{
-    SLOT_MS,
-    api::{
-        ErrorResponse, FinalizedStatus, HeadStatus, JustifiedStatus, READY_SYNC_STATE,
-        StatusResponse,
-    },
+use slotfin_types::api::{
+    ErrorResponse, FinalizedStatus, HeadStatus, JustifiedStatus, READY_SYNC_STATE, StatusResponse,
 };
 use utoipa::ToSchema;
 
@@ -22,7 +18,7 @@ const REPLICA_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct HealthResponse {
-    /// Always `ready`.
+    /// `ready` from `/health`, and `live` from `/health/live`.
     status: &'static str,
 }
 
@@ -40,15 +36,22 @@ pub(super) async fn get_status(State(state): State<SharedState>) -> Json<StatusR
     Json(describe_status(&state))
 }
 
-/// Whether the node answers data requests.
+/// Whether the node answers all data requests. Route traffic by it.
 #[utoipa::path(get, path = "/health", tag = "node", responses(
-    (status = 200, description = "The node is ready.", body = HealthResponse),
-    (status = 503, description = "`syncing`: the message says why.", body = ErrorResponse),
+    (status = 200, description = "The node is ready and not stale.", body = HealthResponse),
+    (status = 503, description = "`syncing` or `no_finality`.", body = ErrorResponse),
 ))]
 pub(super) async fn get_health(
     State(state): State<SharedState>,
 ) -> ApiResult<Json<HealthResponse>> {
-    state.check_ready().map(|()| Json(HealthResponse { status: READY_SYNC_STATE }))
+    state.check_current().map(|()| Json(HealthResponse { status: READY_SYNC_STATE }))
+}
+
+/// Whether the process runs. Restart a node by this route, never by `/health`.
+#[utoipa::path(get, path = "/health/live", tag = "node",
+    responses((status = 200, description = "The process runs.", body = HealthResponse)))]
+pub(super) async fn get_liveness() -> Json<HealthResponse> {
+    Json(HealthResponse { status: "live" })
 }
 
 pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
@@ -58,13 +61,15 @@ pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
     StatusResponse {
         chain_id: spec.chain_id,
         genesis_time_ms: spec.clock.genesis_time_ms,
-        slot_duration_ms: SLOT_MS,
+        slot_duration_ms: spec.clock.timing.slot_ms(),
         validator_count: spec.membership.validator_count(),
         node_count,
         prover_profile: spec.genesis.prover_profile,
         time_ms,
         current_slot: spec.clock.get_slot(time_ms),
         sync_state: get_variant_name(status.sync_state),
+        is_stale: state.detect_staleness().is_some(),
+        first_retained_height: backend.get_first_retained_height(),
         sync_progress: backend.get_sync_progress(),
         head: HeadStatus {
             slot: status.head.slot,

@@ -69,13 +69,14 @@ pub(super) async fn submit_batch(
         .inspect_err(|error| state.metrics.count_refused_payments(error.0.code, item_count))?;
     let results =
         submit_items(&state, client, items.into_iter().map(parse_payment).collect()).await;
-    let to_item = |result: ApiResult<_>| {
-        result.map_or_else(|error| BatchItem::Refused(error.into_body()), BatchItem::Accepted)
-    };
-    Ok(Json(results.into_iter().map(to_item).collect()))
+    Ok(Json(results.into_iter().map(convert_to_item).collect()))
 }
 
-fn check_batch_size(item_count: usize) -> ApiResult<()> {
+pub(super) fn convert_to_item(result: ApiResult<PaymentResponse>) -> BatchItem {
+    result.map_or_else(|error| BatchItem::Refused(error.into_body()), BatchItem::Accepted)
+}
+
+pub(super) fn check_batch_size(item_count: usize) -> ApiResult<()> {
     if item_count <= MAX_BATCH_PAYMENTS {
         return Ok(());
     }
@@ -83,7 +84,10 @@ fn check_batch_size(item_count: usize) -> ApiResult<()> {
     Err(ApiError::new(ErrorCode::TooLarge, message))
 }
 
-fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8], expected_form: &str) -> ApiResult<T> {
+pub(super) fn parse_body<'a, T: Deserialize<'a>>(
+    body: &'a [u8],
+    expected_form: &str,
+) -> ApiResult<T> {
     let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     serde_json::from_slice(json).map_err(|cause| {
         let start = String::from_utf8_lossy(&json[..json.len().min(40)]);
@@ -115,7 +119,9 @@ async fn submit_items(
     let arrival_time = Instant::now();
     let payments: Vec<Payment> = items.iter().flatten().copied().collect();
     let mut admissions = Vec::new().into_iter();
-    if !payments.is_empty() {
+    if let Err(refusal) = state.check_current() {
+        admissions = vec![Err(refusal); payments.len()].into_iter();
+    } else if !payments.is_empty() {
         admissions = state.backend.submit_payments(client, payments).await.into_iter();
     }
     let mut results = Vec::with_capacity(items.len());

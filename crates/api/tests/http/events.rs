@@ -118,3 +118,19 @@ async fn ends_when_the_node_is_no_longer_ready_or_stops() {
     drop(server);
     assert_eq!(reader.read_height().await, None);
 }
+
+#[tokio::test]
+async fn a_stream_above_the_tip_gets_keep_alives_while_blocks_are_finalized() {
+    let server = TestServer::start();
+    let mut response = server.get("/v1/events?from_height=1000000").await;
+    let finalize_blocks = async {
+        loop {
+            server.node.finalize_block(Vec::new());
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        }
+    };
+    tokio::select! {
+        chunk = response.chunk() => assert_eq!(chunk.unwrap().unwrap(), ": keep-alive\n\n"),
+        () = finalize_blocks => {}
+    }
+}

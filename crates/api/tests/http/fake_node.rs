@@ -22,6 +22,7 @@ pub struct FakeState {
     pub refusal: Option<ErrorCode>,
     pub unavailable_heights: HashMap<Height, ErrorCode>,
     pub equivocations: Vec<Equivocation>,
+    pub time_ms: UnixMs,
     pub block_read_count: usize,
     pub payment_read_count: usize,
 }
@@ -48,7 +49,9 @@ fn create_error(code: ErrorCode) -> ApiError {
 
 impl FakeNode {
     pub fn new() -> Self {
-        let spec = ChainSpec::new(Genesis::without_keys(1, [(NodeIndex(0), 1); 3])).unwrap();
+        // With the longest slots, a slow test does not make the node stale.
+        let genesis = Genesis::without_keys(1, [(NodeIndex(0), 1); 3]);
+        let spec = ChainSpec::new(Genesis { slot_duration_ms: 12_000, ..genesis }).unwrap();
         let header = spec.genesis_header;
         let checkpoint = Checkpoint { round: Round(0), root: header.compute_root() };
         let genesis = FinalizedBlock {
@@ -91,7 +94,11 @@ impl FakeNode {
         let block = Arc::new(Block { header, ..body });
         self.state.lock().blocks.push(FinalizedBlock { block, payment_ids });
         self.tip.send_replace(header);
-        self.status.send_modify(|status| status.finalized_header = header);
+        let checkpoint =
+            Checkpoint { round: header.slot.to_vote_round(), root: header.compute_root() };
+        self.status.send_modify(|status| {
+            (status.finalized_header, status.finalized) = (header, checkpoint)
+        });
     }
 
     pub fn compute_id(&self, payment: &Payment) -> PaymentId {
@@ -124,7 +131,7 @@ impl Backend for FakeNode {
     }
 
     fn get_time_ms(&self) -> UnixMs {
-        10 * SLOT_MS
+        self.state.lock().time_ms
     }
 
     fn subscribe_status(&self) -> watch::Receiver<ReplicaStatus> {
@@ -133,6 +140,10 @@ impl Backend for FakeNode {
 
     fn subscribe_tip(&self) -> watch::Receiver<BlockHeader> {
         self.tip.subscribe()
+    }
+
+    fn get_first_retained_height(&self) -> Height {
+        Height(0)
     }
 
     fn get_sync_progress(&self) -> Option<SyncProgress> {

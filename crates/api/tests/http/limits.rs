@@ -116,3 +116,12 @@ async fn a_refused_connection_gets_its_429_only_after_its_request() {
     assert_eq!(read_until_closed(send_bytes(&server, b"").await).await, "");
     assert_eq!(server.get("/health").await.status(), 429);
 }
+
+#[tokio::test]
+async fn a_client_that_closes_its_sending_side_gets_its_answer() {
+    let server = TestServer::start();
+    let request = format!("GET /v1/payments/{:064}?wait_ms=100 HTTP/1.1\r\n\r\n", 0);
+    let mut socket = send_bytes(&server, request.as_bytes()).await;
+    socket.shutdown().await.unwrap();
+    assert!(read_until_closed(socket).await.starts_with("HTTP/1.1 200"));
+}

@@ -3,10 +3,12 @@
 #![expect(clippy::unwrap_used, reason = "test helpers fail by panicking")]
 
 mod client;
+mod cors;
 mod events;
 mod evidence;
 mod fake_node;
 mod limits;
 mod queries;
 mod receipts;
+mod staleness;
 mod submission;

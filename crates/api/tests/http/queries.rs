@@ -154,3 +154,32 @@ async fn every_schema_reference_of_the_description_resolves() {
         assert!(description.pointer(pointer).is_some(), "{pointer}");
     }
 }
+
+#[tokio::test]
+async fn every_route_refuses_an_unknown_parameter() {
+    let server = TestServer::start();
+    let key = create_account(0).to_string();
+    for (template, item) in server.get_json("/openapi.json").await["paths"].as_object().unwrap() {
+        let path = template.replace("{id}", &key).replace("{key}", &key).replace("{height}", "0");
+        let method = if item["post"].is_null() { Method::GET } else { Method::POST };
+        let request = server.build_request(method, &format!("{path}?height=1"));
+        let response = request.send().await.unwrap();
+        assert_error(response, 400, ErrorCode::Malformed, &["\"height\" is unknown"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_wait_for_many_statuses_ends_when_one_is_terminal() {
+    let server = TestServer::start();
+    let payments = [1, 2].map(|amount| create_payment(amount, 0));
+    let ids = payments.map(|payment| server.node.compute_id(&payment));
+    let path = "/v1/payments/statuses?wait_ms=120000";
+    let (response, ()) = tokio::join!(server.post(path, json!(ids).to_string()), async {
+        wait_until(async || server.node.state.lock().payment_read_count > 1).await;
+        server.node.finalize_block(vec![payments[1]]);
+    });
+    let items: Vec<serde_json::Value> = response.json().await.unwrap();
+    assert_eq!([&items[0]["status"], &items[1]["status"]], ["unknown", "finalized"]);
+    let response = server.post(path, json!(vec![ids[0]; 1_001]).to_string()).await;
+    assert_error(response, 413, ErrorCode::TooLarge, &["1001"]).await;
+}

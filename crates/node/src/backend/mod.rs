@@ -114,6 +114,12 @@ impl Backend for NodeBackend {
             .map_or_else(|| self.stored_tip.subscribe(), |loaded| loaded.chain.subscribe_tip())
     }
 
+    fn get_first_retained_height(&self) -> Height {
+        self.loaded
+            .get()
+            .map_or(Height(0), |loaded| loaded.chain.get_reader().get_first_retained_height())
+    }
+
     fn get_sync_progress(&self) -> Option<SyncProgress> {
         let chain = &self.loaded.get()?.chain;
         let progress = chain.get_progress();
