@@ -11,7 +11,7 @@ use slotfin_testkit::{
     },
     load::{Attempt, AttemptResult, RunDescription, Workload},
 };
-use slotfin_types::{AccountKey, Height, NodeIndex, Outcome, PaymentId, SLOT_MS, UnixMs};
+use slotfin_types::{AccountKey, Height, NodeIndex, Outcome, PaymentId, UnixMs};
 
 use crate::{
     cluster::Cluster,
@@ -71,9 +71,9 @@ impl<'a> Clients<'a> {
     /// Schedules the payments of the slot that starts at `now`.
     pub fn schedule_slot(&mut self, now: UnixMs) {
         let elapsed_ms = now - self.start_ms;
-        for (payment, submission) in
-            self.workload.generate_payments(elapsed_ms..elapsed_ms + SLOT_MS)
-        {
+        for (payment, submission) in self.workload.generate_payments(
+            elapsed_ms..elapsed_ms + self.context.scenario.network.slot_duration_ms,
+        ) {
             let payment = crate::signatures::replace_payment_signature(payment, submission.kind);
             let attempt = Attempt { payment, submission, ..Attempt::default() };
             self.attempts.push_event(submission.scheduled_ms, attempt);

@@ -55,7 +55,8 @@ impl Context {
         let spec = ChainSpec::new(Genesis {
             genesis_time_ms: GENESIS_TIME_MS,
             prover_profile: scenario.network.profile,
-            max_block_payments: Genesis::DEFAULT_MAX_BLOCK_PAYMENTS.div_ceil(payment_scale),
+            max_block_payments: scenario.network.max_block_payments.div_ceil(payment_scale),
+            slot_duration_ms: scenario.network.slot_duration_ms,
             account_count: wallets.len() as u64,
             accounts_hash: hash_parts(&[&accounts]),
             ..genesis

@@ -11,7 +11,7 @@ use slotfin_testkit::{
     conditions::{Conditions, NodeConditions},
     history::BlockSample,
 };
-use slotfin_types::{BlockHeader, Height, NodeIndex, Payment, SLOT_MS, UnixMs};
+use slotfin_types::{BlockHeader, Height, NodeIndex, Payment, UnixMs};
 
 use crate::{
     context::{Context, GENESIS_TIME_MS},
@@ -135,7 +135,8 @@ impl Host {
             return None;
         }
         let elapsed_ms = now - GENESIS_TIME_MS;
-        let (slot, ms) = (elapsed_ms / SLOT_MS, elapsed_ms % SLOT_MS);
+        let slot_ms = self.context.spec.clock.timing.slot_ms();
+        let (slot, ms) = (elapsed_ms / slot_ms, elapsed_ms % slot_ms);
         let _span = tracing::error_span!("at", slot, ms, node = self.node.0).entered();
         let uptime_ms = elapsed_ms - self.paused_duration_ms;
         let result = self.run_process(ProcessTime { clock_ms: self.read_clock(now), uptime_ms });

@@ -6,7 +6,7 @@ use slotfin_testkit::{
     history::{BlockSample, SlotSample, StatusSample},
     timeline::Timeline,
 };
-use slotfin_types::{SLOT_MS, SlotClock, UnixMs};
+use slotfin_types::{SlotClock, UnixMs};
 
 use crate::{
     cluster::Cluster,
@@ -44,7 +44,8 @@ impl Observer {
     }
 
     pub fn sample_nodes(&mut self, cluster: &mut Cluster) -> serde_json::Result<()> {
-        let is_slot_start = (cluster.now - self.clock.genesis_time_ms).is_multiple_of(SLOT_MS);
+        let is_slot_start =
+            (cluster.now - self.clock.genesis_time_ms).is_multiple_of(self.clock.timing.slot_ms());
         for host in &mut cluster.hosts {
             self.blocks.append(&mut host.new_blocks);
             let Some(process) = host.get_running_process() else { continue };
@@ -120,12 +121,12 @@ impl Observer {
             honest_hosts.flat_map(|host| host.effects.audit_entries.iter().cloned()).collect();
         let exits = hosts.iter().filter_map(|host| {
             let message = format!("node {} exited: {:#}", host.node, host.exit_error.as_ref()?);
-            Some(Violation { check: Check::Run, message })
+            Some(Violation::new(Check::Run, message))
         });
         let gaps = hosts.iter().filter_map(|host| {
             let count = host.get_running_process()?.view.get_progress().missing_block_count;
             let message = format!("node {} lacks {count} finalized blocks at the end", host.node);
-            (count > 0).then_some(Violation { check: Check::Durability, message })
+            (count > 0).then_some(Violation::new(Check::Durability, message))
         });
         exits
             .chain(gaps)

@@ -16,7 +16,7 @@ use slotfin_testkit::{
         TrafficSettings,
     },
 };
-use slotfin_types::{MAX_CLOCK_SKEW_MS, NodeIndex, ProverProfile};
+use slotfin_types::{MAX_CLOCK_SKEW_MS, NodeIndex};
 
 use crate::Overrides;
 
@@ -52,7 +52,7 @@ fn draw_network(rng: &mut ChaCha8Rng, overrides: &Overrides) -> NetworkSettings 
         sites: rng.random_range(1..=nodes.min(5)),
         site_rtt_ms: choose_item(rng, &[0, 0, 20, 80, 120, 200]),
         node_mbit_s: choose_item(rng, &[200, 1_000, 1_000, 10_000]),
-        profile: ProverProfile::Reference,
+        ..NetworkSettings::default()
     };
     overrides.apply_to_network(&mut network);
     network
@@ -157,14 +157,14 @@ impl FaultGenerator {
     }
 
     fn draw_overlapping_faults(&mut self) -> Vec<Fault> {
-        let is_within_fault_model = self.rng.random_bool(0.5);
+        let has_only_crash_faults = self.rng.random_bool(0.5);
         let keeps_quorum = self.rng.random_bool(0.4);
         let may_equal_third = keeps_quorum && self.rng.random_bool(0.3);
         let minority = self.draw_minority(may_equal_third);
         let faults = (0..self.rng.random_range(2..=8)).filter_map(|_| {
             let kind = self.draw_kind();
             let affects_safety = is_limited_to_minority(kind);
-            if (is_within_fault_model && !is_in_fault_model(kind))
+            if (has_only_crash_faults && !is_crash_fault(kind))
                 || (affects_safety && may_equal_third)
             {
                 return None;
@@ -195,9 +195,8 @@ fn is_limited_to_minority(kind: FaultKind) -> bool {
     }
 }
 
-/// Whether the lag and recovery limits are promised under `kind`: crashes, pauses, restarts and
-/// partitions. Safety is promised under every kind.
-pub(crate) fn is_in_fault_model(kind: FaultKind) -> bool {
+/// Whether `kind` is a kill, a disk loss, a pause or a partition.
+fn is_crash_fault(kind: FaultKind) -> bool {
     kind.is_restart() || matches!(kind, FaultKind::Pause {} | FaultKind::Partition { .. })
 }
 

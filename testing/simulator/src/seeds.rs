@@ -1,20 +1,15 @@
-//! Runs the random scenario of one seed, and judges it against the fault model.
+//! Runs the random scenario of one seed.
 
-use slotfin_testkit::{check::Check, scenario::Scenario};
+use slotfin_testkit::{check::Violation, scenario::Scenario};
 
-use crate::{
-    Options, Overrides, SimulationReport, draw_scenario, random::is_in_fault_model,
-    simulate_scenario,
-};
+use crate::{Options, Overrides, SimulationReport, draw_scenario, simulate_scenario};
 
 /// The verdict on one seed, in ascending severity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verdict {
     /// No check failed.
     Passed,
-    /// A lag or recovery limit was exceeded in a run with a fault for which it is not promised.
-    LateOutsideFaultModel,
-    /// A lag or recovery limit was exceeded under crashes, pauses, restarts and partitions only.
+    /// A time limit was exceeded while two thirds of stake were honest and connected.
     LivenessViolation,
     /// Another check failed, or the run did not complete.
     SafetyViolation,
@@ -26,16 +21,8 @@ impl Verdict {
         self >= Self::LivenessViolation
     }
 
-    fn from_check(check: Check, scenario: &Scenario) -> Self {
-        match check {
-            Check::Liveness
-                if scenario.faults.iter().all(|fault| is_in_fault_model(fault.kind)) =>
-            {
-                Self::LivenessViolation
-            }
-            Check::Liveness => Self::LateOutsideFaultModel,
-            _ => Self::SafetyViolation,
-        }
+    pub(crate) fn from_violation(violation: &Violation) -> Self {
+        if violation.kind.is_liveness() { Self::LivenessViolation } else { Self::SafetyViolation }
     }
 }
 
@@ -43,7 +30,6 @@ impl std::fmt::Display for Verdict {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(match self {
             Self::Passed => "passed",
-            Self::LateOutsideFaultModel => "late outside the fault model",
             Self::LivenessViolation => "LIVENESS violation",
             Self::SafetyViolation => "SAFETY violation",
         })
@@ -61,7 +47,7 @@ pub struct SeedOutcome {
 
 fn judge_report(scenario: &Scenario, report: &SimulationReport) -> SeedOutcome {
     let violations = report.summary.violations.iter().rev();
-    let verdicts = violations.map(|item| (Verdict::from_check(item.check, scenario), item));
+    let verdicts = violations.map(|item| (Verdict::from_violation(item), item));
     let Some((verdict, violation)) = verdicts.max_by_key(|(verdict, _)| *verdict) else {
         return SeedOutcome { verdict: Verdict::Passed, description: String::new() };
     };

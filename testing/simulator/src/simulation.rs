@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use anyhow::bail;
 use slotfin_testkit::{
-    analysis::measure_finality,
-    check::check_liveness,
+    analysis::{PaymentSummary, summarize_payments},
+    check::{check_inclusion, check_liveness},
     report::{NodeUsage, Report, summarize_slots},
     scenario::Scenario,
     timeline::{MAX_RECOVERY_SLOTS, Timeline},
 };
-use slotfin_types::{SLOT_MS, UnixMs};
+use slotfin_types::UnixMs;
 
 use crate::{
     Options, SimulationReport, clients::Clients, cluster::Cluster, context::Context,
@@ -33,7 +33,8 @@ pub fn simulate_scenario(
 ) -> anyhow::Result<SimulationReport> {
     let context = Arc::new(Context::new(scenario, options)?);
     let mut cluster = Cluster::new(&context);
-    wait_until_ready(&mut cluster)?;
+    let slot_ms = scenario.network.slot_duration_ms;
+    wait_until_ready(&mut cluster, slot_ms)?;
     let mut simulation = Simulation {
         context: &context,
         start_ms: cluster.now,
@@ -42,7 +43,7 @@ pub fn simulate_scenario(
         observer: Observer::new(context.spec.clock, &mut cluster),
         cluster,
     };
-    let load_slots = scenario.get_duration_ms().div_ceil(SLOT_MS);
+    let load_slots = scenario.get_duration_ms().div_ceil(slot_ms);
     for slot_count in 1..=load_slots + MAX_DRAIN_SLOTS {
         simulation.run_slot()?;
         if slot_count >= load_slots + MIN_DRAIN_SLOTS && simulation.is_drained() {
@@ -57,8 +58,8 @@ fn find_unready_host(cluster: &Cluster) -> Option<&Host> {
 }
 
 /// Runs to the start of the first slot after every node is ready.
-fn wait_until_ready(cluster: &mut Cluster) -> anyhow::Result<()> {
-    let timeout_ms = cluster.now + MAX_STARTUP_SLOTS * SLOT_MS;
+fn wait_until_ready(cluster: &mut Cluster, slot_ms: u64) -> anyhow::Result<()> {
+    let timeout_ms = cluster.now + MAX_STARTUP_SLOTS * slot_ms;
     while let Some(host) = find_unready_host(cluster) {
         if let Some(error) = &host.exit_error {
             bail!("node {} exited during start-up: {error:#}", host.node);
@@ -66,7 +67,7 @@ fn wait_until_ready(cluster: &mut Cluster) -> anyhow::Result<()> {
         if cluster.now >= timeout_ms {
             bail!("node {} is not ready {MAX_STARTUP_SLOTS} slots after genesis", host.node);
         }
-        cluster.run_until(cluster.now + SLOT_MS);
+        cluster.run_until(cluster.now + slot_ms);
     }
     Ok(())
 }
@@ -84,8 +85,9 @@ struct Simulation<'a> {
 impl Simulation<'_> {
     fn run_slot(&mut self) -> anyhow::Result<()> {
         self.clients.schedule_slot(self.cluster.now);
-        for _ in 0..SLOT_MS / SAMPLE_PERIOD_MS {
-            let sample_ms = self.cluster.now + SAMPLE_PERIOD_MS;
+        let slot_end_ms = self.cluster.now + self.context.scenario.network.slot_duration_ms;
+        while self.cluster.now < slot_end_ms {
+            let sample_ms = slot_end_ms.min(self.cluster.now + SAMPLE_PERIOD_MS);
             while self.cluster.now < sample_ms {
                 let times = [self.injector.get_next_time(), self.clients.get_next_time()];
                 self.cluster.run_until(times.into_iter().flatten().fold(sample_ms, u64::min));
@@ -126,8 +128,9 @@ impl Simulation<'_> {
         let timeline = Timeline::new(clock, start_ms..cluster.now, &context.node_stakes, windows);
         let liveness = check_liveness(&observer.statuses, &timeline);
         let (results, payment_violations) = clients.check_payments(&cluster.hosts);
-        let (payments, finality_latency_ms) =
-            measure_finality(&clients.run, &timeline, &observer.blocks, &results);
+        let inclusion = check_inclusion(&results, &observer.blocks, &timeline);
+        let PaymentSummary { counts: payments, finality: finality_latency_ms, latencies } =
+            summarize_payments(&clients.run, &timeline, &observer.blocks, &results, &inclusion);
         let safety_violations = observer.check_safety(&cluster.hosts, &timeline);
         let violations = [safety_violations, payment_violations, liveness.violations].concat();
         let first_slot = clock.get_slot(start_ms);
@@ -145,10 +148,12 @@ impl Simulation<'_> {
                 prover_profile: context.spec.genesis.prover_profile,
                 payments,
                 finality_latency_ms,
+                latencies,
                 finalized_tps: finalized_count as f64 / context.scenario.duration_s,
                 max_lag_slots: liveness.max_lag_slots,
                 max_clock_lag_slots: liveness.max_clock_lag_slots,
                 max_recovery_slots: liveness.max_recovery_slots,
+                lag_checked_share: liveness.checked_share,
                 slots: slots.counts,
                 node,
             },

@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 
 use rayon::prelude::*;
 use slotfin_simulator::{Options, SimulationReport, simulate_scenario};
-use slotfin_testkit::{check::Check, scenario::Scenario};
+use slotfin_testkit::scenario::Scenario;
 
 const CUSTOMER_NETWORK: &str = "network = { nodes = 16, validators = 4096 }";
 const SMALL_NETWORK: &str = "network = { nodes = 6, validators = 1536 }";
@@ -208,10 +208,7 @@ fn a_step_of_all_clocks_costs_only_liveness() {
         ];
         let report = run_scenario(SMALL_NETWORK, 80, 3_000, &faults);
         for violation in &report.summary.violations {
-            let is_delay = violation.check == Check::Liveness
-                || violation.message.contains("no terminal status")
-                || violation.message.contains("more violations");
-            assert!(is_delay, "{faults:?}\n{report}");
+            assert!(violation.kind.is_liveness(), "{faults:?}\n{report}");
         }
     }
 }

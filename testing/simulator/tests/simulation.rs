@@ -48,8 +48,9 @@ fn one_seed_gives_one_report() {
     assert_ne!(reports[0][0].slot_usage, reports[1][0].slot_usage);
 }
 
-fn assert_seeds_pass(seeds: impl IntoParallelIterator<Item = u64>) {
-    let failures: Vec<_> = seeds
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    let failures: Vec<_> = (0..64u64)
         .into_par_iter()
         .map(|seed| (seed, simulate_seed(seed, &Overrides::default(), &Options::default())))
         .filter(|(_, outcome)| outcome.verdict.is_failure())
@@ -57,33 +58,30 @@ fn assert_seeds_pass(seeds: impl IntoParallelIterator<Item = u64>) {
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
-#[test]
-fn the_first_seeds_keep_every_promise() {
-    assert_seeds_pass(0..64u64);
-}
-
-/// In each, one host has 63% of the validators and an upload of 200 Mbit/s.
-#[test]
-fn pulls_do_not_saturate_the_upload_of_a_large_host() {
-    assert_seeds_pass([69, 1_635, 2_407, 2_510, 3_615]);
-}
-
-#[test]
-fn a_short_partition_does_not_split_the_next_vote() {
-    assert_seeds_pass([15_827]);
+/// Simulates each scenario file in `directory`, which is relative to the repository.
+fn assert_scenario_files_pass(directory: &str, options: &Options) {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(directory);
+    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let paths: Vec<_> = paths.filter(|path| path.extension() == Some("toml".as_ref())).collect();
+    assert!(!paths.is_empty());
+    let simulate_file = |path: PathBuf| simulate_scenario(&Scenario::from_file(&path)?, options);
+    let failures: Vec<_> = (paths.into_par_iter())
+        .map(|path| simulate_file(path).unwrap().summary)
+        .filter(|summary| !summary.passed || summary.payments.finalized == 0)
+        .map(|summary| summary.to_string())
+        .collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
 
 #[test]
 fn the_scenario_files_keep_every_promise() {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
-    let paths: Vec<_> = paths.filter(|path| path.extension() == Some("toml".as_ref())).collect();
-    assert!(!paths.is_empty());
     let options = Options { payment_scale: NonZeroU32::new(500), ..Options::default() };
-    let simulate_file = |path: PathBuf| simulate_scenario(&Scenario::from_file(&path)?, &options);
-    for report in paths.into_par_iter().map(simulate_file).collect::<Vec<_>>() {
-        assert_passed(&report.unwrap());
-    }
+    assert_scenario_files_pass("scenarios", &options);
+}
+
+#[test]
+fn the_regression_scenarios_keep_every_promise() {
+    assert_scenario_files_pass("scenarios/regressions", &Options::default());
 }
 
 #[test]

@@ -1,4 +1,5 @@
-//! Which nodes formed a healthy, connected quorum at each time of a run.
+//! Which nodes formed a healthy, connected quorum at each time of a run, and when the lag limits
+//! apply.
 //!
 //! It follows from the injected faults alone, never from what the nodes report, so a node cannot
 //! exempt itself from a check.
@@ -8,7 +9,7 @@ use std::{
     ops::Range,
 };
 
-use slotfin_types::{MAX_CLOCK_SKEW_MS, NodeIndex, SLOT_MS, SlotClock, UnixMs};
+use slotfin_types::{MAX_CLOCK_SKEW_MS, NodeIndex, SlotClock, Timing, UnixMs};
 
 use crate::{
     conditions::{Conditions, FaultWindow, NodeConditions},
@@ -17,14 +18,40 @@ use crate::{
 
 /// The limit of lag and of clock lag.
 pub const MAX_LAG_SLOTS: u64 = 3;
-/// The limit of recovery. A node's lag is checked from this long after it joins a quorum.
+/// The limit of recovery after an outage, and of a returning node's exemption from the lag check.
 pub const MAX_RECOVERY_SLOTS: u64 = 4;
-/// A node whose `delay` faults add more than this, jitter included, is not healthy.
+/// A node whose `delay` faults add more than this, jitter included, is not healthy. The value is
+/// for a 4-second slot, and scales with the slot.
 pub const MAX_HEALTHY_DELAY_MS: u64 = 200;
 /// A node whose `loss` faults drop more than this is not healthy.
 pub const MAX_HEALTHY_LOSS_PERCENT: f64 = 5.0;
-/// The time that a restarted node needs to reconnect and to collect the statuses of R7.
-const RECOVERY_EXCHANGE_MS: u64 = 3_000;
+
+/// Disjoint spans in ascending order.
+type Spans = Vec<Range<UnixMs>>;
+
+/// When one node is in a connected quorum, or when the network has one.
+#[derive(Clone, Debug, Default)]
+struct Presence {
+    quorum_spans: Spans,
+    /// `quorum_spans` without the exemptions.
+    checked_spans: Spans,
+    /// The time in a quorum that must pass before the next checked span starts.
+    exemption_ms: u64,
+}
+
+impl Presence {
+    fn add_quorum_span(&mut self, span: Range<UnixMs>) {
+        let exempt_ms = self.exemption_ms.min(span.end - span.start);
+        self.exemption_ms -= exempt_ms;
+        append_span(&mut self.checked_spans, span.start + exempt_ms..span.end);
+        append_span(&mut self.quorum_spans, span);
+    }
+
+    fn extend_exemption(&mut self, duration_ms: u64, timing: Timing) {
+        let max_exemption_ms = MAX_RECOVERY_SLOTS * timing.slot_ms();
+        self.exemption_ms = self.exemption_ms.saturating_add(duration_ms).min(max_exemption_ms);
+    }
+}
 
 /// The health of each node over a run.
 #[derive(Clone, Debug)]
@@ -35,64 +62,49 @@ pub struct Timeline {
     pub run_span: Range<UnixMs>,
     /// The faults.
     pub windows: Vec<FaultWindow>,
-    quorum_spans: Vec<Vec<Range<UnixMs>>>,
-    outages: Vec<Range<UnixMs>>,
+    nodes: Vec<Presence>,
+    network: Presence,
+    outages: Spans,
 }
 
-fn is_healthy(node: &NodeConditions) -> bool {
+/// A slow prover or a slow uplink does not make a node unhealthy.
+fn is_healthy(node: &NodeConditions, timing: Timing) -> bool {
     !node.is_down
         && !node.is_paused
         && node.misbehavior.is_none()
         && node.clock_skew_ms.unsigned_abs() < MAX_CLOCK_SKEW_MS
         && node.impairment.delay_ms.saturating_add(node.impairment.jitter_ms)
-            <= MAX_HEALTHY_DELAY_MS
+            <= timing.scale_to_slot(MAX_HEALTHY_DELAY_MS)
         && node.impairment.loss_percent <= MAX_HEALTHY_LOSS_PERCENT
 }
 
-/// The members of the connected quorum; none if there is no quorum.
-///
-/// In a side with exactly two thirds of stake, a restarted node counts only if it has spent
-/// [`RECOVERY_EXCHANGE_MS`] in a larger side (R7). `remaining_recovery_ms` carries that state from
-/// one span of `span_ms` to the next.
-fn find_quorum(
-    conditions: &Conditions,
-    node_stakes: &[u64],
-    span_ms: u64,
-    remaining_recovery_ms: &mut [u64],
-) -> Vec<usize> {
+/// The members of the connected quorum, in ascending order.
+fn find_quorum(conditions: &Conditions, node_stakes: &[u64], timing: Timing) -> Option<Vec<usize>> {
     let mut sides = BTreeMap::<_, Vec<usize>>::new();
-    for (index, remaining_ms) in remaining_recovery_ms.iter_mut().enumerate() {
-        let node = conditions.get_node(NodeIndex(index as u32));
-        if node.is_down {
-            *remaining_ms = RECOVERY_EXCHANGE_MS;
-        }
-        if is_healthy(&node) {
-            sides.entry(conditions.get_side(NodeIndex(index as u32))).or_default().push(index);
+    for node in (0..node_stakes.len() as u32).map(NodeIndex) {
+        if is_healthy(&conditions.get_node(node), timing) {
+            sides.entry(conditions.get_side(node)).or_default().push(node.to_usize());
         }
     }
-    let double_total = 2 * node_stakes.iter().map(|&stake| u128::from(stake)).sum::<u128>();
-    let triple_stake =
-        |side: &[usize]| 3 * side.iter().map(|&index| u128::from(node_stakes[index])).sum::<u128>();
-    for mut side in sides.into_values() {
-        if triple_stake(&side) > double_total {
-            for &index in &side {
-                remaining_recovery_ms[index] = remaining_recovery_ms[index].saturating_sub(span_ms);
-            }
-            return side;
-        }
-        side.retain(|&index| remaining_recovery_ms[index] == 0);
-        if triple_stake(&side) >= double_total {
-            return side;
-        }
-    }
-    Vec::new()
+    let total_stake: u128 = node_stakes.iter().map(|&stake| u128::from(stake)).sum();
+    sides.into_values().find(|side| {
+        let stake: u128 = side.iter().map(|&index| u128::from(node_stakes[index])).sum();
+        3 * stake >= 2 * total_stake
+    })
 }
 
-fn append_span(spans: &mut Vec<Range<UnixMs>>, span: Range<UnixMs>) {
+fn append_span(spans: &mut Spans, span: Range<UnixMs>) {
     match spans.last_mut() {
+        _ if span.is_empty() => {}
         Some(last) if last.end == span.start => last.end = span.end,
         _ => spans.push(span),
     }
+}
+
+/// The one of `spans` that contains `time_ms`.
+fn find_span(spans: &[Range<UnixMs>], time_ms: UnixMs) -> Option<&Range<UnixMs>> {
+    let span = spans.get(spans.partition_point(|span| span.end <= time_ms));
+    span.filter(|span| span.contains(&time_ms))
 }
 
 impl Timeline {
@@ -109,25 +121,26 @@ impl Timeline {
             .filter(|time_ms| run_span.contains(time_ms))
             .chain([run_span.start, run_span.end])
             .collect();
-        let mut quorum_spans = vec![Vec::new(); node_stakes.len()];
-        let mut outages = Vec::new();
-        let mut remaining_recovery_ms = vec![0; node_stakes.len()];
+        let mut nodes = vec![Presence::default(); node_stakes.len()];
+        let (mut network, mut outages) = (Presence::default(), Vec::new());
         for (&start_ms, &end_ms) in boundaries.iter().zip(boundaries.iter().skip(1)) {
             let conditions = Conditions::new(&windows, start_ms);
-            let members = find_quorum(
-                &conditions,
-                node_stakes,
-                end_ms - start_ms,
-                &mut remaining_recovery_ms,
-            );
-            if members.is_empty() {
+            let Some(members) = find_quorum(&conditions, node_stakes, clock.timing) else {
                 append_span(&mut outages, start_ms..end_ms);
-            }
-            for index in members {
-                append_span(&mut quorum_spans[index], start_ms..end_ms);
+                for presence in nodes.iter_mut().chain([&mut network]) {
+                    presence.extend_exemption(u64::MAX, clock.timing);
+                }
+                continue;
+            };
+            network.add_quorum_span(start_ms..end_ms);
+            for (index, presence) in nodes.iter_mut().enumerate() {
+                match members.binary_search(&index) {
+                    Ok(_) => presence.add_quorum_span(start_ms..end_ms),
+                    Err(_) => presence.extend_exemption(end_ms - start_ms, clock.timing),
+                }
             }
         }
-        Self { clock, run_span, windows, quorum_spans, outages }
+        Self { clock, run_span, windows, nodes, network, outages }
     }
 
     /// The seconds from time 0 to `time_ms`.
@@ -135,9 +148,14 @@ impl Timeline {
         (time_ms as f64 - self.run_span.start as f64) / 1e3
     }
 
+    /// The duration of a slot.
+    pub fn get_slot_ms(&self) -> u64 {
+        self.clock.timing.slot_ms()
+    }
+
     /// All nodes.
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeIndex> + use<> {
-        (0..self.quorum_spans.len() as u32).map(NodeIndex)
+        (0..self.nodes.len() as u32).map(NodeIndex)
     }
 
     /// The windows without a quorum.
@@ -147,22 +165,38 @@ impl Timeline {
 
     /// The spans in which `node` is a healthy member of a connected quorum.
     pub fn get_quorum_spans(&self, node: NodeIndex) -> &[Range<UnixMs>] {
-        self.quorum_spans.get(node.to_usize()).map_or(&[], Vec::as_slice)
+        self.nodes.get(node.to_usize()).map_or(&[], |presence| &presence.quorum_spans)
     }
 
-    /// The spans in which the lag of `node` is checked: its quorum spans, each without the
-    /// [`MAX_RECOVERY_SLOTS`] after it rejoins.
-    pub fn iter_checked_spans(&self, node: NodeIndex) -> impl Iterator<Item = Range<UnixMs>> {
-        self.get_quorum_spans(node).iter().filter_map(|span| {
-            let is_rejoin = span.start > self.run_span.start;
-            let start_ms = span.start + u64::from(is_rejoin) * MAX_RECOVERY_SLOTS * SLOT_MS;
-            (start_ms < span.end).then_some(start_ms..span.end)
-        })
+    /// The spans in which the lag of `node` is checked. A node that returns to the quorum is exempt
+    /// for as long as it was away, at most [`MAX_RECOVERY_SLOTS`], and for all of them after an
+    /// outage.
+    pub fn get_checked_spans(&self, node: NodeIndex) -> &[Range<UnixMs>] {
+        self.nodes.get(node.to_usize()).map_or(&[], |presence| &presence.checked_spans)
+    }
+
+    /// The spans in which the network's finality is checked: all but the outages and the
+    /// [`MAX_RECOVERY_SLOTS`] after each.
+    pub fn get_network_checked_spans(&self) -> &[Range<UnixMs>] {
+        &self.network.checked_spans
+    }
+
+    /// Whether `node` is a healthy member of a connected quorum at `time_ms`.
+    pub fn is_in_quorum(&self, node: NodeIndex, time_ms: UnixMs) -> bool {
+        find_span(self.get_quorum_spans(node), time_ms).is_some()
     }
 
     /// Whether one checked span of `node` contains both times.
     pub fn is_checked_between(&self, node: NodeIndex, start_ms: UnixMs, end_ms: UnixMs) -> bool {
-        self.iter_checked_spans(node).any(|span| span.contains(&start_ms) && span.contains(&end_ms))
+        find_span(self.get_checked_spans(node), start_ms).is_some_and(|span| span.contains(&end_ms))
+    }
+
+    /// The end of the first `duration_ms` after `start_ms` without an outage, if the run has one.
+    pub fn find_quorum_deadline(&self, start_ms: UnixMs, duration_ms: u64) -> Option<UnixMs> {
+        self.network.quorum_spans.iter().find_map(|span| {
+            let deadline_ms = span.start.max(start_ms).saturating_add(duration_ms);
+            (deadline_ms <= span.end).then_some(deadline_ms)
+        })
     }
 
     /// The faults that target `node`.
@@ -172,8 +206,8 @@ impl Timeline {
 
     /// Whether `node` is never the target of a `byzantine` fault.
     pub fn is_honest(&self, node: NodeIndex) -> bool {
-        !self
-            .iter_node_windows(node)
-            .any(|window| matches!(window.kind, FaultKind::Byzantine { .. }))
+        !self.windows.iter().any(|window| {
+            matches!(window.kind, FaultKind::Byzantine { .. }) && window.nodes.contains(&node)
+        })
     }
 }

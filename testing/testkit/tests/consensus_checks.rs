@@ -16,12 +16,26 @@ fn create_root(number: u64) -> Hash {
 /// Four nodes for 120 s, with one fault from 20 s to 40 s.
 fn create_timeline(kind: FaultKind, nodes: &[u32]) -> Timeline {
     let nodes = nodes.iter().copied().map(NodeIndex).collect();
-    let window = FaultWindow { start_ms: 20_000, end_ms: 40_000, nodes, kind };
+    create_timeline_from(vec![FaultWindow { start_ms: 20_000, end_ms: 40_000, nodes, kind }])
+}
+
+fn create_pause(node: u32, start_ms: u64, duration_ms: u64) -> FaultWindow {
+    let (end_ms, nodes) = (start_ms + duration_ms, vec![NodeIndex(node)]);
+    FaultWindow { start_ms, end_ms, nodes, kind: FaultKind::Pause {} }
+}
+
+/// Every 10 s, one node after another is paused for 1 ms.
+fn list_short_pauses() -> Vec<FaultWindow> {
+    let get_start_ms = |index: u32| u64::from(index / 4 * 10_000 + index % 4 * 10 + 20);
+    (0..48).map(|index| create_pause(index % 4, get_start_ms(index), 1)).collect()
+}
+
+fn create_timeline_from(windows: Vec<FaultWindow>) -> Timeline {
     Timeline::new(
         SlotClock { genesis_time_ms: 0, timing: slotfin_types::Timing::DEFAULT },
         0..120_000,
         &[1; 4],
-        vec![window],
+        windows,
     )
 }
 
@@ -134,6 +148,61 @@ fn a_returning_node_has_four_slots_to_catch_up() {
         &check_liveness(&create_stall(20..57, 4, true), &timeline).violations,
         "lag 10",
     );
+}
+
+#[test]
+fn a_node_is_exempt_for_no_longer_than_it_was_away() {
+    let windows = [(10_000, 1), (20_000, 3_000), (24_000, 500), (40_000, 30_000), (71_000, 1)];
+    let timeline = create_timeline_from(
+        windows.map(|(start_ms, duration_ms)| create_pause(0, start_ms, duration_ms)).to_vec(),
+    );
+    let expected = [0..10_000, 10_002..20_000, 27_000..40_000, 86_002..120_000];
+    assert_eq!(timeline.get_checked_spans(NodeIndex(0)), expected);
+    let share = check_liveness(&create_statuses(|_, _| {}), &timeline).checked_share;
+    assert_eq!((share.network, share.nodes), (1.0, 0.889));
+}
+
+/// The pattern of `proposer-cuts-masked.toml`.
+#[test]
+fn faults_of_one_millisecond_hide_no_stall() {
+    let statuses = create_statuses(|second, status| {
+        if (8..52).contains(&second) {
+            set_finalized(status, 1);
+        }
+    });
+    let liveness = check_liveness(&statuses, &create_timeline_from(list_short_pauses()));
+    assert_eq!(liveness.max_lag_slots, 11);
+    assert_violation(&liveness.violations, "the network reached lag 11");
+    assert_violation(&liveness.violations, "node 3 reached lag 11");
+}
+
+#[test]
+fn faults_of_one_millisecond_reset_no_timeout() {
+    let kill = FaultWindow { kind: FaultKind::Kill {}, ..create_pause(0, 20_500, 100) };
+    let timeline = create_timeline_from([list_short_pauses(), vec![kill]].concat());
+    let unready = check_liveness(&create_stall(20..70, 4, false), &timeline);
+    assert_violation(&unready.violations, "was not ready before 70.0 s");
+    let mut statuses = create_statuses(|_, _| {});
+    statuses.retain(|status| status.node.0 != 1);
+    assert_violation(&check_liveness(&statuses, &timeline).violations, "node 1 gave no ready");
+}
+
+#[test]
+fn the_network_is_checked_while_every_node_is_exempt() {
+    let restarts = (0..4).map(|node| FaultWindow {
+        kind: FaultKind::Kill {},
+        ..create_pause(node, 19_100 + 100 * u64::from(node), 50)
+    });
+    let statuses = create_statuses(|second, status| {
+        if (20..40).contains(&second) {
+            set_finalized(status, 4);
+            status.is_ready = false;
+        }
+    });
+    let violations =
+        check_liveness(&statuses, &create_timeline_from(restarts.collect())).violations;
+    assert_eq!(violations.len(), 1, "{violations:?}");
+    assert_violation(&violations, "the network reached lag 5");
 }
 
 #[test]

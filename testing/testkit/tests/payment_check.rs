@@ -1,7 +1,7 @@
 //! Check 3 passes a good history, and fails each kind of bad one.
 
 use slotfin_testkit::{
-    check::{PaymentChecker, Violation},
+    check::{PaymentChecker, Violation, ViolationKind},
     history::{
         BalanceSample, BlockSample, ChainPayment, PaymentAnswer, PaymentKind, PaymentState,
         Submission, SubmissionOutcome,
@@ -154,4 +154,21 @@ fn a_balance_that_differs_from_the_replay_fails() {
     assert_violation("balance 61", |history| history.balances[2].balance += 1);
     assert_violation("expected 0", |history| history.balances[0].account = AccountKey([3; 32]));
     assert_violation("above the finalized chain", |history| history.balances[1].height = Height(4));
+}
+
+#[test]
+fn many_unresolved_payments_do_not_hide_a_wrong_balance() {
+    let mut history = create_history();
+    history.submissions.extend((100..200).map(|amount| Submission {
+        id: create_payment(amount, 9, true).id,
+        outcome: SubmissionOutcome::Acknowledged,
+        ..Submission::default()
+    }));
+    history.balances[1].height = Height(4);
+    let mut violations = check_history(history).1;
+    violations.retain(|violation| violation.kind != ViolationKind::UnresolvedPayment);
+    assert!(
+        matches!(violations[..], [Violation { kind: ViolationKind::Safety, .. }]),
+        "{violations:?}"
+    );
 }

@@ -174,13 +174,13 @@ fn overlapping_partitions_make_more_sides() {
         vec![create_window(partition, &[0], 10, 40), create_window(partition, &[1], 20, 30)];
     let timeline = create_timeline(4, windows);
     assert_eq!(list_outages(&timeline), [(20, 30)]);
-    let list_spans = |node| timeline.iter_checked_spans(NodeIndex(node)).collect::<Vec<_>>();
+    let list_spans = |node| timeline.get_checked_spans(NodeIndex(node));
     assert_eq!(list_spans(0), [0..10_000, 56_000..100_000]);
     assert_eq!(list_spans(3), [0..20_000, 46_000..100_000]);
 }
 
 #[test]
-fn exactly_two_thirds_is_a_quorum_that_a_restarted_node_cannot_join() {
+fn exactly_two_thirds_is_a_quorum_that_a_restarted_node_joins() {
     let third_down = create_window(FaultKind::Kill {}, &[0], 10, 60);
     let list_with = |kind| {
         list_outages(&create_timeline(
@@ -190,5 +190,5 @@ fn exactly_two_thirds_is_a_quorum_that_a_restarted_node_cannot_join() {
     };
     assert_eq!(list_with(FaultKind::SlowProver { slowdown: 20.0 }), []);
     assert_eq!(list_with(FaultKind::Pause {}), [(20, 30)]);
-    assert_eq!(list_with(FaultKind::Kill {}), [(20, 60)]);
+    assert_eq!(list_with(FaultKind::Kill {}), [(20, 30)]);
 }

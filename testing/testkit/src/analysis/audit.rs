@@ -65,11 +65,19 @@ pub(super) fn check_audit_logs(
                 }
             }
         }
-        if entries.len() == previous_count && timeline.iter_checked_spans(node).next().is_some() {
+        if entries.len() == previous_count && is_expected_to_sign(timeline, node) {
             violations.push(format!("healthy node {node} has no entries in {}", path.display()));
         }
     }
     Ok((Some(entries.len()), [violations.into_vec(), check_signatures(&entries)].concat()))
+}
+
+/// Whether `node` was in a quorum for longer than any exemption from the lag check.
+fn is_expected_to_sign(timeline: &Timeline, node: slotfin_types::NodeIndex) -> bool {
+    let max_exemption_ms = crate::timeline::MAX_RECOVERY_SLOTS * timeline.get_slot_ms();
+    (timeline.get_quorum_spans(node).iter()).any(|span| {
+        span.start == timeline.run_span.start || span.end - span.start > max_exemption_ms
+    })
 }
 
 #[cfg(test)]

@@ -56,8 +56,13 @@ mod tests {
                 answer_delay_ms: 10,
                 ..Submission::default()
             };
-            let result =
-                PaymentResult { submission, second_entry_node: None, state, height: Height(0) };
+            let result = PaymentResult {
+                submission,
+                second_entry_node: None,
+                second_acknowledgement_delay_ms: None,
+                state,
+                height: Height(0),
+            };
             assert_eq!(count_expired_with_disk(&[result], &[window]), expected_count, "{result:?}");
         }
     }

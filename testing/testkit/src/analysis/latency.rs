@@ -6,25 +6,25 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use slotfin_types::{Height, NodeIndex, SLOT_MS, UnixMs};
+use slotfin_types::{Height, NodeIndex, UnixMs};
 
 use super::History;
 use crate::{
-    check::PaymentResult,
+    check::{Inclusion, PaymentResult},
     history::{BlockSample, PaymentKind, PaymentState, Submission, SubmissionOutcome},
     records::RunDescription,
-    report::{Histogram, PaymentCounts, Percentiles},
+    report::{Histogram, HonestEntryMeasures, Latencies, PaymentCounts, Percentiles},
     timeline::Timeline,
 };
 
-/// The load is divided into at most this many periods of whole slots.
+/// The run is divided into at most this many periods of whole slots.
 const MAX_PERIODS: u64 = 300;
+/// A fault can delay the payments that were scheduled up to this many slots before it.
+const PRE_FAULT_MARGIN_SLOTS: u64 = 2;
 
-/// What the clients saw, besides the headline latency.
+/// What the clients saw, besides the latencies that simulated runs report too.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub(super) struct ClientMeasures {
-    admitted_latency_ms: Percentiles,
-    acknowledgement_latency_ms: Percentiles,
     refusal_latency_ms: Percentiles,
     pub(super) send_delay_ms: Percentiles,
     refused_above_capacity: u64,
@@ -42,13 +42,16 @@ struct CrossCheck {
     filtered_event_delay_ms: Percentiles,
 }
 
-/// The payments that were scheduled in one period.
+/// The payments of one period.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Period {
     /// The period's middle, after time 0.
     pub(super) time_s: f64,
     pub(super) offered_tps: f64,
+    /// By the time at which the merchant saw the block.
     pub(super) finalized_tps: f64,
+    pub(super) failed_attempts_per_s: f64,
+    /// Of the payments that were scheduled in the period.
     pub(super) latencies: Histogram,
 }
 
@@ -65,9 +68,19 @@ impl Period {
     }
 }
 
+/// The payment measures that real and simulated runs share.
+#[derive(Clone, Copy, Debug)]
+pub struct PaymentSummary {
+    /// What became of the payments.
+    pub counts: PaymentCounts,
+    /// The headline latency.
+    pub finality: Percentiles,
+    /// The other latencies.
+    pub latencies: Latencies,
+}
+
 pub(super) struct PaymentMeasures {
-    pub(super) counts: PaymentCounts,
-    pub(super) finality: Percentiles,
+    pub(super) summary: PaymentSummary,
     /// By the quarter of the load in which the payments were scheduled.
     pub(super) quarter_finality: [Percentiles; 4],
     pub(super) clients: ClientMeasures,
@@ -140,82 +153,158 @@ fn count_payment(counts: &mut PaymentCounts, state: PaymentState, is_acknowledge
     }
 }
 
-/// The payment counts and the finality latency of a run in which nodes reported `blocks`.
-pub fn measure_finality(
+fn add_overdue_counts(counts: PaymentCounts, inclusion: &Inclusion) -> PaymentCounts {
+    let other_expired = counts.expired.saturating_sub(inclusion.overdue_expired_count);
+    PaymentCounts { overdue: inclusion.overdue_count, other_expired, ..counts }
+}
+
+/// A payment that is not deliberately invalid.
+struct MeasuredPayment<'a> {
+    result: &'a PaymentResult,
+    is_acknowledged: bool,
+    /// When its merchant saw its block.
+    finalized_ms: Option<UnixMs>,
+    latency_ms: Option<u64>,
+    /// False if it was refused above the capacity, which excludes it from the latency.
+    has_latency: bool,
+}
+
+fn iter_measured_payments<'a>(
+    run: &'a RunDescription,
+    reports: &'a BTreeMap<Height, BlockReports>,
+    results: &'a [PaymentResult],
+) -> impl Iterator<Item = MeasuredPayment<'a>> {
+    results.iter().filter(|result| !is_invalid(result)).map(|result| {
+        let Submission { outcome, scheduled_ms, .. } = result.submission;
+        let is_acknowledged = outcome == SubmissionOutcome::Acknowledged;
+        let block = reports.get(&result.height).filter(|_| result.height > Height(0));
+        let finalized_ms = block.and_then(|block| block.find_merchant_time(result));
+        MeasuredPayment {
+            result,
+            is_acknowledged,
+            finalized_ms,
+            latency_ms: finalized_ms.map(|time_ms| time_ms.saturating_sub(scheduled_ms)),
+            has_latency: is_acknowledged
+                || finalized_ms.is_some()
+                || !run.is_above_capacity(scheduled_ms),
+        }
+    })
+}
+
+/// The payment counts and the latencies of a run in which nodes reported `blocks`.
+pub fn summarize_payments(
     run: &RunDescription,
     timeline: &Timeline,
     blocks: &[BlockSample],
     results: &[PaymentResult],
-) -> (PaymentCounts, Percentiles) {
-    let measures = measure_results(run, &index_reports(blocks, timeline), results);
-    (measures.counts, measures.finality)
-}
-
-pub(super) fn measure_payments(history: &History, results: &[PaymentResult]) -> PaymentMeasures {
-    let reports = index_reports(&history.observations.blocks, &history.timeline);
-    let mut measures = measure_results(&history.run, &reports, results);
-    measures.clients.cross_check = measure_real_clients(history, &reports);
-    measures
-}
-
-fn measure_results(
-    run: &RunDescription,
-    reports: &BTreeMap<Height, BlockReports>,
-    results: &[PaymentResult],
-) -> PaymentMeasures {
-    let duration_ms = run.scenario.get_duration_ms();
-    let period_ms = duration_ms.div_ceil(MAX_PERIODS).next_multiple_of(SLOT_MS);
-    let mut periods = vec![Period::default(); duration_ms.div_ceil(period_ms) as usize];
-    let [mut finality, mut admitted, mut acknowledgements, mut refusals, mut send_delays] =
-        std::array::from_fn(|_| Histogram::default());
-    let mut quarters: [Histogram; 4] = Default::default();
-    let mut counts = PaymentCounts::default();
-    for result in results.iter().filter(|result| !is_invalid(result)) {
-        let Submission { outcome, scheduled_ms, send_delay_ms, answer_delay_ms, .. } =
-            result.submission;
-        let is_acknowledged = outcome == SubmissionOutcome::Acknowledged;
-        let block = reports.get(&result.height).filter(|_| result.height > Height(0));
-        let report_ms = block.and_then(|block| block.find_merchant_time(result));
-        let latency_ms = report_ms.map(|time_ms| time_ms.saturating_sub(scheduled_ms));
+    inclusion: &Inclusion,
+) -> PaymentSummary {
+    let first_fault_ms = timeline.windows.iter().map(|window| window.start_ms).min().unwrap_or(0);
+    let pre_fault_end_ms =
+        first_fault_ms.saturating_sub(PRE_FAULT_MARGIN_SLOTS * timeline.get_slot_ms());
+    let [mut finality, mut honest_finality, mut pre_fault] = <[Histogram; 3]>::default();
+    let [mut admitted, mut acknowledgements, mut after_acknowledgement] =
+        <[Histogram; 3]>::default();
+    let [mut counts, mut honest_counts] = [PaymentCounts::default(); 2];
+    for payment in iter_measured_payments(run, &index_reports(blocks, timeline), results) {
+        let MeasuredPayment { result, is_acknowledged, latency_ms, has_latency, .. } = payment;
+        let has_honest_entry =
+            !is_acknowledged || result.find_honest_acknowledgement(timeline).is_some();
         count_payment(&mut counts, result.state, is_acknowledged);
-        send_delays.add_values(Some(send_delay_ms.into()), 1);
-        if is_acknowledged {
-            admitted.add_values(latency_ms, 1);
-            acknowledgements.add_values(Some(answer_delay_ms.into()), 1);
-        } else {
-            refusals.add_values(Some(answer_delay_ms.into()), 1);
+        if has_honest_entry {
+            count_payment(&mut honest_counts, result.state, is_acknowledged);
         }
-        let elapsed_ms = scheduled_ms.saturating_sub(run.start_ms).min(duration_ms - 1);
-        let period = &mut periods[(elapsed_ms / period_ms) as usize];
-        period.offered_tps += 1.0;
-        period.finalized_tps += f64::from(result.state == PaymentState::Finalized);
-        if is_acknowledged || latency_ms.is_some() || !run.is_above_capacity(scheduled_ms) {
+        if is_acknowledged {
+            let delay_ms = result.submission.answer_delay_ms.into();
+            admitted.add_values(latency_ms, 1);
+            acknowledgements.add_values(Some(delay_ms), 1);
+            after_acknowledgement
+                .add_values(latency_ms.map(|total_ms| total_ms.saturating_sub(delay_ms)), 1);
+        }
+        if has_latency {
             finality.add_values(latency_ms, 1);
-            period.latencies.add_values(latency_ms, 1);
-            quarters[(4 * elapsed_ms / duration_ms) as usize].add_values(latency_ms, 1);
+            honest_finality.add_values(latency_ms, has_honest_entry.into());
+            pre_fault
+                .add_values(latency_ms, (result.submission.scheduled_ms < pre_fault_end_ms).into());
         }
     }
-    convert_counts_to_rates(&mut periods, period_ms, duration_ms);
-    let clients = ClientMeasures {
-        admitted_latency_ms: admitted.compute_percentiles(),
-        acknowledgement_latency_ms: acknowledgements.compute_percentiles(),
-        refusal_latency_ms: refusals.compute_percentiles(),
-        send_delay_ms: send_delays.compute_percentiles(),
-        refused_above_capacity: counts.offered - finality.get_count(),
-        invalid_payments: results.len() as u64 - counts.offered,
-        cross_check: CrossCheck::default(),
-    };
-    let quarter_finality = quarters.each_ref().map(Histogram::compute_percentiles);
-    let finality = finality.compute_percentiles();
-    PaymentMeasures { counts, finality, quarter_finality, clients, periods }
+    let has_byzantine_node = timeline.iter_nodes().any(|node| !timeline.is_honest(node));
+    PaymentSummary {
+        counts: add_overdue_counts(counts, inclusion),
+        finality: finality.compute_percentiles(),
+        latencies: Latencies {
+            admitted_latency_ms: admitted.compute_percentiles(),
+            acknowledgement_latency_ms: acknowledgements.compute_percentiles(),
+            finality_after_acknowledgement_ms: after_acknowledgement.compute_percentiles(),
+            pre_fault_latency_ms: (pre_fault.get_count() > 0)
+                .then(|| pre_fault.compute_percentiles()),
+            honest_entry: has_byzantine_node.then(|| HonestEntryMeasures {
+                payments: add_overdue_counts(honest_counts, inclusion),
+                finality_latency_ms: honest_finality.compute_percentiles(),
+            }),
+        },
+    }
 }
 
-fn convert_counts_to_rates(periods: &mut [Period], period_ms: u64, duration_ms: u64) {
-    for (period, start_ms) in periods.iter_mut().zip((0..).step_by(period_ms as usize)) {
-        let length_s = period_ms.min(duration_ms - start_ms) as f64 / 1e3;
-        period.time_s = start_ms as f64 / 1e3 + length_s / 2.0;
-        period.offered_tps /= length_s;
-        period.finalized_tps /= length_s;
+pub(super) fn measure_payments(
+    history: &History,
+    results: &[PaymentResult],
+    inclusion: &Inclusion,
+) -> PaymentMeasures {
+    let History { run, timeline, observations, .. } = history;
+    let summary = summarize_payments(run, timeline, &observations.blocks, results, inclusion);
+    let reports = index_reports(&observations.blocks, timeline);
+    let load_ms = run.scenario.get_duration_ms();
+    let run_ms = run.end_ms.saturating_sub(run.start_ms).max(load_ms);
+    let period_ms = run_ms.div_ceil(MAX_PERIODS).next_multiple_of(timeline.get_slot_ms());
+    let get_index = |elapsed_ms: u64| (elapsed_ms.min(run_ms - 1) / period_ms) as usize;
+    let mut periods = vec![Period::default(); run_ms.div_ceil(period_ms) as usize];
+    let [mut refusals, mut send_delays] = <[Histogram; 2]>::default();
+    let mut quarters: [Histogram; 4] = Default::default();
+    let mut refused_above_capacity = 0;
+    for payment in iter_measured_payments(run, &reports, results) {
+        let Submission { scheduled_ms, send_delay_ms, answer_delay_ms, .. } =
+            payment.result.submission;
+        send_delays.add_values(Some(send_delay_ms.into()), 1);
+        if !payment.is_acknowledged {
+            refusals.add_values(Some(answer_delay_ms.into()), 1);
+        }
+        if let (PaymentState::Finalized, Some(time_ms)) =
+            (payment.result.state, payment.finalized_ms)
+        {
+            periods[get_index(time_ms.saturating_sub(run.start_ms))].finalized_tps += 1.0;
+        }
+        let elapsed_ms = scheduled_ms.saturating_sub(run.start_ms).min(load_ms - 1);
+        let period = &mut periods[get_index(elapsed_ms)];
+        period.offered_tps += 1.0;
+        if payment.has_latency {
+            period.latencies.add_values(payment.latency_ms, 1);
+            quarters[(4 * elapsed_ms / load_ms) as usize].add_values(payment.latency_ms, 1);
+        } else {
+            refused_above_capacity += 1;
+        }
+    }
+    for (second, &count) in &run.failed_attempts_by_second {
+        periods[get_index(second.saturating_mul(1_000))].failed_attempts_per_s += count as f64;
+    }
+    convert_counts_to_rates(&mut periods, period_ms as f64 / 1e3);
+    let clients = ClientMeasures {
+        refusal_latency_ms: refusals.compute_percentiles(),
+        send_delay_ms: send_delays.compute_percentiles(),
+        refused_above_capacity,
+        invalid_payments: results.len() as u64 - summary.counts.offered,
+        cross_check: measure_real_clients(history, &reports),
+    };
+    let quarter_finality = quarters.each_ref().map(Histogram::compute_percentiles);
+    PaymentMeasures { summary, quarter_finality, clients, periods }
+}
+
+fn convert_counts_to_rates(periods: &mut [Period], period_s: f64) {
+    for (index, period) in periods.iter_mut().enumerate() {
+        period.time_s = (index as f64 + 0.5) * period_s;
+        period.offered_tps /= period_s;
+        period.finalized_tps /= period_s;
+        period.failed_attempts_per_s /= period_s;
     }
 }
 

@@ -1,4 +1,4 @@
-//! `slotfin check`: reads a run's records, applies the five checks, and writes the reports.
+//! `slotfin check`: reads a run's records, applies the six checks, and writes the reports.
 
 mod audit;
 mod chart;
@@ -21,7 +21,7 @@ use anyhow::Context as _;
 use serde::Serialize;
 
 use crate::{
-    check::{check_agreement, check_durability, check_liveness},
+    check::{check_agreement, check_durability, check_inclusion, check_liveness},
     files::{ignore_not_found, replace_file, write_json},
     history::{SlotSample, StatusSample},
     records::{Observations, RECORDS_DIRECTORY, RunDescription, read_records},
@@ -30,7 +30,7 @@ use crate::{
     timeline::Timeline,
 };
 pub use audit::AuditLogs;
-pub use latency::measure_finality;
+pub use latency::{PaymentSummary, summarize_payments};
 
 const JSON_REPORT_FILE: &str = "report.json";
 const HTML_REPORT_FILE: &str = "report.html";
@@ -163,7 +163,9 @@ fn build_report(
     let History { run, timeline, statuses, observations, .. } = history;
     let (audit_entries, audit_violations) = audit::check_audit_logs(options, timeline)?;
     let payments = verdict::check_payments(history)?;
-    let latency = latency::measure_payments(history, &payments.results);
+    let inclusion = check_inclusion(&payments.results, &observations.blocks, timeline);
+    let latency = latency::measure_payments(history, &payments.results, &inclusion);
+    let PaymentSummary { counts, finality, latencies } = latency.summary;
     let liveness = check_liveness(statuses, timeline);
     let [first_slot, last_slot] =
         [run.start_ms, run.get_load_end_ms() - 1].map(|time_ms| timeline.clock.get_slot(time_ms));
@@ -176,7 +178,7 @@ fn build_report(
         audit_entries,
     };
     let violations = [
-        verdict::check_completeness(history, &checked, &latency.counts),
+        verdict::check_completeness(history, &checked, &counts),
         check_agreement(&observations.blocks, statuses),
         check_durability(statuses, timeline),
         payments.violations,
@@ -190,12 +192,14 @@ fn build_report(
             passed: violations.is_empty(),
             violations,
             prover_profile: run.scenario.network.profile,
-            payments: latency.counts,
-            finality_latency_ms: latency.finality,
-            finalized_tps: round_measure(latency.counts.finalized as f64 / run.scenario.duration_s),
+            payments: counts,
+            finality_latency_ms: finality,
+            latencies,
+            finalized_tps: round_measure(counts.finalized as f64 / run.scenario.duration_s),
             max_lag_slots: liveness.max_lag_slots,
             max_clock_lag_slots: liveness.max_clock_lag_slots,
             max_recovery_slots: liveness.max_recovery_slots,
+            lag_checked_share: liveness.checked_share,
             slots: slots.counts,
             node: usage::summarize_usage(history),
         },

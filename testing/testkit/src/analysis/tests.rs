@@ -110,10 +110,12 @@ fn latency_ends_at_another_node_and_a_refused_payment_is_infinite() {
     let payments = json!({
         "offered": 2, "acknowledged": 1, "refused": 1,
         "finalized": 1, "declined": 0, "expired": 0, "unresolved": 0,
+        "overdue": 0, "other_expired": 0,
     });
     let slots = json!({
         "total": 2, "with_block": 1, "finalized_in_slot": 1, "justified_on_merged_proofs": 0,
         "root_by_deadline": 0, "missed_proposals": 1, "backup_proposals": 1,
+        "finalized_by_confirm": 1,
     });
     assert_eq!((&report["payments"], &report["slots"]), (&payments, &slots));
     let page = std::fs::read_to_string(directory.path().join(HTML_REPORT_FILE)).unwrap();
@@ -139,9 +141,16 @@ fn an_unanswered_half_of_a_double_spend_is_invalid_if_rejected_and_in_no_block()
     ] {
         let submission =
             Submission { kind, outcome: SubmissionOutcome::Indeterminate, ..Default::default() };
-        let result =
-            PaymentResult { submission, second_entry_node: None, state, height: Height(height) };
-        let (counts, _) = measure_finality(&run, &run.build_timeline(), &[], &[result]);
+        let result = PaymentResult {
+            submission,
+            second_entry_node: None,
+            second_acknowledgement_delay_ms: None,
+            state,
+            height: Height(height),
+        };
+        let counts =
+            summarize_payments(&run, &run.build_timeline(), &[], &[result], &Default::default())
+                .counts;
         assert_eq!(counts.offered, expected_offered, "{result:?}");
     }
 }

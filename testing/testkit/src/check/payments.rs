@@ -3,13 +3,14 @@
 
 use std::cmp::Reverse;
 
-use slotfin_types::{AccountKey, Hash, Height, NodeIndex, PaymentId};
+use slotfin_types::{AccountKey, Hash, Height, NodeIndex, PaymentId, UnixMs};
 
-use super::{Check, Violation, ViolationList, replay::Replay};
+use super::{Check, Violation, ViolationKind, ViolationList, replay::Replay};
 use crate::history::{
     BalanceSample, BlockSample, ChainPayment, PaymentAnswer, PaymentKind, PaymentState, Submission,
     SubmissionOutcome,
 };
+use crate::timeline::Timeline;
 
 /// What became of one payment id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,10 +19,25 @@ pub struct PaymentResult {
     pub submission: Submission,
     /// The entry node of its other submission, if it was sent to two nodes.
     pub second_entry_node: Option<NodeIndex>,
+    /// The `answer_delay_ms` of that other submission, if it was acknowledged too.
+    pub second_acknowledgement_delay_ms: Option<u32>,
     /// Its status according to the chain.
     pub state: PaymentState,
     /// The height of its block, or 0.
     pub height: Height,
+}
+
+impl PaymentResult {
+    /// The node and the time of its first acknowledgement by an honest node.
+    pub fn find_honest_acknowledgement(&self, timeline: &Timeline) -> Option<(NodeIndex, UnixMs)> {
+        let Submission { outcome, entry_node, scheduled_ms, answer_delay_ms, .. } = self.submission;
+        let first =
+            (outcome == SubmissionOutcome::Acknowledged).then_some((entry_node, answer_delay_ms));
+        let second = self.second_entry_node.zip(self.second_acknowledgement_delay_ms);
+        let (node, delay_ms) =
+            first.into_iter().chain(second).find(|item| timeline.is_honest(item.0))?;
+        Some((node, scheduled_ms.saturating_add(delay_ms.into())))
+    }
 }
 
 /// Takes all blocks from height 1 in order, then the answers, and then finishes.
@@ -52,6 +68,9 @@ impl<'a> PaymentChecker<'a> {
         let results = groups.map(|group| PaymentResult {
             submission: group[0],
             second_entry_node: group.get(1).map(|submission| submission.entry_node),
+            second_acknowledgement_delay_ms: (group.get(1))
+                .filter(|submission| submission.outcome == SubmissionOutcome::Acknowledged)
+                .map(|submission| submission.answer_delay_ms),
             state: PaymentState::Undecided,
             height: Height(0),
         });
@@ -155,14 +174,18 @@ impl<'a> PaymentChecker<'a> {
         for result in &mut results {
             result.state = self.get_state_at(result, Height(u64::MAX));
             let Submission { id, kind, outcome, entry_node, .. } = result.submission;
-            let reason = match (kind, result.state) {
+            let (violation_kind, reason) = match (kind, result.state) {
                 _ if outcome != SubmissionOutcome::Acknowledged => continue,
-                (PaymentKind::BadSignature, _) => "has an invalid signature",
-                (_, PaymentState::Undecided) => "reached no terminal status",
+                (PaymentKind::BadSignature, _) => {
+                    (ViolationKind::Safety, "has an invalid signature")
+                }
+                (_, PaymentState::Undecided) => {
+                    (ViolationKind::UnresolvedPayment, "reached no terminal status")
+                }
                 _ => continue,
             };
-            self.violations
-                .push(format!("payment {id}, acknowledged by node {entry_node}, {reason}"));
+            let message = format!("payment {id}, acknowledged by node {entry_node}, {reason}");
+            self.violations.push_with_kind(violation_kind, message);
         }
         if let Some(sample) = self.balances.first() {
             self.violations.push(format!(

@@ -51,8 +51,9 @@ impl ChainSettings {
             self.network;
         format!(
             "--nodes {nodes} --validators {validators} --wallets {wallets} --stake {stake} \
-             --placement {placement} --profile {profile} --seed {}",
-            self.seed
+             --placement {placement} --profile {profile} --seed {}, slot_duration_ms {}, \
+             max_block_payments {}",
+            self.seed, self.network.slot_duration_ms, self.network.max_block_payments
         )
     }
 }
@@ -105,8 +106,8 @@ fn generate_genesis(
         format_version: Genesis::FORMAT_VERSION,
         genesis_time_ms: genesis_time_ms.unwrap_or_else(read_clock_ms),
         prover_profile: network.profile,
-        max_block_payments: Genesis::DEFAULT_MAX_BLOCK_PAYMENTS,
-        slot_duration_ms: slotfin_types::Timing::DEFAULT.slot_ms(),
+        max_block_payments: network.max_block_payments,
+        slot_duration_ms: network.slot_duration_ms,
         account_count: network.wallets,
         accounts_hash,
         nodes: nodes.collect(),

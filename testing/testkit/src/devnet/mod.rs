@@ -86,6 +86,8 @@ impl DevnetOptions {
             stake: self.stake.unwrap_or(base.stake),
             placement: self.placement.unwrap_or(base.placement),
             profile: self.profile.unwrap_or(base.profile),
+            slot_duration_ms: base.slot_duration_ms,
+            max_block_payments: base.max_block_payments,
             ..NetworkSettings::default()
         };
         network.validate()?;

@@ -24,6 +24,8 @@ pub enum AttemptResult {
     NoConnection,
     /// The request may have taken effect.
     NoAnswer,
+    /// The node answered 504: it holds the payment, but could not replicate it in time.
+    Undecided,
 }
 
 impl AttemptResult {
@@ -33,6 +35,7 @@ impl AttemptResult {
             Self::Refused(code) => code.to_string(),
             Self::NoConnection => "no_connection".to_owned(),
             Self::NoAnswer => "no_answer".to_owned(),
+            Self::Undecided => "undecided".to_owned(),
         }
     }
 }
@@ -64,9 +67,8 @@ impl Attempt {
         self.submission.answer_delay_ms = self.compute_delay_ms(now_ms);
         self.submission.outcome = match (result, self.submission.outcome) {
             (AttemptResult::Acknowledged, _) => SubmissionOutcome::Acknowledged,
-            (AttemptResult::NoAnswer, _) | (_, SubmissionOutcome::Indeterminate) => {
-                SubmissionOutcome::Indeterminate
-            }
+            (AttemptResult::NoAnswer | AttemptResult::Undecided, _)
+            | (_, SubmissionOutcome::Indeterminate) => SubmissionOutcome::Indeterminate,
             _ if is_rejected => SubmissionOutcome::Rejected,
             _ => SubmissionOutcome::Refused,
         };
@@ -117,6 +119,14 @@ mod tests {
         assert_eq!(list_retry_times(&run), [0, 0, 0, 250, 750, 1_750, 3_750, 7_750, 11_750]);
         run.scenario.load_steps.push(LoadStep { at_s: 0.0, tps: 11 });
         assert_eq!(list_retry_times(&run), [0, 0, 0]);
+    }
+
+    #[test]
+    fn an_undecided_attempt_is_retried_and_may_take_effect() {
+        let (run, mut attempt) = (RunDescription::default(), create_attempt(PaymentKind::Valid));
+        assert_eq!(attempt.handle_result(AttemptResult::Undecided, 800, &run), Some(800));
+        assert_eq!(attempt.handle_result(OVERLOADED, 801, &run), Some(801));
+        assert_eq!(attempt.submission.outcome, SubmissionOutcome::Indeterminate);
     }
 
     #[test]

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use serde::Deserialize;
-use slotfin_types::{NodeIndex, SLOT_MS, Slot};
+use slotfin_types::{NodeIndex, Slot};
 
 use super::{
     NodeSet,
@@ -17,6 +17,8 @@ use crate::{
 };
 
 const USAGE_INTERVAL_MS: u64 = 1_000;
+/// The shortest slot, so that the last record is sampled in the shortest drain phase.
+const SLOT_RECORD_INTERVAL_MS: u64 = *slotfin_types::Timing::SLOT_MS_RANGE.start();
 
 /// The body of `GET /v1/slots`.
 #[derive(Deserialize)]
@@ -56,7 +58,7 @@ pub(super) async fn sample_usage(nodes: Arc<NodeSet>, node: NodeIndex) {
 
 /// Records each slot record from `first_slot` on whenever it has changed.
 pub(super) async fn sample_slots(nodes: Arc<NodeSet>, node: NodeIndex, first_slot: Slot) {
-    let mut interval = create_interval(SLOT_MS);
+    let mut interval = create_interval(SLOT_RECORD_INTERVAL_MS);
     let (mut previous_slots, mut previous_job) = (Vec::new(), LongestJob::default());
     loop {
         interval.tick().await;

@@ -4,7 +4,7 @@
 use futures_util::{StreamExt as _, future::join_all, stream};
 use slotfin_crypto::WalletKey;
 use slotfin_types::{
-    AccountKey, Height, NodeIndex, PaymentId, SLOT_MS, UnixMs,
+    AccountKey, Height, NodeIndex, PaymentId, UnixMs,
     api::{AccountResponse, BlockResponse},
 };
 
@@ -34,13 +34,14 @@ const LISTING_TIMEOUT_MS: u64 = 100_000;
 /// payment is decided, or when the limits of those have passed.
 pub(super) async fn drain_payments(session: &Session) {
     let (run, load_end_ms) = (&session.run, session.run.get_load_end_ms());
+    let slot_ms = run.scenario.network.slot_duration_ms;
     let recovery_ends = run.scenario.faults.iter().map(|fault| {
-        run.start_ms + fault.get_span_ms(&run.scenario).end + (MAX_RECOVERY_SLOTS + 1) * SLOT_MS
+        run.start_ms + fault.get_span_ms(&run.scenario).end + (MAX_RECOVERY_SLOTS + 1) * slot_ms
     });
-    sleep_until(recovery_ends.fold(load_end_ms + MIN_DRAIN_SLOTS * SLOT_MS, u64::max)).await;
-    let restart_deadline_ms = load_end_ms + (MAX_RESTART_SLOTS + 1) * SLOT_MS;
+    sleep_until(recovery_ends.fold(load_end_ms + MIN_DRAIN_SLOTS * slot_ms, u64::max)).await;
+    let restart_deadline_ms = load_end_ms + (MAX_RESTART_SLOTS + 1) * slot_ms;
     wait_until(restart_deadline_ms, || session.nodes.are_all_ready()).await;
-    let expiry_deadline_ms = load_end_ms + (EXPIRY_SLOTS + 2 * MAX_RECOVERY_SLOTS) * SLOT_MS;
+    let expiry_deadline_ms = load_end_ms + (EXPIRY_SLOTS + 2 * MAX_RECOVERY_SLOTS) * slot_ms;
     let is_drained =
         || session.queue.is_finished() && session.tracker.lock().count_undecided() == 0;
     wait_until(expiry_deadline_ms, is_drained).await;

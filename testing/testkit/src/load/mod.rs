@@ -16,7 +16,7 @@ use anyhow::{Context as _, ensure};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom as _;
 use slotfin_crypto::WalletKey;
-use slotfin_types::{NodeIndex, SLOT_MS, UnixMs, api::AccountResponse};
+use slotfin_types::{NodeIndex, UnixMs, api::AccountResponse};
 
 pub use crate::records::RunDescription;
 use crate::{
@@ -37,7 +37,7 @@ pub use workload::Workload;
 pub const DEFAULT_CAPACITY_TPS: u32 = 50_000;
 const READY_TIMEOUT_MS: u64 = 300_000;
 pub(crate) const MAX_START_DELAY_MS: u64 = 86_400_000;
-const PROGRESS_INTERVAL_MS: u64 = 5 * SLOT_MS;
+const PROGRESS_INTERVAL_MS: u64 = 20_000;
 /// The recipients, by rank, that a merchant follows with a filtered event stream.
 const FOLLOWED_RANKS: [u64; 4] = [10, 20, 100, 1_000];
 
@@ -158,6 +158,8 @@ pub(crate) async fn prepare_run(
     );
 
     scenario.network.profile = status.prover_profile;
+    scenario.network.slot_duration_ms = status.slot_duration_ms;
+    scenario.validate()?;
     let mut run = RunDescription {
         format_version: FORMAT_VERSION,
         scenario,
@@ -206,6 +208,7 @@ pub(crate) async fn record_run(
     run.end_ms = read_clock_ms();
     drain::read_final_state(&session).await;
     run.failed_attempts = session.queue.count_failed_attempts();
+    run.failed_attempts_by_second = session.queue.failure_counts_by_second.lock().clone();
     nodes.recorder.finish()?;
     Ok(run)
 }

@@ -199,6 +199,6 @@ impl NodeSet {
     }
 
     pub(super) fn report_violation(&self, check: Check, message: String) {
-        self.recorder.append_observation(Observation::Violation(Violation { check, message }));
+        self.recorder.append_observation(Observation::Violation(Violation::new(check, message)));
     }
 }

@@ -12,6 +12,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use reqwest::StatusCode;
 use serde::Deserialize;
 use slotfin_types::{
     NodeIndex, PaymentId, UnixMs,
@@ -49,6 +50,7 @@ pub(super) struct SendQueue {
     signer_count: AtomicUsize,
     open_count: AtomicUsize,
     failure_counts: Mutex<BTreeMap<AttemptResult, u64>>,
+    pub(super) failure_counts_by_second: Mutex<BTreeMap<u64, u64>>,
 }
 
 impl SendQueue {
@@ -165,11 +167,21 @@ struct ResponseError {
     code: ErrorCode,
 }
 
-/// `None` if the response is neither one item for each payment nor an error.
-fn parse_response(body: &[u8], is_success: bool, batch: &[Attempt]) -> Option<Vec<AttemptResult>> {
-    if !is_success {
-        let error = serde_json::from_slice::<ResponseItem>(body).ok()?.error?;
-        return Some(vec![AttemptResult::Refused(error.code); batch.len()]);
+/// `None` if the response is not one item for each payment, an error or a 504 without an error.
+fn parse_response(
+    body: &[u8],
+    status: StatusCode,
+    batch: &[Attempt],
+) -> Option<Vec<AttemptResult>> {
+    if !status.is_success() {
+        // Clients take any `error` to mean that the request had no effect, so a 504 has none.
+        let error = serde_json::from_slice::<ResponseItem>(body).ok()?.error;
+        let result = match (status == StatusCode::GATEWAY_TIMEOUT, error) {
+            (true, None) => AttemptResult::Undecided,
+            (false, Some(error)) => AttemptResult::Refused(error.code),
+            _ => return None,
+        };
+        return Some(vec![result; batch.len()]);
     }
     let items = serde_json::from_slice::<Vec<ResponseItem>>(body).ok();
     let results = items.filter(|items| items.len() == batch.len())?.into_iter().zip(batch);
@@ -191,7 +203,7 @@ async fn post_batch(
     let response = request.timeout(REQUEST_TIMEOUT).send().await?;
     let status = response.status();
     let body = response.bytes().await?;
-    Ok(parse_response(&body, status.is_success(), batch).unwrap_or_else(|| {
+    Ok(parse_response(&body, status, batch).unwrap_or_else(|| {
         let text = String::from_utf8_lossy(&body[..body.len().min(200)]);
         let message = format!("node {node} answered a batch with status {status} and {text:?}");
         session.nodes.report_violation(Check::Payments, message);
@@ -231,6 +243,8 @@ fn handle_results(
     for (mut attempt, result) in batch.into_iter().zip(results) {
         if result != AttemptResult::Acknowledged && attempt.submission.kind == PaymentKind::Valid {
             *queue.failure_counts.lock().entry(result).or_default() += 1;
+            let second = now_ms.saturating_sub(session.run.start_ms) / 1_000;
+            *queue.failure_counts_by_second.lock().entry(second).or_default() += 1;
         }
         match attempt.handle_result(result, now_ms, &session.run).filter(|_| may_retry) {
             Some(retry_ms) => {
@@ -240,4 +254,21 @@ fn handle_results(
         }
     }
     submissions
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_504_without_an_error_key_is_undecided() {
+        let parse_body =
+            |body: &str, status| parse_response(body.as_bytes(), status, &[Attempt::default(); 2]);
+        let (message, error) =
+            (r#"{"message": "timeout"}"#, r#"{"error": {"code": "overloaded"}}"#);
+        let undecided = vec![AttemptResult::Undecided; 2];
+        assert_eq!(parse_body(message, StatusCode::GATEWAY_TIMEOUT), Some(undecided));
+        assert_eq!(parse_body(error, StatusCode::GATEWAY_TIMEOUT), None);
+        assert_eq!(parse_body(message, StatusCode::SERVICE_UNAVAILABLE), None);
+    }
 }

@@ -137,6 +137,9 @@ pub struct RunDescription {
     pub(crate) end_ms: UnixMs,
     /// The failed attempts of valid payments, by error code.
     pub(crate) failed_attempts: BTreeMap<String, u64>,
+    /// The same attempts, by the second after time 0 in which they failed.
+    #[serde(default)]
+    pub(crate) failed_attempts_by_second: BTreeMap<u64, u64>,
     pub(crate) fault_windows: Vec<FaultWindow>,
     /// The exits of nodes that no fault caused, and the results that a host did not deliver.
     pub(crate) exit_messages: Vec<String>,
@@ -202,7 +205,10 @@ impl RunDescription {
     }
 
     pub(crate) fn get_clock(&self) -> SlotClock {
-        SlotClock { genesis_time_ms: self.genesis_time_ms, timing: slotfin_types::Timing::DEFAULT }
+        SlotClock {
+            genesis_time_ms: self.genesis_time_ms,
+            timing: self.scenario.network.get_timing(),
+        }
     }
 
     pub(crate) fn get_load_end_ms(&self) -> UnixMs {

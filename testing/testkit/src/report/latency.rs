@@ -21,7 +21,7 @@ impl fmt::Display for Percentiles {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [p50, p99, p999, max] = [self.p50, self.p99, self.p999, self.max]
             .map(|value| value.map_or("null".to_owned(), |value_ms| format!("{value_ms} ms")));
-        write!(formatter, "p50 {p50}, p99 {p99}, p999 {p999}, max {max}")
+        write!(formatter, "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")
     }
 }
 

@@ -8,7 +8,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use slotfin_types::ProverProfile;
 
-use crate::check::Violation;
+use crate::check::{CheckedShare, Violation};
 pub use latency::{Histogram, Percentiles};
 pub use slots::{SlotCounts, SlotSummary, StageTimings, summarize_slots};
 
@@ -27,6 +27,9 @@ pub struct Report {
     pub payments: PaymentCounts,
     /// From a payment's scheduled send time until another healthy node reports it terminal.
     pub finality_latency_ms: Percentiles,
+    /// The other latencies.
+    #[serde(flatten)]
+    pub latencies: Latencies,
     /// Finalized payments for each second of load.
     pub finalized_tps: f64,
     /// The largest checked lag.
@@ -35,10 +38,58 @@ pub struct Report {
     pub max_clock_lag_slots: u64,
     /// The longest recovery; `None` if a quorum always existed.
     pub max_recovery_slots: Option<f64>,
+    /// How much of the run the lag limits applied to.
+    pub lag_checked_share: CheckedShare,
     /// What became of the slots.
     pub slots: SlotCounts,
     /// Resource use.
     pub node: NodeUsage,
+}
+
+/// The latencies besides the headline one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Latencies {
+    /// The finality latency of acknowledged payments.
+    pub admitted_latency_ms: Percentiles,
+    /// From the scheduled send time to the acknowledgement.
+    pub acknowledgement_latency_ms: Percentiles,
+    /// From the acknowledgement to finality.
+    pub finality_after_acknowledgement_ms: Percentiles,
+    /// The finality latency of the payments that were scheduled at least two slots before the
+    /// first fault; `None` without a fault or without such payments.
+    pub pre_fault_latency_ms: Option<Percentiles>,
+    /// `None` without a Byzantine node.
+    pub honest_entry: Option<HonestEntryMeasures>,
+}
+
+/// The measures over all payments except those that only Byzantine nodes acknowledged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HonestEntryMeasures {
+    /// What became of them.
+    pub payments: PaymentCounts,
+    /// Their finality latency.
+    pub finality_latency_ms: Percentiles,
+}
+
+impl fmt::Display for Latencies {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(latency) = self.pre_fault_latency_ms {
+            writeln!(formatter, "  before the first fault: {latency}")?;
+        }
+        if let Some(HonestEntryMeasures { payments, finality_latency_ms }) = self.honest_entry {
+            writeln!(
+                formatter,
+                "  at honest entry nodes: {finality_latency_ms}; {} refused, {} expired",
+                payments.refused, payments.expired
+            )?;
+        }
+        writeln!(
+            formatter,
+            "  from the acknowledgement: {}",
+            self.finality_after_acknowledgement_ms
+        )?;
+        writeln!(formatter, "acknowledgement latency: {}", self.acknowledgement_latency_ms)
+    }
 }
 
 /// Counts of distinct payment ids. Deliberately invalid payments are not among them.
@@ -58,6 +109,10 @@ pub struct PaymentCounts {
     pub expired: u64,
     /// Acknowledged, and without a terminal status at the end.
     pub unresolved: u64,
+    /// Acknowledged by an honest node, and not finalized within the limit of check 6.
+    pub overdue: u64,
+    /// Expired, and not overdue: the expiry came first, or no honest node acknowledged it.
+    pub other_expired: u64,
 }
 
 /// Resource use of the node processes.
@@ -81,7 +136,7 @@ impl fmt::Display for Report {
         writeln!(
             formatter,
             "payments: {} offered, {} acknowledged, {} refused, {} finalized ({:.0} tx/s), \
-             {} declined, {} expired, {} unresolved",
+             {} declined, {} expired ({} not overdue), {} overdue, {} unresolved",
             payments.offered,
             payments.acknowledged,
             payments.refused,
@@ -89,23 +144,31 @@ impl fmt::Display for Report {
             self.finalized_tps,
             payments.declined,
             payments.expired,
+            payments.other_expired,
+            payments.overdue,
             payments.unresolved
         )?;
         writeln!(formatter, "finality latency: {}", self.finality_latency_ms)?;
+        self.latencies.fmt(formatter)?;
         writeln!(
             formatter,
-            "in slots: lag {}, clock lag {}, recovery {}",
+            "in slots: lag {}, clock lag {}, recovery {}; checked for {:.1}% of the time, \
+             {:.1}% on the mean node",
             self.max_lag_slots,
             self.max_clock_lag_slots,
-            self.max_recovery_slots.map_or("none".to_owned(), |slots| slots.to_string())
+            self.max_recovery_slots.map_or("none".to_owned(), |slots| slots.to_string()),
+            100.0 * self.lag_checked_share.network,
+            100.0 * self.lag_checked_share.nodes
         )?;
         writeln!(
             formatter,
-            "slots: {} total, {} with a block, {} finalized in slot, {} on merged proofs, \
-             {} with a root by the deadline",
+            "slots: {} total, {} with a block, {} finalized in slot, {} by their confirm round \
+             ({:.0}% of blocks), {} on merged proofs, {} with a root by the deadline",
             slots.total,
             slots.with_block,
             slots.finalized_in_slot,
+            slots.finalized_by_confirm,
+            100.0 * slots.finalized_by_confirm as f64 / slots.with_block.max(1) as f64,
             slots.justified_on_merged_proofs,
             slots.root_by_deadline
         )?;

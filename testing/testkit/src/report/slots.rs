@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
-use slotfin_types::{MERGE_DEADLINE_MS, SLOT_MS, Slot};
+use slotfin_types::Slot;
 
 use super::{Histogram, Percentiles};
 use crate::{history::SlotSample, timeline::Timeline};
@@ -17,6 +17,8 @@ pub struct SlotCounts {
     pub with_block: u64,
     /// The checkpoint was finalized before the slot ended.
     pub finalized_in_slot: u64,
+    /// It had a block, and its own confirm round finalized it, before the next slot was justified.
+    pub finalized_by_confirm: u64,
     /// The certificate consisted of merged proofs.
     pub justified_on_merged_proofs: u64,
     /// The root proof was verified by the end of the merge interval.
@@ -61,11 +63,12 @@ pub fn summarize_slots(
     slots: Range<Slot>,
     timeline: &Timeline,
 ) -> SlotSummary {
+    let (timing, slot_ms) = (timeline.clock.timing, timeline.get_slot_ms());
     let mut slot_samples = BTreeMap::<_, BTreeMap<_, _>>::new();
     for sample in samples.iter().filter(|sample| slots.contains(&sample.slot)) {
         let start_ms = timeline.clock.get_slot_start(sample.slot);
         let mut spans = timeline.get_quorum_spans(sample.node).iter();
-        if spans.any(|span| span.start <= start_ms && start_ms + SLOT_MS <= span.end) {
+        if spans.any(|span| span.start <= start_ms && start_ms + slot_ms <= span.end) {
             slot_samples.entry(sample.slot).or_default().insert(sample.node, sample);
         }
     }
@@ -84,16 +87,32 @@ pub fn summarize_slots(
     };
     let get_rank: fn(&SlotSample) -> _ = |sample| sample.proposer_rank.map(|rank| rank as u64);
     let with_block = count_slots(get_rank, 0..u64::MAX);
+    let is_confirmed = |sample: &SlotSample| {
+        let next_sample =
+            slot_samples.get(&(sample.slot + 1)).and_then(|nodes| nodes.get(&sample.node));
+        let next_justified_ms = next_sample.and_then(|next| next.justified_ms).unwrap_or(u64::MAX);
+        sample.proposer_rank.is_some()
+            && sample
+                .finalized_ms
+                .is_some_and(|time_ms| time_ms < next_justified_ms.saturating_add(slot_ms))
+    };
+    let confirmed_slots = slot_samples.values().filter(|nodes| {
+        2 * nodes.values().filter(|sample| is_confirmed(sample)).count() >= nodes.len()
+    });
     SlotSummary {
         counts: SlotCounts {
             total: slots.end.0.saturating_sub(slots.start.0),
             with_block,
-            finalized_in_slot: count_slots(|sample| sample.finalized_ms, 0..SLOT_MS + 1),
+            finalized_in_slot: count_slots(|sample| sample.finalized_ms, 0..slot_ms + 1),
+            finalized_by_confirm: confirmed_slots.count() as u64,
             justified_on_merged_proofs: count_slots(
                 |sample| (sample.justified_on.as_deref() == Some("merged_proofs")).then_some(0),
                 0..1,
             ),
-            root_by_deadline: count_slots(|sample| sample.root_ms, 0..MERGE_DEADLINE_MS + 1),
+            root_by_deadline: count_slots(
+                |sample| sample.root_ms,
+                0..timing.merge_deadline_ms() + 1,
+            ),
             missed_proposals: slot_samples.len() as u64 - with_block,
             backup_proposals: count_slots(get_rank, 1..u64::MAX),
         },

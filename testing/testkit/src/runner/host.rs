@@ -11,7 +11,6 @@ use std::{
 use anyhow::{Context as _, bail, ensure};
 use axum::{Json, Router, http::StatusCode, routing::get};
 use parking_lot::Mutex;
-use slotfin_types::SLOT_MS;
 
 use super::{
     create_layout,
@@ -33,8 +32,8 @@ use crate::{
 pub const DEFAULT_LINGER_S: u32 = 120;
 /// The smallest [`HostOptions::linger_s`] that covers the shortest drain phase and the final reads.
 pub const MIN_LINGER_S: u32 = 20;
-/// Slot 0 starts this long before time 0, which is thus the start of a slot.
-const GENESIS_LEAD_MS: u64 = 150 * SLOT_MS;
+/// Slot 0 starts this long before time 0, rounded up to whole slots.
+const GENESIS_LEAD_MS: u64 = 600_000;
 
 /// The arguments of [`run_host`].
 #[derive(Clone, Debug)]
@@ -82,7 +81,8 @@ pub fn run_host(options: &HostOptions) -> anyhow::Result<()> {
 
     let layout = create_layout(&options.directory)?;
     let settings = ChainSettings { seed: scenario.seed, network: scenario.network.clone() };
-    let genesis_time_ms = group.start_time_ms.saturating_sub(GENESIS_LEAD_MS);
+    let lead_ms = GENESIS_LEAD_MS.next_multiple_of(scenario.network.slot_duration_ms);
+    let genesis_time_ms = group.start_time_ms.saturating_sub(lead_ms);
     let spec = Arc::new(open_genesis(&layout, &settings, Some(genesis_time_ms))?);
     let load_end_ms = group.start_time_ms + scenario.get_duration_ms();
     let plan = RunPlan {

@@ -6,7 +6,7 @@ mod target;
 use std::{fmt::Display, ops::RangeInclusive, path::Path};
 
 use serde::{Deserialize, Serialize};
-use slotfin_types::{Genesis, ProverProfile, text::decode_text};
+use slotfin_types::{Genesis, ProverProfile, Timing, text::decode_text};
 
 use crate::fleet::Distribution;
 pub use fault::{Fault, FaultKind, Impairment};
@@ -70,6 +70,10 @@ pub struct NetworkSettings {
     pub node_mbit_s: u64,
     /// The cost model of proofs.
     pub profile: ProverProfile,
+    /// The duration of a slot.
+    pub slot_duration_ms: u64,
+    /// The largest number of payments in a block.
+    pub max_block_payments: u32,
 }
 
 impl Default for NetworkSettings {
@@ -84,6 +88,8 @@ impl Default for NetworkSettings {
             site_rtt_ms: 0,
             node_mbit_s: 1_000,
             profile: ProverProfile::Reference,
+            slot_duration_ms: Timing::DEFAULT.slot_ms(),
+            max_block_payments: Genesis::DEFAULT_MAX_BLOCK_PAYMENTS,
         }
     }
 }
@@ -156,7 +162,14 @@ impl NetworkSettings {
         check_range("network.wallets", self.wallets, 2..=MAX_WALLETS)?;
         check_range("network.sites", self.sites, 1..=self.nodes)?;
         check_range("network.site_rtt_ms", self.site_rtt_ms, 0..=10_000)?;
-        check_range("network.node_mbit_s", self.node_mbit_s, 1..=1_000_000)
+        check_range("network.node_mbit_s", self.node_mbit_s, 1..=1_000_000)?;
+        check_range("network.slot_duration_ms", self.slot_duration_ms, Timing::SLOT_MS_RANGE)?;
+        check_range("network.max_block_payments", self.max_block_payments, 1..=1 << 20)
+    }
+
+    /// The protocol's times. The settings must be valid.
+    pub fn get_timing(&self) -> Timing {
+        Timing::new(self.slot_duration_ms).expect("`validate` checked slot_duration_ms")
     }
 }
 

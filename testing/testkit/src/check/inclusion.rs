@@ -1,0 +1,78 @@
+//! Check 6: a payment that an honest node acknowledged is in a finalized block after
+//! [`MAX_INCLUSION_SLOTS`] consecutive slots with a connected quorum, unless it expires earlier.
+
+use std::collections::BTreeMap;
+
+use slotfin_types::{Height, NodeIndex, UnixMs};
+
+use super::{Check, PaymentResult, Violation, ViolationList};
+use crate::{
+    history::{BlockSample, PaymentState},
+    timeline::Timeline,
+};
+
+/// The limit from an acknowledgement to finality, in slots with a connected quorum.
+pub const MAX_INCLUSION_SLOTS: u64 = 5;
+
+/// The result of [`check_inclusion`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Inclusion {
+    /// The payments that exceeded the limit, whether or not they were finalized later.
+    pub overdue_count: u64,
+    /// Those of them that expired.
+    pub overdue_expired_count: u64,
+    /// The overdue payments.
+    pub violations: Vec<Violation>,
+}
+
+/// The first honest acknowledgement of `result` and its deadline, if the limit applies to it.
+fn find_deadline(
+    result: &PaymentResult,
+    timeline: &Timeline,
+) -> Option<(NodeIndex, UnixMs, UnixMs)> {
+    let (node, acknowledged_ms) = result.find_honest_acknowledgement(timeline)?;
+    let timeout_ms = MAX_INCLUSION_SLOTS * timeline.get_slot_ms();
+    let deadline_ms = timeline.find_quorum_deadline(acknowledged_ms, timeout_ms)?;
+    (timeline.clock.get_slot(deadline_ms) <= result.submission.id.get_expiry_slot()).then_some((
+        node,
+        acknowledged_ms,
+        deadline_ms,
+    ))
+}
+
+/// A block counts as finalized from the first report of an honest node in `blocks`.
+pub fn check_inclusion(
+    results: &[PaymentResult],
+    blocks: &[BlockSample],
+    timeline: &Timeline,
+) -> Inclusion {
+    let mut finality_times = BTreeMap::new();
+    for block in
+        blocks.iter().filter(|item| item.height > Height(0) && timeline.is_honest(item.node))
+    {
+        let time_ms = finality_times.entry(block.height).or_insert(block.time_ms);
+        *time_ms = block.time_ms.min(*time_ms);
+    }
+    let mut inclusion = Inclusion::default();
+    let mut violations = ViolationList::new(Check::Inclusion);
+    for result in results {
+        let Some((node, acknowledged_ms, deadline_ms)) = find_deadline(result, timeline) else {
+            continue;
+        };
+        let outcome = match finality_times.get(&result.height) {
+            Some(&time_ms) if time_ms <= deadline_ms => continue,
+            Some(&time_ms) => format!("was finalized at {:.1} s", timeline.get_elapsed_s(time_ms)),
+            None => "is in no finalized block".to_owned(),
+        };
+        inclusion.overdue_count += 1;
+        inclusion.overdue_expired_count += u64::from(result.state == PaymentState::Expired);
+        violations.push(format!(
+            "payment {}, acknowledged by node {node} at {:.1} s, {outcome}; limit {:.1} s, after \
+             {MAX_INCLUSION_SLOTS} slots with a quorum",
+            result.submission.id,
+            timeline.get_elapsed_s(acknowledged_ms),
+            timeline.get_elapsed_s(deadline_ms)
+        ));
+    }
+    Inclusion { violations: violations.into_vec(), ..inclusion }
+}
