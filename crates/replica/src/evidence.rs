@@ -1,67 +1,55 @@
 //! Evidence of equivocation. A node that proposed twice for a slot is never voted for again.
 
+use slotfin_consensus::Tally;
 use slotfin_types::{
-    Bitfield, Hash, NodeIndex, PartialCertificate, SignedProposal, Slot, ValidatorIndex, Verified,
+    Bitfield, Membership, NodeIndex, PartialCertificate, SignedProposal, ValidatorIndex, Verified,
 };
 
-use crate::{Equivocation, Replica, message::ControlMessage};
-
-/// The number of voters of another block that are shown this node's proposal.
-const COMPARISON_PEER_COUNT: usize = 2;
+use crate::Equivocation;
 
 /// At most one case of each kind for each node.
 #[derive(Default)]
 pub(crate) struct EvidenceLog {
-    pub equivocations: Vec<Equivocation>,
+    equivocations: Vec<Equivocation>,
     double_proposers: Bitfield,
     double_voters: Bitfield,
 }
 
 impl EvidenceLog {
+    pub fn equivocations(&self) -> &[Equivocation] {
+        &self.equivocations
+    }
+
     pub fn is_banned(&self, proposer: NodeIndex) -> bool {
         self.double_proposers.contains(proposer.to_usize())
     }
-}
 
-impl Replica {
-    pub(crate) fn check_vote_equivocation(&mut self, partial: &Verified<PartialCertificate>) {
-        if let Some(other) = self.tally.find_conflict(partial)
+    /// Records a conflict between `partial` and a partial in `tally`.
+    pub fn check_votes(
+        &mut self,
+        membership: &Membership,
+        tally: &Tally,
+        partial: &Verified<PartialCertificate>,
+    ) {
+        if let Some(other) = tally.find_conflict(partial)
             && let Some(validator) = other.signers.intersection(&partial.signers).find_nth(0)
-            && let Some(host) = self.spec.membership.get_host(ValidatorIndex(validator as u32))
-            && self.evidence.double_voters.insert(host.to_usize())
+            && let Some(host) = membership.get_host(ValidatorIndex(validator as u32))
+            && self.double_voters.insert(host.to_usize())
         {
             tracing::warn!(node = %host, validator, round = %partial.vote.target.round, "validator signed conflicting votes");
-            self.evidence.equivocations.push(Equivocation::Votes(Box::new([
-                other.clone(),
-                PartialCertificate::clone(partial),
-            ])));
+            let partials = [other.clone(), PartialCertificate::clone(partial)];
+            self.equivocations.push(Equivocation::Votes(Box::new(partials)));
         }
     }
 
-    /// Keeps both proposals and sends them to every peer.
-    pub(crate) fn record_proposal_equivocation(&mut self, proposals: [SignedProposal; 2]) {
+    /// Bans the signer of two verified `proposals` for one slot. Returns whether the ban is new.
+    pub fn record_double_proposal(&mut self, proposals: &[SignedProposal; 2]) -> bool {
         let header = proposals[0].proposal.header;
-        if header.proposer != self.node
-            && self.evidence.double_proposers.insert(header.proposer.to_usize())
-        {
+        let is_new = self.double_proposers.insert(header.proposer.to_usize());
+        if is_new {
             tracing::warn!(node = %header.proposer, slot = %header.slot, "node signed two proposals");
-            for proposal in &proposals {
-                self.send_control(self.list_peers(), ControlMessage::Proposal(proposal.clone()));
-            }
-            self.evidence.equivocations.push(Equivocation::Proposals(Box::new(proposals)));
+            self.equivocations.push(Equivocation::Proposals(Box::new(proposals.clone())));
         }
-    }
-
-    /// Shows this node's best proposal of `slot` to `voters` of the block `other_root`, so that
-    /// two proposals of one node meet.
-    pub(crate) fn compare_proposals(&mut self, slot: Slot, other_root: Hash, voters: &[NodeIndex]) {
-        let best = self.slots.get(&slot).and_then(|state| state.candidates.values().next());
-        if let Some(candidate) = best.filter(|candidate| candidate.root != other_root) {
-            let message = ControlMessage::Proposal(SignedProposal::clone(&candidate.signed));
-            self.send_control(
-                voters.iter().copied().take(COMPARISON_PEER_COUNT).collect(),
-                message,
-            );
-        }
+        is_new
     }
 }

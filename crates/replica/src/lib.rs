@@ -5,24 +5,23 @@
 //! the chain, which it reaches through [`slotfin_types::ChainCommand`].
 
 mod aggregation;
-mod certificates;
+mod certificate_server;
+mod certificate_sync;
+mod context;
+mod dissemination;
 mod evidence;
-mod inspection;
+mod failure_detector;
 mod interface;
+mod lock_tracker;
 pub mod message;
-mod peers;
-mod probes;
-mod proposals;
-mod pull_server;
-mod pull_verification;
-mod pulls;
+mod proposal_rule;
+mod proposal_store;
 mod readiness;
 mod replica;
 mod report;
 mod slot_log;
-#[cfg(test)]
-mod tests;
-mod votes;
+mod slot_view;
+mod vote_rule;
 
 pub use aggregation::{Aggregation, AggregatorFactory};
 pub use interface::*;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use slotfin_types::{Slot, SlotClock, UnixMs};
+use slotfin_types::{BlockHeader, Slot, SlotClock, UnixMs};
 
 use crate::SlotRecord;
 
@@ -40,6 +40,16 @@ impl SlotLog {
     ) {
         let elapsed_ms = now.saturating_sub(self.clock.get_slot_start(slot));
         select_field(self.get_record(slot)).get_or_insert(elapsed_ms);
+    }
+
+    /// Records the validated block of the proposer with `rank`, unless a better one is recorded.
+    pub fn record_valid_block(&mut self, now: UnixMs, rank: usize, header: &BlockHeader) {
+        let record = self.get_record(header.slot);
+        if record.proposer_rank.is_none_or(|best_rank| rank < best_rank) {
+            (record.proposer, record.proposer_rank, record.payment_count) =
+                (Some(header.proposer), Some(rank), header.payment_count);
+            self.record_time(header.slot, now, |record| &mut record.validated_ms);
+        }
     }
 
     pub fn list_records(&self) -> Vec<SlotRecord> {

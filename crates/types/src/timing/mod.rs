@@ -5,6 +5,7 @@
 //! network does not.
 
 mod aggregation;
+mod replica;
 
 use std::ops::RangeInclusive;
 

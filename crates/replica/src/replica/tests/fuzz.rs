@@ -28,7 +28,11 @@ fn create_certificate() -> Certificate {
 fn create_packets(harness: &Harness) -> Vec<Packet> {
     let progress = Progress { lock_round: Round(2), finalized_round: Round(2) };
     let status = Status { progress, job_time_percent: 100, ..Status::default() };
-    let probe = Probe { boot_id: harness.replica.boot_id, nonce: 1, sent_at: harness.replica.now };
+    let probe = Probe {
+        boot_id: harness.replica.detector.boot_id(),
+        nonce: 1,
+        sent_at: harness.replica.context.now(),
+    };
     let mut packets =
         vec![Packet::new(Topic::Certificates, SLOT, &create_certificate()).pad_to(1 << 20)];
     for message in [
@@ -70,7 +74,7 @@ fn answer_outputs(harness: &mut Harness) -> usize {
                 harness.pass_input(ReplicaInput::TaskDone(TaskResult { task_id, partial }));
             }
             ReplicaOutput::Sign(_, SignRequest::Vote(vote)) => {
-                let signers = Bitfield::from_iter([harness.replica.node.to_usize()]);
+                let signers = Bitfield::from_iter([harness.replica.context.node().to_usize()]);
                 let signatures = Signatures::Raw(vec![BlsSignature::default()]);
                 let votes =
                     Verified::assume_verified(PartialCertificate { vote, signers, signatures });
@@ -100,10 +104,10 @@ fn mutated_packets_cause_no_panic_and_finalize_only_the_valid_certificate() {
                 assert_eq!(message.as_ssz_bytes(), packet.body);
             }
             harness.pass_input(ReplicaInput::Packet(*senders.choose(&mut random).unwrap(), packet));
-            harness.run_until(harness.replica.now + 10);
+            harness.run_until(harness.replica.context.now() + 10);
             finalized_count += answer_outputs(&mut harness);
         }
-        assert!(harness.replica.certificates.get_verified_progress().lock_round <= Round(2));
+        assert!(harness.replica.locks.get_verified_progress().lock_round <= Round(2));
     }
     assert!(finalized_count > 20, "{finalized_count} seeds pulled the valid certificate");
 }

@@ -4,17 +4,17 @@ use slotfin_aggregation::{Task, TaskResult};
 use slotfin_types::*;
 use ssz::Decode as _;
 
-use super::harness::{Harness, NODE_COUNT, SLOT};
+use super::harness::{Harness, NODE_COUNT, SLOT, SLOT_MS};
 use crate::{
     ReplicaInput, ReplicaOutput,
+    certificate_sync::MAX_RUNNING_TASKS,
     message::{ControlMessage, Progress, Status},
-    pull_verification::MAX_RUNNING_TASKS,
 };
 
 impl Harness {
     /// One leaf proof for each validator, for the genesis block.
     fn create_leaves(&self, target_round: u64) -> Vec<PartialCertificate> {
-        let root = self.replica.spec.genesis_header.compute_root();
+        let root = self.replica.context.spec().genesis_header.compute_root();
         let [source, target] =
             [0, target_round].map(|round| Checkpoint { round: Round(round), root });
         let proof = Proof { depth: 0, signature: BlsSignature::default(), repeats: Vec::new() };
@@ -33,9 +33,9 @@ impl Harness {
 
     /// Runs for `duration_ms`, answers each pull with `pieces`, and returns the number of pulls.
     fn answer_pulls(&mut self, duration_ms: u64, pieces: Option<&[PartialCertificate]>) -> usize {
-        let (end_ms, mut pull_count) = (self.replica.now + duration_ms, 0);
-        while self.replica.now < end_ms {
-            self.run_until(self.replica.now + 1);
+        let (end_ms, mut pull_count) = (self.replica.context.now() + duration_ms, 0);
+        while self.replica.context.now() < end_ms {
+            self.run_until(self.replica.context.now() + 1);
             for output in std::mem::take(&mut self.outputs) {
                 let ReplicaOutput::Send(Outgoing { recipients, packet }) = &output else {
                     self.outputs.push(output);
@@ -69,7 +69,7 @@ impl Harness {
     }
 
     fn get_justified_round(&self) -> u64 {
-        self.replica.certificates.get_verified_progress().lock_round.0
+        self.replica.locks.get_verified_progress().lock_round.0
     }
 }
 
@@ -117,7 +117,7 @@ fn a_finality_proof_that_is_also_the_lock_certificate_is_sent_once() {
     let pull = Packet::new(Topic::Control, SLOT, &ControlMessage::Pull(Progress::default()));
     harness.pass_input(ReplicaInput::Packet(harness.ranking[0], pull));
     let expected = Progress { lock_round: Round(4), finalized_round: Round(2) };
-    assert_eq!(harness.replica.certificates.get_durable_progress(), expected);
+    assert_eq!(harness.replica.locks.get_durable_progress(), expected);
     let is_certificate = |output: &&ReplicaOutput| matches!(output, ReplicaOutput::Send(sent) if sent.packet.topic == Topic::Certificates);
     assert_eq!(harness.outputs.iter().filter(is_certificate).count(), 1);
 }

@@ -2,7 +2,7 @@
 
 use slotfin_types::*;
 
-use super::harness::{Harness, SLOT, SLOT_START_MS};
+use super::harness::{Harness, SLOT, SLOT_MS, SLOT_START_MS};
 use crate::{
     ReplicaInput, ReplicaOutput, SignRequest, SigningBlocker, SyncState,
     message::{ControlMessage, Progress, Status},
@@ -32,7 +32,7 @@ fn reports_without_a_second_exchange_do_not_witness_the_source() {
     let mut harness = Harness::new(1);
     harness.peer_status = None;
     harness.certify_round(0, 2);
-    for peer in harness.replica.list_peers() {
+    for peer in harness.replica.detector.list_peers() {
         let packet =
             Packet::new(Topic::Control, SLOT, &ControlMessage::Status(create_locked_status()));
         harness.pass_input(ReplicaInput::Packet(peer, packet));

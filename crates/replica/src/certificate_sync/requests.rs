@@ -1,20 +1,16 @@
-//! Certificate pulls. A peer's claim of a higher lock or finalized round is believed only once
-//! its certificate has been fetched and verified.
+//! Decides when to pull a certificate, and from which peer.
 
 use std::collections::BTreeMap;
 
-use slotfin_types::{NodeIndex, SLOT_MS, UnixMs};
+use slotfin_types::{Bitfield, NodeIndex, UnixMs};
 
 use crate::{
-    Replica,
+    context::Context,
     message::{ControlMessage, Progress},
 };
 
-/// How long a voting node lets its own partials complete a recent round before it pulls.
-const GRACE_MS: u64 = 400;
 /// The next claimant is asked after this much time beyond two round trips.
 const TIMEOUT_MS: u64 = 500;
-const MAX_BACK_OFF_MS: u64 = SLOT_MS / 2;
 
 /// A peer that this node has pulled from.
 #[derive(Default)]
@@ -29,7 +25,7 @@ struct Source {
 }
 
 #[derive(Default)]
-pub(crate) struct Pulls {
+pub(super) struct Requests {
     /// The oldest claim of each peer that this node has not caught up with, and when it is due.
     claims: BTreeMap<NodeIndex, (Progress, UnixMs)>,
     sources: BTreeMap<NodeIndex, Source>,
@@ -37,13 +33,13 @@ pub(crate) struct Pulls {
     awaited: Option<(NodeIndex, UnixMs)>,
 }
 
-impl Pulls {
+impl Requests {
     pub fn discard_timers(&mut self) {
         self.claims.clear();
         self.awaited = None;
     }
 
-    fn is_awaiting_answer(&self, now: UnixMs) -> bool {
+    pub fn is_awaiting_answer(&self, now: UnixMs) -> bool {
         self.awaited.is_some_and(|(_, timeout_at)| now < timeout_at)
     }
 
@@ -59,74 +55,69 @@ impl Pulls {
         self.awaited.take_if(|(awaited_peer, _)| *awaited_peer == peer);
     }
 
-    /// A peer sends nothing to a node that has caught up meanwhile, which is not its fault.
-    fn complete_superseded_requests(&mut self, now: UnixMs, verified: Progress) {
+    /// Returns whether `claim` is new.
+    pub fn record_claim(
+        &mut self,
+        peer: NodeIndex,
+        claim: Progress,
+        verified: Progress,
+        due_time: UnixMs,
+    ) -> bool {
+        let is_new = claim.exceeds(verified)
+            && self.claims.get(&peer).is_none_or(|(open, _)| !open.exceeds(verified));
+        if is_new {
+            self.claims.insert(peer, (claim, due_time));
+        }
+        is_new
+    }
+
+    pub fn prune_claims(
+        &mut self,
+        context: &Context,
+        verified: Progress,
+        reachable_peers: &Bitfield,
+    ) {
+        // A peer sends nothing to a node that has caught up meanwhile, which is not its fault.
         let is_superseded = |(_, source): &(_, &Source)| {
             source.unanswered_count > 0
                 && !source.claim.exceeds(verified)
-                && now.abs_diff(source.requested_at) <= MAX_BACK_OFF_MS
+                && context.now().abs_diff(source.requested_at) <= context.timing().slot_ms() / 2
         };
         let peers: Vec<_> =
             self.sources.iter().filter(is_superseded).map(|(peer, _)| *peer).collect();
         peers.into_iter().for_each(|peer| self.complete_request(peer));
-    }
-}
-
-impl Replica {
-    /// Whether the lock is stale and a higher one is about to arrive. Its holders could not vote
-    /// for a block on the stale one, so duties wait, at most until the pull times out.
-    pub(crate) fn is_awaiting_lock(&self) -> bool {
-        self.certificates.lock.checkpoint.round.to_slot() + 1 < self.slot
-            && (self.pulls.is_awaiting_answer(self.now)
-                || self.certificates.is_saving_lock(self.now))
-    }
-
-    pub(crate) fn record_claim(&mut self, peer: NodeIndex, claim: Progress) {
-        let verified = self.certificates.get_verified_progress();
-        let has_open_claim =
-            || self.pulls.claims.get(&peer).is_some_and(|(open, _)| open.exceeds(verified));
-        if !claim.exceeds(verified) || has_open_claim() {
-            return;
-        }
-        let has_voted = self
-            .slots
-            .get(&claim.lock_round.to_slot())
-            .is_some_and(|state| state.voted_root.is_some());
-        let grace_ms =
-            if has_voted && claim.lock_round.to_slot() >= self.slot { GRACE_MS } else { 0 };
-        self.pulls.claims.insert(peer, (claim, self.now + grace_ms));
-        if grace_ms == 0 {
-            self.request_scan();
-        }
+        self.claims.retain(|peer, (claim, _)| {
+            claim.exceeds(verified) && reachable_peers.contains(peer.to_usize())
+        });
     }
 
     /// Asks the claimant with the best record. A peer whose last request went unanswered is
     /// retried with a back-off, and does not delay requests to others.
-    pub(crate) fn start_due_pull(&mut self) {
-        let (now, verified) = (self.now, self.certificates.get_verified_progress());
-        self.pulls.complete_superseded_requests(now, verified);
-        self.pulls.claims.retain(|peer, (claim, _)| {
-            claim.exceeds(verified) && self.reachable_peers.contains(peer.to_usize())
-        });
-        if self.pulls.is_awaiting_answer(now) || self.pull_verifications.delays_requests(now) {
+    pub fn send_due_pull(
+        &mut self,
+        context: &mut Context,
+        verified: Progress,
+        hop_ms: u64,
+        is_idle: impl Fn(NodeIndex) -> bool,
+    ) {
+        let now = context.now();
+        if self.is_awaiting_answer(now) {
             return;
         }
-        let Pulls { claims, sources, awaited } = &mut self.pulls;
+        let Self { claims, sources, awaited } = self;
         let has_backed_off = |source: &Source| {
             now.abs_diff(source.requested_at)
-                >= (source.unanswered_count * TIMEOUT_MS).min(MAX_BACK_OFF_MS)
+                >= (source.unanswered_count * TIMEOUT_MS).min(context.timing().slot_ms() / 2)
         };
         let Some((peer, claim)) = (claims.iter())
             .filter(|(peer, (_, due_at))| {
-                *due_at <= now
-                    && sources.get(peer).is_none_or(has_backed_off)
-                    && !self.pull_verifications.has_sender(**peer)
+                *due_at <= now && sources.get(peer).is_none_or(has_backed_off) && is_idle(**peer)
             })
             .map(|(peer, (claim, _))| (*peer, *claim))
             .min_by_key(|(peer, _)| {
                 (
                     sources.get(peer).map_or(0, |source| source.unanswered_count),
-                    peer.0.wrapping_sub(self.node.0),
+                    peer.0.wrapping_sub(context.node().0),
                 )
             })
         else {
@@ -135,11 +126,11 @@ impl Replica {
         claims.remove(&peer);
         let source = sources.entry(peer).or_default();
         if source.unanswered_count == 0 {
-            *awaited = Some((peer, now + TIMEOUT_MS + 4 * self.hop_ms));
+            *awaited = Some((peer, now + TIMEOUT_MS + 4 * hop_ms));
         }
         let unanswered_count = source.unanswered_count + 1;
         *source = Source { requested_at: now, claim, unanswered_count, expected_certificates: 2 };
         tracing::debug!(%peer, ?verified, "pulling certificates");
-        self.send_control(vec![peer], ControlMessage::Pull(verified));
+        context.send_control(vec![peer], &ControlMessage::Pull(verified));
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use slotfin_types::*;
 
-use super::harness::{Harness, SLOT};
+use super::harness::{Harness, SLOT, SLOT_START_MS};
 use crate::{
     ReplicaInput, ReplicaOutput,
     message::{Answer, ControlMessage, Probe, Status},
@@ -23,7 +23,11 @@ fn pass_relayed_packet(harness: &mut Harness, relay_rank: usize, mut packet: Pac
 fn a_relayed_message_neither_speaks_for_its_relay_nor_excludes_it() {
     let mut harness = Harness::new(1);
     let status = Status { boot_id: 77, ..Status::default() };
-    let probe = Probe { boot_id: harness.replica.boot_id, nonce: 0, sent_at: harness.replica.now };
+    let probe = Probe {
+        boot_id: harness.replica.detector.boot_id(),
+        nonce: 0,
+        sent_at: harness.replica.context.now(),
+    };
     let answer = Answer { probe, clock: probe.sent_at, status };
     for message in [ControlMessage::Status(status), ControlMessage::Answer(answer)] {
         pass_relayed_packet(&mut harness, 0, Packet::new(Topic::Control, SLOT, &message));
@@ -31,8 +35,11 @@ fn a_relayed_message_neither_speaks_for_its_relay_nor_excludes_it() {
     for topic in [Topic::Control, Topic::Certificates] {
         pass_relayed_packet(&mut harness, 0, Packet::new(topic, SLOT, &u8::MAX));
     }
-    let relay = harness.replica.peers.get_mut(harness.ranking[0]);
-    assert_eq!((relay.status, relay.excluded_until), (Status::default(), Slot(0)));
+    let status_after_packets = harness.replica.detector.get_status(harness.ranking[0]);
+    harness.run_until(SLOT_START_MS);
+    let (detector, relay) = (&harness.replica.detector, harness.ranking[0]);
+    assert_eq!(status_after_packets, Status::default());
+    assert!(detector.live_nodes().contains(relay.to_usize()));
 }
 
 #[test]

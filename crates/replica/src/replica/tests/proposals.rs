@@ -1,10 +1,8 @@
 //! Which blocks keep a node from proposing, and which get its vote.
 
-use slotfin_types::{
-    BlockHeader, ChainCommand, ChainEvent, Checkpoint, Hash, Round, SLOT_MS, Vote,
-};
+use slotfin_types::{BlockHeader, ChainCommand, ChainEvent, Checkpoint, Hash, Round, Vote};
 
-use super::harness::{Harness, SLOT, SLOT_START_MS};
+use super::harness::{Harness, SLOT, SLOT_MS, SLOT_START_MS};
 use crate::{ReplicaInput, ReplicaOutput, SignRequest};
 
 fn import_proposal(harness: &mut Harness, rank: usize) -> BlockHeader {
@@ -86,7 +84,8 @@ fn duties_wait_for_a_missing_block_only_if_it_is_finalized() {
         let [source, target] = [source_round, target_round]
             .map(|round| Checkpoint { round: Round(round), root: Hash([7; 32]) });
         harness.count_raw_votes(Vote { source, target });
-        let expected_root = has_duties.then(|| harness.replica.spec.genesis_header.compute_root());
+        let expected_root =
+            has_duties.then(|| harness.replica.context.spec().genesis_header.compute_root());
         assert_eq!(run_slot(&mut harness), (expected_root, expected_root));
     }
 }

@@ -13,6 +13,7 @@ use crate::{
 
 /// The slot that a test examines. The replica has recovered before it.
 pub const SLOT: Slot = Slot(2);
+pub const SLOT_MS: u64 = Timing::DEFAULT.slot_ms();
 pub const SLOT_START_MS: UnixMs = SLOT.0 * SLOT_MS;
 pub const NODE_COUNT: usize = 4;
 
@@ -64,14 +65,14 @@ impl Harness {
     }
 
     pub fn run_until(&mut self, end_ms: UnixMs) {
-        while self.replica.now < end_ms {
-            self.replica.handle_input(self.replica.now + 10, ReplicaInput::Tick);
+        while self.replica.context.now() < end_ms {
+            self.replica.handle_input(self.replica.context.now() + 10, ReplicaInput::Tick);
             self.drain_outputs();
         }
     }
 
     pub fn pass_input(&mut self, input: ReplicaInput) {
-        self.replica.handle_input(self.replica.now, input);
+        self.replica.handle_input(self.replica.context.now(), input);
         self.drain_outputs();
     }
 
@@ -82,7 +83,7 @@ impl Harness {
                     ControlMessage::from_ssz_bytes(&packet.body)
                 && let Some(status) = self.peer_status
             {
-                let now = self.replica.now;
+                let now = self.replica.context.now();
                 let answer = Answer { probe, clock: now + self.peer_offset_ms, status };
                 let packet =
                     Packet::new(Topic::Control, packet.slot, &ControlMessage::Answer(answer));
@@ -104,11 +105,12 @@ impl Harness {
 
     /// Counts a vote of all validators for the genesis block, and plays the chain's part.
     pub fn certify_round(&mut self, source_round: u64, target_round: u64) {
-        let header = self.replica.spec.genesis_header;
+        let header = self.replica.context.spec().genesis_header;
         let [source, target] = [source_round, target_round]
             .map(|round| Checkpoint { round: Round(round), root: header.compute_root() });
         self.count_raw_votes(Vote { source, target });
-        for output in std::mem::take(&mut self.replica.outputs) {
+        let outputs: Vec<_> = std::iter::from_fn(|| self.replica.poll_output()).collect();
+        for output in outputs {
             let event = match output {
                 ReplicaOutput::Chain(ChainCommand::SaveLock { checkpoint, .. }) => {
                     ChainEvent::LockSaved(checkpoint)
@@ -124,7 +126,7 @@ impl Harness {
 
     /// A child of genesis for `SLOT`, from the node with `rank`.
     pub fn create_proposal(&self, rank: usize) -> SignedProposal {
-        let root = self.replica.spec.genesis_header.compute_root();
+        let root = self.replica.context.spec().genesis_header.compute_root();
         let header = BlockHeader {
             slot: SLOT,
             height: Height(1),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use slotfin_types::{NodeIndex, Outgoing, Packet, Topic, UnixMs};
 
-use crate::{Replica, ReplicaOutput, message::Progress};
+use crate::{ReplicaOutput, context::Context, lock_tracker::LockTracker, message::Progress};
 
 /// 100 Mbit/s, half of the smallest upload that a node is expected to have.
 const BYTES_PER_MS: u64 = 12_500;
@@ -16,16 +16,16 @@ const BYTES_PER_MS: u64 = 12_500;
 const BURST_MS: u64 = 200;
 
 #[derive(Default)]
-pub(crate) struct PullServer {
+pub(crate) struct CertificateServer {
     /// The peers of `requests`, in order of arrival.
     queue: VecDeque<NodeIndex>,
     /// What each waiting peer holds.
     requests: BTreeMap<NodeIndex, Progress>,
     /// What each peer was sent in this slot on its current connection. A repeated request only
     /// means that the answer is still in transit.
-    pub sent: BTreeMap<NodeIndex, Progress>,
+    sent: BTreeMap<NodeIndex, Progress>,
     /// When the answers so far will have left at `BYTES_PER_MS`.
-    pub busy_until: UnixMs,
+    busy_until: UnixMs,
 }
 
 fn merge_progress(left: Progress, right: Progress) -> Progress {
@@ -35,38 +35,57 @@ fn merge_progress(left: Progress, right: Progress) -> Progress {
     }
 }
 
-impl Replica {
-    pub(crate) fn queue_pull(&mut self, peer: NodeIndex, held: Progress) {
-        if self.pull_server.requests.insert(peer, held).is_none() {
-            self.pull_server.queue.push_back(peer);
-        }
-        self.serve_due_pulls();
+impl CertificateServer {
+    /// Allows each certificate to be sent once more.
+    pub fn enter_slot(&mut self) {
+        self.sent.clear();
     }
 
-    pub(crate) fn serve_due_pulls(&mut self) {
-        while self.pull_server.busy_until <= self.now + BURST_MS
-            && let Some(peer) = self.pull_server.queue.pop_front()
+    /// The answers on the previous connection of `peer` may be lost.
+    pub fn record_connection(&mut self, peer: NodeIndex) {
+        self.sent.remove(&peer);
+    }
+
+    /// Discards the times that were read before a pause or a clock step.
+    pub fn discard_timers(&mut self) {
+        self.busy_until = 0;
+    }
+
+    pub fn queue_pull(&mut self, peer: NodeIndex, held: Progress) {
+        if self.requests.insert(peer, held).is_none() {
+            self.queue.push_back(peer);
+        }
+    }
+
+    /// `get_progress` returns what a peer has reported since its request.
+    pub fn serve_due_pulls(
+        &mut self,
+        context: &mut Context,
+        locks: &LockTracker,
+        get_progress: impl Fn(NodeIndex) -> Progress,
+    ) {
+        while self.busy_until <= context.now() + BURST_MS
+            && let Some(peer) = self.queue.pop_front()
         {
-            let server = &mut self.pull_server;
-            let known = [server.requests.remove(&peer), server.sent.get(&peer).copied()];
-            // An unreachable peer's status may be from before the loss of its disk.
-            let state = self.peers.get_mut(peer);
-            let reported =
-                if state.is_reachable { state.status.progress } else { Progress::default() };
-            self.send_certificates(
-                peer,
-                known.into_iter().flatten().fold(reported, merge_progress),
-            );
+            let known = [self.requests.remove(&peer), self.sent.get(&peer).copied()];
+            let held = known.into_iter().flatten().fold(get_progress(peer), merge_progress);
+            self.send_certificates(context, locks, peer, held);
         }
     }
 
     /// Sends the finality proof and the lock's certificate, where they exceed `held`.
-    fn send_certificates(&mut self, peer: NodeIndex, held: Progress) {
-        let (finalized, lock) = (&self.certificates.finalized, &self.certificates.lock);
+    fn send_certificates(
+        &mut self,
+        context: &mut Context,
+        locks: &LockTracker,
+        peer: NodeIndex,
+        held: Progress,
+    ) {
+        let (finalized, lock) = (locks.finalized(), locks.lock());
         // A finality proof from the next slot's vote round is also that slot's certificate.
         let lock_round_after_proof = (finalized.certificate.as_deref())
             .filter(|_| finalized.checkpoint.round > held.finalized_round)
-            .and_then(|proof| Progress::from_certificate(&self.spec.membership, proof))
+            .and_then(|proof| Progress::from_certificate(context.membership(), proof))
             .map_or(held.lock_round, |shown| shown.lock_round.max(held.lock_round));
         for (certified, held_round) in
             [(finalized, held.finalized_round), (lock, lock_round_after_proof)]
@@ -74,14 +93,13 @@ impl Replica {
             if let Some(certificate) =
                 certified.certificate.as_deref().filter(|_| certified.checkpoint.round > held_round)
             {
-                let packet = Packet::new(Topic::Certificates, self.slot, certificate)
+                let packet = Packet::new(Topic::Certificates, context.slot(), certificate)
                     .pad_to(certificate.get_wire_bytes());
                 let duration_ms = (packet.get_wire_bytes() as u64).div_ceil(BYTES_PER_MS);
-                self.pull_server.busy_until =
-                    self.pull_server.busy_until.max(self.now) + duration_ms;
-                self.outputs.push_back(ReplicaOutput::Send(Outgoing::to_node(peer, packet)));
+                self.busy_until = self.busy_until.max(context.now()) + duration_ms;
+                context.push_output(ReplicaOutput::Send(Outgoing::to_node(peer, packet)));
             }
         }
-        self.pull_server.sent.insert(peer, self.certificates.get_durable_progress());
+        self.sent.insert(peer, locks.get_durable_progress());
     }
 }

@@ -1,0 +1,116 @@
+//! Pulls the certificates that peers claim to hold. A claim of a higher lock or finalized round has
+//! no effect until its certificate has been fetched and verified.
+
+mod requests;
+mod verifier;
+
+use slotfin_aggregation::TaskResult;
+use slotfin_consensus::Tally;
+use slotfin_types::{Bitfield, Certificate, NodeIndex, Packet, Verified};
+use ssz::Decode;
+
+#[cfg(test)]
+pub(crate) use self::verifier::MAX_RUNNING_TASKS;
+pub(crate) use self::verifier::PULL_TASK_FLAG;
+use self::{requests::Requests, verifier::Verifier};
+use crate::{context::Context, message::Progress};
+
+/// The peer that sent a malformed or forged certificate.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct FaultyPeer(pub NodeIndex);
+
+/// Each `verified` parameter is what this node holds verified certificates for.
+#[derive(Default)]
+pub(crate) struct CertificateSync {
+    requests: Requests,
+    verifier: Verifier,
+}
+
+impl CertificateSync {
+    /// Discards the times that were read before a pause or a clock step.
+    pub fn discard_timers(&mut self) {
+        self.requests.discard_timers();
+    }
+
+    /// Whether a pull from a peer that answered its last one has not timed out.
+    pub fn is_awaiting_answer(&self, context: &Context) -> bool {
+        self.requests.is_awaiting_answer(context.now())
+    }
+
+    /// Schedules a pull from `peer` after `delay_ms`, if its `claim` exceeds `verified`.
+    pub fn record_claim(
+        &mut self,
+        context: &mut Context,
+        peer: NodeIndex,
+        claim: Progress,
+        verified: Progress,
+        delay_ms: u64,
+    ) {
+        let due_time = context.now() + delay_ms;
+        if self.requests.record_claim(peer, claim, verified, due_time) && delay_ms == 0 {
+            context.request_scan();
+        }
+    }
+
+    pub fn send_due_pull(
+        &mut self,
+        context: &mut Context,
+        verified: Progress,
+        reachable_peers: &Bitfield,
+        hop_ms: u64,
+    ) {
+        self.requests.prune_claims(context, verified, reachable_peers);
+        if !self.verifier.suspends_pulls(context) {
+            let is_idle = |peer| !self.verifier.has_sender(peer);
+            self.requests.send_due_pull(context, verified, hop_ms, is_idle);
+        }
+    }
+
+    /// Queues a requested certificate for verification.
+    pub fn receive_certificate(
+        &mut self,
+        context: &Context,
+        peer: NodeIndex,
+        packet: &Packet,
+        verified: Progress,
+    ) -> Result<(), FaultyPeer> {
+        if !self.requests.accept_certificate(peer) {
+            return Ok(());
+        }
+        let certificate = (Certificate::from_ssz_bytes(&packet.body).ok())
+            .filter(|certificate| certificate.get_wire_bytes() <= packet.get_wire_bytes())
+            .ok_or(FaultyPeer(peer))?;
+        let offered = Progress::from_certificate(context.membership(), &certificate)
+            .ok_or(FaultyPeer(peer))?;
+        if offered.exceeds(verified) {
+            self.verifier.add_certificate(context.now(), peer, certificate, offered);
+        } else if offered.lock_round.to_slot() + 1 >= context.slot() {
+            self.requests.complete_request(peer);
+        }
+        Ok(())
+    }
+
+    /// Records the result of a task whose id has `PULL_TASK_FLAG`.
+    pub fn record_task_result(&mut self, result: TaskResult) -> Result<(), FaultyPeer> {
+        self.verifier.record_task_result(result)
+    }
+
+    /// Returns a verified certificate that exceeds `verified`, and its sender. Once none is left,
+    /// starts further verification tasks. Partials in `tally` need no second verification.
+    pub fn poll_certificate(
+        &mut self,
+        context: &mut Context,
+        verified: Progress,
+        tally: &Tally,
+    ) -> Option<(Verified<Certificate>, NodeIndex)> {
+        self.verifier.skip_counted_partials(tally);
+        while let Some((sender, certificate)) = self.verifier.pop_ended(verified) {
+            self.requests.complete_request(sender);
+            if let Some(certificate) = certificate {
+                return Some((certificate, sender));
+            }
+        }
+        self.verifier.start_tasks(context);
+        None
+    }
+}

@@ -1,0 +1,52 @@
+//! The routes on which proposals travel.
+
+use slotfin_types::{Bitfield, NodeIndex, Outgoing, Packet, SignedProposal, Topic};
+
+use crate::{ReplicaOutput, context::Context, message::ControlMessage};
+
+/// A proposal goes over relay trees once sending it directly would upload more than this.
+const DIRECT_UPLOAD_BYTES: usize = 512 * 1024;
+const MIN_FANOUT: usize = 4;
+/// A node echoes a proposal to the peers whose distance in the ranking is a power of this.
+const ECHO_DISTANCE_BASE: usize = 3;
+
+/// Sends this node's own proposal to every node.
+pub(crate) fn broadcast_proposal(
+    context: &mut Context,
+    reachable_peers: &Bitfield,
+    signed: SignedProposal,
+) {
+    let slot = signed.proposal.header.slot;
+    let packet = Packet::new(Topic::Control, slot, &ControlMessage::Proposal(signed));
+    let node_count = context.membership().node_count();
+    let fanout = (DIRECT_UPLOAD_BYTES / packet.get_wire_bytes()).max(MIN_FANOUT);
+    let is_direct = node_count <= fanout;
+    let members: Bitfield =
+        (0..node_count).filter(|node| is_direct || reachable_peers.contains(*node)).collect();
+    // Two trees with disjoint relays, so that one failed relay delays nobody.
+    for tree_index in 0..if is_direct { 1 } else { 2 } {
+        let rotation = (slot.0 as u32).wrapping_add(tree_index * members.len() as u32 / 2);
+        let outgoing =
+            Outgoing::to_members(context.node(), &members, fanout as u32, rotation, packet.clone());
+        context.push_output(ReplicaOutput::Send(outgoing));
+    }
+}
+
+/// The peers to which `node` echoes a proposal of `proposer`, so that it reaches all nodes within a
+/// few hops of reaching one. They lie on the ring `ranking`, whose order is new in each slot.
+pub(crate) fn list_echo_recipients(
+    ranking: &[NodeIndex],
+    reachable_peers: &Bitfield,
+    node: NodeIndex,
+    proposer: NodeIndex,
+) -> Vec<NodeIndex> {
+    let Some(own_rank) = ranking.iter().position(|other| *other == node && node != proposer) else {
+        return Vec::new();
+    };
+    let ring: Vec<_> = (ranking[own_rank..].iter().chain(&ranking[..own_rank]))
+        .filter(|peer| **peer != proposer && reachable_peers.contains(peer.to_usize()))
+        .collect();
+    (0..)
+        .map_while(|exponent| ring.get(ECHO_DISTANCE_BASE.pow(exponent) - 1).map(|peer| **peer))
+        .collect()
+}

@@ -1,0 +1,295 @@
+//! Probes the peers, and decides which of them are reachable and which can do duties.
+
+mod peer;
+
+use slotfin_types::{Bitfield, NodeIndex, Round, Slot, Stake, Timing};
+
+use self::peer::Peer;
+use crate::{
+    PeerReport,
+    context::Context,
+    message::{Answer, ControlMessage, Probe, Progress, Status},
+};
+
+/// For how many slots a peer that misbehaved gets no duties.
+const EXCLUSION_SLOTS: u64 = 8;
+
+pub(crate) struct FailureDetector {
+    node: NodeIndex,
+    boot_id: u64,
+    /// By node index. The entry of `node` stays unreachable.
+    peers: Vec<Peer>,
+    next_nonce: u64,
+    /// Probes below this nonce were sent before the last pause or clock step.
+    first_fresh_nonce: u64,
+    // The results of the last scan.
+    reachable_peers: Bitfield,
+    live_nodes: Bitfield,
+    live_stake: Stake,
+    hop_ms: u64,
+    rejoin_slot: Slot,
+}
+
+impl FailureDetector {
+    pub fn new(context: &Context, boot_id: u64) -> Self {
+        Self {
+            node: context.node(),
+            boot_id,
+            peers: vec![Peer::default(); context.membership().node_count()],
+            next_nonce: 0,
+            first_fresh_nonce: 0,
+            reachable_peers: Bitfield::default(),
+            live_nodes: Bitfield::default(),
+            live_stake: Stake(0),
+            hop_ms: 0,
+            rejoin_slot: Slot(0),
+        }
+    }
+
+    pub fn boot_id(&self) -> u64 {
+        self.boot_id
+    }
+
+    /// The nonce of the next probe.
+    pub fn next_nonce(&self) -> u64 {
+        self.next_nonce
+    }
+
+    /// The peers that answer probes, observers included.
+    pub fn reachable_peers(&self) -> &Bitfield {
+        &self.reachable_peers
+    }
+
+    /// The nodes that can do duties, this one included.
+    pub fn live_nodes(&self) -> &Bitfield {
+        &self.live_nodes
+    }
+
+    pub fn live_stake(&self) -> Stake {
+        self.live_stake
+    }
+
+    /// Half of the median round-trip time to the reachable peers.
+    pub fn hop_ms(&self) -> u64 {
+        self.hop_ms
+    }
+
+    /// The last slot in which a peer became reachable.
+    pub fn rejoin_slot(&self) -> Slot {
+        self.rejoin_slot
+    }
+
+    /// Adds an observer on its first contact. The transport's allow-list bounds the index.
+    fn get_peer_mut(&mut self, peer: NodeIndex) -> &mut Peer {
+        if self.peers.len() <= peer.to_usize() {
+            self.peers.resize_with(peer.to_usize() + 1, Peer::default);
+        }
+        &mut self.peers[peer.to_usize()]
+    }
+
+    fn iter_peers(&self) -> impl Iterator<Item = (NodeIndex, &Peer)> {
+        (0..).map(NodeIndex).zip(&self.peers).filter(|(index, _)| *index != self.node)
+    }
+
+    fn select_peers(&self, predicate: impl Fn(&Peer) -> bool) -> Bitfield {
+        let selected = self.iter_peers().filter(|(_, peer)| predicate(peer));
+        selected.map(|(index, _)| index.to_usize()).collect()
+    }
+
+    pub fn list_peers(&self) -> Vec<NodeIndex> {
+        self.iter_peers().map(|(index, _)| index).collect()
+    }
+
+    /// The last status of `peer`.
+    pub fn get_status(&self, peer: NodeIndex) -> Status {
+        self.peers.get(peer.to_usize()).map(|peer| peer.status).unwrap_or_default()
+    }
+
+    /// What `peer` reports to hold. An unreachable peer may have lost its disk since its status.
+    pub fn get_progress(&self, peer: NodeIndex) -> Progress {
+        let reachable_peer = self.peers.get(peer.to_usize()).filter(|peer| peer.is_reachable);
+        reachable_peer.map(|peer| peer.status.progress).unwrap_or_default()
+    }
+
+    pub fn find_peer_locked_at(&self, round: Round) -> Option<NodeIndex> {
+        self.iter_peers()
+            .find(|(_, peer)| peer.is_reachable && peer.status.progress.lock_round == round)
+            .map(|(index, _)| index)
+    }
+
+    pub fn list_reports(&self) -> Vec<PeerReport> {
+        (self.iter_peers())
+            .map(|(node, peer)| PeerReport {
+                node,
+                is_reachable: peer.is_reachable,
+                is_live: self.live_nodes.contains(node.to_usize()),
+                round_trip_ms: peer.round_trip_ms,
+                clock_offset_ms: peer.clock_offset_ms,
+                lock_round: peer.status.progress.lock_round,
+                finalized_round: peer.status.progress.finalized_round,
+                job_time_percent: peer.status.job_time_percent,
+            })
+            .collect()
+    }
+
+    /// Makes the next scan probe `peer`.
+    pub fn record_connection(&mut self, context: &mut Context, peer: NodeIndex) {
+        self.get_peer_mut(peer).probed_at = None;
+        context.request_scan();
+    }
+
+    pub fn record_disconnection(&mut self, context: &mut Context, peer: NodeIndex) {
+        self.get_peer_mut(peer).is_reachable = false;
+        context.request_scan();
+    }
+
+    pub fn record_status(&mut self, context: &mut Context, peer: NodeIndex, status: Status) {
+        let previous = std::mem::replace(&mut self.get_peer_mut(peer).status, status);
+        if previous.first_duty_slot != status.first_duty_slot {
+            context.request_scan();
+        }
+    }
+
+    /// Whether this process sent `probe`.
+    pub fn has_sent_probe(&self, probe: &Probe) -> bool {
+        probe.boot_id == self.boot_id && probe.nonce < self.next_nonce
+    }
+
+    /// Records an answer to a probe of this process. Returns false, and ignores the answer, if the
+    /// probe was sent before a pause or a clock step.
+    pub fn record_answer(
+        &mut self,
+        context: &mut Context,
+        peer: NodeIndex,
+        answer: &Answer,
+    ) -> bool {
+        let is_fresh = answer.probe.nonce >= self.first_fresh_nonce;
+        if is_fresh {
+            let peer = self.get_peer_mut(peer);
+            if !peer.is_reachable {
+                context.request_scan();
+            }
+            peer.record_answer(context.now(), context.timing(), answer);
+        }
+        is_fresh
+    }
+
+    /// Gives `peer`, which sent something invalid, no duties for `EXCLUSION_SLOTS`.
+    pub fn exclude_peer(&mut self, context: &mut Context, peer: NodeIndex) {
+        let excluded_until = context.slot() + EXCLUSION_SLOTS;
+        if std::mem::replace(&mut self.get_peer_mut(peer).excluded_until, excluded_until)
+            <= context.slot()
+        {
+            tracing::warn!(%peer, %excluded_until, "peer misbehaved and is excluded from duties");
+        }
+        context.request_scan();
+    }
+
+    /// Discards every time that was read before a pause or a step of the local clock.
+    pub fn discard_samples(&mut self) {
+        self.first_fresh_nonce = self.next_nonce;
+        for peer in &mut self.peers {
+            (peer.answered_at, peer.probed_at, peer.unanswered_since) = (None, None, None);
+        }
+    }
+
+    pub fn send_probe(&mut self, context: &mut Context, recipients: Vec<NodeIndex>) {
+        let now = context.now();
+        let probe = Probe { boot_id: self.boot_id, nonce: self.next_nonce, sent_at: now };
+        self.next_nonce += 1;
+        for recipient in &recipients {
+            let peer = self.get_peer_mut(*recipient);
+            peer.probed_at = Some(now);
+            peer.unanswered_since.get_or_insert(now);
+        }
+        context.send_control(recipients, &ControlMessage::Probe(probe));
+    }
+
+    /// Probes the peers whose period has passed. `watched_peers` have the short period.
+    pub fn send_due_probes(&mut self, context: &mut Context, watched_peers: &Bitfield) {
+        let slow_period_ms = context.timing().slow_probe_period_ms(self.peers.len());
+        let is_due = |(index, peer): &(NodeIndex, &Peer)| {
+            let is_watched = watched_peers.contains(index.to_usize());
+            let period_ms = if is_watched { Timing::FAST_PROBE_PERIOD_MS } else { slow_period_ms };
+            peer.probed_at.is_none_or(|probed_at| context.now().abs_diff(probed_at) >= period_ms)
+        };
+        let recipients = self.iter_peers().filter(is_due).map(|(index, _)| index).collect();
+        self.send_probe(context, recipients);
+    }
+
+    /// Expires unanswered probes, and returns whether the set of reachable peers changed.
+    pub fn update_reachability(&mut self, context: &Context) -> bool {
+        for peer in &mut self.peers {
+            let timeout_ms = context.timing().probe_timeout_ms(peer.round_trip_ms);
+            peer.is_reachable &= (peer.unanswered_since)
+                .is_none_or(|since| context.now().abs_diff(since) <= timeout_ms);
+        }
+        self.hop_ms = self.estimate_hop_ms();
+        let reachable_peers = self.select_peers(|peer| peer.is_reachable);
+        if !reachable_peers.is_subset(&self.reachable_peers) {
+            self.rejoin_slot = context.slot();
+        }
+        let has_changed = reachable_peers != self.reachable_peers;
+        self.reachable_peers = reachable_peers;
+        has_changed
+    }
+
+    /// Returns whether the set of live nodes changed. A peer below `settled_lock_round` is catching
+    /// up, and this node is live if it `can_sign`.
+    pub fn update_live_nodes(
+        &mut self,
+        context: &Context,
+        settled_lock_round: Round,
+        can_sign: bool,
+    ) -> bool {
+        let (membership, slot) = (context.membership(), context.slot());
+        let live_peers = self.select_peers(|peer| peer.is_live(slot, settled_lock_round));
+        let live: Bitfield = (live_peers.iter().filter(|index| *index < membership.node_count()))
+            .chain(can_sign.then_some(self.node.to_usize()))
+            .collect();
+        let trusted = live.difference(&self.select_peers(|peer| peer.excluded_until > slot));
+        // An exclusion can be mistaken, so it never takes away the quorum.
+        let has_trusted_quorum = membership.is_quorum(membership.sum_node_stake(&trusted));
+        let live_nodes = if has_trusted_quorum { trusted } else { live };
+        let has_changed = live_nodes != self.live_nodes;
+        if has_changed {
+            tracing::debug!(?live_nodes, "live nodes changed");
+            self.live_stake = membership.sum_node_stake(&live_nodes);
+            self.live_nodes = live_nodes;
+        }
+        has_changed
+    }
+
+    /// The stake-weighted median clock minus the local clock; `None` without a connected quorum.
+    pub fn find_median_clock_offset(&self, context: &Context) -> Option<i64> {
+        let (membership, now) = (context.membership(), context.now());
+        let lifetime_ms = context.timing().clock_sample_lifetime_ms();
+        let mut samples: Vec<(i64, Stake)> = self
+            .iter_peers()
+            .filter(|(_, peer)| {
+                peer.answered_at.is_some_and(|time| now.abs_diff(time) <= lifetime_ms)
+            })
+            .map(|(index, peer)| (peer.clock_offset_ms, membership.get_node_stake(index)))
+            .chain([(0, membership.get_node_stake(self.node))])
+            .collect();
+        let connected_stake: Stake = samples.iter().map(|(_, stake)| *stake).sum();
+        if !membership.is_quorum(connected_stake) {
+            return None;
+        }
+        samples.sort_unstable();
+        let mut stake_so_far = 0;
+        samples.into_iter().find_map(|(offset_ms, stake)| {
+            stake_so_far += stake.0;
+            (stake_so_far >= connected_stake.0.div_ceil(2)).then_some(offset_ms)
+        })
+    }
+
+    fn estimate_hop_ms(&self) -> u64 {
+        let reachable_peers = self.peers.iter().filter(|peer| peer.is_reachable);
+        let mut round_trips: Vec<_> = reachable_peers.map(|peer| peer.round_trip_ms).collect();
+        round_trips.sort_unstable();
+        round_trips
+            .get(round_trips.len() / 2)
+            .map_or(0, |median| median.min(&Timing::MAX_LIVE_ROUND_TRIP_MS) / 2)
+    }
+}

@@ -1,0 +1,49 @@
+//! What round-trip probes have shown about one peer and its clock.
+
+use slotfin_types::{Round, Slot, Timing, UnixMs};
+
+use crate::message::{Answer, Status};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Peer {
+    pub status: Status,
+    pub is_reachable: bool,
+    pub round_trip_ms: u64,
+    /// The peer's clock minus the local clock.
+    pub clock_offset_ms: i64,
+    /// The peer gets no duties before this slot, because it misbehaved.
+    pub excluded_until: Slot,
+    pub answered_at: Option<UnixMs>,
+    pub probed_at: Option<UnixMs>,
+    pub unanswered_since: Option<UnixMs>,
+}
+
+impl Peer {
+    /// Whether the peer can do the duties of `slot`. One below `settled_lock_round` is catching up.
+    pub fn is_live(&self, slot: Slot, settled_lock_round: Round) -> bool {
+        self.is_reachable
+            && self.round_trip_ms <= Timing::MAX_LIVE_ROUND_TRIP_MS
+            && self.status.first_duty_slot <= slot
+            && self.status.progress.lock_round >= settled_lock_round
+    }
+
+    /// An answer that took longer than a slot shows neither liveness nor the peer's clock.
+    pub fn record_answer(&mut self, now: UnixMs, timing: Timing, answer: &Answer) {
+        let Some(round_trip_ms) =
+            now.checked_sub(answer.probe.sent_at).filter(|elapsed| *elapsed <= timing.slot_ms())
+        else {
+            return;
+        };
+        // A quick answer replaces the estimate, so one queued answer does not cost a peer its duties.
+        let is_first_sample = self.answered_at.is_none();
+        self.round_trip_ms = if is_first_sample {
+            round_trip_ms
+        } else {
+            round_trip_ms.min((3 * self.round_trip_ms + round_trip_ms).div_ceil(4))
+        };
+        self.clock_offset_ms = answer.clock.wrapping_sub(now - round_trip_ms / 2).cast_signed();
+        self.answered_at = Some(now);
+        self.unanswered_since = None;
+        self.is_reachable = true;
+    }
+}

@@ -1,0 +1,195 @@
+//! Routes counted partials and pulled certificates to the lock tracker and the chain.
+
+use std::sync::Arc;
+
+use slotfin_aggregation::AggregatorInput;
+use slotfin_types::{
+    BlockHeader, Certificate, ChainCommand, Checkpoint, NodeIndex, Packet, PartialCertificate,
+    Verified,
+};
+
+use super::Replica;
+use crate::{
+    CertificateLevel, certificate_sync::FaultyPeer, lock_tracker::Certified, message::Progress,
+};
+
+/// The number of nodes named as holders of a block.
+const MAX_HOLDERS: usize = 16;
+
+fn get_level(certificate: &Certificate) -> CertificateLevel {
+    match certificate.pieces.iter().map(PartialCertificate::get_depth).min().flatten() {
+        None => CertificateLevel::RawVotes,
+        Some(0) => CertificateLevel::Leaves,
+        Some(_) => CertificateLevel::MergedProofs,
+    }
+}
+
+impl Replica {
+    pub(super) fn count_partial(&mut self, partial: Verified<PartialCertificate>) {
+        self.evidence.check_votes(self.context.membership(), &self.tally, &partial);
+        self.fork_choice.add_votes(&partial);
+        self.is_head_stale = true;
+        self.fetch_voted_block(&partial);
+        if let Some(certificate) = self.tally.add_partial(self.context.membership(), partial) {
+            self.adopt_certificate(Verified::assume_verified(certificate), None);
+        }
+    }
+
+    pub(super) fn handle_root_proof(&mut self, root: Verified<PartialCertificate>) {
+        let proof = Arc::new(Certificate { pieces: vec![PartialCertificate::clone(&root)] });
+        if proof.get_justified(self.context.membership()).is_ok() {
+            let now = self.context.now();
+            self.slot_log.record_time(root.vote.get_slot(), now, |record| &mut record.root_ms);
+        }
+        self.count_partial(root);
+        if let Some(checkpoint) = proof.get_finalized(self.context.membership()) {
+            self.context.command_chain(ChainCommand::SaveRootProof { checkpoint, proof });
+        }
+    }
+
+    /// Acts on what `certificate` justifies and finalizes. `sender` is the peer it was pulled from.
+    fn adopt_certificate(&mut self, certificate: Verified<Certificate>, sender: Option<NodeIndex>) {
+        let certificate = Arc::new(certificate.into_inner());
+        let (Ok(justified), Some(first_partial)) =
+            (certificate.get_justified(self.context.membership()), certificate.pieces.first())
+        else {
+            return;
+        };
+        let (round, slot) = (first_partial.vote.target.round, justified.round.to_slot());
+        tracing::debug!(%round, root = ?justified.root, ?sender, partial_count = certificate.pieces.len(), "certificate");
+        self.notify_aggregator(AggregatorInput::RoundCertified(round));
+        self.slot_log.record_time(slot, self.context.now(), |record| &mut record.justified_ms);
+        self.slot_log.get_record(slot).justified_on.get_or_insert(get_level(&certificate));
+
+        if let Some(checkpoint) = certificate.get_finalized(self.context.membership())
+            && self.locks.start_finalizing(checkpoint)
+        {
+            let (proof, holders) =
+                (certificate.clone(), self.list_holders(&certificate.pieces, sender));
+            self.context.command_chain(ChainCommand::Finalize { checkpoint, proof, holders });
+        }
+        if self.locks.add_pending_lock(justified, certificate) {
+            self.locks.save_best_lock(&mut self.context, &self.fork_choice);
+            self.fetch_justified_blocks(sender);
+        }
+    }
+
+    /// `sender`, then reachable hosts of the signers, which held the block when they voted.
+    pub(super) fn list_holders(
+        &self,
+        partials: &[PartialCertificate],
+        sender: Option<NodeIndex>,
+    ) -> Vec<NodeIndex> {
+        let membership = self.context.membership();
+        let has_signed = |node: &NodeIndex| {
+            let validators = membership.get_validators(*node);
+            validators.iter().any(|validator| {
+                partials.iter().any(|partial| partial.signers.contains(validator.to_usize()))
+            })
+        };
+        // Each node starts at another index, which balances the requests.
+        let node_count = membership.node_count() as u64;
+        let start_index = u64::from(self.context.node().0) + self.context.slot().0;
+        let reachable_peers = self.detector.reachable_peers();
+        let signers = (1..=node_count)
+            .map(|offset| NodeIndex(((start_index + offset) % node_count) as u32))
+            .filter(|node| reachable_peers.contains(node.to_usize()) && Some(*node) != sender)
+            .filter(has_signed);
+        sender.into_iter().chain(signers).take(MAX_HOLDERS).collect()
+    }
+
+    pub(super) fn fetch_justified_blocks(&mut self, sender: Option<NodeIndex>) {
+        for (checkpoint, certificate) in self.locks.iter_missing_blocks(&self.fork_choice) {
+            let first_holder =
+                sender.or_else(|| self.detector.find_peer_locked_at(checkpoint.round));
+            let holders = self.list_holders(&certificate.pieces, first_holder);
+            let command =
+                ChainCommand::FetchBlock { root: checkpoint.root, holders, is_justified: true };
+            self.context.command_chain(command);
+        }
+    }
+
+    pub(super) fn handle_lock_saved(&mut self, checkpoint: Checkpoint) {
+        if self.locks.record_saved_lock(&self.context, checkpoint) {
+            self.handle_new_lock();
+        }
+    }
+
+    pub(super) fn handle_finalized(
+        &mut self,
+        checkpoint: Checkpoint,
+        header: BlockHeader,
+        proof: Arc<Certificate>,
+    ) {
+        self.fork_choice.prune_to(header);
+        self.is_head_stale = true;
+        let finalized = Certified { checkpoint, certificate: Some(proof) };
+        if self.locks.record_finalized(&self.context, finalized, header) {
+            self.handle_new_lock();
+        }
+        self.locks.save_best_lock(&mut self.context, &self.fork_choice);
+        self.fetch_justified_blocks(None);
+        let slot = checkpoint.round.to_slot();
+        self.readiness.record_finalized(slot, self.context.slot());
+        self.slot_log.record_time(slot, self.context.now(), |record| &mut record.finalized_ms);
+    }
+
+    fn handle_new_lock(&mut self) {
+        self.witness.raise_lock(self.context.membership(), self.locks.lock().checkpoint.round);
+        self.last_challenge = None;
+        self.is_head_stale = true;
+        self.context.request_scan();
+    }
+
+    /// Whether the lock is stale and a higher one is about to arrive. Its holders could not vote
+    /// for a block on the stale one, so duties wait, at most until the pull times out.
+    pub(super) fn is_awaiting_lock(&self) -> bool {
+        self.locks.lock().checkpoint.round.to_slot() + 1 < self.context.slot()
+            && (self.certificate_sync.is_awaiting_answer(&self.context)
+                || self.locks.is_saving_lock(&self.context))
+    }
+
+    pub(super) fn record_claim(&mut self, peer: NodeIndex, claim: Progress) {
+        let claimed_slot = claim.lock_round.to_slot();
+        let is_counting =
+            claimed_slot >= self.context.slot() && self.get_duties(claimed_slot).has_voted;
+        let delay_ms = if is_counting { self.context.timing().pull_delay_ms() } else { 0 };
+        let verified = self.locks.get_verified_progress();
+        self.certificate_sync.record_claim(&mut self.context, peer, claim, verified, delay_ms);
+    }
+
+    pub(super) fn send_due_pull(&mut self) {
+        self.certificate_sync.send_due_pull(
+            &mut self.context,
+            self.locks.get_verified_progress(),
+            self.detector.reachable_peers(),
+            self.detector.hop_ms(),
+        );
+    }
+
+    pub(super) fn serve_due_pulls(&mut self) {
+        let get_progress = |peer| self.detector.get_progress(peer);
+        self.certificate_server.serve_due_pulls(&mut self.context, &self.locks, get_progress);
+    }
+
+    pub(super) fn handle_certificate_packet(&mut self, peer: NodeIndex, packet: &Packet) {
+        let verified = self.locks.get_verified_progress();
+        let outcome =
+            self.certificate_sync.receive_certificate(&self.context, peer, packet, verified);
+        self.continue_certificate_sync(outcome);
+    }
+
+    /// Acts on the `outcome` of an input to `certificate_sync`, and adopts its verified certificates.
+    pub(super) fn continue_certificate_sync(&mut self, outcome: Result<(), FaultyPeer>) {
+        if let Err(FaultyPeer(peer)) = outcome {
+            self.detector.exclude_peer(&mut self.context, peer);
+        }
+        while let Some((certificate, sender)) = self.certificate_sync.poll_certificate(
+            &mut self.context,
+            self.locks.get_verified_progress(),
+            &self.tally,
+        ) {
+            self.adopt_certificate(certificate, Some(sender));
+        }
+    }
+}

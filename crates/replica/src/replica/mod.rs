@@ -1,0 +1,323 @@
+//! Routes the replica's inputs to its parts, and the results of each part to the others.
+
+mod certificates;
+mod inspection;
+mod probes;
+mod proposals;
+#[cfg(test)]
+mod tests;
+mod votes;
+
+use std::collections::BTreeMap;
+
+use slotfin_aggregation::{AggregatorInput, AggregatorOutput};
+use slotfin_consensus::{ForkChoice, SigningGuard, Tally, Witness};
+use slotfin_types::{
+    BlockHeader, ChainCommand, ChainEvent, NodeIndex, Packet, Slot, Timing, Topic, UnixMs,
+};
+use ssz::Decode;
+
+use crate::{
+    Aggregation, ProtocolConfig, ReplicaInput, ReplicaOutput, ReplicaSetup,
+    aggregation::create_aggregator,
+    certificate_server::CertificateServer,
+    certificate_sync::{CertificateSync, PULL_TASK_FLAG},
+    context::Context,
+    evidence::EvidenceLog,
+    failure_detector::FailureDetector,
+    lock_tracker::LockTracker,
+    message::{ControlMessage, Status},
+    proposal_store::{ProposalStore, Validity},
+    readiness::Readiness,
+    slot_log::SlotLog,
+    slot_view::SlotView,
+};
+
+/// What this node has done in one slot.
+#[derive(Clone, Copy, Default)]
+struct SlotDuties {
+    is_prover_reserved: bool,
+    has_requested_block: bool,
+    has_voted: bool,
+}
+
+/// One node's protocol state. A driver calls [`Replica::handle_input`], drains
+/// [`Replica::poll_output`], and sends a tick by [`Replica::get_next_wakeup`].
+pub struct Replica {
+    context: Context,
+    config: ProtocolConfig,
+
+    detector: FailureDetector,
+    announced_status: Status,
+    readiness: Readiness,
+    guard: SigningGuard,
+    witness: Witness,
+    /// When the last challenge for the current lock was sent, and its timeout.
+    last_challenge: Option<(UnixMs, u64)>,
+
+    proposals: ProposalStore,
+    duties: BTreeMap<Slot, SlotDuties>,
+    fork_choice: ForkChoice,
+    head: BlockHeader,
+    is_head_stale: bool,
+    aggregator: Box<dyn Aggregation>,
+    tally: Tally,
+    locks: LockTracker,
+    certificate_sync: CertificateSync,
+    certificate_server: CertificateServer,
+
+    evidence: EvidenceLog,
+    slot_log: SlotLog,
+}
+
+impl Replica {
+    /// Creates a replica that signs nothing until it has completed recovery (R7).
+    pub fn new(setup: ReplicaSetup, now: UnixMs) -> Self {
+        let aggregator = create_aggregator(&setup);
+        let ReplicaSetup { spec, config, node, boot_id, watermarks, restored } = setup;
+        let context = Context::new(spec, node, now);
+        let locks = LockTracker::new(&context, &restored);
+        let mut witness = Witness::new(context.membership(), node);
+        witness.raise_lock(context.membership(), locks.lock().checkpoint.round);
+        let mut fork_choice = ForkChoice::new(restored.finalized_header);
+        restored.unfinalized_headers.into_iter().for_each(|header| fork_choice.add_block(header));
+        let mut replica = Self {
+            config,
+            detector: FailureDetector::new(&context, boot_id),
+            announced_status: Status::default(),
+            readiness: Readiness::new(context.spec(), node, now),
+            guard: SigningGuard::new(watermarks),
+            witness,
+            last_challenge: None,
+            proposals: ProposalStore::default(),
+            duties: BTreeMap::new(),
+            fork_choice,
+            head: restored.finalized_header,
+            is_head_stale: true,
+            aggregator,
+            tally: Tally::default(),
+            locks,
+            certificate_sync: CertificateSync::default(),
+            certificate_server: CertificateServer::default(),
+            evidence: EvidenceLog::default(),
+            slot_log: SlotLog::new(context.spec().clock),
+            context,
+        };
+        replica.enter_slot();
+        replica
+    }
+
+    /// Applies `input`, then does every duty that is due at `now`.
+    pub fn handle_input(&mut self, now: UnixMs, input: ReplicaInput) {
+        self.advance_clock(now);
+        match input {
+            ReplicaInput::Tick => self.notify_aggregator(AggregatorInput::Tick),
+            ReplicaInput::Packet(peer, packet) => self.handle_packet(peer, packet),
+            ReplicaInput::PeerConnected(peer) => {
+                self.certificate_server.record_connection(peer);
+                self.detector.record_connection(&mut self.context, peer);
+            }
+            ReplicaInput::PeerDisconnected(peer) => {
+                self.detector.record_disconnection(&mut self.context, peer)
+            }
+            ReplicaInput::Chain(event) => self.handle_chain_event(event),
+            ReplicaInput::VotesSigned(votes) => self.handle_own_votes(votes),
+            ReplicaInput::ProposalSigned(proposal) => self.handle_own_proposal(*proposal),
+            ReplicaInput::ProposalVerified(proposal) => self.add_proposal(*proposal),
+            ReplicaInput::TaskDone(result) if result.task_id >= PULL_TASK_FLAG => {
+                let outcome = self.certificate_sync.record_task_result(result);
+                self.continue_certificate_sync(outcome);
+            }
+            ReplicaInput::TaskDone(result) => {
+                self.notify_aggregator(AggregatorInput::TaskDone(result))
+            }
+        }
+        self.run_due_steps();
+    }
+
+    /// The next action for the driver.
+    pub fn poll_output(&mut self) -> Option<ReplicaOutput> {
+        self.context.pop_output()
+    }
+
+    /// When the replica needs a tick if no other input arrives.
+    pub fn get_next_wakeup(&self, now: UnixMs) -> UnixMs {
+        let wakeup = self.context.get_next_wakeup().min(self.aggregator.get_next_wakeup(now));
+        wakeup.clamp(now, now + Timing::PEER_SCAN_PERIOD_MS)
+    }
+
+    /// Jumps to the slot of `now`. Missed slots are not replayed (R13).
+    fn advance_clock(&mut self, now: UnixMs) {
+        let (previous, is_discontinuity) = (self.context.now(), self.context.is_discontinuity(now));
+        let is_new_slot = self.context.set_time(now);
+        if is_discontinuity {
+            tracing::warn!(
+                step_ms = now.wrapping_sub(previous).cast_signed(),
+                "the process was paused or the clock stepped"
+            );
+            self.handle_clock_discontinuity();
+        }
+        if is_new_slot {
+            self.enter_slot();
+        }
+    }
+
+    /// Stops signing until a quorum has answered a fresh probe (R9).
+    fn handle_clock_discontinuity(&mut self) {
+        self.last_challenge = None;
+        self.detector.discard_samples();
+        self.certificate_sync.discard_timers();
+        self.certificate_server.discard_timers();
+        self.readiness.restart_at(self.context.slot());
+        self.context.request_immediate_scan();
+    }
+
+    fn enter_slot(&mut self) {
+        let (context, slot) = (&self.context, self.context.slot());
+        self.proposals.enter_slot(context);
+        self.duties.retain(|kept, _| (slot - 1..=slot + 1).contains(kept));
+        self.tally
+            .retain_rounds(context.get_vote_round(slot - 1)..=context.get_confirm_round(slot + 1));
+        self.slot_log.get_record(slot);
+        self.certificate_server.enter_slot();
+        self.locks.expire_pending_locks(context);
+        self.fetch_justified_blocks(None);
+        self.context.request_immediate_scan();
+    }
+
+    fn handle_packet(&mut self, peer: NodeIndex, packet: Packet) {
+        let is_relayed = packet.is_relayed_by(peer);
+        match packet.topic {
+            Topic::Control => match ControlMessage::from_ssz_bytes(&packet.body) {
+                Ok(ControlMessage::Proposal(proposal)) => {
+                    self.handle_peer_proposal(packet.get_origin(peer), proposal)
+                }
+                // The other messages are authenticated by their connection alone.
+                _ if is_relayed => {}
+                Ok(ControlMessage::Status(status)) => self.handle_status(peer, status),
+                Ok(ControlMessage::Probe(probe)) => self.answer_probe(peer, probe),
+                Ok(ControlMessage::Answer(answer)) => self.handle_answer(peer, answer),
+                Ok(ControlMessage::Pull(held)) => {
+                    self.certificate_server.queue_pull(peer, held);
+                    self.serve_due_pulls();
+                }
+                Err(_) => self.detector.exclude_peer(&mut self.context, peer),
+            },
+            Topic::Certificates if !is_relayed => self.handle_certificate_packet(peer, &packet),
+            Topic::Partials | Topic::PartialControl => {
+                self.notify_aggregator(AggregatorInput::Packet(peer, packet))
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_chain_event(&mut self, event: ChainEvent) {
+        match event {
+            ChainEvent::BlockBuilt { header, manifest } => {
+                self.handle_block_built(header, manifest)
+            }
+            ChainEvent::BlockImported(header) => {
+                self.fork_choice.add_block(header);
+                self.is_head_stale = true;
+                self.set_validity(header.compute_root(), Validity::Valid);
+                self.locks.save_best_lock(&mut self.context, &self.fork_choice);
+            }
+            ChainEvent::BlockRejected(root) => self.set_validity(root, Validity::Invalid),
+            ChainEvent::BlockEvicted(root) => {
+                self.fork_choice.remove_block(&root);
+                self.locks.cancel_saving(root);
+                self.is_head_stale = true;
+            }
+            ChainEvent::LockSaved(checkpoint) => self.handle_lock_saved(checkpoint),
+            ChainEvent::Finalized { checkpoint, header, proof } => {
+                self.handle_finalized(checkpoint, header, proof)
+            }
+        }
+    }
+
+    fn run_due_steps(&mut self) {
+        self.drain_aggregator();
+        if self.context.poll_scan() {
+            self.scan_peers();
+            self.send_due_pull();
+            self.serve_due_pulls();
+        }
+        self.context.reset_wakeup();
+        self.update_head();
+        self.announce_status();
+        if self.can_sign()
+            && self.locks.holds_finalized_block(&self.fork_choice)
+            && !self.is_awaiting_lock()
+        {
+            self.propose_if_due();
+            self.challenge_reporters();
+            if self.witness.is_witnessed() {
+                self.confirm_if_due();
+                self.vote_if_due();
+            }
+        }
+        self.drain_aggregator();
+    }
+
+    fn notify_aggregator(&mut self, input: AggregatorInput) {
+        self.aggregator.handle_input(self.context.now(), input);
+    }
+
+    fn drain_aggregator(&mut self) {
+        while let Some(output) = self.aggregator.poll_output() {
+            match output {
+                AggregatorOutput::Send(outgoing) => {
+                    self.context.push_output(ReplicaOutput::Send(outgoing))
+                }
+                AggregatorOutput::Run(task) => self.context.push_output(ReplicaOutput::Run(task)),
+                AggregatorOutput::Counted(partial) => self.count_partial(partial),
+                AggregatorOutput::Root(root) => self.handle_root_proof(root),
+                AggregatorOutput::PeerFault(peer) => {
+                    self.detector.exclude_peer(&mut self.context, peer)
+                }
+            }
+        }
+    }
+
+    /// The head among the lock's descendants up to `max_slot`.
+    fn find_head(&self, max_slot: Slot) -> slotfin_types::Hash {
+        let lock_root = self.locks.lock().checkpoint.root;
+        self.fork_choice.find_head(self.context.membership(), lock_root, max_slot)
+    }
+
+    fn update_head(&mut self) {
+        if !std::mem::take(&mut self.is_head_stale) {
+            return;
+        }
+        let root = self.find_head(Slot(u64::MAX));
+        if let Some(head) = self.fork_choice.get_header(&root).filter(|head| **head != self.head) {
+            self.head = *head;
+            self.context.command_chain(ChainCommand::SetHead(root));
+        }
+    }
+
+    /// Whether R7 and R9 let the node sign in the current slot.
+    fn can_sign(&self) -> bool {
+        (self.readiness.get_first_duty_slot())
+            .is_some_and(|first_slot| first_slot <= self.context.slot())
+    }
+
+    fn get_duties(&self, slot: Slot) -> SlotDuties {
+        self.duties.get(&slot).copied().unwrap_or_default()
+    }
+
+    /// `None` unless `slot` is open.
+    fn get_slot_view(&self, slot: Slot) -> Option<SlotView<'_>> {
+        Some(SlotView {
+            slot,
+            slot_start: self.context.spec().clock.get_slot_start(slot),
+            proposals: self.proposals.get_slot(slot)?,
+            fork_choice: &self.fork_choice,
+            evidence: &self.evidence,
+            live_nodes: self.detector.live_nodes(),
+            lock: self.locks.lock().checkpoint,
+            finalized_round: self.locks.finalized().checkpoint.round,
+            hop_ms: self.detector.hop_ms(),
+        })
+    }
+}

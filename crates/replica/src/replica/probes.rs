@@ -1,0 +1,97 @@
+//! Routes statuses, probes and their answers to the failure detector, R6 and R7.
+
+use slotfin_aggregation::AggregatorInput;
+use slotfin_types::{ChainCommand, NodeIndex, Slot};
+
+use super::Replica;
+use crate::message::{Answer, ControlMessage, Probe, Status};
+
+impl Replica {
+    fn build_status(&self) -> Status {
+        Status {
+            boot_id: self.detector.boot_id(),
+            progress: self.locks.get_durable_progress(),
+            first_duty_slot: self.readiness.get_first_duty_slot().unwrap_or(Slot(u64::MAX)),
+            job_time_percent: self.aggregator.get_job_time_percent(),
+        }
+    }
+
+    /// Sends the status to every peer if it changed.
+    pub(super) fn announce_status(&mut self) {
+        let status = self.build_status();
+        if status != self.announced_status {
+            self.announced_status = status;
+            self.context.send_control(self.detector.list_peers(), &ControlMessage::Status(status));
+        }
+    }
+
+    pub(super) fn handle_status(&mut self, peer: NodeIndex, status: Status) {
+        let lock_round = status.progress.lock_round;
+        self.witness.record_report(self.context.membership(), peer, status.boot_id, lock_round);
+        self.detector.record_status(&mut self.context, peer, status);
+        self.record_claim(peer, status.progress);
+    }
+
+    pub(super) fn answer_probe(&mut self, peer: NodeIndex, probe: Probe) {
+        let answer = Answer { probe, clock: self.context.now(), status: self.build_status() };
+        self.context.send_control(vec![peer], &ControlMessage::Answer(answer));
+    }
+
+    pub(super) fn handle_answer(&mut self, peer: NodeIndex, answer: Answer) {
+        let Answer { probe, status, .. } = answer;
+        if !self.detector.has_sent_probe(&probe) {
+            return;
+        }
+        self.handle_status(peer, status);
+        self.witness.record_answer(self.context.membership(), peer, status.boot_id, probe.nonce);
+        self.readiness.record_answer(peer, status.progress.lock_round);
+        if self.detector.record_answer(&mut self.context, peer, &answer)
+            && self.readiness.get_blocker().is_some()
+        {
+            self.context.request_scan();
+        }
+    }
+
+    /// Asks the peers that reported the lock a second time (R6).
+    pub(super) fn challenge_reporters(&mut self) {
+        let context = &mut self.context;
+        if !self.witness.needs_challenge(context.membership())
+            || (self.last_challenge)
+                .is_some_and(|(sent_at, timeout_ms)| !context.poll_timer(sent_at + timeout_ms))
+        {
+            return;
+        }
+        let previous_timeout_ms = self.last_challenge.map(|(_, timeout_ms)| timeout_ms);
+        let timeout_ms =
+            context.timing().challenge_timeout_ms(self.detector.hop_ms(), previous_timeout_ms);
+        self.last_challenge = Some((context.now(), timeout_ms));
+        context.wake_at(context.now() + timeout_ms);
+        let reporters =
+            self.witness.open_challenge(context.membership(), self.detector.next_nonce());
+        let recipients = reporters.iter().map(|index| NodeIndex(index as u32)).collect();
+        self.detector.send_probe(context, recipients);
+    }
+
+    /// The work that is linear in the number of peers. It runs on a timer, not for each input.
+    pub(super) fn scan_peers(&mut self) {
+        if self.detector.update_reachability(&self.context) {
+            let reachable_peers = self.detector.reachable_peers().clone();
+            self.context.command_chain(ChainCommand::SetReachablePeers(reachable_peers));
+        }
+
+        let (spec, now) = (self.context.spec(), self.context.now());
+        let median_offset_ms = self.detector.find_median_clock_offset(&self.context);
+        let lock_round = self.locks.lock().checkpoint.round;
+        self.readiness.update(spec, now, median_offset_ms, lock_round, &mut self.guard);
+
+        let settled_lock_round = self.locks.get_settled_lock_round(&self.context);
+        if self.detector.update_live_nodes(&self.context, settled_lock_round, self.can_sign()) {
+            self.notify_aggregator(AggregatorInput::LiveNodes(self.detector.live_nodes().clone()));
+        }
+
+        let mut watched_peers = self.aggregator.get_watched_peers();
+        watched_peers.insert_all(&self.list_awaited_proposers());
+        self.reserve_prover();
+        self.detector.send_due_probes(&mut self.context, &watched_peers);
+    }
+}

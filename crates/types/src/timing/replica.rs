@@ -1,0 +1,95 @@
+//! The times of the replica. An `_offset_ms` counts from the slot's start, and `hop_ms` is half of
+//! the median round-trip time.
+
+use super::Timing;
+
+/// Proposals and votes.
+impl Timing {
+    /// The time at which the first backup proposer is due on a network without delay.
+    pub const fn first_backup_offset_ms(self) -> u64 {
+        self.scale_to_slot(300)
+    }
+
+    /// The time between two backup proposers.
+    pub const fn backup_spacing_ms(self) -> u64 {
+        self.scale_to_slot(150)
+    }
+
+    /// The extra delay of a backup proposer while it validates another proposal.
+    pub const fn validation_allowance_ms(self) -> u64 {
+        self.scale_to_slot(400)
+    }
+
+    /// The time after which no node proposes.
+    pub const fn last_proposal_offset_ms(self) -> u64 {
+        self.scale_to_slot(1_000)
+    }
+
+    /// The earliest choice of a block below the top rank, so that a better-ranked proposer that is
+    /// wrongly suspected is still heard.
+    pub const fn skipped_proposer_offset_ms(self, hop_ms: u64) -> u64 {
+        self.scale_to_slot(80) + hop_ms
+    }
+
+    /// The time at which a node without a valid proposal chooses its head.
+    pub const fn head_vote_offset_ms(self) -> u64 {
+        self.scale_to_slot(1_200)
+    }
+}
+
+/// Probes.
+impl Timing {
+    /// The period of the replica's work that is linear in the number of peers.
+    pub const PEER_SCAN_PERIOD_MS: u64 = 100;
+    /// The probe period of a peer with a current duty.
+    pub const FAST_PROBE_PERIOD_MS: u64 = 200;
+    /// A peer with a longer round-trip time gets no duties.
+    pub const MAX_LIVE_ROUND_TRIP_MS: u64 = 1_000;
+    /// An input this long after the requested wake-up means a pause or a clock step (R9).
+    pub const MAX_WAKEUP_DELAY_MS: u64 = 500;
+    /// A clock that moves back by more than this has stepped (R9).
+    pub const MAX_CLOCK_REGRESSION_MS: u64 = 20;
+
+    /// The probe period of a peer without a duty: a constant total rate, up to 1.5 slots.
+    pub fn slow_probe_period_ms(self, peer_count: usize) -> u64 {
+        (15 * peer_count as u64).clamp(Self::FAST_PROBE_PERIOD_MS, self.scale_to_slot(6_000))
+    }
+
+    /// The time without an answer after which a peer is unreachable.
+    pub const fn probe_timeout_ms(self, round_trip_ms: u64) -> u64 {
+        350 + 2 * round_trip_ms
+    }
+
+    /// The time for which an answer counts toward the connected quorum of R9.
+    pub const fn clock_sample_lifetime_ms(self) -> u64 {
+        3 * self.slot_ms()
+    }
+
+    /// The timeout of a challenge of R6, after one with `previous_timeout_ms` for the same lock.
+    pub fn challenge_timeout_ms(self, hop_ms: u64, previous_timeout_ms: Option<u64>) -> u64 {
+        previous_timeout_ms.map_or(60 + 3 * hop_ms, |timeout_ms| (2 * timeout_ms).min(1_000))
+    }
+}
+
+/// Locks and certificate pulls.
+impl Timing {
+    /// A peer that lacks a lock this long after this node saved it is catching up.
+    pub const fn lock_settling_ms(self) -> u64 {
+        self.slot_ms() / 2
+    }
+
+    /// The longest time for which duties wait for a lock to be saved.
+    pub const fn lock_save_timeout_ms(self) -> u64 {
+        self.interval_ms()
+    }
+
+    /// The time for which a voter lets its own tally complete the current round before it pulls.
+    pub const fn pull_delay_ms(self) -> u64 {
+        self.scale_to_slot(400)
+    }
+
+    /// The longest time for which the verification of one certificate delays further pulls.
+    pub const fn max_pull_suspension_ms(self) -> u64 {
+        self.slot_ms() / 2
+    }
+}
