@@ -117,6 +117,11 @@ impl Plan {
         [position.node].into_iter().chain(position.backup).chain(first.iter().chain(last).copied())
     }
 
+    /// The positions whose proofs are broadcast.
+    pub(crate) fn iter_tops(&self) -> impl Iterator<Item = &Position> {
+        self.positions.iter().rev().take_while(|position| position.parent.is_none())
+    }
+
     pub(crate) fn iter_sources(&self) -> impl Iterator<Item = (Route, &Source)> {
         self.positions.iter().enumerate().flat_map(|(position_index, position)| {
             position.inputs.iter().enumerate().map(move |(input_index, input)| {

@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 
 use slotfin_types::{
-    Bitfield, Hash, NodeIndex, Outgoing, Packet, PartialCertificate, Timing, Verified, hash_parts,
+    Bitfield, Hash, NodeIndex, Outgoing, Packet, PartialCertificate, Stake, Timing, Verified,
+    hash_parts,
 };
 
 use super::{
@@ -15,9 +16,10 @@ use super::{
     tally::{Demand, Tally},
 };
 use crate::{
-    TaskResult,
+    Plan, TaskResult,
     context::Context,
     message::{Announcement, Message, PartialId},
+    plan::Position,
 };
 
 /// Up to this many peers, sending each its own copy is faster than a second hop.
@@ -81,6 +83,8 @@ pub(super) struct Broadcasts {
     pulled_bytes: usize,
     /// The peers that broadcast a partial. Where a relay can lose it, its announcement counts too.
     origins: Bitfield,
+    /// For each node that broadcast a proof, the stake of its largest one of the planned depth.
+    proved_stakes: BTreeMap<NodeIndex, Stake>,
     repair: Repair,
     tally: Tally,
 }
@@ -106,12 +110,39 @@ impl Broadcasts {
     pub fn handle_broadcast(
         &mut self,
         context: &Context,
+        schedule: &Schedule,
         origin: NodeIndex,
         digest: Hash,
         partial: PartialCertificate,
     ) {
         self.origins.insert(origin.to_usize());
+        self.record_proof(context, schedule, origin, &partial);
         self.tally.add_candidate(context, origin, digest, partial);
+    }
+
+    fn record_proof(
+        &mut self,
+        context: &Context,
+        schedule: &Schedule,
+        origin: NodeIndex,
+        partial: &PartialCertificate,
+    ) {
+        if partial.get_depth().is_some() {
+            let stake = self.proved_stakes.entry(origin).or_default();
+            if partial.get_depth() >= schedule.plan().get_certificate_depth() {
+                *stake = context.spec.membership.sum_validator_stake(&partial.signers).max(*stake);
+            }
+        }
+    }
+
+    /// Whether the top proofs that arrived, and those that live nodes still owe, are a quorum.
+    pub fn can_tree_reach_quorum(&self, context: &Context, plan: &Plan) -> bool {
+        let get_stake = |top: &Position| match self.proved_stakes.get(&top.node) {
+            Some(stake) => top.stake.min(*stake),
+            None if context.is_live(top.node) => top.stake,
+            None => Stake(0),
+        };
+        context.spec.membership.is_quorum(plan.iter_tops().map(get_stake).sum())
     }
 
     pub fn handle_announcement(
@@ -181,6 +212,7 @@ impl Broadcasts {
             digest,
             hop_count * schedule.plan().hop_ms,
         );
+        self.record_proof(context, schedule, context.node, &partial);
         self.tally.count_partial(context, partial);
     }
 

@@ -30,6 +30,7 @@ use self::{
     root::RootMerge,
     schedule::Schedule,
     submission::{Destination, Submissions},
+    tally::Demand,
 };
 pub(crate) use self::{broadcast::choose_fanout, shedding::MAX_RAW_FALLBACK_VOTES};
 use crate::{
@@ -132,7 +133,7 @@ impl RoundState {
             }
             Message::Pull(id) => self.broadcasts.serve_pull(context, origin, id.digest),
             Message::Broadcast(partial) => {
-                self.broadcasts.handle_broadcast(context, origin, digest, partial);
+                self.broadcasts.handle_broadcast(context, &self.schedule, origin, digest, partial);
             }
             Message::Submit(_) if self.schedule.is_certified() => {}
             Message::Submit(input) => self.input_queue.add_input(context, origin, input),
@@ -177,17 +178,9 @@ impl RoundState {
             self.forward_output(context, output);
         }
 
-        let is_certified = self.schedule.is_certified();
-        let is_past_cutoff =
-            !is_certified && context.poll_deadline(self.schedule.get_cutoff_time(context));
-        let demand = tally::Demand {
-            is_quorum_needed: !is_certified || self.is_building_root(context),
-            min_eager_depth: self
-                .schedule
-                .plan()
-                .get_certificate_depth()
-                .filter(|_| !is_past_cutoff),
-        };
+        let is_past_cutoff = !self.schedule.is_certified()
+            && context.poll_deadline(self.schedule.get_cutoff_time(context));
+        let demand = self.compute_demand(context, is_past_cutoff);
         self.broadcasts.start_verifications(context, &self.quotas, demand);
         if is_past_cutoff {
             self.submissions.broadcast_uncovered_partials(
@@ -198,6 +191,22 @@ impl RoundState {
             );
         }
         self.broadcasts.send_due_pulls(context, &self.schedule);
+    }
+
+    fn compute_demand(&self, context: &mut Context, is_past_cutoff: bool) -> Demand {
+        let plan = self.schedule.plan();
+        let min_eager_depth = plan.get_certificate_depth().filter(|_| !is_past_cutoff);
+        let timeout_ms = plan.certificate_ms as u64 + plan.get_input_timeout_ms();
+        Demand {
+            is_quorum_needed: !self.schedule.is_certified() || self.is_building_root(context),
+            min_eager_depth,
+            // A confirm round has no root to build, so it takes the first quorum in any form.
+            is_tree_on_schedule: !self.schedule.round().is_confirm()
+                && self.broadcasts.tally().has_candidate_below(min_eager_depth)
+                && self.broadcasts.can_tree_reach_quorum(context, plan)
+                && (self.schedule.vote_time())
+                    .is_some_and(|vote_time| !context.poll_deadline(vote_time + timeout_ms)),
+        }
     }
 
     /// Moves verified inputs to their positions. An input whose plan stays unknown is broadcast.
@@ -300,7 +309,7 @@ impl RoundState {
             && self.broadcasts.tally().find_quorum_partials(&context.spec.membership).is_some()
         {
             self.are_duties_recorded = true;
-            let tops = self.schedule.plan().positions.iter().filter(|top| top.parent.is_none());
+            let tops = self.schedule.plan().iter_tops();
             for node in tops.map(|top| top.node).collect::<BTreeSet<_>>() {
                 record.record_duty(context, node, self.broadcasts.has_broadcast(node));
             }

@@ -58,6 +58,8 @@ pub(super) struct Demand {
     pub is_quorum_needed: bool,
     /// Less merged partials wait until they complete a quorum, since better ones should follow.
     pub min_eager_depth: Option<u8>,
+    /// Whether they wait even then, because the planned proofs can still give a quorum in time.
+    pub is_tree_on_schedule: bool,
 }
 
 #[derive(Default)]
@@ -79,6 +81,11 @@ pub(super) struct Tally {
 impl Tally {
     pub fn has_root(&self) -> bool {
         self.has_root
+    }
+
+    /// Whether a partial with less than `depth` waits for its verification.
+    pub fn has_candidate_below(&self, depth: Option<u8>) -> bool {
+        self.candidates.iter().any(|candidate| candidate.partial.get_depth() < depth)
     }
 
     fn record_claim(
@@ -209,7 +216,8 @@ impl Tally {
         (demand.is_quorum_needed || self.messages.len() > 1)
             && !expected.is_quorum(membership)
             && (partial.get_depth() >= demand.min_eager_depth
-                || self.claimed[&partial.vote.target].is_quorum(membership)
+                || !demand.is_tree_on_schedule
+                    && self.claimed[&partial.vote.target].is_quorum(membership)
                 || self.has_double_vote(partial))
             && !partial.signers.is_subset(&expected.signers)
     }

@@ -209,3 +209,17 @@ fn one_invalid_partial_blocks_its_origin_on_every_relay() {
         assert_eq!(node.blamed_peers, [0].into_iter().collect());
     }
 }
+
+#[test]
+fn unrequested_raw_votes_do_not_displace_a_tree_that_is_on_schedule() {
+    let mut cluster = make_cluster(4_096, 16);
+    for sender in 11..16 {
+        let packet = encode_broadcast(&sign_votes(&cluster.spec, sender, make_vote(ROUND, 0)));
+        for recipient in (0..16).filter(|recipient| *recipient != sender) {
+            send_packet(&mut cluster, 4_100, sender, recipient, packet.clone());
+        }
+    }
+    cluster.run_until(2, 0);
+    assert_eq!(cluster.get_worst_quorum(ROUND).min_depth, Some(1));
+    assert_eq!(cluster.sum_counter(|counters| counters.counted.raw_votes), 0);
+}
