@@ -6,7 +6,8 @@ use ssz_derive::{Decode, Encode};
 use utoipa::ToSchema;
 
 use crate::{
-    BlsSignature, Checkpoint, Hash, Height, NodeIndex, Outcome, Payment, Slot, hash_parts, merkle,
+    BlsSignature, Checkpoint, Epoch, Hash, Height, NodeIndex, Outcome, Payment, Slot, hash_parts,
+    merkle,
 };
 
 /// What a block root commits to.
@@ -90,6 +91,11 @@ pub struct Proposal {
 }
 
 impl Proposal {
+    /// The epoch of the proposal, which is that of its proposer's lock.
+    pub fn get_epoch(&self) -> Epoch {
+        self.lock.round.to_epoch()
+    }
+
     /// The digest that the proposer's first validator signs.
     pub fn compute_signing_root(&self, chain_id: &Hash) -> Hash {
         hash_parts(&[b"slotfin/proposal/v1", &chain_id.0, &self.as_ssz_bytes()])

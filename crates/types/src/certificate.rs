@@ -185,7 +185,7 @@ impl Certificate {
         if !membership.is_quorum(stake) {
             return Err(CertificateError::NoQuorum(stake, membership.total_stake()));
         }
-        Ok(Checkpoint { round: target.round.to_slot().to_vote_round(), root: target.root })
+        Ok(Checkpoint { round: target.round.to_vote_round(), root: target.root })
     }
 
     /// The checkpoint that the certificate finalizes (R4): the source of one vote message that

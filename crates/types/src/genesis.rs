@@ -1,14 +1,15 @@
 //! The genesis file, and the chain parameters derived from it.
 
-use std::collections::HashSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use ssz::Encode as _;
 use ssz_derive::Encode;
 
 use crate::{
-    BlockHeader, BlsPublicKey, BlsSignature, Hash, MAX_CLOCK_SKEW_MS, MAX_EXPIRY_SLOTS, Membership,
-    NodeIdentity, NodeIndex, ProverProfile, SlotClock, Timing, hash_parts, text::decimal,
+    BlockHeader, BlsPublicKey, BlsSignature, Checkpoint, Epoch, Handover, Hash, MAX_CLOCK_SKEW_MS,
+    MAX_EXPIRY_SLOTS, Membership, NodeIdentity, NodeIndex, ProverProfile, Round, SlotClock, Timing,
+    ValidatorSet, hash_parts, text::decimal,
 };
 
 /// A node of the permissioned network. Its address is configuration.
@@ -115,7 +116,7 @@ impl Genesis {
         }
     }
 
-    fn validate(&self) -> Result<(), String> {
+    fn build_validator_set(&self) -> Result<ValidatorSet, String> {
         if self.format_version != Self::FORMAT_VERSION {
             return Err(format!(
                 "format_version is {}, expected {}",
@@ -123,44 +124,8 @@ impl Genesis {
                 Self::FORMAT_VERSION
             ));
         }
-        for (name, count, max_count) in [
-            ("the number of nodes", self.nodes.len(), Self::MAX_NODES),
-            ("the number of validators", self.validators.len(), Self::MAX_VALIDATORS),
-            ("max_block_payments", self.max_block_payments as usize, 1 << 20),
-        ] {
-            if !(1..=max_count).contains(&count) {
-                return Err(format!("{name} is {count}, expected 1 to {max_count}"));
-            }
-        }
-        let mut identities = HashSet::new();
-        if let Some(index) = self.nodes.iter().position(|node| !identities.insert(node.identity)) {
-            return Err(format!("nodes[{index}].identity repeats an earlier node's"));
-        }
-        let (mut public_keys, mut total_stake) = (HashSet::new(), 0u64);
-        for (index, validator) in self.validators.iter().enumerate() {
-            if validator.node.to_usize() >= self.nodes.len() {
-                return Err(format!(
-                    "validators[{index}].node is {}, expected less than {}",
-                    validator.node,
-                    self.nodes.len()
-                ));
-            }
-            if !public_keys.insert(validator.public_key) {
-                return Err(format!(
-                    "validators[{index}].public_key repeats an earlier validator's"
-                ));
-            }
-            total_stake = total_stake
-                .checked_add(validator.stake)
-                .filter(|_| validator.stake > 0)
-                .ok_or_else(|| {
-                    format!(
-                        "validators[{index}].stake {} is 0 or overflows the total",
-                        validator.stake
-                    )
-                })?;
-        }
-        Ok(())
+        let set = ValidatorSet::from_genesis(self);
+        set.validate().map(|()| set)
     }
 
     fn compute_chain_id(&self) -> Hash {
@@ -192,15 +157,23 @@ impl Genesis {
 #[error("invalid genesis: {0}")]
 pub struct GenesisError(String);
 
-/// A structurally valid genesis with its derived values. Proofs of possession are checked by
-/// the `crypto` crate.
+/// A chain in one epoch: a structurally valid genesis and validator set, with their derived values.
+/// Proofs of possession are checked by the `crypto` crate.
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct ChainSpec {
-    /// The genesis file.
+    /// The genesis file. Its nodes, validators and parameters are those of epoch 0.
     pub genesis: Genesis,
     /// The hash of genesis and of all consensus parameters. It also seeds the proposer ranking.
     pub chain_id: Hash,
+    /// The epoch that `set` and `membership` belong to.
+    pub epoch: Epoch,
+    /// The nodes, validators and parameters.
+    pub set: ValidatorSet,
+    /// The first lock of the epoch, which needs no certificate of the epoch.
+    pub anchor: Checkpoint,
+    /// The proof that started the epoch; `None` in epoch 0.
+    pub handover: Option<Arc<Handover>>,
     /// Stake and hosting.
     pub membership: Membership,
     /// Slot arithmetic.
@@ -212,14 +185,19 @@ pub struct ChainSpec {
 impl ChainSpec {
     /// Validates `genesis`.
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
-        genesis.validate().map_err(GenesisError)?;
+        let set = genesis.build_validator_set().map_err(GenesisError)?;
         let timing = Timing::new(genesis.slot_duration_ms).map_err(GenesisError)?;
         let chain_id = genesis.compute_chain_id();
+        let genesis_header = BlockHeader { parent_root: chain_id, ..BlockHeader::default() };
         Ok(Self {
             chain_id,
-            membership: Membership::new(genesis.nodes.len(), &genesis.validators),
+            epoch: Epoch(0),
+            membership: Membership::new(&set),
+            set,
+            anchor: Checkpoint { round: Round(0), root: genesis_header.compute_root() },
+            handover: None,
             clock: SlotClock { genesis_time_ms: genesis.genesis_time_ms, timing },
-            genesis_header: BlockHeader { parent_root: chain_id, ..BlockHeader::default() },
+            genesis_header,
             genesis,
         })
     }

@@ -11,8 +11,10 @@ mod bitfield;
 mod block;
 mod certificate;
 mod chain_port;
+mod change;
 mod clock;
 mod genesis;
+mod handover;
 mod hash;
 mod membership;
 pub mod merkle;
@@ -27,6 +29,7 @@ mod relay;
 mod request_scheduler;
 pub mod text;
 mod timing;
+mod validator_set;
 mod vote;
 
 pub use bitfield::Bitfield;
@@ -35,10 +38,15 @@ pub use certificate::{
     Certificate, CertificateError, PartialCertificate, Proof, Repeat, Signatures, Verified,
 };
 pub use chain_port::{ChainCommand, ChainEvent, RestoredChain};
+pub use change::{
+    Change, ChangeError, ChangeSignature, Name, NodeSignature, NodeUpdate, ParameterUpdate,
+    SignedChange, ValidatorEntry,
+};
 pub use clock::{
     INTERVAL_MS, Interval, MAX_CLOCK_SKEW_MS, MERGE_DEADLINE_MS, Pacing, SLOT_MS, SlotClock, UnixMs,
 };
 pub use genesis::{ChainSpec, Genesis, GenesisError, GenesisNode, GenesisValidator};
+pub use handover::{Handover, HandoverError, ValidatorSets};
 pub use hash::{Hash, hash_parts};
 pub use membership::Membership;
 pub use packet::{Outgoing, Packet, Topic};
@@ -49,9 +57,10 @@ pub use payment::{
 pub use prepared::PreparedPartial;
 pub use profile::{JobShape, PROOF_BYTES, ProverProfile, RAW_VOTE_BYTES};
 pub use prover::Prover;
-pub use quantities::{Height, NodeIndex, Round, Slot, Stake, ValidatorIndex};
+pub use quantities::{Epoch, Height, NodeIndex, Round, Slot, Stake, ValidatorIndex};
 pub use receipt::{Receipt, ReceiptError};
 pub use relay::RelayTree;
 pub use request_scheduler::{PeerPenalties, RequestScheduler, RetryPolicy};
 pub use timing::Timing;
+pub use validator_set::{ChainParameters, Member, OperatorKey, ValidatorSet};
 pub use vote::{BlsPublicKey, BlsSignature, Checkpoint, NodeIdentity, Vote, Watermarks};

@@ -1,6 +1,6 @@
 //! Stake and hosting of the validator set, and the one definition of a quorum.
 
-use crate::{Bitfield, GenesisValidator, NodeIndex, Stake, ValidatorIndex};
+use crate::{Bitfield, NodeIndex, Stake, ValidatorIndex, ValidatorSet};
 
 /// Which node hosts each validator, and with what stake. Unknown indexes have no stake.
 #[derive(Clone, Debug)]
@@ -13,8 +13,9 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// `validators` must name hosts below `node_count`.
-    pub(crate) fn new(node_count: usize, validators: &[GenesisValidator]) -> Self {
+    /// The stakes of `set`, each of whose validators must be hosted by one of its nodes.
+    pub fn new(set: &ValidatorSet) -> Self {
+        let (node_count, validators) = (set.nodes.len(), &set.validators);
         let mut node_stakes = vec![Stake(0); node_count];
         let mut node_validators = vec![Vec::new(); node_count];
         for (index, validator) in (0..).zip(validators) {
@@ -35,7 +36,7 @@ impl Membership {
         self.validator_stakes.len()
     }
 
-    /// The number of nodes in genesis.
+    /// The number of node indexes, including those of removed nodes, which have no stake.
     pub fn node_count(&self) -> usize {
         self.node_stakes.len()
     }
@@ -45,7 +46,7 @@ impl Membership {
         self.total_stake
     }
 
-    /// The nodes in genesis.
+    /// All indexes below `node_count`.
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeIndex> + use<> {
         (0..self.node_count() as u32).map(NodeIndex)
     }
@@ -82,6 +83,11 @@ impl Membership {
 
     fn compare_with_two_thirds(&self, stake: Stake) -> std::cmp::Ordering {
         (3 * u128::from(stake.0)).cmp(&(2 * u128::from(self.total_stake.0)))
+    }
+
+    /// Whether `stake` is more than two thirds of the total, as the acceptances of a change must be.
+    pub fn exceeds_two_thirds(&self, stake: Stake) -> bool {
+        3 * u128::from(stake.0) > 2 * u128::from(self.total_stake.0)
     }
 
     /// Whether `stake` is at least two thirds of the total.

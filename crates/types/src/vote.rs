@@ -74,13 +74,15 @@ impl Vote {
         self.target.round.to_slot()
     }
 
-    /// Whether the vote has the form of R1 or of R2.
+    /// Whether the vote has the form of R1 or of R2, within one epoch.
     pub fn is_well_formed(&self) -> bool {
         let Self { source, target } = self;
         if target.round.is_confirm() {
             source.round == target.round - 1 && source.root == target.root
         } else {
-            !source.round.is_confirm() && source.round < target.round
+            !source.round.is_confirm()
+                && source.round < target.round
+                && source.round.to_epoch() == target.round.to_epoch()
         }
     }
 

@@ -1,0 +1,131 @@
+//! Handover proofs, and the validator sets of all epochs that follow from them.
+
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
+
+use serde::{Deserialize, Serialize};
+use ssz_derive::{Decode, Encode};
+use utoipa::ToSchema;
+
+use crate::{
+    BlockHeader, Certificate, ChainSpec, Change, ChangeError, Checkpoint, Epoch, Hash, Height,
+    Membership, Round, SignedChange, merkle,
+};
+
+/// The evidence that an epoch has ended: its validators finalized a block that holds a change.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema)]
+pub struct Handover {
+    /// The change.
+    pub change: SignedChange,
+    /// The siblings from the change's leaf to `header.payments_root`, lowest first.
+    pub merkle_branch: Vec<Hash>,
+    /// The header of the epoch's terminal block.
+    pub header: BlockHeader,
+    /// Finalizes exactly that block, in the epoch that the change ends.
+    pub finality_proof: Certificate,
+}
+
+/// Why a handover proves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HandoverError {
+    /// The change is invalid.
+    #[error(transparent)]
+    Change(#[from] ChangeError),
+    /// The inclusion proof fails.
+    #[error("merkle_branch does not make the change the last leaf under header.payments_root")]
+    NotIncluded,
+    /// The validators of this epoch did not finalize the header.
+    #[error("finality_proof does not finalize header with two thirds of the stake of epoch {0}")]
+    NotFinalized(Epoch),
+}
+
+impl ChainSpec {
+    /// The spec of the epoch that `handover` starts. Checks everything except signatures and proofs
+    /// of possession.
+    pub fn apply_handover(&self, handover: Arc<Handover>) -> Result<Self, HandoverError> {
+        let Handover { change: signed, merkle_branch, header, finality_proof } = &*handover;
+        let set = signed.change.compute_next_set(self)?;
+        signed.check_approving_stake(&self.set)?;
+        signed.check_accepting_stake(&set)?;
+        let leaf = Change::compute_leaf(&signed.change.compute_id());
+        let leaf_count = header.payment_count as usize;
+        let last_index = leaf_count.saturating_sub(1);
+        if !merkle::verify_branch(leaf, last_index, leaf_count, merkle_branch, header.payments_root)
+        {
+            return Err(HandoverError::NotIncluded);
+        }
+        let finalized = finality_proof
+            .get_finalized(&self.membership)
+            .filter(|checkpoint| checkpoint.round.to_epoch() == self.epoch)
+            .filter(|checkpoint| checkpoint.root == header.compute_root())
+            .ok_or(HandoverError::NotFinalized(self.epoch))?;
+        let epoch = self.epoch + 1;
+        Ok(Self {
+            genesis: self.genesis.clone(),
+            epoch,
+            membership: Membership::new(&set),
+            set,
+            anchor: Checkpoint { round: epoch.to_anchor_round(), root: finalized.root },
+            handover: Some(handover),
+            ..*self
+        })
+    }
+
+    /// The header of the anchor's block: genesis, or the previous epoch's terminal block.
+    pub fn get_anchor_header(&self) -> &BlockHeader {
+        self.handover.as_ref().map_or(&self.genesis_header, |handover| &handover.header)
+    }
+}
+
+/// The specs of epoch 0 through the latest known one. Clones share one list, which only grows.
+#[derive(Clone, Debug)]
+pub struct ValidatorSets(Arc<RwLock<Vec<Arc<ChainSpec>>>>);
+
+impl ValidatorSets {
+    /// Starts with `genesis_spec`, the spec of epoch 0.
+    pub fn new(genesis_spec: Arc<ChainSpec>) -> Self {
+        assert_eq!(genesis_spec.epoch, Epoch(0), "genesis_spec is not the spec of epoch 0");
+        Self(Arc::new(RwLock::new(vec![genesis_spec])))
+    }
+
+    fn lock_specs(&self) -> RwLockReadGuard<'_, Vec<Arc<ChainSpec>>> {
+        self.0.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The spec of `epoch`; `None` if its handover is not known.
+    pub fn get_for_epoch(&self, epoch: Epoch) -> Option<Arc<ChainSpec>> {
+        self.lock_specs().get(epoch.0 as usize).cloned()
+    }
+
+    /// The spec whose validators vote in `round`.
+    pub fn get_for_round(&self, round: Round) -> Option<Arc<ChainSpec>> {
+        self.get_for_epoch(round.to_epoch())
+    }
+
+    /// The spec of the finalized block at `height`; the latest one above all known handovers.
+    pub fn get_for_height(&self, height: Height) -> Arc<ChainSpec> {
+        let specs = self.lock_specs();
+        let count = specs.partition_point(|spec| spec.get_anchor_header().height < height);
+        specs[count.saturating_sub(1)].clone()
+    }
+
+    /// The spec of the latest known epoch.
+    pub fn get_latest(&self) -> Arc<ChainSpec> {
+        self.get_for_height(Height(u64::MAX))
+    }
+
+    /// The known handovers that lead from epoch `first` to epoch `last`.
+    pub fn list_handovers(&self, first: Epoch, last: Epoch) -> Vec<Arc<Handover>> {
+        let specs = self.lock_specs();
+        let later = specs.iter().filter(|spec| first < spec.epoch && spec.epoch <= last);
+        later.filter_map(|spec| spec.handover.clone()).collect()
+    }
+
+    /// Appends `spec`, whose handover is verified, if its epoch follows the latest one. Returns
+    /// whether it did.
+    pub fn append_spec(&self, spec: Arc<ChainSpec>) -> bool {
+        let mut specs = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        let is_next = spec.epoch.0 as usize == specs.len();
+        specs.extend(is_next.then_some(spec));
+        is_next
+    }
+}

@@ -1,0 +1,150 @@
+//! The nodes, validators and chain parameters of one epoch.
+
+use std::collections::HashSet;
+
+use serde::{Deserialize, Serialize};
+use ssz::Encode as _;
+use utoipa::ToSchema;
+
+use crate::{Genesis, GenesisValidator, Hash, NodeIdentity, NodeIndex, hash_parts};
+
+define_bytes! {
+    /// The Ed25519 public key with which a node's operator approves changes.
+    OperatorKey(32)
+}
+
+/// The validity rules that a change can set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChainParameters {
+    /// The largest number of payments in a valid block.
+    pub max_block_payments: u32,
+}
+
+impl ChainParameters {
+    /// The largest value of `max_block_payments`.
+    pub const MAX_BLOCK_PAYMENTS: u32 = 1 << 20;
+
+    /// Sets the parameter `name`. The error names the allowed names or values.
+    pub fn set_value(&mut self, name: &str, value: u64) -> Result<(), String> {
+        match name {
+            "max_block_payments" => {
+                check_count(name, value, Self::MAX_BLOCK_PAYMENTS.into())?;
+                self.max_block_payments = value as u32;
+            }
+            _ => return Err(format!("parameter {name:?} is unknown, expected max_block_payments")),
+        }
+        Ok(())
+    }
+}
+
+fn check_count(name: &str, count: u64, max_count: u64) -> Result<(), String> {
+    match (1..=max_count).contains(&count) {
+        true => Ok(()),
+        false => Err(format!("{name} is {count}, expected 1 to {max_count}")),
+    }
+}
+
+/// A node of a validator set.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// A label for operators.
+    pub name: String,
+    /// Authenticates the node's connections, payment batches and acceptances.
+    pub identity: NodeIdentity,
+    /// Approves changes with the node's stake. In genesis it is the identity key.
+    pub operator_key: OperatorKey,
+}
+
+/// Everything that is fixed within an epoch and can differ between epochs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ValidatorSet {
+    /// The nodes by index; `None` for a removed node. An index is never reused.
+    pub nodes: Vec<Option<Member>>,
+    /// The validators by index. Each epoch numbers them anew.
+    pub validators: Vec<GenesisValidator>,
+    /// The validity rules.
+    pub parameters: ChainParameters,
+}
+
+impl ValidatorSet {
+    pub(crate) fn from_genesis(genesis: &Genesis) -> Self {
+        let nodes = genesis.nodes.iter().map(|node| {
+            let operator_key = OperatorKey(node.identity.0);
+            Some(Member { name: node.name.clone(), identity: node.identity, operator_key })
+        });
+        Self {
+            nodes: nodes.collect(),
+            validators: genesis.validators.clone(),
+            parameters: ChainParameters { max_block_payments: genesis.max_block_payments },
+        }
+    }
+
+    /// The member with index `node`.
+    pub fn get_member(&self, node: NodeIndex) -> Option<&Member> {
+        self.nodes.get(node.to_usize())?.as_ref()
+    }
+
+    /// The members, in ascending index order.
+    pub fn iter_members(&self) -> impl Iterator<Item = (NodeIndex, &Member)> {
+        let entries = (0..).map(NodeIndex).zip(&self.nodes);
+        entries.filter_map(|(node, member)| Some((node, member.as_ref()?)))
+    }
+
+    /// The index of the member with `identity`.
+    pub fn find_node(&self, identity: &NodeIdentity) -> Option<NodeIndex> {
+        self.iter_members().find(|(_, member)| member.identity == *identity).map(|(node, _)| node)
+    }
+
+    /// A digest of the members' keys and of the validators.
+    pub fn compute_hash(&self) -> Hash {
+        let members =
+            self.iter_members().map(|(node, member)| (node, member.identity, member.operator_key));
+        hash_parts(&[
+            b"slotfin/validator-set/v1",
+            &(self.validators.len() as u32).to_le_bytes(),
+            &self.validators.as_ssz_bytes(),
+            &members.collect::<Vec<_>>().as_ssz_bytes(),
+        ])
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        check_count("the number of nodes", self.nodes.len() as u64, Genesis::MAX_NODES as u64)?;
+        let validator_count = self.validators.len() as u64;
+        check_count("the number of validators", validator_count, Genesis::MAX_VALIDATORS as u64)?;
+        check_count(
+            "max_block_payments",
+            self.parameters.max_block_payments.into(),
+            ChainParameters::MAX_BLOCK_PAYMENTS.into(),
+        )?;
+        let (mut identities, mut operator_keys) = (HashSet::new(), HashSet::new());
+        for (node, member) in self.iter_members() {
+            if !identities.insert(member.identity) {
+                return Err(format!("nodes[{node}].identity repeats an earlier node's"));
+            }
+            if !operator_keys.insert(member.operator_key) {
+                return Err(format!("nodes[{node}].operator_key repeats an earlier node's"));
+            }
+        }
+        let (mut public_keys, mut total_stake) = (HashSet::new(), 0u64);
+        for (index, GenesisValidator { public_key, stake, node, .. }) in
+            self.validators.iter().enumerate()
+        {
+            if self.get_member(*node).is_none() {
+                return Err(format!(
+                    "validators[{index}].node is {node}, expected less than {}",
+                    self.nodes.len()
+                ));
+            }
+            if !public_keys.insert(public_key) {
+                return Err(format!(
+                    "validators[{index}].public_key repeats an earlier validator's"
+                ));
+            }
+            total_stake =
+                total_stake.checked_add(*stake).filter(|_| *stake > 0).ok_or_else(|| {
+                    format!("validators[{index}].stake {stake} is 0 or overflows the total")
+                })?;
+        }
+        Ok(())
+    }
+}
