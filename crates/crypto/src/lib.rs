@@ -18,8 +18,8 @@ mod wallet_file;
 
 pub use cpu_time::get_thread_cpu_time;
 pub use ed25519::{
-    DEVNET_WALLET_BALANCE, SignatureBackend, WalletKey, compute_devnet_balance, verify_payment,
-    verify_payments,
+    DEVNET_WALLET_BALANCE, InvalidAccount, SignatureBackend, WalletKey, check_account,
+    compute_devnet_balance, verify_payment, verify_payments,
 };
 pub use key_file::KeyFileError;
 pub use prover::StandInProver;

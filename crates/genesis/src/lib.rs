@@ -6,8 +6,10 @@ mod balances;
 mod network;
 mod node_config;
 mod public_file;
+mod table;
 
 pub use accounts::write_accounts;
 pub use balances::OpeningBalances;
 pub use network::{NetworkSetup, StakedNode, create_network};
 pub use public_file::{PublicNode, check_name};
+pub use table::{TableFormat, TableRow, describe_line};

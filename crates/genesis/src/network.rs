@@ -34,6 +34,8 @@ pub struct NetworkSetup {
     pub balances: OpeningBalances,
     /// The start of slot 0.
     pub genesis_time_ms: UnixMs,
+    /// The duration of a slot.
+    pub slot_duration_ms: u64,
     /// The cost model of proofs.
     pub prover_profile: ProverProfile,
     /// The API port of the first node on each host.
@@ -113,7 +115,7 @@ fn draft_genesis(setup: &NetworkSetup) -> anyhow::Result<Genesis> {
         genesis_time_ms: setup.genesis_time_ms,
         prover_profile: setup.prover_profile,
         max_block_payments: Genesis::DEFAULT_MAX_BLOCK_PAYMENTS,
-        slot_duration_ms: slotfin_types::Timing::DEFAULT.slot_ms(),
+        slot_duration_ms: setup.slot_duration_ms,
         account_count: setup.balances.accounts.len() as u64,
         accounts_hash: Hash::default(),
         nodes,

@@ -1,20 +1,28 @@
 //! Balance files as spreadsheets save them: the right values, or an error with line and cause.
 
 use rand::{Rng as _, SeedableRng as _};
+use slotfin_crypto::WalletKey;
 use slotfin_genesis::OpeningBalances;
 use slotfin_types::AccountKey;
 
-/// Replaces `$1` and `$2` with two keys.
+fn derive_key(index: u64) -> AccountKey {
+    WalletKey::derive_devnet(index).get_account()
+}
+
+/// Replaces `$1` and `$2` with two keys, and `$A` with the address of the first.
 fn expand_keys(template: &str) -> String {
-    template.replace("$1", &"ab".repeat(32)).replace("$2", &"CD".repeat(32))
+    template
+        .replace("$1", &derive_key(0).to_string())
+        .replace("$2", &derive_key(1).to_string().to_uppercase())
+        .replace("$A", &derive_key(0).to_address())
 }
 
 #[test]
 fn every_layout_gives_the_same_accounts() {
-    let expected =
-        [(AccountKey([0xab; 32]), 1_000), (AccountKey([0xcd; 32]), 9_007_199_254_740_993)];
+    let expected = [(derive_key(0), 1_000), (derive_key(1), 9_007_199_254_740_993)];
     for template in [
         "account,balance\n$1,1000\n$2,9007199254740993",
+        "account,balance\n$A,1000\n$2,9007199254740993",
         "account,balance\r$1,1000\r\r$2,9007199254740993\r",
         "sep=;\r\nOpening balances;\r\n;\r\nAccount;BALANCE\r\n0x$1;1000\r\n;\r\n$2;9007199254740993\r\n",
         "balance\tnote\taccount\n 1000 \tMüller\t$1\n9007199254740993\t\"two\nlines\"\t$2\u{a0}\n",
@@ -75,7 +83,10 @@ fn no_row_is_skipped_or_misread() {
         ("account,balance,note\n$1,5,\"open\n$2,6,x\n", "line 2: a quoted field"),
         ("account,balance\n$1,5\nTotal,5\n", "line 3: account is invalid"),
         ("account,balance\n1.23457E+63,5\n", "line 2: account is invalid"),
-        ("account,balance\n$1,5\n0x$1,6\n", "line 3: account abab"),
+        ("account,balance\n$1,5\n0x$1,6\n", "line 3: account edca"),
+        ("account,balance\n$1,5\n$A,6\n", "line 3: account edca"),
+        ("$A,5\naccount,balance\n$2,6\n", "line 1: expected a header row"),
+        ("account,balance,note\n$2,5,\"open\n$A,6,x\n", "line 2: a quoted field"),
         ("account,balance\n$1,18446744073709551615\n$2,1\n", "line 3: balance 1 raises the total"),
     ] {
         assert_refused(template, expected);
@@ -98,5 +109,46 @@ fn mutated_files_never_panic_and_keep_their_total() {
             let total: u64 = balances.accounts.iter().map(|(_, balance)| balance).sum();
             assert_eq!(total, balances.total_balance);
         }
+    }
+}
+
+#[test]
+fn a_balance_that_may_continue_in_the_next_column_is_refused() {
+    for fields in ["1,500,", "12,000,000", " 999,500.00,x", "1,500 EUR,", "1,50,000"] {
+        let template = format!("account,balance,note,branch\n$1,5,,\n$2,{fields}\n");
+        assert_refused(&template, "line 3: balance is ambiguous");
+    }
+    for (template, expected) in [
+        ("account,balance,note\n$1,\"1\",500", 1),
+        ("account,balance,note\n$1,1,\"500\"", 1),
+        ("account;balance;note\n$1;1;500", 1),
+        ("account,balance,note\n$1,1000,500", 1_000),
+        ("account,balance,note\n$1,1,2027-01-08", 1),
+        ("account,balance,note\n$1,1,500 Main Street", 1),
+    ] {
+        let balances = OpeningBalances::parse_csv(expand_keys(template).as_bytes()).unwrap();
+        assert_eq!(balances.total_balance, expected, "{template}");
+    }
+}
+
+#[test]
+fn a_key_that_no_wallet_has_is_refused_with_its_line() {
+    // The points of order 4 and 1, no point, and a point outside the prime-order subgroup.
+    for y_coordinate in 0..4 {
+        let key = format!("{y_coordinate:02}{}", "00".repeat(31));
+        let expected = format!("line 3: account {key} is not a valid Ed25519 public key");
+        assert_refused(&format!("account,balance\n$1,5\n{key},6\n"), &expected);
+    }
+}
+
+#[test]
+fn an_oversized_or_endless_file_is_refused_without_reading_it() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    file.as_file().set_len(1 << 40).unwrap();
+    for (path, expected) in
+        [(file.path(), "1099511627776 bytes"), ("/dev/zero".as_ref(), "expected CSV text")]
+    {
+        let message = format!("{:#}", OpeningBalances::read_file(path).unwrap_err());
+        assert!(message.contains(expected), "{message}");
     }
 }

@@ -234,6 +234,7 @@ pub struct BlockPayment {
     #[schema(value_type = String)]
     pub amount: u64,
     /// The last slot whose block could hold the payment.
+    #[schema(format = Int64)]
     pub expiry_slot: u32,
     /// The payer's label, such as an invoice number.
     pub reference: Reference,

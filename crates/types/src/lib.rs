@@ -6,6 +6,7 @@
 #[macro_use]
 mod macros;
 
+mod account;
 pub mod api;
 mod bitfield;
 mod block;
@@ -32,6 +33,7 @@ mod timing;
 mod validator_set;
 mod vote;
 
+pub use account::{AccountError, AccountKey};
 pub use bitfield::Bitfield;
 pub use block::{Block, BlockHeader, Proposal, Roster, SignedProposal};
 pub use certificate::{
@@ -51,8 +53,7 @@ pub use hash::{Hash, hash_parts};
 pub use membership::Membership;
 pub use packet::{Outgoing, Packet, Topic};
 pub use payment::{
-    AccountKey, MAX_EXPIRY_SLOTS, Outcome, PAYMENT_NAMESPACE, Payment, PaymentId, PaymentSignature,
-    Reference,
+    MAX_EXPIRY_SLOTS, Outcome, PAYMENT_NAMESPACE, Payment, PaymentId, PaymentSignature, Reference,
 };
 pub use prepared::PreparedPartial;
 pub use profile::{JobShape, PROOF_BYTES, ProverProfile, RAW_VOTE_BYTES};

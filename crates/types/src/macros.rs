@@ -34,9 +34,17 @@ macro_rules! define_quantity {
     };
 }
 
-/// Declares a fixed-length byte string whose text form is hex.
+/// Declares a fixed-length byte string whose text form is hex. A type that reads further forms
+/// names its parser, the parser's error and its JSON schema.
 macro_rules! define_bytes {
     ($(#[$attribute:meta])* $name:ident($length:literal)) => {
+        define_bytes! {
+            $(#[$attribute])* $name($length),
+            $crate::text::parse_hex => $crate::text::HexError,
+            $crate::text::build_hex_schema($length)
+        }
+    };
+    ($(#[$attribute:meta])* $name:ident($length:literal), $parse:expr => $error:ty, $schema:expr) => {
         $(#[$attribute])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(ssz_derive::Encode, ssz_derive::Decode)]
@@ -62,15 +70,15 @@ macro_rules! define_bytes {
         }
 
         impl std::str::FromStr for $name {
-            type Err = $crate::text::HexError;
+            type Err = $error;
             fn from_str(text: &str) -> Result<Self, Self::Err> {
-                $crate::text::parse_hex(text).map(Self)
+                $parse(text).map(Self)
             }
         }
 
         impl utoipa::PartialSchema for $name {
             fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
-                $crate::text::build_hex_schema($length).into()
+                $schema.into()
             }
         }
 
@@ -84,7 +92,7 @@ macro_rules! define_bytes {
 
         impl<'de> serde::Deserialize<'de> for $name {
             fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                deserializer.deserialize_str($crate::text::HexVisitor).map(Self)
+                deserializer.deserialize_str($crate::text::BytesVisitor($parse)).map(Self)
             }
         }
     };

@@ -3,19 +3,15 @@
 use serde::{Deserialize, Serialize};
 use ssz_derive::{Decode, Encode};
 use utoipa::ToSchema;
-use utoipa::openapi::schema::{ObjectBuilder, SchemaType, Type};
+use utoipa::openapi::schema::{ObjectBuilder, Type};
 
-use crate::{Hash, Slot, hash_parts, text::decimal};
+use crate::{AccountKey, Hash, Slot, hash_parts, text::decimal};
 
 /// The signed message starts with the length of this namespace, then the namespace.
 pub const PAYMENT_NAMESPACE: &[u8; 18] = b"slotfin/payment/v1";
 /// A block of slot `s` may hold payments with `s <= expiry_slot <= s + MAX_EXPIRY_SLOTS`.
 pub const MAX_EXPIRY_SLOTS: u64 = 150;
 
-define_bytes! {
-    /// A wallet's Ed25519 public key.
-    AccountKey(32)
-}
 define_bytes! {
     /// The payer's label for a payment, such as an invoice number. The chain allows repeats.
     Reference(16)
@@ -50,6 +46,7 @@ pub struct Payment {
     #[schema(schema_with = build_amount_schema)]
     pub amount: u64,
     /// The last slot whose block may hold the payment.
+    #[schema(format = Int64, maximum = 4294967295u64)]
     pub expiry_slot: u32,
     /// Distinguishes otherwise equal payments.
     pub reference: Reference,
@@ -59,11 +56,9 @@ pub struct Payment {
 
 fn build_amount_schema() -> ObjectBuilder {
     ObjectBuilder::new()
-        .schema_type(SchemaType::from_iter([Type::String, Type::Integer]))
-        .description(Some("1 to 2^64 - 1. Responses use a decimal string."))
+        .schema_type(Type::String)
+        .description(Some("1 to 2^64 - 1, in decimal."))
         .pattern(Some(r"^\s*\+?0*[1-9][0-9]{0,19}\s*$"))
-        .minimum(Some(1))
-        .maximum(Some(u64::MAX))
 }
 
 fn concatenate_parts<const N: usize>(parts: &[&[u8]]) -> [u8; N] {

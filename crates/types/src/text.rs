@@ -13,7 +13,7 @@ pub struct HexError {
     text: String,
 }
 
-const MAX_QUOTED_CHARS: usize = 200;
+pub(crate) const MAX_QUOTED_CHARS: usize = 200;
 
 /// Parses hex in either case, with or without `0x`.
 pub fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], HexError> {
@@ -46,9 +46,10 @@ pub(crate) fn build_hex_schema(byte_count: usize) -> ObjectBuilder {
         .pattern(Some(format!(r"^\s*(0[xX])?[0-9a-fA-F]{{{}}}\s*$", byte_count * 2)))
 }
 
-pub(crate) struct HexVisitor<const N: usize>;
+/// Reads a string with the given parser.
+pub(crate) struct BytesVisitor<const N: usize, P>(pub fn(&str) -> Result<[u8; N], P>);
 
-impl<const N: usize> Visitor<'_> for HexVisitor<N> {
+impl<const N: usize, P: fmt::Display> Visitor<'_> for BytesVisitor<N, P> {
     type Value = [u8; N];
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -56,7 +57,7 @@ impl<const N: usize> Visitor<'_> for HexVisitor<N> {
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
-        parse_hex(text).map_err(E::custom)
+        self.0(text).map_err(E::custom)
     }
 }
 

@@ -21,7 +21,7 @@ pub struct Args {
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 struct Owner {
-    /// The account: 64 hex digits
+    /// The account: an address or 64 hex digits
     account: Option<AccountKey>,
     /// Use the account of this wallet file
     #[arg(long, value_name = "FILE")]
@@ -41,7 +41,10 @@ pub fn run(Args { owner, nodes, output }: Args) -> anyhow::Result<ExitCode> {
         let response = client.get_balance(account).await?;
         let balance = response.balance.to_string();
         output.print_result(
-            &json!({ "account": account, "balance": balance, "height": response.height }),
+            &json!({
+                "account": account, "address": account.to_address(), "balance": balance,
+                "height": response.height,
+            }),
             &balance,
         )
     }))

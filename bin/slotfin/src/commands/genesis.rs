@@ -5,14 +5,15 @@ use std::{path::PathBuf, process::ExitCode};
 use serde_json::json;
 use slotfin_genesis::{NetworkSetup, OpeningBalances, PublicNode, StakedNode, create_network};
 use slotfin_node::Clock;
-use slotfin_types::{ChainSpec, ProverProfile, Stake};
+use slotfin_types::{ChainSpec, ProverProfile, Stake, Timing};
 
 use super::output::Output;
 
 /// The arguments of `slotfin genesis`.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Each node's public file and total stake, such as north.public.json=1000
+    /// Each node's public file and total stake, such as north.public.json=1000; their order is
+    /// part of the chain id
     #[arg(required = true, value_name = "FILE=STAKE", value_parser = parse_node_argument)]
     nodes: Vec<(PathBuf, u64)>,
     /// A CSV file with the columns account and balance
@@ -24,6 +25,9 @@ pub struct Args {
     /// Start of slot 0 in Unix milliseconds [default: now]
     #[arg(long, value_name = "MS")]
     genesis_time_ms: Option<u64>,
+    /// Duration of a slot: 2000 to 12000
+    #[arg(long, value_name = "MS", default_value_t = Timing::DEFAULT.slot_ms(), value_parser = clap::value_parser!(u64).range(Timing::SLOT_MS_RANGE))]
+    slot_duration_ms: u64,
     /// Cost model of proofs: reference, leanvm or leanmultisig
     #[arg(long, value_name = "NAME", default_value_t)]
     profile: ProverProfile,
@@ -54,6 +58,7 @@ fn write_network(args: &Args) -> anyhow::Result<ExitCode> {
         nodes: nodes.collect::<anyhow::Result<_>>()?,
         balances: OpeningBalances::read_file(&args.balances)?,
         genesis_time_ms: args.genesis_time_ms.unwrap_or_else(|| Clock::default().read_ms()),
+        slot_duration_ms: args.slot_duration_ms,
         prover_profile: args.profile,
         api_port: args.api_port,
     };
@@ -67,6 +72,7 @@ fn write_network(args: &Args) -> anyhow::Result<ExitCode> {
     args.output.print_result(
         &json!({
             "chain_id": chain_id, "genesis_time_ms": genesis.genesis_time_ms,
+            "slot_duration_ms": genesis.slot_duration_ms,
             "node_count": node_count, "validator_count": validator_count,
             "total_stake": total_stake.to_string(), "account_count": account_count,
             "total_balance": total_balance.to_string(), "output_directory": directory,

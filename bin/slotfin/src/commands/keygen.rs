@@ -25,7 +25,7 @@ enum KeyKind {
     Node(NodeArgs),
     /// Write NAME.key.json for a node without validators, and print its identity
     Observer(Destination),
-    /// Write NAME.wallet.json, and print its account
+    /// Write NAME.wallet.json, and print its account and address
     Wallet(Destination),
 }
 
@@ -105,8 +105,9 @@ fn generate_wallet(destination: &Destination, output: Output) -> anyhow::Result<
     let (wallet, path) = (WalletKey::generate(), destination.prepare_path("wallet.json")?);
     wallet.write_file(&path)?;
     let (account, key_file) = (wallet.get_account(), path.to_string_lossy());
+    let address = account.to_address();
     output.print_result(
-        &json!({ "account": account, "key_file": key_file }),
-        &format!("account      {account}\nsecret file  {key_file}"),
+        &json!({ "account": account, "address": address, "key_file": key_file }),
+        &format!("account      {account}\naddress      {address}\nsecret file  {key_file}"),
     )
 }

@@ -107,15 +107,18 @@ fn verify_receipt(args: &VerifyArgs, output: Output) -> anyhow::Result<ExitCode>
     check_field("recipient", recipient, args.recipient)?;
     check_field("amount", amount, args.amount)?;
     check_field("reference", reference, args.reference)?;
+    let [sender_address, recipient_address] = [sender, recipient].map(|key| key.to_address());
     let (id, height) = (receipt.id, header.height);
     output.print_result(
         &json!({
             "paid": true, "id": id, "chain_id": receipt.chain_id, "sender": sender,
             "recipient": recipient, "amount": amount.to_string(), "reference": reference,
-            "height": height, "slot": header.slot,
+            "height": height, "slot": header.slot, "sender_address": sender_address,
+            "recipient_address": recipient_address,
         }),
         &format!(
-            "paid       {amount}\nsender     {sender}\nrecipient  {recipient}\n\
+            "paid       {amount}\nsender     {sender}  {sender_address}\n\
+             recipient  {recipient}  {recipient_address}\n\
              reference  {reference}\nid         {id}\nheight     {height}"
         ),
     )

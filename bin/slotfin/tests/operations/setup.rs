@@ -55,6 +55,23 @@ fn invalid_inputs_are_named_and_write_nothing() {
 }
 
 #[test]
+fn the_chain_id_covers_the_slot_duration_and_the_order_of_operators() {
+    let workspace = Workspace::with_keys();
+    let command = format!("{GENESIS_COMMAND} --genesis-time-ms 1");
+    let reordered = command.replace("north.public.json=1000 east", "east.public.json=1000 north");
+    let chain_id = workspace.get_field(&command, "chain_id");
+    for other_command in [
+        format!("{command} --slot-duration-ms 6000 --out slow"),
+        format!("{reordered} --out other"),
+    ] {
+        assert_ne!(workspace.get_field(&other_command, "chain_id"), chain_id);
+    }
+    assert_eq!(workspace.read_json("slow/genesis.json")["slot_duration_ms"], 6_000);
+    let output = workspace.run_command(&format!("{command} --slot-duration-ms 1999 --out fast"));
+    assert_eq!(output.status.code(), Some(2));
+}
+
+#[test]
 fn genesis_is_reproducible_and_never_overwritten() {
     let workspace = Workspace::with_keys();
     let first = workspace.expect_success(GENESIS_COMMAND);

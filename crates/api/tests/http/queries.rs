@@ -183,3 +183,30 @@ async fn a_wait_for_many_statuses_ends_when_one_is_terminal() {
     let response = server.post(path, json!(vec![ids[0]; 1_001]).to_string()).await;
     assert_error(response, 413, ErrorCode::TooLarge, &["1001"]).await;
 }
+
+#[tokio::test]
+async fn the_description_uses_only_types_that_client_generators_know() {
+    let description = TestServer::start().get_json("/openapi.json").await;
+    let schemas = &description["components"]["schemas"];
+    assert_eq!(schemas["Payment"]["properties"]["amount"]["type"], "string");
+    assert_eq!(schemas["StatusResponse"]["properties"]["time_ms"]["format"], "int64");
+    for suffix in description.to_string().split("\"format\":\"").skip(1) {
+        let format = suffix.split('"').next().unwrap();
+        assert!(["int32", "int64", "double", "float"].contains(&format), "{format}");
+    }
+}
+
+#[tokio::test]
+async fn an_address_is_accepted_wherever_a_key_is() {
+    let server = TestServer::start();
+    let payment = create_payment(1, 0);
+    let (address, mut body) = (payment.recipient.to_address(), json!(payment));
+    for prefix in ["/v1/accounts/", "/v1/events?recipient="] {
+        assert_eq!(server.get(&format!("{prefix}{address}")).await.status(), 200);
+        let response = server.get(&format!("{prefix}{address}q")).await;
+        assert_error(response, 400, ErrorCode::Malformed, &["mistyped"]).await;
+    }
+    body["recipient"] = address.into();
+    assert_eq!(server.post("/v1/payments", body.to_string()).await.status(), 202);
+    assert!(server.node.state.lock().pending_ids.contains(&server.node.compute_id(&payment)));
+}

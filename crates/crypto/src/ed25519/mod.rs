@@ -3,6 +3,7 @@
 //! Nodes with different CPUs use different backends and must agree, so `tests/payments.rs` compares
 //! each [`SignatureBackend`] with `ed25519-zebra`.
 
+mod account;
 mod commonware;
 mod dalek;
 mod signing_key;
@@ -10,6 +11,7 @@ mod wallet_key;
 
 use slotfin_types::{AccountKey, Hash, Payment};
 
+pub use account::{InvalidAccount, check_account};
 pub use wallet_key::{DEVNET_WALLET_BALANCE, WalletKey, compute_devnet_balance};
 pub(crate) use wallet_key::{derive_public_key, generate_seed};
 
