@@ -12,7 +12,7 @@ use slotfin_types::{
 };
 use tokio::sync::watch;
 
-use crate::{ApiResult, Sample};
+use crate::{ApiResult, Sample, Undecided};
 
 /// A payment that the node holds durably.
 #[derive(Clone, Copy, Debug)]
@@ -52,12 +52,12 @@ pub trait Backend: Send + Sync + 'static {
     fn get_sync_progress(&self) -> Option<SyncProgress>;
 
     /// Offers payments to the pool. The future gives one result for each, in order, after the
-    /// admitted ones are durable.
+    /// admitted ones are durable and replicated.
     fn submit_payments(
         &self,
         client: IpAddr,
         payments: Vec<Payment>,
-    ) -> BoxFuture<'_, Vec<ApiResult<Admission>>>;
+    ) -> BoxFuture<'_, Result<Vec<ApiResult<Admission>>, Undecided>>;
     /// The status of a payment; `None` if only [`Backend::read_payment`] can tell.
     fn find_recent_payment(&self, id: &PaymentId) -> Option<ApiResult<PaymentResponse>>;
     /// The status of a payment of any age.

@@ -1,11 +1,11 @@
-//! The one form in which the server refuses a request.
+//! The one form in which the server refuses a request, and the one failure that is no refusal.
 
 use axum::{
     Json,
     http::{HeaderValue, StatusCode, header::RETRY_AFTER},
     response::{IntoResponse, Response},
 };
-use slotfin_types::api::{ErrorCode, ErrorDetail, ErrorResponse};
+use slotfin_types::api::{ErrorCode, ErrorDetail, ErrorResponse, UndecidedResponse};
 
 /// Messages quote the client's input, so their length is capped.
 const MAX_MESSAGE_BYTES: usize = 512;
@@ -44,5 +44,22 @@ impl IntoResponse for ApiError {
         }
         response.extensions_mut().insert(code);
         response
+    }
+}
+
+/// Payments were admitted, but not replicated in time.
+#[derive(Clone, Copy, Debug)]
+pub struct Undecided;
+
+impl IntoResponse for Undecided {
+    fn into_response(self) -> Response {
+        let body = UndecidedResponse {
+            status: "undecided".into(),
+            message:
+                "too few nodes confirmed the payments in time; they may still be finalized, so \
+                      send the same ones to another node"
+                    .into(),
+        };
+        (StatusCode::GATEWAY_TIMEOUT, Json(body)).into_response()
     }
 }

@@ -28,7 +28,7 @@ mod workers;
 pub use backend::{Admission, Backend, FinalizedBlock};
 pub use config::ApiConfig;
 pub use cors::CorsOrigin;
-pub use error::{ApiError, ApiResult};
+pub use error::{ApiError, ApiResult, Undecided};
 pub use metrics::Sample;
 pub use server::ApiServer;
 pub use workers::ThreadHooks;

@@ -202,7 +202,16 @@ pub struct ErrorDetail {
     pub message: String,
 }
 
-/// The body of every response with a 4xx or 5xx status.
+/// The body of a 504. It has no `error` key, because an `error` means that a request had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UndecidedResponse {
+    /// Always `undecided`.
+    pub status: String,
+    /// What happened, and what to do.
+    pub message: String,
+}
+
+/// The body of every response with a 4xx or 5xx status, except 504.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ErrorResponse {
     /// The error.

@@ -2,7 +2,7 @@
 
 use std::{net::IpAddr, time::Instant};
 
-use axum::{Extension, Json, extract::State, http::StatusCode};
+use axum::{Extension, Json, extract::State, http::StatusCode, response};
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -10,12 +10,13 @@ use slotfin_types::{
     Payment,
     api::{
         BatchItem, ErrorCode, ErrorResponse, MAX_BATCH_PAYMENTS, PaymentResponse, PaymentStatus,
+        UndecidedResponse,
     },
 };
 
 use super::DataRouteErrors;
 use crate::{
-    Admission, ApiError, ApiResult,
+    Admission, ApiError, ApiResult, Undecided,
     limits::{MAX_PAYMENT_BODY_BYTES, check_body_size},
     state::{ApiState, SharedState},
 };
@@ -29,19 +30,21 @@ use crate::{
     (status = 413, description = "`too_large`: over 8 KiB.", body = ErrorResponse),
     (status = 422, description = "`insufficient_funds`, `expired` or `expiry_too_far`.",
         body = ErrorResponse),
+    (status = 504, description = "Undecided: send the same payment to another node.",
+        body = UndecidedResponse),
     DataRouteErrors,
 ))]
 pub(super) async fn submit_payment(
     State(state): State<SharedState>,
     Extension(client): Extension<IpAddr>,
     body: Bytes,
-) -> ApiResult<(StatusCode, Json<PaymentResponse>)> {
+) -> response::Result<(StatusCode, Json<PaymentResponse>)> {
     let payment = state
         .check_ready()
         .and_then(|()| check_body_size(body.len(), MAX_PAYMENT_BODY_BYTES))
         .and_then(|()| parse_body(&body, "a JSON object"))
         .and_then(parse_payment);
-    let result = submit_items(&state, client, vec![payment]).await.remove(0);
+    let result = submit_items(&state, client, vec![payment]).await?.remove(0);
     Ok((StatusCode::ACCEPTED, Json(result?)))
 }
 
@@ -52,6 +55,8 @@ pub(super) async fn submit_payment(
     responses(
         (status = 200, description = "One result for each item, in order.", body = Vec<BatchItem>),
         (status = 413, description = "`too_large`: over 1,000 items or 1 MiB.", body = ErrorResponse),
+        (status = 504, description = "Undecided: send the same payments to another node.",
+            body = UndecidedResponse),
         DataRouteErrors,
     )
 )]
@@ -59,7 +64,7 @@ pub(super) async fn submit_batch(
     State(state): State<SharedState>,
     Extension(client): Extension<IpAddr>,
     body: Bytes,
-) -> ApiResult<Json<Vec<BatchItem>>> {
+) -> response::Result<Json<Vec<BatchItem>>> {
     let items = parse_body::<Vec<&RawValue>>(&body, "a JSON array of payments");
     let item_count = items.as_ref().map_or(1, Vec::len);
     let items = state
@@ -68,7 +73,7 @@ pub(super) async fn submit_batch(
         .and(items)
         .inspect_err(|error| state.metrics.count_refused_payments(error.0.code, item_count))?;
     let results =
-        submit_items(&state, client, items.into_iter().map(parse_payment).collect()).await;
+        submit_items(&state, client, items.into_iter().map(parse_payment).collect()).await?;
     Ok(Json(results.into_iter().map(convert_to_item).collect()))
 }
 
@@ -115,14 +120,14 @@ async fn submit_items(
     state: &ApiState,
     client: IpAddr,
     items: Vec<ApiResult<Payment>>,
-) -> Vec<ApiResult<PaymentResponse>> {
+) -> Result<Vec<ApiResult<PaymentResponse>>, Undecided> {
     let arrival_time = Instant::now();
     let payments: Vec<Payment> = items.iter().flatten().copied().collect();
     let mut admissions = Vec::new().into_iter();
     if let Err(refusal) = state.check_current() {
         admissions = vec![Err(refusal); payments.len()].into_iter();
     } else if !payments.is_empty() {
-        admissions = state.backend.submit_payments(client, payments).await.into_iter();
+        admissions = state.backend.submit_payments(client, payments).await?.into_iter();
     }
     let mut results = Vec::with_capacity(items.len());
     for item in items {
@@ -135,7 +140,7 @@ async fn submit_items(
         });
     }
     record_results(state, &results, arrival_time);
-    results
+    Ok(results)
 }
 
 /// A known id gives its current status, even where the pool would refuse it as a new payment:

@@ -9,7 +9,7 @@ use std::{
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use slotfin_aggregation::AggregationReport;
-use slotfin_api::{Admission, ApiError, ApiResult, Backend, FinalizedBlock, Sample};
+use slotfin_api::{Admission, ApiError, ApiResult, Backend, FinalizedBlock, Sample, Undecided};
 use slotfin_replica::{Equivocation, PeerReport, ReplicaStatus, SlotRecord, SyncState};
 use slotfin_types::{api::*, *};
 use tokio::sync::watch;
@@ -22,6 +22,7 @@ pub struct FakeState {
     pub refusal: Option<ErrorCode>,
     pub unavailable_heights: HashMap<Height, ErrorCode>,
     pub equivocations: Vec<Equivocation>,
+    pub is_replication_stalled: bool,
     pub time_ms: UnixMs,
     pub block_read_count: usize,
     pub payment_read_count: usize,
@@ -154,7 +155,7 @@ impl Backend for FakeNode {
         &self,
         _client: IpAddr,
         payments: Vec<Payment>,
-    ) -> BoxFuture<'_, Vec<ApiResult<Admission>>> {
+    ) -> BoxFuture<'_, Result<Vec<ApiResult<Admission>>, Undecided>> {
         let admit_payment = move |payment| {
             if let Some(code) = self.state.lock().refusal {
                 return Err(create_error(code));
@@ -163,7 +164,10 @@ impl Backend for FakeNode {
             self.state.lock().pending_ids.insert(id);
             Ok(Admission { id, is_included: self.locate_payment(&id).is_some() })
         };
-        Box::pin(async move { payments.into_iter().map(admit_payment).collect() })
+        Box::pin(async move {
+            let admissions = payments.into_iter().map(admit_payment).collect();
+            if self.state.lock().is_replication_stalled { Err(Undecided) } else { Ok(admissions) }
+        })
     }
 
     fn find_recent_payment(&self, _id: &PaymentId) -> Option<ApiResult<PaymentResponse>> {

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU32;
 
+use futures_util::future::join_all;
 use slotfin_api::ApiConfig;
 use slotfin_types::api::ErrorCode;
 use tokio::{
@@ -67,20 +68,23 @@ async fn closes_a_connection_whose_headers_or_body_never_arrive() {
 
 #[tokio::test]
 async fn refuses_over_a_limit_and_admits_again_after_a_disconnect() {
-    for (key, config) in [
+    let cases = [
         ("max_event_streams", ApiConfig { max_event_streams: 1, ..ApiConfig::default() }),
         ("max_connections", ApiConfig { max_connections: NonZeroU32::MIN, ..ApiConfig::default() }),
         (
             "max_connections_per_client",
             ApiConfig { max_connections_per_client: NonZeroU32::MIN, ..ApiConfig::default() },
         ),
-    ] {
+    ];
+    // Concurrent, because a disconnect shows only when keep-alives fail.
+    join_all(cases.map(async |(key, config)| {
         let server = TestServer::with_config(config);
         let stream = server.get("/v1/events").await;
         assert_error(server.get("/v1/events").await, 429, ErrorCode::Overloaded, &[key]).await;
         drop(stream);
         wait_until(async || server.get("/v1/events").await.status() == 200).await;
-    }
+    }))
+    .await;
 }
 
 #[tokio::test]

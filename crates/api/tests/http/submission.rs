@@ -162,3 +162,18 @@ async fn overload_does_not_hide_a_payment_that_was_finalized_before_its_expiry()
     let response = server.post("/v1/payments", encode_payment(1)).await;
     assert_eq!(response.json::<Value>().await.unwrap()["status"], "finalized");
 }
+
+#[tokio::test]
+async fn unreplicated_payments_get_a_504_without_an_error_key() {
+    let server = TestServer::start();
+    server.node.state.lock().is_replication_stalled = true;
+    let payment = create_payment(1, 0);
+    for (path, body) in
+        [("/v1/payments", json!(payment)), ("/v1/payments/batch", json!([payment, 5]))]
+    {
+        let response = server.post(path, body.to_string()).await;
+        assert_eq!(response.status(), 504);
+        let body: Value = response.json().await.unwrap();
+        assert_eq!((body["status"].as_str(), body.get("error")), (Some("undecided"), None));
+    }
+}

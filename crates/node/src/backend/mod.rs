@@ -14,6 +14,7 @@ use futures_util::future::BoxFuture;
 use slotfin_aggregation::AggregationReport;
 use slotfin_api::{
     Admission, ApiError, ApiResult, ApiServer, Backend, FinalizedBlock, Sample, ThreadHooks,
+    Undecided,
 };
 use slotfin_chain::{ChainView, PaymentStatus as ChainStatus, SyncStage};
 use slotfin_mempool::ClientId;
@@ -143,7 +144,7 @@ impl Backend for NodeBackend {
         &self,
         client: IpAddr,
         payments: Vec<Payment>,
-    ) -> BoxFuture<'_, Vec<ApiResult<Admission>>> {
+    ) -> BoxFuture<'_, Result<Vec<ApiResult<Admission>>, Undecided>> {
         let client = ClientId(self.client_hasher.hash_one(client));
         let convert_result = |result| match result {
             Ok(slotfin_mempool::Admission { id, is_included }) => Ok(Admission { id, is_included }),
@@ -152,9 +153,9 @@ impl Backend for NodeBackend {
         Box::pin(async move {
             let results = match self.get_loaded() {
                 Ok(loaded) => loaded.payments.submit_payments(client, payments).await,
-                Err(error) => return vec![Err(error); payments.len()],
+                Err(error) => return Ok(vec![Err(error); payments.len()]),
             };
-            results.into_iter().map(convert_result).collect()
+            Ok(results.into_iter().map(convert_result).collect())
         })
     }
 
