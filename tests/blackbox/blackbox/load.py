@@ -14,6 +14,7 @@ from .client import ANSWER_DECODER, TRANSPORT_ERRORS, fetch_query, open_session
 from .records import (
     NO_ANSWER,
     NOT_CONNECTED,
+    UNDECIDED,
     Answer,
     ApiError,
     Attempt,
@@ -30,7 +31,9 @@ MAX_BATCH_SIZE = 1000
 SUBMIT_TIMEOUT_S = 2
 WAIT_MS = 30_000
 WAIT_FRACTION = 0.005
-RETRYABLE_OUTCOMES = frozenset({NO_ANSWER, NOT_CONNECTED, "overloaded", "syncing", "no_finality"})
+RETRYABLE_OUTCOMES = frozenset(
+    {NO_ANSWER, NOT_CONNECTED, UNDECIDED, "overloaded", "syncing", "no_finality"}
+)
 CODES_BY_HTTP_STATUS: dict[int, set[str | None]] = {
     202: {None},
     400: {"malformed", "bad_signature"},
@@ -60,6 +63,8 @@ async def post_payments(
         return [Answer(error=ApiError("missing_retry_after"))] * len(batch)
     if response.status == 200:
         return msgspec.json.decode(body, type=list[Answer])
+    if response.status == 504 and "error" not in msgspec.json.decode(body):
+        return [Answer(error=ApiError(UNDECIDED))] * len(batch)
     answer = ANSWER_DECODER.decode(body)
     code = answer.error.code if answer.error else None
     if code not in CODES_BY_HTTP_STATUS.get(response.status, ()):

@@ -10,6 +10,8 @@ from msgspec import Struct
 SLOT_MS = 4000
 NO_ANSWER = "no_answer"
 """A timeout or a broken connection: the request may have had an effect."""
+UNDECIDED = "undecided"
+"""HTTP status 504: the payments were not replicated in time, and may still be finalized."""
 NOT_CONNECTED = "not_connected"
 """The connection was refused: the request had no effect."""
 TERMINAL_STATUSES = frozenset({"finalized", "declined", "expired"})

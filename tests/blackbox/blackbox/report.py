@@ -9,9 +9,15 @@ from msgspec import Struct
 from .analysis import Analysis
 from .checks import find_violations
 from .checks.coverage import count_evidence
-from .checks.liveness import measure_lags, measure_recoveries
+from .checks.liveness import (
+    find_stable_intervals,
+    measure_lags,
+    measure_network_lags,
+    measure_recoveries,
+)
+from .checks.submissions import find_overdue_payments
 from .records import SLOT_MS
-from .timeline import find_quorum
+from .timeline import Interval, find_checked_intervals, find_quorum, measure_overlap_ms
 from .workload import ORDINARY_KINDS
 
 SAVED_MESSAGE_COUNT = 100
@@ -55,15 +61,28 @@ def measure_latencies_s(analysis: Analysis) -> list[float]:
     return sorted(latencies)
 
 
+def measure_share(analysis: Analysis, intervals: list[Interval]) -> float:
+    span = Interval(analysis.run.start_ms, analysis.segments[-1].end_ms)
+    return measure_overlap_ms(intervals, span) / (span.end_ms - span.start_ms)
+
+
 def compute_measures(analysis: Analysis) -> dict[str, float | None]:
     latencies = measure_latencies_s(analysis) or [math.inf]
     load_averages = analysis.history.load_averages or [math.nan]
     recoveries = [(end - start) / SLOT_MS for _, (start, end) in measure_recoveries(analysis)]
     outages_ms = [end - start for start, end, quorum in analysis.segments if not quorum]
+    lags = [lag for _, lag in (*measure_lags(analysis), *measure_network_lags(analysis))]
+    node_shares = (
+        measure_share(analysis, find_stable_intervals(analysis, node)) for node in analysis.nodes
+    )
+    network_share = measure_share(analysis, find_checked_intervals(analysis.segments, None))
     return {
         "p50_s": latencies[len(latencies) // 2],
         "p99_s": latencies[len(latencies) * 99 // 100],
-        "max_lag_slots": max((lag for _, lag in measure_lags(analysis)), default=None),
+        "p999_s": latencies[len(latencies) * 999 // 1000],
+        "max_lag_slots": max(lags, default=None),
+        "network_checked_share": round(network_share, 3),
+        "node_checked_share": round(fmean(node_shares), 3),
         "no_quorum_s": sum(outages_ms) / 1000,
         "max_recovery_slots": round(max(recoveries), 2) if recoveries else None,
         "mean_load_average": round(fmean(load_averages), 1),
@@ -72,12 +91,15 @@ def compute_measures(analysis: Analysis) -> dict[str, float | None]:
 
 
 def count_payments(analysis: Analysis) -> dict[str, int]:
-    counts = Counter(offered=len(analysis.submissions))
+    counts = Counter(offered=len(analysis.submissions), expired=0)
     for submission in analysis.history.submissions:
         if inclusion := analysis.inclusions.get(submission.id):
             counts[inclusion[1].status] += 1
         else:
             counts["expired" if submission.is_acknowledged() else "refused"] += 1
+    overdue_ids = {submission.id for submission in find_overdue_payments(analysis)}
+    counts["overdue"] = len(overdue_ids)
+    counts["other_expired"] = counts["expired"] - len(overdue_ids - analysis.inclusions.keys())
     return dict(counts)
 
 

@@ -5,7 +5,9 @@ from collections.abc import Iterable
 from itertools import pairwise
 from typing import NamedTuple
 
-from .records import RESTART_KINDS, Fault
+from .records import RESTART_KINDS, SLOT_MS, Fault
+
+MAX_RECOVERY_MS = 4 * SLOT_MS
 
 
 class Interval(NamedTuple):
@@ -46,13 +48,43 @@ def build_segments(stakes: list[int], faults: list[Fault], span: Interval) -> li
     ]
 
 
+def merge_intervals(intervals: Iterable[Interval | Segment]) -> list[Interval]:
+    """Join the adjacent ones of `intervals`, which are disjoint and in ascending order."""
+    merged: list[Interval] = []
+    for interval in intervals:
+        is_adjacent = merged and merged[-1].end_ms == interval.start_ms
+        start_ms = merged.pop().start_ms if is_adjacent else interval.start_ms
+        merged.append(Interval(start_ms, interval.end_ms))
+    return merged
+
+
+def measure_overlap_ms(intervals: list[Interval], span: Interval) -> int:
+    """Return the total length of the parts of `intervals` inside `span`."""
+    return sum(
+        max(0, min(end_ms, span.end_ms) - max(start_ms, span.start_ms))
+        for start_ms, end_ms in intervals
+    )
+
+
 def find_memberships(segments: list[Segment], node: int) -> list[Interval]:
     """Return the maximal intervals in which `node` is in the quorum."""
-    intervals: list[Interval] = []
+    return merge_intervals(segment for segment in segments if node in segment.quorum)
+
+
+def find_checked_intervals(segments: list[Segment], node: int | None) -> list[Interval]:
+    """Return when the lag limit applies to `node`, or to the network if `node` is `None`.
+
+    A node is exempt for as long as it was away, 4 slots at most. An outage exempts all for 4 slots.
+    """
+    intervals = []
+    exemption_ms = 0
     for start_ms, end_ms, quorum in segments:
-        if node in quorum:
-            is_adjacent = intervals and intervals[-1].end_ms == start_ms
-            intervals.append(
-                Interval(intervals.pop().start_ms if is_adjacent else start_ms, end_ms)
-            )
-    return intervals
+        if not quorum:
+            exemption_ms = MAX_RECOVERY_MS
+        elif node is not None and node not in quorum:
+            exemption_ms = min(MAX_RECOVERY_MS, exemption_ms + end_ms - start_ms)
+        else:
+            if start_ms + exemption_ms < end_ms:
+                intervals.append(Interval(start_ms + exemption_ms, end_ms))
+            exemption_ms = max(0, exemption_ms - (end_ms - start_ms))
+    return merge_intervals(intervals)

@@ -22,6 +22,7 @@ from .example_history import (
     END_MS,
     EXPIRED,
     INVALID,
+    NODES,
     PAID,
     PAYMENT_HEIGHT,
     build_status,
@@ -271,6 +272,50 @@ def stop_voting(history: History) -> None:
     for entry in history.audit_entries:
         if entry.slot in range(10, 16):
             entry.validators = [0, 1, 2]
+
+
+def add_short_pauses(history: History) -> None:
+    """Pause one node after another for 1 ms, every 2 slots."""
+    for time_ms in range(SLOT_MS, END_MS - SLOT_MS, 2 * SLOT_MS):
+        for node in NODES:
+            start_ms = time_ms + 10 * node
+            history.faults.append(Fault("pause", [node], start_ms, start_ms + 1))
+
+
+@register_defect("lag")
+def stall_between_short_pauses(history: History) -> None:
+    stall_for_four_slots(history)
+    add_short_pauses(history)
+
+
+@register_defect("availability")
+def stop_answering_between_short_pauses(history: History) -> None:
+    stop_answering(history)
+    add_short_pauses(history)
+
+
+@register_defect("availability")
+def restart_slowly_between_short_pauses(history: History) -> None:
+    restart_slowly(history)
+    add_short_pauses(history)
+
+
+@register_defect("participation")
+def stop_voting_between_short_pauses(history: History) -> None:
+    for entry in history.audit_entries:
+        if entry.slot in range(10, 17):
+            entry.validators = [0, 1, 2]
+    add_short_pauses(history)
+
+
+@register_defect("lag")
+def stall_while_every_node_starts(history: History) -> None:
+    for node in NODES:
+        start_ms = 10 * SLOT_MS + 100 * node
+        history.faults.append(Fault("kill", [node], start_ms, start_ms + 50))
+    for sample in history.samples:
+        if sample.sent_ms // SLOT_MS in range(10, 15):
+            sample.status = build_status(9, "syncing")
 
 
 @register_defect("recovery")

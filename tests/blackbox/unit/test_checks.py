@@ -7,7 +7,7 @@ import pytest
 from blackbox.analysis import Analysis
 from blackbox.checks import CHECKS, find_violations
 from blackbox.history import load_history, save_history
-from blackbox.records import NO_ANSWER, Attempt
+from blackbox.records import NO_ANSWER, UNDECIDED, Attempt
 from blackbox.report import build_report, format_verdict
 
 from . import defects
@@ -29,9 +29,10 @@ def test_every_check_has_a_defect() -> None:
     assert {check_name for check_name, _ in defects.DEFECTS} == set(CHECKS)
 
 
-def test_unanswered_payment_may_be_included() -> None:
+@pytest.mark.parametrize("outcome", [NO_ANSWER, UNDECIDED])
+def test_unanswered_payment_may_be_included(outcome: str) -> None:
     history = build_history()
-    history.submissions[PAID].attempts = [Attempt(0, 5010, False, NO_ANSWER)]
+    history.submissions[PAID].attempts = [Attempt(0, 5010, False, outcome)]
     assert find_violations(Analysis(history)) == {}
 
 

@@ -5,11 +5,16 @@ from itertools import pairwise
 
 from ..analysis import Analysis
 from ..records import DISK_LOSS_KINDS, RESTART_KINDS, SLOT_MS, AuditVote, Sample
-from ..timeline import Interval, find_memberships
+from ..timeline import (
+    MAX_RECOVERY_MS,
+    Interval,
+    find_checked_intervals,
+    find_memberships,
+    measure_overlap_ms,
+)
 
 MAX_LAG_SLOTS = 3
 MAX_SLOTS_WITHOUT_VOTE = 5
-MAX_RECOVERY_MS = 4 * SLOT_MS
 MAX_RESTART_MS = 10 * SLOT_MS
 MAX_UNAVAILABLE_MS = 3 * SLOT_MS
 
@@ -32,24 +37,44 @@ def is_restarting(analysis: Analysis, node: int, kinds: frozenset[str], time_ms:
     )
 
 
-def find_stable_intervals(analysis: Analysis, node: int) -> list[Interval]:
-    """Return when the bounds apply to `node`: from 4 slots after it joins the quorum.
+def find_startup_intervals(analysis: Analysis, node: int) -> Iterator[Interval]:
+    """Yield the time from each restart of `node` to its first `ready` status or its next kill."""
+    run_end_ms = analysis.segments[-1].end_ms
+    faults = analysis.find_faults(node, RESTART_KINDS, Interval(0, run_end_ms))
+    for fault in faults:
+        samples = find_ready_samples(analysis, node, Interval(fault.end_ms, run_end_ms))
+        kill_times = [other.start_ms for other in faults if other.end_ms > fault.end_ms]
+        ready_ms = samples[0].sent_ms if samples else run_end_ms
+        yield Interval(fault.end_ms, min([ready_ms, *kill_times]))
 
-    After a restart they apply from its first `ready` status if that is later, but after 10 slots
-    at the latest.
-    """
+
+def find_stable_intervals(analysis: Analysis, node: int) -> list[Interval]:
+    """Return when the bounds apply to `node`: its checked intervals without its start-ups."""
+    startups = list(find_startup_intervals(analysis, node))
     intervals = []
-    for membership in find_memberships(analysis.segments, node):
-        joined_ms, end_ms = membership
-        start_ms = joined_ms + (MAX_RECOVERY_MS if joined_ms > analysis.run.start_ms else 0)
-        if is_restarting(analysis, node, RESTART_KINDS, joined_ms):
-            ready_times = [
-                sample.sent_ms for sample in find_ready_samples(analysis, node, membership)
-            ]
-            start_ms = max(start_ms, min([joined_ms + MAX_RESTART_MS, *ready_times]))
-        if start_ms < end_ms:
-            intervals.append(Interval(start_ms, end_ms))
+    for start_ms, end_ms in find_checked_intervals(analysis.segments, node):
+        ready_times = [startup.end_ms for startup in startups if startup.start_ms <= start_ms]
+        if (stable_ms := max([start_ms, *ready_times])) < end_ms:
+            intervals.append(Interval(stable_ms, end_ms))
     return intervals
+
+
+def measure_network_lags(analysis: Analysis) -> Iterator[tuple[Sample, int]]:
+    """Yield each quorum member's lag against the latest finality that any node had reported."""
+    checked_intervals = find_checked_intervals(analysis.segments, None)
+    memberships = [find_memberships(analysis.segments, node) for node in analysis.nodes]
+    block_slot = checkpoint_slot = 0
+    for sample in sorted(analysis.history.samples, key=lambda sample: sample.answered_ms):
+        if not sample.status:
+            continue
+        block_slot = max(block_slot, sample.status.finalized.slot)
+        checkpoint_slot = max(checkpoint_slot, sample.status.finalized.checkpoint_slot)
+        if all(
+            any(start_ms <= sample.sent_ms < end_ms for start_ms, end_ms in intervals)
+            for intervals in (checked_intervals, memberships[sample.node])
+        ):
+            clock_lag = analysis.run.get_slot(sample.sent_ms) - checkpoint_slot
+            yield sample, max(sample.status.head.slot - block_slot, clock_lag)
 
 
 def measure_lags(analysis: Analysis) -> Iterator[tuple[Sample, int]]:
@@ -67,22 +92,29 @@ def check_lag(analysis: Analysis) -> Iterator[str]:
     for sample, lag in measure_lags(analysis):
         if lag > MAX_LAG_SLOTS:
             yield f"node {sample.node} had lag {lag} at {analysis.format_time(sample.sent_ms)}"
+    for sample, lag in measure_network_lags(analysis):
+        if lag > MAX_LAG_SLOTS:
+            yield f"the network had lag {lag} at {analysis.format_time(sample.sent_ms)}"
 
 
 def check_availability(analysis: Analysis) -> Iterator[str]:
+    """Each timeout accumulates over a node's intervals, so a short fault does not reset it."""
+    run_span = Interval(analysis.run.start_ms, analysis.segments[-1].end_ms)
     for node in analysis.nodes:
-        for joined_ms, end_ms in find_memberships(analysis.segments, node):
-            span = Interval(joined_ms, joined_ms + MAX_RESTART_MS)
-            if span.end_ms <= end_ms and not find_ready_samples(analysis, node, span):
-                yield f"node {node} was not ready 10 slots after {analysis.format_time(joined_ms)}"
-        for interval in find_stable_intervals(analysis, node):
-            times = [sample.answered_ms for sample in find_ready_samples(analysis, node, interval)]
-            for earlier_ms, later_ms in pairwise([interval.start_ms, *times, interval.end_ms]):
-                if later_ms - earlier_ms > MAX_UNAVAILABLE_MS:
-                    yield (
-                        f"node {node} gave no ready status for {later_ms - earlier_ms} ms "
-                        f"from {analysis.format_time(earlier_ms)}"
-                    )
+        memberships = find_memberships(analysis.segments, node)
+        for startup in find_startup_intervals(analysis, node):
+            if measure_overlap_ms(memberships, startup) > MAX_RESTART_MS:
+                restart_time = analysis.format_time(startup.start_ms)
+                yield f"node {node} was not ready 10 slots after {restart_time}"
+        stable_intervals = find_stable_intervals(analysis, node)
+        times = [sample.answered_ms for sample in find_ready_samples(analysis, node, run_span)]
+        for earlier_ms, later_ms in pairwise([run_span.start_ms, *times, run_span.end_ms]):
+            gap = Interval(earlier_ms, later_ms)
+            if measure_overlap_ms(stable_intervals, gap) > MAX_UNAVAILABLE_MS:
+                yield (
+                    f"node {node} gave no ready status for {later_ms - earlier_ms} ms "
+                    f"from {analysis.format_time(earlier_ms)}"
+                )
 
 
 def check_participation(analysis: Analysis) -> Iterator[str]:
@@ -95,15 +127,16 @@ def check_participation(analysis: Analysis) -> Iterator[str]:
                 voted_slots[validator].add(entry.slot)
     stable_intervals = [find_stable_intervals(analysis, node) for node in analysis.nodes]
     for validator, node in enumerate(run.validator_nodes):
-        for interval in stable_intervals[node]:
-            first_slot, last_slot = map(run.get_slot, interval)
-            slots = sorted(slot for slot in voted_slots[validator] if first_slot < slot < last_slot)
-            for earlier_slot, later_slot in pairwise([first_slot, *slots, last_slot]):
-                if later_slot - earlier_slot - 1 > MAX_SLOTS_WITHOUT_VOTE:
-                    yield (
-                        f"validator {validator} of the stable node {node} signed no vote "
-                        f"between slots {earlier_slot} and {later_slot}"
-                    )
+        first_slot = run.get_slot(run.start_ms)
+        last_slot = run.get_slot(analysis.segments[-1].end_ms)
+        slots = sorted(slot for slot in voted_slots[validator] if first_slot < slot < last_slot)
+        for earlier_slot, later_slot in pairwise([first_slot, *slots, last_slot]):
+            gap = Interval(*map(run.get_slot_start_ms, (earlier_slot + 1, later_slot)))
+            if measure_overlap_ms(stable_intervals[node], gap) // SLOT_MS > MAX_SLOTS_WITHOUT_VOTE:
+                yield (
+                    f"validator {validator} of the stable node {node} signed no vote "
+                    f"between slots {earlier_slot} and {later_slot}"
+                )
 
 
 def measure_recoveries(analysis: Analysis) -> Iterator[tuple[int, Interval]]:

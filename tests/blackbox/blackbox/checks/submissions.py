@@ -1,15 +1,25 @@
 """Checks what became of each submitted payment."""
 
+import math
 from collections.abc import Iterator
 
 from ..analysis import Analysis
 from ..load import RETRYABLE_OUTCOMES
-from ..records import DISK_LOSS_KINDS, NO_ANSWER, SLOT_MS, TERMINAL_STATUSES, Attempt, Submission
-from ..timeline import Interval
+from ..records import (
+    DISK_LOSS_KINDS,
+    NO_ANSWER,
+    SLOT_MS,
+    TERMINAL_STATUSES,
+    UNDECIDED,
+    Attempt,
+    Submission,
+)
+from ..timeline import Interval, merge_intervals
 from ..workload import EXPECTED_REFUSALS, ORDINARY_KINDS
 from .liveness import find_stable_intervals
 
 INCLUSION_TIMEOUT_MS = 4 * SLOT_MS
+FINALITY_TIMEOUT_MS = 5 * SLOT_MS
 
 
 def is_refusal_correct(analysis: Analysis, submission: Submission, attempt: Attempt) -> bool:
@@ -64,7 +74,8 @@ def check_refusals(analysis: Analysis) -> Iterator[str]:
         if submission.kind in EXPECTED_REFUSALS:
             yield f"{submission.kind} payment {submission.id} is included"
         elif not any(
-            attempt.is_acknowledged or attempt.outcome == NO_ANSWER for attempt in attempts
+            attempt.is_acknowledged or attempt.outcome in (NO_ANSWER, UNDECIDED)
+            for attempt in attempts
         ):
             yield f"payment {submission.id} is included, but was only refused: {attempts}"
 
@@ -78,6 +89,30 @@ def check_resolution(analysis: Analysis) -> Iterator[str]:
     for submission in analysis.history.submissions:
         if submission.id not in resolved_ids and submission.is_acknowledged():
             yield f"acknowledged payment {submission.id} has no terminal status after its expiry"
+
+
+def find_overdue_payments(analysis: Analysis) -> Iterator[Submission]:
+    """Yield the acknowledged payments that were not finalized after 5 slots with a quorum.
+
+    The slots are consecutive. A payment whose expiry slot ends earlier is not overdue.
+    """
+    quorum_intervals = merge_intervals(segment for segment in analysis.segments if segment.quorum)
+    finality_times: dict[int, float] = {}
+    for delivery in analysis.history.deliveries:
+        earliest_ms = finality_times.get(delivery.height, math.inf)
+        finality_times[delivery.height] = min(earliest_ms, delivery.received_ms)
+    for submission in analysis.history.submissions:
+        times = (attempt.answered_ms for attempt in submission.attempts if attempt.is_acknowledged)
+        acknowledged_ms = min(times, default=math.inf)
+        inclusion = analysis.inclusions.get(submission.id)
+        finalized_ms = finality_times.get(inclusion[0].height, math.inf) if inclusion else math.inf
+        expiry_ms = analysis.run.get_slot_start_ms(submission.payment.expiry_slot + 1)
+        if any(
+            max(start_ms, acknowledged_ms) + FINALITY_TIMEOUT_MS
+            < min(end_ms, finalized_ms, expiry_ms)
+            for start_ms, end_ms in quorum_intervals
+        ):
+            yield submission
 
 
 def check_inclusion(analysis: Analysis) -> Iterator[str]:
