@@ -3,20 +3,25 @@
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use reqwest::{RequestBuilder, Response, Url};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use slotfin_types::{
-    AccountKey, Hash, PaymentId, Receipt, SLOT_MS,
-    api::{AccountResponse, ErrorResponse, PaymentResponse, StatusResponse},
+    AccountKey, Hash, PaymentId, Receipt, Slot, Timing,
+    api::{AccountResponse, PaymentResponse, StatusResponse},
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use crate::ClientError;
+use crate::{ClientError, endpoint::Endpoint, node::Node, normalize_url};
+
+/// The bound on finality lag.
+const STALL_SLOT_COUNT: u32 = 3;
+/// Signing asks a node for the current slot at most this often.
+const MAX_CLOCK_SAMPLE_AGE: Duration = Duration::from_millis(500);
 
 /// The settings of a [`Client`].
 #[derive(Clone, Copy, Debug)]
@@ -30,7 +35,7 @@ pub struct ClientOptions {
     /// The delay between two passes. Default: 1 s.
     pub retry_delay: Duration,
     /// The time without a block or a terminal status after which the next node is asked.
-    /// Default: 12 s, the bound on finality lag.
+    /// Default: zero, which means 3 of the chain's slots.
     pub stall_timeout: Duration,
 }
 
@@ -41,59 +46,30 @@ impl Default for ClientOptions {
             request_timeout: Duration::from_secs(5),
             retry_timeout: Duration::from_secs(30),
             retry_delay: Duration::from_secs(1),
-            stall_timeout: Duration::from_millis(3 * SLOT_MS),
+            stall_timeout: Duration::ZERO,
         }
     }
 }
 
-#[derive(Debug)]
-pub(crate) struct Node {
-    pub(crate) index: usize,
-    pub(crate) url: String,
-    pub(crate) http: reqwest::Client,
-    /// Reset after a failure, because the process behind `url` may have been replaced.
-    is_chain_checked: AtomicBool,
+/// The network's clock, from the last status of a node.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ClockSample {
+    pub(crate) chain_id: Hash,
+    pub(crate) current_slot: Slot,
+    slot_duration: Duration,
+    time: Instant,
 }
 
-impl Node {
-    pub(crate) fn build_get(&self, path: &str) -> RequestBuilder {
-        self.http.get(format!("{}{path}", self.url))
-    }
-
-    pub(crate) fn create_error(&self, cause: impl ToString) -> ClientError {
-        ClientError::NoResponse { node: self.url.clone(), cause: cause.to_string() }
-    }
-
-    /// Returns a successful response, whose body is not yet read.
-    pub(crate) async fn send_request(
-        &self,
-        request: RequestBuilder,
-        max_duration: Duration,
-    ) -> Result<Response, ClientError> {
-        let exchange = async {
-            let response =
-                request.send().await.map_err(|error| ClientError::from_http(&self.url, &error))?;
-            let status = response.status();
-            if status.is_success() {
-                return Ok(response);
-            }
-            Err(match response.json::<ErrorResponse>().await {
-                Ok(body) => ClientError::Refused { node: self.url.clone(), detail: body.error },
-                Err(_) => self.create_error(format!("HTTP status {status}")),
-            })
-        };
-        timeout(max_duration, exchange)
-            .await
-            .map_err(|_| self.create_error(format!("timeout of {max_duration:?}")))?
-    }
-
-    pub(crate) async fn fetch_json<T: DeserializeOwned>(
-        &self,
-        request: RequestBuilder,
-        max_duration: Duration,
-    ) -> Result<T, ClientError> {
-        let response = self.send_request(request.timeout(max_duration), max_duration).await?;
-        response.json().await.map_err(|error| ClientError::from_http(&self.url, &error))
+impl ClockSample {
+    fn new(status: &StatusResponse) -> Self {
+        // A node with a wrong clock would otherwise give an expiry slot that all others refuse.
+        let offset_slots = status.clock_offset_ms / (status.slot_duration_ms as i64).max(1);
+        Self {
+            chain_id: status.chain_id,
+            current_slot: Slot(status.current_slot.0.saturating_sub_signed(offset_slots)),
+            slot_duration: Duration::from_millis(status.slot_duration_ms),
+            time: Instant::now(),
+        }
     }
 }
 
@@ -105,23 +81,7 @@ pub struct Client {
     nodes: Arc<[Node]>,
     preferred_index: Arc<AtomicUsize>,
     chain_id: Arc<OnceLock<Hash>>,
-}
-
-/// The base URL of a node, without a trailing slash. `text` may omit `http://`.
-pub fn normalize_url(text: &str) -> Result<String, ClientError> {
-    let text = text.trim();
-    let url =
-        Url::parse(&if text.contains("://") { text.to_owned() } else { format!("http://{text}") });
-    url.ok()
-        .filter(|url| {
-            matches!(url.scheme(), "http" | "https") && url.query().or(url.fragment()).is_none()
-        })
-        .map(|url| url.as_str().trim_end_matches('/').to_owned())
-        .ok_or_else(|| {
-            ClientError::InvalidConfiguration(format!(
-                "node URL is {text:?}, expected http(s)://host:port"
-            ))
-        })
+    clock_sample: Arc<Mutex<Option<ClockSample>>>,
 }
 
 impl Client {
@@ -137,14 +97,20 @@ impl Client {
         .map_err(|error| ClientError::InvalidConfiguration(error.to_string()))?;
         let nodes = urls.into_iter().enumerate().map(|(index, url)| {
             let url = normalize_url(url.as_ref())?;
-            Ok(Node { index, url, http: http.clone(), is_chain_checked: false.into() })
+            Ok(Node::new(index, Endpoint::new(url, http.clone(), options.request_timeout)))
         });
         let nodes: Arc<[Node]> = nodes.collect::<Result<_, ClientError>>()?;
         if nodes.is_empty() {
             return Err(ClientError::InvalidConfiguration("urls is empty".into()));
         }
         let chain_id = Arc::new(options.chain_id.map(OnceLock::from).unwrap_or_default());
-        Ok(Self { options, nodes, preferred_index: Arc::default(), chain_id })
+        Ok(Self {
+            options,
+            nodes,
+            preferred_index: Arc::default(),
+            chain_id,
+            clock_sample: Arc::default(),
+        })
     }
 
     /// The status of the first node that answers, ready or not.
@@ -159,39 +125,64 @@ impl Client {
 
     /// The current status of a payment.
     pub async fn get_payment_status(&self, id: PaymentId) -> Result<PaymentResponse, ClientError> {
-        self.get_json(&format!("/v1/payments/{id}")).await
+        self.try_nodes(|node| node.wait_for_status(id, Duration::ZERO)).await
     }
 
-    /// The receipt of a finalized or declined payment. It proves nothing until
+    /// The receipt of a finalized or declined payment. Nodes that have yet to finalize it get the
+    /// stall timeout in all. It proves nothing until
     /// [`ReceiptVerifier::verify_paid`](crate::ReceiptVerifier::verify_paid) accepts it.
     pub async fn fetch_receipt(&self, id: PaymentId) -> Result<Receipt, ClientError> {
-        self.try_nodes(|node| async move {
-            let request = node.build_get(&format!("/v1/payments/{id}/receipt"));
-            let receipt: Receipt = node.fetch_json(request, self.options.request_timeout).await?;
+        self.try_nodes(|Node { endpoint, .. }| async move {
+            let wait = self.get_stall_timeout() / self.nodes.len() as u32;
+            let receipt: Receipt =
+                endpoint.get_json(&format!("/v1/payments/{id}/receipt"), wait).await?;
             if receipt.id != id {
-                return Err(
-                    node.create_error(format!("the receipt has id {}, expected {id}", receipt.id))
-                );
+                let cause = format!("the receipt has id {}, expected {id}", receipt.id);
+                return Err(endpoint.create_error(cause));
             }
             Ok(receipt)
         })
         .await
     }
 
-    async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
-        self.try_nodes(|node| node.fetch_json(node.build_get(path), self.options.request_timeout))
-            .await
+    pub(crate) async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        self.try_nodes(|node| node.endpoint.get_json(path, Duration::ZERO)).await
+    }
+
+    /// The chain's slot duration; the default one until a node has answered.
+    pub fn get_slot_duration(&self) -> Duration {
+        let default_duration = Duration::from_millis(Timing::DEFAULT.slot_ms());
+        self.clock_sample.lock().map_or(default_duration, |sample| sample.slot_duration)
+    }
+
+    pub(crate) fn get_stall_timeout(&self) -> Duration {
+        match self.options.stall_timeout {
+            Duration::ZERO => self.get_slot_duration() * STALL_SLOT_COUNT,
+            stall_timeout => stall_timeout,
+        }
+    }
+
+    pub(crate) async fn read_clock(&self) -> Result<ClockSample, ClientError> {
+        let sample = *self.clock_sample.lock();
+        match sample.filter(|sample| sample.time.elapsed() < MAX_CLOCK_SAMPLE_AGE) {
+            Some(sample) => Ok(sample),
+            None => Ok(ClockSample::new(&self.get_node_status().await?)),
+        }
     }
 
     /// A node of another chain would report this chain's finalized payments as `expired`.
     async fn fetch_checked_status(&self, node: &Node) -> Result<StatusResponse, ClientError> {
-        let status: StatusResponse =
-            node.fetch_json(node.build_get("/v1/status"), self.options.request_timeout).await?;
+        let status = node.fetch_status().await?;
         let (actual, expected) = (status.chain_id, *self.chain_id.get_or_init(|| status.chain_id));
         if actual != expected {
-            return Err(ClientError::WrongChain { node: node.url.clone(), actual, expected });
+            return Err(ClientError::WrongChain {
+                node: node.endpoint.to_string(),
+                actual,
+                expected,
+            });
         }
         node.is_chain_checked.store(true, Relaxed);
+        *self.clock_sample.lock() = Some(ClockSample::new(&status));
         Ok(status)
     }
 

@@ -2,8 +2,9 @@
 
 use std::error::Error;
 
+use slotfin_crypto::InvalidAccount;
 use slotfin_types::{
-    Hash, PaymentId,
+    Hash, Height, PaymentId,
     api::{ErrorCode, ErrorDetail},
 };
 
@@ -21,6 +22,13 @@ pub enum ClientError {
     WrongChain { node: String, actual: Hash, expected: Hash },
     #[error("{node} answered {detail}")]
     Refused { node: String, detail: ErrorDetail },
+    #[error("the recipient is invalid: {0}")]
+    InvalidRecipient(InvalidAccount),
+    #[error(
+        "the finalized chain has forked: {node} has another block at height {height} than the \
+         delivered {expected}; release nothing until the books are reconciled"
+    )]
+    Fork { node: String, height: Height, expected: Hash },
 }
 
 impl ClientError {
@@ -63,7 +71,19 @@ pub enum SubmitError {
     /// Every request of this call was refused or never sent. Earlier calls are not covered.
     #[error("the payment was not accepted: {0}")]
     NotAccepted(ClientError),
-    /// A node may hold the payment. Submit the same payment again, or wait for its status.
-    #[error("payment {0} may still be finalized, so do not sign a replacement: {1}")]
+    /// A node may hold the payment, or have finalized it. Submit the same payment again, or wait
+    /// for its status.
+    #[error("payment {0} may still be finalized, or already is, so do not sign a replacement: {1}")]
     Undecided(PaymentId, ClientError),
+}
+
+impl SubmitError {
+    /// This error for the payment `id`, which an earlier call may have submitted. It stays
+    /// `NotAccepted` only if a node has looked `id` up in its chain and then refused the payment.
+    pub fn cover_earlier_calls(self, id: PaymentId) -> Self {
+        match self {
+            Self::NotAccepted(cause) if !cause.is_conclusive() => Self::Undecided(id, cause),
+            error => error,
+        }
+    }
 }

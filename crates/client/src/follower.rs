@@ -1,95 +1,133 @@
-//! Follows a recipient's payments by height. Heights are the same on all nodes, so any node can
-//! continue where another one stopped.
+//! Follows a recipient's payments block by block. Heights are the same on all nodes, so any node can
+//! continue where another one stopped, and each block must name the previous one as its parent.
 
-use eventsource_stream::{Event, EventStreamError, Eventsource as _};
-use futures_util::{StreamExt as _, stream::BoxStream};
-use slotfin_types::{
-    AccountKey, Height,
-    api::{BlockResponse, FINALIZED_BLOCK_EVENT},
-};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use bytes::Bytes;
+use reqwest::Response;
+use serde::{Deserialize, Serialize};
+use slotfin_types::{AccountKey, Hash, Height, api::BlockResponse};
+use tokio::time::{Duration, Instant, sleep_until, timeout_at};
 
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, EventParser};
 
-type EventStream = BoxStream<'static, Result<Event, EventStreamError<reqwest::Error>>>;
+/// A position in the finalized chain. Store it together with the effects of the blocks before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// The height of the next block.
+    pub from_height: Height,
+    /// The root of the last delivered block. Without it, the next block is taken on trust.
+    pub parent_root: Option<Hash>,
+}
+
+struct EventStream {
+    node: String,
+    response: Response,
+    parser: EventParser,
+    unparsed_bytes: Bytes,
+    /// Kept across cancelled calls, so that frequent cancellation does not hide a stall.
+    stall_deadline: Option<Instant>,
+}
 
 /// Delivers every finalized block once and in order, with the payments to one recipient.
 pub struct PaymentFollower {
     client: Client,
     recipient: AccountKey,
-    next_height: Height,
+    cursor: Cursor,
     next_node_index: usize,
     next_connection_time: Instant,
-    events: Option<EventStream>,
-    /// Kept across cancelled calls, so that frequent cancellation does not hide a stall.
-    stall_deadline: Option<Instant>,
+    stream: Option<EventStream>,
 }
 
 impl Client {
-    /// Follows the payments to `recipient`, starting with the block at `from_height`.
+    /// Follows the payments to `recipient`, starting with the block at `from_height`. After a
+    /// restart, prefer [`Client::resume_payments`], which also detects a fork across the restart.
     pub fn follow_payments(&self, recipient: AccountKey, from_height: Height) -> PaymentFollower {
+        self.resume_payments(recipient, Cursor { from_height, parent_root: None })
+    }
+
+    /// Follows the payments to `recipient` from a stored [`PaymentFollower::get_cursor`].
+    pub fn resume_payments(&self, recipient: AccountKey, cursor: Cursor) -> PaymentFollower {
         PaymentFollower {
             client: self.clone(),
             recipient,
-            next_height: from_height,
+            cursor,
             next_node_index: self.get_preferred_index(),
             next_connection_time: Instant::now(),
-            events: None,
-            stall_deadline: None,
+            stream: None,
         }
     }
 }
 
 impl PaymentFollower {
-    /// The next block. Its `payments` may be empty and include `declined` ones. Store `height + 1`
-    /// together with their effects, and resume from it after a restart.
+    /// The position after the last delivered block.
+    pub fn get_cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    /// The next block. Its `payments` may be empty and include `declined` ones. Fails with
+    /// [`ClientError::Fork`] if it is no child of the last delivered block.
     ///
-    /// After an error or a cancellation, the next call continues at the same height.
+    /// After an error or a cancellation, the next call continues at the same cursor.
     pub async fn receive_block(&mut self) -> Result<BlockResponse, ClientError> {
         loop {
-            let Some(events) = &mut self.events else {
+            let Some(stream) = &mut self.stream else {
                 self.open_stream().await?;
                 continue;
             };
-            // Keep-alive comments do not extend the deadline: a partitioned node sends them too.
-            let deadline = *self
-                .stall_deadline
-                .get_or_insert_with(|| Instant::now() + self.client.options.stall_timeout);
-            let block = timeout_at(deadline, read_block(events, self.next_height)).await;
-            self.stall_deadline = None;
-            if let Ok(Some(block)) = block {
-                self.next_height = block.height + 1;
-                return Ok(block);
+            let Cursor { from_height, parent_root } = self.cursor;
+            let block = stream.read_block(self.client.get_stall_timeout()).await;
+            let Some(block) = block.filter(|block| block.height == from_height) else {
+                self.stream = None;
+                continue;
+            };
+            if let Some(expected) = parent_root.filter(|root| *root != block.parent_root) {
+                let node = stream.node.clone();
+                self.stream = None;
+                return Err(ClientError::Fork { node, height: from_height - 1, expected });
             }
-            self.events = None;
+            self.cursor = Cursor { from_height: from_height + 1, parent_root: Some(block.root) };
+            return Ok(block);
         }
     }
 
     async fn open_stream(&mut self) -> Result<(), ClientError> {
         sleep_until(self.next_connection_time).await;
-        let options = self.client.options;
-        let path =
-            &format!("/v1/events?from_height={}&recipient={}", self.next_height, self.recipient);
-        let (index, response) = (self.client)
-            .try_nodes_from(self.next_node_index, |node| {
-                node.send_request(node.build_get(path), options.request_timeout)
+        let from_height = self.cursor.from_height;
+        let path = &format!("/v1/events?from_height={from_height}&recipient={}", self.recipient);
+        let connection = self.client.try_nodes_from(self.next_node_index, |node| async move {
+            Ok(EventStream {
+                node: node.endpoint.to_string(),
+                response: node.endpoint.open_stream(path).await?,
+                parser: EventParser::default(),
+                unparsed_bytes: Bytes::new(),
+                stall_deadline: None,
             })
-            .await?;
-        self.events = Some(response.bytes_stream().eventsource().boxed());
+        });
+        let (index, stream) = connection.await?;
+        self.stream = Some(stream);
         self.next_node_index = index + 1;
-        self.next_connection_time = Instant::now() + options.retry_delay;
+        self.next_connection_time = Instant::now() + self.client.options.retry_delay;
         Ok(())
     }
 }
 
-/// `None` if the stream ends, is malformed or continues with another height than `height`.
-async fn read_block(events: &mut EventStream, height: Height) -> Option<BlockResponse> {
-    loop {
-        let event = events.next().await?.ok()?;
-        if event.event == FINALIZED_BLOCK_EVENT {
-            return serde_json::from_str(&event.data)
-                .ok()
-                .filter(|block: &BlockResponse| block.height == height);
+impl EventStream {
+    /// `None` if the stream ends, is malformed, or has no event data for `stall_timeout`.
+    async fn read_block(&mut self, stall_timeout: Duration) -> Option<BlockResponse> {
+        loop {
+            let has_new_bytes = !self.unparsed_bytes.is_empty();
+            let block = self.parser.parse_block(&mut self.unparsed_bytes).ok()?;
+            // A large block may take long on a slow link. Keep-alive comments do not extend the
+            // deadline, because a partitioned node sends them too.
+            if block.is_some() || (has_new_bytes && self.parser.is_inside_data()) {
+                self.stall_deadline = None;
+            }
+            if block.is_some() {
+                return block;
+            }
+            let deadline =
+                *self.stall_deadline.get_or_insert_with(|| Instant::now() + stall_timeout);
+            self.unparsed_bytes =
+                timeout_at(deadline, self.response.chunk()).await.ok()?.ok()??;
         }
     }
 }

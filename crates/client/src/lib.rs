@@ -19,16 +19,23 @@
 //! # }
 //! ```
 
+mod batcher;
 mod client;
+mod endpoint;
 mod error;
+mod events;
 mod follower;
+mod node;
 mod payments;
 mod receipts;
+mod url;
 
-pub use client::{Client, ClientOptions, normalize_url};
+pub use client::{Client, ClientOptions};
 pub use error::{ClientError, SubmitError};
-pub use follower::PaymentFollower;
-pub use payments::SignedPayment;
+pub use events::EventParser;
+pub use follower::{Cursor, PaymentFollower};
+pub use payments::{MAX_CONCURRENT_SETTLEMENTS, SignedPayment};
 pub use receipts::{ReceiptVerifier, VerificationError};
-pub use slotfin_crypto::WalletKey;
+pub use slotfin_crypto::{InvalidAccount, WalletKey, check_account};
 pub use slotfin_types as types;
+pub use url::{normalize_url, redact_url};

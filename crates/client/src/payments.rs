@@ -3,18 +3,22 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use futures_util::{StreamExt as _, stream};
 use serde::{Deserialize, Serialize};
-use slotfin_crypto::WalletKey;
+use slotfin_crypto::{WalletKey, check_account};
 use slotfin_types::{
-    AccountKey, Hash, Payment, PaymentId, Reference, SLOT_MS, Slot,
-    api::{PaymentResponse, PaymentStatus},
+    AccountKey, Hash, Payment, PaymentId, Reference,
+    api::{ErrorCode, PaymentResponse, PaymentStatus},
 };
 use tokio::time::sleep;
 
 use crate::{Client, ClientError, SubmitError};
 
-/// One minute: the time after which a lost payment is known to be `expired`.
+/// The time after which a lost payment is known to be `expired`.
 const EXPIRY_SLOT_COUNT: u64 = 15;
+/// The number of payments that a bulk settlement keeps in progress. Their batches fit the request
+/// buffer that a node grants one client.
+pub const MAX_CONCURRENT_SETTLEMENTS: usize = 32_000;
 
 /// A payment with its id. Store it before the first submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +39,8 @@ impl SignedPayment {
 
 impl Client {
     /// Signs a payment that expires in 15 slots, and does not submit it. A later call with the same
-    /// arguments gives another payment, because the expiry slot is part of the id.
+    /// arguments gives another payment, because the expiry slot is part of the id. Refuses a
+    /// `recipient` that is no valid public key.
     pub async fn sign_payment(
         &self,
         wallet: &WalletKey,
@@ -43,47 +48,87 @@ impl Client {
         amount: u64,
         reference: Reference,
     ) -> Result<SignedPayment, ClientError> {
-        let status = self.get_node_status().await?;
-        // A node with a wrong clock would otherwise give an expiry slot that all others refuse.
-        let offset_slots = status.clock_offset_ms / SLOT_MS as i64;
-        let slot = Slot(status.current_slot.0.saturating_add_signed(-offset_slots));
-        let expiry_slot = (slot + EXPIRY_SLOT_COUNT).0.try_into().unwrap_or(u32::MAX);
-        let payment =
-            wallet.sign_payment(&status.chain_id, recipient, amount, expiry_slot, reference);
-        Ok(SignedPayment::new(&status.chain_id, payment))
+        check_account(&recipient).map_err(ClientError::InvalidRecipient)?;
+        let (chain_id, expiry_slot) = self.choose_expiry_slot().await?;
+        let payment = wallet.sign_payment(&chain_id, recipient, amount, expiry_slot, reference);
+        Ok(SignedPayment::new(&chain_id, payment))
     }
 
-    /// Submits `signed` until a node has it on disk, and returns its status. Safe to repeat.
+    /// The chain id, and the slot 15 slots from now, for [`WalletKey::sign_payment`].
+    pub async fn choose_expiry_slot(&self) -> Result<(Hash, u32), ClientError> {
+        let clock = self.read_clock().await?;
+        let expiry_slot = clock.current_slot + EXPIRY_SLOT_COUNT;
+        Ok((clock.chain_id, expiry_slot.0.try_into().unwrap_or(u32::MAX)))
+    }
+
+    /// Submits `signed` until a node acknowledges it, and returns its status. Safe to repeat.
+    /// Concurrent calls share their requests.
     pub async fn submit_payment(
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        let may_have_arrived = &AtomicBool::new(false);
+        let is_undecided = &AtomicBool::new(false);
         let submission = self.try_nodes(|node| async move {
-            let request = node.http.post(format!("{}/v1/payments", node.url)).json(&signed.payment);
-            let result = node.fetch_json(request, self.options.request_timeout).await;
-            may_have_arrived
-                .fetch_or(matches!(result, Err(ClientError::NoResponse { .. })), Relaxed);
-            result
+            node.submit_payment(&signed.payment).await.inspect_err(|error| {
+                // The request may have had an effect, or a pruned block may hold the payment.
+                if matches!(error, ClientError::NoResponse { .. })
+                    || error.get_code() == Some(ErrorCode::Pruned)
+                {
+                    is_undecided.store(true, Relaxed);
+                }
+            })
         });
-        submission.await.map_err(|error| {
-            if may_have_arrived.load(Relaxed) {
-                SubmitError::Undecided(signed.id, error)
-            } else {
-                SubmitError::NotAccepted(error)
-            }
+        let error = match submission.await {
+            Ok(response) => return Ok(response),
+            Err(error) => error,
+        };
+        // The refusal `expired` excludes only future blocks. The status covers all of them.
+        if error.get_code() == Some(ErrorCode::Expired) {
+            return match self.get_payment_status(signed.id).await {
+                Ok(response) if response.status != PaymentStatus::Unknown => Ok(response),
+                _ => Err(SubmitError::Undecided(signed.id, error)),
+            };
+        }
+        Err(if is_undecided.load(Relaxed) {
+            SubmitError::Undecided(signed.id, error)
+        } else {
+            SubmitError::NotAccepted(error)
         })
     }
 
-    /// Submits `signed` and waits for its terminal status. Submits it again if the node that
-    /// accepted it fails before it has passed the payment on. Safe to repeat and to cancel.
+    /// Submits `signed`, which may be a stored payment, and waits for its terminal status. Submits it
+    /// again if the nodes have lost it. Safe to repeat and to cancel. Concurrent calls share their
+    /// requests.
     pub async fn settle_payment(
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        if let Err(error @ SubmitError::NotAccepted(_)) = self.submit_payment(signed).await {
-            return Err(error);
+        let submission = self.submit_payment(signed).await;
+        match submission.map_err(|error| error.cover_earlier_calls(signed.id)) {
+            Ok(response) if response.status.is_terminal() => Ok(response),
+            Err(error @ SubmitError::NotAccepted(_)) => Err(error),
+            _ => self.wait_for_submitted(signed).await,
         }
+    }
+
+    /// [`Client::settle_payment`] for each of `payments`, in batches. The results are in order.
+    pub async fn settle_payments(
+        &self,
+        payments: &[SignedPayment],
+    ) -> Vec<Result<PaymentResponse, SubmitError>> {
+        let settlements = stream::iter(0..payments.len())
+            .map(|index| async move { (index, self.settle_payment(&payments[index]).await) });
+        let mut results: Vec<_> =
+            settlements.buffer_unordered(MAX_CONCURRENT_SETTLEMENTS).collect().await;
+        results.sort_unstable_by_key(|(index, _)| *index);
+        results.into_iter().map(|(_, result)| result).collect()
+    }
+
+    /// The second half of [`Client::settle_payment`], after a submission that was not refused.
+    pub async fn wait_for_submitted(
+        &self,
+        signed: &SignedPayment,
+    ) -> Result<PaymentResponse, SubmitError> {
         (self.poll_status(signed.id, Some(signed)).await)
             .map_err(|error| SubmitError::Undecided(signed.id, error))
     }
@@ -99,16 +144,20 @@ impl Client {
         id: PaymentId,
         signed: Option<&SignedPayment>,
     ) -> Result<PaymentResponse, ClientError> {
-        let path = &format!("/v1/payments/{id}?wait_ms={}", self.options.stall_timeout.as_millis());
-        let max_duration = self.options.stall_timeout.saturating_add(self.options.request_timeout);
         let mut first_index = self.get_preferred_index();
         loop {
             let min_interval = sleep(self.options.retry_delay);
-            let (index, response): (_, PaymentResponse) = self
-                .try_nodes_from(first_index, |node| {
-                    node.fetch_json(node.build_get(path), max_duration)
-                })
-                .await?;
+            let poll = self.try_nodes_from(first_index, |node| async move {
+                node.wait_for_status(id, self.get_stall_timeout()).await
+            });
+            let (index, response) = match poll.await {
+                // Every node is stale while finality is stalled.
+                Err(error) if error.get_code() == Some(ErrorCode::NoFinality) => {
+                    min_interval.await;
+                    continue;
+                }
+                result => result?,
+            };
             if response.status.is_terminal() {
                 return Ok(response);
             }
@@ -116,7 +165,7 @@ impl Client {
                 // A refusal says nothing about the first submission; the status decides.
                 let _ = self.submit_payment(signed).await;
             }
-            // A node in a minority partition answers `pending` until the partition heals.
+            // The next node shows whether the payment has left this one.
             first_index = index + 1;
             min_interval.await;
         }

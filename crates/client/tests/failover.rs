@@ -4,7 +4,10 @@
 use std::{
     collections::HashMap,
     convert::Infallible,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -12,12 +15,14 @@ use axum::{
     Json, Router,
     body::Body,
     extract::Query,
-    http::{Method, StatusCode},
+    http::{HeaderMap, Method, StatusCode, Uri},
     routing::get,
 };
 use futures_util::{StreamExt as _, stream};
 use serde_json::{Value, json};
-use slotfin_client::{Client, ClientError, ClientOptions, SignedPayment, SubmitError, WalletKey};
+use slotfin_client::{
+    Client, ClientError, ClientOptions, Cursor, SignedPayment, SubmitError, WalletKey,
+};
 use slotfin_types::{
     AccountKey, Hash, Height, Payment, PaymentId, Reference,
     api::{ErrorCode, PaymentResponse, PaymentStatus},
@@ -196,5 +201,159 @@ fn invalid_urls_are_refused() {
     for urls in [&[][..], &[""], &["ftp://127.0.0.1"], &["127.0.0.1:99999"]] {
         let result = Client::new(urls, ClientOptions::default());
         assert!(matches!(result, Err(ClientError::InvalidConfiguration(_))), "{urls:?}");
+    }
+}
+
+/// Refuses submissions with `code`, and answers the n-th status request with `statuses[n]`.
+fn mock_refusal_with_statuses(code: ErrorCode, statuses: Vec<PaymentStatus>) -> Router {
+    let statuses = Arc::new(Mutex::new(statuses.into_iter()));
+    let get_status = async move || create_response(statuses.lock().unwrap().next().unwrap());
+    mock_refusal(code).route("/v1/payments/{id}", get(get_status))
+}
+
+#[tokio::test]
+async fn a_stored_payment_that_is_refused_as_expired_gets_its_terminal_status() {
+    use PaymentStatus::{Expired, Finalized, Unknown};
+    for statuses in [vec![Expired], vec![Unknown, Expired], vec![Unknown, Finalized]] {
+        let expected = *statuses.last().unwrap();
+        let client = start_nodes([mock_refusal_with_statuses(ErrorCode::Expired, statuses)]).await;
+        let response = client.settle_payment(&sign_vector(&client).await).await;
+        assert_eq!(response.unwrap().status, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_stored_payment_that_no_node_can_look_up_is_undecided() {
+    for code in [ErrorCode::Pruned, ErrorCode::Syncing, ErrorCode::NoFinality] {
+        let options = ClientOptions { retry_timeout: Duration::ZERO, ..ClientOptions::default() };
+        let client =
+            Client::new([start_node(CHAIN_ID, mock_refusal(code)).await], options).unwrap();
+        let signed = sign_vector(&client).await;
+        match timeout(Duration::from_secs(5), client.settle_payment(&signed)).await {
+            // The wait outlasts `retry_timeout` while finality is stalled.
+            result if code == ErrorCode::NoFinality => assert!(result.is_err(), "{result:?}"),
+            result => assert!(matches!(result, Ok(Err(SubmitError::Undecided(..)))), "{result:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_payment_that_one_node_could_not_replicate_goes_to_the_next() {
+    let body = Json(json!({ "status": "undecided", "message": "not replicated" }));
+    let unreplicated = Router::new().fallback((StatusCode::GATEWAY_TIMEOUT, body));
+    let received = Arc::default();
+    let client = start_nodes([unreplicated, mock_healthy_node(Arc::clone(&received))]).await;
+    let signed = sign_vector(&client).await;
+    assert_eq!(client.settle_payment(&signed).await.unwrap().status, PaymentStatus::Finalized);
+    assert_eq!(*received.lock().unwrap(), [signed.payment]);
+}
+
+#[tokio::test]
+async fn a_follower_stops_at_a_fork_also_after_a_restart() {
+    let format_forked_event = |height| format_event(height + 1).replace("1111", "2222");
+    let client = start_nodes([mock_stream(format_forked_event, 0)]).await;
+    let mut follower = client.follow_payments(AccountKey::default(), Height(3));
+    follower.receive_block().await.unwrap();
+    let cursor = follower.get_cursor();
+    let error = follower.receive_block().await.unwrap_err();
+    assert!(matches!(error, ClientError::Fork { height: Height(3), expected: CHAIN_ID, .. }));
+    assert_eq!(follower.get_cursor(), cursor);
+
+    let resume =
+        async |cursor| client.resume_payments(AccountKey::default(), cursor).receive_block().await;
+    assert_eq!(resume(cursor).await.unwrap().height, Height(4));
+    let forked_cursor = Cursor { parent_root: Some(Hash::default()), ..cursor };
+    assert!(matches!(resume(forked_cursor).await, Err(ClientError::Fork { .. })));
+}
+
+#[tokio::test]
+async fn an_event_may_take_longer_than_the_stall_timeout_while_its_bytes_arrive() {
+    let slow_stream = Router::new().fallback(async || {
+        let text = format!(": keep-alive\n\n{}", format_event(1)).replace('\n', "\r\n");
+        Body::from_stream(stream::iter(text.into_bytes()).then(async |byte| {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+            Ok::<_, Infallible>(vec![byte])
+        }))
+    });
+    let client = start_nodes([slow_stream]).await;
+    let mut follower = client.follow_payments(AccountKey::default(), Height(1));
+    let block = timeout(Duration::from_secs(60), follower.receive_block()).await;
+    assert_eq!(block.unwrap().unwrap().height, Height(1));
+}
+
+#[tokio::test]
+async fn a_password_is_sent_and_never_printed() {
+    let headers = Arc::new(Mutex::new(HeaderMap::new()));
+    let received_headers = headers.clone();
+    let router = Router::new().fallback(async move |request_headers: HeaderMap| {
+        *received_headers.lock().unwrap() = request_headers;
+        StatusCode::UNAUTHORIZED
+    });
+    let url = format!("http://user:s%40secret@{}", start_node(CHAIN_ID, router).await);
+    let options = ClientOptions { retry_timeout: Duration::ZERO, ..ClientOptions::default() };
+    let client = Client::new([url], options).unwrap();
+    let error = client.get_balance(AccountKey::default()).await.unwrap_err();
+    assert_eq!(headers.lock().unwrap()["authorization"], "Basic dXNlcjpzQHNlY3JldA==");
+    assert!(!format!("{client:?} {error} {error:?}").contains("secret"));
+    for url in ["ftp://user:secret@host", "user:secret", "user:1/secret@host", "user:1#secret@host"]
+    {
+        assert!(!Client::new([url], options).unwrap_err().to_string().contains("secret"), "{url}");
+    }
+}
+
+#[tokio::test]
+async fn a_recipient_that_no_wallet_has_is_refused() {
+    let (client, wallet) = (start_nodes([Router::new()]).await, WalletKey::derive_devnet(0));
+    let result = client.sign_payment(&wallet, AccountKey([2; 32]), 1, Reference::default()).await;
+    assert!(matches!(result, Err(ClientError::InvalidRecipient(_))));
+}
+
+/// Refuses the amount 7, and finalizes half of the awaited payments with each answer.
+fn mock_batch_node(request_count: Arc<AtomicUsize>) -> Router {
+    let describe = |id, status| json!(PaymentResponse::without_block(id, status));
+    let admit = move |payment: Payment| match payment.amount {
+        7 => json!({ "error": { "code": "insufficient_funds", "message": "" } }),
+        _ => describe(payment.compute_id(&CHAIN_ID), PaymentStatus::Pending),
+    };
+    Router::new().fallback(async move |uri: Uri, body: String| {
+        request_count.fetch_add(1, Relaxed);
+        Json(match uri.path().trim_start_matches("/v1/payments") {
+            "" => admit(serde_json::from_str(&body).unwrap()),
+            "/batch" => {
+                serde_json::from_str::<Vec<_>>(&body).unwrap().into_iter().map(admit).collect()
+            }
+            "/statuses" => (serde_json::from_str::<Vec<_>>(&body).unwrap().into_iter())
+                .zip([PaymentStatus::Finalized, PaymentStatus::Pending].into_iter().cycle())
+                .map(|(id, status)| describe(id, status))
+                .collect(),
+            path => describe(path[1..].parse().unwrap(), PaymentStatus::Finalized),
+        })
+    })
+}
+
+#[tokio::test]
+async fn many_payments_share_few_requests_and_keep_their_own_results() {
+    let request_count = Arc::default();
+    let unreplicated = Router::new().fallback(async |_: String| StatusCode::GATEWAY_TIMEOUT);
+    for routers in [vec![], vec![unreplicated]] {
+        let has_failover = !routers.is_empty();
+        let batch_node = mock_batch_node(Arc::clone(&request_count));
+        let client = start_nodes(routers.into_iter().chain([batch_node])).await;
+        let payments: Vec<_> = (0..2_500)
+            .map(|amount| SignedPayment::new(&CHAIN_ID, Payment { amount, ..Payment::default() }))
+            .collect();
+        let expected_ids: Vec<_> = payments.iter().map(|signed| signed.id).collect();
+        // Spawned, to show that the future is `Send`.
+        let task = tokio::spawn(async move { client.settle_payments(&payments).await });
+        for (index, result) in task.await.unwrap().into_iter().enumerate() {
+            if index == 7 && !has_failover {
+                assert!(matches!(result, Err(SubmitError::NotAccepted(_))), "{result:?}");
+            } else {
+                let expected =
+                    PaymentResponse::without_block(expected_ids[index], PaymentStatus::Finalized);
+                assert_eq!(result, Ok(expected));
+            }
+        }
+        assert!(request_count.swap(0, Relaxed) < 100);
     }
 }

@@ -8,6 +8,9 @@ use slotfin_types::{
     api::{PaymentResponse, PaymentStatus},
 };
 
+/// Twice the lifetime of a payment.
+const DEFAULT_TIMEOUT_SLOTS: u32 = 30;
+
 /// The nodes to ask.
 #[derive(clap::Args)]
 pub struct NodeOptions {
@@ -15,6 +18,7 @@ pub struct NodeOptions {
     #[arg(
         long = "node",
         env = "SLOTFIN_NODES",
+        hide_env_values = true,
         value_name = "URL",
         value_delimiter = ',',
         default_value = "http://127.0.0.1:8100"
@@ -49,33 +53,53 @@ impl NodeOptions {
 
 /// Whether to wait for a terminal status, and for how long.
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("waiting").multiple(true)))]
 pub struct WaitOptions {
     /// Wait until the payment is finalized (exit code 0), declined or expired (1)
-    #[arg(long)]
+    #[arg(long, group = "waiting")]
     pub wait: bool,
-    /// Stop waiting after this many seconds, with exit code 3
-    #[arg(long, value_name = "S", default_value_t = 120, requires = "wait")]
-    timeout_s: u32,
+    /// Stop waiting after this many seconds, with exit code 3 [default: 30 slots]
+    #[arg(long, value_name = "S", requires = "waiting")]
+    timeout_s: Option<u32>,
 }
 
 impl WaitOptions {
+    /// Sleeps for the timeout, and returns the message that reports it.
+    pub async fn wait_for_timeout(&self, client: &Client) -> String {
+        let start = tokio::time::Instant::now();
+        loop {
+            // The client learns the slot duration with its first answer.
+            let default_timeout = client.get_slot_duration() * DEFAULT_TIMEOUT_SLOTS;
+            let timeout = self
+                .timeout_s
+                .map_or(default_timeout, |seconds| Duration::from_secs(seconds.into()));
+            match timeout.checked_sub(start.elapsed()) {
+                Some(remaining) => {
+                    tokio::time::sleep(remaining.min(client.get_slot_duration())).await
+                }
+                None => return format!("no terminal status within {} s", timeout.as_secs()),
+            }
+        }
+    }
+
     /// The result of `status`, or the status `unknown` after the timeout.
     pub async fn apply_timeout<E>(
         &self,
+        client: &Client,
         id: PaymentId,
         status: impl Future<Output = Result<PaymentResponse, E>>,
     ) -> Result<PaymentResponse, E> {
-        let result = tokio::time::timeout(Duration::from_secs(self.timeout_s.into()), status).await;
-        result.unwrap_or_else(|_| {
-            Ok(report_undecided(id, format!("no terminal status within {} s", self.timeout_s)))
-        })
+        tokio::select! {
+            result = status => result,
+            message = self.wait_for_timeout(client) => Ok(report_undecided(id, message)),
+        }
     }
 }
 
 /// Warns that `cause` left the payment's outcome open, and returns the status `unknown`.
 pub fn report_undecided(id: PaymentId, cause: impl std::fmt::Display) -> PaymentResponse {
     eprintln!(
-        "warning: {cause}\nThe payment may still be finalized. Before you pay again, run: slotfin status {id} --wait"
+        "warning: {cause}\nThe payment may still be finalized, or already is. Before you pay again, run: slotfin status {id} --wait"
     );
     PaymentResponse::without_block(id, PaymentStatus::Unknown)
 }

@@ -8,7 +8,7 @@ use slotfin_client::{ClientError, SubmitError, VerificationError};
 use slotfin_types::api::{PaymentResponse, PaymentStatus};
 
 /// The payment may still be finalized, so a script must not pay again.
-const UNDECIDED_EXIT_CODE: u8 = 3;
+pub const UNDECIDED_EXIT_CODE: u8 = 3;
 
 /// Selects text or JSON.
 #[derive(Clone, Copy, clap::Args)]
@@ -69,6 +69,7 @@ fn get_error_code(error: &anyhow::Error) -> String {
         (Some(ClientError::Unreachable { .. } | ClientError::NoResponse { .. }), _) => {
             "unavailable".into()
         }
+        (Some(ClientError::InvalidRecipient(_)), _) => "malformed".into(),
         (_, Some(VerificationError::Declined(_))) => "declined".into(),
         (_, Some(_)) => "invalid_receipt".into(),
         _ => "failed".into(),

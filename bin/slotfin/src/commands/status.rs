@@ -27,7 +27,7 @@ pub struct Args {
 pub fn run(Args { id, waiting, nodes, output }: Args) -> anyhow::Result<ExitCode> {
     output.report_error(nodes.run_with_client(async |client| match id {
         Some(id) if waiting.wait => {
-            let result = waiting.apply_timeout(id, client.wait_for_payment(id)).await;
+            let result = waiting.apply_timeout(&client, id, client.wait_for_payment(id)).await;
             output.print_payment(&result.unwrap_or_else(|cause| report_undecided(id, cause)), true)
         }
         Some(id) => output.print_payment(&client.get_payment_status(id).await?, false),

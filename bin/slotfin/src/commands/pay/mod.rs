@@ -1,0 +1,138 @@
+//! `slotfin pay`: signs and submits one payment, or the payments of a file.
+
+mod payroll;
+mod payroll_file;
+mod payroll_log;
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Context as _;
+use slotfin_client::{Client, ClientError, SignedPayment, SubmitError, WalletKey, check_account};
+use slotfin_types::{AccountKey, Reference, api::PaymentResponse};
+
+use super::{
+    client_options::{NodeOptions, WaitOptions, report_undecided},
+    output::Output,
+};
+
+/// The arguments of `slotfin pay`.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    payer: Payer,
+    /// The recipient: an address, or 64 hex digits, which have no checksum
+    #[arg(long = "to", value_name = "ACCOUNT", required_unless_present = "file")]
+    recipient: Option<AccountKey>,
+    /// The amount: an integer of at least 1
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..), required_unless_present = "file")]
+    amount: Option<u64>,
+    /// Pay each row of this CSV file, with the columns recipient, amount and optionally reference,
+    /// and wait. Progress is saved in FILE.state, so a repeated command pays no row twice
+    #[arg(long, value_name = "FILE", group = "waiting", conflicts_with_all = ["recipient", "amount", "reference"])]
+    file: Option<PathBuf>,
+    /// The invoice number: 32 hex digits [default: random]
+    #[arg(long, value_name = "HEX")]
+    reference: Option<Reference>,
+    /// The last slot that may hold the payment; with it, a repeated command pays only once
+    /// [default: 15 slots from now]
+    #[arg(long, value_name = "SLOT", requires = "reference")]
+    expiry_slot: Option<u32>,
+    #[command(flatten)]
+    waiting: WaitOptions,
+    #[command(flatten)]
+    nodes: NodeOptions,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Payer {
+    /// The payer's wallet file, from `slotfin keygen wallet`
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    /// Pay from this devnet wallet
+    #[arg(long, value_name = "N")]
+    devnet_wallet: Option<u64>,
+}
+
+/// The wallet that `--key-file` or `--devnet-wallet` selects.
+pub fn load_wallet(
+    key_file: Option<&PathBuf>,
+    devnet_wallet: Option<u64>,
+) -> anyhow::Result<WalletKey> {
+    match key_file {
+        Some(path) => Ok(WalletKey::read_file(path)?),
+        None => devnet_wallet
+            .map(WalletKey::derive_devnet)
+            .context("expected --key-file or --devnet-wallet"),
+    }
+}
+
+/// Makes the payments and prints their status.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    args.output.report_error(args.nodes.run_with_client(async |client| {
+        let wallet = load_wallet(args.payer.key_file.as_ref(), args.payer.devnet_wallet)?;
+        match &args.file {
+            Some(path) => payroll::pay_file(&client, &wallet, path, &args).await,
+            None => pay_recipient(&client, &wallet, &args).await,
+        }
+    }))
+}
+
+async fn pay_recipient(
+    client: &Client,
+    wallet: &WalletKey,
+    args: &Args,
+) -> anyhow::Result<ExitCode> {
+    let signed = sign_payment(client, wallet, args).await?;
+    let recipient = signed.payment.recipient;
+    // Printed first, so that an interrupted command leaves the id to ask about.
+    eprintln!("submitting payment {}\nto {recipient} ({})", signed.id, recipient.to_address());
+    let sending = send_payment(client, &signed, args);
+    let result = if args.waiting.wait {
+        args.waiting.apply_timeout(client, signed.id, sending).await
+    } else {
+        sending.await
+    };
+    match result {
+        Err(SubmitError::Undecided(id, cause)) => {
+            args.output.print_payment(&report_undecided(id, cause), true)
+        }
+        result => args.output.print_payment(&result?, args.waiting.wait),
+    }
+}
+
+async fn send_payment(
+    client: &Client,
+    signed: &SignedPayment,
+    args: &Args,
+) -> Result<PaymentResponse, SubmitError> {
+    let mut submission = client.submit_payment(signed).await;
+    // Only with this flag can an earlier command have submitted the same payment.
+    if args.expiry_slot.is_some() {
+        submission = submission.map_err(|error| error.cover_earlier_calls(signed.id));
+    }
+    match submission {
+        Ok(response) if response.status.is_terminal() => Ok(response),
+        Ok(_) | Err(SubmitError::Undecided(..)) if args.waiting.wait => {
+            client.wait_for_submitted(signed).await
+        }
+        result => result,
+    }
+}
+
+async fn sign_payment(
+    client: &Client,
+    wallet: &WalletKey,
+    args: &Args,
+) -> anyhow::Result<SignedPayment> {
+    let (recipient, amount) =
+        args.recipient.zip(args.amount).context("expected --to and --amount")?;
+    check_account(&recipient).map_err(ClientError::InvalidRecipient)?;
+    let reference = args.reference.unwrap_or_else(|| Reference(rand::random()));
+    let (chain_id, default_expiry_slot) = client.choose_expiry_slot().await?;
+    let expiry_slot = args.expiry_slot.unwrap_or(default_expiry_slot);
+    let payment = wallet.sign_payment(&chain_id, recipient, amount, expiry_slot, reference);
+    Ok(SignedPayment::new(&chain_id, payment))
+}

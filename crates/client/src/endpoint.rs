@@ -1,0 +1,95 @@
+//! One HTTP exchange with one node.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use reqwest::{RequestBuilder, Response};
+use serde::{Serialize, de::DeserializeOwned};
+use slotfin_types::api::{ErrorDetail, ErrorResponse, UndecidedResponse};
+use tokio::time::timeout;
+
+use crate::{ClientError, redact_url};
+
+#[derive(Clone)]
+pub(crate) struct Endpoint {
+    /// `reqwest` turns the credentials in it into an `Authorization` header.
+    secret_url: Arc<str>,
+    http: reqwest::Client,
+    request_timeout: Duration,
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&redact_url(&self.secret_url))
+    }
+}
+
+impl Endpoint {
+    pub(crate) fn new(url: String, http: reqwest::Client, request_timeout: Duration) -> Self {
+        Self { secret_url: url.into(), http, request_timeout }
+    }
+
+    pub(crate) fn create_error(&self, cause: impl ToString) -> ClientError {
+        ClientError::NoResponse { node: self.to_string(), cause: cause.to_string() }
+    }
+
+    pub(crate) fn create_refusal(&self, detail: ErrorDetail) -> ClientError {
+        ClientError::Refused { node: self.to_string(), detail }
+    }
+
+    /// Returns a successful response, whose body is not yet read.
+    pub(crate) async fn open_stream(&self, path: &str) -> Result<Response, ClientError> {
+        let request = self.http.get(format!("{}{path}", self.secret_url));
+        (timeout(self.request_timeout, self.send_request(request)).await)
+            .map_err(|_| self.create_error(format!("timeout of {:?}", self.request_timeout)))?
+    }
+
+    /// `wait` is the request's `wait_ms`, and extends its timeout.
+    pub(crate) async fn get_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        wait: Duration,
+    ) -> Result<T, ClientError> {
+        self.fetch_json(self.http.get(format!("{}{path}", self.secret_url)), wait).await
+    }
+
+    /// `wait` is the request's `wait_ms`, and extends its timeout.
+    pub(crate) async fn post_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        wait: Duration,
+    ) -> Result<T, ClientError> {
+        self.fetch_json(self.http.post(format!("{}{path}", self.secret_url)).json(body), wait).await
+    }
+
+    async fn fetch_json<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+        wait: Duration,
+    ) -> Result<T, ClientError> {
+        let query = (!wait.is_zero()).then_some(("wait_ms", wait.as_millis() as u64));
+        let request =
+            request.query(query.as_slice()).timeout(self.request_timeout.saturating_add(wait));
+        self.send_request(request).await?.json().await.map_err(|error| self.convert_error(&error))
+    }
+
+    async fn send_request(&self, request: RequestBuilder) -> Result<Response, ClientError> {
+        let response = request.send().await.map_err(|error| self.convert_error(&error))?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body = response.bytes().await.unwrap_or_default();
+        if let Ok(ErrorResponse { error }) = serde_json::from_slice(&body) {
+            return Err(self.create_refusal(error));
+        }
+        Err(self.create_error(match serde_json::from_slice(&body) {
+            Ok(UndecidedResponse { message, .. }) => format!("HTTP status {status}: {message}"),
+            Err(_) => format!("HTTP status {status}"),
+        }))
+    }
+
+    fn convert_error(&self, error: &reqwest::Error) -> ClientError {
+        ClientError::from_http(&self.to_string(), error)
+    }
+}

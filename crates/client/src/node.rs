@@ -1,0 +1,123 @@
+//! The requests to one node that concurrent calls share: its status, submissions and waits.
+
+use std::{fmt, sync::atomic::AtomicBool, time::Duration};
+
+use slotfin_types::{
+    Payment, PaymentId,
+    api::{BatchItem, PaymentResponse, StatusResponse},
+};
+use tokio::time::Instant;
+
+use crate::{ClientError, batcher::Batcher, endpoint::Endpoint};
+
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(2);
+/// Each wait holds a connection for seconds, and a later start does not delay its answer.
+const MIN_WAIT_INTERVAL: Duration = Duration::from_millis(100);
+
+type BatchResult = Result<Vec<BatchItem>, ClientError>;
+
+struct Wait {
+    id: PaymentId,
+    start: Instant,
+    duration: Duration,
+}
+
+pub(crate) struct Node {
+    pub(crate) index: usize,
+    pub(crate) endpoint: Endpoint,
+    /// Reset after a failure, because the process behind the URL may have been replaced.
+    pub(crate) is_chain_checked: AtomicBool,
+    status_requests: Batcher<(), Result<StatusResponse, ClientError>>,
+    submissions: Batcher<Payment, BatchResult>,
+    lookups: Batcher<Wait, BatchResult>,
+    waits: Batcher<Wait, BatchResult>,
+}
+
+impl fmt::Debug for Node {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.endpoint)
+    }
+}
+
+impl Node {
+    pub(crate) fn new(index: usize, endpoint: Endpoint) -> Self {
+        Self {
+            index,
+            endpoint,
+            is_chain_checked: false.into(),
+            status_requests: Batcher::new(MIN_REQUEST_INTERVAL),
+            submissions: Batcher::new(MIN_REQUEST_INTERVAL),
+            lookups: Batcher::new(Duration::ZERO),
+            waits: Batcher::new(MIN_WAIT_INTERVAL),
+        }
+    }
+
+    pub(crate) async fn fetch_status(&self) -> Result<StatusResponse, ClientError> {
+        let endpoint = self.endpoint.clone();
+        let send = async move |_| endpoint.get_json("/v1/status", Duration::ZERO).await;
+        (*self.status_requests.send_item((), send).await.0).clone()
+    }
+
+    pub(crate) async fn submit_payment(
+        &self,
+        payment: &Payment,
+    ) -> Result<PaymentResponse, ClientError> {
+        let endpoint = self.endpoint.clone();
+        let send = |payments| send_submissions(endpoint, payments);
+        let (result, index) = self.submissions.send_item(*payment, send).await;
+        self.select_item(&result, index)
+    }
+
+    /// The status of `id` once it is terminal, or after `duration`, which may be zero.
+    pub(crate) async fn wait_for_status(
+        &self,
+        id: PaymentId,
+        duration: Duration,
+    ) -> Result<PaymentResponse, ClientError> {
+        let start = Instant::now();
+        let batcher = if duration.is_zero() { &self.lookups } else { &self.waits };
+        loop {
+            // A batch ends as soon as any of its waits does.
+            let endpoint = self.endpoint.clone();
+            let send = |waits| send_waits(endpoint, waits);
+            let (result, index) = batcher.send_item(Wait { id, start, duration }, send).await;
+            let response = self.select_item(&result, index)?;
+            if response.status.is_terminal() || start.elapsed() >= duration {
+                return Ok(response);
+            }
+        }
+    }
+
+    fn select_item(
+        &self,
+        result: &BatchResult,
+        index: usize,
+    ) -> Result<PaymentResponse, ClientError> {
+        match result.as_ref().map_err(Clone::clone)?.get(index) {
+            Some(BatchItem::Accepted(response)) => Ok(*response),
+            Some(BatchItem::Refused(body)) => Err(self.endpoint.create_refusal(body.error.clone())),
+            None => Err(self.endpoint.create_error(format!("the response has no item {index}"))),
+        }
+    }
+}
+
+async fn send_submissions(endpoint: Endpoint, payments: Vec<Payment>) -> BatchResult {
+    let [payment] = &payments[..] else {
+        return endpoint.post_json("/v1/payments/batch", &payments, Duration::ZERO).await;
+    };
+    let response = endpoint.post_json("/v1/payments", payment, Duration::ZERO).await?;
+    Ok(vec![BatchItem::Accepted(response)])
+}
+
+async fn send_waits(endpoint: Endpoint, waits: Vec<Wait>) -> BatchResult {
+    let remaining = waits.iter().map(|wait| wait.duration.saturating_sub(wait.start.elapsed()));
+    // Rounded up, so that the wait has ended when its answer arrives.
+    let wait = Duration::from_millis(
+        remaining.min().unwrap_or_default().as_micros().div_ceil(1_000) as u64,
+    );
+    let ids: Vec<_> = waits.iter().map(|wait| wait.id).collect();
+    let [id] = ids[..] else {
+        return endpoint.post_json("/v1/payments/statuses", &ids, wait).await;
+    };
+    Ok(vec![BatchItem::Accepted(endpoint.get_json(&format!("/v1/payments/{id}"), wait).await?)])
+}

@@ -1,0 +1,35 @@
+//! The URLs of nodes. A URL may hold a password, which is sent to the node and never printed.
+
+use reqwest::Url;
+
+use crate::ClientError;
+
+/// The base URL of a node, without a trailing slash. `text` may omit `http://`.
+pub fn normalize_url(text: &str) -> Result<String, ClientError> {
+    // The error omits `text`: in an invalid URL, any part may be the password.
+    let create_error = |cause: &str| {
+        ClientError::InvalidConfiguration(format!(
+            "a node URL is invalid ({cause}); expected http(s)://[user:password@]host:port, with \
+             the password percent-encoded"
+        ))
+    };
+    let text = text.trim();
+    let url =
+        Url::parse(&if text.contains("://") { text.to_owned() } else { format!("http://{text}") })
+            .map_err(|cause| create_error(&cause.to_string()))?;
+    if !matches!(url.scheme(), "http" | "https") {
+        return Err(create_error("unsupported scheme"));
+    }
+    if url.query().or(url.fragment()).is_some() || url.path().contains('@') {
+        return Err(create_error("?, # or @ after the host"));
+    }
+    Ok(url.as_str().trim_end_matches('/').to_owned())
+}
+
+/// `url`, a result of [`normalize_url`], without its user name and password.
+pub fn redact_url(url: &str) -> String {
+    match url.split_once("://").zip(url.rsplit_once('@')) {
+        Some(((scheme, _), (_, location))) => format!("{scheme}://{location}"),
+        None => url.to_owned(),
+    }
+}
