@@ -15,8 +15,8 @@ const RECENT_HEADER_COUNT: usize = 256;
 
 pub(crate) struct BlockTree {
     /// The block of the ledger's finalized state.
-    pub base_root: Hash,
-    pub base_header: BlockHeader,
+    base_root: Hash,
+    base_header: BlockHeader,
     /// The last ancestors of the base, parents first.
     recent_headers: VecDeque<(Hash, BlockHeader)>,
     blocks: BTreeMap<Hash, ExecutedBlock>,
@@ -42,6 +42,14 @@ impl BlockTree {
             insertion_count: 0,
             payment_count: 0,
         }
+    }
+
+    pub fn get_base_root(&self) -> Hash {
+        self.base_root
+    }
+
+    pub fn get_base_header(&self) -> BlockHeader {
+        self.base_header
     }
 
     /// Whether `root` is the base or one of its held descendants.

@@ -2,7 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use slotfin_types::{ChainEvent, ChainSpec, NodeIndex, Outgoing, Slot, Topic, UnixMs};
+use slotfin_types::{
+    BlockHeader, ChainEvent, ChainSpec, MAX_CLOCK_SKEW_MS, NodeIndex, Outgoing, Slot, Timing,
+    Topic, UnixMs,
+};
 
 use crate::{
     ChainError, ChainOutput,
@@ -13,6 +16,7 @@ use crate::{
 
 pub(crate) struct Context {
     pub spec: Arc<ChainSpec>,
+    pub node: NodeIndex,
     pub now: UnixMs,
     pub peers: PeerTable,
     pub outputs: VecDeque<ChainOutput>,
@@ -20,11 +24,24 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(spec: Arc<ChainSpec>, node: NodeIndex) -> Self {
-        Self { spec, now: 0, peers: PeerTable::new(node), outputs: VecDeque::new() }
+        Self { spec, node, now: 0, peers: PeerTable::new(node), outputs: VecDeque::new() }
     }
 
     pub fn get_slot(&self) -> Slot {
         self.spec.clock.get_slot(self.now)
+    }
+
+    pub fn get_timing(&self) -> Timing {
+        self.spec.clock.timing
+    }
+
+    /// Two honest clocks may each be `MAX_CLOCK_SKEW_MS` from the median.
+    pub fn check_slot(&self, header: &BlockHeader) -> Result<(), String> {
+        let max_slot = self.spec.clock.get_slot(self.now + 2 * MAX_CLOCK_SKEW_MS);
+        match header.slot <= max_slot {
+            true => Ok(()),
+            false => Err(format!("slot is {}, expected at most {max_slot}", header.slot)),
+        }
     }
 
     /// Also true after the clock has stepped back by `duration_ms`.

@@ -2,13 +2,13 @@
 
 use std::{fmt, sync::Arc};
 
-use slotfin_ledger::Snapshot;
+use slotfin_ledger::{PreparedPayment, Snapshot};
 use slotfin_storage::CertifiedCheckpoint;
 use slotfin_types::{
     Block, BlockHeader, Checkpoint, Hash, Height, NodeIndex, Packet, Slot, Topic, UnixMs,
 };
 
-use crate::{ChainError, message::Request};
+use crate::{ChainError, download::BodyPurpose, message::Request};
 
 /// A class of jobs. No lane may wait for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,7 +63,7 @@ pub(crate) enum Task {
     WriteSnapshot(Snapshot),
     CheckBody {
         fetched: FetchedBlock,
-        verifies_signatures: bool,
+        purpose: BodyPurpose,
     },
     Serve(ServeTask),
 }
@@ -73,6 +73,8 @@ pub(crate) enum Task {
 pub(crate) struct FetchedBlock {
     pub block: Arc<Block>,
     pub proof: Option<CertifiedCheckpoint>,
+    /// Added by the job that checks the body, unless it is for backfill.
+    pub prepared_payments: Arc<Vec<PreparedPayment>>,
 }
 
 /// A peer's request, with what the core holds of the answer in memory.
@@ -84,6 +86,7 @@ pub(crate) struct ServeTask {
     /// The first of the requested headers.
     pub headers: Vec<BlockHeader>,
     pub block: Option<Arc<Block>>,
+    pub snapshot: Option<Snapshot>,
 }
 
 #[derive(Debug)]
@@ -103,7 +106,7 @@ pub(crate) enum BodyVerdict {
     /// The body is the header's, and an attached proof finalizes the block.
     Valid(FetchedBlock),
     /// A peer sent wrong data. The block itself may be valid.
-    Forged,
+    Forged(Arc<Block>),
     /// The body is the header's, and has an invalid payment signature.
     InvalidSignature,
 }
@@ -129,8 +132,8 @@ impl Job {
             Task::PruneBelow(_) => FSYNC_MS,
             Task::DiscardBlock(_) | Task::SaveRootProof(_) | Task::Serve(_) => 1.0,
             Task::WriteSnapshot(snapshot) => 3.0 * f64::from(snapshot.get_chunk_count()),
-            Task::CheckBody { fetched, verifies_signatures } => {
-                let payment_ms = if *verifies_signatures { 0.002 } else { 0.0004 };
+            Task::CheckBody { fetched, purpose } => {
+                let payment_ms = if *purpose == BodyPurpose::Import { 0.002 } else { 0.0004 };
                 payment_ms * fetched.block.payments.len() as f64
             }
         }

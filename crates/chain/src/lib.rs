@@ -6,18 +6,27 @@
 //! [`ChainExecutor::run_job`]. Other threads query the finalized chain through a [`ChainView`].
 //! `docs/sync.md` describes the behavior and its limits.
 
+mod backfill;
 mod block_tree;
 mod chain;
 mod config;
 mod context;
 mod download;
 mod executor;
+mod fetch;
+mod finality;
+mod importer;
 mod interface;
 mod job;
 mod message;
+mod proposals;
 mod request_queue;
 mod restore;
+mod served_states;
+mod serving;
 mod snapshot_schedule;
+mod step;
+mod sync;
 mod view;
 
 pub use chain::Chain;

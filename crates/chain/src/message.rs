@@ -9,8 +9,8 @@ use ssz_derive::{Decode, Encode};
 const FORMAT_VERSION: u8 = 1;
 /// The largest number of headers in a response (240 KiB).
 pub(crate) const MAX_HEADER_COUNT: u32 = 2_048;
-/// The number of payments in each part of a body but the last (1.2 MiB).
-pub(crate) const PART_PAYMENT_COUNT: u32 = 8_192;
+/// The number of payments in each part of a body but the last (316 KiB).
+pub(crate) const PART_PAYMENT_COUNT: u32 = 2_048;
 
 /// The number of parts of the body of `header`, at least 1.
 pub(crate) fn count_parts(header: &BlockHeader) -> u32 {
@@ -96,6 +96,17 @@ impl Message {
     pub fn from_packet(packet: &Packet) -> Option<Self> {
         let (version, message) = <(u8, Self)>::from_ssz_bytes(&packet.body).ok()?;
         (version == FORMAT_VERSION).then_some(message)
+    }
+
+    /// The request that this message answers.
+    pub fn get_answered_request(&self) -> Option<Request> {
+        match self {
+            Self::Request(_) => None,
+            Self::Unavailable(request) => Some(*request),
+            Self::Headers(run) => Some(Request::Headers(run.request)),
+            Self::Body(part) => Some(Request::Body(part.request)),
+            Self::Snapshot(chunk) => Some(Request::Snapshot(chunk.request)),
+        }
     }
 
     /// An attached proof is padded to its modelled size.

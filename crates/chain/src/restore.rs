@@ -69,7 +69,7 @@ pub fn open_chain(
         unfinalized_headers: stored.unfinalized_blocks.iter().map(|block| block.header).collect(),
     };
     let view = ChainView::new(setup.spec.chain_id, reader, ledger.get_reader());
-    let executor = ChainExecutor::new(&setup, store, snapshots, pool.clone());
+    let executor = ChainExecutor::new(&setup, store, snapshots, pool.clone(), ledger.get_reader());
     let chain = Chain::new(&setup, ledger, pool.clone(), view.clone(), schedule, stored);
     Ok(OpenedChain { chain, executor, view, pool, restored })
 }

@@ -137,16 +137,25 @@ impl Ledger {
     /// Imports a block from its full body. The caller has checked the signatures with
     /// [`PaymentPool::has_valid_signatures`], or holds a finality proof that covers the block.
     pub fn import_block(&mut self, block: Arc<Block>) -> Result<ExecutedBlock, BlockError> {
+        let payments = prepare_payments(&self.spec.chain_id, &self.finalized, &block.payments);
+        self.import_prepared_block(&block, &payments)
+    }
+
+    /// Like [`Self::import_block`], with the block's `payments` prepared on another thread.
+    pub fn import_prepared_block(
+        &mut self,
+        block: &Block,
+        payments: &[PreparedPayment],
+    ) -> Result<ExecutedBlock, BlockError> {
         let header = block.header;
         let parent = self.check_header(&header)?;
         if block.payments.len() != header.payment_count as usize {
             return Err(BlockError::BodyMismatch);
         }
-        let payments = prepare_payments(&self.spec.chain_id, &self.finalized, &block.payments);
-        let execution = self.execute_body(&header, &parent, &[&payments]);
+        let execution = self.execute_body(&header, &parent, &[payments]);
         if !is_committed(&header, &execution) || execution.outcomes != block.outcomes {
             return Err(match block.has_committed_body() {
-                true => BlockError::Invalid(describe_violation(&block, &execution)),
+                true => BlockError::Invalid(describe_violation(block, &execution)),
                 false => BlockError::BodyMismatch,
             });
         }

@@ -9,7 +9,7 @@ use crate::state::{AccountIndex, StateReader};
 pub const PAYMENTS_PER_LOCK: usize = 2_048;
 
 /// A payment with its hashes and account indexes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct PreparedPayment {
     /// The payment as submitted.
     pub payment: Payment,

@@ -1,6 +1,9 @@
 //! Downloads the bodies of known headers, one download for each root, and has a job check each.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use slotfin_types::{Block, BlockHeader, Hash, NodeIndex, Payment, Topic};
 
@@ -13,8 +16,33 @@ use crate::{
 
 /// The number of a chain's headers that are examined for bodies to download.
 const MAX_LOOKAHEAD_COUNT: usize = 1_024;
-/// The number of holders among which the bodies of one chain are spread.
-const MAX_HOLDER_COUNT: usize = 16;
+
+/// What a body is downloaded for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum BodyPurpose {
+    /// An unfinalized block. Its signatures are checked.
+    Import,
+    /// A finalized block that is executed.
+    Sync,
+    /// A finalized block that is only stored.
+    Backfill,
+}
+
+impl BodyPurpose {
+    fn is_finalized(self) -> bool {
+        self != Self::Import
+    }
+
+    /// The number of peers over which one body is striped. Each peer reads a whole finalized block
+    /// from its disk to serve a part of it.
+    fn get_stripe_width(self) -> usize {
+        match self {
+            Self::Import => 8,
+            Self::Sync => 3,
+            Self::Backfill => 1,
+        }
+    }
+}
 
 /// Whether a finalized block is downloaded with its own finality proof. A proof is 230 KiB or more,
 /// so most blocks use a descendant's: these bound the headers in a receipt, and the payments that
@@ -28,8 +56,8 @@ fn needs_proof(header: &BlockHeader) -> bool {
     header.height.0.is_multiple_of(period)
 }
 
-fn needs_download(header: &BlockHeader, is_finalized: bool) -> bool {
-    header.payment_count > 0 || (is_finalized && needs_proof(header))
+fn needs_download(header: &BlockHeader, purpose: BodyPurpose) -> bool {
+    header.payment_count > 0 || (purpose.is_finalized() && needs_proof(header))
 }
 
 pub(crate) enum BodyStatus {
@@ -40,11 +68,13 @@ pub(crate) enum BodyStatus {
 
 struct Download {
     header: BlockHeader,
-    /// A finality proof covers the block, so its signatures are not checked.
-    is_finalized: bool,
+    purpose: BodyPurpose,
     transfer: Transfer,
     parts: BTreeMap<u32, BodyPart>,
-    senders: Vec<NodeIndex>,
+    /// The sender of each part.
+    senders: BTreeMap<u32, NodeIndex>,
+    /// The last body that failed its check, and the senders of its parts.
+    forgery: Option<(Arc<Block>, BTreeMap<u32, NodeIndex>)>,
     status: BodyStatus,
 }
 
@@ -76,24 +106,18 @@ impl BodyDownloads {
         window: &mut BodyWindow,
         headers: impl Iterator<Item = &'a (Hash, BlockHeader)>,
         holders: &[NodeIndex],
-        is_finalized: bool,
+        purpose: BodyPurpose,
     ) {
         let headers = headers.take(MAX_LOOKAHEAD_COUNT);
-        for (root, header) in headers.filter(|(_, header)| needs_download(header, is_finalized)) {
+        for (root, header) in headers.filter(|(_, header)| needs_download(header, purpose)) {
             if window.is_full() {
                 return;
             }
             if window.roots.contains(root) {
                 continue;
             }
-            self.0.entry(*root).or_insert_with(|| {
-                let mut holders: Vec<_> = holders.iter().copied().take(MAX_HOLDER_COUNT).collect();
-                if !window.roots.is_empty() {
-                    let rotation = header.height.0 as usize % holders.len().max(1);
-                    holders.rotate_left(rotation);
-                }
-                Download::new(*header, holders, is_finalized)
-            });
+            let create_download = || Download::new(*header, holders.to_vec(), purpose);
+            self.0.entry(*root).or_insert_with(create_download).transfer.add_holders(holders);
             window.roots.push(*root);
             window.remaining_payment_count =
                 window.remaining_payment_count.saturating_sub(header.payment_count);
@@ -106,10 +130,11 @@ impl BodyDownloads {
         self.0.retain(|root, _| roots.clone().any(|retained| retained == root));
         for &root in roots {
             let Some(download) = self.0.get_mut(&root) else { continue };
-            let Download { header, is_finalized, .. } = *download;
-            let topic = if is_finalized { Topic::Sync } else { Topic::Blocks };
+            let Download { header, purpose, .. } = *download;
+            let topic = if purpose.is_finalized() { Topic::Sync } else { Topic::Blocks };
             download.transfer.send_requests(context, topic, |part_index| {
-                let includes_proof = part_index == 0 && is_finalized && needs_proof(&header);
+                let includes_proof =
+                    part_index == 0 && purpose.is_finalized() && needs_proof(&header);
                 Request::Body(BodyRequest {
                     root,
                     height: header.height,
@@ -121,10 +146,19 @@ impl BodyDownloads {
     }
 
     /// The header of an empty block is all of it, so it is ready without a download.
-    pub fn get_status(&self, root: &Hash, header: &BlockHeader, is_finalized: bool) -> BodyStatus {
-        if !needs_download(header, is_finalized) {
+    pub fn get_status(
+        &self,
+        root: &Hash,
+        header: &BlockHeader,
+        purpose: BodyPurpose,
+    ) -> BodyStatus {
+        if !needs_download(header, purpose) {
             let block = Arc::new(Block { header: *header, ..Block::default() });
-            return BodyStatus::Valid(FetchedBlock { block, proof: None });
+            return BodyStatus::Valid(FetchedBlock {
+                block,
+                proof: None,
+                prepared_payments: Arc::default(),
+            });
         }
         match self.0.get(root).map(|download| &download.status) {
             Some(BodyStatus::Valid(fetched)) => BodyStatus::Valid(fetched.clone()),
@@ -137,8 +171,10 @@ impl BodyDownloads {
         self.0.get(root).is_some_and(|download| download.transfer.is_stalled())
     }
 
-    pub fn handle_unavailable(&mut self, sender: NodeIndex, request: &BodyRequest) {
-        if let Some(download) = self.0.get_mut(&request.root) {
+    pub fn handle_unavailable(&mut self, sender: NodeIndex, request: &Request) {
+        if let Request::Body(request) = request
+            && let Some(download) = self.0.get_mut(&request.root)
+        {
             download.transfer.skip_peer(sender);
         }
     }
@@ -152,12 +188,18 @@ impl BodyDownloads {
     pub fn handle_verdict(&mut self, context: &mut Context, root: &Hash, verdict: BodyVerdict) {
         let Some(download) = self.0.get_mut(root) else { return };
         match verdict {
-            BodyVerdict::Valid(fetched) => download.status = BodyStatus::Valid(fetched),
+            BodyVerdict::Valid(fetched) => {
+                download.penalize_forgers(context, &fetched.block);
+                download.status = BodyStatus::Valid(fetched);
+            }
             BodyVerdict::InvalidSignature => download.status = BodyStatus::InvalidSignature,
-            BodyVerdict::Forged => {
-                tracing::warn!(%root, senders = ?download.senders, "received a forged body or proof");
-                for sender in download.senders.drain(..) {
-                    context.peers.record_fault(context.now, sender);
+            BodyVerdict::Forged(block) => {
+                let part_senders = std::mem::take(&mut download.senders);
+                let senders: BTreeSet<_> = part_senders.values().copied().collect();
+                tracing::warn!(%root, ?senders, "received a forged body or proof");
+                match senders.first().filter(|_| senders.len() == 1) {
+                    Some(sender) => context.peers.record_fault(context.now, *sender),
+                    None => download.forgery = Some((block, part_senders)),
                 }
                 download.parts.clear();
                 download.transfer.reject_parts();
@@ -167,14 +209,20 @@ impl BodyDownloads {
 }
 
 impl Download {
-    fn new(header: BlockHeader, holders: Vec<NodeIndex>, is_finalized: bool) -> Self {
+    fn new(header: BlockHeader, holders: Vec<NodeIndex>, purpose: BodyPurpose) -> Self {
         let part_bytes = compute_part_range(&header, 0).len() * Payment::ENCODED_BYTES;
         Self {
             header,
-            is_finalized,
-            transfer: Transfer::new(holders, count_parts(&header), part_bytes),
+            purpose,
+            transfer: Transfer::new(
+                holders,
+                count_parts(&header),
+                part_bytes,
+                purpose.get_stripe_width(),
+            ),
             parts: BTreeMap::new(),
-            senders: Vec::new(),
+            senders: BTreeMap::new(),
+            forgery: None,
             status: BodyStatus::Pending,
         }
     }
@@ -187,20 +235,32 @@ impl Download {
         let expected_count = compute_part_range(&self.header, index).len();
         if part.payments.len() != expected_count
             || part.outcomes.len() != expected_count
-            || (part.proof.is_some() && (index > 0 || !self.is_finalized))
+            || (part.proof.is_some() && (index > 0 || !self.purpose.is_finalized()))
         {
             context.peers.record_fault(context.now, sender);
             return self.transfer.skip_peer(sender);
         }
-        if !self.senders.contains(&sender) {
-            self.senders.push(sender);
-        }
+        self.senders.insert(index, sender);
         self.parts.insert(index, part);
-        self.transfer.record_part(context.now, index);
+        self.transfer.record_part(index);
         if self.transfer.is_complete() {
             let fetched = self.assemble_block();
-            context
-                .start_task(Task::CheckBody { fetched, verifies_signatures: !self.is_finalized });
+            context.start_task(Task::CheckBody { fetched, purpose: self.purpose });
+        }
+    }
+
+    /// Compares an earlier forgery with the `valid` body, so that honest senders are not penalized
+    /// with the liar. If the bodies are equal, the proof in part 0 was forged.
+    fn penalize_forgers(&mut self, context: &mut Context, valid: &Block) {
+        let Some((forged, senders)) = self.forgery.take() else { return };
+        for (index, sender) in senders {
+            let range = || compute_part_range(&self.header, index);
+            if forged.payments[range()] != valid.payments[range()]
+                || forged.outcomes[range()] != valid.outcomes[range()]
+                || (index == 0 && *forged == *valid)
+            {
+                context.peers.record_fault(context.now, sender);
+            }
         }
     }
 
@@ -213,6 +273,10 @@ impl Download {
             outcomes.extend(part.outcomes);
             proof = proof.or(part.proof);
         }
-        FetchedBlock { block: Arc::new(Block { header: self.header, payments, outcomes }), proof }
+        FetchedBlock {
+            block: Arc::new(Block { header: self.header, payments, outcomes }),
+            proof,
+            prepared_payments: Arc::default(),
+        }
     }
 }

@@ -38,12 +38,21 @@ pub(crate) struct HeaderChain {
 
 impl HeaderChain {
     pub fn new(root: Hash, height: Option<Height>, holders: Vec<NodeIndex>) -> Self {
-        let transfer = Transfer::new(holders, 1, 0);
+        let transfer = Transfer::with_one_part(holders);
         Self { headers: VecDeque::new(), next_root: root, next_height: height, transfer }
     }
 
     pub fn is_stalled(&self) -> bool {
         self.transfer.is_stalled()
+    }
+
+    pub fn add_holders(&mut self, holders: &[NodeIndex]) {
+        self.transfer.add_holders(holders);
+    }
+
+    /// The root of the lowest header, which may be the block that was just imported, and its parent.
+    pub fn iter_lowest_roots(&self) -> impl Iterator<Item = Hash> {
+        self.headers.front().map(|(root, _)| *root).into_iter().chain([self.next_root])
     }
 
     pub fn get_header(&self, height: Height) -> Option<&BlockHeader> {
@@ -88,8 +97,8 @@ impl HeaderChain {
         self.transfer.send_requests(context, topic, |_| request);
     }
 
-    pub fn handle_unavailable(&mut self, sender: NodeIndex, request: &HeadersRequest) {
-        if request.root == self.next_root {
+    pub fn handle_unavailable(&mut self, sender: NodeIndex, request: &Request) {
+        if matches!(request, Request::Headers(request) if request.root == self.next_root) {
             self.transfer.skip_peer(sender);
         }
     }
@@ -115,7 +124,7 @@ impl HeaderChain {
         let has_progress = run.request.root != self.next_root;
         if has_progress {
             // The next run comes from another peer, so one that sends short runs delays only once.
-            self.transfer.record_part(context.now, 0);
+            self.transfer.record_part(0);
             self.transfer.discard_parts();
         } else {
             context.peers.record_fault(context.now, sender);

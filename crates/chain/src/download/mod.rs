@@ -7,7 +7,7 @@ mod peers;
 mod snapshot;
 mod transfer;
 
-pub(crate) use bodies::{BodyDownloads, BodyStatus, BodyWindow};
+pub(crate) use bodies::{BodyDownloads, BodyPurpose, BodyStatus, BodyWindow};
 pub(crate) use headers::{HeaderChain, check_header_limits};
 pub(crate) use peers::PeerTable;
 pub(crate) use snapshot::SnapshotDownload;

@@ -1,25 +1,69 @@
-//! Chooses the peer for a request. Faults are remembered across transfers, so a silent or lying
-//! peer costs one timeout and is then asked last.
+//! What the downloads know about each peer: whether it is reachable, whether it failed recently,
+//! and how many bytes may be requested from it at once.
 
 use std::collections::BTreeMap;
 
-use slotfin_types::{Bitfield, NodeIndex, UnixMs};
+use slotfin_types::{Bitfield, NodeIndex, PeerPenalties, Timing, Topic, UnixMs};
 
-/// The time for which a peer is asked last after a timeout or a wrong answer.
-const PENALTY_MS: u64 = 30_000;
+use crate::message::Request;
+
+const INITIAL_WINDOW_BYTES: u64 = 1 << 20;
+/// Fills 400 Mbit/s at a round trip of 160 ms, and is half of the transport's quota for a peer.
+const MAX_WINDOW_BYTES: u64 = 8 << 20;
+/// The assumed latency of a peer that has not answered yet.
+const INITIAL_LATENCY_MS: u64 = 75;
+const MAX_EXPIRED_COUNT: usize = 32;
+
+/// A request that is not answered.
+pub(super) struct OpenRequest {
+    pub request: Request,
+    pub topic: Topic,
+    pub byte_count: u64,
+    pub send_time: UnixMs,
+    /// `byte_count` and the bytes that were requested ahead of it.
+    pub queued_bytes: u64,
+}
+
+/// One peer's request window. It grows with each prompt answer, and halves with each slow one.
+struct Window {
+    open_requests: Vec<OpenRequest>,
+    /// Kept to measure a late answer. Only lateness lengthens a timeout; silence does not.
+    expired_requests: Vec<OpenRequest>,
+    limit_bytes: u64,
+    latency_ms: u64,
+}
+
+static NEW_WINDOW: Window = Window::new();
+
+impl Window {
+    const fn new() -> Self {
+        Self {
+            open_requests: Vec::new(),
+            expired_requests: Vec::new(),
+            limit_bytes: INITIAL_WINDOW_BYTES,
+            latency_ms: INITIAL_LATENCY_MS,
+        }
+    }
+}
 
 pub(crate) struct PeerTable {
     node: NodeIndex,
     /// Ascending.
     reachable_peers: Vec<NodeIndex>,
-    fault_times: BTreeMap<NodeIndex, UnixMs>,
+    penalties: PeerPenalties,
+    windows: BTreeMap<NodeIndex, Window>,
     rotation: usize,
 }
 
 impl PeerTable {
     pub fn new(node: NodeIndex) -> Self {
-        let rotation = node.to_usize();
-        Self { node, reachable_peers: Vec::new(), fault_times: BTreeMap::new(), rotation }
+        Self {
+            node,
+            reachable_peers: Vec::new(),
+            penalties: PeerPenalties::default(),
+            windows: BTreeMap::new(),
+            rotation: node.to_usize(),
+        }
     }
 
     pub fn set_reachable_peers(&mut self, peers: &Bitfield) {
@@ -27,30 +71,96 @@ impl PeerTable {
     }
 
     pub fn record_fault(&mut self, now: UnixMs, peer: NodeIndex) {
-        self.fault_times.insert(peer, now);
+        self.penalties.record_failure(now, peer);
     }
 
-    /// Prefers `holders` in their order, then the other reachable peers in rotation. The first
-    /// holder has just sent something, so it counts as reachable before probes confirm that.
-    pub fn choose_peer(
+    /// Frees the window of `peer` after its answer to `request`.
+    pub fn record_answer(
         &mut self,
         now: UnixMs,
-        holders: &[NodeIndex],
-        excluded_peers: &[NodeIndex],
-    ) -> Option<NodeIndex> {
-        self.fault_times.retain(|_, time| now.abs_diff(*time) < PENALTY_MS);
-        self.rotation = (self.rotation + 1) % self.reachable_peers.len().max(1);
-        let (lower_peers, upper_peers) = self.reachable_peers.split_at(self.rotation);
-        let is_reachable = |peer: &&NodeIndex| {
-            holders.first() == Some(peer) || self.reachable_peers.binary_search(peer).is_ok()
+        timing: Timing,
+        peer: NodeIndex,
+        request: &Request,
+    ) {
+        let Some(window) = self.windows.get_mut(&peer) else { return };
+        let take_request = |requests: &mut Vec<OpenRequest>| {
+            let index = requests.iter().rposition(|open| open.request == *request)?;
+            Some(requests.remove(index))
         };
-        let mut candidates = holders
-            .iter()
-            .filter(is_reachable)
-            .chain(upper_peers)
-            .chain(lower_peers)
-            .filter(|peer| **peer != self.node && !excluded_peers.contains(peer));
-        let first_candidate = candidates.clone().next();
-        candidates.find(|peer| !self.fault_times.contains_key(peer)).or(first_candidate).copied()
+        let open = take_request(&mut window.open_requests)
+            .or_else(|| take_request(&mut window.expired_requests));
+        let Some(OpenRequest { byte_count, send_time, .. }) = open else { return };
+        window.latency_ms = now.abs_diff(send_time);
+        window.limit_bytes = match window.latency_ms <= timing.download_target_latency_ms() {
+            true => MAX_WINDOW_BYTES.min(window.limit_bytes + byte_count),
+            false => window.limit_bytes / 2,
+        };
+    }
+
+    pub fn expire_requests(&mut self, now: UnixMs, timing: Timing) {
+        for window in self.windows.values_mut() {
+            let has_expired = |open: &mut OpenRequest| {
+                now.abs_diff(open.send_time)
+                    >= timing.download_timeout_ms(open.queued_bytes, window.latency_ms)
+            };
+            for open in window.open_requests.extract_if(.., has_expired) {
+                window.limit_bytes /= 2;
+                window.expired_requests.push(open);
+            }
+            window
+                .expired_requests
+                .drain(..window.expired_requests.len().saturating_sub(MAX_EXPIRED_COUNT));
+        }
+    }
+
+    pub(super) fn record_request(&mut self, peer: NodeIndex, open: OpenRequest) {
+        self.windows.entry(peer).or_insert_with(Window::new).open_requests.push(open);
+        self.rotation += 1;
+    }
+
+    pub(super) fn is_penalized(&self, now: UnixMs, peer: NodeIndex) -> bool {
+        self.penalties.is_penalized(now, peer)
+    }
+
+    /// The requested bytes that `peer` sends before a further answer of `topic`.
+    pub(super) fn count_queued_bytes(&self, peer: NodeIndex, topic: Topic) -> u64 {
+        let requests = self.get_window(peer).open_requests.iter();
+        let earlier = requests.filter(|open| topic == Topic::Sync || open.topic == topic);
+        earlier.map(|open| open.byte_count).sum()
+    }
+
+    /// An idle peer always has capacity for one request.
+    pub(super) fn has_capacity(&self, peer: NodeIndex, topic: Topic, byte_count: u64) -> bool {
+        let queued_bytes = self.count_queued_bytes(peer, topic);
+        queued_bytes == 0 || queued_bytes + byte_count <= self.get_window(peer).limit_bytes
+    }
+
+    /// The latency of the last request to `peer`.
+    pub(super) fn get_latency_ms(&self, peer: NodeIndex) -> u64 {
+        self.get_window(peer).latency_ms
+    }
+
+    /// The reachable `holders` in their order. The first has just sent something, so it counts as
+    /// reachable before probes confirm that.
+    pub(super) fn iter_holders(
+        &self,
+        holders: &[NodeIndex],
+    ) -> impl Iterator<Item = NodeIndex> + Clone {
+        holders.iter().copied().filter(|peer| {
+            *peer != self.node
+                && (holders.first() == Some(peer)
+                    || self.reachable_peers.binary_search(peer).is_ok())
+        })
+    }
+
+    /// The reachable peers, from a start that moves with each request.
+    pub(super) fn iter_reachable(&self) -> impl Iterator<Item = NodeIndex> + Clone {
+        let start = self.rotation % self.reachable_peers.len().max(1);
+        let (lower_peers, upper_peers) = self.reachable_peers.split_at(start);
+        upper_peers.iter().chain(lower_peers).copied()
+    }
+
+    fn get_window(&self, peer: NodeIndex) -> &Window {
+        self.windows.get(&peer).unwrap_or(&NEW_WINDOW)
     }
 }

@@ -28,13 +28,13 @@ pub(crate) struct SnapshotDownload {
 /// A snapshot whose chunk 0 is valid.
 struct Attempt {
     loader: SnapshotLoader,
-    /// The sender of chunk 0. Snapshots are staggered, so it is usually the only holder.
+    /// The sender of chunk 0. All peers hold a recent state; usually only this one holds an older.
     peer: NodeIndex,
 }
 
 impl SnapshotDownload {
     pub fn new(min_height: Height, max_height: Height, seed: Seed) -> Self {
-        let transfer = Transfer::new(Vec::new(), 1, 0);
+        let transfer = Transfer::with_one_part(Vec::new());
         Self { min_height, max_height, transfer, attempt: None, failed_attempt_count: 0, seed }
     }
 
@@ -63,7 +63,7 @@ impl SnapshotDownload {
         // The holder is asked twice before a stall, so one lost packet does not discard the chunks.
         if let Some(attempt) = self.attempt.take_if(|_| self.transfer.is_stalled()) {
             context.peers.record_fault(context.now, attempt.peer);
-            self.transfer = Transfer::new(Vec::new(), 1, 0);
+            self.transfer = Transfer::with_one_part(Vec::new());
             self.failed_attempt_count += 1;
         }
         let (min_height, max_height) = self.get_requested_heights();
@@ -95,7 +95,7 @@ impl SnapshotDownload {
             None => self.start_loader(sender, chunk, finalized_chain),
         };
         if result.is_some() {
-            self.transfer.record_part(context.now, index);
+            self.transfer.record_part(index);
         } else {
             tracing::warn!(%sender, height = %chunk.height, index, "received a forged snapshot chunk");
             context.peers.record_fault(context.now, sender);
@@ -125,7 +125,7 @@ impl SnapshotDownload {
         let loader = SnapshotLoader::new(child.parent_state_root, &chunk.bytes, self.seed).ok()?;
         let chunk_count = loader.get_chunk_count();
         tracing::info!(%sender, height = %chunk.height, chunk_count, "downloading a snapshot");
-        self.transfer = Transfer::new(vec![sender], chunk_count, CHUNK_BYTES);
+        self.transfer = Transfer::new(vec![sender], chunk_count, CHUNK_BYTES, usize::MAX);
         self.attempt = Some(Attempt { loader, peer: sender });
         Some(())
     }

@@ -1,60 +1,79 @@
-//! The retry logic of every download: numbered parts come from one peer at a time, and a timeout,
-//! a refusal or a wrong answer moves the rest to the next peer.
+//! The request logic of every download. Numbered parts are striped over several peers, up to each
+//! peer's window. An overdue part is also requested from an idle peer, and a timeout, a refusal or
+//! a wrong answer excludes a peer until all have failed.
 
 use slotfin_types::{Bitfield, NodeIndex, Topic, UnixMs};
 
+use super::peers::OpenRequest;
 use crate::{context::Context, message::Request};
 
-const MAX_OUTSTANDING_PARTS: usize = 8;
-/// The timeout of a part is this, plus its transmission time at `MIN_BYTES_PER_MS` (20 Mbit/s).
-const BASE_TIMEOUT_MS: u64 = 400;
-const MIN_BYTES_PER_MS: u64 = 2_500;
-/// Each timeout adds the initial timeout to the next, up to this multiple.
-const MAX_TIMEOUT_FACTOR: u64 = 8;
-/// A pass ends when this many peers, or all of them, have failed.
+/// A pass takes no new peers once this many have failed.
 const MAX_PEERS_PER_PASS: usize = 16;
-/// The delay after a failed pass doubles from 50 ms to 800 ms.
-const MIN_BACKOFF_MS: u64 = 50;
-const MAX_BACKOFF_DOUBLINGS: u32 = 4;
+/// The size that a request for an empty or a small part counts toward a window.
+const MIN_PART_BYTES: u64 = 16 << 10;
+/// The largest number of peers that are asked for one part at a time.
+const MAX_COPY_COUNT: usize = 3;
 
-#[derive(Clone, Copy)]
-enum State {
-    Idle,
-    Waiting { peer: NodeIndex, progress_time: UnixMs },
-    BackingOff { start_time: UnixMs },
+struct PartRequest {
+    index: u32,
+    peer: NodeIndex,
+    send_time: UnixMs,
+    queued_bytes: u64,
 }
 
 pub(super) struct Transfer {
     holders: Vec<NodeIndex>,
     part_count: u32,
+    part_bytes: u64,
+    /// The number of peers over which the parts are striped.
+    stripe_width: usize,
     received_parts: Bitfield,
-    /// Requested from the current peer, and not received.
-    outstanding_parts: Bitfield,
-    state: State,
-    /// The peers of the current pass.
-    tried_peers: Vec<NodeIndex>,
+    /// For missing parts, oldest first.
+    requests: Vec<PartRequest>,
+    /// The peers that were asked in this pass, and those of them that failed.
+    asked_peers: Vec<NodeIndex>,
+    failed_peers: Vec<NodeIndex>,
     has_progress_in_pass: bool,
     /// Consecutive passes without progress.
     failed_pass_count: u32,
-    initial_timeout_ms: u64,
-    timeout_factor: u64,
+    backoff_start: Option<UnixMs>,
     is_single_sender: bool,
 }
 
 impl Transfer {
-    pub fn new(holders: Vec<NodeIndex>, part_count: u32, part_bytes: usize) -> Self {
+    pub fn new(
+        holders: Vec<NodeIndex>,
+        part_count: u32,
+        part_bytes: usize,
+        stripe_width: usize,
+    ) -> Self {
         Self {
             holders,
             part_count,
+            part_bytes: MIN_PART_BYTES.max(part_bytes as u64),
+            stripe_width,
             received_parts: Bitfield::default(),
-            outstanding_parts: Bitfield::default(),
-            state: State::Idle,
-            tried_peers: Vec::new(),
+            requests: Vec::new(),
+            asked_peers: Vec::new(),
+            failed_peers: Vec::new(),
             has_progress_in_pass: false,
             failed_pass_count: 0,
-            initial_timeout_ms: BASE_TIMEOUT_MS + part_bytes as u64 / MIN_BYTES_PER_MS,
-            timeout_factor: 1,
+            backoff_start: None,
             is_single_sender: false,
+        }
+    }
+
+    /// A transfer of one small part.
+    pub fn with_one_part(holders: Vec<NodeIndex>) -> Self {
+        Self::new(holders, 1, 0, 1)
+    }
+
+    /// Adds nodes that probably hold the data, best first.
+    pub fn add_holders(&mut self, holders: &[NodeIndex]) {
+        let holders = &holders[..holders.len().min(MAX_PEERS_PER_PASS)];
+        if !self.holders.starts_with(holders) {
+            self.holders.retain(|holder| !holders.contains(holder));
+            self.holders.splice(..0, holders.iter().copied());
         }
     }
 
@@ -71,44 +90,42 @@ impl Transfer {
         self.failed_pass_count > 0
     }
 
-    fn is_current_peer(&self, sender: NodeIndex) -> bool {
-        matches!(self.state, State::Waiting { peer, .. } if peer == sender)
-    }
-
     /// Whether the part at `index` is missing, and `sender` was asked in this pass.
     pub fn is_expected_part(&self, sender: NodeIndex, index: u32) -> bool {
         index < self.part_count
             && !self.received_parts.contains(index as usize)
-            && self.tried_peers.contains(&sender)
-            && (!self.is_single_sender || self.is_current_peer(sender))
+            && self.asked_peers.contains(&sender)
+            && !(self.is_single_sender && self.failed_peers.contains(&sender))
+    }
+
+    pub fn record_part(&mut self, index: u32) {
+        self.received_parts.insert(index as usize);
+        self.requests.retain(|request| request.index != index);
+        (self.has_progress_in_pass, self.failed_pass_count) = (true, 0);
     }
 
     /// Starts again after the parts failed a check together. From now on all of them must come from
     /// one peer, so that a liar cannot add a wrong part to those of an honest peer.
     pub fn reject_parts(&mut self) {
         (self.is_single_sender, self.has_progress_in_pass) = (true, false);
+        self.stripe_width = 1;
         self.discard_parts();
     }
 
-    pub fn record_part(&mut self, now: UnixMs, index: u32) {
-        self.received_parts.insert(index as usize);
-        self.outstanding_parts.remove(index as usize);
-        (self.has_progress_in_pass, self.failed_pass_count) = (true, 0);
-        if let State::Waiting { progress_time, .. } = &mut self.state {
-            *progress_time = now;
-        }
-    }
-
-    /// Continues with the next peer, if `sender` is the current one.
-    pub fn skip_peer(&mut self, sender: NodeIndex) {
-        if self.is_current_peer(sender) {
-            self.state = State::Idle;
-        }
-    }
-
-    /// Requests all parts again, from the next peer.
+    /// Requests all parts again, from other peers.
     pub fn discard_parts(&mut self) {
-        (self.received_parts, self.state) = (Bitfield::default(), State::Idle);
+        (self.received_parts, self.requests) = Default::default();
+        self.failed_peers.clone_from(&self.asked_peers);
+    }
+
+    /// Moves the requests of `peer`, if it has any, to other peers.
+    pub fn skip_peer(&mut self, peer: NodeIndex) {
+        if self.requests.extract_if(.., |request| request.peer == peer).count() > 0 {
+            self.failed_peers.push(peer);
+            if self.is_single_sender {
+                self.received_parts = Bitfield::default();
+            }
+        }
     }
 
     /// Handles timeouts, and sends `create_request(index)` for each part that is due.
@@ -121,71 +138,143 @@ impl Transfer {
         if self.is_complete() {
             return;
         }
-        self.update_state(context);
-        let State::Waiting { peer, .. } = self.state else { return };
-        for index in 0..self.part_count {
-            if self.outstanding_parts.len() >= MAX_OUTSTANDING_PARTS {
+        self.expire_requests(context);
+        let candidates = self.list_candidates_of_pass(context, topic);
+        let mut requested_parts = self.received_parts.clone();
+        self.requests.iter().for_each(|request| _ = requested_parts.insert(request.index as usize));
+        let stripe = &candidates[..candidates.len().min(self.stripe_width)];
+        for index in (0..self.part_count).filter(|index| !requested_parts.contains(*index as usize))
+        {
+            let peers = &context.peers;
+            let available =
+                stripe.iter().filter(|peer| peers.has_capacity(**peer, topic, self.part_bytes));
+            let Some(&peer) = available.min_by_key(|peer| peers.count_queued_bytes(**peer, topic))
+            else {
+                break;
+            };
+            self.send_request(context, peer, topic, index, create_request(index));
+        }
+        for peer in candidates {
+            if let Some(index) = self.find_overdue_part(context, peer, topic) {
+                self.send_request(context, peer, topic, index, create_request(index));
+            }
+        }
+    }
+
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        peer: NodeIndex,
+        topic: Topic,
+        index: u32,
+        request: Request,
+    ) {
+        let (send_time, byte_count) = (context.now, self.part_bytes);
+        let queued_bytes = context.peers.count_queued_bytes(peer, topic) + byte_count;
+        self.requests.push(PartRequest { index, peer, send_time, queued_bytes });
+        if !self.asked_peers.contains(&peer) {
+            self.asked_peers.push(peer);
+        }
+        context.peers.record_request(
+            peer,
+            OpenRequest { request, topic, byte_count, send_time, queued_bytes },
+        );
+        context.send_request(peer, topic, request);
+    }
+
+    /// The part that `peer` should send as well. Only an idle peer is asked, so these copies stop
+    /// by themselves on a full link.
+    fn find_overdue_part(&self, context: &Context, peer: NodeIndex, topic: Topic) -> Option<u32> {
+        if self.is_single_sender || context.peers.count_queued_bytes(peer, topic) > 0 {
+            return None;
+        }
+        let hedge_ms = context.get_timing().download_hedge_ms(context.peers.get_latency_ms(peer));
+        let is_overdue = |request: &PartRequest| context.has_elapsed(request.send_time, hedge_ms);
+        let overdue = self.requests.iter().take_while(|request| is_overdue(request));
+        overdue.map(|request| request.index).find(|index| {
+            let mut copies = self.requests.iter().filter(|request| request.index == *index);
+            copies.clone().count() < MAX_COPY_COUNT && copies.all(is_overdue)
+        })
+    }
+
+    fn expire_requests(&mut self, context: &mut Context) {
+        while let Some(&PartRequest { peer, .. }) = self.requests.iter().find(|request| {
+            let latency_ms = context.peers.get_latency_ms(request.peer);
+            let timeout_ms =
+                context.get_timing().download_timeout_ms(request.queued_bytes, latency_ms);
+            context.has_elapsed(request.send_time, timeout_ms)
+        }) {
+            tracing::debug!(%peer, "a sync request timed out");
+            context.peers.record_fault(context.now, peer);
+            self.skip_peer(peer);
+        }
+    }
+
+    /// Ends a pass in which every peer has failed. The next starts at once if there was progress,
+    /// and otherwise after a back-off.
+    fn list_candidates_of_pass(&mut self, context: &Context, topic: Topic) -> Vec<NodeIndex> {
+        if let Some(start) = self.backoff_start {
+            let backoff_ms = context.get_timing().download_backoff_ms(self.failed_pass_count);
+            if !context.has_elapsed(start, backoff_ms) {
+                return Vec::new();
+            }
+        } else {
+            let candidates = self.list_candidates(context, topic);
+            if !candidates.is_empty() || !self.requests.is_empty() {
+                return candidates;
+            }
+            if !self.has_progress_in_pass {
+                self.failed_pass_count = self.failed_pass_count.saturating_add(1);
+                self.backoff_start = Some(context.now);
+                return candidates;
+            }
+        }
+        // A long list of holders must not fill every pass.
+        if self.failed_peers.len() >= MAX_PEERS_PER_PASS {
+            self.holders.retain(|holder| !self.failed_peers.contains(holder));
+        }
+        (self.asked_peers, self.failed_peers, self.has_progress_in_pass, self.backoff_start) =
+            Default::default();
+        self.list_candidates(context, topic)
+    }
+
+    /// The peers of the best class that has any: those already asked, then the least busy.
+    /// Any peer may hold finalized data, but usually only the holders have a current block.
+    fn list_candidates(&self, context: &Context, topic: Topic) -> Vec<NodeIndex> {
+        let peers = &context.peers;
+        let is_usable = |peer: &NodeIndex| {
+            !self.failed_peers.contains(peer)
+                && (self.failed_peers.len() < MAX_PEERS_PER_PASS || self.asked_peers.contains(peer))
+        };
+        let asked_peers = self.asked_peers.iter().copied().filter(is_usable);
+        if self.is_single_sender
+            && let Some(sender) = asked_peers.clone().next()
+        {
+            return vec![sender];
+        }
+        let mut candidates = Vec::new();
+        for (includes_others, includes_penalized) in
+            [(topic == Topic::Sync, false), (true, false), (true, true)]
+        {
+            let others = peers.iter_reachable().take_while(|_| includes_others);
+            let new_peers = peers.iter_holders(&self.holders).chain(others).filter(is_usable);
+            for peer in asked_peers.clone().chain(new_peers) {
+                if candidates.len() == MAX_PEERS_PER_PASS {
+                    break;
+                }
+                if !candidates.contains(&peer)
+                    && (includes_penalized || !peers.is_penalized(context.now, peer))
+                {
+                    candidates.push(peer);
+                }
+            }
+            if !candidates.is_empty() {
                 break;
             }
-            if !self.received_parts.contains(index as usize)
-                && self.outstanding_parts.insert(index as usize)
-            {
-                context.send_request(peer, topic, create_request(index));
-            }
         }
-    }
-
-    fn update_state(&mut self, context: &mut Context) {
-        match self.state {
-            State::Idle => {}
-            State::Waiting { peer, progress_time } => {
-                let timeout_ms = self.initial_timeout_ms * self.timeout_factor;
-                if !context.has_elapsed(progress_time, timeout_ms) {
-                    return;
-                }
-                tracing::debug!(%peer, timeout_ms, "a sync request timed out");
-                context.peers.record_fault(context.now, peer);
-                self.timeout_factor = MAX_TIMEOUT_FACTOR.min(self.timeout_factor + 1);
-            }
-            State::BackingOff { start_time } => {
-                let doublings = self.failed_pass_count.saturating_sub(1).min(MAX_BACKOFF_DOUBLINGS);
-                if !context.has_elapsed(start_time, MIN_BACKOFF_MS << doublings) {
-                    return;
-                }
-                self.tried_peers.clear();
-            }
-        }
-        self.switch_peer(context);
-    }
-
-    fn switch_peer(&mut self, context: &mut Context) {
-        self.outstanding_parts = Bitfield::default();
-        if self.is_single_sender {
-            self.received_parts = Bitfield::default();
-        }
-        let mut peer = self.choose_untried_peer(context);
-        if peer.is_none() {
-            // A long list of holders must not fill every pass.
-            if self.holders.len() >= MAX_PEERS_PER_PASS {
-                self.holders.retain(|holder| !self.tried_peers.contains(holder));
-            }
-            if std::mem::take(&mut self.has_progress_in_pass) {
-                self.tried_peers.clear();
-                peer = self.choose_untried_peer(context);
-            }
-        }
-        self.tried_peers.extend(peer);
-        self.state = match peer {
-            Some(peer) => State::Waiting { peer, progress_time: context.now },
-            None => {
-                self.failed_pass_count = self.failed_pass_count.saturating_add(1);
-                State::BackingOff { start_time: context.now }
-            }
-        };
-    }
-
-    fn choose_untried_peer(&self, context: &mut Context) -> Option<NodeIndex> {
-        let peer = context.peers.choose_peer(context.now, &self.holders, &self.tried_peers);
-        peer.filter(|_| self.tried_peers.len() < MAX_PEERS_PER_PASS)
+        candidates.sort_by_cached_key(|peer| {
+            (!self.asked_peers.contains(peer), peers.count_queued_bytes(*peer, topic))
+        });
+        candidates
     }
 }

@@ -5,13 +5,14 @@ mod server;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use slotfin_ledger::Snapshot;
+use slotfin_ledger::{Snapshot, StateReader, prepare_payments};
 use slotfin_mempool::PaymentPool;
 use slotfin_storage::{CertifiedCheckpoint, ChainStore, SnapshotStore, StorageError};
 use slotfin_types::{ChainSpec, Hash};
 
 use crate::{
     CertificateVerifier, ChainError, ChainSetup, Job, JobResult,
+    download::BodyPurpose,
     job::{BodyVerdict, FetchedBlock, Task, TaskOutput},
 };
 use server::Server;
@@ -27,6 +28,7 @@ struct Resources {
     snapshots: SnapshotStore,
     server: Server,
     pool: PaymentPool,
+    state: StateReader,
     verify_certificate: CertificateVerifier,
 }
 
@@ -36,6 +38,7 @@ impl ChainExecutor {
         store: ChainStore,
         snapshots: SnapshotStore,
         pool: PaymentPool,
+        state: StateReader,
     ) -> Self {
         Self(Arc::new(Resources {
             spec: setup.spec.clone(),
@@ -43,6 +46,7 @@ impl ChainExecutor {
             store: Mutex::new(store),
             snapshots,
             pool,
+            state,
             verify_certificate: setup.verify_certificate.clone(),
         }))
     }
@@ -83,9 +87,9 @@ impl Resources {
                 self.write_snapshot(&snapshot)?;
                 return Ok(TaskOutput::SnapshotWritten);
             }
-            Task::CheckBody { fetched, verifies_signatures } => {
+            Task::CheckBody { fetched, purpose } => {
                 let root = fetched.block.header.compute_root();
-                let verdict = self.check_body(root, fetched, verifies_signatures);
+                let verdict = self.check_body(root, fetched, purpose);
                 return Ok(TaskOutput::BodyChecked(root, verdict));
             }
             Task::Serve(task) => return Ok(self.server.serve_request(task)),
@@ -124,16 +128,23 @@ impl Resources {
     fn check_body(
         &self,
         root: Hash,
-        fetched: FetchedBlock,
-        verifies_signatures: bool,
+        mut fetched: FetchedBlock,
+        purpose: BodyPurpose,
     ) -> BodyVerdict {
         if !fetched.block.has_committed_body()
             || fetched.proof.as_ref().is_some_and(|proof| !self.is_finality_proof(proof, root))
         {
-            BodyVerdict::Forged
-        } else if verifies_signatures && !self.pool.has_valid_signatures(&fetched.block.payments) {
+            BodyVerdict::Forged(fetched.block)
+        } else if purpose == BodyPurpose::Import
+            && !self.pool.has_valid_signatures(&fetched.block.payments)
+        {
             BodyVerdict::InvalidSignature
         } else {
+            if purpose != BodyPurpose::Backfill {
+                let payments =
+                    prepare_payments(&self.spec.chain_id, &self.state, &fetched.block.payments);
+                fetched.prepared_payments = Arc::new(payments);
+            }
             BodyVerdict::Valid(fetched)
         }
     }

@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
+use slotfin_ledger::Snapshot;
 use slotfin_storage::{ChainReader, SnapshotStore};
 use slotfin_types::{Block, BlockHeader, Height, Payment};
 
@@ -39,7 +40,7 @@ impl Server {
         let message = match task.request {
             Request::Headers(request) => self.read_headers(request, task.headers, &mut read_bytes),
             Request::Body(request) => self.read_body_part(request, task.block, &mut read_bytes),
-            Request::Snapshot(request) => self.read_snapshot_chunk(request),
+            Request::Snapshot(request) => self.read_snapshot_chunk(request, task.snapshot),
         };
         let message = message.unwrap_or(Message::Unavailable(task.request));
         let response = message.into_packet(task.topic, task.slot);
@@ -108,7 +109,16 @@ impl Server {
         Some(block)
     }
 
-    fn read_snapshot_chunk(&self, request: SnapshotRequest) -> Option<Message> {
+    fn read_snapshot_chunk(
+        &self,
+        request: SnapshotRequest,
+        held_state: Option<Snapshot>,
+    ) -> Option<Message> {
+        if let Some(state) = held_state {
+            let (height, bytes) =
+                (state.get_header().height, state.encode_chunk(request.chunk_index)?);
+            return Some(Message::Snapshot(SnapshotChunk { request, height, bytes }));
+        }
         let is_requested =
             |height: &Height| (request.min_height..=request.max_height).contains(height);
         let height = self.snapshots.list_heights().ok()?.into_iter().find(is_requested)?;

@@ -88,6 +88,8 @@ fn falls_back_to_blocks_when_the_only_snapshot_holder_stops_midway() {
     cluster.nodes[0].config.snapshot_interval_blocks = 1_000.try_into().unwrap();
     cluster.restart_node(0);
     let checkpoint = cluster.finalize_slots(3 * SNAPSHOT_INTERVAL_BLOCKS, 5);
+    // A restart drops the recent states that node 0 would serve from memory.
+    cluster.restart_node(0);
     cluster.wipe_node(2);
     cluster.send_finalize(2, checkpoint);
     // Node 0 serves the headers, so the first packet of node 1 is chunk 0.
@@ -101,6 +103,25 @@ fn falls_back_to_blocks_when_the_only_snapshot_holder_stops_midway() {
     assert_eq!((progress.sync, progress.completed_count), (SyncStage::Snapshot, 1));
     cluster.finalize_slots(1, 5);
     cluster.assert_same_history(2, 0);
+}
+
+#[test]
+fn downloads_the_newest_verifiable_state_although_its_first_sender_stops() {
+    let mut cluster = Cluster::new(6, 3);
+    let checkpoint = cluster.finalize_slots(3 * SNAPSHOT_INTERVAL_BLOCKS + 5, 5);
+    cluster.wipe_node(2);
+    cluster.send_finalize(2, checkpoint);
+    while cluster.nodes[1].sent_packet_count == 0 {
+        cluster.run_for(1);
+    }
+    cluster.nodes[1].behavior = Behavior::Silent;
+    let start_time = cluster.now;
+    while !cluster.nodes[2].has_finalized(checkpoint) {
+        assert!(cluster.now < start_time + 500, "the sync waited for a timeout");
+        cluster.run_for(1);
+    }
+    let view = cluster.nodes[2].get_view();
+    assert_eq!(view.get_progress().missing_block_count, view.get_tip().height.0 - 1);
 }
 
 #[test]

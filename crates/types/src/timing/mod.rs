@@ -6,6 +6,7 @@
 
 mod aggregation;
 mod replica;
+mod sync;
 
 use std::ops::RangeInclusive;
 

@@ -1,0 +1,138 @@
+//! The durable finalized checkpoint, and the finality proofs on their way to the disk.
+
+use std::collections::BTreeMap;
+
+use slotfin_storage::{CertifiedCheckpoint, StoredChain};
+use slotfin_types::{Checkpoint, Hash, Height, NodeIndex, Round};
+
+use crate::{ChainError, block_tree::BlockTree};
+
+/// Only the highest target and that of the sync are needed; the others let sync finalize earlier.
+const MAX_TARGET_COUNT: usize = 16;
+
+/// A verified finality proof that is not yet durable.
+struct Target {
+    finality: CertifiedCheckpoint,
+    holders: Vec<NodeIndex>,
+}
+
+pub(crate) struct Finality {
+    /// The highest durable checkpoint. Its block is the tip.
+    checkpoint: Checkpoint,
+    tip_height: Height,
+    targets: BTreeMap<Round, Target>,
+    /// The proof that the store queue is writing.
+    in_flight: Option<CertifiedCheckpoint>,
+}
+
+impl Finality {
+    pub fn new(stored: &StoredChain) -> Self {
+        let round = stored.finality.as_ref().map_or(Round(0), |finality| finality.checkpoint.round);
+        Self {
+            checkpoint: Checkpoint { round, root: stored.finalized_header.compute_root() },
+            tip_height: stored.finalized_header.height,
+            targets: BTreeMap::new(),
+            in_flight: None,
+        }
+    }
+
+    pub fn get_checkpoint(&self) -> Checkpoint {
+        self.checkpoint
+    }
+
+    pub fn get_tip_height(&self) -> Height {
+        self.tip_height
+    }
+
+    /// The checkpoint that is durable once the store queue is empty.
+    pub fn get_latest_checkpoint(&self) -> Checkpoint {
+        self.in_flight.as_ref().map_or(self.checkpoint, |finality| finality.checkpoint)
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.in_flight.is_some()
+    }
+
+    /// Whether the ledger's finalized state, the base of `tree`, is at the durable tip.
+    pub fn is_state_at_tip(&self, tree: &BlockTree) -> bool {
+        tree.get_base_root() == self.checkpoint.root
+    }
+
+    pub fn iter_target_roots(&self) -> impl Iterator<Item = Hash> {
+        let proofs = self.targets.values().map(|target| &target.finality).chain(&self.in_flight);
+        proofs.map(|finality| finality.checkpoint.root)
+    }
+
+    /// The root of the highest target, and its holders.
+    pub fn get_highest_target(&self) -> Option<(Hash, &[NodeIndex])> {
+        let (_, target) = self.targets.last_key_value()?;
+        Some((target.finality.checkpoint.root, &target.holders))
+    }
+
+    /// Adds a target. That of `sync_root` is exempt from the cap on their number.
+    pub fn add_target(
+        &mut self,
+        finality: CertifiedCheckpoint,
+        holders: Vec<NodeIndex>,
+        sync_root: Option<Hash>,
+    ) -> Result<(), ChainError> {
+        let (checkpoint, latest) = (finality.checkpoint, self.get_latest_checkpoint());
+        if checkpoint.round == latest.round && checkpoint.root != latest.root {
+            return Err(self.describe_conflict(checkpoint.root));
+        }
+        if checkpoint.round > latest.round {
+            self.targets.entry(checkpoint.round).or_insert(Target { finality, holders });
+        }
+        let is_optional = |round: &Round, target: &mut Target| {
+            *round != checkpoint.round && Some(target.finality.checkpoint.root) != sync_root
+        };
+        if self.targets.len() > MAX_TARGET_COUNT
+            && self.targets.extract_if(.., is_optional).next().is_none()
+        {
+            self.targets.pop_first();
+        }
+        Ok(())
+    }
+
+    pub fn remove_targets(&mut self, root: Hash) {
+        self.targets.retain(|_, target| target.finality.checkpoint.root != root);
+    }
+
+    /// Returns the highest target whose block `tree` holds, for the caller to write.
+    pub fn start_write(
+        &mut self,
+        tree: &BlockTree,
+    ) -> Result<Option<CertifiedCheckpoint>, ChainError> {
+        let is_state_at_tip = self.is_state_at_tip(tree);
+        let is_held = |target: &Target| {
+            let root = &target.finality.checkpoint.root;
+            tree.get_block(root).is_some() || (is_state_at_tip && *root == tree.get_base_root())
+        };
+        let target = self.targets.values().rfind(|target| is_held(target));
+        let Some(target) = target.filter(|_| !self.is_writing()) else { return Ok(None) };
+        let finality = target.finality.clone();
+        let Checkpoint { round, root } = finality.checkpoint;
+        let superseded: Vec<_> = self.targets.extract_if(..=round, |_, _| true).collect();
+        if superseded.iter().any(|(_, lower)| {
+            is_held(lower) && !tree.is_descendant(&root, &lower.finality.checkpoint.root)
+        }) {
+            return Err(self.describe_conflict(root));
+        }
+        self.in_flight = Some(finality.clone());
+        Ok(Some(finality))
+    }
+
+    /// Makes the proof that was being written the durable one, and returns it.
+    pub fn complete_write(&mut self, tree: &BlockTree) -> Option<CertifiedCheckpoint> {
+        let finality = self.in_flight.take()?;
+        self.tip_height = tree.find_header(&finality.checkpoint.root)?.height;
+        self.checkpoint = finality.checkpoint;
+        Some(finality)
+    }
+
+    /// The error for a finalized block `root` that does not descend from the tip.
+    pub fn describe_conflict(&self, root: Hash) -> ChainError {
+        let (local_root, local_height) = (self.checkpoint.root, self.tip_height);
+        ChainError::ConflictingFinality { root, local_root, local_height }
+    }
+}

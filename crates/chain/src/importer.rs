@@ -1,0 +1,212 @@
+//! Executes blocks. It keeps the ledger, the block tree and the pool consistent with each other,
+//! and enforces the cap on forks.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use slotfin_ledger::{BlockError, ExecutedBlock, FinalizedState, Ledger, Snapshot};
+use slotfin_mempool::{Candidates, PaymentPool};
+use slotfin_storage::StoredChain;
+use slotfin_types::{Block, BlockHeader, ChainEvent, Hash, Slot};
+
+use crate::{
+    ChainError,
+    block_tree::BlockTree,
+    context::Context,
+    job::{FetchedBlock, Task},
+};
+
+/// The cap on the payments of unpinned forks, in full blocks. R15 lets an honest fork hold three.
+const MAX_FORK_FULL_BLOCKS: usize = 4;
+pub(crate) const MAX_JUSTIFIED_ROOTS: usize = 8;
+
+/// Work that no event waits for.
+enum DeferredStep {
+    ComputeStateRoot(Hash),
+    AddToPool(ExecutedBlock),
+    RemoveFromPool(ExecutedBlock),
+}
+
+pub(crate) struct BlockImporter {
+    ledger: Ledger,
+    pool: PaymentPool,
+    tree: BlockTree,
+    /// These three and their ancestors are exempt from the cap on forks.
+    head_root: Option<Hash>,
+    lock_root: Option<Hash>,
+    justified_roots: VecDeque<Hash>,
+    /// The slot of the last block that was hashed and written ahead of its lock.
+    staged_slot: Slot,
+    /// Unfinalized blocks from disk, until the state is at the tip.
+    restored_blocks: Vec<Arc<Block>>,
+    deferred_steps: VecDeque<DeferredStep>,
+}
+
+impl BlockImporter {
+    pub fn new(ledger: Ledger, pool: PaymentPool, stored: StoredChain) -> Self {
+        let tree = BlockTree::new(ledger.get_finalized_header());
+        ledger.compute_state_root(&tree.get_base_root());
+        Self {
+            ledger,
+            pool,
+            tree,
+            head_root: None,
+            lock_root: stored.lock.map(|lock| lock.checkpoint.root),
+            justified_roots: VecDeque::new(),
+            staged_slot: Slot(0),
+            restored_blocks: stored.unfinalized_blocks,
+            deferred_steps: VecDeque::new(),
+        }
+    }
+
+    pub fn tree(&self) -> &BlockTree {
+        &self.tree
+    }
+
+    pub fn pool(&self) -> &PaymentPool {
+        &self.pool
+    }
+
+    pub fn take_snapshot(&self) -> Snapshot {
+        self.ledger.take_snapshot()
+    }
+
+    pub fn pin_head(&mut self, root: Hash) {
+        self.head_root = Some(root);
+    }
+
+    pub fn pin_lock(&mut self, root: Hash) {
+        self.lock_root = Some(root);
+        self.deferred_steps.push_back(DeferredStep::ComputeStateRoot(root));
+    }
+
+    pub fn pin_justified(&mut self, root: Hash) {
+        self.justified_roots.retain(|pinned| *pinned != root);
+        self.justified_roots.push_front(root);
+        self.justified_roots.truncate(MAX_JUSTIFIED_ROOTS);
+    }
+
+    /// Executes this node's block for `slot`, and returns it with its manifest.
+    pub fn build_block(
+        &mut self,
+        context: &Context,
+        slot: Slot,
+        parent_root: Hash,
+    ) -> Result<(ExecutedBlock, Vec<u8>), BlockError> {
+        let delay_ms = context.now.saturating_sub(context.spec.clock.get_slot_start(slot));
+        let max_count = self.pool.get_block_limit(delay_ms);
+        self.pool.build_block(&mut self.ledger, slot, context.node, parent_root, max_count)
+    }
+
+    /// Executes a block whose manifest resolved to `candidates`.
+    pub fn execute_candidates(
+        &mut self,
+        header: &BlockHeader,
+        candidates: &Candidates,
+    ) -> Result<ExecutedBlock, BlockError> {
+        self.ledger.import_candidates(header, &candidates.to_groups())
+    }
+
+    /// Executes a downloaded block. The payments of an unfinalized one become pending.
+    pub fn execute_body(
+        &mut self,
+        fetched: &FetchedBlock,
+        is_finalized: bool,
+    ) -> Result<ExecutedBlock, BlockError> {
+        let executed =
+            self.ledger.import_prepared_block(&fetched.block, &fetched.prepared_payments)?;
+        if !is_finalized {
+            self.deferred_steps.push_back(DeferredStep::AddToPool(executed.clone()));
+        }
+        Ok(executed)
+    }
+
+    /// Adds a block that was just executed to the tree.
+    pub fn insert_block(&mut self, context: &mut Context, executed: ExecutedBlock) {
+        let header = executed.block.header;
+        // Old empty blocks, and a slot's blocks after its first, are mostly on losing forks. They
+        // are hashed and written only when a child, a lock or a finality proof needs them.
+        if (header.payment_count > 0 || header.slot + 1 >= context.get_slot())
+            && std::mem::replace(&mut self.staged_slot, header.slot) != header.slot
+        {
+            context.start_task(Task::StageBlock(executed.block.clone(), context.now));
+            self.deferred_steps.push_back(DeferredStep::ComputeStateRoot(executed.root));
+        }
+        self.tree.insert_block(executed);
+    }
+
+    /// Executes the unfinalized blocks from disk. The replica knows them from `RestoredChain`.
+    pub fn import_restored_blocks(&mut self, context: &mut Context) {
+        let mut dropped_roots = Vec::new();
+        for block in std::mem::take(&mut self.restored_blocks) {
+            let header = block.header;
+            match self.ledger.import_block(block) {
+                Ok(executed) => {
+                    self.deferred_steps.push_back(DeferredStep::AddToPool(executed.clone()));
+                    self.tree.insert_block(executed);
+                }
+                Err(_) if header.height <= self.tree.get_base_header().height => {}
+                Err(_) => dropped_roots.push(header.compute_root()),
+            }
+        }
+        for root in dropped_roots.into_iter().rev() {
+            context.emit_event(ChainEvent::BlockEvicted(root));
+        }
+    }
+
+    /// Enforces the cap on forks, from which `pinned_roots` are exempt too. Returns the evicted roots.
+    pub fn evict_forks(
+        &mut self,
+        context: &mut Context,
+        pinned_roots: impl Iterator<Item = Hash>,
+    ) -> Vec<Hash> {
+        let own_roots = self.head_root.iter().chain(&self.lock_root).chain(&self.justified_roots);
+        let pinned_roots: Vec<_> = own_roots.copied().chain(pinned_roots).collect();
+        let max_payment_count =
+            MAX_FORK_FULL_BLOCKS * context.spec.genesis.max_block_payments as usize;
+        let mut evicted_roots = Vec::new();
+        while let Some(root) = self.tree.evict_leaf(&pinned_roots, max_payment_count) {
+            self.ledger.remove_block(&root);
+            context.emit_event(ChainEvent::BlockEvicted(root));
+            context.start_task(Task::DiscardBlock(root));
+            evicted_roots.push(root);
+        }
+        evicted_roots
+    }
+
+    /// Moves the ledger's finalized state and the base of the tree over `chain`. Passes the state
+    /// after each block to `record_state`.
+    pub fn finalize_blocks(
+        &mut self,
+        chain: &[ExecutedBlock],
+        mut record_state: impl FnMut(Snapshot),
+    ) -> Result<(), ChainError> {
+        for executed in chain {
+            let root = executed.root;
+            self.ledger.finalize_block(&root).map_err(|error| {
+                ChainError::InvalidFinalizedBlock { root, reason: error.to_string() }
+            })?;
+            record_state(self.ledger.take_snapshot());
+            self.deferred_steps.push_back(DeferredStep::RemoveFromPool(executed.clone()));
+        }
+        self.tree.advance_base(chain);
+        Ok(())
+    }
+
+    /// Replaces the finalized state with a later one, and drops all unfinalized blocks.
+    pub fn install_state(&mut self, state: FinalizedState) {
+        self.tree = BlockTree::new(state.get_header());
+        self.ledger.install_state(state);
+        self.pool.rescan_state();
+    }
+
+    /// Returns false if no deferred step was left.
+    pub fn run_deferred_step(&mut self) -> bool {
+        match self.deferred_steps.pop_front() {
+            Some(DeferredStep::ComputeStateRoot(root)) => _ = self.ledger.compute_state_root(&root),
+            Some(DeferredStep::AddToPool(executed)) => self.pool.add_block(&executed),
+            Some(DeferredStep::RemoveFromPool(executed)) => self.pool.remove_finalized(&executed),
+            None => return false,
+        }
+        true
+    }
+}

@@ -1,0 +1,54 @@
+//! The times of block import and sync.
+
+use super::Timing;
+
+impl Timing {
+    /// The period of the chain's ticks. It is short while something may time out.
+    pub const fn chain_tick_ms(self, is_idle: bool) -> u64 {
+        if is_idle { 1_000 } else { 25 }
+    }
+
+    /// The time after its last request for which a state is kept for a syncing peer.
+    pub const fn state_pin_idle_ms(self) -> u64 {
+        20_000
+    }
+
+    /// The longest time for which a state is kept for syncing peers.
+    pub const fn state_pin_lifetime_ms(self) -> u64 {
+        3_600_000
+    }
+
+    /// The time after which a pending proposal or a fetch is abandoned.
+    pub const fn import_timeout_ms(self) -> u64 {
+        2 * self.slot_ms()
+    }
+
+    /// The time for which a proposal waits for missing batches before its full body is requested.
+    /// The batches of a large block are usually late because they are queued, and a fetch adds to
+    /// that load, so the wait grows by a fraction of the body's transfer time.
+    pub const fn body_fallback_ms(self, payment_count: u32) -> u64 {
+        250 + payment_count as u64 / 400
+    }
+
+    /// The latency of a peer's answers up to which its request window grows.
+    pub const fn download_target_latency_ms(self) -> u64 {
+        1_000
+    }
+
+    /// The timeout of a request whose answer ends `queued_bytes` from now, at a peer whose last
+    /// answer took `latency_ms`. It allows for 10 Mbit/s before the first answer.
+    pub fn download_timeout_ms(self, queued_bytes: u64, latency_ms: u64) -> u64 {
+        let transfer_ms = (queued_bytes / 1_250).min(self.download_target_latency_ms());
+        250 + transfer_ms + 2 * latency_ms.min(4_000)
+    }
+
+    /// The age at which a request is repeated to an idle peer that answers in `latency_ms`.
+    pub const fn download_hedge_ms(self, latency_ms: u64) -> u64 {
+        50 + 2 * latency_ms
+    }
+
+    /// The delay after `failed_pass_count` passes over the peers without progress.
+    pub fn download_backoff_ms(self, failed_pass_count: u32) -> u64 {
+        50 << failed_pass_count.saturating_sub(1).min(4)
+    }
+}
