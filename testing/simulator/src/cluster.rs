@@ -27,6 +27,8 @@ pub(crate) struct Cluster {
     pub network: Network,
     /// The faults that have started.
     pub fault_windows: Vec<FaultWindow>,
+    /// The first hops of the latest broadcast over a relay tree.
+    pub latest_relays: Vec<NodeIndex>,
     timers: EventQueue<NodeIndex>,
     /// Each host's next step. A timer for another time is void.
     wakeups: Vec<Option<UnixMs>>,
@@ -42,6 +44,7 @@ impl Cluster {
             hosts: nodes.map(|node| Host::new(context.clone(), node, rng.random())).collect(),
             network: Network::new(context.clone(), rng.random()),
             fault_windows: Vec::new(),
+            latest_relays: Vec::new(),
             timers: EventQueue::default(),
             wakeups: vec![None; context.scenario.network.nodes],
         };
@@ -109,6 +112,9 @@ impl Cluster {
                 self.timers.push_event(time_ms, host.node);
             }
             for outgoing in host.effects.packets.drain(..) {
+                if outgoing.packet.relay.as_ref().is_some_and(|tree| tree.origin == host.node) {
+                    self.latest_relays.clone_from(&outgoing.recipients);
+                }
                 self.network.send_packet(now, &conditions, host.node, outgoing);
             }
         }

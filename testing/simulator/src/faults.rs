@@ -1,6 +1,6 @@
 //! Starts and ends a scenario's faults, and resolves their targets at their start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use slotfin_consensus::rank_proposers;
 use slotfin_storage::MemoryDisk;
@@ -20,7 +20,22 @@ enum FaultStep {
     End(usize),
 }
 
+/// A fault that is about to start, and the state from which its target is resolved.
+pub(crate) struct FaultStart<'a> {
+    pub context: &'a Context,
+    pub cluster: &'a Cluster,
+    /// Time 0 of the scenario.
+    pub run_start_ms: UnixMs,
+    pub fault_index: usize,
+}
+
+/// Returns the nodes of a fault. A fault without nodes leaves the run unchanged.
+pub(crate) type TargetResolver<'a> =
+    &'a mut dyn FnMut(&FaultStart) -> Result<Vec<NodeIndex>, ScenarioError>;
+
 pub(crate) struct FaultInjector<'a> {
+    resolve_target: TargetResolver<'a>,
+    active_faults: BTreeSet<usize>,
     context: &'a Context,
     start_ms: UnixMs,
     steps: EventQueue<FaultStep>,
@@ -29,7 +44,7 @@ pub(crate) struct FaultInjector<'a> {
 
 impl<'a> FaultInjector<'a> {
     /// `start_ms` is time 0 of the scenario.
-    pub fn new(context: &'a Context, start_ms: UnixMs) -> Self {
+    pub fn new(context: &'a Context, start_ms: UnixMs, resolve_target: TargetResolver<'a>) -> Self {
         let mut steps = EventQueue::default();
         for (index, fault) in context.scenario.faults.iter().enumerate() {
             let span = fault.get_span_ms(&context.scenario);
@@ -40,7 +55,14 @@ impl<'a> FaultInjector<'a> {
             steps.push_event(start_ms + span.start, FaultStep::Start(index));
             steps.push_event(start_ms + span.end, FaultStep::End(index));
         }
-        Self { context, start_ms, steps, disk_copies: BTreeMap::new() }
+        Self {
+            resolve_target,
+            active_faults: BTreeSet::new(),
+            context,
+            start_ms,
+            steps,
+            disk_copies: BTreeMap::new(),
+        }
     }
 
     pub fn get_next_time(&self) -> Option<UnixMs> {
@@ -53,24 +75,37 @@ impl<'a> FaultInjector<'a> {
         let slot = clock.get_slot(now);
         let _span =
             tracing::error_span!("at", %slot, ms = now - clock.get_slot_start(slot)).entered();
+        let mut has_changed = false;
         for step in steps {
             match step {
                 FaultStep::CopyDisks(index) => {
                     let copies = cluster.hosts.iter().map(|host| host.disk.copy_deep());
                     self.disk_copies.insert(index, copies.collect());
                 }
-                FaultStep::Start(index) => self.start_fault(index, cluster)?,
-                FaultStep::End(index) => tracing::warn!("fault {index} ends"),
+                FaultStep::Start(index) => has_changed |= self.start_fault(index, cluster)?,
+                FaultStep::End(index) if self.active_faults.remove(&index) => {
+                    tracing::warn!("fault {index} ends");
+                    has_changed = true;
+                }
+                FaultStep::End(_) => {}
             }
         }
-        cluster.apply_faults();
+        if has_changed {
+            cluster.apply_faults();
+        }
         Ok(())
     }
 
-    fn start_fault(&mut self, index: usize, cluster: &mut Cluster) -> Result<(), ScenarioError> {
-        let Context { scenario, node_stakes, .. } = self.context;
-        let nodes = scenario
-            .resolve_target(index, node_stakes, |duty| self.list_duty_holders(duty, cluster))?;
+    /// Returns whether the fault has a target.
+    fn start_fault(&mut self, index: usize, cluster: &mut Cluster) -> Result<bool, ScenarioError> {
+        let (context, scenario) = (self.context, &self.context.scenario);
+        let start =
+            FaultStart { context, cluster, run_start_ms: self.start_ms, fault_index: index };
+        let nodes = (self.resolve_target)(&start)?;
+        if nodes.is_empty() {
+            return Ok(false);
+        }
+        self.active_faults.insert(index);
         let (kind, span) =
             (scenario.faults[index].kind, scenario.faults[index].get_span_ms(scenario));
         tracing::warn!(?kind, ?nodes, "fault {index} starts");
@@ -83,11 +118,19 @@ impl<'a> FaultInjector<'a> {
         }
         let [start_ms, end_ms] = [span.start, span.end].map(|offset_ms| self.start_ms + offset_ms);
         cluster.fault_windows.push(FaultWindow { start_ms, end_ms, nodes, kind });
-        Ok(())
+        Ok(true)
+    }
+}
+
+impl FaultStart<'_> {
+    /// The nodes that the fault's `target` names.
+    pub fn resolve_target(&self) -> Result<Vec<NodeIndex>, ScenarioError> {
+        let Context { scenario, node_stakes, .. } = self.context;
+        scenario.resolve_target(self.fault_index, node_stakes, |duty| self.list_duty_holders(duty))
     }
 
-    fn list_duty_holders(&self, duty: Duty, cluster: &Cluster) -> Vec<NodeIndex> {
-        let spec = &self.context.spec;
+    pub fn list_duty_holders(&self, duty: Duty) -> Vec<NodeIndex> {
+        let (spec, cluster) = (&self.context.spec, self.cluster);
         match duty {
             Duty::Proposer => (1..=cluster.hosts.len() as u64)
                 .map(|offset| rank_proposers(spec, spec.clock.get_slot(cluster.now) + offset)[0])

@@ -16,12 +16,16 @@ mod options;
 mod process;
 mod random;
 mod report;
+mod search;
 mod seeds;
+mod shrink;
 mod signatures;
 mod simulation;
 
 pub use options::{Options, Overrides};
 pub use random::draw_scenario;
 pub use report::{SimulationReport, SlotUsage, Traffic};
+pub use search::{Score, SearchOutcome, SearchRun, search_seed};
 pub use seeds::{SeedOutcome, Verdict, simulate_seed};
+pub use shrink::shrink_scenario;
 pub use simulation::simulate_scenario;

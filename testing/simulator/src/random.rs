@@ -26,13 +26,18 @@ const LAST_FAULT_START_S: f64 = 60.0;
 /// Long enough for one set of nodes to recover before the next set loses its disks.
 const DISK_LOSS_INTERVAL_S: f64 = 24.0;
 
-fn choose_item<T: Clone>(rng: &mut ChaCha8Rng, items: &[T]) -> T {
+pub(crate) fn choose_item<T: Clone>(rng: &mut ChaCha8Rng, items: &[T]) -> T {
     items.choose(rng).expect("every list of choices has an item").clone()
 }
 
 /// A number of seconds below `max_s`, in whole milliseconds.
 fn draw_seconds(rng: &mut ChaCha8Rng, max_s: f64) -> f64 {
     (rng.random_range(0.001..max_s) * 1e3).round() / 1e3
+}
+
+pub(crate) fn draw_disk_loss(rng: &mut ChaCha8Rng) -> FaultKind {
+    let rollback_s = draw_seconds(rng, 30.0);
+    choose_item(rng, &[FaultKind::Wipe {}, FaultKind::Rollback { rollback_s }])
 }
 
 fn draw_network(rng: &mut ChaCha8Rng, overrides: &Overrides) -> NetworkSettings {
@@ -109,18 +114,13 @@ impl FaultGenerator {
         Some(Target::Share(choose_item(&mut self.rng, &selections), SHARE))
     }
 
-    fn draw_disk_loss(&mut self) -> FaultKind {
-        let rollback_s = draw_seconds(&mut self.rng, 30.0);
-        choose_item(&mut self.rng, &[FaultKind::Wipe {}, FaultKind::Rollback { rollback_s }])
-    }
-
     fn draw_kind(&mut self) -> FaultKind {
         use Misbehavior::{Equivocate, FalseStatus, Invalid, Replay, Withhold};
         let rng = &mut self.rng;
         match rng.random_range(0..16) {
             0..2 => FaultKind::Kill {},
             2..4 => FaultKind::Pause {},
-            4..6 => self.draw_disk_loss(),
+            4..6 => draw_disk_loss(rng),
             6..9 => FaultKind::Partition { one_way: rng.random_bool(0.3) },
             9 => FaultKind::Delay(Impairment {
                 delay_ms: choose_item(rng, &[20, 100, 400, 1_500]),
@@ -150,7 +150,7 @@ impl FaultGenerator {
                 at_s: f64::from(index) * DISK_LOSS_INTERVAL_S + draw_seconds(&mut self.rng, 4.0),
                 duration_s: draw_seconds(&mut self.rng, 4.0),
                 target: self.draw_subset(&minority, 1.0)?,
-                kind: self.draw_disk_loss(),
+                kind: draw_disk_loss(&mut self.rng),
             })
         });
         faults.collect()

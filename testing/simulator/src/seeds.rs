@@ -1,8 +1,8 @@
 //! Runs the random scenario of one seed.
 
-use slotfin_testkit::{check::Violation, scenario::Scenario};
+use slotfin_testkit::{check::Violation, report::Report, scenario::Scenario};
 
-use crate::{Options, Overrides, SimulationReport, draw_scenario, simulate_scenario};
+use crate::{Options, Overrides, draw_scenario, simulate_scenario};
 
 /// The verdict on one seed, in ascending severity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,8 +45,8 @@ pub struct SeedOutcome {
     pub description: String,
 }
 
-fn judge_report(scenario: &Scenario, report: &SimulationReport) -> SeedOutcome {
-    let violations = report.summary.violations.iter().rev();
+pub(crate) fn judge_report(scenario: &Scenario, report: &Report) -> SeedOutcome {
+    let violations = report.violations.iter().rev();
     let verdicts = violations.map(|item| (Verdict::from_violation(item), item));
     let Some((verdict, violation)) = verdicts.max_by_key(|(verdict, _)| *verdict) else {
         return SeedOutcome { verdict: Verdict::Passed, description: String::new() };
@@ -62,7 +62,7 @@ fn judge_report(scenario: &Scenario, report: &SimulationReport) -> SeedOutcome {
 pub fn simulate_seed(seed: u64, overrides: &Overrides, options: &Options) -> SeedOutcome {
     let run_scenario = || {
         let scenario = draw_scenario(seed, overrides)?;
-        anyhow::Ok(judge_report(&scenario, &simulate_scenario(&scenario, options)?))
+        anyhow::Ok(judge_report(&scenario, &simulate_scenario(&scenario, options)?.summary))
     };
     run_scenario().unwrap_or_else(|error| SeedOutcome {
         verdict: Verdict::SafetyViolation,

@@ -13,8 +13,14 @@ use slotfin_testkit::{
 use slotfin_types::UnixMs;
 
 use crate::{
-    Options, SimulationReport, clients::Clients, cluster::Cluster, context::Context,
-    faults::FaultInjector, host::Host, observer::Observer, process::Process,
+    Options, SimulationReport,
+    clients::Clients,
+    cluster::Cluster,
+    context::Context,
+    faults::{FaultInjector, TargetResolver},
+    host::Host,
+    observer::Observer,
+    process::Process,
     report::TrafficCounters,
 };
 
@@ -31,6 +37,17 @@ pub fn simulate_scenario(
     scenario: &Scenario,
     options: &Options,
 ) -> anyhow::Result<SimulationReport> {
+    run_simulation(scenario, options, MIN_DRAIN_SLOTS, &mut |start| start.resolve_target())
+}
+
+/// [`simulate_scenario`] with the targets of `resolve_target`, and at least `min_drain_slots` after
+/// the load.
+pub(crate) fn run_simulation(
+    scenario: &Scenario,
+    options: &Options,
+    min_drain_slots: u64,
+    resolve_target: TargetResolver,
+) -> anyhow::Result<SimulationReport> {
     let context = Arc::new(Context::new(scenario, options)?);
     let mut cluster = Cluster::new(&context);
     let slot_ms = scenario.network.slot_duration_ms;
@@ -38,7 +55,7 @@ pub fn simulate_scenario(
     let mut simulation = Simulation {
         context: &context,
         start_ms: cluster.now,
-        injector: FaultInjector::new(&context, cluster.now),
+        injector: FaultInjector::new(&context, cluster.now, resolve_target),
         clients: Clients::new(&context, cluster.now)?,
         observer: Observer::new(context.spec.clock, &mut cluster),
         cluster,
@@ -46,7 +63,7 @@ pub fn simulate_scenario(
     let load_slots = scenario.get_duration_ms().div_ceil(slot_ms);
     for slot_count in 1..=load_slots + MAX_DRAIN_SLOTS {
         simulation.run_slot()?;
-        if slot_count >= load_slots + MIN_DRAIN_SLOTS && simulation.is_drained() {
+        if slot_count >= load_slots + min_drain_slots && simulation.is_drained() {
             break;
         }
     }

@@ -1,41 +1,41 @@
-//! `slotfin simulate`: runs a scenario file, or random scenarios, in virtual time.
+//! `slotfin simulate`: runs a scenario file, random scenarios or a fault search in virtual time.
+
+mod search;
+mod seeds;
 
 use std::{
-    cell::Cell,
-    collections::BTreeMap,
-    io::{self, IsTerminal as _, Write as _},
+    io::{self, Write as _},
     num::{NonZeroU32, NonZeroUsize},
     ops::Range,
     path::PathBuf,
     process::ExitCode,
-    sync::mpsc,
-    time::Instant,
 };
 
 use anyhow::{Context as _, ensure};
-use rayon::iter::{ParallelBridge as _, ParallelIterator as _};
-use slotfin_simulator::{
-    Options, Overrides, Verdict, draw_scenario, simulate_scenario, simulate_seed,
-};
+use slotfin_simulator::{Options, Overrides, draw_scenario, shrink_scenario, simulate_scenario};
 use slotfin_testkit::scenario::Scenario;
 use slotfin_types::ProverProfile;
 use tracing_subscriber::EnvFilter;
-
-thread_local! {
-    /// The seed that this thread simulates, for panic messages.
-    static CURRENT_SEED: Cell<Option<u64>> = const { Cell::new(None) };
-}
 
 /// The arguments of `slotfin simulate`.
 #[derive(clap::Args)]
 pub struct Args {
     /// A scenario file
-    #[arg(required_unless_present = "random", conflicts_with_all = ["random", "seeds"])]
+    #[arg(required_unless_present_any = ["random", "search"], conflicts_with_all = ["random", "search", "seeds"])]
     file: Option<PathBuf>,
     /// Draw the fleet and the faults from each seed
     #[arg(long)]
     random: bool,
-    /// The seeds A..B (without B) that --random runs, in parallel
+    /// Search for the faults with the highest lag and p99, and print the worst scenario file
+    #[arg(long, conflicts_with_all = ["random", "trace", "print_scenario", "json"])]
+    search: bool,
+    /// The number of schedules that --search simulates for each seed
+    #[arg(long, value_name = "N", default_value = "200", conflicts_with_all = ["file", "random"])]
+    runs_per_seed: NonZeroU32,
+    /// Print the smallest scenario file that fails as FILE or --seed does
+    #[arg(long, conflicts_with_all = ["search", "trace", "print_scenario", "json"])]
+    shrink: bool,
+    /// The seeds A..B (without B) that --random or --search runs, in parallel
     #[arg(long, default_value = "0..100", value_parser = parse_seed_range)]
     seeds: Range<u64>,
     /// Run only this seed and print its report; replaces the seed of FILE
@@ -88,6 +88,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let protocol = toml::from_str(&args.protocol.join("\n")).context("invalid --protocol")?;
     let options = Options { interceptor_factory: None, protocol, payment_scale, verifier_cores };
     let has_passed = match (&args.file, args.seed) {
+        (_, seed) if args.search => {
+            let seeds = seed.map_or(args.seeds.start..=args.seeds.end - 1, |seed| seed..=seed);
+            search::run_search(seeds, args.runs_per_seed, &overrides, &options)?
+        }
         (Some(path), seed) => {
             let mut scenario = overrides.apply_to_scenario(Scenario::from_file(path)?)?;
             scenario.seed = seed.unwrap_or(scenario.seed);
@@ -95,10 +99,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         (None, Some(seed)) => run_scenario(&args, &draw_scenario(seed, &overrides)?, &options)?,
         (None, None) => {
-            let needs_seed = args.trace.is_some() || args.print_scenario || args.json;
-            ensure!(!needs_seed, "with --random, --trace, --print-scenario and --json need --seed");
+            let needs_seed =
+                args.trace.is_some() || args.print_scenario || args.json || args.shrink;
+            ensure!(
+                !needs_seed,
+                "with --random, --trace, --print-scenario, --shrink and --json need --seed"
+            );
             draw_scenario(args.seeds.start, &overrides)?;
-            run_seeds(args.seeds, &overrides, &options)?
+            seeds::run_random_seeds(args.seeds.start..=args.seeds.end - 1, &overrides, &options)?
         }
     };
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -108,6 +116,11 @@ fn run_scenario(args: &Args, scenario: &Scenario, options: &Options) -> anyhow::
     if args.print_scenario {
         write!(io::stdout(), "{}", toml::to_string(scenario)?)?;
         return Ok(true);
+    }
+    if args.shrink {
+        let smallest = shrink_scenario(scenario, options);
+        print_scenario_file(smallest.as_ref().unwrap_or(scenario), options)?;
+        return Ok(smallest.is_none());
     }
     if let Some(filter) = &args.trace {
         let filter =
@@ -121,51 +134,10 @@ fn run_scenario(args: &Args, scenario: &Scenario, options: &Options) -> anyhow::
     Ok(report.summary.passed)
 }
 
-fn install_seed_panic_hook() {
-    let print_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        print_panic(panic);
-        if let Some(seed) = CURRENT_SEED.get() {
-            eprintln!("seed {seed}: panicked");
-        }
-    }));
-}
-
-fn run_seeds(seeds: Range<u64>, overrides: &Overrides, options: &Options) -> anyhow::Result<bool> {
-    install_seed_panic_hook();
-    let (started, seed_count) = (Instant::now(), seeds.end - seeds.start);
-    let mut verdict_counts = BTreeMap::<Verdict, u64>::new();
-    std::thread::scope(|scope| {
-        let (sender, outcomes) = mpsc::channel();
-        scope.spawn(move || {
-            seeds.par_bridge().try_for_each(|seed| {
-                CURRENT_SEED.set(Some(seed));
-                sender.send((seed, simulate_seed(seed, overrides, options)))
-            })
-        });
-        for (finished_count, (seed, outcome)) in (1u64..).zip(outcomes) {
-            *verdict_counts.entry(outcome.verdict).or_default() += 1;
-            if outcome.verdict != Verdict::Passed {
-                writeln!(
-                    io::stdout(),
-                    "seed {seed}: {}: {}",
-                    outcome.verdict,
-                    outcome.description
-                )?;
-            }
-            if io::stderr().is_terminal() {
-                eprint!("{finished_count} of {seed_count} seeds\r");
-            }
-        }
-        io::Result::Ok(())
-    })?;
-    let counts: Vec<_> =
-        verdict_counts.iter().map(|(verdict, count)| format!("{count} {verdict}")).collect();
-    writeln!(
-        io::stdout(),
-        "{seed_count} seeds in {:.1?}: {}",
-        started.elapsed(),
-        counts.join(", ")
-    )?;
-    Ok(!verdict_counts.into_keys().any(Verdict::is_failure))
+/// Prints `scenario` as a file, with its report as a comment.
+fn print_scenario_file(scenario: &Scenario, options: &Options) -> anyhow::Result<()> {
+    for line in simulate_scenario(scenario, options)?.summary.to_string().lines() {
+        writeln!(io::stdout(), "# {line}")?;
+    }
+    Ok(write!(io::stdout(), "{}", toml::to_string(scenario)?)?)
 }
