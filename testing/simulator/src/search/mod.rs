@@ -24,6 +24,10 @@ pub struct Score {
     pub verdict: Verdict,
     /// The larger of lag and clock lag.
     pub lag_slots: u64,
+    /// `p99_ms` in whole slots.
+    p99_slots: u64,
+    /// The slots that were not finalized before their end. Adjacent ones add up to lag.
+    late_slot_count: u64,
     /// The p99 of the finality latency; `u64::MAX` if it is infinite.
     pub p99_ms: u64,
 }
@@ -44,7 +48,10 @@ impl SearchRun {
         let SeedOutcome { verdict, description } = judge_report(&scenario, report);
         let lag_slots = report.max_lag_slots.max(report.max_clock_lag_slots);
         let p99_ms = report.finality_latency_ms.p99.unwrap_or(u64::MAX);
-        Self { scenario, score: Score { verdict, lag_slots, p99_ms }, description }
+        let p99_slots = p99_ms / scenario.network.slot_duration_ms;
+        let late_slot_count = report.slots.total - report.slots.finalized_in_slot;
+        let score = Score { verdict, lag_slots, p99_slots, late_slot_count, p99_ms };
+        Self { scenario, score, description }
     }
 }
 
