@@ -3,6 +3,9 @@
 //! Two nodes run on real disks and on one thread, without a network and with fake signatures. Each
 //! figure is thus the sum of both sides' work, which a real node overlaps.
 
+#[path = "../tests/cluster/batch_keys.rs"]
+mod batch_keys;
+
 use std::{error::Error, path::Path, sync::Arc, time::Instant};
 
 use rand::{Rng as _, SeedableRng as _};
@@ -47,6 +50,8 @@ impl Pair {
             node: NodeIndex(index),
             directory: DataDirectory::open(Arc::new(RealDisk::new(path)), &self.spec)?,
             seed,
+            pool_config: Default::default(),
+            batch_keys: Arc::new(crate::batch_keys::UncheckedBatchKeys),
             verify_payments: Arc::new(|payments| vec![true; payments.len()]),
             verify_certificate: Arc::new(|_| true),
         };

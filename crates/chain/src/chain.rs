@@ -176,7 +176,6 @@ impl Chain {
             ChainCommand::SetHead(root) => self.importer.pin_head(root),
             ChainCommand::SetReachablePeers(peers) => {
                 self.context.peers.set_reachable_peers(&peers);
-                self.importer.pool().set_reachable_peers(self.context.now, peers);
             }
         }
         Ok(())
@@ -227,7 +226,7 @@ impl Chain {
                 tracing::debug!(
                     payment_count,
                     duration_ms,
-                    block_limit = pool.get_block_limit(0),
+                    block_limit = pool.get_block_limit(),
                     "staged a block"
                 );
             }
@@ -397,7 +396,7 @@ impl Chain {
 
     fn import_finalized_block(&mut self, fetched: FetchedBlock) -> Result<(), ChainError> {
         let header = fetched.block.header;
-        let executed = self.importer.execute_body(&fetched, true).map_err(|error| {
+        let executed = self.importer.execute_body(&fetched).map_err(|error| {
             ChainError::InvalidFinalizedBlock {
                 root: header.compute_root(),
                 reason: error.to_string(),

@@ -65,7 +65,7 @@ impl Fetch {
                         ImportStep::Rejected(root, "a payment signature is invalid".into())
                     }
                     // The job that checked the body has verified its signatures.
-                    BodyStatus::Valid(fetched) => match importer.execute_body(&fetched, false) {
+                    BodyStatus::Valid(fetched) => match importer.execute_body(&fetched) {
                         Ok(executed) => ImportStep::Executed(executed),
                         Err(error) => ImportStep::Rejected(root, error.to_string()),
                     },

@@ -22,7 +22,6 @@ pub(crate) const MAX_JUSTIFIED_ROOTS: usize = 8;
 /// Work that no event waits for.
 enum DeferredStep {
     ComputeStateRoot(Hash),
-    AddToPool(ExecutedBlock),
     RemoveFromPool(ExecutedBlock),
 }
 
@@ -92,9 +91,7 @@ impl BlockImporter {
         slot: Slot,
         parent_root: Hash,
     ) -> Result<(ExecutedBlock, Vec<u8>), BlockError> {
-        let delay_ms = context.now.saturating_sub(context.spec.clock.get_slot_start(slot));
-        let max_count = self.pool.get_block_limit(delay_ms);
-        self.pool.build_block(&mut self.ledger, slot, context.node, parent_root, max_count)
+        self.pool.build_block(context.now, &mut self.ledger, slot, parent_root)
     }
 
     /// Executes a block whose manifest resolved to `candidates`.
@@ -106,18 +103,9 @@ impl BlockImporter {
         self.ledger.import_candidates(header, &candidates.to_groups())
     }
 
-    /// Executes a downloaded block. The payments of an unfinalized one become pending.
-    pub fn execute_body(
-        &mut self,
-        fetched: &FetchedBlock,
-        is_finalized: bool,
-    ) -> Result<ExecutedBlock, BlockError> {
-        let executed =
-            self.ledger.import_prepared_block(&fetched.block, &fetched.prepared_payments)?;
-        if !is_finalized {
-            self.deferred_steps.push_back(DeferredStep::AddToPool(executed.clone()));
-        }
-        Ok(executed)
+    /// Executes a downloaded block.
+    pub fn execute_body(&mut self, fetched: &FetchedBlock) -> Result<ExecutedBlock, BlockError> {
+        self.ledger.import_prepared_block(&fetched.block, &fetched.prepared_payments)
     }
 
     /// Adds a block that was just executed to the tree.
@@ -141,7 +129,6 @@ impl BlockImporter {
             let header = block.header;
             match self.ledger.import_block(block) {
                 Ok(executed) => {
-                    self.deferred_steps.push_back(DeferredStep::AddToPool(executed.clone()));
                     self.tree.insert_block(executed);
                 }
                 Err(_) if header.height <= self.tree.get_base_header().height => {}
@@ -203,7 +190,6 @@ impl BlockImporter {
     pub fn run_deferred_step(&mut self) -> bool {
         match self.deferred_steps.pop_front() {
             Some(DeferredStep::ComputeStateRoot(root)) => _ = self.ledger.compute_state_root(&root),
-            Some(DeferredStep::AddToPool(executed)) => self.pool.add_block(&executed),
             Some(DeferredStep::RemoveFromPool(executed)) => self.pool.remove_finalized(&executed),
             None => return false,
         }

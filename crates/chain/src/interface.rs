@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use slotfin_ledger::Seed;
-use slotfin_mempool::PaymentVerifier;
+use slotfin_mempool::{BatchKeys, PaymentVerifier, PoolConfig};
 use slotfin_storage::{DataDirectory, StorageError};
 use slotfin_types::{
     Certificate, ChainCommand, ChainEvent, ChainSpec, Hash, Height, NodeIndex, Outgoing, Packet,
@@ -27,6 +27,10 @@ pub struct ChainSetup {
     pub directory: DataDirectory,
     /// Secret randomness that differs at each start.
     pub seed: Seed,
+    /// The settings of the payment pool.
+    pub pool_config: PoolConfig,
+    /// Signs and verifies payment batches.
+    pub batch_keys: Arc<dyn BatchKeys>,
     /// Checks payment signatures.
     pub verify_payments: PaymentVerifier,
     /// Checks the finality proofs that peers attach to old blocks.

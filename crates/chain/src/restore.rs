@@ -56,6 +56,8 @@ pub fn open_chain(
     tracing::info!(snapshot_height = %first_height, %state_height, %tip_height, "restored the chain");
 
     let pool = PaymentPool::new(PoolSetup {
+        config: setup.pool_config,
+        keys: setup.batch_keys.clone(),
         spec: setup.spec.clone(),
         node: setup.node,
         state: ledger.get_reader(),

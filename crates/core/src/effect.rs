@@ -2,7 +2,7 @@
 
 use slotfin_chain::{ChainInput, ChainOutput};
 use slotfin_replica::{ReplicaInput, ReplicaOutput};
-use slotfin_types::Outgoing;
+use slotfin_types::{Bitfield, Outgoing};
 
 use crate::Work;
 
@@ -16,6 +16,8 @@ pub enum Effect {
     Replica(ReplicaInput),
     /// Passes an input to the chain.
     Chain(ChainInput),
+    /// Calls `PaymentPool::set_reachable_peers`.
+    SetPoolPeers(Bitfield),
     /// Appends blocking work to [`Work::get_queue`].
     Run(Work),
     /// Ends the process.
@@ -27,6 +29,7 @@ impl From<ReplicaOutput> for Effect {
         match output {
             ReplicaOutput::Send(outgoing) => Self::Send(outgoing),
             ReplicaOutput::Chain(command) => Self::Chain(ChainInput::Command(command)),
+            ReplicaOutput::SetPoolPeers(peers) => Self::SetPoolPeers(peers),
             ReplicaOutput::Sign(watermarks, request) => Self::Run(Work::Sign(watermarks, request)),
             ReplicaOutput::VerifyProposal(signed) => Self::Run(Work::VerifyProposal(signed)),
             ReplicaOutput::Run(task) => Self::Run(Work::Task(task)),

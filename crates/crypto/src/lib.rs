@@ -8,6 +8,7 @@ mod bisection;
 mod bls;
 mod cpu_time;
 mod ed25519;
+mod identity_key;
 mod key_file;
 mod merge;
 mod prover;
@@ -21,6 +22,7 @@ pub use ed25519::{
     DEVNET_WALLET_BALANCE, InvalidAccount, SignatureBackend, WalletKey, check_account,
     compute_devnet_balance, verify_payment, verify_payments,
 };
+pub use identity_key::{IdentityKey, verify_identity_signature};
 pub use key_file::KeyFileError;
 pub use prover::StandInProver;
 pub use secrets::{NodeSecrets, is_devnet_identity};

@@ -16,9 +16,9 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 use slotfin_crypto::{WalletKey, verify_payments};
 use slotfin_ledger::SnapshotLoader;
-use slotfin_types::{Hash, Outcome, Payment, Reference, SLOT_MS, hash_parts};
+use slotfin_types::{Hash, Outcome, Payment, Reference, hash_parts};
 
-use fixture::{TestChain, TestNode, create_payment, derive_key};
+use fixture::{SLOT_MS, TestChain, TestNode, create_payment, derive_key};
 
 const BLOCKS_PER_SIZE: usize = 7;
 
@@ -70,7 +70,7 @@ fn run_block([proposer, validator]: &mut [TestNode; 2], payments: &[Payment]) ->
     });
     let ((), receive_ms) = measure_ms(|| {
         for batch in &batches {
-            validator.pool.handle_packet(now, proposer.index, &batch.packet);
+            validator.handle_packet(now, proposer.index, &batch.packet);
         }
     });
     let (proposal, build_ms) = measure_ms(|| proposer.build_on_tip(slot));

@@ -12,6 +12,8 @@ use crate::prepared::{PreparedPayment, prepare_payments};
 use crate::snapshot::Snapshot;
 use crate::state::{FinalizedState, Overlay, StateReader, StateVersion};
 
+const MAX_UNFINALIZED_NONEMPTY_BLOCKS: usize = 3;
+
 /// A valid block whose overlay the ledger holds.
 #[derive(Clone, Debug)]
 pub struct ExecutedBlock {
@@ -102,8 +104,7 @@ impl Ledger {
         };
         self.check_header(&header)?;
         let max_count = max_count.min(self.spec.genesis.max_block_payments as usize);
-        // R15: without finality, more payments would only grow the unfinalized chain.
-        let has_backlog = self.iter_nonempty_overlays(&parent_root).count() >= 3;
+        let has_backlog = self.has_unfinalized_backlog(&parent_root);
         let mut execution = self.with_parent_state(&header, &parent, |state| {
             let groups = match has_backlog {
                 true => Vec::new(),
@@ -118,6 +119,31 @@ impl Ledger {
             ..header
         };
         Ok((self.insert_overlay(header, execution, parent), used_groups))
+    }
+
+    /// Whether a child of `parent_root` is proposed empty (R15): without finality, more payments
+    /// would only grow the unfinalized chain.
+    fn has_unfinalized_backlog(&self, parent_root: &Hash) -> bool {
+        self.iter_nonempty_overlays(parent_root).count() >= MAX_UNFINALIZED_NONEMPTY_BLOCKS
+    }
+
+    /// Whether the imported block `root` could have held one of `payments`, and does not.
+    pub fn omits_any_payment<'a>(
+        &self,
+        root: &Hash,
+        mut payments: impl Iterator<Item = &'a PreparedPayment>,
+    ) -> bool {
+        let Some(BlockHeader { slot, parent_root, .. }) =
+            self.overlays.get(root).map(|overlay| overlay.header)
+        else {
+            return false;
+        };
+        let Ok(version) = self.get_version(&parent_root) else { return false };
+        let (finalized, overlays) =
+            (self.finalized.lock_state(), self.iter_nonempty_overlays(root).collect());
+        let state = ParentState { version: &version, finalized: &finalized, overlays };
+        !self.has_unfinalized_backlog(&parent_root)
+            && payments.any(|prepared| state.is_includable(slot, prepared))
     }
 
     /// Imports a block whose manifest resolved to `groups`.
@@ -135,7 +161,7 @@ impl Ledger {
     }
 
     /// Imports a block from its full body. The caller has checked the signatures with
-    /// [`PaymentPool::has_valid_signatures`], or holds a finality proof that covers the block.
+    /// `PaymentPool::has_valid_signatures`, or holds a finality proof that covers the block.
     pub fn import_block(&mut self, block: Arc<Block>) -> Result<ExecutedBlock, BlockError> {
         let payments = prepare_payments(&self.spec.chain_id, &self.finalized, &block.payments);
         self.import_prepared_block(&block, &payments)

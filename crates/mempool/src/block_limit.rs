@@ -13,7 +13,7 @@ const PROCESSING_BUDGET_MS: u64 = 1_600;
 const HALVING_DELAY_MS: u64 = 300;
 const MAX_HALVINGS: u64 = 3;
 
-pub(super) struct BlockLimit {
+pub(crate) struct BlockLimit {
     payment_count: usize,
     max_payment_count: usize,
     /// The last slot in which the finality lag lowered the limit.

@@ -64,6 +64,10 @@ pub enum Overload {
     Expiry,
     #[error("this node's submission queue is full or too slow")]
     Queue,
+    #[error("this node's uplink or its peers cannot replicate payments faster")]
+    Replication,
+    #[error("this node has used its share of the payment pool's memory")]
+    Memory,
 }
 
 /// Why this node does not expect a new payment to be finalized soon.

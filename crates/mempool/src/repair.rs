@@ -1,147 +1,213 @@
-//! Announce-and-pull repair. Each node periodically tells one random peer which batches it holds,
-//! so a batch that reached any live node reaches all, whatever happened to its origin or relays.
+//! Schedules the requests for batches that reports or manifests name and this node lacks.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use rand::Rng as _;
-use slotfin_ledger::PreparedPayment;
-use slotfin_types::{NodeIndex, Outgoing, Slot, UnixMs};
+use rand::Rng;
+use slotfin_types::{NodeIndex, RequestScheduler, RetryPolicy, Slot, Timing, UnixMs};
 
-use super::PoolState;
-use super::message::{BatchId, BatchRange, PoolMessage, iter_batch_ids};
+use crate::wire::Position;
 
-/// A younger batch is not announced, because it is probably still in transit.
-const MIN_ANNOUNCED_AGE_MS: u64 = 400;
-const MAX_ANNOUNCED_RANGES: usize = 256;
-/// The largest number of batches considered in one announcement.
-const MAX_ANNOUNCED_BATCHES: usize = 16_384;
-/// The largest number of batches in one request.
-pub(super) const MAX_REQUESTED_BATCHES: usize = 4_096;
-/// An announced batch is requested again after this time.
-const ANNOUNCED_RETRY_MS: u64 = 500;
-/// A request is forgotten after this time, and its answer is then dropped.
-const REQUEST_TIMEOUT_MS: u64 = 2_000;
-const MAX_OPEN_REQUESTS: usize = 65_536;
-/// A peer's further announcements and requests in a slot are ignored.
-const MAX_MESSAGES_PER_SLOT: u32 = 64;
+/// One holder is asked at a time, because on a congested link a second request only adds load.
+const REPORTED_POLICY: RetryPolicy = RetryPolicy {
+    initial_timeout_ms: 500,
+    max_timeout_ms: 4_000,
+    initial_fanout: 1,
+    max_fanout: 1,
+};
+const PROPOSED_POLICY: RetryPolicy =
+    RetryPolicy { initial_timeout_ms: 200, max_timeout_ms: 400, initial_fanout: 1, max_fanout: 1 };
+/// A batch that nobody has reported for this long is no longer requested.
+const REPORT_LIFETIME_MS: u64 = 2_000;
+/// The number of missing batches that one peer's reports may add in a slot.
+const MAX_ADDITIONS_PER_SLOT: usize = 2_048;
+/// Above this number of missing batches, reports outside the schedule add none.
+const MAX_UNSCHEDULED_ITEMS: usize = 16_384;
+const MAX_PROPOSED_ITEMS: usize = 65_536;
+/// In each report period, requests are for this fraction of `max_block_payments` on average: by
+/// default 10 Mbit/s.
+const BUDGET_DIVISOR: usize = 128;
+const MIN_BUDGET_PAYMENTS: usize = 64;
 
-/// What one peer has used in the current slot.
-#[derive(Default)]
-struct PeerUsage {
-    message_count: u32,
-    served_payment_count: usize,
+/// One peer's claim to hold a missing batch.
+#[derive(Clone, Copy)]
+pub(crate) struct Claim {
+    pub reporter: NodeIndex,
+    pub time: UnixMs,
+    pub payment_count: usize,
+    pub is_scheduled: bool,
 }
 
-#[derive(Default)]
-pub(super) struct RepairState {
-    request_times: BTreeMap<BatchId, UnixMs>,
-    usage_slot: Slot,
-    usage: BTreeMap<NodeIndex, PeerUsage>,
+/// Background repair: a batch that reached any live node reaches all, without its origin.
+pub(crate) struct ReportedBatches {
+    timing: Timing,
+    budget_payments: usize,
+    scheduler: RequestScheduler<Position>,
+    /// The latest claim for each missing batch.
+    claims: BTreeMap<Position, Claim>,
+    addition_counts: BTreeMap<NodeIndex, usize>,
+    addition_period_index: u64,
 }
 
-impl RepairState {
-    pub fn is_requested(&self, id: &BatchId) -> bool {
-        self.request_times.contains_key(id)
-    }
-
-    pub fn complete_request(&mut self, id: &BatchId) {
-        self.request_times.remove(id);
-    }
-
-    pub fn expire_requests(&mut self, now: UnixMs) {
-        self.request_times.retain(|_, time| now.abs_diff(*time) < REQUEST_TIMEOUT_MS);
-    }
-
-    /// `None` if `peer` has exceeded its message quota.
-    fn count_message(&mut self, slot: Slot, peer: NodeIndex) -> Option<&mut PeerUsage> {
-        if std::mem::replace(&mut self.usage_slot, slot) != slot {
-            self.usage.clear();
+impl ReportedBatches {
+    pub fn new(timing: Timing, max_block_payments: usize) -> Self {
+        Self {
+            timing,
+            budget_payments: (max_block_payments / BUDGET_DIVISOR).max(MIN_BUDGET_PAYMENTS),
+            scheduler: RequestScheduler::default(),
+            claims: BTreeMap::new(),
+            addition_counts: BTreeMap::new(),
+            addition_period_index: 0,
         }
-        let usage = self.usage.entry(peer).or_default();
-        usage.message_count += 1;
-        (usage.message_count <= MAX_MESSAGES_PER_SLOT).then_some(usage)
-    }
-}
-
-impl PoolState {
-    pub(super) fn choose_peer(&mut self) -> Option<NodeIndex> {
-        let rank = self.rng.random_range(0..self.peers.len().max(1));
-        self.peers.find_nth(rank).map(|peer| NodeIndex(peer as u32))
     }
 
-    pub(super) fn create_announcement(&mut self, now: UnixMs) -> Option<Outgoing> {
-        let slot = self.spec.clock.get_slot(now);
-        let ids = self.store.keys.iter().filter(|(_, key)| {
-            let batch = &self.store.batches[**key];
-            now.abs_diff(batch.arrival.time) >= MIN_ANNOUNCED_AGE_MS
-                && batch.proposed_slot.is_none_or(|proposed_slot| proposed_slot < slot)
-        });
-        let mut ranges = BatchRange::from_ids(ids.map(|(id, _)| *id));
-        // A random start lets successive announcements cover all ranges despite the limits.
-        let first_index = self.rng.random_range(0..=ranges.len().checked_sub(1)?);
-        ranges.rotate_left(first_index);
-        ranges.truncate(MAX_ANNOUNCED_RANGES);
-        Some(Outgoing::to_node(self.choose_peer()?, PoolMessage::Announce(ranges).to_packet(slot)))
+    /// Records `claim` for the missing batch at `position`.
+    pub fn add_claim(&mut self, position: Position, claim: Claim) {
+        if !self.claims.contains_key(&position) {
+            let addition_count = self.addition_counts.entry(claim.reporter).or_default();
+            if *addition_count >= MAX_ADDITIONS_PER_SLOT
+                || (!claim.is_scheduled && self.claims.len() >= MAX_UNSCHEDULED_ITEMS)
+            {
+                return;
+            }
+            *addition_count += 1;
+        }
+        // The smallest claimed size counts, so that a false claim cannot postpone the request.
+        let latest = self.claims.entry(position).or_insert(claim);
+        *latest = Claim { payment_count: latest.payment_count.min(claim.payment_count), ..claim };
+        let due_time = claim.time + self.timing.batch_repair_delay_ms();
+        self.scheduler.add_holder(position, claim.reporter, due_time);
     }
 
-    pub(super) fn handle_announcement(
+    pub fn is_requested_from(&self, position: Position, peer: NodeIndex) -> bool {
+        self.scheduler.is_requested_from(&position, peer)
+    }
+
+    pub fn complete_request(&mut self, position: Position, peer: NodeIndex) {
+        self.scheduler.complete_item(&position, peer);
+        self.claims.remove(&position);
+    }
+
+    /// Returns the requests of one report period.
+    ///
+    /// The budget is divided equally between the pairs of a reporter and an origin, so neither false
+    /// reports nor one origin's flood starve the rest. A batch that exceeds the rest of its pair's
+    /// budget is requested with a probability that keeps the mean.
+    pub fn poll_requests(
         &mut self,
         now: UnixMs,
-        sender: NodeIndex,
-        ranges: &[BatchRange],
-    ) -> Option<Outgoing> {
-        self.repair.count_message(self.spec.clock.get_slot(now), sender)?;
-        // Half of the request table is reserved for manifests.
-        if !self.has_memory_for(sender) || self.repair.request_times.len() > MAX_OPEN_REQUESTS / 2 {
-            return None;
+        rng: &mut impl Rng,
+        is_usable: impl Fn(NodeIndex) -> bool,
+    ) -> Vec<(Position, NodeIndex)> {
+        let period_index = now / self.timing.slot_ms();
+        if std::mem::replace(&mut self.addition_period_index, period_index) != period_index {
+            self.addition_counts.clear();
         }
-        let ids = iter_batch_ids(ranges).take(MAX_ANNOUNCED_BATCHES);
-        let missing_ids = self.find_missing_batches(ids);
-        self.request_batches(now, sender, missing_ids, ANNOUNCED_RETRY_MS)
+        self.claims.retain(|_, claim| now.abs_diff(claim.time) < REPORT_LIFETIME_MS);
+        self.scheduler.retain_items(|position| self.claims.contains_key(position));
+        let pairs = self.claims.iter().map(|(position, claim)| (claim.reporter, position.origin));
+        let mut spent_counts: BTreeMap<_, _> = pairs.map(|pair| (pair, 0)).collect();
+        let pair_budget = self.budget_payments.div_ceil(spent_counts.len().max(1));
+        self.scheduler.poll_requests(now, &REPORTED_POLICY, |position, peer| {
+            let Claim { reporter, payment_count, .. } = self.claims[position];
+            let spent_count = spent_counts.entry((reporter, position.origin)).or_default();
+            let remaining_count = pair_budget.saturating_sub(*spent_count);
+            remaining_count > 0 && is_usable(peer) && {
+                *spent_count += payment_count;
+                rng.random_range(0..payment_count) < remaining_count
+            }
+        })
     }
+}
 
-    pub(super) fn find_missing_batches(&self, ids: impl Iterator<Item = BatchId>) -> Vec<BatchId> {
-        ids.filter(|id| self.store.is_missing(id)).take(MAX_REQUESTED_BATCHES).collect()
-    }
+/// The batches that a proposal is waiting for. They are requested at once, outside the budget.
+#[derive(Default)]
+pub(crate) struct ProposedBatches {
+    scheduler: RequestScheduler<Position>,
+    /// The latest slot whose proposal needs each position.
+    slots: BTreeMap<Position, Slot>,
+}
 
-    /// Requests those of `ids` that were not requested in the last `retry_ms`.
-    pub(super) fn request_batches(
+impl ProposedBatches {
+    /// `holders` are in the order of preference.
+    pub fn add_position(
         &mut self,
         now: UnixMs,
-        peer: NodeIndex,
-        mut ids: Vec<BatchId>,
-        retry_ms: u64,
-    ) -> Option<Outgoing> {
-        let request_times = &mut self.repair.request_times;
-        ids.retain(|id| request_times.get(id).is_none_or(|time| now.abs_diff(*time) >= retry_ms));
-        if ids.is_empty() || request_times.len() >= MAX_OPEN_REQUESTS {
-            return None;
-        }
-        request_times.extend(ids.iter().map(|id| (*id, now)));
-        self.counters.requested_batches += ids.len() as u64;
-        let request = PoolMessage::Request(BatchRange::from_ids(ids));
-        Some(Outgoing::to_node(peer, request.to_packet(self.spec.clock.get_slot(now))))
-    }
-
-    /// The held batches among `ranges`, up to two blocks of payments for each peer and slot.
-    pub(super) fn find_requested_batches(
-        &mut self,
         slot: Slot,
-        peer: NodeIndex,
-        ranges: &[BatchRange],
-    ) -> Vec<(BatchId, Arc<Vec<PreparedPayment>>)> {
-        let max_payment_count = 2 * self.get_block_capacity();
-        let Some(usage) = self.repair.count_message(slot, peer) else { return Vec::new() };
-        ranges
-            .iter()
-            .flat_map(|range| self.store.keys.range(range.to_bounds()))
-            .map(|(id, key)| (*id, self.store.batches[*key].payments.clone()))
-            .take(MAX_REQUESTED_BATCHES)
-            .take_while(|(_, payments)| {
-                usage.served_payment_count += payments.len();
-                usage.served_payment_count <= max_payment_count
-            })
-            .collect()
+        position: Position,
+        holders: &[NodeIndex],
+    ) {
+        if self.slots.len() < MAX_PROPOSED_ITEMS || self.slots.contains_key(&position) {
+            self.slots.entry(position).and_modify(|old| *old = slot.max(*old)).or_insert(slot);
+            holders.iter().for_each(|peer| self.scheduler.add_holder(position, *peer, now));
+        }
+    }
+
+    /// The slot of the proposal for which `peer` was asked for `position`.
+    pub fn find_request(&self, position: Position, peer: NodeIndex) -> Option<Slot> {
+        let slot = self.slots.get(&position).copied();
+        slot.filter(|_| self.scheduler.is_requested_from(&position, peer))
+    }
+
+    pub fn complete_request(&mut self, position: Position, peer: NodeIndex) {
+        self.scheduler.complete_item(&position, peer);
+        self.slots.remove(&position);
+    }
+
+    /// Returns the due requests among the ascending `positions`.
+    pub fn poll_requests(
+        &mut self,
+        now: UnixMs,
+        positions: &[Position],
+    ) -> Vec<(Position, NodeIndex)> {
+        let is_needed = |position: &Position, _| positions.binary_search(position).is_ok();
+        self.scheduler.poll_requests(now, &PROPOSED_POLICY, is_needed)
+    }
+
+    /// Forgets the requests for proposals before `first_slot`.
+    pub fn expire_requests(&mut self, first_slot: Slot) {
+        self.slots.retain(|_, slot| *slot >= first_slot);
+        self.scheduler.retain_items(|position| self.slots.contains_key(position));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng as _;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// Repeats the claims of node 1 in 80 report periods, and returns the requests of each period.
+    /// `origins` has the batch count and the batch size of each origin.
+    fn list_requests(origins: &[(u64, usize)]) -> Vec<Vec<Position>> {
+        let mut repair = ReportedBatches::new(Timing::DEFAULT, 262_144);
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        Vec::from_iter((0..20_000).step_by(250).map(|time| {
+            for (origin, &(batch_count, payment_count)) in (0..).map(NodeIndex).zip(origins) {
+                let claim =
+                    Claim { reporter: NodeIndex(1), time, payment_count, is_scheduled: true };
+                for sequence in 0..batch_count {
+                    repair.add_claim(Position { origin, sequence }, claim);
+                }
+            }
+            let requests = repair.poll_requests(time, &mut rng, |_| true);
+            requests.into_iter().map(|(position, _)| position).collect()
+        }))
+    }
+
+    #[test]
+    fn an_unanswered_request_backs_off() {
+        let requests = list_requests(&[(1, 10)]);
+        let periods = (0..requests.len()).filter(|period| !requests[*period].is_empty());
+        assert_eq!(Vec::from_iter(periods), [2, 4, 8, 16, 32, 48, 64]);
+    }
+
+    #[test]
+    fn a_flooding_origin_stays_within_the_budget_and_delays_no_other() {
+        let requests = list_requests(&[(900, 1_024), (900, 1_024), (50, 4)]);
+        let is_flood = |position: &&Position| position.origin.0 < 2;
+        assert_eq!(requests[2].iter().filter(|position| !is_flood(position)).count(), 50);
+        let flood_count = requests.iter().flatten().filter(is_flood).count();
+        assert!((80..=160).contains(&flood_count), "{flood_count} batches in 80 periods");
     }
 }

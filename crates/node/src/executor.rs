@@ -8,7 +8,7 @@ use slotfin_chain::ChainInput;
 use slotfin_core::{Effect, Interceptor, Work, WorkerQueue};
 use slotfin_network::Delivery;
 use slotfin_replica::ReplicaInput;
-use slotfin_types::Outgoing;
+use slotfin_types::{Bitfield, Outgoing};
 
 use crate::{Clock, exit_with_error, paced_sender::PacedSender};
 
@@ -25,6 +25,8 @@ pub struct Executor {
     /// The replica never blocks, and takes these inputs before any packet.
     replica_inputs: Channel<ReplicaInput>,
     chain_inputs: Channel<ChainInput>,
+    /// At most one for each scan of the peers.
+    pool_peers: Channel<Bitfield>,
     worker_queues: [Channel<Work>; WorkerQueue::ALL.len()],
 }
 
@@ -40,6 +42,7 @@ impl Executor {
             sender,
             replica_inputs: unbounded(),
             chain_inputs: bounded(MAX_QUEUED_CHAIN_INPUTS),
+            pool_peers: unbounded(),
             worker_queues: WorkerQueue::ALL.map(|_| unbounded()),
         }
     }
@@ -54,6 +57,10 @@ impl Executor {
 
     pub(crate) fn get_chain_inputs(&self) -> Receiver<ChainInput> {
         self.chain_inputs.1.clone()
+    }
+
+    pub(crate) fn get_pool_peers(&self) -> Receiver<Bitfield> {
+        self.pool_peers.1.clone()
     }
 
     pub(crate) fn get_work_items(&self, queue: WorkerQueue) -> Receiver<Work> {
@@ -91,6 +98,7 @@ impl Executor {
             Effect::Chain(input) => {
                 self.chain_inputs.0.try_send(input).context("cannot queue an input of the chain")?
             }
+            Effect::SetPoolPeers(peers) => self.pool_peers.0.send(peers)?,
             Effect::Run(work) => {
                 let queue = work.get_queue();
                 let (sender, _) = &self.worker_queues[queue as usize];

@@ -11,7 +11,7 @@ use std::{
 use anyhow::Context as _;
 use slotfin_api::ApiServer;
 use slotfin_core::{EvidenceStore, InterceptorFactory, ReplicaCore, Signer, Workers};
-use slotfin_crypto::{NodeSecrets, StandInProver};
+use slotfin_crypto::{IdentityKey, NodeSecrets, StandInProver};
 use slotfin_network::{Inboxes, Network, NetworkService, NetworkSetup, ServiceError};
 use slotfin_replica::ReplicaSetup;
 use slotfin_storage::{DataDirectory, RealDisk};
@@ -176,7 +176,8 @@ fn start_drivers(
     inboxes: Inboxes,
     api_listener: TcpListener,
 ) -> anyhow::Result<ApiServer> {
-    let Inboxes { control, consensus, payments, blocks, sync, .. } = inboxes;
+    let Inboxes { control, consensus, payments, payment_control, blocks, sync } = inboxes;
+    let identity_key = IdentityKey::from_seed(secrets.get_identity_seed());
     let signer = open_signer(context, secrets, directory)?;
     let (evidence, evidence_file) = EvidenceStore::open(directory)?;
     // The API starts before the slow steps, so that `/v1/status` is answered during them.
@@ -190,12 +191,13 @@ fn start_drivers(
     let verify_certificate =
         Arc::new(move |proof: &_| chain_keys.verify_certificate_signatures(proof));
     let (chain, restored) =
-        chain_driver::open_chain(context, directory.clone(), verify_certificate)?;
+        chain_driver::open_chain(context, directory.clone(), identity_key, verify_certificate)?;
     let payment_handle = payment_driver::start_payment_driver(
         context,
         directory,
         chain.get_pool(),
         payments,
+        payment_control,
         chain.get_batch_notifier(),
     )?;
     let replica_setup = ReplicaSetup {

@@ -91,6 +91,8 @@ pub enum ReplicaOutput {
     Send(Outgoing),
     /// Passes a command to the chain.
     Chain(ChainCommand),
+    /// Tells the payment pool which peers answer probes.
+    SetPoolPeers(slotfin_types::Bitfield),
     /// Fsyncs the watermarks, and only then releases the signatures (R5). Requests run in order.
     Sign(Watermarks, SignRequest),
     /// Checks the signature of the proposer's first validator.

@@ -1,9 +1,12 @@
 //! The wallets and merchants: they submit the scenario's workload with the load generator's retry
-//! policy, and query statuses and balances. Their requests take no time.
+//! policy, and query statuses and balances. Their links have no delay.
+
+use std::collections::BTreeMap;
 
 use rand::{Rng as _, SeedableRng as _, seq::IndexedRandom as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_chain::{ChainView, PaymentStatus};
+use slotfin_mempool::{Answer, Undecided};
 use slotfin_testkit::{
     check::{PaymentChecker, PaymentResult, Violation},
     history::{
@@ -18,7 +21,11 @@ use crate::{
     context::Context,
     event_queue::EventQueue,
     host::{Host, create_block_sample},
+    process::RequestId,
 };
+
+/// The load generator's timeout. A request to a node that crashes ends with it too.
+const REQUEST_TIMEOUT_MS: u64 = 1_000;
 
 pub(crate) struct Clients<'a> {
     context: &'a Context,
@@ -27,9 +34,23 @@ pub(crate) struct Clients<'a> {
     workload: Workload,
     rng: ChaCha8Rng,
     attempts: EventQueue<Attempt>,
+    /// The requests without an answer, each after its deadline.
+    open_requests: BTreeMap<RequestId, (UnixMs, Attempt)>,
+    request_count: u64,
     submissions: Vec<Submission>,
     answers: Vec<PaymentAnswer>,
     balances: Vec<BalanceSample>,
+}
+
+fn convert_answer(answer: Answer) -> anyhow::Result<AttemptResult> {
+    Ok(match answer.as_deref() {
+        Err(Undecided) => AttemptResult::Undecided,
+        Ok([Ok(_)]) => AttemptResult::Acknowledged,
+        Ok([Err(refusal)]) => {
+            AttemptResult::Refused(serde_json::from_value(refusal.get_code().into())?)
+        }
+        Ok(results) => anyhow::bail!("one payment has {} results", results.len()),
+    })
 }
 
 /// `None` if the node lacks the history to answer.
@@ -62,6 +83,8 @@ impl<'a> Clients<'a> {
             start_ms,
             run,
             attempts: EventQueue::default(),
+            open_requests: BTreeMap::new(),
+            request_count: 0,
             submissions: Vec::new(),
             answers: Vec::new(),
             balances: Vec::new(),
@@ -81,35 +104,51 @@ impl<'a> Clients<'a> {
     }
 
     pub fn get_next_time(&self) -> Option<UnixMs> {
-        self.attempts.get_next_time()
+        let deadline = self.open_requests.values().next().map(|(deadline, _)| *deadline);
+        self.attempts.get_next_time().into_iter().chain(deadline).min()
     }
 
+    /// Handles the answers and the timeouts, and sends the attempts that are due.
     pub fn submit_due_payments(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
-        let node_count = cluster.hosts.len() as u32;
-        while let Some((now, attempts)) = self.attempts.pop_due_events(cluster.now) {
-            for mut attempt in attempts {
+        let now = cluster.now;
+        for (request, answer) in std::mem::take(&mut cluster.answers) {
+            if let Some((_, attempt)) = self.open_requests.remove(&request) {
+                self.handle_result(now, attempt, convert_answer(answer)?);
+            }
+        }
+        while let Some(entry) =
+            self.open_requests.first_entry().filter(|entry| entry.get().0 <= now)
+        {
+            let (_, attempt) = entry.remove();
+            self.handle_result(now, attempt, AttemptResult::NoAnswer);
+        }
+        while let Some((_, attempts)) = self.attempts.pop_due_events(now) {
+            for attempt in attempts {
                 let node = attempt.submission.entry_node;
-                let result =
-                    match cluster.hosts[node.to_usize()].submit_payment(now, attempt.payment) {
-                        None => AttemptResult::NoConnection,
-                        Some(Err(refusal)) => AttemptResult::Refused(serde_json::from_value(
-                            refusal.get_code().into(),
-                        )?),
-                        Some(Ok(_)) => {
-                            cluster.wake_host(node);
-                            AttemptResult::Acknowledged
-                        }
-                    };
-                if let Some(retry_ms) = attempt.handle_result(result, now, &self.run) {
-                    let offset = self.rng.random_range(1..node_count.max(2));
-                    attempt.submission.entry_node = NodeIndex((node.0 + offset) % node_count);
-                    self.attempts.push_event(retry_ms, attempt);
+                self.request_count += 1;
+                if cluster.hosts[node.to_usize()]
+                    .submit_payment(self.request_count, attempt.payment)
+                {
+                    cluster.wake_host(node);
+                    self.open_requests
+                        .insert(self.request_count, (now + REQUEST_TIMEOUT_MS, attempt));
                 } else {
-                    self.submissions.push(attempt.submission);
+                    self.handle_result(now, attempt, AttemptResult::NoConnection);
                 }
             }
         }
         Ok(())
+    }
+
+    fn handle_result(&mut self, now: UnixMs, mut attempt: Attempt, result: AttemptResult) {
+        let Some(retry_ms) = attempt.handle_result(result, now, &self.run) else {
+            return self.submissions.push(attempt.submission);
+        };
+        let (node, node_count) =
+            (attempt.submission.entry_node, self.context.scenario.network.nodes as u32);
+        let offset = self.rng.random_range(1..node_count.max(2));
+        attempt.submission.entry_node = NodeIndex((node.0 + offset) % node_count);
+        self.attempts.push_event(retry_ms, attempt);
     }
 
     /// Whether no retry is pending, and `host` reports every acknowledged payment as terminal.

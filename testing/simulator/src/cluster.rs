@@ -8,6 +8,7 @@ use std::sync::Arc;
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+use slotfin_mempool::Answer;
 use slotfin_testkit::conditions::{Conditions, FaultWindow};
 use slotfin_types::{Bitfield, NodeIndex, UnixMs};
 
@@ -16,6 +17,7 @@ use crate::{
     event_queue::EventQueue,
     host::Host,
     network::Network,
+    process::RequestId,
 };
 
 /// With fewer active hosts, a millisecond is too short to divide among threads.
@@ -29,6 +31,8 @@ pub(crate) struct Cluster {
     pub fault_windows: Vec<FaultWindow>,
     /// The first hops of the latest broadcast over a relay tree.
     pub latest_relays: Vec<NodeIndex>,
+    /// The answers that hosts sent at `now`, until the clients take them.
+    pub answers: Vec<(RequestId, Answer)>,
     timers: EventQueue<NodeIndex>,
     /// Each host's next step. A timer for another time is void.
     wakeups: Vec<Option<UnixMs>>,
@@ -45,6 +49,7 @@ impl Cluster {
             network: Network::new(context.clone(), rng.random()),
             fault_windows: Vec::new(),
             latest_relays: Vec::new(),
+            answers: Vec::new(),
             timers: EventQueue::default(),
             wakeups: vec![None; context.scenario.network.nodes],
         };
@@ -67,11 +72,14 @@ impl Cluster {
         self.timers.push_event(self.now, node);
     }
 
-    /// Runs all events up to and including `end_ms`.
+    /// Runs all events up to and including `end_ms`, or until there are `answers`.
     pub fn run_until(&mut self, end_ms: UnixMs) {
         while let Some(time_ms) = self.get_next_time().filter(|time_ms| *time_ms <= end_ms) {
             self.now = time_ms;
             self.run_millisecond();
+            if !self.answers.is_empty() {
+                return;
+            }
         }
         self.now = end_ms;
     }
@@ -111,6 +119,7 @@ impl Cluster {
             {
                 self.timers.push_event(time_ms, host.node);
             }
+            self.answers.append(&mut host.effects.answers);
             for outgoing in host.effects.packets.drain(..) {
                 if outgoing.packet.relay.as_ref().is_some_and(|tree| tree.origin == host.node) {
                     self.latest_relays.clone_from(&outgoing.recipients);

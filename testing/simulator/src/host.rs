@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_mempool::{Admission, Refusal};
 use slotfin_replica::SyncState;
 use slotfin_storage::MemoryDisk;
 use slotfin_testkit::{
@@ -16,7 +15,7 @@ use slotfin_types::{BlockHeader, Height, NodeIndex, Payment, UnixMs};
 use crate::{
     context::{Context, GENESIS_TIME_MS},
     network::TransportEvent,
-    process::{Effects, Process, ProcessTime},
+    process::{Effects, Process, ProcessTime, RequestId},
 };
 
 pub(crate) struct Host {
@@ -113,16 +112,13 @@ impl Host {
         (self.disk, self.saved_height) = (disk, None);
     }
 
-    /// Submits `payment`; `None` if the node is not ready. The host needs a step afterwards.
-    pub fn submit_payment(
-        &mut self,
-        now: UnixMs,
-        payment: Payment,
-    ) -> Option<Result<Admission, Refusal>> {
-        self.get_ready_process()?;
-        let clock_ms = self.read_clock(now);
-        let result = self.process.as_mut()?.submit_payment(clock_ms, payment);
-        self.exit_on_error(result)
+    /// Submits `payment`, and returns whether the node is ready. The host needs a step afterwards.
+    pub fn submit_payment(&mut self, request: RequestId, payment: Payment) -> bool {
+        let is_ready = self.get_ready_process().is_some();
+        if let Some(process) = self.process.as_mut().filter(|_| is_ready) {
+            process.submit_payment(request, payment);
+        }
+        is_ready
     }
 
     /// Runs everything that is due at `now`, and returns when the next step is due.

@@ -4,10 +4,12 @@
 use std::sync::Arc;
 
 use slotfin_core::SigningKeys;
+use slotfin_mempool::BatchKeys;
 use slotfin_testkit::history::PaymentKind;
 use slotfin_types::{
-    Bitfield, BlsSignature, Certificate, ChainSpec, Hash, JobShape, NodeIndex, PartialCertificate,
-    Payment, PaymentSignature, Proof, Proposal, Prover, Signatures, SignedProposal, Verified, Vote,
+    Bitfield, BlsSignature, Certificate, ChainSpec, Hash, JobShape, NodeIdentity, NodeIndex,
+    PartialCertificate, Payment, PaymentSignature, Proof, Proposal, Prover, Signatures,
+    SignedProposal, Verified, Vote,
 };
 
 /// Part of every payment signature.
@@ -17,6 +19,26 @@ const PAYMENT_MARKER: &[u8; 8] = b"#payment";
 pub(crate) struct ChecksumKeys {
     pub spec: Arc<ChainSpec>,
     pub node: NodeIndex,
+}
+
+fn compute_batch_signature(origin: &NodeIdentity, signing_root: &Hash) -> [u8; 64] {
+    pad_checksum(compute_checksum([origin.0, signing_root.0].as_flattened()))
+}
+
+impl BatchKeys for ChecksumKeys {
+    fn sign_batch(&self, signing_root: &Hash) -> [u8; 64] {
+        let identity = self.spec.set.get_member(self.node).map(|member| member.identity);
+        compute_batch_signature(&identity.unwrap_or_default(), signing_root)
+    }
+
+    fn verify_batch(
+        &self,
+        origin: &NodeIdentity,
+        signing_root: &Hash,
+        signature: &[u8; 64],
+    ) -> bool {
+        *signature == compute_batch_signature(origin, signing_root)
+    }
 }
 
 impl SigningKeys for ChecksumKeys {

@@ -232,9 +232,13 @@ impl Cluster {
         let Some(process) = &self.nodes[index].process else { return };
         let input = match event {
             Event::Packet(sender, packet) if packet.topic == Topic::Payments => {
-                let answers = process.pool.handle_packet(self.now, sender, &packet);
+                let answers = process.pool.handle_batch_packets(self.now, [(sender, &packet)]);
                 answers.into_iter().for_each(|outgoing| self.send_packet(index, outgoing));
                 ChainInput::BatchesArrived
+            }
+            Event::Packet(sender, packet) if packet.topic == Topic::PaymentControl => {
+                let answers = process.pool.handle_control_packet(self.now, sender, &packet);
+                return answers.into_iter().for_each(|outgoing| self.send_packet(index, outgoing));
             }
             Event::Packet(sender, packet) => ChainInput::Packet(sender, packet),
             Event::Job { boot_count, .. } if boot_count != self.nodes[index].boot_count => return,
@@ -284,7 +288,7 @@ impl Cluster {
     }
 
     fn send_packet(&mut self, index: usize, Outgoing { recipients, mut packet }: Outgoing) {
-        let is_batch = packet.topic == Topic::Payments;
+        let is_batch = matches!(packet.topic, Topic::Payments | Topic::PaymentControl);
         self.nodes[index].sent_packet_count += usize::from(!is_batch);
         match self.nodes[index].behavior {
             _ if is_batch && self.drops_batches => return,

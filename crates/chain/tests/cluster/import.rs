@@ -33,13 +33,12 @@ fn falls_back_to_a_chunked_body_and_verifies_each_signature_once() {
     cluster.submit_payments(0, 9_000, VALID_SIGNATURE);
     cluster.run_for(1_000);
     cluster.drops_batches = true;
-    let ids = cluster.submit_payments(0, 9_000, VALID_SIGNATURE);
+    cluster.submit_payments(0, 9_000, VALID_SIGNATURE);
     let (header, manifest) = build_first_block(&mut cluster);
     cluster.send_command(1, ChainCommand::ImportProposal { header, manifest });
-    cluster.run_for(500);
+    cluster.run_for(cluster.spec.clock.timing.body_fallback_ms(18_000) + 200);
     assert!(cluster.nodes[1].has_imported(header.compute_root()));
     assert_eq!(cluster.nodes[1].get_verified_count(), 18_000);
-    assert!(cluster.nodes[1].process.as_ref().unwrap().pool.is_pending(&ids[0]));
 }
 
 #[test]

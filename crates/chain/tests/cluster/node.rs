@@ -92,6 +92,8 @@ impl Node {
             node,
             directory: DataDirectory::open(Arc::new(self.disk.clone()), spec).unwrap(),
             seed,
+            pool_config: Default::default(),
+            batch_keys: Arc::new(crate::batch_keys::UncheckedBatchKeys),
             verify_payments: Arc::new(move |payments| {
                 verified_count.fetch_add(payments.len(), Ordering::Relaxed);
                 let is_valid =

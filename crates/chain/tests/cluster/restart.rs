@@ -32,10 +32,12 @@ fn restores_the_chain_and_the_lock_without_peers() {
     assert_eq!(restored.unfinalized_headers, [header]);
     assert_eq!(restored.lock_certificate.unwrap().get_justified(membership), Ok(lock));
     assert_eq!(restored.finality_proof.unwrap().get_finalized(membership), Some(tip));
-    assert!(process.pool.is_pending(&id));
+
     cluster.send_finalize(0, lock);
     cluster.run_for(50);
     assert!(cluster.nodes[0].has_finalized(lock));
+    let status = cluster.nodes[0].get_view().find_payment(&id);
+    assert!(matches!(status, Ok(slotfin_chain::PaymentStatus::Included(_))));
 }
 
 #[test]

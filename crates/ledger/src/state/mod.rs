@@ -16,9 +16,9 @@ pub use genesis::AccountsError;
 pub(crate) use included_ids::{IdSegment, SEGMENT_IDS};
 pub(crate) use overlay::{BlockEffects, Overlay};
 
-use crate::Seed;
 use crate::compact_index::{CompactIndex, KeyHash, KeyedHasher, create_hasher};
 use crate::snapshot::StateSummary;
+use crate::{PreparedPayment, Seed};
 use included_ids::IdSet;
 
 /// The immutable state after the block with `header`. Versions share what did not change.
@@ -86,6 +86,11 @@ impl FinalizedState {
     /// The balance of `key`, or 0 without an account.
     pub fn get_balance(&self, key: &AccountKey) -> u64 {
         self.find_account(key).map_or(0, |account| self.version.accounts.get_balance(account))
+    }
+
+    /// Whether the sender of `prepared` has an account. Accounts are never removed.
+    pub fn has_sender(&self, prepared: &PreparedPayment) -> bool {
+        prepared.sender.or_else(|| self.find_account(&prepared.payment.sender)).is_some()
     }
 
     /// Whether a finalized block holds the unexpired `id`.

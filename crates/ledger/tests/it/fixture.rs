@@ -4,11 +4,15 @@
 use std::sync::Arc;
 
 use slotfin_ledger::{BlockError, ExecutedBlock, FinalizedState, Ledger};
-use slotfin_mempool::{Admission, ClientId, PaymentPool, PoolSetup, Refusal, Resolution};
+use slotfin_mempool::{
+    Admission, BatchKeys, ClientId, PaymentPool, PoolSetup, Refusal, Resolution,
+};
 use slotfin_types::{
-    AccountKey, ChainSpec, Genesis, Hash, NodeIndex, Payment, Reference, Slot, UnixMs, hash_parts,
+    AccountKey, ChainSpec, Genesis, Hash, NodeIdentity, NodeIndex, Outgoing, Packet, Payment,
+    Reference, Slot, Topic, UnixMs, hash_parts,
 };
 
+pub const SLOT_MS: u64 = slotfin_types::Timing::DEFAULT.slot_ms();
 pub const OPENING_BALANCE: u64 = 1_000_000;
 pub const BAD_SIGNATURE: u8 = 0xff;
 
@@ -37,6 +41,24 @@ pub fn create_payment(sender: u64, recipient: u64, amount: u64, reference: u64) 
     }
 }
 
+/// A batch's signature is the signer's identity followed by the signing root.
+pub struct TestKeys(NodeIdentity);
+
+impl BatchKeys for TestKeys {
+    fn sign_batch(&self, signing_root: &Hash) -> [u8; 64] {
+        [self.0.0, signing_root.0].as_flattened().try_into().unwrap()
+    }
+
+    fn verify_batch(
+        &self,
+        origin: &NodeIdentity,
+        signing_root: &Hash,
+        signature: &[u8; 64],
+    ) -> bool {
+        Self(*origin).sign_batch(signing_root) == *signature
+    }
+}
+
 pub struct TestChain {
     pub spec: Arc<ChainSpec>,
     pub accounts_file: Vec<u8>,
@@ -59,6 +81,16 @@ impl TestChain {
         Self { spec: Arc::new(ChainSpec::new(genesis).unwrap()), accounts_file }
     }
 
+    pub fn get_keys(&self, index: u32) -> TestKeys {
+        TestKeys(
+            self.spec
+                .set
+                .get_member(NodeIndex(index))
+                .map(|member| member.identity)
+                .unwrap_or_default(),
+        )
+    }
+
     pub fn start_node(&self, index: u32, boot_count: u8) -> TestNode {
         let (spec, node) = (self.spec.clone(), NodeIndex(index));
         let seed = hash_parts(&[&index.to_le_bytes(), &[boot_count]]).0;
@@ -67,7 +99,9 @@ impl TestChain {
         let verifier = Arc::new(|payments: &[Payment]| {
             payments.iter().map(|payment| payment.signature.0[0] != BAD_SIGNATURE).collect()
         });
-        let setup = PoolSetup { spec, node, state: ledger.get_reader(), verifier, seed };
+        let (config, keys) = (Default::default(), Arc::new(self.get_keys(index)));
+        let setup =
+            PoolSetup { spec, config, node, state: ledger.get_reader(), verifier, keys, seed };
         TestNode { index: node, ledger, pool: PaymentPool::new(setup) }
     }
 }
@@ -93,10 +127,18 @@ impl TestNode {
     }
 
     pub fn build_on_tip(&mut self, slot: u64) -> (ExecutedBlock, Vec<u8>) {
-        let (parent_root, max_count) = (self.get_tip_root(), self.pool.get_block_limit(0));
-        self.pool
-            .build_block(&mut self.ledger, Slot(slot), self.index, parent_root, max_count)
-            .unwrap()
+        self.build_block(slot, self.get_tip_root())
+    }
+
+    pub fn build_block(&mut self, slot: u64, parent_root: Hash) -> (ExecutedBlock, Vec<u8>) {
+        self.pool.build_block(slot * SLOT_MS, &mut self.ledger, Slot(slot), parent_root).unwrap()
+    }
+
+    pub fn handle_packet(&self, now: UnixMs, sender: NodeIndex, packet: &Packet) -> Vec<Outgoing> {
+        match packet.topic {
+            Topic::Payments => self.pool.handle_batch_packets(now, [(sender, packet)]),
+            _ => self.pool.handle_control_packet(now, sender, packet),
+        }
     }
 
     pub fn import_manifest(

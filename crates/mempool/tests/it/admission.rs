@@ -1,7 +1,9 @@
 use slotfin_mempool::{Admission, ClientId, FinalityLoss, Overload, Refusal};
-use slotfin_types::{Payment, SLOT_MS, Slot};
+use slotfin_types::{Payment, Slot};
 
-use crate::fixture::{BAD_SIGNATURE, OPENING_BALANCE, TestChain, TestNode, create_payment};
+use crate::fixture::{
+    BAD_SIGNATURE, OPENING_BALANCE, SLOT_MS, TestChain, TestNode, create_payment,
+};
 use crate::network::TestNetwork;
 
 #[test]
@@ -53,12 +55,12 @@ fn admission_follows_the_quorum_and_the_lag() {
         )[0]
         .map(|_| ())
     };
-    pool.set_reachable_peers(0, [1].into_iter().collect());
+    pool.set_reachable_peers(0, &[1].into_iter().collect());
     assert_eq!(check_admission(1_000), Ok(()), "exactly two thirds is a quorum");
-    pool.set_reachable_peers(1_000, [7].into_iter().collect());
+    pool.set_reachable_peers(1_000, &[7].into_iter().collect());
     assert_eq!(check_admission(1_100), Ok(()));
     assert_eq!(check_admission(1_300), Err(FinalityLoss::NoQuorum.into()));
-    pool.set_reachable_peers(2_000, [1, 2].into_iter().collect());
+    pool.set_reachable_peers(2_000, &[1, 2].into_iter().collect());
     assert_eq!(check_admission(4 * SLOT_MS - 1), Ok(()));
     assert_eq!(check_admission(4 * SLOT_MS).unwrap_err().get_code(), "no_finality");
     pool.set_finalized_checkpoint(Slot(900));
@@ -130,7 +132,7 @@ fn a_flooding_peer_is_limited_to_its_memory_quota() {
             (0..1_000).map(|sender| create_payment(sender, 0, 1, boot_count.into())),
         );
         for outgoing in origin.pool.handle_tick(100) {
-            receiver.pool.handle_packet(100, origin.index, &outgoing.packet);
+            receiver.handle_packet(100, origin.index, &outgoing.packet);
         }
         receiver.pool.get_stats().pending_payments
     };

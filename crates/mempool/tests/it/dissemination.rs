@@ -1,6 +1,6 @@
-use slotfin_types::{Outcome, Payment, SLOT_MS};
+use slotfin_types::{Outcome, Payment};
 
-use crate::fixture::{BAD_SIGNATURE, OPENING_BALANCE, create_payment};
+use crate::fixture::{OPENING_BALANCE, SLOT_MS, create_payment};
 use crate::network::TestNetwork;
 
 #[test]
@@ -27,34 +27,24 @@ fn a_manifest_has_one_range_for_each_origin_and_upload_is_bounded() {
             network.submit_payment(node, create_payment(node as u64, 1, 5, step));
         }
         let batches = network.nodes[0].pool.handle_tick(network.now + 200);
-        assert_eq!(batches[0].recipients.len(), 16);
+        assert_eq!(batches.last().unwrap().recipients.len(), 16);
         network.deliver_packets(network.nodes[0].index, batches);
         network.advance_clock(network.now + 500);
     }
     let (built, manifest) = network.run_slot(7);
-    assert_eq!((built.ids.len(), manifest.len(), network.full_body_count), (320, 80 * 14, 0));
-    assert!(network.nodes.iter().all(|node| node.pool.get_stats().counters.requested_batches == 0));
+    assert_eq!((built.ids.len(), manifest.len(), network.full_body_count), (320, 80 * 30, 0));
+    assert_eq!(network.sum_counter(|counters| counters.requested_batches), 0);
 }
 
 #[test]
 fn a_payment_just_before_the_slot_boundary_is_in_the_next_block() {
-    let mut network = TestNetwork::new(2, 1_000);
+    let mut network = TestNetwork::new(2, 10_000);
     for time in SLOT_MS - 100..SLOT_MS {
         network.advance_clock(time);
         network.submit_payment(0, create_payment(0, 1, 5, time));
     }
     assert_eq!(network.run_slot(1).0.ids.len(), 100);
     assert!(network.nodes[0].pool.get_stats().counters.sealed_batches < 16);
-}
-
-#[test]
-fn a_requested_seal_sends_the_open_batch_without_delay() {
-    let network = TestNetwork::new(3, 1_000);
-    let (id, origin) = (network.submit_payment(0, create_payment(0, 1, 5, 0)), &network.nodes[0]);
-    assert_eq!(origin.pool.handle_tick(0), []);
-    origin.pool.request_seal();
-    network.deliver_packets(origin.index, origin.pool.handle_tick(0));
-    assert_eq!(network.count_holders(&id), 3);
 }
 
 #[test]
@@ -82,32 +72,6 @@ fn missing_batches_of_a_manifest_come_from_the_proposer() {
 }
 
 #[test]
-fn a_bad_signature_in_a_batch_is_discarded_alone() {
-    let mut network = TestNetwork::new(2, 1_000);
-    let [valid_id, _] =
-        [0, 1].map(|sender| network.submit_payment(0, create_payment(sender, 1, 5, 0)));
-    let mut batches = network.nodes[0].pool.handle_tick(100);
-    let mut body = batches[0].packet.body.to_vec();
-    *body.iter_mut().nth_back(63).unwrap() = BAD_SIGNATURE;
-    batches[0].packet.body = body.into();
-    network.deliver_packets(network.nodes[0].index, batches);
-    assert_eq!(*network.run_slot(1).0.ids, [valid_id]);
-}
-
-#[test]
-fn two_batches_with_one_name_cost_only_time() {
-    let mut network = TestNetwork::new(3, 1_000);
-    let clone = network.chain.start_node(0, 0);
-    let first_id = clone.submit_payments(0, [create_payment(0, 1, 5, 0)])[0].unwrap().id;
-    network.deliver_packets(clone.index, clone.pool.handle_tick(100));
-    let second_id = network.submit_payment(0, create_payment(0, 1, 5, 1));
-    assert_eq!(*network.run_slot(1).0.ids, [first_id]);
-    assert_eq!(network.full_body_count, 1);
-    assert_eq!(*network.run_slot(2).0.ids, []);
-    assert_eq!(*network.run_slot(1).0.ids, [second_id]);
-}
-
-#[test]
 fn restored_payments_are_broadcast_unless_they_were_finalized() {
     let mut network = TestNetwork::new(2, 1_000);
     let payments = [0, 1].map(|reference| create_payment(0, 1, 5, reference));
@@ -128,15 +92,39 @@ fn restored_payments_are_broadcast_unless_they_were_finalized() {
 #[test]
 fn an_orphaned_block_returns_its_payments_although_their_origin_is_gone() {
     let mut network = TestNetwork::new(3, 1_000);
-    let mut lost_node = network.chain.start_node(0, 1);
-    let id = lost_node.submit_payments(0, [create_payment(0, 1, 5, 0)])[0].unwrap().id;
-    lost_node.pool.handle_tick(100);
-    let (orphan, witness) = (lost_node.build_on_tip(1).0, &mut network.nodes[1]);
-    let imported = witness.ledger.import_block(orphan.block);
-    witness.pool.add_block(&imported.unwrap());
+    network.isolated_nodes = [2].into();
+    let id = network.submit_payment(0, create_payment(0, 1, 5, 0));
+    network.advance_clock(SLOT_MS);
+    let orphan = network.nodes[0].build_on_tip(1);
+    assert_eq!(*network.nodes[1].import_manifest(&orphan).unwrap().ids, [id]);
+    (network.isolated_nodes, network.now) = ([0].into(), SLOT_MS - 1);
     assert_eq!(*network.run_slot(2).0.ids, []);
-    assert_eq!(network.count_holders(&id), 1);
     assert_eq!(*network.run_slot(2).0.ids, [id]);
+}
+
+#[test]
+fn a_batch_whose_relays_fail_is_sent_over_one_more_tree() {
+    let mut network = TestNetwork::new(60, 100_000);
+    network.advance_clock(150);
+    let id = network.submit_payment(0, create_payment(0, 1, 5, 0));
+    let lost_packets = network.nodes[0].pool.handle_tick(200);
+    assert!(lost_packets.len() == 1 && lost_packets[0].packet.relay.is_some());
+    network.now = 200;
+    network.advance_clock(700);
+    assert_eq!(network.count_holders(&id), 60);
+    network.advance_clock(SLOT_MS);
+    assert_eq!(network.sum_counter(|counters| counters.rebroadcast_batches), 1);
+}
+
+#[test]
+fn the_batch_of_an_observer_spreads_without_the_observer() {
+    let mut network = TestNetwork::new(4, 1_000);
+    network.nodes.push(network.chain.start_node(4, 0));
+    network.isolated_nodes = [2, 3].into();
+    let id = network.submit_payment(4, create_payment(0, 1, 5, 0));
+    network.advance_clock(100);
+    network.isolated_nodes = [4].into();
+    assert_eq!(*network.run_slot(3).0.ids, [id]);
 }
 
 #[test]

@@ -13,16 +13,18 @@ fn mutated_packets_leave_only_valid_payments_and_no_memory() {
     let [origin, mut receiver, mut validator] = [0, 1, 2].map(|index| chain.start_node(index, 0));
     origin.submit_payments(0, (0..3).map(|sender| create_payment(sender, 1, 5, 0)));
     let batch = origin.pool.handle_tick(100).remove(0).packet;
-    let announcement = origin.pool.handle_tick(1_000).remove(0).packet;
-    let request = receiver.pool.handle_packet(1_000, origin.index, &announcement).remove(0).packet;
-    let (packets, mut rng) = ([batch, announcement, request], ChaCha8Rng::seed_from_u64(2));
+    let report = origin.pool.handle_tick(400).remove(0).packet;
+    receiver.handle_packet(400, origin.index, &report);
+    let request = receiver.pool.handle_tick(1_000).remove(0).packet;
+    let receipt = validator.handle_packet(1_000, origin.index, &batch).remove(0).packet;
+    let (packets, mut rng) = ([batch, report, request, receipt], ChaCha8Rng::seed_from_u64(2));
     for now in 1_000..11_000 {
         let packet = packets.choose(&mut rng).unwrap();
         let packet = Packet { body: mutate_bytes(&mut rng, &packet.body).into(), ..packet.clone() };
-        receiver.pool.handle_packet(now, NodeIndex(2 * rng.random_range(0..3)), &packet);
+        receiver.handle_packet(now, NodeIndex(2 * rng.random_range(0..3)), &packet);
         receiver.pool.handle_tick(now);
     }
-    assert!(receiver.pool.get_stats().batch_count > 8);
+    assert_eq!(receiver.pool.get_stats().pending_payments, 3, "only the original matches its id");
     for slot in [3, 200] {
         let (built, _) = receiver.build_on_tip(slot);
         assert!(validator.pool.has_valid_signatures(&built.block.payments));

@@ -2,11 +2,13 @@
 #![allow(clippy::unwrap_used, reason = "a failed step must fail the test")]
 
 mod admission;
+mod blocks;
 mod dissemination;
+mod faulty_origins;
 #[path = "../../../ledger/tests/it/fixture.rs"]
 mod fixture;
 mod fuzz;
+mod intake;
 #[path = "../../../ledger/tests/it/mutation.rs"]
 mod mutation;
 mod network;
-mod relays;

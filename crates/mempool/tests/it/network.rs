@@ -3,10 +3,10 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use slotfin_ledger::ExecutedBlock;
-use slotfin_mempool::Resolution;
-use slotfin_types::{NodeIndex, Outgoing, Payment, PaymentId, SLOT_MS, UnixMs};
+use slotfin_mempool::{PoolCounters, Resolution};
+use slotfin_types::{NodeIndex, Outgoing, Payment, PaymentId, UnixMs};
 
-use crate::fixture::{TestChain, TestNode};
+use crate::fixture::{SLOT_MS, TestChain, TestNode};
 
 pub struct TestNetwork {
     pub chain: TestChain,
@@ -28,6 +28,10 @@ impl TestNetwork {
         self.nodes[node].submit_payments(self.now, [payment])[0].unwrap().id
     }
 
+    pub fn sum_counter(&self, get_counter: impl Fn(PoolCounters) -> u64) -> u64 {
+        self.nodes.iter().map(|node| get_counter(node.pool.get_stats().counters)).sum()
+    }
+
     pub fn count_holders(&self, id: &PaymentId) -> usize {
         self.nodes.iter().filter(|node| node.pool.is_pending(id)).count()
     }
@@ -43,8 +47,7 @@ impl TestNetwork {
                     let recipients = relay.get_children(node);
                     queue.push_back((node, Outgoing { recipients, packet: packet.clone() }));
                 }
-                let pool = &self.nodes[node.to_usize()].pool;
-                let answers = pool.handle_packet(self.now, sender, &packet);
+                let answers = self.nodes[node.to_usize()].handle_packet(self.now, sender, &packet);
                 queue.extend(answers.into_iter().map(|answer| (node, answer)));
             }
         }
@@ -81,8 +84,7 @@ impl TestNetwork {
         let is_resolved = matches!(resolve_manifest(), Resolution::Ready(_));
         let node = &mut self.nodes[index];
         if !is_resolved || node.import_manifest(proposal).is_err() {
-            let executed = node.ledger.import_block(block.clone());
-            pool.add_block(&executed.unwrap());
+            node.ledger.import_block(block.clone()).unwrap();
             self.full_body_count += 1;
         }
     }

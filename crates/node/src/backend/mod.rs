@@ -151,11 +151,11 @@ impl Backend for NodeBackend {
             Err(refusal) => Err(convert_refusal(refusal)),
         };
         Box::pin(async move {
-            let results = match self.get_loaded() {
+            let answer = match self.get_loaded() {
                 Ok(loaded) => loaded.payments.submit_payments(client, payments).await,
                 Err(error) => return Ok(vec![Err(error); payments.len()]),
             };
-            Ok(results.into_iter().map(convert_result).collect())
+            Ok(answer.or(Err(Undecided))?.into_iter().map(convert_result).collect())
         })
     }
 
@@ -243,7 +243,10 @@ impl Backend for NodeBackend {
     fn collect_samples(&self) -> Vec<Sample> {
         let network = samples::describe_network(&self.context.network.get_statistics());
         let Some(LoadedState { chain, payments }) = self.loaded.get() else { return network };
-        let pool = samples::describe_pool(&payments.get_pool().get_stats());
+        let pool = samples::describe_pool(
+            &payments.get_pool().get_stats(),
+            payments.get_undecided_count(),
+        );
         [network, pool, samples::describe_chain(&chain.get_progress())].concat()
     }
 }

@@ -24,11 +24,18 @@ pub(super) fn describe_network(network: &NetworkStatistics) -> Vec<Sample> {
     create_samples("slotfin_network", &rows)
 }
 
-pub(super) fn describe_pool(pool: &PoolStats) -> Vec<Sample> {
+pub(super) fn describe_pool(pool: &PoolStats, undecided_count: u64) -> Vec<Sample> {
     let counters = &pool.counters;
     let rows = [
         ("pending_payments", "Payments without a terminal status", pool.pending_payments as u64),
         ("waiting_payments", "Pending payments that no block holds", pool.waiting_payments as u64),
+        (
+            "unreplicated_payments",
+            "Own payments without receipts",
+            pool.unreplicated_payments as u64,
+        ),
+        ("send_window", "Limit on the unreplicated payments", pool.send_window as u64),
+        ("undecided_payments_total", "Payments answered with 504", undecided_count),
         ("block_limit", "Adaptive limit on the payments of a block", pool.block_limit as u64),
         ("stored_bytes", "Memory of the stored batches", pool.stored_bytes as u64),
         ("admitted_payments_total", "New payments from clients", counters.admitted_payments),

@@ -1,19 +1,24 @@
 //! Loads the chain, and runs it on one thread.
 
-use std::{fs::File, io::BufReader};
+use std::{fs::File, io::BufReader, sync::Arc};
 
 use anyhow::Context as _;
 use crossbeam_channel::{Receiver, Sender, select_biased};
 use slotfin_chain::{
     CertificateVerifier, Chain, ChainExecutor, ChainInput, ChainSetup, ChainView, OpenedChain,
 };
+use slotfin_crypto::IdentityKey;
 use slotfin_ledger::{FinalizedState, Seed};
-use slotfin_mempool::PaymentPool;
+use slotfin_mempool::{PaymentPool, PoolConfig};
 use slotfin_network::Delivery;
 use slotfin_storage::DataDirectory;
 use slotfin_types::RestoredChain;
 
-use crate::{DriverContext, payment_driver::create_verifier, spawn_core_thread};
+use crate::{
+    DriverContext,
+    payment_driver::{IdentityBatchKeys, create_verifier},
+    spawn_core_thread,
+};
 
 /// A restored chain whose threads have not started.
 pub(crate) struct ChainDriver {
@@ -30,6 +35,7 @@ pub(crate) struct ChainDriver {
 pub(crate) fn open_chain(
     context: &DriverContext,
     directory: DataDirectory,
+    identity_key: IdentityKey,
     verify_certificate: CertificateVerifier,
 ) -> anyhow::Result<(ChainDriver, RestoredChain)> {
     let seed = rand::random();
@@ -39,6 +45,8 @@ pub(crate) fn open_chain(
         node: context.node,
         directory,
         seed,
+        pool_config: PoolConfig::default(),
+        batch_keys: Arc::new(IdentityBatchKeys(identity_key)),
         verify_payments: create_verifier(context.spec.chain_id),
         verify_certificate,
     };

@@ -1,37 +1,36 @@
-//! Runs the payment pool on threads: submissions, peers' packets, the intake log and the timer.
+//! Runs the payment path of `slotfin-mempool` on threads.
 //!
-//! ```text
-//! HTTP task -> queue -> submission workers -> intake log thread -> acknowledgement
-//!                       (check, verify, admit)  (group commit)
-//! ```
-//!
-//! A payment is broadcast without waiting for the disk, so the intake log's fsync delays only its
-//! acknowledgement, never its finality.
+//! | Thread | Work |
+//! |---|---|
+//! | `submissions-N` | verifies and admits clients' payments |
+//! | `intake-log` | writes them to disk |
+//! | `batches-N` | verifies peers' batches |
+//! | `pool-control` | handles receipts, reports and requests |
+//! | `pool-timer` | seals batches, and times out requests |
 
-mod admission_pacer;
-mod group_commit;
-mod queue_quota;
 mod reception;
 mod submission;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use anyhow::Context as _;
 use crossbeam_channel::{Receiver, Sender};
+use parking_lot::Mutex;
 use rayon::prelude::*;
-use slotfin_crypto::verify_payments;
-use slotfin_mempool::{PaymentPool, PaymentVerifier};
+use slotfin_crypto::{IdentityKey, verify_identity_signature, verify_payments};
+use slotfin_mempool::{BatchKeys, PaymentPool, PaymentVerifier, ReceptionQueue};
 use slotfin_network::Delivery;
 use slotfin_storage::{DataDirectory, IntakeLog};
-use slotfin_types::Hash;
+use slotfin_types::{Hash, NodeIdentity, Outgoing};
 
 pub use submission::PaymentHandle;
 
-use crate::{DriverContext, spawn_core_thread, threads::LowPriority};
-use reception::{ReceptionBacklog, ReceptionWorker};
-use submission::SubmissionWorker;
+use crate::{
+    Clock, DriverContext, cpu_budget::run_with_cpu_budget, spawn_core_thread, threads::LowPriority,
+};
+use reception::ReceptionWorker;
 
 /// The largest number of threads that verify submissions, and of those that verify peers' batches.
 const MAX_WORKER_COUNT: usize = 4;
@@ -49,75 +48,115 @@ pub fn create_verifier(chain_id: Hash) -> PaymentVerifier {
     })
 }
 
-/// Replays the intake log into `pool` and starts the threads. `deliveries` carries
-/// `Topic::Payments`. `batch_notifier`, a bounded channel, is signalled after packets.
+/// Signs batches with the node's identity key.
+pub(crate) struct IdentityBatchKeys(pub IdentityKey);
+
+impl BatchKeys for IdentityBatchKeys {
+    fn sign_batch(&self, signing_root: &Hash) -> [u8; 64] {
+        self.0.sign_root(signing_root)
+    }
+
+    fn verify_batch(
+        &self,
+        origin: &NodeIdentity,
+        signing_root: &Hash,
+        signature: &[u8; 64],
+    ) -> bool {
+        verify_identity_signature(origin, signing_root, signature)
+    }
+}
+
+/// Replays the intake log into `pool` and starts the threads. `batches` carries `Topic::Payments`,
+/// and `control` carries `Topic::PaymentControl`. `batch_notifier`, a bounded channel, is signalled
+/// after batches.
 pub fn start_payment_driver(
     context: &DriverContext,
     directory: &DataDirectory,
     pool: PaymentPool,
-    deliveries: Receiver<Delivery>,
+    batches: Receiver<Delivery>,
+    control: Receiver<Delivery>,
     batch_notifier: Sender<()>,
 ) -> anyhow::Result<PaymentHandle> {
     let finalized_slot = pool.get_state_reader().get_finalized_header().slot;
-    let log =
+    let mut log =
         IntakeLog::open(directory, finalized_slot, |payments| pool.restore_payments(&payments))
             .context("cannot open the intake log")?;
 
-    let (timer_notifier, timer_signals) = crossbeam_channel::bounded(1);
-    let backlog = ReceptionBacklog::new(deliveries);
-    let (handle, worker, commits) = SubmissionWorker::create_pipeline(
-        pool.clone(),
-        context.clock.clone(),
-        backlog.clone(),
-        timer_notifier,
-    );
-    let (log_context, log_pool) = (context.clone(), pool.clone());
+    let (timer_notifier, timer_signals) = mpsc::sync_channel(1);
+    let handle = PaymentHandle::new(pool, context.clock.clone(), timer_notifier);
+    let log_handle = handle.clone();
     spawn_core_thread("intake-log", move || {
-        group_commit::run_commits(log, log_pool.get_state_reader(), &commits, || {
-            log_pool.request_seal();
-            tick_pool(&log_context, &log_pool);
-        })
+        loop {
+            log_handle.run_next_write(&mut log)?;
+        }
     });
 
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let receiver = ReceptionWorker {
         context: context.clone(),
-        pool,
-        backlog,
-        collection_lock: Arc::default(),
+        handle: handle.clone(),
+        deliveries: batches,
+        queue: Arc::new(Mutex::new(ReceptionQueue::new(context.spec.clock))),
         batch_notifier,
     };
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     for index in 0..core_count.min(MAX_WORKER_COUNT) {
-        let (worker, receiver) = (worker.clone(), receiver.clone());
-        spawn_core_thread(&format!("submissions-{index}"), move || worker.run_batches());
+        let (handle, receiver) = (handle.clone(), receiver.clone());
+        spawn_core_thread(&format!("submissions-{index}"), move || {
+            run_with_cpu_budget(|| {
+                handle.run_next_micro_batch();
+                std::ops::ControlFlow::Continue(())
+            })
+        });
         LowPriority::Reception
             .spawn_thread(&format!("batches-{index}"), move || receiver.run_groups());
     }
 
-    // The timer's handle keeps the queue open, and so the workers alive, after the API has stopped.
-    let (context, timer_handle) = (context.clone(), handle.clone());
+    let (timer_context, timer_handle) = (context.clone(), handle.clone());
     spawn_core_thread("pool-timer", move || {
-        run_timer(&context, timer_handle.get_pool(), &timer_signals)
+        let DriverContext { clock, executor, .. } = &timer_context;
+        run_timer(clock, &timer_handle, &timer_signals, |packet| executor.send_packet(packet))
     });
+    let (context, control_handle) = (context.clone(), handle.clone());
+    spawn_core_thread("pool-control", move || run_control(&context, &control_handle, &control));
     Ok(handle)
 }
 
-fn tick_pool(context: &DriverContext, pool: &PaymentPool) {
-    let packets = pool.handle_tick(context.clock.read_ms());
-    packets.into_iter().for_each(|outgoing| context.executor.send_packet(outgoing));
+fn run_timer(
+    clock: &Clock,
+    handle: &PaymentHandle,
+    signals: &mpsc::Receiver<()>,
+    send_packet: impl Fn(Outgoing),
+) -> anyhow::Result<()> {
+    let pool = handle.get_pool();
+    loop {
+        pool.handle_tick(clock.read_ms()).into_iter().for_each(&send_packet);
+        let answer_timeout = handle.send_answers();
+        let pool_timeout = clock.compute_timeout(pool.get_next_wakeup(clock.read_ms()));
+        // `handle` holds the sender, so the only error is the timeout.
+        let _ = signals.recv_timeout(answer_timeout.into_iter().fold(pool_timeout, Ord::min));
+    }
 }
 
-fn run_timer(
-    context: &DriverContext,
-    pool: &PaymentPool,
-    signals: &Receiver<()>,
+fn run_control(
+    DriverContext { clock, executor, .. }: &DriverContext,
+    handle: &PaymentHandle,
+    deliveries: &Receiver<Delivery>,
 ) -> anyhow::Result<()> {
+    let peer_sets = executor.get_pool_peers();
     loop {
-        tick_pool(context, pool);
-        let now = context.clock.read_ms();
-        crossbeam_channel::select! {
-            recv(signals) -> signal => signal?,
-            default(context.clock.compute_timeout(pool.get_next_wakeup(now))) => {}
+        let first = crossbeam_channel::select_biased! {
+            recv(peer_sets) -> peers => {
+                handle.get_pool().set_reachable_peers(clock.read_ms(), &peers?);
+                continue;
+            }
+            recv(deliveries) -> delivery => delivery?,
+        };
+        let group = std::iter::once(first).chain(deliveries.try_iter().take(deliveries.len()));
+        for delivery in group.filter(|delivery| executor.admit_delivery(delivery)) {
+            let Delivery { sender, packet, .. } = &delivery;
+            let answers = handle.get_pool().handle_control_packet(clock.read_ms(), *sender, packet);
+            answers.into_iter().for_each(|answer| executor.send_packet(answer));
         }
+        handle.send_answers();
     }
 }

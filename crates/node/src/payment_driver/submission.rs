@@ -1,226 +1,158 @@
-//! Joins concurrent submissions into micro-batches, which share one signature check.
+//! Shares the [`Intake`] between the HTTP tasks, the submission workers and the intake log's thread.
 
-use std::ops::ControlFlow;
-use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, mpsc::SyncSender};
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use parking_lot::Mutex;
-use slotfin_mempool::{Admission, ClientId, Overload, PaymentPool, Refusal};
-use slotfin_types::{Payment, PaymentId};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use slotfin_mempool::{Answer, ClientId, Intake, PaymentPool, Undecided};
+use slotfin_storage::IntakeLog;
+use slotfin_types::Payment;
 use tokio::sync::oneshot;
 
-use super::queue_quota::{QueuePermit, QueueQuota};
-use super::reception::ReceptionBacklog;
-use crate::{Clock, cpu_budget::run_with_cpu_budget};
+use crate::Clock;
 
-/// A micro-batch takes no further request once it has this many payments.
-const MAX_MICRO_BATCH_PAYMENTS: usize = 512;
-/// A smaller micro-batch waits for further requests until `MICRO_BATCH_PERIOD` after the previous
-/// one. The intake log then commits it without a second wait, if it has many requests.
-const MIN_MICRO_BATCH_PAYMENTS: usize = 64;
-const MICRO_BATCH_PERIOD: Duration = Duration::from_millis(4);
-/// A request that has waited this long for a worker is refused, unless at most
-/// `MAX_EXEMPT_PAYMENTS` are queued: then the cause is a brief stall, not the load.
-const QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
-const MAX_EXEMPT_PAYMENTS: usize = 2_048;
-const CONGESTION_POLL_PERIOD: Duration = Duration::from_millis(10);
+type NodeIntake = Intake<oneshot::Sender<Answer>>;
 
-type Results = Vec<Result<Admission, Refusal>>;
-
-struct Request {
-    client: ClientId,
-    payments: Vec<Payment>,
-    reply: oneshot::Sender<Results>,
-    arrival_time: Instant,
-    permit: QueuePermit,
-}
-
-impl Request {
-    fn has_timed_out(&self) -> bool {
-        self.arrival_time.elapsed() >= QUEUE_TIMEOUT
-            && self.permit.get_total_count() > MAX_EXEMPT_PAYMENTS
-    }
-
-    fn send_refusal(self) {
-        let results = vec![Err(Overload::Queue.into()); self.payments.len()];
-        DecidedRequest { request: self, results }.send_results();
-    }
-}
-
-/// A request with its results, which are sent once its pending payments are durable.
-pub(super) struct DecidedRequest {
-    request: Request,
-    results: Results,
-}
-
-impl DecidedRequest {
-    /// This includes a payment that was pending before, because its first copy may not be durable.
-    pub fn iter_pending(&self) -> impl Iterator<Item = (PaymentId, &Payment)> {
-        let entries = self.request.payments.iter().zip(&self.results);
-        entries.filter_map(|(payment, result)| {
-            Some((result.ok().filter(|admission| !admission.is_included)?.id, payment))
-        })
-    }
-
-    pub fn send_results(self) {
-        // The client may have disconnected.
-        let _ = self.request.reply.send(self.results);
-    }
+struct SharedIntake {
+    pool: PaymentPool,
+    clock: Clock,
+    start_time: Instant,
+    intake: Mutex<NodeIntake>,
+    micro_batch_signal: Condvar,
+    write_signal: Condvar,
+    timer_notifier: SyncSender<()>,
 }
 
 /// Submits payments to a running node.
 #[derive(Clone)]
-pub struct PaymentHandle {
-    pool: PaymentPool,
-    quota: QueueQuota,
-    requests: Sender<Request>,
-}
+pub struct PaymentHandle(Arc<SharedIntake>);
 
 impl PaymentHandle {
+    /// `timer_notifier` is signalled when the pool's or the answers' next wakeup may be earlier.
+    pub(super) fn new(pool: PaymentPool, clock: Clock, timer_notifier: SyncSender<()>) -> Self {
+        Self(Arc::new(SharedIntake {
+            intake: Mutex::new(Intake::new(pool.clone())),
+            pool,
+            clock,
+            start_time: Instant::now(),
+            micro_batch_signal: Condvar::new(),
+            write_signal: Condvar::new(),
+            timer_notifier,
+        }))
+    }
+
     /// The node's pool.
     pub fn get_pool(&self) -> &PaymentPool {
-        &self.pool
+        &self.0.pool
     }
 
-    /// One result for each payment, in order. It returns once the admitted payments are durable.
-    pub async fn submit_payments(&self, client: ClientId, payments: Vec<Payment>) -> Results {
-        if payments.is_empty() {
-            return Vec::new();
+    /// The number of payments whose requests timed out without enough receipts.
+    pub fn get_undecided_count(&self) -> u64 {
+        self.0.intake.lock().undecided_count()
+    }
+
+    /// Returns once the admitted payments are durable and replicated, or have timed out.
+    pub async fn submit_payments(&self, client: ClientId, payments: Vec<Payment>) -> Answer {
+        match self.push_request(client, payments) {
+            Ok(answer) => answer.await.unwrap_or(Err(Undecided)),
+            Err(payments) => self.0.pool.answer_without_queue(payments),
         }
-        let Some(permit) = self.quota.acquire_permit(client, payments.len()) else {
-            return payments.iter().map(|payment| self.answer_without_queue(payment)).collect();
+    }
+
+    fn push_request(
+        &self,
+        client: ClientId,
+        payments: Vec<Payment>,
+    ) -> Result<oneshot::Receiver<Answer>, Vec<Payment>> {
+        let ((reply, answer), mut intake) = (oneshot::channel(), self.0.intake.lock());
+        let previous_wakeup = intake.get_micro_batch_wakeup();
+        intake.push_request(self.read_uptime_ms(), client, payments, reply)?;
+        if intake.get_micro_batch_wakeup() != previous_wakeup {
+            self.0.micro_batch_signal.notify_one();
+        }
+        Ok(answer)
+    }
+
+    fn read_uptime_ms(&self) -> u64 {
+        self.0.start_time.elapsed().as_millis() as u64
+    }
+
+    fn wait_for_signal(
+        &self,
+        signal: &Condvar,
+        intake: &mut MutexGuard<NodeIntake>,
+        wakeup_ms: Option<u64>,
+    ) {
+        match wakeup_ms {
+            Some(wakeup_ms) => {
+                signal.wait_until(intake, self.0.start_time + Duration::from_millis(wakeup_ms));
+            }
+            None => signal.wait(intake),
+        }
+    }
+
+    /// Waits for a micro-batch, and verifies and admits its payments.
+    pub(super) fn run_next_micro_batch(&self) {
+        let SharedIntake { clock, micro_batch_signal, write_signal, .. } = &*self.0;
+        let mut intake = self.0.intake.lock();
+        let micro_batch = loop {
+            if let Some(micro_batch) =
+                intake.poll_micro_batch(self.read_uptime_ms(), clock.read_ms())
+            {
+                break micro_batch;
+            }
+            let wakeup_ms = intake.get_micro_batch_wakeup();
+            self.wait_for_signal(micro_batch_signal, &mut intake, wakeup_ms);
         };
-        let (reply, results) = oneshot::channel();
-        let arrival_time = Instant::now();
-        let _ = self.requests.send(Request { client, payments, reply, arrival_time, permit });
-        match results.await {
-            Ok(results) => results,
-            // A thread has failed and the process is exiting. The payments may have been broadcast,
-            // so neither an acknowledgement nor a refusal would be true.
-            Err(_) => std::future::pending().await,
+        if intake.get_micro_batch_wakeup().is_some() {
+            micro_batch_signal.notify_one();
         }
+        let decided =
+            MutexGuard::unlocked(&mut intake, || micro_batch.decide_requests(clock.read_ms()));
+        let previous_wakeup = intake.get_write_wakeup();
+        intake.push_decided(self.read_uptime_ms(), decided);
+        if intake.get_write_wakeup() != previous_wakeup {
+            write_signal.notify_one();
+        }
+        drop(intake);
+        // A full channel already holds a signal.
+        let _ = self.0.timer_notifier.try_send(());
     }
 
-    /// A known id needs no capacity. Its status is public, so its signature is not checked.
-    fn answer_without_queue(&self, payment: &Payment) -> Result<Admission, Refusal> {
-        self.pool.find_known_payment(payment).ok_or(Overload::Queue.into())
-    }
-}
-
-struct RequestQueue {
-    requests: Receiver<Request>,
-    /// When the previous micro-batch was complete.
-    collection_time: Instant,
-}
-
-#[derive(Clone)]
-pub(super) struct SubmissionWorker {
-    pool: PaymentPool,
-    clock: Clock,
-    /// One worker at a time collects, so that idle workers do not split a micro-batch.
-    queue: Arc<Mutex<RequestQueue>>,
-    backlog: ReceptionBacklog,
-    commits: Sender<Vec<DecidedRequest>>,
-    timer_notifier: crossbeam_channel::Sender<()>,
-}
-
-impl SubmissionWorker {
-    /// Creates the queues before and after the workers. [`QueueQuota`] bounds both.
-    ///
-    /// They are not crossbeam channels, whose receivers yield the CPU several times before they
-    /// sleep or time out. On a busy core each yield costs a time slice.
-    pub fn create_pipeline(
-        pool: PaymentPool,
-        clock: Clock,
-        backlog: ReceptionBacklog,
-        timer_notifier: crossbeam_channel::Sender<()>,
-    ) -> (PaymentHandle, Self, Receiver<Vec<DecidedRequest>>) {
-        let (request_sender, requests) = mpsc::channel();
-        let (commits, commit_receiver) = mpsc::channel();
-        let quota = QueueQuota::default();
-        let handle = PaymentHandle { pool: pool.clone(), quota, requests: request_sender };
-        let queue =
-            Arc::new(Mutex::new(RequestQueue { requests, collection_time: Instant::now() }));
-        (handle, Self { pool, clock, queue, backlog, commits, timer_notifier }, commit_receiver)
-    }
-
-    /// Returns when all handles are dropped.
-    pub fn run_batches(&self) -> anyhow::Result<()> {
-        run_with_cpu_budget(|| {
-            match self.collect_requests().map(|requests| self.decide_requests(requests)) {
-                Some(Ok(())) => ControlFlow::Continue(()),
-                result => ControlFlow::Break(result.unwrap_or(Ok(()))),
+    /// Waits for a group commit, and makes it durable in `log`.
+    pub(super) fn run_next_write(&self, log: &mut IntakeLog) -> anyhow::Result<()> {
+        let mut intake = self.0.intake.lock();
+        let payments = loop {
+            if let Some(payments) = intake.poll_write(self.read_uptime_ms()) {
+                break payments;
             }
-        })?
+            let wakeup_ms = intake.get_write_wakeup();
+            self.wait_for_signal(&self.0.write_signal, &mut intake, wakeup_ms);
+        };
+        drop(intake);
+        log.append(&payments).context("cannot append to the intake log")?;
+        self.0.intake.lock().finish_write();
+        self.send_answers();
+        let finalized_slot = self.0.pool.get_state_reader().get_finalized_header().slot;
+        log.drop_expired(finalized_slot).context("cannot prune the intake log")
     }
 
-    fn decide_requests(&self, requests: Vec<Request>) -> anyhow::Result<()> {
-        let mut results = self.submit_requests(&requests).into_iter();
-        let mut unsaved_requests = Vec::new();
-        for request in requests {
-            let results = results.by_ref().take(request.payments.len()).collect();
-            let decided = DecidedRequest { request, results };
-            if decided.iter_pending().next().is_none() {
-                decided.send_results();
-            } else {
-                unsaved_requests.push(decided);
-            }
+    /// Answers the requests that are complete or have timed out. Returns the time until the next
+    /// timeout.
+    pub(super) fn send_answers(&self) -> Option<Duration> {
+        let (mut intake, uptime_ms) = (self.0.intake.lock(), self.read_uptime_ms());
+        let (answers, wakeup_ms) = (intake.poll_answers(uptime_ms), intake.get_answer_wakeup());
+        drop(intake);
+        for (reply, answer) in answers {
+            // The client may have disconnected.
+            let _ = reply.send(answer);
         }
-        if !unsaved_requests.is_empty() {
-            self.commits.send(unsaved_requests).ok().context("the intake log has stopped")?;
-        }
-        Ok(())
+        wakeup_ms.map(|wakeup_ms| Duration::from_millis(wakeup_ms.saturating_sub(uptime_ms)))
     }
 
-    /// The next request that may be verified. Those that time out before it are refused.
-    fn wait_for_capacity(&self, requests: &Receiver<Request>) -> Option<Request> {
-        let mut request = requests.recv().ok()?;
-        loop {
-            if request.has_timed_out() {
-                request.send_refusal();
-                request = requests.recv().ok()?;
-            } else if self.backlog.pacer.lock().is_paused(Instant::now())
-                || (self.backlog.is_congested() && request.arrival_time.elapsed() < QUEUE_TIMEOUT)
-            {
-                std::thread::sleep(CONGESTION_POLL_PERIOD);
-            } else {
-                return Some(request);
-            }
-        }
-    }
-
-    fn collect_requests(&self) -> Option<Vec<Request>> {
-        let mut queue = self.queue.lock();
-        let first = self.wait_for_capacity(&queue.requests)?;
-        let (mut payment_count, mut requests) = (first.payments.len(), vec![first]);
-        while payment_count < MAX_MICRO_BATCH_PAYMENTS {
-            if let Ok(request) = queue.requests.try_recv() {
-                payment_count += request.payments.len();
-                requests.push(request);
-            } else if payment_count < MIN_MICRO_BATCH_PAYMENTS
-                && let Some(delay) = MICRO_BATCH_PERIOD.checked_sub(queue.collection_time.elapsed())
-            {
-                std::thread::sleep(delay);
-            } else {
-                break;
-            }
-        }
-        queue.collection_time = Instant::now();
-        self.backlog.pacer.lock().record_submissions(queue.collection_time, payment_count);
-        Some(requests)
-    }
-
-    fn submit_requests(&self, requests: &[Request]) -> Results {
-        let submissions: Vec<_> = requests
-            .iter()
-            .flat_map(|request| request.payments.iter().map(|payment| (request.client, *payment)))
-            .collect();
-        let results = self.pool.submit_payments(self.clock.read_ms(), &submissions);
-        // A new batch may need sealing before the timer's next wakeup. A full channel already
-        // holds a signal.
-        let _ = self.timer_notifier.try_send(());
-        results
+    pub(super) fn record_reception(&self, wait_time: Duration, is_congested: bool) {
+        let wait_ms = wait_time.as_secs_f64() * 1e3;
+        self.0.intake.lock().record_reception(self.read_uptime_ms(), wait_ms, is_congested);
     }
 }

@@ -1,12 +1,10 @@
 //! The path from a submission to its acknowledgement, with real signatures and a simulated disk.
 
-use std::pin::pin;
-use std::task::{Context, Waker};
 use std::thread::JoinHandle;
 
-use slotfin_crypto::WalletKey;
+use slotfin_crypto::{NodeSecrets, WalletKey};
 use slotfin_ledger::{FinalizedState, Ledger};
-use slotfin_mempool::{Admission, ClientId, PoolSetup, Refusal};
+use slotfin_mempool::{Admission, ClientId, PoolSetup, Refusal, Undecided};
 use slotfin_storage::MemoryDisk;
 use slotfin_types::{AccountKey, ChainSpec, Genesis, NodeIndex, Payment, Reference, Slot};
 
@@ -33,20 +31,29 @@ fn start_pipeline() -> TestPipeline {
     let state = FinalizedState::from_genesis(&spec, &accounts[..], seed).unwrap();
     let state = Ledger::new(spec.clone(), state).get_reader();
     let (node, verifier) = (NodeIndex(0), create_verifier(spec.chain_id));
-    let setup = PoolSetup { spec: spec.clone(), node, state: state.clone(), verifier, seed };
+    let (config, keys) =
+        (Default::default(), Arc::new(IdentityBatchKeys(IdentityKey::from_seed(&seed))));
+    let setup = PoolSetup { spec: spec.clone(), config, node, state, verifier, keys, seed };
 
     let disk = MemoryDisk::default();
     let directory = DataDirectory::open(Arc::new(disk.clone()), &spec).unwrap();
-    let log = IntakeLog::open(&directory, Slot(0), |_| {}).unwrap();
-    let timer_notifier = crossbeam_channel::bounded(1).0;
-    let backlog = ReceptionBacklog::new(crossbeam_channel::never());
-    let (handle, worker, commits) =
-        SubmissionWorker::create_pipeline(PaymentPool::new(setup), clock, backlog, timer_notifier);
-    for worker in [worker.clone(), worker] {
-        std::thread::spawn(move || worker.run_batches());
+    let mut log = IntakeLog::open(&directory, Slot(0), |_| {}).unwrap();
+    let (timer_notifier, timer_signals) = mpsc::sync_channel(1);
+    let handle = PaymentHandle::new(PaymentPool::new(setup), clock.clone(), timer_notifier);
+    for worker in [handle.clone(), handle.clone()] {
+        std::thread::spawn(move || {
+            loop {
+                worker.run_next_micro_batch();
+            }
+        });
     }
-    let log_thread =
-        std::thread::spawn(move || group_commit::run_commits(log, &state, &commits, || {}));
+    let (timer_handle, log_handle) = (handle.clone(), handle.clone());
+    std::thread::spawn(move || run_timer(&clock, &timer_handle, &timer_signals, drop));
+    let log_thread = std::thread::spawn(move || {
+        loop {
+            log_handle.run_next_write(&mut log)?;
+        }
+    });
     TestPipeline { spec, disk, handle, log_thread }
 }
 
@@ -61,7 +68,7 @@ fn sign_payment(chain_id: &Hash, amount: u64) -> Payment {
 
 #[tokio::test]
 async fn concurrent_requests_get_their_own_results_and_survive_a_power_loss() {
-    let TestPipeline { spec, disk, handle, log_thread } = start_pipeline();
+    let TestPipeline { spec, disk, handle, .. } = start_pipeline();
     let payments: Vec<_> = (1..=300).map(|amount| sign_payment(&spec.chain_id, amount)).collect();
     let tasks = Vec::from_iter(payments.chunks(3).map(|request| {
         let (handle, request) = (handle.clone(), request.to_vec());
@@ -69,7 +76,7 @@ async fn concurrent_requests_get_their_own_results_and_survive_a_power_loss() {
     }));
     let mut acknowledged = Vec::new();
     for (task, request) in tasks.into_iter().zip(payments.chunks(3)) {
-        for (result, payment) in task.await.unwrap().into_iter().zip(request) {
+        for (result, payment) in task.await.unwrap().unwrap().into_iter().zip(request) {
             let id = payment.compute_id(&spec.chain_id);
             let expected =
                 (payment.amount % 7 != 0).then_some(Admission { id, is_included: false });
@@ -78,8 +85,6 @@ async fn concurrent_requests_get_their_own_results_and_survive_a_power_loss() {
         }
     }
     disk.fail_after(0);
-    drop(handle);
-    log_thread.join().unwrap().unwrap();
     disk.lose_power(1);
 
     let (directory, mut restored) = (DataDirectory::open(Arc::new(disk), &spec), Vec::new());
@@ -88,17 +93,25 @@ async fn concurrent_requests_get_their_own_results_and_survive_a_power_loss() {
     assert_eq!((restored.len(), restored), (258, acknowledged));
 }
 
-#[test]
-fn a_failed_write_stops_the_log_and_answers_nothing() {
+#[tokio::test]
+async fn a_failed_write_stops_the_log_and_acknowledges_nothing() {
     let TestPipeline { spec, disk, handle, log_thread } = start_pipeline();
     disk.fail_after(0);
     let payments = vec![sign_payment(&spec.chain_id, 1)];
-    let mut submission = pin!(handle.submit_payments(ClientId(0), payments));
-    let mut context = Context::from_waker(Waker::noop());
-    assert!(submission.as_mut().poll(&mut context).is_pending());
+    assert_eq!(handle.submit_payments(ClientId(0), payments).await, Err(Undecided));
     let error = log_thread.join().unwrap().unwrap_err();
     assert_eq!(error.to_string(), "cannot append to the intake log");
-    assert!(submission.poll(&mut context).is_pending());
+}
+
+#[test]
+fn a_batch_signature_binds_its_origin_and_its_root() {
+    let [signer, other] = [0, 1].map(|node| NodeSecrets::derive_devnet(NodeIndex(node), &[]));
+    let (keys, root) =
+        (IdentityBatchKeys(IdentityKey::from_seed(signer.get_identity_seed())), Hash([1; 32]));
+    let signature = keys.sign_batch(&root);
+    assert!(keys.verify_batch(&signer.get_identity(), &root, &signature));
+    assert!(!keys.verify_batch(&other.get_identity(), &root, &signature));
+    assert!(!keys.verify_batch(&signer.get_identity(), &Hash([2; 32]), &signature));
 }
 
 #[test]
@@ -115,9 +128,12 @@ fn parallel_verification_keeps_the_order_of_payments() {
 async fn resubmissions_do_not_grow_the_intake_log() {
     let TestPipeline { spec, disk, handle, .. } = start_pipeline();
     let payment = sign_payment(&spec.chain_id, 1);
-    let admission = handle.submit_payments(ClientId(0), vec![payment]).await[0].unwrap();
+    let admission = handle.submit_payments(ClientId(0), vec![payment]).await.unwrap()[0].unwrap();
     let used_bytes = disk.get_used_bytes();
-    assert_eq!(handle.submit_payments(ClientId(0), vec![payment; 100]).await, [Ok(admission); 100]);
+    assert_eq!(
+        handle.submit_payments(ClientId(0), vec![payment; 100]).await.unwrap(),
+        [Ok(admission); 100]
+    );
     assert_eq!(disk.get_used_bytes(), used_bytes);
 }
 
@@ -125,8 +141,11 @@ async fn resubmissions_do_not_grow_the_intake_log() {
 async fn a_full_queue_refuses_only_unknown_ids() {
     let TestPipeline { spec, handle, .. } = start_pipeline();
     let [known, unknown] = [1, 2].map(|amount| sign_payment(&spec.chain_id, amount));
-    let admission = handle.submit_payments(ClientId(0), vec![known]).await[0].unwrap();
-    let payments = [known, unknown].repeat(queue_quota::MAX_CLIENT_PAYMENTS);
-    let results = handle.submit_payments(ClientId(0), payments).await;
-    assert_eq!(results[..2], [Ok(admission), Err(slotfin_mempool::Overload::Queue.into())]);
+    handle.submit_payments(ClientId(0), vec![known]).await.unwrap()[0].unwrap();
+    let results = handle.submit_payments(ClientId(0), vec![unknown; 40_000]).await.unwrap();
+    assert_eq!(results[0], Err(slotfin_mempool::Overload::Queue.into()));
+    assert_eq!(
+        handle.submit_payments(ClientId(0), [known, unknown].repeat(20_000)).await,
+        Err(Undecided)
+    );
 }

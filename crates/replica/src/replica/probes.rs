@@ -76,6 +76,7 @@ impl Replica {
     pub(super) fn scan_peers(&mut self) {
         if self.detector.update_reachability(&self.context) {
             let reachable_peers = self.detector.reachable_peers().clone();
+            self.context.push_output(crate::ReplicaOutput::SetPoolPeers(reachable_peers.clone()));
             self.context.command_chain(ChainCommand::SetReachablePeers(reachable_peers));
         }
 

@@ -24,10 +24,10 @@ impl Timing {
     }
 
     /// The time for which a proposal waits for missing batches before its full body is requested.
-    /// The batches of a large block are usually late because they are queued, and a fetch adds to
-    /// that load, so the wait grows by a fraction of the body's transfer time.
+    /// The missing batches are never larger than the body, and a late one is usually queued on a
+    /// congested link, so the body helps only if their holders have failed.
     pub const fn body_fallback_ms(self, payment_count: u32) -> u64 {
-        250 + payment_count as u64 / 400
+        800 + payment_count as u64 / 100
     }
 
     /// The latency of a peer's answers up to which its request window grows.

@@ -15,14 +15,15 @@ use rand_chacha::ChaCha8Rng;
 use slotfin_adversary::Adversary;
 use slotfin_chain::{Chain, ChainInput, ChainView};
 use slotfin_core::{Effect, Interceptor, ReplicaCore, Work, WorkerQueue, Workers};
-use slotfin_mempool::PaymentPool;
+use slotfin_mempool::{Answer, PaymentPool};
 use slotfin_replica::ReplicaInput;
-use slotfin_storage::IntakeLog;
 use slotfin_testkit::{conditions::NodeConditions, history::AuditEntry};
-use slotfin_types::{ChainEvent, NodeIndex, Outgoing, Packet, Topic, UnixMs};
+use slotfin_types::{NodeIndex, Outgoing, Packet, Topic, UnixMs};
 
 use crate::{context::Context, event_queue::EventQueue, network::TransportEvent};
 use cpu::WorkerPool;
+use payments::PaymentPath;
+pub(crate) use payments::RequestId;
 
 /// The two clocks of a process.
 #[derive(Clone, Copy)]
@@ -38,6 +39,7 @@ pub(crate) struct ProcessTime {
 pub(crate) struct Effects {
     pub packets: Vec<Outgoing>,
     pub audit_entries: Vec<AuditEntry>,
+    pub answers: Vec<(RequestId, Answer)>,
     pub busy_ms: f64,
 }
 
@@ -59,7 +61,9 @@ pub(crate) struct Process {
     pub view: ChainView,
     pub pool: PaymentPool,
     audit_entries: Receiver<AuditEntry>,
-    intake_log: IntakeLog,
+    payments: PaymentPath,
+    /// Whether the payment path had an input since it last ran.
+    has_payment_input: bool,
     workers: Workers,
     worker_pools: [WorkerPool; WorkerQueue::ALL.len()],
     running_work: EventQueue<Work>,
@@ -105,8 +109,9 @@ impl Process {
         if is_chain_due {
             self.pass_chain_input(ChainInput::Tick);
         }
-        if is_pool_due {
-            self.tick_pool();
+        let mut pool_tick_ms = self.tick_times_ms[2];
+        if std::mem::take(&mut self.has_payment_input) || is_pool_due {
+            pool_tick_ms = self.run_payment_path(effects)?;
         }
         self.drain_outputs(effects)?;
         effects.busy_ms += self.take_busy_ms();
@@ -114,7 +119,7 @@ impl Process {
         self.tick_times_ms = [
             self.replica.get_next_wakeup(now),
             self.chain.get_next_wakeup(now),
-            self.pool.get_next_wakeup(now),
+            now + pool_tick_ms.saturating_sub(uptime_ms),
         ]
         .map(|wakeup| uptime_ms.saturating_add(wakeup.saturating_sub(now).max(1)));
         Ok(())
@@ -206,11 +211,9 @@ impl Process {
         log_effect(&effect);
         match effect {
             Effect::Send(outgoing) => effects.packets.push(outgoing),
-            Effect::Replica(input) => {
-                if let ReplicaInput::Chain(ChainEvent::Finalized { header, .. }) = &input {
-                    self.intake_log.drop_expired(header.slot)?;
-                }
-                self.replica.handle_input(self.time.clock_ms, input);
+            Effect::Replica(input) => self.replica.handle_input(self.time.clock_ms, input),
+            Effect::SetPoolPeers(peers) => {
+                self.pool.set_reachable_peers(self.time.clock_ms, &peers)
             }
             Effect::Chain(input) => self.pass_chain_input(input),
             Effect::Run(work) => self.start_work(work)?,

@@ -1,39 +1,112 @@
-//! The payment path of a process: submissions, peers' batches and the intake log.
+//! The payment path of a process. Verifying a payment takes no time; a write to the intake log
+//! takes one fsync.
 
-use anyhow::Context as _;
 use slotfin_chain::ChainInput;
 use slotfin_core::Effect;
-use slotfin_mempool::{Admission, ClientId, Refusal};
-use slotfin_types::{NodeIndex, Packet, Payment, UnixMs};
+use slotfin_mempool::{Answer, ClientId, Intake, PaymentPool, ReceptionQueue};
+use slotfin_storage::{DataDirectory, IntakeLog};
+use slotfin_types::{NodeIndex, Outgoing, Packet, Payment, Topic};
 
-use super::Process;
+use super::{Effects, Process, ProcessTime};
+
+/// Identifies a client's request.
+pub(crate) type RequestId = u64;
+
+pub(super) struct PaymentPath {
+    intake: Intake<RequestId>,
+    reception: ReceptionQueue<(NodeIndex, Packet)>,
+    log: IntakeLog,
+    new_requests: Vec<(RequestId, Payment)>,
+    /// The payments of the running write, after the uptime at which it ends.
+    running_write: Option<(u64, Vec<Payment>)>,
+}
+
+impl PaymentPath {
+    /// Replays the intake log into `pool`.
+    pub fn open(directory: &DataDirectory, pool: &PaymentPool) -> anyhow::Result<Self> {
+        let finalized_slot = pool.get_state_reader().get_finalized_header().slot;
+        Ok(Self {
+            intake: Intake::new(pool.clone()),
+            reception: ReceptionQueue::new(pool.get_spec().clock),
+            log: IntakeLog::open(directory, finalized_slot, |payments| {
+                pool.restore_payments(&payments)
+            })?,
+            new_requests: Vec::new(),
+            running_write: None,
+        })
+    }
+}
 
 impl Process {
-    /// Admits `payment` and saves it in the intake log, as `POST /v1/payments` does.
-    pub fn submit_payment(
-        &mut self,
-        now: UnixMs,
-        payment: Payment,
-    ) -> anyhow::Result<Result<Admission, Refusal>> {
-        let mut results = self.pool.submit_payments(now, &[(ClientId::default(), payment)]);
-        let result = results.pop().context("the pool returned no result for a submission")?;
-        if result.is_ok_and(|admission| !admission.is_included) {
-            self.pool.request_seal();
-            self.intake_log.append(&[payment])?;
-        }
-        Ok(result)
+    /// Receives `POST /v1/payments`. A later step puts the answer in [`Effects::answers`].
+    pub fn submit_payment(&mut self, request: RequestId, payment: Payment) {
+        self.payments.new_requests.push((request, payment));
+        self.has_payment_input = true;
     }
 
     pub(super) fn handle_pool_packet(&mut self, peer: NodeIndex, packet: &Packet) {
-        for answer in self.pool.handle_packet(self.time.clock_ms, peer, packet) {
-            self.execute_effect(Effect::Send(answer));
+        let now = self.time.clock_ms;
+        self.has_payment_input = true;
+        if packet.topic == Topic::Payments {
+            let (source, item) = (packet.get_origin(peer), (peer, packet.clone()));
+            self.payments.reception.push_item(now, source, packet.body.len(), item);
+        } else {
+            self.send_pool_packets(self.pool.handle_control_packet(now, peer, packet));
         }
-        self.pass_chain_input(ChainInput::BatchesArrived);
     }
 
-    pub(super) fn tick_pool(&mut self) {
-        for outgoing in self.pool.handle_tick(self.time.clock_ms) {
-            self.execute_effect(Effect::Send(outgoing));
+    fn send_pool_packets(&mut self, packets: Vec<Outgoing>) {
+        packets.into_iter().for_each(|outgoing| self.execute_effect(Effect::Send(outgoing)));
+    }
+
+    /// Runs every stage that is due. Returns the uptime at which one is next due.
+    pub(super) fn run_payment_path(&mut self, effects: &mut Effects) -> anyhow::Result<u64> {
+        let ProcessTime { clock_ms: now, uptime_ms } = self.time;
+        while let Some(group) = self.payments.reception.poll_group(now) {
+            let packets = group.iter().map(|(peer, packet)| (*peer, packet));
+            self.send_pool_packets(self.pool.handle_batch_packets(now, packets));
+            self.pass_chain_input(ChainInput::BatchesArrived);
         }
+        self.run_intake(&mut effects.answers)?;
+        self.send_pool_packets(self.pool.handle_tick(now));
+
+        let PaymentPath { intake, reception, running_write, .. } = &mut self.payments;
+        effects.answers.extend(intake.poll_answers(uptime_ms));
+        let wakeups = [
+            intake.get_micro_batch_wakeup(),
+            intake.get_write_wakeup(),
+            intake.get_answer_wakeup(),
+            running_write.as_ref().map(|(end_ms, _)| *end_ms),
+            reception.get_timeout_ms(now).map(|timeout_ms| uptime_ms + timeout_ms),
+        ];
+        Ok(wakeups
+            .into_iter()
+            .flatten()
+            .fold(uptime_ms + self.pool.get_next_wakeup(now) - now, u64::min))
+    }
+
+    fn run_intake(&mut self, answers: &mut Vec<(RequestId, Answer)>) -> anyhow::Result<()> {
+        let ProcessTime { clock_ms: now, uptime_ms } = self.time;
+        let PaymentPath { intake, log, new_requests, running_write, .. } = &mut self.payments;
+        for (request, payment) in new_requests.drain(..) {
+            if let Err(payments) =
+                intake.push_request(uptime_ms, ClientId::default(), vec![payment], request)
+            {
+                answers.push((request, self.pool.answer_without_queue(payments)));
+            }
+        }
+        while let Some(micro_batch) = intake.poll_micro_batch(uptime_ms, now) {
+            intake.push_decided(uptime_ms, micro_batch.decide_requests(now));
+        }
+        if let Some((_, payments)) = running_write.take_if(|(end_ms, _)| *end_ms <= uptime_ms) {
+            log.append(&payments)?;
+            log.drop_expired(self.pool.get_state_reader().get_finalized_header().slot)?;
+            intake.finish_write();
+        }
+        if let Some(payments) = intake.poll_write(uptime_ms) {
+            let end_ms = uptime_ms + self.sample_fsync_ms().ceil() as u64;
+            self.payments.running_write = Some((end_ms, payments));
+        }
+        Ok(())
     }
 }

@@ -17,11 +17,11 @@ use slotfin_core::{
 };
 use slotfin_ledger::FinalizedState;
 use slotfin_replica::ReplicaSetup;
-use slotfin_storage::{DataDirectory, IntakeLog, MemoryDisk};
+use slotfin_storage::{DataDirectory, MemoryDisk};
 use slotfin_testkit::{conditions::NodeConditions, history::AuditEntry};
 use slotfin_types::{ChainSpec, NodeIndex};
 
-use super::{Process, ProcessTime, cpu::WorkerPool};
+use super::{PaymentPath, Process, ProcessTime, cpu::WorkerPool};
 use crate::{
     context::Context,
     event_queue::EventQueue,
@@ -63,6 +63,8 @@ impl Process {
             node,
             directory: directory.clone(),
             seed: chain_seed,
+            pool_config: Default::default(),
+            batch_keys: keys.clone(),
             verify_payments: Arc::new(signatures::verify_payments),
             verify_certificate: Arc::new(move |proof| {
                 signatures::verify_certificate(&chain_id, proof)
@@ -73,9 +75,7 @@ impl Process {
                 FinalizedState::from_genesis(spec, &context.accounts[..], chain_seed)
                     .map_err(|error| error.to_string())
             })?;
-        let intake_log = IntakeLog::open(&directory, restored.finalized_header.slot, |payments| {
-            pool.restore_payments(&payments);
-        })?;
+        let payments = PaymentPath::open(&directory, &pool)?;
         let replica_setup = ReplicaSetup {
             spec: spec.clone(),
             config: context.options.protocol.clone(),
@@ -117,7 +117,8 @@ impl Process {
             view,
             pool,
             audit_entries,
-            intake_log,
+            payments,
+            has_payment_input: false,
             running_work: EventQueue::default(),
             tick_times_ms: [0; 3],
         })

@@ -20,7 +20,7 @@ const SLOW_FSYNC_PROBABILITY: f64 = 0.01;
 const MAX_OPERATIONS_BEFORE_CRASH: u64 = 12;
 
 impl Process {
-    fn sample_fsync_ms(&mut self) -> f64 {
+    pub(super) fn sample_fsync_ms(&mut self) -> f64 {
         let is_slow = self.rng.random_bool(SLOW_FSYNC_PROBABILITY);
         self.rng.random_range(if is_slow { SLOW_FSYNC_MS } else { FSYNC_MS })
     }

@@ -1,0 +1,207 @@
+//! Estimates from peers' reports how much of the network holds each batch.
+//!
+//! In a small network every member reports to all others. In a larger one a public schedule gives
+//! each node a few random reporters in each period, so that faulty nodes cannot outnumber the
+//! others by reporting more often.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use slotfin_types::{ChainSpec, NodeIndex, UnixMs, hash_parts};
+
+use crate::peers::is_direct_network;
+use crate::store::{Batch, BatchStatus};
+use crate::wire::{BatchRange, ReportedRange};
+
+/// A younger batch is not reported, because it is probably still in transit.
+const MIN_REPORTED_AGE_MS: u64 = 100;
+/// Only a report that is this much later than a batch's arrival is expected to name it.
+const REPORTING_DELAY_MS: u64 = 2 * MIN_REPORTED_AGE_MS;
+/// A report's size grows with the node count, so its fanout is this divided by the node count.
+const FANOUT_DIVIDEND: usize = 512;
+const MIN_FANOUT: usize = 2;
+/// The number of latest reporters that are polled.
+const MAX_REPORTERS: usize = 32;
+/// A poll of fewer reporters changes no [`Availability`].
+const MIN_CONCLUSIVE_REPORTERS: usize = 6;
+const MAX_DEFERRED_REPORTS: usize = 4;
+const MIN_REPORTED_RANGES: usize = 256;
+const MAX_REPORTED_RANGES: usize = 4_096;
+
+/// How widely a batch is held.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Availability {
+    #[default]
+    Unknown,
+    /// The broadcast timeout has passed, and at most a third of stake holds it.
+    Stalled,
+    /// A majority of stake holds it, so a block with it causes few requests.
+    Majority,
+    /// Two thirds of stake have held it since this time.
+    Quorum(UnixMs),
+}
+
+/// The answers of the recent reporters about one batch.
+struct Poll {
+    reporter_count: usize,
+    polled_stake: u128,
+    holder_stake: u128,
+}
+
+pub(crate) struct AvailabilityTracker {
+    spec: Arc<ChainSpec>,
+    node: NodeIndex,
+    /// The time of each recent reporter's last report, latest last.
+    reporters: VecDeque<(NodeIndex, UnixMs)>,
+    deferred: VecDeque<DeferredRanges>,
+}
+
+/// Reported ranges whose last batch had not arrived, after the report's time and sender.
+type DeferredRanges = (UnixMs, NodeIndex, Vec<BatchRange>);
+
+impl AvailabilityTracker {
+    pub fn new(spec: Arc<ChainSpec>, node: NodeIndex) -> Self {
+        Self { spec, node, reporters: VecDeque::new(), deferred: VecDeque::new() }
+    }
+
+    fn is_direct(&self) -> bool {
+        is_direct_network(self.spec.membership.node_count())
+    }
+
+    /// The members to which `reporter` reports in a period. The result may contain `reporter`.
+    pub fn list_recipients(&self, reporter: NodeIndex, period_index: u64) -> Vec<NodeIndex> {
+        let node_count = self.spec.membership.node_count();
+        if self.is_direct() {
+            return self.spec.membership.iter_nodes().collect();
+        }
+        let fanout = (FANOUT_DIVIDEND / node_count).max(MIN_FANOUT);
+        let digest = hash_parts(&[&self.spec.chain_id.0, &period_index.to_le_bytes()]);
+        let first = reporter.to_usize() + u32::from_le_bytes(digest.0.as_chunks().0[0]) as usize;
+        let recipients = (0..fanout).map(|rank| (first + rank * node_count / fanout) % node_count);
+        recipients.map(|index| NodeIndex(index as u32)).collect()
+    }
+
+    /// Records that `peer` has reported. Returns whether the schedule has that report.
+    pub fn record_report(&mut self, now: UnixMs, peer: NodeIndex, period_index: u64) -> bool {
+        let timing = self.spec.clock.timing;
+        let period_end =
+            period_index.saturating_add(1).saturating_mul(timing.batch_report_period_ms());
+        let is_scheduled = peer.to_usize() < self.spec.membership.node_count()
+            && (self.is_direct()
+                || (now.abs_diff(period_end) <= timing.batch_broadcast_timeout_ms()
+                    && self.list_recipients(peer, period_index).contains(&self.node)));
+        if is_scheduled {
+            let time = if self.is_direct() { now } else { now.min(period_end) };
+            self.reporters.retain(|(reporter, time)| *reporter != peer && *time <= now);
+            self.reporters.push_back((peer, time));
+            if self.reporters.len() > MAX_REPORTERS {
+                self.reporters.pop_front();
+            }
+        }
+        is_scheduled
+    }
+
+    /// Keeps `ranges` for [`Self::take_deferred_ranges`], within a limit for each reporter.
+    pub fn defer_ranges(&mut self, time: UnixMs, reporter: NodeIndex, ranges: Vec<BatchRange>) {
+        let report_count = self.deferred.iter().filter(|(_, peer, _)| *peer == reporter).count();
+        if !ranges.is_empty() && report_count < MAX_DEFERRED_REPORTS {
+            self.deferred.push_back((time, reporter, ranges));
+        }
+    }
+
+    /// Removes the deferred ranges, and returns those whose batches may still arrive.
+    pub fn take_deferred_ranges(&mut self, now: UnixMs) -> VecDeque<DeferredRanges> {
+        let timeout_ms = self.spec.clock.timing.batch_broadcast_timeout_ms();
+        self.deferred.retain(|(time, ..)| now.abs_diff(*time) < timeout_ms);
+        std::mem::take(&mut self.deferred)
+    }
+
+    /// Polls the peers that have reported since the batch's arrival, or else in the last period.
+    fn poll_reporters(&self, now: UnixMs, status: &BatchStatus) -> Poll {
+        let period_ms = self.spec.clock.timing.batch_report_period_ms();
+        let start_time = (status.arrival_time + REPORTING_DELAY_MS)
+            .min(now.saturating_sub(period_ms + MIN_REPORTED_AGE_MS));
+        let get_stake = |node| u128::from(self.spec.membership.get_node_stake(node).0);
+        // In a small sample, this node's own stake would bias the result.
+        let own_stake = if self.is_direct() { get_stake(self.node) } else { 0 };
+        let mut poll = Poll { reporter_count: 0, polled_stake: own_stake, holder_stake: own_stake };
+        for (peer, _) in self.reporters.iter().filter(|(_, time)| *time >= start_time) {
+            poll.reporter_count += 1;
+            poll.polled_stake += get_stake(*peer);
+            poll.holder_stake += if status.holders.contains(*peer) { get_stake(*peer) } else { 0 };
+        }
+        poll
+    }
+
+    /// The batch's availability after the latest reports. `Majority` and `Quorum` are never revoked.
+    pub fn assess_batch(&self, now: UnixMs, status: &BatchStatus) -> Availability {
+        let membership = &self.spec.membership;
+        if matches!(status.availability, Availability::Quorum(_)) {
+            return status.availability;
+        }
+        if membership.is_quorum(status.holders.stake()) {
+            return Availability::Quorum(now);
+        }
+        let Poll { reporter_count, polled_stake, holder_stake } = self.poll_reporters(now, status);
+        let timeout_ms = self.spec.clock.timing.batch_broadcast_timeout_ms();
+        if reporter_count < MIN_CONCLUSIVE_REPORTERS.min(membership.node_count() / 2) {
+            match status.availability {
+                Availability::Stalled => Availability::Unknown,
+                availability => availability,
+            }
+        } else if !self.is_direct() && 3 * holder_stake >= 2 * polled_stake {
+            Availability::Quorum(now)
+        } else if 2 * holder_stake > polled_stake || status.availability == Availability::Majority {
+            Availability::Majority
+        } else if 3 * holder_stake <= polled_stake && now >= status.arrival_time + timeout_ms {
+            Availability::Stalled
+        } else {
+            Availability::Unknown
+        }
+    }
+
+    /// Whether most nodes hold the batch, or no peer has reported anything to the contrary.
+    pub fn is_widely_held(&self, now: UnixMs, status: &BatchStatus) -> bool {
+        matches!(status.availability, Availability::Majority | Availability::Quorum(_)) || {
+            let poll = self.poll_reporters(now, status);
+            poll.reporter_count == 0 || 2 * poll.holder_stake > poll.polled_stake
+        }
+    }
+
+    /// The ranges of a report on `batches`, which are in the order of their positions.
+    pub fn create_ranges<'a>(
+        &self,
+        now: UnixMs,
+        batches: impl Iterator<Item = &'a Batch>,
+    ) -> Vec<ReportedRange> {
+        let slot = self.spec.clock.get_slot(now);
+        let batches = Vec::from_iter(batches.filter(|batch| {
+            now.abs_diff(batch.status.arrival_time) >= MIN_REPORTED_AGE_MS
+                && batch.proposed_slot.is_none_or(|proposed_slot| proposed_slot < slot)
+                && !batch.status.has_unknown_sender
+        }));
+        let mut sizes = batches.iter().map(|batch| batch.payments.len());
+        let ranges = BatchRange::from_seals(batches.iter().filter_map(|batch| batch.seal.as_ref()));
+        let ranges = ranges.into_iter().map(|range| {
+            let payment_count: usize = sizes.by_ref().take(range.batch_count()).sum();
+            let mean_payment_count = payment_count.div_ceil(range.batch_count()) as u16;
+            ReportedRange { range, mean_payment_count }
+        });
+        let max_count = 3 * self.spec.membership.node_count();
+        limit_ranges(ranges.collect(), max_count.clamp(MIN_REPORTED_RANGES, MAX_REPORTED_RANGES))
+    }
+}
+
+/// Keeps `max_count` ranges, taken from the origins in turn, so that one origin's fragmented batches
+/// do not displace the others.
+fn limit_ranges(ranges: Vec<ReportedRange>, max_count: usize) -> Vec<ReportedRange> {
+    if ranges.len() <= max_count {
+        return ranges;
+    }
+    let origins = ranges.chunk_by(|left, right| left.range.last.origin == right.range.last.origin);
+    let mut ranked = Vec::from_iter(origins.flat_map(|ranges| ranges.iter().copied().enumerate()));
+    ranked.sort_by_key(|(rank, _)| *rank);
+    let mut kept = Vec::from_iter(ranked.into_iter().take(max_count).map(|(_, range)| range));
+    kept.sort_by_key(|reported| reported.range.last);
+    kept
+}

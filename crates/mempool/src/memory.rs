@@ -1,0 +1,93 @@
+//! Divides the pool's memory between the origins of batches.
+
+use std::collections::BTreeMap;
+
+use slotfin_ledger::PreparedPayment;
+use slotfin_types::{Membership, NodeIndex};
+
+/// The memory of one stored payment with its index entry.
+pub(crate) const PAYMENT_BYTES: usize = size_of::<PreparedPayment>() + 16;
+/// The memory of a batch without its payments.
+pub(crate) const BATCH_OVERHEAD_BYTES: usize = 640;
+/// The default limit, in blocks of `max_block_payments`.
+const DEFAULT_BLOCK_COUNT: usize = 6;
+/// The smallest block size from which the default limit is derived.
+const MIN_BLOCK_PAYMENTS: usize = 1_024;
+
+/// The party to which a batch's memory and block space are charged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Owner {
+    /// The origin, which the transport or the batch's signature has authenticated.
+    Node(NodeIndex),
+    /// All observers together, for batches that a member served. Their keys are not in genesis.
+    UnknownObserver,
+    /// The proposals, for batches that were accepted only because a manifest names them. Such a
+    /// batch is neither confirmed, reported nor proposed, and is dropped when its slot is decided.
+    Proposals,
+}
+
+impl Owner {
+    /// The owner's fraction of a shared resource: its stake, but at least a quarter of an equal
+    /// share, so that observers and the smallest members can submit payments too.
+    pub fn get_share(self, membership: &Membership) -> f64 {
+        let stake = match self {
+            Self::Node(node) => membership.get_node_stake(node).0,
+            Self::UnknownObserver | Self::Proposals => 0,
+        };
+        (stake as f64 / membership.total_stake().0 as f64)
+            .max(0.25 / membership.node_count() as f64)
+    }
+}
+
+/// A sixth of the limit is for [`Owner::Proposals`]. Any origin may use the first half of the rest.
+/// The second half is for origins within their share, so a third of stake cannot exhaust it.
+pub(crate) struct MemoryQuota {
+    configured_bytes: Option<usize>,
+    max_block_payments: usize,
+    stored_bytes: usize,
+    owner_bytes: BTreeMap<Owner, usize>,
+}
+
+impl MemoryQuota {
+    pub fn new(configured_bytes: Option<usize>, max_block_payments: usize) -> Self {
+        Self { configured_bytes, max_block_payments, stored_bytes: 0, owner_bytes: BTreeMap::new() }
+    }
+
+    pub fn set_max_block_payments(&mut self, max_block_payments: usize) {
+        self.max_block_payments = max_block_payments;
+    }
+
+    fn get_max_bytes(&self) -> usize {
+        let block_bytes = self.max_block_payments.max(MIN_BLOCK_PAYMENTS) * PAYMENT_BYTES;
+        self.configured_bytes.unwrap_or(DEFAULT_BLOCK_COUNT * block_bytes)
+    }
+
+    pub fn stored_bytes(&self) -> usize {
+        self.stored_bytes
+    }
+
+    pub fn add_bytes(&mut self, owner: Owner, byte_count: usize) {
+        self.stored_bytes += byte_count;
+        *self.owner_bytes.entry(owner).or_default() += byte_count;
+    }
+
+    pub fn remove_bytes(&mut self, owner: Owner, byte_count: usize) {
+        self.stored_bytes -= byte_count;
+        *self.owner_bytes.entry(owner).or_default() -= byte_count;
+    }
+
+    /// Whether `owner` may store one more batch.
+    pub fn has_capacity(&self, membership: &Membership, owner: Owner) -> bool {
+        let get_bytes = |owner| self.owner_bytes.get(&owner).copied().unwrap_or(0);
+        let (proposal_bytes, max_proposal_bytes) =
+            (get_bytes(Owner::Proposals), self.get_max_bytes() / 6);
+        if owner == Owner::Proposals {
+            return proposal_bytes < max_proposal_bytes;
+        }
+        let (used_bytes, max_bytes) =
+            (self.stored_bytes - proposal_bytes, self.get_max_bytes() - max_proposal_bytes);
+        used_bytes < max_bytes / 2
+            || (used_bytes < max_bytes
+                && (get_bytes(owner) as f64) < owner.get_share(membership) * max_bytes as f64)
+    }
+}

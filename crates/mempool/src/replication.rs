@@ -1,0 +1,157 @@
+//! The acknowledgement rule: when a batch counts as held by more than a third of stake, so that
+//! every quorum contains a holder. `journal/replicated-acknowledgements.md` compares its forms.
+
+use std::ops::Range;
+
+use slotfin_types::{Bitfield, Membership, NodeIndex, Stake, hash_parts};
+
+/// Up to this size every member sends receipts. Above it, sampling saves over half of them.
+const MAX_EXACT_NODES: usize = 256;
+/// The stake is divided into this many equal strata, and one point is drawn from each.
+const SAMPLE_SIZE: u128 = 128;
+/// A third of stake owns this many points with a probability of at most 3 in a million. Two thirds
+/// own fewer with a probability of at most 6 in 10,000.
+const SAMPLE_THRESHOLD: usize = 68;
+
+/// The nodes that are known to hold one batch.
+#[derive(Default)]
+pub(crate) struct Holders {
+    nodes: Bitfield,
+    stake: Stake,
+    sample_point_count: usize,
+}
+
+impl Holders {
+    pub fn contains(&self, node: NodeIndex) -> bool {
+        self.nodes.contains(node.to_usize())
+    }
+
+    pub fn stake(&self) -> Stake {
+        self.stake
+    }
+}
+
+pub(crate) struct ReplicationRule {
+    /// Each member's part of the interval from 0 to `total_stake`.
+    stake_ranges: Vec<Range<u64>>,
+    total_stake: u128,
+}
+
+impl ReplicationRule {
+    pub fn new(membership: &Membership) -> Self {
+        let stake_ranges = membership.iter_nodes().scan(0, |end, node| {
+            let start = std::mem::replace(end, *end + membership.get_node_stake(node).0);
+            Some(start..*end)
+        });
+        Self {
+            stake_ranges: stake_ranges.collect(),
+            total_stake: membership.total_stake().0.into(),
+        }
+    }
+
+    fn is_sampled(&self) -> bool {
+        self.stake_ranges.len() > MAX_EXACT_NODES
+    }
+
+    fn count_sample_points(&self, sample_seed: u32, stake_range: &Range<u64>) -> usize {
+        let scaled =
+            u128::from(stake_range.start) * SAMPLE_SIZE..u128::from(stake_range.end) * SAMPLE_SIZE;
+        let strata = scaled.start / self.total_stake..scaled.end.div_ceil(self.total_stake);
+        let points = strata.map(|stratum| {
+            let digest = hash_parts(&[&sample_seed.to_le_bytes(), &stratum.to_le_bytes()]);
+            let offset = u128::from_le_bytes(digest.0.as_chunks().0[0]) % self.total_stake;
+            stratum * self.total_stake + offset
+        });
+        points.filter(|point| scaled.contains(point)).count()
+    }
+
+    /// Whether `node` sends a receipt for a batch with `sample_seed`.
+    pub fn sends_receipt(&self, sample_seed: u32, node: NodeIndex) -> bool {
+        self.stake_ranges.get(node.to_usize()).is_some_and(|stake_range| match self.is_sampled() {
+            true => self.count_sample_points(sample_seed, stake_range) > 0,
+            false => !stake_range.is_empty(),
+        })
+    }
+
+    /// Adds `node` to `holders`. `sample_seed` is `None` for a peer's batch, because a sample proves
+    /// something only to the node that drew it.
+    pub fn add_holder(&self, holders: &mut Holders, node: NodeIndex, sample_seed: Option<u32>) {
+        if let Some(stake_range) = self.stake_ranges.get(node.to_usize())
+            && holders.nodes.insert(node.to_usize())
+        {
+            holders.stake = holders.stake + (stake_range.end - stake_range.start);
+            if let Some(sample_seed) = sample_seed.filter(|_| self.is_sampled()) {
+                holders.sample_point_count += self.count_sample_points(sample_seed, stake_range);
+            }
+        }
+    }
+
+    /// Weighs `holders`, which an earlier epoch's rule has counted, by this rule's stakes.
+    pub fn recount_holders(&self, holders: &mut Holders) {
+        for index in std::mem::take(holders).nodes.iter() {
+            self.add_holder(holders, NodeIndex(index as u32), None);
+        }
+    }
+
+    pub fn is_replicated(&self, holders: &Holders) -> bool {
+        3 * u128::from(holders.stake.0) > self.total_stake
+            || holders.sample_point_count >= SAMPLE_THRESHOLD
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng as _, seq::SliceRandom as _};
+    use rand_chacha::ChaCha8Rng;
+    use slotfin_types::{ChainSpec, Genesis};
+
+    use super::*;
+
+    fn create_rule(stakes: &[u64]) -> ReplicationRule {
+        let validators = (0..).map(NodeIndex).zip(stakes.iter().copied());
+        let spec = ChainSpec::new(Genesis::without_keys(stakes.len(), validators)).unwrap();
+        ReplicationRule::new(&spec.membership)
+    }
+
+    /// The holders that the origin knows of after the receipts of `nodes`.
+    fn collect_receipts(rule: &ReplicationRule, seed: u32, nodes: &[u32]) -> Holders {
+        let mut holders = Holders::default();
+        for node in nodes.iter().copied().map(NodeIndex) {
+            if rule.sends_receipt(seed, node) {
+                rule.add_holder(&mut holders, node, Some(seed));
+            }
+        }
+        holders
+    }
+
+    #[test]
+    fn exactly_a_third_is_not_enough_and_repeats_and_observers_do_not_count() {
+        let rule = create_rule(&[2, 1, 1, 5]);
+        assert!(!rule.is_replicated(&collect_receipts(&rule, 0, &[0, 1, 1, 4])));
+        assert!(rule.is_replicated(&collect_receipts(&rule, 0, &[0, 1, 2])));
+        assert!(rule.is_replicated(&collect_receipts(&rule, 0, &[3])));
+    }
+
+    #[test]
+    fn a_sample_has_its_size_and_follows_stake() {
+        let rule = create_rule(&[&[999][..], &[3; 999]].concat());
+        for seed in 0..20 {
+            let holders = collect_receipts(&rule, seed, &Vec::from_iter(0..1_000));
+            assert_eq!(holders.sample_point_count, 128);
+            assert_eq!(collect_receipts(&rule, seed, &[0]).sample_point_count, 32);
+        }
+    }
+
+    #[test]
+    fn a_sample_separates_one_third_from_two_thirds() {
+        let (rule, mut nodes) = (create_rule(&[1; 999]), Vec::from_iter(0..999));
+        let (mut rng, mut success_counts) = (ChaCha8Rng::seed_from_u64(1), [0; 2]);
+        for seed in 0..1_000 {
+            nodes.shuffle(&mut rng);
+            for (count, side) in success_counts.iter_mut().zip([&nodes[..333], &nodes[333..]]) {
+                *count += u32::from(rule.is_replicated(&collect_receipts(&rule, seed, side)));
+            }
+        }
+        assert!(success_counts[0] == 0 && success_counts[1] >= 995, "{success_counts:?}");
+    }
+}

@@ -1,0 +1,160 @@
+//! Chooses the batches of a block.
+
+use std::collections::BTreeMap;
+
+use slotfin_types::Membership;
+
+use crate::memory::Owner;
+
+/// Bounds a manifest to 1 MB, however fragmented its batches are.
+const MAX_BLOCK_BATCHES: usize = 32_768;
+/// The payments that few nodes are known to hold may number a third of the others, or else this
+/// fraction of the block limit. Voters may have to fetch them all from the proposer.
+const UNCONFIRMED_DIVISOR: usize = 64;
+const MIN_UNCONFIRMED_PAYMENTS: usize = 64;
+
+/// A batch that a block may hold.
+pub(crate) struct Candidate<T> {
+    pub batch: T,
+    pub owner: Owner,
+    /// At least the number of payments that the batch would add to the block.
+    pub payment_count: usize,
+    pub is_widely_held: bool,
+}
+
+fn sum_payments<T>(candidates: &[Candidate<T>], filter: impl Fn(usize) -> bool) -> usize {
+    let indexes = (0..candidates.len()).filter(|index| filter(*index));
+    indexes.map(|index| candidates[index].payment_count).sum()
+}
+
+/// The limits on one block.
+pub(crate) struct BlockBudget {
+    /// The largest number of payments.
+    pub max_count: usize,
+    /// The proposer's limit for a block that is built on time.
+    pub block_limit: usize,
+}
+
+impl BlockBudget {
+    fn get_unconfirmed_limit<T>(&self, candidates: &[Candidate<T>]) -> usize {
+        let confirmed_count = sum_payments(candidates, |index| candidates[index].is_widely_held);
+        (confirmed_count / 3)
+            .max(self.block_limit / UNCONFIRMED_DIVISOR)
+            .max(MIN_UNCONFIRMED_PAYMENTS)
+    }
+
+    /// Whether [`Self::select_batches`] would keep all `candidates`.
+    pub fn has_capacity_for<T>(&self, candidates: &[Candidate<T>]) -> bool {
+        let unconfirmed_count = sum_payments(candidates, |index| !candidates[index].is_widely_held);
+        candidates.len() <= MAX_BLOCK_BATCHES
+            && sum_payments(candidates, |_| true) <= self.max_count
+            && unconfirmed_count <= self.get_unconfirmed_limit(candidates)
+    }
+
+    /// Reduces `candidates`, which are in the order of their arrival, to one block.
+    ///
+    /// The first half of the block is shared between the owners by stake, and unused shares go to
+    /// the others, so a flood cannot delay an origin within its share. The second half goes to the
+    /// oldest batches, so newer traffic cannot delay a busy origin's acknowledged payments for long.
+    pub fn select_batches<T>(&self, membership: &Membership, candidates: &mut Vec<Candidate<T>>) {
+        candidates.retain(|candidate| candidate.payment_count > 0);
+        let mut is_kept = Vec::from_iter(candidates.iter().map(|item| item.is_widely_held));
+        let mut remaining_count = self.get_unconfirmed_limit(candidates);
+        for index in self.order_by_share(membership, candidates, &is_kept) {
+            is_kept[index] = remaining_count > 0;
+            remaining_count = remaining_count.saturating_sub(candidates[index].payment_count);
+        }
+        retain_marked(candidates, &is_kept);
+
+        let mut is_selected = vec![false; candidates.len()];
+        let (mut payment_count, mut batch_count) = (0, 0);
+        let share_order = self.order_by_share(membership, candidates, &is_selected);
+        for (order, divisor) in [(share_order, 2), (Vec::from_iter(0..candidates.len()), 1)] {
+            for index in order {
+                if payment_count >= self.max_count / divisor
+                    || batch_count >= MAX_BLOCK_BATCHES / divisor
+                {
+                    break;
+                }
+                let new_count = payment_count + candidates[index].payment_count;
+                if new_count <= self.max_count && !std::mem::replace(&mut is_selected[index], true)
+                {
+                    (payment_count, batch_count) = (new_count, batch_count + 1);
+                }
+            }
+        }
+        retain_marked(candidates, &is_selected);
+    }
+
+    /// The indexes of the candidates without `is_excluded`, in the order of weighted fair queueing.
+    fn order_by_share<T>(
+        &self,
+        membership: &Membership,
+        candidates: &[Candidate<T>],
+        is_excluded: &[bool],
+    ) -> Vec<usize> {
+        let mut costs = BTreeMap::<Owner, usize>::new();
+        let indexes = (0..candidates.len()).filter(|index| !is_excluded[*index]);
+        let mut finish_times = Vec::from_iter(indexes.map(|index| {
+            let Candidate { owner, payment_count, .. } = candidates[index];
+            let cost = costs.entry(owner).or_default();
+            *cost += payment_count.max(self.max_count / MAX_BLOCK_BATCHES);
+            (*cost as f64 / owner.get_share(membership), index)
+        }));
+        finish_times.sort_by(|left, right| left.0.total_cmp(&right.0));
+        finish_times.into_iter().map(|(_, index)| index).collect()
+    }
+}
+
+fn retain_marked<T>(items: &mut Vec<T>, is_marked: &[bool]) {
+    let mut marks = is_marked.iter();
+    items.retain(|_| marks.next() == Some(&true));
+}
+
+#[cfg(test)]
+mod tests {
+    use slotfin_types::{ChainSpec, Genesis, NodeIndex};
+
+    use super::*;
+
+    /// Selects a block of 12,800 from `(origin, payment count, is widely held)`, oldest first, in
+    /// batches of 10. Returns the payments of each origin. Origin 3 has twice the others' stake.
+    fn select_counts(demands: &[(u32, usize, bool)]) -> [usize; 4] {
+        let validators = (0..).map(NodeIndex).zip([1, 1, 1, 2]);
+        let spec = ChainSpec::new(Genesis::without_keys(4, validators)).unwrap();
+        let mut candidates = Vec::new();
+        for &(origin, count, is_widely_held) in demands {
+            let (batch, owner) = (origin as usize, Owner::Node(NodeIndex(origin)));
+            let create_candidate =
+                |_| Candidate { batch, owner, payment_count: 10, is_widely_held };
+            candidates.extend((0..count / 10).map(create_candidate));
+        }
+        let budget = BlockBudget { max_count: 12_800, block_limit: 12_800 };
+        let (has_capacity, candidate_count) =
+            (budget.has_capacity_for(&candidates), candidates.len());
+        budget.select_batches(&spec.membership, &mut candidates);
+        assert_eq!(has_capacity, candidates.len() == candidate_count);
+        let mut counts = [0; 4];
+        candidates.iter().for_each(|candidate| counts[candidate.batch] += 10);
+        counts
+    }
+
+    #[test]
+    fn a_block_with_capacity_takes_everything() {
+        assert_eq!(select_counts(&[(0, 9_000, true), (1, 3_000, false)]), [9_000, 3_000, 0, 0]);
+    }
+
+    #[test]
+    fn half_of_a_full_block_is_shared_by_stake_and_half_by_age() {
+        let demands = [(0, 50_000, true), (1, 50_000, true), (2, 400, true), (3, 50_000, true)];
+        assert_eq!(select_counts(&demands), [6_400 + 1_500, 1_500, 400, 3_000]);
+    }
+
+    #[test]
+    fn batches_that_few_nodes_hold_share_a_small_limit() {
+        assert_eq!(
+            select_counts(&[(0, 9_000, false), (1, 50, false), (2, 300, true)]),
+            [150, 50, 300, 0]
+        );
+    }
+}

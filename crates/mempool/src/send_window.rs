@@ -1,0 +1,171 @@
+//! End-to-end flow control: limits this node's payments that are sent but not yet confirmed.
+//!
+//! A slow uplink, slow peers and a partition all delay receipts, so one rule covers them. The
+//! window starts wide, so that a burst on a fast network is admitted at once.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use slotfin_types::UnixMs;
+
+/// The queueing delay above the shortest round trip at which the window shrinks.
+const TARGET_DELAY_MS: u64 = 200;
+/// The shortest round trip is the minimum over one to two such periods.
+const BASE_DELAY_PERIOD_MS: u64 = 16_000;
+/// The window's bounds as divisors of `max_block_payments`: by default 512 and 65,536 payments.
+const MIN_WINDOW_DIVISOR: usize = 512;
+const MAX_WINDOW_DIVISOR: usize = 4;
+/// The floor of both bounds, for chains of very small blocks.
+const MIN_WINDOW_PAYMENTS: usize = 8;
+
+struct SentBatch {
+    send_time: UnixMs,
+    payment_count: usize,
+}
+
+/// Batches are identified by keys of type `K`, which ascend in the order of sending.
+pub(crate) struct SendWindow<K> {
+    outstanding: BTreeMap<K, SentBatch>,
+    outstanding_count: usize,
+    size: usize,
+    min_size: usize,
+    max_size: usize,
+    /// The times and payment counts of the confirmations within the delay limit.
+    confirmations: VecDeque<(UnixMs, usize)>,
+    /// The shortest round trip of the previous period and of the current one.
+    min_delays_ms: [Option<u64>; 2],
+    period_index: u64,
+}
+
+impl<K: Ord> SendWindow<K> {
+    pub fn new(max_block_payments: usize) -> Self {
+        let [min_size, max_size] = [MIN_WINDOW_DIVISOR, MAX_WINDOW_DIVISOR]
+            .map(|divisor| (max_block_payments / divisor).max(MIN_WINDOW_PAYMENTS));
+        Self {
+            outstanding: BTreeMap::new(),
+            outstanding_count: 0,
+            size: max_size,
+            min_size,
+            max_size,
+            confirmations: VecDeque::new(),
+            min_delays_ms: [None; 2],
+            period_index: 0,
+        }
+    }
+
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    pub fn outstanding_count(&self) -> usize {
+        self.outstanding_count
+    }
+
+    /// The time after which a missing confirmation indicates congestion or loss.
+    pub fn get_delay_limit_ms(&self) -> u64 {
+        self.min_delays_ms.into_iter().flatten().min().unwrap_or(TARGET_DELAY_MS) + TARGET_DELAY_MS
+    }
+
+    /// The number of further payments that may be sent at `now`.
+    pub fn get_capacity(&self, now: UnixMs) -> usize {
+        let is_late = |batch: &SentBatch| now.abs_diff(batch.send_time) > self.get_delay_limit_ms();
+        let is_stalled = self.outstanding.values().next().is_some_and(is_late);
+        (if is_stalled { self.min_size } else { self.size }).saturating_sub(self.outstanding_count)
+    }
+
+    pub fn record_send(&mut self, now: UnixMs, key: K, payment_count: usize) {
+        self.outstanding.insert(key, SentBatch { send_time: now, payment_count });
+        self.outstanding_count += payment_count;
+    }
+
+    /// Releases the batch and all earlier ones. Links deliver in order, so those are no longer
+    /// queued: they were lost or refused, and repair takes over.
+    pub fn record_confirmation(&mut self, now: UnixMs, key: &K) {
+        let Some(&SentBatch { send_time, payment_count }) = self.outstanding.get(key) else {
+            return;
+        };
+        while let Some(entry) = self.outstanding.first_entry().filter(|entry| entry.key() <= key) {
+            self.outstanding_count -= entry.remove().payment_count;
+        }
+        let delay_ms = now.abs_diff(send_time);
+        self.record_delay(now, delay_ms);
+        let limit_ms = self.get_delay_limit_ms();
+        self.confirmations.retain(|(time, _)| now.abs_diff(*time) <= limit_ms);
+        self.confirmations.push_back((now, payment_count));
+        if delay_ms > limit_ms {
+            // Half of the measured capacity drains the queue, so the shortest round trip recurs.
+            let confirmed_count: usize = self.confirmations.iter().map(|(_, count)| count).sum();
+            self.size = (confirmed_count / 2).clamp(self.min_size, self.max_size);
+        } else if delay_ms + TARGET_DELAY_MS / 2 <= limit_ms {
+            self.size = (self.size + payment_count.div_ceil(2)).min(self.max_size);
+        }
+    }
+
+    fn record_delay(&mut self, now: UnixMs, delay_ms: u64) {
+        let period_index = now / BASE_DELAY_PERIOD_MS;
+        let [previous, current] = &mut self.min_delays_ms;
+        if std::mem::replace(&mut self.period_index, period_index) != period_index {
+            *previous = current.take();
+        }
+        *current = Some(current.map_or(delay_ms, |min_ms| min_ms.min(delay_ms)));
+    }
+
+    /// Releases the batches that were decided without a confirmation.
+    pub fn retain_batches(&mut self, is_pending: impl Fn(&K) -> bool) {
+        self.outstanding.retain(|key, _| is_pending(key));
+        self.outstanding_count = self.outstanding.values().map(|batch| batch.payment_count).sum();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers `offered_per_ms` payments for 100 s to a link with a FIFO queue. Returns the payments
+    /// sent in each millisecond and the longest confirmation delay, both after the first 10 s.
+    fn simulate_link(offered_per_ms: usize, link_per_ms: usize, round_trip_ms: u64) -> (f64, u64) {
+        let mut window = SendWindow::new(262_144);
+        let mut receipts = VecDeque::<(UnixMs, UnixMs)>::new();
+        let (mut idle_time, mut sent_count, mut max_delay_ms) = (0.0_f64, 0, 0);
+        for now in (0..100_000).step_by(5) {
+            while let Some((_, key)) = receipts.pop_front_if(|(time, _)| *time <= now) {
+                window.record_confirmation(now, &key);
+            }
+            let count = window.get_capacity(now).min(5 * offered_per_ms);
+            if count > 0 {
+                window.record_send(now, now, count);
+                idle_time = idle_time.max(now as f64) + count as f64 / link_per_ms as f64;
+                let receipt_time = idle_time as u64 + round_trip_ms;
+                receipts.push_back((receipt_time, now));
+                if now >= 10_000 {
+                    sent_count += count;
+                    max_delay_ms = max_delay_ms.max(receipt_time - now);
+                }
+            }
+        }
+        (sent_count as f64 / 90_000.0, max_delay_ms)
+    }
+
+    #[test]
+    fn a_saturated_link_stays_busy_and_its_delay_stays_below_the_replication_timeout() {
+        for (link_per_ms, round_trip_ms) in [(5, 10), (5, 120), (50, 120), (50, 300)] {
+            let (rate, max_delay_ms) = simulate_link(4 * link_per_ms, link_per_ms, round_trip_ms);
+            assert!(rate >= 0.8 * link_per_ms as f64, "{rate} of {link_per_ms} payments a ms");
+            assert!(max_delay_ms < 800, "{max_delay_ms} ms with a round trip of {round_trip_ms}");
+        }
+    }
+
+    #[test]
+    fn a_long_round_trip_alone_limits_nothing() {
+        assert_eq!(simulate_link(50, 100, 300).0, 50.0);
+    }
+
+    #[test]
+    fn missing_receipts_close_the_window_until_the_batches_are_decided() {
+        let mut window = SendWindow::new(262_144);
+        window.record_send(0, 1, 10_000);
+        assert!(window.get_capacity(100) >= 10_000);
+        assert_eq!(window.get_capacity(500), 0);
+        window.retain_batches(|_| false);
+        assert!(window.get_capacity(500) >= 10_000);
+    }
+}

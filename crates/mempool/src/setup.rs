@@ -1,0 +1,48 @@
+//! What a driver supplies to the pool.
+
+use std::sync::Arc;
+
+use slotfin_ledger::{Seed, StateReader};
+use slotfin_types::{ChainSpec, Hash, NodeIdentity, NodeIndex, Payment};
+
+/// Returns, for each payment, whether its signature is valid on this chain.
+pub type PaymentVerifier = Arc<dyn Fn(&[Payment]) -> Vec<bool> + Send + Sync>;
+
+/// The identity keys with which origins sign their batches.
+pub trait BatchKeys: Send + Sync {
+    /// Signs `signing_root` as this node.
+    fn sign_batch(&self, signing_root: &Hash) -> [u8; 64];
+
+    /// Whether `origin` signed `signing_root`.
+    fn verify_batch(
+        &self,
+        origin: &NodeIdentity,
+        signing_root: &Hash,
+        signature: &[u8; 64],
+    ) -> bool;
+}
+
+/// Local settings. None of them affects the validity of a block.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PoolConfig {
+    /// The memory for stored batches. `None` allows six blocks of `max_block_payments`.
+    pub max_stored_bytes: Option<usize>,
+}
+
+/// The arguments of [`crate::PaymentPool::new`].
+pub struct PoolSetup {
+    /// The chain.
+    pub spec: Arc<ChainSpec>,
+    /// Local settings.
+    pub config: PoolConfig,
+    /// This node, which may be an observer.
+    pub node: NodeIndex,
+    /// The reader of this node's ledger.
+    pub state: StateReader,
+    /// Checks payment signatures. The pool never calls it under a lock.
+    pub verifier: PaymentVerifier,
+    /// Signs and verifies batches.
+    pub keys: Arc<dyn BatchKeys>,
+    /// Must differ at each start.
+    pub seed: Seed,
+}

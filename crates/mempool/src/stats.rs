@@ -1,0 +1,45 @@
+//! The pool's metrics.
+
+/// Totals since the start of the process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PoolCounters {
+    /// New payments accepted from clients.
+    pub admitted_payments: u64,
+    /// Submissions refused by the pool.
+    pub refused_payments: u64,
+    /// Signatures passed to the verifier.
+    pub verified_signatures: u64,
+    /// Payments of peers' batches that were invalid or already terminal.
+    pub discarded_payments: u64,
+    /// Batches sent for the first time.
+    pub sealed_batches: u64,
+    /// Batches sent over a second relay tree, or rebuilt from the intake log.
+    pub rebroadcast_batches: u64,
+    /// Peers' batches stored.
+    pub received_batches: u64,
+    /// Batches requested after a report or for a manifest.
+    pub requested_batches: u64,
+    /// Packets that were stale, malformed, repeated, unsolicited or over a quota.
+    pub dropped_packets: u64,
+}
+
+/// The pool's size and counters. A payment counts once for each batch that holds it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PoolStats {
+    /// Payments without a terminal status.
+    pub pending_payments: usize,
+    /// The pending payments that no unfinalized block holds.
+    pub waiting_payments: usize,
+    /// This node's admitted payments whose receipts are outstanding.
+    pub unreplicated_payments: usize,
+    /// The limit on `unreplicated_payments`.
+    pub send_window: usize,
+    /// The adaptive limit on the payments of this node's blocks.
+    pub block_limit: usize,
+    /// Stored batches.
+    pub batch_count: usize,
+    /// The memory of the stored batches.
+    pub stored_bytes: usize,
+    /// Totals since the start of the process.
+    pub counters: PoolCounters,
+}

@@ -1,0 +1,39 @@
+//! The checks of payments against the chain's rules, before this node acknowledges a submission
+//! or confirms a peer's batch.
+
+use slotfin_ledger::FinalizedState;
+use slotfin_types::{MAX_EXPIRY_SLOTS, Payment, Slot};
+
+use crate::Refusal;
+use crate::admission::MAX_LAG_SLOTS;
+
+/// Checks a new payment from a client.
+pub(crate) fn check_submission(
+    clock_slot: Slot,
+    state: &FinalizedState,
+    payment: &Payment,
+) -> Result<(), Refusal> {
+    let (amount, expiry_slot) = (payment.amount, Slot(payment.expiry_slot.into()));
+    let max_expiry_slot = clock_slot + MAX_EXPIRY_SLOTS;
+    // A slot is over for payments once its block is finalized.
+    let current_slot = clock_slot.max(state.get_header().slot + 1);
+    let balance = state.get_balance(&payment.sender);
+    if amount == 0 {
+        Err(Refusal::ZeroAmount)
+    } else if expiry_slot < current_slot {
+        Err(Refusal::Expired { expiry_slot, current_slot })
+    } else if expiry_slot > max_expiry_slot {
+        Err(Refusal::ExpiryTooFar { expiry_slot, max_expiry_slot })
+    } else if amount > balance {
+        Err(Refusal::InsufficientFunds { amount, balance })
+    } else {
+        Ok(())
+    }
+}
+
+/// Whether an honest origin could have admitted a payment of its batch. `latest_slot` is the later
+/// of this node's clock and its finalized tip. Balances change, so they are not checked.
+pub(crate) fn is_admissible_by_peer(latest_slot: Slot, payment: &Payment) -> bool {
+    payment.amount >= 1
+        && Slot(payment.expiry_slot.into()) <= latest_slot + MAX_EXPIRY_SLOTS + MAX_LAG_SLOTS
+}

@@ -1,0 +1,148 @@
+//! Batches that no honest node would send. Node 0 is the faulty origin.
+
+use std::sync::Arc;
+
+use slotfin_mempool::wire::{BatchMessage, BatchStream, ControlMessage};
+use slotfin_types::{Bitfield, NodeIndex, Outgoing, Packet, Payment, RelayTree, Slot};
+
+use crate::fixture::{BAD_SIGNATURE, SLOT_MS, TestChain, TestNode, create_payment};
+use crate::network::TestNetwork;
+
+/// The first batch of a stream of `origin`.
+fn seal_batch(
+    chain: &TestChain,
+    origin: u32,
+    stream_number: u32,
+    payments: impl IntoIterator<Item = Payment>,
+) -> BatchMessage {
+    let mut stream = BatchStream::new(chain.spec.chain_id, NodeIndex(origin), stream_number);
+    stream.seal_batch(&chain.get_keys(origin), Vec::from_iter(payments))
+}
+
+fn send_batch(
+    network: &TestNetwork,
+    recipients: impl IntoIterator<Item = u32>,
+    batch: &BatchMessage,
+) {
+    let recipients = recipients.into_iter().map(NodeIndex).collect();
+    let packet = batch.to_packet(Slot(network.now / SLOT_MS));
+    network.deliver_packets(NodeIndex(0), vec![Outgoing { recipients, packet }]);
+}
+
+fn create_flood(batch_index: u32) -> impl Iterator<Item = Payment> {
+    (0..250).map(move |sender| create_payment(sender, 0, 1, batch_index.into()))
+}
+
+/// Delivers `packet` of `origin` from `relay`, and returns the answers.
+fn relay_packet(node: &TestNode, origin: u32, relay: u32, packet: &Packet) -> Vec<Outgoing> {
+    let (origin, members) = (NodeIndex(origin), Bitfield::default());
+    let tree = RelayTree { origin, fanout: 1, rotation: 0, members, signature: None };
+    let packet = Packet { relay: Some(Arc::new(tree)), ..packet.clone() };
+    node.handle_packet(0, NodeIndex(relay), &packet)
+}
+
+#[test]
+fn a_relayed_request_is_dropped_and_a_repeated_one_is_served_once() {
+    let chain = TestChain::new(40, 10, 100);
+    let (node, batch) =
+        (chain.start_node(5, 0), seal_batch(&chain, 3, 0, [create_payment(0, 1, 5, 0)]));
+    let receipts = relay_packet(&node, 3, 4, &batch.to_packet(Slot(0)));
+    assert_eq!(receipts[0].recipients, [NodeIndex(3)]);
+    let request = ControlMessage::Request(vec![batch.seal.header.position]).to_packet(Slot(0));
+    let answer_counts = [0, 2, 2].map(|origin| relay_packet(&node, origin, 2, &request).len());
+    assert_eq!(answer_counts, [0, 1, 0]);
+}
+
+#[test]
+fn an_invalid_batch_is_dropped_whole_and_bans_its_origin_and_no_relay() {
+    let chain = TestChain::new(40, 10, 100);
+    let node = chain.start_node(1, 0);
+    for relay in 2..40 {
+        let mut payments = [0, 1].map(|sender| create_payment(sender, 1, 5, relay.into()));
+        payments[1].signature.0[0] = BAD_SIGNATURE;
+        let packet = seal_batch(&chain, 0, relay, payments).to_packet(Slot(0));
+        assert_eq!(relay_packet(&node, 0, relay, &packet), []);
+    }
+    assert_eq!(node.pool.get_stats().counters.verified_signatures, 2);
+    relay_packet(
+        &node,
+        2,
+        2,
+        &seal_batch(&chain, 2, 0, [create_payment(0, 1, 5, 0)]).to_packet(Slot(0)),
+    );
+    assert_eq!(node.pool.get_stats().pending_payments, 1);
+}
+
+#[test]
+fn an_origin_cannot_send_a_batch_under_the_name_of_another() {
+    let chain = TestChain::new(40, 10, 100);
+    let (node, batch) =
+        (chain.start_node(1, 0), seal_batch(&chain, 2, 0, [create_payment(0, 1, 5, 0)]));
+    for (origin, expected_count) in [(0, 0), (2, 1)] {
+        relay_packet(&node, origin, 2, &batch.to_packet(Slot(0)));
+        assert_eq!(node.pool.get_stats().counters.received_batches, expected_count);
+    }
+}
+
+#[test]
+fn conflicting_batches_cause_no_download_of_a_body_and_leave_no_memory() {
+    let mut network = TestNetwork::new(7, 1_000);
+    network.advance_clock(SLOT_MS - 500);
+    let honest_id = network.submit_payment(3, create_payment(9, 1, 5, 0));
+    for peer in 1..7 {
+        let mut stream = BatchStream::new(network.chain.spec.chain_id, NodeIndex(0), 0);
+        for sender in 0..3 {
+            let payment = Payment { expiry_slot: 3, ..create_payment(sender, 1, 5, peer.into()) };
+            send_batch(
+                &network,
+                [peer],
+                &stream.seal_batch(&network.chain.get_keys(0), vec![payment]),
+            );
+        }
+    }
+    let (first_block, _) = network.run_slot(1);
+    assert!(first_block.ids.len() == 4 && first_block.ids.contains(&honest_id));
+    assert_eq!(*network.run_slot(2).0.ids, [], "node 2 knows that its versions never spread");
+    network.run_slot(3);
+    assert_eq!(network.full_body_count, 0);
+    assert!(network.nodes.iter().all(|node| node.pool.get_stats().stored_bytes == 0));
+}
+
+#[test]
+fn a_batch_with_a_false_seal_is_not_repaired_but_its_block_resolves() {
+    let mut network = TestNetwork::new(4, 1_000);
+    let mut batch = seal_batch(&network.chain, 0, 0, [create_payment(0, 1, 5, 0)]);
+    batch.seal.signature[0] ^= 1;
+    let id = batch.payments[0].compute_id(&network.chain.spec.chain_id);
+    send_batch(&network, [1], &batch);
+    network.advance_clock(SLOT_MS - 1);
+    assert_eq!(network.count_holders(&id), 1);
+    assert_eq!((&**network.run_slot(1).0.ids, network.full_body_count), (&[id][..], 0));
+}
+
+#[test]
+fn repaired_batches_are_charged_to_their_origin_and_not_to_the_node_that_served_them() {
+    let mut network = TestNetwork::new(4, 1_024);
+    for index in 0..60 {
+        send_batch(&network, [1], &seal_batch(&network.chain, 0, index, create_flood(index)));
+    }
+    network.isolated_nodes = [0].into();
+    network.advance_clock(3 * SLOT_MS);
+    let stats = network.nodes[2].pool.get_stats();
+    assert!((1_500..3_000).contains(&stats.pending_payments), "{stats:?}");
+
+    let results = network.nodes[1].submit_payments(network.now, create_flood(99).take(100));
+    let (block, _) = network.run_slot(2);
+    assert!(results.iter().all(|result| block.ids.contains(&result.unwrap().id)));
+}
+
+#[test]
+fn payments_of_senders_without_an_account_are_neither_repaired_nor_proposed() {
+    let mut network = TestNetwork::new(4, 1_000);
+    let payment = create_payment(5_000, 1, 5, 0);
+    let id = payment.compute_id(&network.chain.spec.chain_id);
+    send_batch(&network, [1, 2], &seal_batch(&network.chain, 0, 0, [payment]));
+    let funding_id = network.submit_payment(3, create_payment(0, 5_000, 5, 0));
+    assert_eq!((&**network.run_slot(1).0.ids, network.count_holders(&id)), (&[funding_id][..], 2));
+    assert_eq!(*network.run_slot(3).0.ids, [id], "the origin may have been one block ahead");
+}

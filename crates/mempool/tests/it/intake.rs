@@ -1,0 +1,126 @@
+//! When a request is acknowledged, refused or left undecided. Node 0 is the entry node.
+
+use slotfin_mempool::{Answer, ClientId, Intake, Overload, Refusal, Undecided};
+use slotfin_types::{Payment, UnixMs};
+
+use crate::fixture::{BAD_SIGNATURE, create_payment};
+use crate::network::TestNetwork;
+
+struct TestIntake {
+    network: TestNetwork,
+    intake: Intake<()>,
+    logged_payments: Vec<Payment>,
+    is_disk_stalled: bool,
+}
+
+impl TestIntake {
+    fn new(node_count: u32, isolated_nodes: impl IntoIterator<Item = usize>) -> Self {
+        let mut network = TestNetwork::new(node_count, 262_144);
+        (network.isolated_nodes, network.now) = (isolated_nodes.into_iter().collect(), 500);
+        let intake = Intake::new(network.nodes[0].pool.clone());
+        Self { network, intake, logged_payments: Vec::new(), is_disk_stalled: false }
+    }
+
+    /// Runs until the request is answered. Returns the answer and its delay.
+    fn send_request(&mut self, payments: impl IntoIterator<Item = Payment>) -> (Answer, UnixMs) {
+        let Self { network, intake, .. } = self;
+        let start_time = network.now;
+        intake.push_request(start_time, ClientId(0), Vec::from_iter(payments), ()).unwrap();
+        loop {
+            let now = network.now;
+            if let Some(micro_batch) = intake.poll_micro_batch(now, now) {
+                intake.push_decided(now, micro_batch.decide_requests(now));
+            }
+            if let Some(payments) = intake.poll_write(now).filter(|_| !self.is_disk_stalled) {
+                self.logged_payments.extend(payments);
+                intake.finish_write();
+            }
+            if let Some(((), answer)) = intake.poll_answers(now).pop() {
+                return (answer, now - start_time);
+            }
+            network.advance_clock(now + 1);
+        }
+    }
+
+    fn is_acknowledged(&mut self, payment: Payment) -> bool {
+        matches!(self.send_request([payment]).0.as_deref(), Ok([Ok(_)]))
+    }
+}
+
+#[test]
+fn an_acknowledgement_needs_more_than_a_third_of_stake() {
+    // In a relay tree, a connected node's parent may be isolated.
+    for (node_count, connected_count, is_expected) in
+        [(1, 1, true), (6, 2, false), (6, 3, true), (300, 100, false), (300, 300, true)]
+    {
+        let mut test = TestIntake::new(node_count, connected_count..node_count as usize);
+        assert_eq!(
+            test.is_acknowledged(create_payment(0, 1, 5, 0)),
+            is_expected,
+            "{connected_count} of {node_count}"
+        );
+    }
+}
+
+#[test]
+fn an_acknowledgement_needs_the_disk() {
+    let mut test = TestIntake::new(4, []);
+    test.is_disk_stalled = true;
+    for _ in 0..2 {
+        assert_eq!(test.send_request([create_payment(0, 1, 5, 0)]).0, Err(Undecided));
+    }
+}
+
+#[test]
+fn a_timeout_leaves_the_whole_request_undecided_and_a_retry_is_acknowledged() {
+    let mut test = TestIntake::new(4, 1..4);
+    let (valid, invalid) = (create_payment(0, 1, 5, 0), create_payment(0, 1, 0, 0));
+    assert_eq!(test.send_request([invalid]), (Ok(vec![Err(Refusal::ZeroAmount)]), 0));
+    let (answer, delay_ms) = test.send_request([invalid, valid]);
+    assert!(answer == Err(Undecided) && (800..850).contains(&delay_ms), "{delay_ms} ms");
+    assert_eq!(test.send_request([valid]).0, Err(Undecided), "pending is not replicated");
+
+    test.network.isolated_nodes.clear();
+    assert!(test.is_acknowledged(valid));
+    assert_eq!(test.logged_payments, [valid]);
+    test.network.isolated_nodes = [0].into();
+    assert_eq!(test.network.run_slot(3).0.block.payments, [valid]);
+}
+
+#[test]
+fn a_duplicate_of_a_peer_s_payment_is_acknowledged_without_waiting_for_reports() {
+    let mut test = TestIntake::new(16, []);
+    let payment = create_payment(0, 1, 5, 0);
+    test.network.submit_payment(1, payment);
+    test.network.advance_clock(530);
+    let (answer, delay_ms) = test.send_request([payment]);
+    assert!(answer.is_ok() && delay_ms <= 25, "{answer:?} after {delay_ms} ms");
+    assert_eq!(test.network.run_slot(3).0.block.payments, [payment]);
+}
+
+#[test]
+fn a_full_send_window_refuses_new_payments_without_effect_until_repair_empties_it() {
+    let mut test = TestIntake::new(4, 1..4);
+    let burst = (0..1_000).map(|sender| create_payment(sender, 1, 5, 0));
+    assert_eq!(test.send_request(burst).0, Err(Undecided));
+    let payment = create_payment(0, 1, 5, 1);
+    assert_eq!(test.send_request([payment]).0, Ok(vec![Err(Overload::Replication.into())]));
+    assert_eq!(test.network.nodes[0].pool.get_stats().pending_payments, 1_000);
+
+    test.network.isolated_nodes.clear();
+    test.network.advance_clock(test.network.now + 1_000);
+    assert!(test.is_acknowledged(payment));
+}
+
+#[test]
+fn an_unverified_signature_never_reaches_the_intake_log() {
+    let mut test = TestIntake::new(4, 2..4);
+    let (valid, mut forged) = (create_payment(0, 1, 7, 0), create_payment(0, 1, 7, 0));
+    forged.signature.0[0] = BAD_SIGNATURE;
+    test.network.submit_payment(1, valid);
+    // Two of four nodes acknowledge, but are no quorum, so the window fills.
+    assert!(test.send_request((0..1_000).map(|sender| create_payment(sender, 1, 5, 0))).0.is_ok());
+    test.network.advance_clock(test.network.now + 500);
+    assert!(test.is_acknowledged(forged));
+    assert_eq!(test.logged_payments.last(), Some(&valid));
+}
