@@ -7,18 +7,25 @@
 //! | R6 | [`Witness`] |
 //! | R7 | [`Recovery`] |
 //!
+//! [`PreVote`], [`Reputation`] and [`ForkChoice`] choose the block, and affect only liveness.
 //! The `replica` crate decides when to apply them. `docs/protocol.md` states the rules.
 
 mod fork_choice;
 mod guard;
+mod pre_vote;
 mod ranking;
 mod recovery;
+mod reputation;
 mod tally;
 mod witness;
 
 pub use fork_choice::ForkChoice;
 pub use guard::{SigningGuard, SigningRefusal};
+pub use pre_vote::{
+    BlockView, Eligibility, MAX_PRE_VOTE_STEPS, PreVote, PreVoteList, StepTimeouts,
+};
 pub use ranking::rank_proposers;
 pub use recovery::Recovery;
+pub use reputation::{DEMOTION_SLOTS, Reputation};
 pub use tally::Tally;
 pub use witness::Witness;

@@ -76,21 +76,6 @@ impl Tally {
             .find(|other| !other.signers.intersection(&partial.signers).is_empty())
     }
 
-    /// Whether a quorum voted in `round`, but for no single target. Votes from a source below
-    /// `finalized_round` do not count: their nodes are catching up, while the others may agree.
-    pub fn is_split(&self, membership: &Membership, round: Round, finalized_round: Round) -> bool {
-        let is_justified = (self.targets.iter()).any(|(target, coverage)| {
-            target.round == round && membership.is_quorum(coverage.stake)
-        });
-        let mut voters = Bitfield::default();
-        for (vote, tally) in &self.votes {
-            if vote.target.round == round && vote.source.round >= finalized_round {
-                voters.insert_all(&tally.coverage.signers);
-            }
-        }
-        !is_justified && membership.is_quorum(membership.sum_validator_stake(&voters))
-    }
-
     /// Forgets the partials whose target round is outside `rounds`.
     pub fn retain_rounds(&mut self, rounds: std::ops::RangeInclusive<Round>) {
         self.votes.retain(|vote, _| rounds.contains(&vote.target.round));

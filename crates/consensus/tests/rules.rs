@@ -105,28 +105,15 @@ fn mixed_sources_justify_but_finalize_only_with_a_quorum_for_one() {
 }
 
 #[test]
-fn tally_finds_splits_and_conflicting_votes() {
+fn tally_finds_conflicting_votes() {
     let membership = &build_spec(&[1, 1, 1]).membership;
     let mut tally = Tally::default();
     tally.add_partial(membership, build_partial(build_vote(2, 4, ROOT), &[0]));
-    assert!(!tally.is_split(membership, Round(4), Round(0)));
     let other_vote = build_vote(2, 4, Hash([8; 32]));
     assert!(tally.find_conflict(&build_partial(other_vote, &[0])).is_some());
     assert!(tally.find_conflict(&build_partial(build_vote(0, 6, ROOT), &[0])).is_some());
     assert!(tally.find_conflict(&build_partial(build_vote(2, 6, ROOT), &[0])).is_none());
     assert!(tally.find_conflict(&build_partial(other_vote, &[1])).is_none());
-    tally.add_partial(membership, build_partial(other_vote, &[1]));
-    assert!(tally.is_split(membership, Round(4), Round(0)));
-}
-
-#[test]
-fn votes_from_below_the_finalized_round_are_no_split() {
-    let membership = &build_spec(&[1, 1, 1]).membership;
-    let mut tally = Tally::default();
-    tally.add_partial(membership, build_partial(build_vote(2, 4, ROOT), &[0]));
-    tally.add_partial(membership, build_partial(build_vote(0, 4, Hash([8; 32])), &[1]));
-    assert!(tally.is_split(membership, Round(4), Round(0)));
-    assert!(!tally.is_split(membership, Round(4), Round(2)));
 }
 
 #[test]

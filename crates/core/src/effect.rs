@@ -32,6 +32,9 @@ impl From<ReplicaOutput> for Effect {
             ReplicaOutput::SetPoolPeers(peers) => Self::SetPoolPeers(peers),
             ReplicaOutput::Sign(watermarks, request) => Self::Run(Work::Sign(watermarks, request)),
             ReplicaOutput::VerifyProposal(signed) => Self::Run(Work::VerifyProposal(signed)),
+            ReplicaOutput::SaveReputation(reputation) => {
+                Self::Run(Work::SaveReputation(reputation))
+            }
             ReplicaOutput::Run(task) => Self::Run(Work::Task(task)),
         }
     }

@@ -1,8 +1,9 @@
-//! Keeps evidence of equivocation across restarts. A worker queue writes it, so the replica never
-//! waits for the disk.
+//! Keeps evidence of equivocation, bans and demotions across restarts. A worker queue writes them,
+//! so the replica never waits for the disk.
 
 use std::sync::Arc;
 
+use slotfin_consensus::Reputation;
 use slotfin_replica::Equivocation;
 use slotfin_storage::{DataDirectory, StorageError, ValueFile};
 use slotfin_types::{PartialCertificate, SignedProposal};
@@ -45,15 +46,21 @@ pub struct EvidenceStore {
     byte_count: usize,
     /// How many items of the replica's list were examined.
     examined_count: usize,
+    saved_reputation: Reputation,
 }
 
 /// The evidence on disk.
 pub struct EvidenceFile {
     file: ValueFile<Vec<Record>>,
     records: Vec<Record>,
+    reputation_file: ValueFile<Reputation>,
 }
 
 impl EvidenceFile {
+    pub(crate) fn save_reputation(&mut self, reputation: &Reputation) -> Result<(), StorageError> {
+        self.reputation_file.save_value(reputation)
+    }
+
     pub(crate) fn append_equivocation(
         &mut self,
         equivocation: &Equivocation,
@@ -69,8 +76,25 @@ impl EvidenceStore {
         let (file, records) = ValueFile::<Vec<Record>>::open(directory, "evidence")?;
         let records = records.unwrap_or_default();
         let equivocations = Arc::new(records.iter().map(Equivocation::from).collect());
-        let store = Self { equivocations, byte_count: records.ssz_bytes_len(), examined_count: 0 };
-        Ok((store, EvidenceFile { file, records }))
+        let (reputation_file, reputation) = ValueFile::open(directory, "reputation")?;
+        let store = Self {
+            equivocations,
+            byte_count: records.ssz_bytes_len(),
+            examined_count: 0,
+            saved_reputation: reputation.unwrap_or_default(),
+        };
+        Ok((store, EvidenceFile { file, records, reputation_file }))
+    }
+
+    /// The bans and demotions of earlier processes. Saved evidence implies a ban.
+    pub(crate) fn build_reputation(&self) -> Reputation {
+        let mut reputation = self.saved_reputation.clone();
+        for equivocation in self.equivocations.iter() {
+            if let Equivocation::Proposals(proposals) = equivocation {
+                reputation.ban_proposer(proposals[0].proposal.header.proposer);
+            }
+        }
+        reputation
     }
 
     /// All stored evidence, oldest first.

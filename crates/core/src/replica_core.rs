@@ -24,7 +24,9 @@ impl ReplicaCore {
         if let Some(interceptor) = interceptor {
             interceptor.configure_replica(&mut setup);
         }
-        Self { replica: Replica::new(setup, now), evidence }
+        let mut replica = Replica::new(setup, now);
+        replica.restore_reputation(evidence.build_reputation());
+        Self { replica, evidence }
     }
 
     /// Applies `input`. The driver then drains [`ReplicaCore::poll_effect`].

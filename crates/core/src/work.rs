@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use slotfin_aggregation::{Task, TaskResult};
 use slotfin_chain::{ChainExecutor, ChainInput, Job, JobLane};
+use slotfin_consensus::Reputation;
 use slotfin_replica::{Equivocation, ReplicaInput, SignRequest};
 use slotfin_types::{Prover, SignedProposal, Watermarks};
 
@@ -23,6 +24,8 @@ pub enum Work {
     Job(Job),
     /// Appends to the evidence file.
     SaveEvidence(Equivocation),
+    /// Replaces the saved bans and demotions.
+    SaveReputation(Reputation),
 }
 
 impl Work {
@@ -39,7 +42,7 @@ impl Work {
                 JobLane::Serve => WorkerQueue::Serve,
                 JobLane::Background => WorkerQueue::Background,
             },
-            Self::SaveEvidence(_) => WorkerQueue::Evidence,
+            Self::SaveEvidence(_) | Self::SaveReputation(_) => WorkerQueue::Evidence,
         }
     }
 }
@@ -71,6 +74,10 @@ impl Workers {
             }),
             Work::Task(task) => Some(self.run_task(task, prover_slowdown)),
             Work::Job(job) => Some(Effect::Chain(ChainInput::JobDone(self.chain.run_job(job)))),
+            Work::SaveReputation(reputation) => {
+                self.evidence.lock().save_reputation(&reputation)?;
+                None
+            }
             Work::SaveEvidence(equivocation) => {
                 self.evidence.lock().append_equivocation(&equivocation)?;
                 None

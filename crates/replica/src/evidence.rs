@@ -1,8 +1,8 @@
-//! Evidence of equivocation. A node that proposed twice for a slot is never voted for again.
+//! Evidence of equivocation.
 
 use slotfin_consensus::Tally;
 use slotfin_types::{
-    Bitfield, Membership, NodeIndex, PartialCertificate, SignedProposal, ValidatorIndex, Verified,
+    Bitfield, Membership, PartialCertificate, SignedProposal, ValidatorIndex, Verified,
 };
 
 use crate::Equivocation;
@@ -11,17 +11,12 @@ use crate::Equivocation;
 #[derive(Default)]
 pub(crate) struct EvidenceLog {
     equivocations: Vec<Equivocation>,
-    double_proposers: Bitfield,
     double_voters: Bitfield,
 }
 
 impl EvidenceLog {
     pub fn equivocations(&self) -> &[Equivocation] {
         &self.equivocations
-    }
-
-    pub fn is_banned(&self, proposer: NodeIndex) -> bool {
-        self.double_proposers.contains(proposer.to_usize())
     }
 
     /// Records a conflict between `partial` and a partial in `tally`.
@@ -42,14 +37,11 @@ impl EvidenceLog {
         }
     }
 
-    /// Bans the signer of two verified `proposals` for one slot. Returns whether the ban is new.
-    pub fn record_double_proposal(&mut self, proposals: &[SignedProposal; 2]) -> bool {
+    /// Records two verified `proposals` of one node for one slot. The caller bans that node, and
+    /// so calls this once for it.
+    pub fn record_double_proposal(&mut self, proposals: Box<[SignedProposal; 2]>) {
         let header = proposals[0].proposal.header;
-        let is_new = self.double_proposers.insert(header.proposer.to_usize());
-        if is_new {
-            tracing::warn!(node = %header.proposer, slot = %header.slot, "node signed two proposals");
-            self.equivocations.push(Equivocation::Proposals(Box::new(proposals.clone())));
-        }
-        is_new
+        tracing::warn!(node = %header.proposer, slot = %header.slot, "node signed two proposals");
+        self.equivocations.push(Equivocation::Proposals(proposals));
     }
 }

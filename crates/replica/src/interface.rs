@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use slotfin_aggregation::{AggregationConfig, Task, TaskResult};
+use slotfin_consensus::Reputation;
 use slotfin_types::{
     ChainCommand, ChainEvent, ChainSpec, NodeIndex, Outgoing, Packet, PartialCertificate, Proposal,
     RestoredChain, SignedProposal, Verified, Vote, Watermarks,
@@ -97,6 +98,8 @@ pub enum ReplicaOutput {
     Sign(Watermarks, SignRequest),
     /// Checks the signature of the proposer's first validator.
     VerifyProposal(Box<SignedProposal>),
+    /// Saves the banned and the demoted proposers.
+    SaveReputation(Reputation),
     /// Runs a task on the verifier pool or the prover lane.
     Run(Task),
 }

@@ -14,6 +14,7 @@ mod failure_detector;
 mod interface;
 mod lock_tracker;
 pub mod message;
+mod pre_vote_exchange;
 mod proposal_rule;
 mod proposal_store;
 mod readiness;

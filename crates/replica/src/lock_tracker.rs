@@ -31,7 +31,6 @@ pub(crate) struct LockTracker {
     finalized_header: BlockHeader,
     previous_lock_round: Round,
     locked_at: UnixMs,
-    save_requested_at: UnixMs,
     /// Justified checkpoints above the lock.
     pending_locks: BTreeMap<Checkpoint, PendingLock>,
     /// The highest checkpoint that the chain was told to finalize.
@@ -62,7 +61,6 @@ impl LockTracker {
             finalized_header: restored.finalized_header,
             previous_lock_round: Round(0),
             locked_at: 0,
-            save_requested_at: 0,
             pending_locks: BTreeMap::new(),
         }
     }
@@ -103,12 +101,6 @@ impl LockTracker {
         } else {
             self.previous_lock_round
         }
-    }
-
-    /// Whether the chain is saving a lock, and has not exceeded the timeout.
-    pub fn is_saving_lock(&self, context: &Context) -> bool {
-        context.now().abs_diff(self.save_requested_at) < context.timing().lock_save_timeout_ms()
-            && self.pending_locks.values().any(|pending| pending.is_saving)
     }
 
     /// Whether the node holds the block of its highest verified finality proof. Until then it could
@@ -166,7 +158,6 @@ impl LockTracker {
             .rfind(|(checkpoint, _)| fork_choice.get_header(&checkpoint.root).is_some())
             && !std::mem::replace(&mut pending.is_saving, true)
         {
-            self.save_requested_at = context.now();
             context.command_chain(ChainCommand::SaveLock {
                 checkpoint: *checkpoint,
                 certificate: pending.certificate.clone(),

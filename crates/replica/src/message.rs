@@ -1,10 +1,11 @@
 //! The messages of `Topic::Control`. A packet of `Topic::Certificates` holds one `Certificate`.
 
+use slotfin_consensus::PreVoteList;
 use slotfin_types::{Certificate, Membership, Round, SignedProposal, Slot, UnixMs};
 use ssz_derive::{Decode, Encode};
 
 /// The rounds of a node's lock and of its finalized checkpoint.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Progress {
     /// The round of the highest saved justified checkpoint.
     pub lock_round: Round,
@@ -38,6 +39,15 @@ pub struct Status {
     pub first_duty_slot: Slot,
     /// The sender's proving time, relative to the profile.
     pub job_time_percent: u16,
+}
+
+/// The sender's pre-votes for one slot.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct PreVoteMessage {
+    /// The slot's vote round.
+    pub round: Round,
+    /// The pre-votes so far.
+    pub list: PreVoteList,
 }
 
 /// A request for a fresh status. The boot id and the nonce together are never reused.
@@ -76,4 +86,6 @@ pub enum ControlMessage {
     Proposal(SignedProposal),
     /// Asks for the certificates above the sender's progress.
     Pull(Progress),
+    /// Names the blocks that the sender would vote for.
+    PreVote(PreVoteMessage),
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use slotfin_consensus::rank_proposers;
 use slotfin_types::{
-    BlockHeader, Hash, MAX_CLOCK_SKEW_MS, NodeIndex, SignedProposal, Slot, UnixMs, Verified,
+    BlockHeader, Hash, MAX_CLOCK_SKEW_MS, NodeIndex, SignedProposal, Slot, Verified,
 };
 
 use crate::context::Context;
@@ -26,7 +26,7 @@ pub(crate) struct Candidate {
     pub signed: Verified<SignedProposal>,
     pub root: Hash,
     pub validity: Validity,
-    pub received_at: UnixMs,
+    pub omits_payments: bool,
 }
 
 /// The result of [`ProposalStore::insert_proposal`].
@@ -58,6 +58,10 @@ impl SlotProposals {
     /// By the proposer's rank.
     pub fn candidates(&self) -> &BTreeMap<usize, Candidate> {
         &self.candidates
+    }
+
+    pub fn find_candidate(&self, root: Hash) -> Option<&Candidate> {
+        self.candidates.values().find(|candidate| candidate.root == root)
     }
 }
 
@@ -113,7 +117,7 @@ impl ProposalStore {
         })
     }
 
-    pub fn insert_proposal(&mut self, now: UnixMs, signed: Verified<SignedProposal>) -> Insertion {
+    pub fn insert_proposal(&mut self, signed: Verified<SignedProposal>) -> Insertion {
         let header = signed.proposal.header;
         let Some(proposals) = self.slots.get_mut(&header.slot) else { return Insertion::Ignored };
         let Some(rank) = proposals.ranking.iter().position(|node| *node == header.proposer) else {
@@ -129,17 +133,28 @@ impl ProposalStore {
                 let (root, validity) = (header.compute_root(), Validity::Importing);
                 proposals
                     .candidates
-                    .insert(rank, Candidate { signed, root, validity, received_at: now });
+                    .insert(rank, Candidate { signed, root, validity, omits_payments: false });
                 Insertion::Added(rank)
             }
         }
     }
 
+    fn find_candidate_mut(&mut self, root: Hash) -> Option<(&usize, &mut Candidate)> {
+        let mut candidates = self.slots.values_mut().flat_map(|slot| &mut slot.candidates);
+        candidates.find(|(_, candidate)| candidate.root == root)
+    }
+
     /// Returns the rank and the header of the candidate with `root`, if there is one.
     pub fn set_validity(&mut self, root: Hash, validity: Validity) -> Option<(usize, BlockHeader)> {
-        let mut candidates = self.slots.values_mut().flat_map(|slot| &mut slot.candidates);
-        let (rank, candidate) = candidates.find(|(_, candidate)| candidate.root == root)?;
+        let (rank, candidate) = self.find_candidate_mut(root)?;
         candidate.validity = validity;
         Some((*rank, candidate.signed.proposal.header))
+    }
+
+    /// Records that the block `root` omits payments that it had room for.
+    pub fn record_omission(&mut self, root: Hash) {
+        if let Some((_, candidate)) = self.find_candidate_mut(root) {
+            candidate.omits_payments = true;
+        }
     }
 }

@@ -1,52 +1,74 @@
 //! A read-only view of one slot: the input of the proposal rule and the vote rule.
 
-use slotfin_consensus::ForkChoice;
-use slotfin_types::{Bitfield, Checkpoint, Round, Slot, UnixMs};
+use slotfin_consensus::{ForkChoice, Reputation};
+use slotfin_types::{Bitfield, Checkpoint, NodeIndex, Round, Slot, Timing};
 
-use crate::{
-    evidence::EvidenceLog,
-    proposal_store::{Candidate, SlotProposals, Validity},
-};
+use crate::proposal_store::{Candidate, SlotProposals, Validity};
 
 pub(crate) struct SlotView<'a> {
     pub slot: Slot,
-    pub slot_start: UnixMs,
     pub proposals: &'a SlotProposals,
     pub fork_choice: &'a ForkChoice,
-    pub evidence: &'a EvidenceLog,
+    pub reputation: &'a Reputation,
     pub live_nodes: &'a Bitfield,
     pub lock: Checkpoint,
     pub finalized_round: Round,
+    /// Whether the previous slot's pre-vote was contested, and that slot has no certificate.
+    pub follows_split: bool,
     pub hop_ms: u64,
 }
 
 impl SlotView<'_> {
     /// Whether this node may vote for `candidate` (R1).
     pub fn is_votable(&self, candidate: &Candidate) -> bool {
-        !self.evidence.is_banned(candidate.signed.proposal.header.proposer)
-            && self.fork_choice.descends_from(candidate.root, self.lock.root)
+        self.fork_choice.descends_from(candidate.root, self.lock.root)
     }
 
-    /// Whether `candidate` is votable or may become so.
+    /// Whether `proposer` is banned or demoted.
+    pub fn is_penalized(&self, proposer: NodeIndex) -> bool {
+        self.reputation.is_banned(proposer) || self.reputation.is_demoted(proposer)
+    }
+
+    /// Whether `candidate` is worth a vote or may become so.
     fn is_viable(&self, candidate: &Candidate) -> bool {
         let proposer_lock_round = candidate.signed.proposal.lock.round;
-        match candidate.validity {
-            Validity::Invalid => false,
-            // A proposer that is catching up builds on a block that this node has pruned.
-            Validity::Importing => proposer_lock_round >= self.finalized_round,
-            Validity::Valid => self.is_votable(candidate) || proposer_lock_round > self.lock.round,
-        }
+        !candidate.omits_payments
+            && match candidate.validity {
+                Validity::Invalid => false,
+                // A proposer that is catching up builds on a block that this node has pruned.
+                Validity::Importing => proposer_lock_round >= self.finalized_round,
+                Validity::Valid => {
+                    self.is_votable(candidate) || proposer_lock_round > self.lock.round
+                }
+            }
     }
 
-    /// The ranks, best first, from which a block to vote for has come or may still come.
-    pub fn iter_expected_ranks(&self) -> impl Iterator<Item = usize> {
-        let ranking = self.proposals.ranking();
-        (0..ranking.len()).filter(|rank| {
-            !self.evidence.is_banned(ranking[*rank])
-                && match self.proposals.candidates().get(rank) {
+    /// The proposal schedule: the ranks, best first, from which a viable block has come or may
+    /// still come, each with the offset into the slot at which its turn starts.
+    pub fn iter_turns(&self, timing: &Timing) -> impl Iterator<Item = (usize, u64)> {
+        let (ranking, candidates) = (self.proposals.ranking(), self.proposals.candidates());
+        let is_expected = |rank: &usize| {
+            !self.is_penalized(ranking[*rank])
+                && match candidates.get(rank) {
                     Some(candidate) => self.is_viable(candidate),
                     None => self.live_nodes.contains(ranking[*rank].to_usize()),
                 }
-        })
+        };
+        let mut is_validating = false;
+        (0..ranking.len())
+            .filter(is_expected)
+            .zip(0..)
+            .map(move |(rank, position)| {
+                let offset_ms = timing.turn_offset_ms(position, self.hop_ms, is_validating);
+                is_validating |= (candidates.get(&rank))
+                    .is_some_and(|candidate| candidate.validity == Validity::Importing);
+                (rank, offset_ms)
+            })
+            .take_while(|(_, offset_ms)| *offset_ms <= timing.last_proposal_offset_ms())
+    }
+
+    /// The proposal of `rank`, if this node may vote for it.
+    pub fn get_votable_candidate(&self, rank: usize) -> Option<&Candidate> {
+        self.proposals.candidates().get(&rank).filter(|candidate| self.is_votable(candidate))
     }
 }

@@ -90,6 +90,11 @@ impl Membership {
         3 * u128::from(stake.0) > 2 * u128::from(self.total_stake.0)
     }
 
+    /// Whether `stake` is more than a third of the total, so that it includes an honest node.
+    pub fn exceeds_one_third(&self, stake: Stake) -> bool {
+        !self.is_quorum(self.total_stake - stake.0)
+    }
+
     /// Whether `stake` is at least two thirds of the total.
     pub fn is_quorum(&self, stake: Stake) -> bool {
         self.compare_with_two_thirds(stake).is_ge()

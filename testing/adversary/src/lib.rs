@@ -8,6 +8,7 @@ mod adversary;
 mod behavior;
 mod devnet;
 mod equivocate;
+mod false_prevote;
 mod false_status;
 mod invalid;
 mod misbehavior;

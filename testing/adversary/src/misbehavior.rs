@@ -18,6 +18,8 @@ pub enum Misbehavior {
     Replay,
     /// Reports a lock and a finalized round that do not exist.
     FalseStatus,
+    /// Releases its block selectively, shows one node a false quorum, and withholds its votes.
+    FalsePrevote,
 }
 
 impl Misbehavior {
@@ -27,6 +29,7 @@ impl Misbehavior {
             Self::Withhold => Box::new(crate::withhold::Withhold),
             Self::Invalid => Box::new(crate::invalid::Invalid),
             Self::Replay => Box::new(crate::replay::Replay::default()),
+            Self::FalsePrevote => Box::new(crate::false_prevote::FalsePrevote::default()),
             Self::FalseStatus => Box::new(crate::false_status::FalseStatus),
         }
     }

@@ -32,11 +32,6 @@ impl CertificateSync {
         self.requests.discard_timers();
     }
 
-    /// Whether a pull from a peer that answered its last one has not timed out.
-    pub fn is_awaiting_answer(&self, context: &Context) -> bool {
-        self.requests.is_awaiting_answer(context.now())
-    }
-
     /// Schedules a pull from `peer` after `delay_ms`, if its `claim` exceeds `verified`.
     pub fn record_claim(
         &mut self,
@@ -52,17 +47,16 @@ impl CertificateSync {
         }
     }
 
-    pub fn send_due_pull(
+    pub fn send_due_pulls(
         &mut self,
         context: &mut Context,
         verified: Progress,
         reachable_peers: &Bitfield,
         hop_ms: u64,
     ) {
-        self.requests.prune_claims(context, verified, reachable_peers);
         if !self.verifier.suspends_pulls(context) {
             let is_idle = |peer| !self.verifier.has_sender(peer);
-            self.requests.send_due_pull(context, verified, hop_ms, is_idle);
+            self.requests.send_due_pulls(context, verified, reachable_peers, hop_ms, is_idle);
         }
     }
 
@@ -84,8 +78,6 @@ impl CertificateSync {
             .ok_or(FaultyPeer(peer))?;
         if offered.exceeds(verified) {
             self.verifier.add_certificate(context.now(), peer, certificate, offered);
-        } else if offered.lock_round.to_slot() + 1 >= context.slot() {
-            self.requests.complete_request(peer);
         }
         Ok(())
     }
@@ -104,13 +96,10 @@ impl CertificateSync {
         tally: &Tally,
     ) -> Option<(Verified<Certificate>, NodeIndex)> {
         self.verifier.skip_counted_partials(tally);
-        while let Some((sender, certificate)) = self.verifier.pop_ended(verified) {
-            self.requests.complete_request(sender);
-            if let Some(certificate) = certificate {
-                return Some((certificate, sender));
-            }
+        let certificate = self.verifier.pop_verified(verified);
+        if certificate.is_none() {
+            self.verifier.start_tasks(context);
         }
-        self.verifier.start_tasks(context);
-        None
+        certificate
     }
 }

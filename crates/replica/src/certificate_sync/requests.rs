@@ -1,136 +1,98 @@
 //! Decides when to pull a certificate, and from which peer.
+//!
+//! Each distinct claim is requested by itself, so a false claim delays no other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use slotfin_types::{Bitfield, NodeIndex, UnixMs};
+use slotfin_types::{Bitfield, NodeIndex, RequestScheduler, RetryPolicy, UnixMs};
 
 use crate::{
     context::Context,
     message::{ControlMessage, Progress},
 };
 
-/// The next claimant is asked after this much time beyond two round trips.
-const TIMEOUT_MS: u64 = 500;
+/// A request is answered by a finality proof, a lock certificate or both.
+const CERTIFICATES_PER_ANSWER: u8 = 2;
 
-/// A peer that this node has pulled from.
-#[derive(Default)]
-struct Source {
-    /// The time of the last request, and the claim that caused it.
-    requested_at: UnixMs,
-    claim: Progress,
-    /// Requests since the last one that was completed.
-    unanswered_count: u64,
-    /// A request is answered by a finality proof, a lock certificate or both.
-    expected_certificates: u8,
+struct Claim {
+    progress: Progress,
+    /// When the claim enters the scheduler; `None` once it has. Most are superseded before.
+    due_time: Option<UnixMs>,
 }
 
 #[derive(Default)]
 pub(super) struct Requests {
-    /// The oldest claim of each peer that this node has not caught up with, and when it is due.
-    claims: BTreeMap<NodeIndex, (Progress, UnixMs)>,
-    sources: BTreeMap<NodeIndex, Source>,
-    /// The peer whose answer is expected, because it gave its last one, and the timeout.
-    awaited: Option<(NodeIndex, UnixMs)>,
+    /// The oldest claim of each peer that this node has not caught up with.
+    claims: BTreeMap<NodeIndex, Claim>,
+    scheduler: RequestScheduler<Progress>,
+    expected_certificate_counts: BTreeMap<NodeIndex, u8>,
 }
 
 impl Requests {
     pub fn discard_timers(&mut self) {
         self.claims.clear();
-        self.awaited = None;
+        self.scheduler.retain_items(|_| false);
     }
 
-    pub fn is_awaiting_answer(&self, now: UnixMs) -> bool {
-        self.awaited.is_some_and(|(_, timeout_at)| now < timeout_at)
-    }
-
-    /// Counts a certificate from `peer`. Returns false if none was requested.
-    pub fn accept_certificate(&mut self, peer: NodeIndex) -> bool {
-        let source = self.sources.get_mut(&peer).filter(|source| source.expected_certificates > 0);
-        source.map(|source| source.expected_certificates -= 1).is_some()
-    }
-
-    /// Records that the claim of `peer` was true.
-    pub fn complete_request(&mut self, peer: NodeIndex) {
-        self.sources.entry(peer).and_modify(|source| source.unanswered_count = 0);
-        self.awaited.take_if(|(awaited_peer, _)| *awaited_peer == peer);
-    }
-
-    /// Returns whether `claim` is new.
+    /// Returns whether the claim of `progress` is new.
     pub fn record_claim(
         &mut self,
         peer: NodeIndex,
-        claim: Progress,
+        progress: Progress,
         verified: Progress,
         due_time: UnixMs,
     ) -> bool {
-        let is_new = claim.exceeds(verified)
-            && self.claims.get(&peer).is_none_or(|(open, _)| !open.exceeds(verified));
+        let is_new = progress.exceeds(verified)
+            && self.claims.get(&peer).is_none_or(|open| {
+                !open.progress.exceeds(verified) || open.progress.exceeds(progress)
+            });
         if is_new {
-            self.claims.insert(peer, (claim, due_time));
+            self.claims.insert(peer, Claim { progress, due_time: Some(due_time) });
         }
         is_new
     }
 
-    pub fn prune_claims(
-        &mut self,
-        context: &Context,
-        verified: Progress,
-        reachable_peers: &Bitfield,
-    ) {
-        // A peer sends nothing to a node that has caught up meanwhile, which is not its fault.
-        let is_superseded = |(_, source): &(_, &Source)| {
-            source.unanswered_count > 0
-                && !source.claim.exceeds(verified)
-                && context.now().abs_diff(source.requested_at) <= context.timing().slot_ms() / 2
-        };
-        let peers: Vec<_> =
-            self.sources.iter().filter(is_superseded).map(|(peer, _)| *peer).collect();
-        peers.into_iter().for_each(|peer| self.complete_request(peer));
-        self.claims.retain(|peer, (claim, _)| {
-            claim.exceeds(verified) && reachable_peers.contains(peer.to_usize())
-        });
+    /// Counts a certificate from `peer`. Returns false if none was requested.
+    pub fn accept_certificate(&mut self, peer: NodeIndex) -> bool {
+        let count = self.expected_certificate_counts.get_mut(&peer).filter(|count| **count > 0);
+        count.map(|count| *count -= 1).is_some()
     }
 
-    /// Asks the claimant with the best record. A peer whose last request went unanswered is
-    /// retried with a back-off, and does not delay requests to others.
-    pub fn send_due_pull(
+    /// Asks one claimant for each due claim, among the peers for which `is_idle` holds.
+    pub fn send_due_pulls(
         &mut self,
         context: &mut Context,
         verified: Progress,
+        reachable_peers: &Bitfield,
         hop_ms: u64,
         is_idle: impl Fn(NodeIndex) -> bool,
     ) {
-        let now = context.now();
-        if self.is_awaiting_answer(now) {
-            return;
+        let (now, node) = (context.now(), context.node());
+        self.claims.retain(|peer, claim| {
+            claim.progress.exceeds(verified) && reachable_peers.contains(peer.to_usize())
+        });
+        let open_claims: BTreeSet<_> = self.claims.values().map(|claim| claim.progress).collect();
+        self.scheduler.retain_items(|progress| open_claims.contains(progress));
+        // Each node prefers the claimants after its own index, which balances the requests.
+        for peers in [node..=NodeIndex(u32::MAX), NodeIndex(0)..=node] {
+            for (peer, claim) in self.claims.range_mut(peers) {
+                if claim.due_time.take_if(|due_time| *due_time <= now).is_some() {
+                    self.scheduler.add_holder(claim.progress, *peer, now);
+                }
+            }
         }
-        let Self { claims, sources, awaited } = self;
-        let has_backed_off = |source: &Source| {
-            now.abs_diff(source.requested_at)
-                >= (source.unanswered_count * TIMEOUT_MS).min(context.timing().slot_ms() / 2)
+        let initial_timeout_ms = context.timing().pull_timeout_ms(hop_ms);
+        let policy = RetryPolicy {
+            initial_timeout_ms,
+            max_timeout_ms: initial_timeout_ms,
+            initial_fanout: 1,
+            max_fanout: 1,
         };
-        let Some((peer, claim)) = (claims.iter())
-            .filter(|(peer, (_, due_at))| {
-                *due_at <= now && sources.get(peer).is_none_or(has_backed_off) && is_idle(**peer)
-            })
-            .map(|(peer, (claim, _))| (*peer, *claim))
-            .min_by_key(|(peer, _)| {
-                (
-                    sources.get(peer).map_or(0, |source| source.unanswered_count),
-                    peer.0.wrapping_sub(context.node().0),
-                )
-            })
-        else {
-            return;
-        };
-        claims.remove(&peer);
-        let source = sources.entry(peer).or_default();
-        if source.unanswered_count == 0 {
-            *awaited = Some((peer, now + TIMEOUT_MS + 4 * hop_ms));
+        let has_claim = |_: &Progress, peer| self.claims.contains_key(&peer) && is_idle(peer);
+        for (_, peer) in self.scheduler.poll_requests(now, &policy, has_claim) {
+            tracing::debug!(%peer, ?verified, "pulling certificates");
+            self.expected_certificate_counts.insert(peer, CERTIFICATES_PER_ANSWER);
+            context.send_control(vec![peer], &ControlMessage::Pull(verified));
         }
-        let unanswered_count = source.unanswered_count + 1;
-        *source = Source { requested_at: now, claim, unanswered_count, expected_certificates: 2 };
-        tracing::debug!(%peer, ?verified, "pulling certificates");
-        context.send_control(vec![peer], &ControlMessage::Pull(verified));
     }
 }

@@ -85,19 +85,18 @@ impl Verifier {
         }
     }
 
-    /// Removes a verification that has ended. Returns its sender, and its certificate unless
-    /// `verified` supersedes it.
-    pub fn pop_ended(
+    /// Discards the certificates that `verified` supersedes, and removes one whose verification has
+    /// ended. Returns it with its sender.
+    pub fn pop_verified(
         &mut self,
         verified: Progress,
-    ) -> Option<(NodeIndex, Option<Verified<Certificate>>)> {
+    ) -> Option<(Verified<Certificate>, NodeIndex)> {
+        self.entries.retain(|entry| entry.offered.exceeds(verified));
         let has_ended = |entry: &mut Verification| {
-            !entry.offered.exceeds(verified)
-                || (entry.unstarted_partials.is_empty() && entry.running_tasks.is_empty())
+            entry.unstarted_partials.is_empty() && entry.running_tasks.is_empty()
         };
         let entry = self.entries.extract_if(.., has_ended).next()?;
-        let is_needed = entry.offered.exceeds(verified);
-        Some((entry.sender, is_needed.then(|| Verified::assume_verified(entry.certificate))))
+        Some((Verified::assume_verified(entry.certificate), entry.sender))
     }
 
     pub fn start_tasks(&mut self, context: &mut Context) {

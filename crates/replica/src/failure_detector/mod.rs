@@ -2,7 +2,7 @@
 
 mod peer;
 
-use slotfin_types::{Bitfield, NodeIndex, Round, Slot, Stake, Timing};
+use slotfin_types::{Bitfield, NodeIndex, Round, Stake, Timing};
 
 use self::peer::Peer;
 use crate::{
@@ -27,7 +27,6 @@ pub(crate) struct FailureDetector {
     live_nodes: Bitfield,
     live_stake: Stake,
     hop_ms: u64,
-    rejoin_slot: Slot,
 }
 
 impl FailureDetector {
@@ -42,7 +41,6 @@ impl FailureDetector {
             live_nodes: Bitfield::default(),
             live_stake: Stake(0),
             hop_ms: 0,
-            rejoin_slot: Slot(0),
         }
     }
 
@@ -72,11 +70,6 @@ impl FailureDetector {
     /// Half of the median round-trip time to the reachable peers.
     pub fn hop_ms(&self) -> u64 {
         self.hop_ms
-    }
-
-    /// The last slot in which a peer became reachable.
-    pub fn rejoin_slot(&self) -> Slot {
-        self.rejoin_slot
     }
 
     /// Adds an observer on its first contact. The transport's allow-list bounds the index.
@@ -115,6 +108,13 @@ impl FailureDetector {
         self.iter_peers()
             .find(|(_, peer)| peer.is_reachable && peer.status.progress.lock_round == round)
             .map(|(index, _)| index)
+    }
+
+    /// The stake of the reachable peers that report a lock above `round`.
+    pub fn sum_stake_locked_above(&self, context: &Context, round: Round) -> Stake {
+        let peers =
+            self.select_peers(|peer| peer.is_reachable && peer.status.progress.lock_round > round);
+        context.membership().sum_node_stake(&peers)
     }
 
     pub fn list_reports(&self) -> Vec<PeerReport> {
@@ -226,9 +226,6 @@ impl FailureDetector {
         }
         self.hop_ms = self.estimate_hop_ms();
         let reachable_peers = self.select_peers(|peer| peer.is_reachable);
-        if !reachable_peers.is_subset(&self.reachable_peers) {
-            self.rejoin_slot = context.slot();
-        }
         let has_changed = reachable_peers != self.reachable_peers;
         self.reachable_peers = reachable_peers;
         has_changed

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use slotfin_aggregation::AggregatorInput;
 use slotfin_types::{
     BlockHeader, Certificate, ChainCommand, Checkpoint, NodeIndex, Packet, PartialCertificate,
-    Verified,
+    Stake, Verified,
 };
 
 use super::Replica;
@@ -141,12 +141,21 @@ impl Replica {
         self.context.request_scan();
     }
 
-    /// Whether the lock is stale and a higher one is about to arrive. Its holders could not vote
-    /// for a block on the stale one, so duties wait, at most until the pull times out.
-    pub(super) fn is_awaiting_lock(&self) -> bool {
-        self.locks.lock().checkpoint.round.to_slot() + 1 < self.context.slot()
-            && (self.certificate_sync.is_awaiting_answer(&self.context)
-                || self.locks.is_saving_lock(&self.context))
+    /// The offset into the slot until which duties wait for a higher lock, whose holders could not
+    /// vote for a block that conflicts with it.
+    pub(super) fn get_lock_wait_offset_ms(&self) -> u64 {
+        let lock_round = self.locks.lock().checkpoint.round;
+        let (reported_round, stake) = self.higher_lock_reports;
+        let stake = if reported_round == lock_round { stake } else { Stake(0) };
+        if lock_round.to_slot() + 1 >= self.context.slot() {
+            0
+        } else if self.context.membership().exceeds_one_third(stake) {
+            self.context.timing().vote_deadline_offset_ms()
+        } else if stake > Stake(0) || self.locks.get_verified_progress().lock_round > lock_round {
+            self.context.timing().interval_ms()
+        } else {
+            0
+        }
     }
 
     pub(super) fn record_claim(&mut self, peer: NodeIndex, claim: Progress) {
@@ -158,8 +167,8 @@ impl Replica {
         self.certificate_sync.record_claim(&mut self.context, peer, claim, verified, delay_ms);
     }
 
-    pub(super) fn send_due_pull(&mut self) {
-        self.certificate_sync.send_due_pull(
+    pub(super) fn send_due_pulls(&mut self) {
+        self.certificate_sync.send_due_pulls(
             &mut self.context,
             self.locks.get_verified_progress(),
             self.detector.reachable_peers(),

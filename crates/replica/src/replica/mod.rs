@@ -11,9 +11,10 @@ mod votes;
 use std::collections::BTreeMap;
 
 use slotfin_aggregation::{AggregatorInput, AggregatorOutput};
-use slotfin_consensus::{ForkChoice, SigningGuard, Tally, Witness};
+use slotfin_consensus::{ForkChoice, Reputation, SigningGuard, Tally, Witness};
 use slotfin_types::{
-    BlockHeader, ChainCommand, ChainEvent, NodeIndex, Packet, Slot, Timing, Topic, UnixMs,
+    BlockHeader, ChainCommand, ChainEvent, NodeIndex, Packet, Round, Slot, Stake, Timing, Topic,
+    UnixMs,
 };
 use ssz::Decode;
 
@@ -27,6 +28,7 @@ use crate::{
     failure_detector::FailureDetector,
     lock_tracker::LockTracker,
     message::{ControlMessage, Status},
+    pre_vote_exchange::PreVoteExchange,
     proposal_store::{ProposalStore, Validity},
     readiness::Readiness,
     slot_log::SlotLog,
@@ -39,6 +41,7 @@ struct SlotDuties {
     is_prover_reserved: bool,
     has_requested_block: bool,
     has_voted: bool,
+    has_rated_proposer: bool,
 }
 
 /// One node's protocol state. A driver calls [`Replica::handle_input`], drains
@@ -56,6 +59,10 @@ pub struct Replica {
     last_challenge: Option<(UnixMs, u64)>,
 
     proposals: ProposalStore,
+    reputation: Reputation,
+    pre_votes: PreVoteExchange,
+    /// The last contested slot that had no certificate by its merge deadline.
+    split_slot: Option<Slot>,
     duties: BTreeMap<Slot, SlotDuties>,
     fork_choice: ForkChoice,
     head: BlockHeader,
@@ -63,6 +70,8 @@ pub struct Replica {
     aggregator: Box<dyn Aggregation>,
     tally: Tally,
     locks: LockTracker,
+    /// The lock round at the last scan, and the stake that reported a higher one.
+    higher_lock_reports: (Round, Stake),
     certificate_sync: CertificateSync,
     certificate_server: CertificateServer,
 
@@ -90,6 +99,10 @@ impl Replica {
             witness,
             last_challenge: None,
             proposals: ProposalStore::default(),
+            reputation: Reputation::default(),
+            pre_votes: PreVoteExchange::default(),
+            split_slot: None,
+            higher_lock_reports: Default::default(),
             duties: BTreeMap::new(),
             fork_choice,
             head: restored.finalized_header,
@@ -107,6 +120,11 @@ impl Replica {
         replica
     }
 
+    /// Continues with the bans and demotions that an earlier process saved.
+    pub fn restore_reputation(&mut self, reputation: Reputation) {
+        self.reputation = reputation;
+    }
+
     /// Applies `input`, then does every duty that is due at `now`.
     pub fn handle_input(&mut self, now: UnixMs, input: ReplicaInput) {
         self.advance_clock(now);
@@ -115,6 +133,7 @@ impl Replica {
             ReplicaInput::Packet(peer, packet) => self.handle_packet(peer, packet),
             ReplicaInput::PeerConnected(peer) => {
                 self.certificate_server.record_connection(peer);
+                self.pre_votes.send_own_list(&mut self.context, vec![peer]);
                 self.detector.record_connection(&mut self.context, peer);
             }
             ReplicaInput::PeerDisconnected(peer) => {
@@ -175,6 +194,8 @@ impl Replica {
     fn enter_slot(&mut self) {
         let (context, slot) = (&self.context, self.context.slot());
         self.proposals.enter_slot(context);
+        self.pre_votes.enter_slot(context);
+        self.reputation.expire_demotions(self.locks.finalized().checkpoint.round.to_slot());
         self.duties.retain(|kept, _| (slot - 1..=slot + 1).contains(kept));
         self.tally
             .retain_rounds(context.get_vote_round(slot - 1)..=context.get_confirm_round(slot + 1));
@@ -197,6 +218,9 @@ impl Replica {
                 Ok(ControlMessage::Status(status)) => self.handle_status(peer, status),
                 Ok(ControlMessage::Probe(probe)) => self.answer_probe(peer, probe),
                 Ok(ControlMessage::Answer(answer)) => self.handle_answer(peer, answer),
+                Ok(ControlMessage::PreVote(message)) => {
+                    self.pre_votes.record_message(&self.context, peer, &message)
+                }
                 Ok(ControlMessage::Pull(held)) => {
                     self.certificate_server.queue_pull(peer, held);
                     self.serve_due_pulls();
@@ -222,6 +246,7 @@ impl Replica {
                 self.set_validity(header.compute_root(), Validity::Valid);
                 self.locks.save_best_lock(&mut self.context, &self.fork_choice);
             }
+            ChainEvent::BlockOmitsPayments(root) => self.proposals.record_omission(root),
             ChainEvent::BlockRejected(root) => self.set_validity(root, Validity::Invalid),
             ChainEvent::BlockEvicted(root) => {
                 self.fork_choice.remove_block(&root);
@@ -239,24 +264,38 @@ impl Replica {
         self.drain_aggregator();
         if self.context.poll_scan() {
             self.scan_peers();
-            self.send_due_pull();
+            self.send_due_pulls();
             self.serve_due_pulls();
         }
         self.context.reset_wakeup();
         self.update_head();
         self.announce_status();
-        if self.can_sign()
-            && self.locks.holds_finalized_block(&self.fork_choice)
-            && !self.is_awaiting_lock()
+        if self.can_sign() && self.locks.holds_finalized_block(&self.fork_choice) {
+            self.run_due_duties();
+        }
+        if self.pre_votes.poll_final_list(&self.context) {
+            self.pre_votes.send_own_list(&mut self.context, self.detector.list_peers());
+        }
+        self.demote_proposer_if_due();
+        self.drain_aggregator();
+    }
+
+    fn run_due_duties(&mut self) {
+        self.challenge_reporters();
+        if self.witness.is_witnessed() {
+            self.confirm_if_due();
+        }
+        if !self.context.poll_timer(self.context.get_slot_start() + self.get_lock_wait_offset_ms())
         {
-            self.propose_if_due();
-            self.challenge_reporters();
+            return;
+        }
+        if self.is_vote_open() {
+            self.pre_vote_if_due();
             if self.witness.is_witnessed() {
-                self.confirm_if_due();
                 self.vote_if_due();
             }
         }
-        self.drain_aggregator();
+        self.propose_if_due();
     }
 
     fn notify_aggregator(&mut self, input: AggregatorInput) {
@@ -310,10 +349,11 @@ impl Replica {
     fn get_slot_view(&self, slot: Slot) -> Option<SlotView<'_>> {
         Some(SlotView {
             slot,
-            slot_start: self.context.spec().clock.get_slot_start(slot),
             proposals: self.proposals.get_slot(slot)?,
             fork_choice: &self.fork_choice,
-            evidence: &self.evidence,
+            reputation: &self.reputation,
+            follows_split: self.split_slot == Some(slot - 1)
+                && self.locks.lock().checkpoint.round.to_slot() < slot - 1,
             live_nodes: self.detector.live_nodes(),
             lock: self.locks.lock().checkpoint,
             finalized_round: self.locks.finalized().checkpoint.round,

@@ -85,6 +85,8 @@ impl Replica {
         let lock_round = self.locks.lock().checkpoint.round;
         self.readiness.update(spec, now, median_offset_ms, lock_round, &mut self.guard);
 
+        self.higher_lock_reports =
+            (lock_round, self.detector.sum_stake_locked_above(&self.context, lock_round));
         let settled_lock_round = self.locks.get_settled_lock_round(&self.context);
         if self.detector.update_live_nodes(&self.context, settled_lock_round, self.can_sign()) {
             self.notify_aggregator(AggregatorInput::LiveNodes(self.detector.live_nodes().clone()));

@@ -1,6 +1,7 @@
 //! Builds this node's proposals, and routes those of others to the proposal store and the chain.
 
 use slotfin_aggregation::AggregatorInput;
+use slotfin_consensus::PreVote;
 use slotfin_types::{
     Bitfield, BlockHeader, ChainCommand, Hash, NodeIndex, Proposal, Roster, SignedProposal, Slot,
     Verified,
@@ -21,8 +22,6 @@ const WATCHED_PROPOSER_COUNT: usize = 6;
 const STALLED_LOCK_AGE_SLOTS: u64 = 3;
 /// Rosters round the hop time up to a multiple of this, so that plans stay the same.
 const HOP_QUANTUM_MS: u64 = 10;
-/// The number of voters of another block that are shown this node's proposal.
-const COMPARISON_PEER_COUNT: usize = 2;
 
 impl Replica {
     /// The first proposers of the current and the next slot, unless this node has voted in it.
@@ -32,7 +31,9 @@ impl Replica {
             if let Some(view) =
                 self.get_slot_view(slot).filter(|_| !self.get_duties(slot).has_voted)
             {
-                for rank in view.iter_expected_ranks().take(WATCHED_PROPOSER_COUNT) {
+                for (rank, _) in
+                    view.iter_turns(&self.context.timing()).take(WATCHED_PROPOSER_COUNT)
+                {
                     proposers.insert(view.proposals.ranking()[rank].to_usize());
                 }
             }
@@ -43,8 +44,9 @@ impl Replica {
     /// Reserves the prover if this node is the first proposer of the next slot.
     pub(super) fn reserve_prover(&mut self) {
         let slot = self.context.slot() + 1;
-        let first_proposer = (self.get_slot_view(slot))
-            .and_then(|view| Some(view.proposals.ranking()[view.iter_expected_ranks().next()?]));
+        let first_proposer = (self.get_slot_view(slot)).and_then(|view| {
+            Some(view.proposals.ranking()[view.iter_turns(&self.context.timing()).next()?.0])
+        });
         if first_proposer == Some(self.context.node()) && !self.get_duties(slot).is_prover_reserved
         {
             self.duties.entry(slot).or_default().is_prover_reserved = true;
@@ -63,16 +65,13 @@ impl Replica {
     }
 
     pub(super) fn propose_if_due(&mut self) {
-        let (context, slot) = (&self.context, self.context.slot());
-        if !self.get_duties(slot).has_requested_block
+        let (slot, timing) = (self.context.slot(), self.context.timing());
+        let duties = self.get_duties(slot);
+        if !(duties.has_requested_block || duties.has_voted)
+            && self.context.get_slot_offset_ms() <= timing.last_proposal_offset_ms()
+            && self.locks.lock().checkpoint.round.to_slot() < slot
             && let Some(view) = self.get_slot_view(slot)
-            && let Some(offset_ms) = decide_proposal(
-                &view,
-                &context.timing(),
-                context.node(),
-                context.get_slot_offset_ms(),
-                self.readiness.get_clock_offset_ms(),
-            )
+            && let Some(offset_ms) = decide_proposal(&view, &timing, self.context.node())
             && self.context.poll_timer(self.context.get_slot_start() + offset_ms)
         {
             self.duties.entry(slot).or_default().has_requested_block = true;
@@ -119,7 +118,7 @@ impl Replica {
     }
 
     pub(super) fn handle_peer_proposal(&mut self, origin: NodeIndex, signed: SignedProposal) {
-        if !self.evidence.is_banned(signed.proposal.header.proposer)
+        if !self.reputation.is_banned(signed.proposal.header.proposer)
             && self.proposals.admit_verification(&self.context, origin, &signed)
         {
             self.context.push_output(ReplicaOutput::VerifyProposal(Box::new(signed)));
@@ -128,24 +127,59 @@ impl Replica {
 
     pub(super) fn add_proposal(&mut self, signed: Verified<SignedProposal>) {
         let header = signed.proposal.header;
-        match self.proposals.insert_proposal(self.context.now(), signed) {
+        match self.proposals.insert_proposal(signed) {
             Insertion::Added(rank) => self.import_candidate(header.slot, rank),
-            Insertion::Conflict(proposals) => {
-                if header.proposer != self.context.node()
-                    && self.evidence.record_double_proposal(&proposals)
-                {
-                    for proposal in *proposals {
-                        let message = ControlMessage::Proposal(proposal);
-                        self.context.send_control(self.detector.list_peers(), &message);
-                    }
-                }
-            }
+            Insertion::Conflict(proposals) => self.ban_proposer(proposals),
             Insertion::Ignored => {}
         }
     }
 
-    /// Has the chain validate a new candidate. The best one also sets the roster and is echoed.
+    /// Bans the signer of two conflicting `proposals`, and sends both to every peer.
+    fn ban_proposer(&mut self, proposals: Box<[SignedProposal; 2]>) {
+        let proposer = proposals[0].proposal.header.proposer;
+        if proposer != self.context.node() && self.reputation.ban_proposer(proposer) {
+            for proposal in proposals.iter().cloned() {
+                self.context
+                    .send_control(self.detector.list_peers(), &ControlMessage::Proposal(proposal));
+            }
+            self.evidence.record_double_proposal(proposals);
+            self.context.push_output(ReplicaOutput::SaveReputation(self.reputation.clone()));
+        }
+    }
+
+    /// Demotes the leading proposer of a contested slot that has no certificate by the merge
+    /// deadline. Only a node that controls when its block arrives can split the honest nodes.
+    pub(super) fn demote_proposer_if_due(&mut self) {
+        let (context, slot) = (&self.context, self.context.slot());
+        let deadline = context.get_slot_start() + context.timing().merge_deadline_ms();
+        let has_failed = self.locks.get_verified_progress().lock_round.to_slot() < slot
+            && self.pre_votes.get_pre_vote(context, slot).is_some_and(PreVote::is_contested);
+        if !self.context.poll_timer(deadline)
+            || std::mem::replace(&mut self.duties.entry(slot).or_default().has_rated_proposer, true)
+            || !has_failed
+        {
+            return;
+        }
+        self.split_slot = Some(slot);
+        if let Some(proposals) = self.proposals.get_slot(slot)
+            && let Some(proposer) = (proposals.candidates().keys())
+                .map(|rank| proposals.ranking()[*rank])
+                .find(|proposer| !self.reputation.is_demoted(*proposer))
+            && proposer != self.context.node()
+            && !self.reputation.is_banned(proposer)
+            && self.reputation.demote_proposer(self.context.membership(), proposer, slot)
+        {
+            tracing::warn!(node = %proposer, %slot, "proposer is demoted after a split vote");
+            self.context.push_output(ReplicaOutput::SaveReputation(self.reputation.clone()));
+        }
+    }
+
+    /// Has the chain validate a new candidate, and echoes it unless a better one can get the vote.
     fn import_candidate(&mut self, slot: Slot, rank: usize) {
+        let has_better_block = self.get_slot_view(slot).is_some_and(|view| {
+            (view.iter_turns(&self.context.timing()))
+                .any(|(other, _)| other < rank && view.get_votable_candidate(other).is_some())
+        });
         let Some(proposals) = self.proposals.get_slot(slot) else { return };
         let (candidate, now) = (&proposals.candidates()[&rank], self.context.now());
         let (Proposal { header, roster, manifest, .. }, root) =
@@ -153,6 +187,8 @@ impl Replica {
         tracing::debug!(%slot, proposer = %header.proposer, rank, ?root, "proposal");
         if proposals.candidates().keys().next() == Some(&rank) {
             self.aggregator.handle_input(now, AggregatorInput::Roster(slot, roster.clone()));
+        }
+        if !has_better_block {
             let recipients = list_echo_recipients(
                 proposals.ranking(),
                 self.detector.reachable_peers(),
@@ -177,17 +213,6 @@ impl Replica {
             && validity == Validity::Valid
         {
             self.slot_log.record_valid_block(self.context.now(), rank, &header);
-        }
-    }
-
-    /// Shows this node's best proposal of `slot` to `voters` of the block `other_root`, so that
-    /// two proposals of one node meet.
-    pub(super) fn compare_proposals(&mut self, slot: Slot, other_root: Hash, voters: &[NodeIndex]) {
-        let best = self.proposals.get_slot(slot).and_then(|slot| slot.candidates().values().next());
-        if let Some(candidate) = best.filter(|candidate| candidate.root != other_root) {
-            let message = ControlMessage::Proposal(SignedProposal::clone(&candidate.signed));
-            let recipients = voters.iter().copied().take(COMPARISON_PEER_COUNT).collect();
-            self.context.send_control(recipients, &message);
         }
     }
 }

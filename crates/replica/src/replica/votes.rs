@@ -1,65 +1,114 @@
 //! Signs this node's votes and confirm votes (R1, R2).
 
 use slotfin_aggregation::AggregatorInput;
+use slotfin_consensus::{BlockView as _, Eligibility};
 use slotfin_types::{
-    ChainCommand, Checkpoint, Interval, Pacing, PartialCertificate, Verified, Vote,
+    ChainCommand, Checkpoint, Hash, Interval, Pacing, PartialCertificate, Verified, Vote,
 };
 
 use super::Replica;
 use crate::{
     ReplicaOutput, SignRequest,
-    vote_rule::{Choice, UncertifiedSlot, decide_vote},
+    vote_rule::{VoteView, decide_vote},
 };
 
 impl Replica {
-    fn describe_previous_slot(&self) -> Option<UncertifiedSlot> {
-        let (slot, progress) = (self.context.slot() - 1, self.locks.get_durable_progress());
-        let round = self.context.get_vote_round(slot);
-        (progress.lock_round < round).then(|| UncertifiedSlot {
-            has_peer_rejoined: (slot..=slot + 1).contains(&self.detector.rejoin_slot()),
-            is_split: self.tally.is_split(
-                self.context.membership(),
-                round,
-                progress.finalized_round,
-            ),
-            has_voted: self.get_duties(slot).has_voted,
-        })
-    }
-
     /// Whether interval pacing lets a step of `interval` start.
     fn is_interval_open(&mut self, interval: Interval) -> bool {
         let start = self.context.spec().clock.get_interval_start(self.context.slot(), interval);
         self.config.aggregation.pacing == Pacing::Eager || self.context.poll_timer(start)
     }
 
+    fn get_vote_view(&self) -> Option<VoteView<'_>> {
+        Some(VoteView {
+            view: self.get_slot_view(self.context.slot())?,
+            membership: self.context.membership(),
+            timing: self.context.timing(),
+            offset_ms: self.context.get_slot_offset_ms(),
+        })
+    }
+
+    /// Whether this node may still sign the current slot's vote.
+    pub(super) fn is_vote_open(&self) -> bool {
+        let highest_round =
+            self.locks.lock().checkpoint.round.max(self.guard.get_watermarks().target_round);
+        highest_round < self.context.get_vote_round(self.context.slot())
+            && self.context.get_slot_offset_ms() <= self.context.timing().merge_deadline_ms()
+    }
+
+    pub(super) fn pre_vote_if_due(&mut self) {
+        let (slot, hop_ms) = (self.context.slot(), self.detector.hop_ms());
+        let mut pre_votes = std::mem::take(&mut self.pre_votes);
+        let outcome = self.get_vote_view().map(|blocks| {
+            let has_pre_voted = pre_votes.poll_step(&self.context, hop_ms, &blocks);
+            (has_pre_voted, decide_vote(&blocks.view, &blocks.timing).1)
+        });
+        self.pre_votes = pre_votes;
+        let Some((has_pre_voted, choice_offset_ms)) = outcome else { return };
+        self.context.poll_timer(self.context.get_slot_start() + choice_offset_ms);
+        self.pre_votes.schedule_wakeup(&mut self.context, hop_ms);
+        if has_pre_voted && let Some(root) = self.pre_votes.get_own_root(&self.context) {
+            self.pre_votes.send_own_list(&mut self.context, self.detector.list_peers());
+            self.adopt_roster(root);
+        }
+
+        let timing = self.context.timing();
+        let get_import_ms = |root| {
+            let candidate = self.proposals.get_slot(slot)?.find_candidate(root);
+            let payment_count =
+                candidate.map_or(0, |candidate| candidate.signed.proposal.header.payment_count);
+            self.fork_choice
+                .get_header(&root)
+                .is_none()
+                .then(|| timing.block_import_ms(payment_count))
+        };
+        let reachable_peers = self.detector.reachable_peers();
+        self.pre_votes.fetch_supported_block(
+            &mut self.context,
+            hop_ms,
+            reachable_peers,
+            get_import_ms,
+        );
+    }
+
+    /// Has the aggregator plan the slot with the roster of the proposal of `root`.
+    fn adopt_roster(&mut self, root: Hash) {
+        let slot = self.context.slot();
+        if let Some(candidate) =
+            self.proposals.get_slot(slot).and_then(|slot| slot.find_candidate(root))
+        {
+            let roster = candidate.signed.proposal.roster.clone();
+            self.notify_aggregator(AggregatorInput::Roster(slot, roster));
+        }
+    }
+
+    /// The root that a quorum has pre-voted. At the deadline, the last pre-vote or else the head.
+    fn choose_vote_root(&self, is_deadline: bool) -> Option<Hash> {
+        let (blocks, slot) = (self.get_vote_view()?, self.context.slot());
+        let agreed_root = self.pre_votes.find_agreed_root(&self.context, slot);
+        let own_root = self.pre_votes.get_own_root(&self.context).filter(|_| is_deadline);
+        for root in agreed_root.into_iter().chain(own_root) {
+            match blocks.get_eligibility(root) {
+                Eligibility::Eligible | Eligibility::LastResort => return Some(root),
+                Eligibility::Missing => return None,
+                Eligibility::Forbidden => {}
+            }
+        }
+        is_deadline.then(|| self.find_head(slot))
+    }
+
     /// R1.
     pub(super) fn vote_if_due(&mut self) {
         let (slot, timing) = (self.context.slot(), self.context.timing());
-        let (lock, round) = (self.locks.lock().checkpoint, self.context.get_vote_round(slot));
-        if lock.round.max(self.guard.get_watermarks().target_round) >= round
-            || self.context.get_slot_offset_ms() > timing.merge_deadline_ms()
+        let is_deadline = self
+            .context
+            .poll_timer(self.context.get_slot_start() + timing.vote_deadline_offset_ms());
+        if let Some(root) = self.choose_vote_root(is_deadline)
+            && self.is_interval_open(Interval::Vote)
+            && self.sign_vote(Checkpoint { round: self.context.get_vote_round(slot), root })
         {
-            return;
-        }
-        let Some(view) = self.get_slot_view(slot) else { return };
-        let (choice, offset_ms) = decide_vote(&view, &timing, self.describe_previous_slot());
-        if !self.context.poll_timer(self.context.get_slot_start() + offset_ms)
-            || !self.is_interval_open(Interval::Vote)
-        {
-            return;
-        }
-        let root = match choice {
-            Choice::Proposal(rank) => {
-                let Some(proposals) = self.proposals.get_slot(slot) else { return };
-                let candidate = &proposals.candidates()[&rank];
-                let input = AggregatorInput::Roster(slot, candidate.signed.proposal.roster.clone());
-                self.aggregator.handle_input(self.context.now(), input);
-                candidate.root
-            }
-            Choice::EarlierHead => self.find_head(slot - 1),
-            Choice::Head => self.find_head(slot),
-        };
-        if self.sign_vote(Checkpoint { round, root }) {
+            self.adopt_roster(root);
+            self.pre_votes.record_signature(&self.context, root);
             self.duties.entry(slot).or_default().has_voted = true;
         }
     }
@@ -95,7 +144,7 @@ impl Replica {
         self.notify_aggregator(AggregatorInput::OwnVotes(votes));
     }
 
-    /// Fetches the block that `partial` votes for, if this node has no proposal of it.
+    /// Fetches the block that `partial` votes for, if it is missing.
     pub(super) fn fetch_voted_block(&mut self, partial: &PartialCertificate) {
         let (slot, root) = (partial.vote.get_slot(), partial.vote.target.root);
         if partial.vote.source.round >= self.locks.finalized().checkpoint.round
@@ -103,7 +152,6 @@ impl Replica {
             && self.proposals.admit_fetch(slot, root)
         {
             let holders = self.list_holders(std::slice::from_ref(partial), None);
-            self.compare_proposals(slot, root, &holders);
             self.context.command_chain(ChainCommand::FetchBlock {
                 root,
                 holders,

@@ -5,35 +5,43 @@ use super::Timing;
 
 /// Proposals and votes.
 impl Timing {
-    /// The time at which the first backup proposer is due on a network without delay.
-    pub const fn first_backup_offset_ms(self) -> u64 {
-        self.scale_to_slot(300)
+    /// The start of the turn of the proposer at `position` among the live ones. Backups wait longer
+    /// if a better-ranked block `is_validating`.
+    pub const fn turn_offset_ms(self, position: u64, hop_ms: u64, is_validating: bool) -> u64 {
+        let Some(backup_index) = position.checked_sub(1) else { return 0 };
+        let validation_ms = if is_validating { 400 } else { 0 };
+        self.scale_to_slot(300 + 150 * backup_index + validation_ms) + 2 * hop_ms
     }
 
-    /// The time between two backup proposers.
-    pub const fn backup_spacing_ms(self) -> u64 {
-        self.scale_to_slot(150)
-    }
-
-    /// The extra delay of a backup proposer while it validates another proposal.
-    pub const fn validation_allowance_ms(self) -> u64 {
-        self.scale_to_slot(400)
-    }
-
-    /// The time after which no node proposes.
+    /// The time after which no node proposes, and a block of last resort is accepted.
     pub const fn last_proposal_offset_ms(self) -> u64 {
-        self.scale_to_slot(1_000)
+        2 * self.interval_ms()
     }
 
-    /// The earliest choice of a block below the top rank, so that a better-ranked proposer that is
-    /// wrongly suspected is still heard.
-    pub const fn skipped_proposer_offset_ms(self, hop_ms: u64) -> u64 {
-        self.scale_to_slot(80) + hop_ms
+    /// The time at which a node without a valid proposal pre-votes its head.
+    pub const fn head_pre_vote_offset_ms(self) -> u64 {
+        self.scale_to_slot(2_000)
     }
 
-    /// The time at which a node without a valid proposal chooses its head.
-    pub const fn head_vote_offset_ms(self) -> u64 {
-        self.scale_to_slot(1_200)
+    /// The time at which a node signs without a quorum of pre-votes.
+    pub const fn vote_deadline_offset_ms(self) -> u64 {
+        self.scale_to_slot(2_800)
+    }
+
+    /// The wait for further pre-votes after those of a quorum.
+    pub const fn pre_vote_step_ms(self, hop_ms: u64) -> u64 {
+        40 + 2 * hop_ms
+    }
+
+    /// The time that a proposal of `payment_count` gets to be imported from batches before its
+    /// body is fetched from its pre-voters: its transfer time at 50 Mbit/s.
+    pub const fn block_import_ms(self, payment_count: u32) -> u64 {
+        payment_count as u64 / 40
+    }
+
+    /// The time after which further pre-voters are asked for a block.
+    pub const fn block_fetch_timeout_ms(self, hop_ms: u64) -> u64 {
+        200 + 4 * hop_ms
     }
 }
 
@@ -78,9 +86,9 @@ impl Timing {
         self.slot_ms() / 2
     }
 
-    /// The longest time for which duties wait for a lock to be saved.
-    pub const fn lock_save_timeout_ms(self) -> u64 {
-        self.interval_ms()
+    /// The time after which the next claimant of a certificate is asked.
+    pub const fn pull_timeout_ms(self, hop_ms: u64) -> u64 {
+        500 + 4 * hop_ms
     }
 
     /// The time for which a voter lets its own tally complete the current round before it pulls.

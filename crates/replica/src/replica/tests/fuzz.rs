@@ -3,13 +3,14 @@
 use rand::{Rng as _, SeedableRng as _, seq::IndexedRandom as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_aggregation::{Task, TaskResult};
+use slotfin_consensus::PreVoteList;
 use slotfin_types::*;
 use ssz::{Decode as _, Encode as _};
 
 use super::harness::{Harness, NODE_COUNT, SLOT};
 use crate::{
     ReplicaInput, ReplicaOutput, SignRequest,
-    message::{Answer, ControlMessage, Probe, Progress, Status},
+    message::{Answer, ControlMessage, PreVoteMessage, Probe, Progress, Status},
 };
 
 fn create_certificate() -> Certificate {
@@ -41,6 +42,10 @@ fn create_packets(harness: &Harness) -> Vec<Packet> {
         ControlMessage::Answer(Answer { probe, clock: probe.sent_at, status }),
         ControlMessage::Proposal(harness.create_proposal(0)),
         ControlMessage::Pull(progress),
+        ControlMessage::PreVote(PreVoteMessage {
+            round: SLOT.to_vote_round(),
+            list: PreVoteList { roots: vec![Hash([1; 32]); 20], is_final: true },
+        }),
     ] {
         packets.push(Packet::new(Topic::Control, SLOT, &message));
         assert_eq!(ControlMessage::from_ssz_bytes(&message.as_ssz_bytes()), Ok(message));

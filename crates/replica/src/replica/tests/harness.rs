@@ -1,4 +1,5 @@
-//! Drives a replica whose peers answer every probe. Tests play the chain and the verifiers.
+//! Drives a replica whose peers answer every probe and repeat its pre-votes. Tests play
+//! the chain and the verifiers.
 
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ pub struct Harness {
     pub peer_offset_ms: u64,
     /// What the peers answer; `None` while they are silent.
     pub peer_status: Option<Status>,
+    pub are_peers_pre_voting: bool,
 }
 
 impl Harness {
@@ -60,6 +62,7 @@ impl Harness {
             ranking,
             outputs: Vec::new(),
             peer_offset_ms: 0,
+            are_peers_pre_voting: true,
             peer_status: Some(Status::default()),
         }
     }
@@ -76,19 +79,27 @@ impl Harness {
         self.drain_outputs();
     }
 
+    fn create_reply(&self, packet: &Packet) -> Option<Packet> {
+        let status = self.peer_status?;
+        let reply = match ControlMessage::from_ssz_bytes(&packet.body).ok()? {
+            ControlMessage::Probe(probe) => {
+                let clock = self.replica.context.now() + self.peer_offset_ms;
+                ControlMessage::Answer(Answer { probe, clock, status })
+            }
+            pre_vote @ ControlMessage::PreVote(_) if self.are_peers_pre_voting => pre_vote,
+            _ => return None,
+        };
+        Some(Packet::new(Topic::Control, packet.slot, &reply))
+    }
+
     fn drain_outputs(&mut self) {
         while let Some(output) = self.replica.poll_output() {
             if let ReplicaOutput::Send(Outgoing { recipients, packet }) = &output
-                && let Ok(ControlMessage::Probe(probe)) =
-                    ControlMessage::from_ssz_bytes(&packet.body)
-                && let Some(status) = self.peer_status
+                && let Some(reply) = self.create_reply(packet)
             {
                 let now = self.replica.context.now();
-                let answer = Answer { probe, clock: now + self.peer_offset_ms, status };
-                let packet =
-                    Packet::new(Topic::Control, packet.slot, &ControlMessage::Answer(answer));
                 for peer in recipients {
-                    self.replica.handle_input(now, ReplicaInput::Packet(*peer, packet.clone()));
+                    self.replica.handle_input(now, ReplicaInput::Packet(*peer, reply.clone()));
                 }
             }
             self.outputs.push(output);

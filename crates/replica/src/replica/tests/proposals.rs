@@ -1,9 +1,15 @@
 //! Which blocks keep a node from proposing, and which get its vote.
 
-use slotfin_types::{BlockHeader, ChainCommand, ChainEvent, Checkpoint, Hash, Round, Vote};
+use slotfin_consensus::PreVoteList;
+use slotfin_types::{
+    BlockHeader, ChainCommand, ChainEvent, Checkpoint, Hash, Packet, Round, Topic, Vote,
+};
 
 use super::harness::{Harness, SLOT, SLOT_MS, SLOT_START_MS};
-use crate::{ReplicaInput, ReplicaOutput, SignRequest};
+use crate::{
+    ReplicaInput, ReplicaOutput, SignRequest,
+    message::{ControlMessage, PreVoteMessage},
+};
 
 fn import_proposal(harness: &mut Harness, rank: usize) -> BlockHeader {
     let signed = harness.create_proposal(rank);
@@ -29,11 +35,20 @@ fn run_slot(harness: &mut Harness) -> (Option<Hash>, Option<Hash>) {
     (built_parent, voted_root)
 }
 
+fn pass_pre_votes(harness: &mut Harness, ranks: &[usize], root: Hash) {
+    let list = PreVoteList { roots: vec![root], is_final: false };
+    let message = ControlMessage::PreVote(PreVoteMessage { round: SLOT.to_vote_round(), list });
+    for rank in ranks {
+        let packet = Packet::new(Topic::Control, SLOT, &message);
+        harness.pass_input(ReplicaInput::Packet(harness.ranking[*rank], packet));
+    }
+}
+
 #[test]
-fn an_early_block_of_a_lower_rank_stops_a_backup_but_not_the_first_proposer() {
-    for (rank, is_proposing) in [(0, true), (1, false)] {
+fn only_a_better_ranked_block_stops_a_proposer() {
+    for (rank, is_proposing) in [(0, true), (1, true), (3, false)] {
         let mut harness = Harness::new(rank);
-        let early_header = import_proposal(&mut harness, 3);
+        let early_header = import_proposal(&mut harness, 2);
         assert_eq!(run_slot(&mut harness).0, is_proposing.then_some(early_header.parent_root));
     }
 }
@@ -44,6 +59,7 @@ fn a_first_proposer_with_a_late_clock_does_not_compete_with_its_backup() {
     harness.peer_offset_ms = 700;
     harness.run_until(SLOT_START_MS - 400);
     let backup_root = import_proposal(&mut harness, 1).compute_root();
+    pass_pre_votes(&mut harness, &[1, 2, 3], backup_root);
     assert_eq!(run_slot(&mut harness), (None, Some(backup_root)));
 }
 
@@ -63,18 +79,34 @@ fn an_unvalidated_or_invalid_block_gets_no_vote() {
 }
 
 #[test]
-fn a_late_proposal_has_an_interval_to_be_validated_before_a_backup_gets_the_vote() {
-    for (validated_at_ms, expected_rank) in [(1_300, 0), (1_500, 1)] {
-        let mut harness = Harness::new(3);
-        harness.run_until(SLOT_START_MS + 600);
-        let late = harness.create_proposal(0);
-        let late_header = late.proposal.header;
-        harness.pass_verified_proposal(late);
-        let headers = [late_header, import_proposal(&mut harness, 1)];
-        harness.run_until(SLOT_START_MS + validated_at_ms);
-        harness.pass_input(ReplicaInput::Chain(ChainEvent::BlockImported(late_header)));
-        assert_eq!(run_slot(&mut harness).1, Some(headers[expected_rank].compute_root()));
+fn the_vote_follows_the_quorum_and_not_the_own_pre_vote() {
+    let mut harness = Harness::new(3);
+    harness.are_peers_pre_voting = false;
+    let roots = [0, 1].map(|rank| import_proposal(&mut harness, rank).compute_root());
+    assert_eq!(run_slot(&mut harness).1, None);
+    assert_eq!(harness.replica.pre_votes.get_own_root(&harness.replica.context), Some(roots[0]));
+    pass_pre_votes(&mut harness, &[0, 1, 2], roots[1]);
+    assert_eq!(run_slot(&mut harness).1, Some(roots[1]));
+}
+
+#[test]
+fn without_a_quorum_the_own_pre_vote_is_signed_at_the_deadline() {
+    let mut harness = Harness::new(3);
+    harness.are_peers_pre_voting = false;
+    let root = import_proposal(&mut harness, 0).compute_root();
+    for (offset_ms, expected_root) in [(2_790, None), (2_800, Some(root))] {
+        harness.run_until(SLOT_START_MS + offset_ms);
+        assert_eq!(run_slot(&mut harness).1, expected_root);
     }
+}
+
+#[test]
+fn a_quorum_of_pre_votes_does_not_replace_validation() {
+    let mut harness = Harness::new(3);
+    harness.are_peers_pre_voting = false;
+    pass_pre_votes(&mut harness, &[0, 1, 2], Hash([7; 32]));
+    harness.run_until(SLOT_START_MS + SLOT_MS - 10);
+    assert_eq!(run_slot(&mut harness).1, None);
 }
 
 #[test]

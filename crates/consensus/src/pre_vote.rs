@@ -1,0 +1,245 @@
+//! The pre-vote: nodes agree cheaply on the block that gets a slot's one expensive vote.
+//!
+//! It is only a liveness hint, and justifies nothing. Nodes name a root in numbered steps, and sign
+//! a root that a quorum names in one step. A node leaves a step only after hearing a quorum in it,
+//! and then names any root that may have had a quorum. So nodes that sign on a quorum agree, however
+//! messages are delayed or lost, unless a node lies.
+
+use std::collections::BTreeMap;
+
+use slotfin_types::{Hash, Membership, NodeIndex, Stake, UnixMs};
+use ssz_derive::{Decode, Encode};
+
+/// The number of steps, which bounds the work and the memory that one peer can cause.
+pub const MAX_PRE_VOTE_STEPS: usize = 12;
+
+/// All pre-votes of one node in one slot, so a later message replaces any lost one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct PreVoteList {
+    /// The root of each step.
+    pub roots: Vec<Hash>,
+    /// The node has signed the last root, which thus counts for every later step.
+    pub is_final: bool,
+}
+
+/// Whether this node may name a root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Eligibility {
+    /// R1 allows the block.
+    Eligible,
+    /// R1 allows the block, but this node would rather wait for another.
+    LastResort,
+    /// The block has not been validated.
+    Missing,
+    /// The block is invalid or does not descend from the lock.
+    Forbidden,
+}
+
+/// What the pre-vote needs to know about this node's blocks.
+pub trait BlockView {
+    /// Whether this node may name `root`.
+    fn get_eligibility(&self, root: Hash) -> Eligibility;
+    /// This node's own choice; `None` while it waits for a proposal.
+    fn get_preferred_root(&self) -> Option<Hash>;
+}
+
+/// The timeouts of a step, which start once a quorum has been heard in it.
+#[derive(Clone, Copy, Debug)]
+pub struct StepTimeouts {
+    /// The wait for further pre-votes in step 0. Each later step adds as much again.
+    pub step_ms: u64,
+    /// The further wait for a missing block that may have had a quorum.
+    pub fetch_ms: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Step {
+    heard_stake: Stake,
+    quorum_heard_at: Option<UnixMs>,
+    /// The stake that names each root, and its nodes in order of arrival.
+    supporters: BTreeMap<Hash, (Stake, Vec<NodeIndex>)>,
+    /// The root with the most stake. The higher root wins a tie.
+    leader: (Stake, Hash),
+}
+
+/// One node's pre-vote for one slot.
+#[derive(Clone, Debug)]
+pub struct PreVote {
+    node: NodeIndex,
+    own_list: PreVoteList,
+    signed_root: Option<Hash>,
+    steps: [Step; MAX_PRE_VOTE_STEPS],
+    /// For each node, the number of steps in which it has been counted.
+    counted_steps: Vec<u8>,
+    /// The length of the longest list.
+    opened_step_count: usize,
+}
+
+impl PreVote {
+    /// Starts without pre-votes.
+    pub fn new(membership: &Membership, node: NodeIndex) -> Self {
+        Self {
+            node,
+            own_list: PreVoteList::default(),
+            signed_root: None,
+            steps: Default::default(),
+            counted_steps: vec![0; membership.node_count()],
+            opened_step_count: 0,
+        }
+    }
+
+    /// This node's pre-votes.
+    pub fn own_list(&self) -> &PreVoteList {
+        &self.own_list
+    }
+
+    /// Counts the pre-votes of `sender`. Its first root for each step stands.
+    pub fn record_list(
+        &mut self,
+        membership: &Membership,
+        now: UnixMs,
+        sender: NodeIndex,
+        list: &PreVoteList,
+    ) {
+        let stake = membership.get_node_stake(sender);
+        let Some(counted) = self.counted_steps.get_mut(sender.to_usize()).filter(|_| stake.0 > 0)
+        else {
+            return;
+        };
+        self.opened_step_count = self.opened_step_count.max(list.roots.len());
+        let final_root = list.roots.last().filter(|_| list.is_final);
+        let roots = list.roots.iter().chain(final_root.into_iter().cycle());
+        for (step, root) in self.steps.iter_mut().zip(roots).skip(usize::from(*counted)) {
+            *counted += 1;
+            let (root_stake, nodes) = step.supporters.entry(*root).or_default();
+            *root_stake = *root_stake + stake.0;
+            nodes.push(sender);
+            step.leader = step.leader.max((*root_stake, *root));
+            step.heard_stake = step.heard_stake + stake.0;
+            if membership.is_quorum(step.heard_stake) {
+                step.quorum_heard_at.get_or_insert(now);
+            }
+        }
+    }
+
+    /// The root that a quorum names in the latest such step.
+    pub fn find_agreed_root(&self, membership: &Membership) -> Option<Hash> {
+        let mut leaders = self.steps.iter().map(|step| step.leader);
+        leaders.rfind(|(stake, _)| membership.is_quorum(*stake)).map(|(_, root)| root)
+    }
+
+    /// The root that over a third of stake names in the latest such step, and those nodes in order
+    /// of arrival. One of them is honest, and so holds the block.
+    pub fn find_supported_root(&self, membership: &Membership) -> Option<(Hash, &[NodeIndex])> {
+        let step = self.steps.iter().rfind(|step| membership.exceeds_one_third(step.leader.0))?;
+        Some((step.leader.1, &step.supporters.get(&step.leader.1)?.1))
+    }
+
+    /// Whether a quorum went beyond step 0.
+    pub fn is_contested(&self) -> bool {
+        self.steps[1].quorum_heard_at.is_some()
+    }
+
+    /// Ends this node's steps, because it has signed `root`.
+    pub fn record_signature(&mut self, root: Hash) {
+        self.signed_root = Some(root);
+    }
+
+    /// Whether this node has signed, and a peer needs its root in a later step. If so, the caller
+    /// broadcasts [`PreVote::own_list`]. Where all agree in step 0, this never happens.
+    pub fn poll_final_list(&mut self, membership: &Membership, now: UnixMs) -> bool {
+        let step_count = self.own_list.roots.len();
+        let is_needed = !self.own_list.is_final && self.opened_step_count > step_count;
+        let Some(root) = self.signed_root.filter(|_| is_needed) else { return false };
+        self.own_list.is_final = true;
+        self.extend_own_list(membership, now, step_count, root);
+        true
+    }
+
+    /// Pre-votes if a step is due. If so, returns true, and the caller broadcasts
+    /// [`PreVote::own_list`].
+    pub fn poll_step(
+        &mut self,
+        membership: &Membership,
+        now: UnixMs,
+        timeouts: StepTimeouts,
+        blocks: &impl BlockView,
+    ) -> bool {
+        let next_index = self.own_list.roots.len();
+        if self.signed_root.is_some() || next_index == MAX_PRE_VOTE_STEPS {
+            return false;
+        }
+        let Some((index, root)) = self.find_step_to_join(membership, blocks).or_else(|| {
+            Some((next_index, self.choose_next_root(membership, now, timeouts, blocks)?))
+        }) else {
+            return false;
+        };
+        self.extend_own_list(membership, now, index, root);
+        true
+    }
+
+    /// When this node's current step times out; `None` until a quorum has been heard in it.
+    pub fn get_step_deadline(&self, timeouts: StepTimeouts) -> Option<UnixMs> {
+        let step_count = self.own_list.roots.len();
+        Some(self.get_current_step()?.quorum_heard_at? + step_count as u64 * timeouts.step_ms)
+    }
+
+    fn get_current_step(&self) -> Option<&Step> {
+        self.steps.get(self.own_list.roots.len().checked_sub(1)?)
+    }
+
+    /// Names `root` in the step at `index`, and in those before it that this node has skipped,
+    /// where others may be waiting to hear a quorum.
+    fn extend_own_list(&mut self, membership: &Membership, now: UnixMs, index: usize, root: Hash) {
+        self.own_list.roots.resize(index + 1, root);
+        self.record_list(membership, now, self.node, &self.own_list.clone());
+    }
+
+    /// The latest step ahead of this node in which over a third of stake names one root. An honest
+    /// node has chosen that root, so this node may adopt it without waiting.
+    fn find_step_to_join(
+        &self,
+        membership: &Membership,
+        blocks: &impl BlockView,
+    ) -> Option<(usize, Hash)> {
+        (self.own_list.roots.len()..MAX_PRE_VOTE_STEPS).rev().find_map(|index| {
+            let (stake, root) = self.steps[index].leader;
+            // Final lists also count in steps that nobody has opened.
+            let is_relevant = index < self.opened_step_count
+                || (index == self.opened_step_count && self.own_list.roots.last() != Some(&root));
+            let is_joined = is_relevant
+                && membership.exceeds_one_third(stake)
+                && match blocks.get_eligibility(root) {
+                    Eligibility::Eligible => true,
+                    Eligibility::LastResort => index > 0 || membership.is_quorum(stake),
+                    Eligibility::Missing | Eligibility::Forbidden => false,
+                };
+            is_joined.then_some((index, root))
+        })
+    }
+
+    fn choose_next_root(
+        &self,
+        membership: &Membership,
+        now: UnixMs,
+        timeouts: StepTimeouts,
+        blocks: &impl BlockView,
+    ) -> Option<Hash> {
+        let Some(step) = self.get_current_step() else { return blocks.get_preferred_root() };
+        let overdue_ms = now.checked_sub(self.get_step_deadline(timeouts)?)?;
+        let (stake, root) = step.leader;
+        let unheard_stake = membership.total_stake() - step.heard_stake.0;
+        let may_be_signed = membership.is_quorum(stake + unheard_stake.0);
+        let is_supported = membership.exceeds_one_third(stake);
+        match blocks.get_eligibility(root) {
+            // The caller is about to sign it.
+            Eligibility::Eligible | Eligibility::LastResort if membership.is_quorum(stake) => None,
+            Eligibility::Eligible | Eligibility::LastResort if may_be_signed => Some(root),
+            Eligibility::Missing if may_be_signed && overdue_ms < timeouts.fetch_ms => None,
+            // Following the leader ends a split between nodes whose preferences differ.
+            Eligibility::Eligible if is_supported => Some(root),
+            Eligibility::LastResort if is_supported && self.own_list.roots.len() > 1 => Some(root),
+            _ => blocks.get_preferred_root(),
+        }
+    }
+}

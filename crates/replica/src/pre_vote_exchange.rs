@@ -1,0 +1,150 @@
+//! Exchanges pre-votes with the peers, and fetches the blocks that they name.
+
+use std::collections::BTreeMap;
+
+use slotfin_consensus::{BlockView, PreVote, PreVoteList, StepTimeouts};
+use slotfin_types::{
+    Bitfield, ChainCommand, Hash, NodeIndex, RequestScheduler, RetryPolicy, Round, Slot,
+};
+
+use crate::{
+    context::Context,
+    message::{ControlMessage, PreVoteMessage},
+};
+
+/// The number of a missing block's announcers that may be asked for it.
+const MAX_HOLDERS: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct PreVoteExchange {
+    /// For the vote rounds of the previous, the current and the next slot.
+    rounds: BTreeMap<Round, PreVote>,
+    /// The one item of `fetches`.
+    missing_root: Option<Hash>,
+    fetches: RequestScheduler<Hash>,
+}
+
+fn get_step_timeouts(context: &Context, hop_ms: u64) -> StepTimeouts {
+    let timing = context.timing();
+    StepTimeouts { step_ms: timing.pre_vote_step_ms(hop_ms), fetch_ms: timing.interval_ms() }
+}
+
+impl PreVoteExchange {
+    pub fn enter_slot(&mut self, context: &Context) {
+        let slot = context.slot();
+        let rounds = [slot - 1, slot, slot + 1].map(|slot| context.get_vote_round(slot));
+        self.rounds.retain(|round, _| rounds.contains(round));
+        for round in rounds {
+            (self.rounds.entry(round))
+                .or_insert_with(|| PreVote::new(context.membership(), context.node()));
+        }
+        self.missing_root = None;
+    }
+
+    pub fn get_pre_vote(&self, context: &Context, slot: Slot) -> Option<&PreVote> {
+        self.rounds.get(&context.get_vote_round(slot))
+    }
+
+    fn get_current_mut(&mut self, context: &Context) -> Option<&mut PreVote> {
+        self.rounds.get_mut(&context.get_vote_round(context.slot()))
+    }
+
+    /// The root that a quorum has pre-voted in `slot`.
+    pub fn find_agreed_root(&self, context: &Context, slot: Slot) -> Option<Hash> {
+        self.get_pre_vote(context, slot)?.find_agreed_root(context.membership())
+    }
+
+    /// This node's latest pre-vote in the current slot.
+    pub fn get_own_root(&self, context: &Context) -> Option<Hash> {
+        self.get_pre_vote(context, context.slot())?.own_list().roots.last().copied()
+    }
+
+    pub fn record_message(&mut self, context: &Context, peer: NodeIndex, message: &PreVoteMessage) {
+        if let Some(pre_vote) = self.rounds.get_mut(&message.round) {
+            pre_vote.record_list(context.membership(), context.now(), peer, &message.list);
+        }
+    }
+
+    /// Records that this node has signed `root` in the current slot.
+    pub fn record_signature(&mut self, context: &Context, root: Hash) {
+        if let Some(pre_vote) = self.get_current_mut(context) {
+            pre_vote.record_signature(root);
+        }
+    }
+
+    /// Whether this node has made a further pre-vote, which the caller then broadcasts.
+    pub fn poll_step(&mut self, context: &Context, hop_ms: u64, blocks: &impl BlockView) -> bool {
+        let timeouts = get_step_timeouts(context, hop_ms);
+        self.get_current_mut(context).is_some_and(|pre_vote| {
+            pre_vote.poll_step(context.membership(), context.now(), timeouts, blocks)
+        })
+    }
+
+    /// Whether this node's list has become final, which the caller then broadcasts.
+    pub fn poll_final_list(&mut self, context: &Context) -> bool {
+        self.get_current_mut(context)
+            .is_some_and(|pre_vote| pre_vote.poll_final_list(context.membership(), context.now()))
+    }
+
+    /// Requests a wake-up for the end of the current step.
+    pub fn schedule_wakeup(&self, context: &mut Context, hop_ms: u64) {
+        if let Some(pre_vote) = self.get_pre_vote(context, context.slot())
+            && let Some(deadline) = pre_vote.get_step_deadline(get_step_timeouts(context, hop_ms))
+        {
+            context.poll_timer(deadline);
+        }
+    }
+
+    /// Sends this node's pre-votes of the current slot, if it has any.
+    pub fn send_own_list(&self, context: &mut Context, recipients: Vec<NodeIndex>) {
+        let round = context.get_vote_round(context.slot());
+        if let Some(list) = self.rounds.get(&round).map(PreVote::own_list)
+            && !list.roots.is_empty()
+        {
+            let message = PreVoteMessage { round, list: PreVoteList::clone(list) };
+            tracing::debug!(roots = ?list.roots, is_final = list.is_final, "sending pre-votes");
+            context.send_control(recipients, &ControlMessage::PreVote(message));
+        }
+    }
+
+    /// Has the chain fetch the block that over a third of stake names, if it is still missing
+    /// after a step's timeout plus `get_import_ms(root)`, which is `None` for a block that is not
+    /// missing. The latest announcers are asked first, because the earliest may have been cut off.
+    pub fn fetch_supported_block(
+        &mut self,
+        context: &mut Context,
+        hop_ms: u64,
+        reachable_peers: &Bitfield,
+        get_import_ms: impl Fn(Hash) -> Option<u64>,
+    ) {
+        let Some((root, announcers)) = (self.rounds.get(&context.get_vote_round(context.slot())))
+            .and_then(|pre_vote| pre_vote.find_supported_root(context.membership()))
+        else {
+            return;
+        };
+        let Some(import_ms) = get_import_ms(root) else { return };
+        let (now, timing) = (context.now(), context.timing());
+        if self.missing_root.replace(root) != Some(root) {
+            self.fetches.retain_items(|_| false);
+            let due_time = now + timing.pre_vote_step_ms(hop_ms) + import_ms;
+            for announcer in announcers.iter().rev().take(MAX_HOLDERS) {
+                self.fetches.add_holder(root, *announcer, due_time);
+            }
+        }
+        let policy = RetryPolicy {
+            initial_timeout_ms: timing.block_fetch_timeout_ms(hop_ms) + import_ms,
+            max_timeout_ms: timing.slot_ms(),
+            initial_fanout: 3,
+            max_fanout: MAX_HOLDERS,
+        };
+        let is_reachable = |_: &Hash, peer: NodeIndex| reachable_peers.contains(peer.to_usize());
+        let requests = self.fetches.poll_requests(now, &policy, is_reachable);
+        if !requests.is_empty() {
+            let holders = requests.into_iter().map(|(_, peer)| peer).collect();
+            context.command_chain(ChainCommand::FetchBlock { root, holders, is_justified: false });
+        }
+        if let Some(time) = self.fetches.get_next_wakeup(now) {
+            context.wake_at(time);
+        }
+    }
+}
