@@ -54,17 +54,61 @@ fn list_reductions(scenario: &Scenario) -> Vec<Scenario> {
 /// Returns `None` if `scenario` has no violation.
 pub fn shrink_scenario(scenario: &Scenario, options: &Options) -> Option<Scenario> {
     let kind = find_violation(scenario, options)?;
-    let mut smallest = scenario.clone();
+    Some(apply_reductions(scenario.clone(), |reduced| {
+        find_violation(reduced, options) == Some(kind)
+    }))
+}
+
+fn apply_reductions(mut smallest: Scenario, is_failing: impl Fn(&Scenario) -> bool) -> Scenario {
     let mut reductions = list_reductions(&smallest);
     let (mut index, mut rejected_count) = (0, 0);
     while rejected_count < reductions.len() {
         index %= reductions.len();
-        if find_violation(&reductions[index], options) == Some(kind) {
+        if is_failing(&reductions[index]) {
             smallest = reductions.swap_remove(index);
             (reductions, rejected_count) = (list_reductions(&smallest), 0);
         } else {
             (index, rejected_count) = (index + 1, rejected_count + 1);
         }
     }
-    Some(smallest)
+    smallest
+}
+
+#[cfg(test)]
+mod tests {
+    use slotfin_types::NodeIndex;
+
+    use super::*;
+
+    fn parse_scenario(duration_s: u32, faults: &str) -> Scenario {
+        let network = "network = { nodes = 4, validators = 4 }";
+        let text = format!(
+            "name = ''\nseed = 1\nduration_s = {duration_s}\n{network}\nfault = [{faults}]"
+        );
+        Scenario::from_toml(&text).unwrap()
+    }
+
+    #[test]
+    fn only_what_the_failure_needs_remains() {
+        let scenario = parse_scenario(
+            40,
+            "{ at_s = 1, duration_s = 1, kind = 'pause', target = 'nodes:2' },
+             { at_s = 9.321, duration_s = 2.049, kind = 'wipe', target = 'nodes:0,2,3' },
+             { at_s = 30, duration_s = 1, kind = 'kill', target = 'nodes:1' }",
+        );
+        let restarts_node_2 = |reduced: &Scenario| {
+            reduced.validate().is_ok()
+                && reduced.faults.iter().any(|fault| {
+                    fault.kind.is_restart()
+                        && matches!(&fault.target, Target::Nodes(nodes) if nodes.contains(&NodeIndex(2)))
+                })
+        };
+        let expected = "{ at_s = 9.3, duration_s = 2, kind = 'kill', target = 'nodes:2' }";
+        assert_eq!(apply_reductions(scenario, restarts_node_2), parse_scenario(12, expected));
+    }
+
+    #[test]
+    fn a_scenario_that_passes_is_not_shrunk() {
+        assert_eq!(shrink_scenario(&parse_scenario(4, ""), &Options::default()), None);
+    }
 }

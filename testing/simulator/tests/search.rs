@@ -4,9 +4,7 @@
 use std::num::NonZeroU32;
 
 use rayon::prelude::*;
-use slotfin_simulator::{
-    Options, Overrides, SearchRun, search_seed, shrink_scenario, simulate_scenario,
-};
+use slotfin_simulator::{Options, Overrides, SearchRun, search_seed, simulate_scenario};
 use slotfin_testkit::{
     conditions::FaultWindow, fleet::Fleet, scenario::Scenario, timeline::Timeline,
 };
@@ -53,25 +51,4 @@ fn a_search_raises_the_score_within_the_fault_budget_and_its_file_reproduces_the
 #[test]
 fn one_seed_gives_one_search() {
     assert_eq!(find_worst_run(9, 4), find_worst_run(9, 4));
-}
-
-/// A quorum that signs a slot an hour ahead halts the chain until that slot.
-#[test]
-fn shrinking_removes_the_faults_that_a_failure_does_not_need() {
-    let text = "name = 'shrink'
-        seed = 1
-        duration_s = 24
-        network = { nodes = 4, validators = 4 }
-        fault = [
-            { at_s = 1, duration_s = 1, kind = 'pause', target = 'nodes:1' },
-            { at_s = 4.321, duration_s = 12, kind = 'clock_skew', skew_ms = 3600000, target = 'nodes:0,1,2,3' },
-            { at_s = 20, duration_s = 1, kind = 'partition', target = 'nodes:2' },
-        ]";
-    let (mut scenario, options) = (Scenario::from_toml(text).unwrap(), Options::default());
-    let smallest = shrink_scenario(&scenario, &options).unwrap();
-    assert!(!simulate_scenario(&smallest, &options).unwrap().summary.passed);
-    assert!(smallest.faults.len() == 1 && smallest.duration_s < 24.0, "{smallest:?}");
-    assert_eq!(smallest.faults[0].at_s, 4.3);
-    scenario.faults.remove(1);
-    assert_eq!(shrink_scenario(&scenario, &options), None);
 }

@@ -11,11 +11,16 @@ use super::{
     latency::Period,
     usage::BYTES_PER_MIB,
 };
-use crate::{history::StatusSample, scenario::Target, timeline::MAX_LAG_SLOTS};
+use crate::{
+    history::StatusSample,
+    scenario::{FaultKind, Target},
+    timeline::MAX_LAG_SLOTS,
+};
 
 const STYLE: &str = include_str!("report.css");
 /// Sampled measures are reduced to their maximum in each of this many buckets.
 const MAX_POINTS: u64 = 900;
+const LAG_BUCKET_MS: u64 = 200;
 
 /// The largest value in each bucket of at least `min_bucket_ms`; NaN for an empty bucket.
 fn reduce_to_maxima(
@@ -35,21 +40,43 @@ fn reduce_to_maxima(
     indexes.map(|index| ((index * bucket_ms) as f64 / 1e3, get_maximum(index))).collect()
 }
 
-fn list_lag_series(history: &History) -> [Series; 3] {
+/// The true slot minus the latest checkpoint slot that an honest node had reported as finalized. It
+/// has a value at every time, also while no node answers.
+fn list_network_lags(History { timeline, statuses, .. }: &History) -> Vec<(f64, f64)> {
+    let honest = statuses.iter().filter(|status| timeline.is_honest(status.node));
+    let mut reports: Vec<_> =
+        honest.map(|item| (item.time_ms, item.finalized_checkpoint_slot)).collect();
+    reports.sort_unstable_by(|left, right| right.cmp(left));
+    let span = timeline.run_span.clone();
+    let step_ms = (span.end.saturating_sub(span.start) / MAX_POINTS).max(LAG_BUCKET_MS);
+    let mut finalized_slot = None;
+    let points = span.step_by(step_ms as usize).filter_map(|time_ms| {
+        while let Some((_, slot)) = reports.pop_if(|report| report.0 <= time_ms) {
+            finalized_slot = finalized_slot.max(Some(slot));
+        }
+        let lag = timeline.clock.get_slot(time_ms).0.saturating_sub(finalized_slot?.0);
+        Some((timeline.get_elapsed_s(time_ms), lag as f64))
+    });
+    points.collect()
+}
+
+pub(super) fn list_lag_series(history: &History) -> [Series; 4] {
     let History { timeline, statuses, .. } = history;
-    let build_series = |label, get_value: fn(&StatusSample) -> u64| {
-        let checked = statuses.iter().filter(|status| {
-            status.is_ready
-                && timeline.is_checked_between(status.node, status.time_ms, status.time_ms)
-        });
-        let samples = checked.map(|status| (status.time_ms, get_value(status) as f64));
-        Series { label, points: reduce_to_maxima(history, 200, samples) }
+    let build_series = |label, is_selected: &dyn Fn(&StatusSample) -> bool| {
+        let samples = (statuses.iter().filter(|status| is_selected(status)))
+            .map(|status| (status.time_ms, status.get_lag().max(status.get_clock_lag()) as f64));
+        Series { label, points: reduce_to_maxima(history, LAG_BUCKET_MS, samples) }
     };
     let limit = [0.0, f64::MAX].map(|time_s| (time_s, MAX_LAG_SLOTS as f64));
     [
-        build_series("clock lag", StatusSample::get_clock_lag),
-        build_series("lag", StatusSample::get_lag),
+        Series { label: "network", points: list_network_lags(history) },
+        build_series("slowest checked node", &|item| {
+            item.is_ready && timeline.is_checked_between(item.node, item.time_ms, item.time_ms)
+        }),
         Series { label: "limit", points: limit.to_vec() },
+        build_series("slowest exempt node", &|item| {
+            item.is_ready && !timeline.is_checked_between(item.node, item.time_ms, item.time_ms)
+        }),
     ]
 }
 
@@ -89,10 +116,15 @@ fn render_charts(history: &History, periods: &[Period]) -> String {
         label,
         points: periods.iter().map(|period| (period.time_s, get_value(period))).collect(),
     };
-    let latencies = [build_latency("p50", |item| item.p50), build_latency("p99", |item| item.p99)];
+    let latencies = [
+        build_latency("p50", |item| item.p50),
+        build_latency("p99", |item| item.p99),
+        build_latency("p99.9", |item| item.p999),
+    ];
     let rates = [
-        build_rate("offered", |period| period.offered_tps),
-        build_rate("finalized", |period| period.finalized_tps),
+        build_rate("offered, by scheduled send time", |period| period.offered_tps),
+        build_rate("finalized, by finalization time", |period| period.finalized_tps),
+        build_rate("failed attempts", |period| period.failed_attempts_per_s),
     ];
     let usage = history.observations.usage.iter();
     let memory = usage.map(|sample| (sample.time_ms, sample.rss_bytes / BYTES_PER_MIB));
@@ -100,9 +132,9 @@ fn render_charts(history: &History, periods: &[Period]) -> String {
     let charts = Charts::new(&history.timeline);
     [
         charts.render_lines("Finality latency by scheduled send time (ms)", &latencies),
-        charts.render_lines("Largest lag of a checked node (slots)", &list_lag_series(history)),
+        charts.render_lines("Finality lag (slots)", &list_lag_series(history)),
         charts.render_lanes("Faults and readiness by node", &list_bars(history)),
-        charts.render_lines("Payments by scheduled send time (tx/s)", &rates),
+        charts.render_lines("Payments (per second)", &rates),
         charts.render_lines("Resident memory (MiB)", &[memory]),
     ]
     .concat()
@@ -112,7 +144,8 @@ fn format_seconds(duration_ms: Option<u64>, absent_text: &str) -> String {
     duration_ms.map_or(absent_text.to_owned(), |value_ms| format!("{:.2} s", value_ms as f64 / 1e3))
 }
 
-fn render_measures(report: &RunReport) -> String {
+fn render_measures(report: &RunReport, history: &History) -> String {
+    let outages = history.timeline.get_outages().iter();
     let summary = &report.summary;
     let (payments, slots) = (summary.payments, summary.slots);
     let absent_text = if payments.offered > 0 { "infinite" } else { "none" };
@@ -121,13 +154,52 @@ fn render_measures(report: &RunReport) -> String {
     let measures = [
         ("p50 latency", format_seconds(summary.finality_latency_ms.p50, absent_text)),
         ("p99 latency", format_seconds(summary.finality_latency_ms.p99, absent_text)),
+        ("p99.9 latency", format_seconds(summary.finality_latency_ms.p999, absent_text)),
         ("finalized", format!("{:.0} tx/s", summary.finalized_tps)),
-        ("refused / expired", format!("{} / {}", payments.refused, payments.expired)),
-        ("lag / clock lag", format!("{} / {}", summary.max_lag_slots, summary.max_clock_lag_slots)),
+        (
+            "failed attempts",
+            report
+                .failed_attempts
+                .values()
+                .fold(0, |sum, count| count.saturating_add(sum))
+                .to_string(),
+        ),
+        ("never accepted", payments.refused.to_string()),
+        ("expired / overdue", format!("{} / {}", payments.expired, payments.overdue)),
+        (
+            "without a quorum",
+            format_seconds(Some(outages.map(|span| span.end - span.start).sum()), ""),
+        ),
+        ("time checked", format!("{:.1}%", 100.0 * summary.lag_checked_share.network)),
+        (
+            "checked lag / clock lag",
+            format!("{} / {}", summary.max_lag_slots, summary.max_clock_lag_slots),
+        ),
         ("recovery", recovery),
         ("finalized in slot", format!("{} of {}", slots.finalized_in_slot, slots.total)),
     ];
     measures.map(|(name, value)| format!("<div><dt>{name}</dt><dd>{value}</dd></div>")).concat()
+}
+
+fn render_attempt_table(report: &RunReport) -> String {
+    if report.failed_attempts.is_empty() {
+        return String::new();
+    }
+    let rows = report
+        .failed_attempts
+        .iter()
+        .map(|(code, count)| format!("<tr><td>{}<td>{count}", encode_text(code)));
+    format!(
+        "<table><tr><th>Result of a failed attempt<th>Attempts{}</table>",
+        rows.collect::<String>()
+    )
+}
+
+/// The extra keys of `kind`, as in a scenario file.
+fn format_parameters(kind: FaultKind) -> String {
+    let mut table = toml::Table::try_from(kind).unwrap_or_default();
+    table.remove("kind");
+    table.to_string().trim().replace('\n', ", ")
 }
 
 fn render_fault_table(report: &RunReport) -> String {
@@ -137,8 +209,9 @@ fn render_fault_table(report: &RunReport) -> String {
     let rows = report.faults.iter().map(|fault| {
         let durations = [fault.ready_after_ms, fault.first_vote_after_ms, fault.finalized_after_ms];
         format!(
-            "<tr><td>{}<td>{}<td>{} s<td>{} s<td>{}",
+            "<tr><td>{}<td>{}<td>{}<td>{} s<td>{} s<td>{}",
             fault.kind.get_name(),
+            encode_text(&format_parameters(fault.kind)),
             Target::Nodes(fault.nodes.clone()),
             fault.start_s,
             fault.end_s,
@@ -146,8 +219,8 @@ fn render_fault_table(report: &RunReport) -> String {
         )
     });
     format!(
-        "<table><tr><th>Fault<th>Target<th>Start<th>End<th>Ready after<th>First vote after\
-         <th>Finalized after{}</table>",
+        "<table><tr><th>Fault<th>Parameters<th>Target<th>Start<th>End<th>Ready after\
+         <th>First vote after<th>Finalized after{}</table>",
         rows.collect::<String>()
     )
 }
@@ -176,6 +249,7 @@ shading a window without a quorum.</p>
 <dl>{}</dl>
 {}
 {}
+{}
 <details><summary>report.json</summary><pre>{}</pre></details>
 </html>
 "#,
@@ -183,9 +257,10 @@ shading a window without a quorum.</p>
         network.validators,
         network.wallets,
         network.profile,
-        render_measures(report),
+        render_measures(report, history),
         render_charts(history, periods),
         render_fault_table(report),
+        render_attempt_table(report),
         encode_text(&serde_json::to_string_pretty(report)?)
     ))
 }

@@ -122,6 +122,106 @@ fn latency_ends_at_another_node_and_a_refused_payment_is_infinite() {
     assert!(page.contains("&lt;script&gt;") && !page.contains("<script"));
 }
 
+/// Both nodes are down from 6 s to 30 s, so no status exists after time 0.
+fn add_outage(run: &mut RunDescription) {
+    let window = json!({
+        "kind": "rollback", "rollback_s": 7.5, "nodes": [0, 1], "start_ms": 6_000, "end_ms": 30_000,
+    });
+    run.fault_windows.push(serde_json::from_value(window).unwrap());
+    run.end_ms = 32_000;
+    run.failed_attempts =
+        [("<no_finality>".to_owned(), 28_000), ("undecided".to_owned(), 951)].into();
+    run.failed_attempts_by_second = [(9, 28_000), (13, 951)].into();
+}
+
+#[test]
+fn the_charts_show_an_outage_and_payments_at_their_finalization_time() {
+    let directory = write_run(record_history, add_outage);
+    let options = CheckOptions {
+        directory: directory.path().into(),
+        audit_logs: AuditLogs::Skipped,
+        fault_windows_file: None,
+    };
+    let history = History::read_files(&options).unwrap();
+    let [network, ..] = html::list_lag_series(&history);
+    assert!(network.points.contains(&(29.0, 7.0)), "{:?}", network.points);
+    let periods = build_report(&options, &history).unwrap().1;
+    let rates = periods
+        .iter()
+        .map(|item| [item.offered_tps, item.finalized_tps, item.failed_attempts_per_s]);
+    let expected = [[0.5, 0.0, 0.0], [0.0, 0.25, 0.0], [0.0, 0.0, 7_000.0]];
+    assert_eq!(Vec::from_iter(rates.take(3)), expected);
+}
+
+#[test]
+fn the_page_lists_failed_attempts_and_fault_parameters() {
+    let directory = write_run(record_history, add_outage);
+    check_directory(&directory, AuditLogs::Skipped).unwrap();
+    let page = std::fs::read_to_string(directory.path().join(HTML_REPORT_FILE)).unwrap();
+    for expected in [
+        "failed attempts</dt><dd>28951<",
+        "without a quorum</dt><dd>24.00 s<",
+        "<td>&lt;no_finality&gt;<td>28000",
+        "rollback_s = 7.5",
+        "p99.9 latency",
+    ] {
+        assert!(page.contains(expected), "{expected}");
+    }
+}
+
+#[test]
+fn latencies_are_reported_before_the_first_fault_and_at_honest_entry_nodes() {
+    let scenario = Scenario { duration_s: 40.0, ..Scenario::default() };
+    let window = json!({
+        "kind": "byzantine", "behavior": "withhold", "nodes": [1], "start_ms": 10_000, "end_ms": 40_000,
+    });
+    let fault_windows = vec![serde_json::from_value(window).unwrap()];
+    let run =
+        RunDescription { scenario, fault_windows, end_ms: 40_000, ..RunDescription::default() };
+    let results = [(0, 1_000, PaymentState::Finalized, 1), (1, 12_000, PaymentState::Expired, 0)]
+        .map(|(node, scheduled_ms, state, height)| PaymentResult {
+            submission: Submission {
+                outcome: SubmissionOutcome::Acknowledged,
+                entry_node: NodeIndex(node),
+                scheduled_ms,
+                answer_delay_ms: 300,
+                ..Submission::default()
+            },
+            second_entry_node: None,
+            second_acknowledgement_delay_ms: None,
+            state,
+            height: Height(height),
+        });
+    let blocks = [BlockSample {
+        node: NodeIndex(2),
+        time_ms: 6_000,
+        height: Height(1),
+        ..Default::default()
+    }];
+    let summary =
+        summarize_payments(&run, &run.build_timeline(), &blocks, &results, &Default::default());
+    assert_eq!((summary.finality.max, summary.counts.other_expired), (None, 1));
+    let (latencies, honest) = (summary.latencies, summary.latencies.honest_entry.unwrap());
+    assert_eq!((honest.finality_latency_ms.max, honest.payments.expired), (Some(5_000), 0));
+    assert_eq!(latencies.pre_fault_latency_ms.unwrap().max, Some(5_000));
+    assert_eq!(latencies.acknowledgement_latency_ms.max, Some(300));
+    assert_eq!(latencies.finality_after_acknowledgement_ms.p50, Some(4_700));
+}
+
+#[test]
+fn a_block_that_the_next_vote_round_finalizes_is_not_counted_as_confirmed() {
+    let timeline = RunDescription { end_ms: 12_000, ..RunDescription::default() }.build_timeline();
+    let samples = [(0, 4_999), (1, 5_010), (2, 1_700)].map(|(slot, finalized_ms)| SlotSample {
+        slot: Slot(slot),
+        proposer_rank: Some(0),
+        justified_ms: Some(1_000),
+        finalized_ms: Some(finalized_ms),
+        ..SlotSample::default()
+    });
+    let counts = summarize_slots(&samples, Slot(0)..Slot(3), &timeline).counts;
+    assert_eq!((counts.finalized_by_confirm, counts.finalized_in_slot), (2, 1));
+}
+
 #[test]
 fn refusals_above_the_capacity_are_reported_apart() {
     let directory = write_run(record_history, |run| run.capacity_tps = 0);
