@@ -2,7 +2,7 @@
 //
 // The directory stands for the shop's database. An order is the file orders/<reference>, which
 // holds its price. Its release is the line in state.json that a fulfilment process would act on.
-// Releases and the next height are committed together, so a crash neither repeats nor loses one.
+// Releases and the cursor are committed together, so a crash neither repeats nor loses one.
 
 import {
   closeSync,
@@ -14,11 +14,13 @@ import {
   writeFileSync,
 } from "node:fs";
 import { join } from "node:path";
-import { type BlockPayment, Client, type Hex } from "../src/index.js";
+import { type BlockPayment, Client, type Hex, NodeError } from "../src/index.js";
 
 export interface ShopState {
   chainId?: Hex;
   nextHeight: number;
+  /** The root of the block before `nextHeight`. The shop stops if the chain no longer has it. */
+  parentRoot?: Hex;
   /** The id of the payment for each released order, by reference. */
   releases: Record<Hex, Hex>;
 }
@@ -29,11 +31,9 @@ function syncPath(path: string): void {
   closeSync(descriptor);
 }
 
-function loadState(directory: string): ShopState {
+function loadState(directory: string): ShopState | undefined {
   const path = join(directory, "state.json");
-  return existsSync(path)
-    ? JSON.parse(readFileSync(path, "utf8"))
-    : { nextHeight: 1, releases: {} };
+  return existsSync(path) ? JSON.parse(readFileSync(path, "utf8")) : undefined;
 }
 
 function commitState(directory: string, state: ShopState): void {
@@ -63,15 +63,15 @@ function findRejectionReason(
     : undefined;
 }
 
-async function runShop(directory: string, account: Hex, nodes: string[]): Promise<void> {
-  const state = loadState(directory);
-  const client = new Client(nodes, {
-    chainId: state.chainId,
-    retryTimeoutMs: Infinity,
-    onFailure: (error) => console.error(`retrying after ${error.message}`),
-  });
+async function releaseOrders(
+  client: Client,
+  directory: string,
+  account: string,
+  state: ShopState,
+): Promise<void> {
   state.chainId ??= (await client.getNodeStatus()).chain_id;
-  for await (const block of client.followPayments(account, { fromHeight: state.nextHeight })) {
+  const cursor = { fromHeight: state.nextHeight, parentRoot: state.parentRoot };
+  for await (const block of client.followPayments(account, cursor)) {
     const messages: string[] = [];
     for (const payment of block.payments) {
       const reason = findRejectionReason(directory, state, payment);
@@ -81,8 +81,33 @@ async function runShop(directory: string, account: Hex, nodes: string[]): Promis
       );
     }
     state.nextHeight = block.height + 1;
+    state.parentRoot = block.root;
     commitState(directory, state);
     for (const message of messages) console.log(message);
+  }
+}
+
+async function runShop(directory: string, account: string, nodes: string[]): Promise<void> {
+  const state = loadState(directory) ?? { nextHeight: 1, releases: {} };
+  const client = new Client(nodes, {
+    chainId: state.chainId,
+    retryTimeoutMs: Infinity,
+    onFailure: (error) => console.error(`retrying after ${error.message}`),
+  });
+  for (;;) {
+    try {
+      return await releaseOrders(client, directory, account, state);
+    } catch (error) {
+      // Only a new shop may skip pruned blocks. One with a saved cursor would lose payments.
+      if (!(error instanceof NodeError && error.code === "pruned") || loadState(directory))
+        throw error;
+      const { first_retained_height } = await client.getNodeStatus();
+      if (first_retained_height <= state.nextHeight) throw error;
+      state.nextHeight = first_retained_height;
+      console.error(
+        `starting at height ${state.nextHeight}: the nodes have pruned earlier payments`,
+      );
+    }
   }
 }
 

@@ -1,29 +1,50 @@
 // Queries, submission and waiting. A retry always sends the same signed payment, whose id moves
 // money at most once; nothing here signs a replacement.
 
+import { normalizeAccount } from "./account.js";
 import { NodeError, NotAcceptedError, UndecidedError } from "./errors.js";
-import { followBlocks } from "./follower.js";
+import { type Cursor, followBlocks } from "./follower.js";
 import { normalizeKey } from "./hex.js";
-import { type ClientOptions, convertError, NodePool } from "./node-pool.js";
+import { isTerminal, type Node } from "./node.js";
+import { type ClientOptions, convertError, isConclusive, NodePool } from "./node-pool.js";
 import type {
+  Account,
   Block,
   Hex,
   NodeStatus,
   PaymentStatus,
   Receipt,
   SignedPayment,
+  StatementEntry,
+  StatementPage,
   TerminalStatus,
   Transfer,
 } from "./types.js";
 import type { Wallet } from "./wallet.js";
 
-/** One minute: the time after which a lost payment is known to be `expired`. */
+/** The time after which a lost payment is known to be `expired`. */
 const EXPIRY_SLOT_COUNT = 15;
+/** Signing asks a node for the current slot at most this often. */
+const MAX_STATUS_AGE_MS = 500;
+/** The batches of this many payments fit the request buffer that a node grants one client. */
+const MAX_CONCURRENT_SETTLEMENTS = 32_000;
 
-export interface FollowOptions {
-  fromHeight: number;
+export interface FollowOptions extends Cursor {
   signal?: AbortSignal;
 }
+
+/** Each lower bound is inclusive, and each upper bound is exclusive. */
+export interface StatementOptions {
+  fromHeight?: number;
+  beforeHeight?: number;
+  fromTimeMs?: number;
+  beforeTimeMs?: number;
+  /** Default: `asc`, oldest first. */
+  order?: "asc" | "desc";
+  signal?: AbortSignal;
+}
+
+export type SettlementResult = TerminalStatus | NotAcceptedError | UndecidedError;
 
 /** A client of several nodes of one chain. An aborted `signal` leaves a payment undecided. */
 export class Client {
@@ -40,10 +61,10 @@ export class Client {
 
   /** The balance at the finalized tip. */
   async getBalance(
-    account: Hex,
+    account: Account,
     signal?: AbortSignal,
   ): Promise<{ balance: bigint; height: number }> {
-    const path = `/v1/accounts/${normalizeKey("account", account)}`;
+    const path = `/v1/accounts/${normalizeAccount(account)}`;
     const { balance, height } = await this.#getJson<{ balance: string; height: number }>(
       path,
       signal,
@@ -52,18 +73,22 @@ export class Client {
   }
 
   async getPaymentStatus(id: Hex, signal?: AbortSignal): Promise<PaymentStatus> {
-    return this.#getJson(`/v1/payments/${normalizeKey("id", id)}`, signal);
+    const normalizedId = normalizeKey("id", id);
+    return this.#pool.tryNodes((node) => node.waitForStatus(normalizedId, 0, signal), signal);
   }
 
-  /** The receipt of a finalized or declined payment, for `verifyReceipt`. */
+  /**
+   * The receipt of a finalized or declined payment, for `verifyReceipt`. Nodes that have yet to
+   * finalize it get the stall timeout in all.
+   */
   async fetchReceipt(id: Hex, signal?: AbortSignal): Promise<Receipt> {
     const expectedId = normalizeKey("id", id);
     return this.#pool.tryNodes(async (node) => {
-      const receipt = await this.#pool.fetchJson<Receipt>(
-        node,
-        `/v1/payments/${expectedId}/receipt`,
-        { signal },
-      );
+      const waitMs = this.#pool.stallTimeoutMs / this.#pool.nodes.length;
+      const receipt = await node.fetchJson<Receipt>(`/v1/payments/${expectedId}/receipt`, {
+        waitMs,
+        signal,
+      });
       if (receipt.id !== expectedId)
         throw new Error(`the receipt has id ${receipt.id}, expected ${expectedId}`);
       return receipt;
@@ -72,51 +97,87 @@ export class Client {
 
   /**
    * Signs a payment that expires in 15 slots, and does not submit it. A later call with the same
-   * arguments gives another payment, because the expiry slot is part of the id.
+   * arguments gives another payment, because the expiry slot is part of the id. Refuses a recipient
+   * that is no valid public key.
    */
   async signPayment(
     wallet: Wallet,
     transfer: Transfer,
     signal?: AbortSignal,
   ): Promise<SignedPayment> {
-    const status = await this.getNodeStatus(signal);
+    const sample = this.#pool.lastStatus;
+    const isRecent = sample && performance.now() - sample.timeMs < MAX_STATUS_AGE_MS;
+    const status = isRecent ? sample.status : await this.getNodeStatus(signal);
     // A node with a wrong clock would otherwise give an expiry slot that all others refuse.
     const slot = status.current_slot - Math.trunc(status.clock_offset_ms / status.slot_duration_ms);
     return wallet.signPayment(status.chain_id, transfer, slot + EXPIRY_SLOT_COUNT);
   }
 
   /**
-   * Submits `signed` until a node has it on disk, and returns its status. Safe to repeat.
+   * Submits `signed` until a node acknowledges it, and returns its status. Safe to repeat.
+   * Concurrent calls share their requests.
    * @throws {NotAcceptedError | UndecidedError}
    */
   async submitPayment(signed: SignedPayment, signal?: AbortSignal): Promise<PaymentStatus> {
-    const body = JSON.stringify(signed.payment);
-    let mayHaveArrived = false;
-    const submitToNode = (node: string) =>
-      this.#pool.fetchJson<PaymentStatus>(node, "/v1/payments", { body, signal }).catch((error) => {
-        mayHaveArrived ||= convertError(node, error).code === "no_response";
+    let isUndecided = false;
+    const submitToNode = (node: Node) =>
+      node.submitPayment(signed.payment, signal).catch((error) => {
+        // The request may have had an effect, or a pruned block may hold the payment.
+        isUndecided ||= ["no_response", "pruned"].includes(convertError(node.url, error).code);
         throw error;
       });
     try {
       return await this.#pool.tryNodes(submitToNode, signal);
     } catch (error) {
       if (!(error instanceof NodeError)) throw error;
-      throw mayHaveArrived ? new UndecidedError(signed.id, error) : new NotAcceptedError(error);
+      // The refusal `expired` excludes only future blocks. The status covers all of them.
+      if (error.code === "expired") {
+        const response = await this.getPaymentStatus(signed.id, signal).catch(() => undefined);
+        if (response && response.status !== "unknown") return response;
+        isUndecided = true;
+      }
+      throw isUndecided ? new UndecidedError(signed.id, error) : new NotAcceptedError(error);
     }
   }
 
   /**
-   * Submits `signed` and waits for its terminal status. Submits it again if the node that accepted
-   * it fails before it has passed the payment on. Safe to repeat.
+   * Submits `signed`, which may be a stored payment, and waits for its terminal status. Submits it
+   * again if the nodes have lost it. Safe to repeat. Concurrent calls share their requests.
    * @throws {NotAcceptedError | UndecidedError}
    */
   async settlePayment(signed: SignedPayment, signal?: AbortSignal): Promise<TerminalStatus> {
-    await this.submitPayment(signed, signal).catch((error) => {
+    try {
+      const response = await this.submitPayment(signed, signal);
+      if (isTerminal(response)) return response;
+    } catch (error) {
+      // No node has looked the id up, and an earlier call may have submitted it.
+      if (error instanceof NotAcceptedError && !isConclusive(error.cause))
+        throw new UndecidedError(signed.id, error.cause);
       if (!(error instanceof UndecidedError)) throw error;
-    });
+    }
     return this.#pollStatus(signed.id, signed, signal).catch((error) => {
       throw error instanceof NodeError ? new UndecidedError(signed.id, error) : error;
     });
+  }
+
+  /** `settlePayment` for each of `payments`, in batches. Gives each one's status or error, in order. */
+  async settlePayments(
+    payments: readonly SignedPayment[],
+    signal?: AbortSignal,
+  ): Promise<SettlementResult[]> {
+    const results = new Array<SettlementResult>(payments.length);
+    const queue = payments.entries();
+    const settleFromQueue = async () => {
+      for (const [index, signed] of queue) {
+        results[index] = await this.settlePayment(signed, signal).catch((error) => {
+          if (error instanceof NotAcceptedError || error instanceof UndecidedError) return error;
+          throw error;
+        });
+      }
+    };
+    const length = Math.min(payments.length, MAX_CONCURRENT_SETTLEMENTS);
+    await Promise.all(Array.from({ length }, settleFromQueue));
+    return results;
   }
 
   /** This lasts as long as finality is stalled; bound it with `AbortSignal.timeout`. */
@@ -125,18 +186,36 @@ export class Client {
   }
 
   /**
-   * Yields every finalized block from `fromHeight`, once and in order, with the payments to
-   * `recipient`. Store `height + 1` together with their effects, and resume from it.
+   * Yields every finalized block from the cursor in `options`, once and in order, with the payments
+   * to `recipient`. Store `getCursorAfter(block)` together with their effects, and resume from it.
+   * @throws {ForkError} if a block is no child of the last delivered one.
    */
-  followPayments(
-    recipient: Hex,
-    { fromHeight, signal }: FollowOptions,
-  ): AsyncGenerator<Block, never> {
-    return followBlocks(this.#pool, normalizeKey("recipient", recipient), fromHeight, signal);
+  followPayments(recipient: Account, options: FollowOptions): AsyncGenerator<Block, never> {
+    const { signal, ...cursor } = options;
+    return followBlocks(this.#pool, normalizeAccount(recipient), cursor, signal);
+  }
+
+  /** Yields the debits and credits of `account`. One of the nodes must keep the account index. */
+  async *listAccountPayments(
+    account: Account,
+    options: StatementOptions = {},
+  ): AsyncGenerator<StatementEntry, void> {
+    const { signal, ...bounds } = options;
+    const query = new URLSearchParams();
+    for (const [name, value] of Object.entries(bounds)) {
+      if (value !== undefined) query.set(name.replace(/[A-Z]/g, "_$&").toLowerCase(), `${value}`);
+    }
+    for (;;) {
+      const path = `/v1/accounts/${normalizeAccount(account)}/payments?${query}`;
+      const page = await this.#getJson<StatementPage>(path, signal);
+      yield* page.payments;
+      if (page.next_cursor === null) return;
+      query.set("cursor", page.next_cursor);
+    }
   }
 
   #getJson<T>(path: string, signal?: AbortSignal): Promise<T> {
-    return this.#pool.tryNodes((node) => this.#pool.fetchJson<T>(node, path, { signal }), signal);
+    return this.#pool.tryNodes((node) => node.fetchJson<T>(path, { signal }), signal);
   }
 
   async #pollStatus(
@@ -144,20 +223,22 @@ export class Client {
     signed?: SignedPayment,
     signal?: AbortSignal,
   ): Promise<TerminalStatus> {
-    const waitMs = this.#pool.options.stallTimeoutMs;
-    const path = `/v1/payments/${normalizeKey("id", id)}?wait_ms=${waitMs}`;
-    // Each poll goes to the next node: one in a minority partition answers `pending` until it heals.
-    let previousNode: string | undefined;
-    const pollNode = (node: string) => {
+    const normalizedId = normalizeKey("id", id);
+    // Each poll goes to the next node, which shows whether the payment has left the previous one.
+    let previousNode: Node | undefined;
+    const pollNode = (node: Node) => {
       previousNode = node;
-      return this.#pool.fetchJson<PaymentStatus>(node, path, { waitMs, signal });
+      return node.waitForStatus(normalizedId, this.#pool.stallTimeoutMs, signal);
     };
     for (;;) {
       const startMs = performance.now();
-      const response = await this.#pool.tryNodes(pollNode, signal, previousNode);
-      if (response.status !== "pending" && response.status !== "unknown") return response;
+      const response = await this.#pool.tryNodes(pollNode, signal, previousNode).catch((error) => {
+        // Every node is stale while finality is stalled.
+        if (!(error instanceof NodeError && error.code === "no_finality")) throw error;
+      });
+      if (response && isTerminal(response)) return response;
       // A refusal says nothing about the first submission; the status decides.
-      if (response.status === "unknown" && signed)
+      if (response?.status === "unknown" && signed)
         await this.submitPayment(signed, signal).catch(() => {});
       await this.#pool.delayRetry(startMs, signal);
     }

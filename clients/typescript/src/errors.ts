@@ -26,7 +26,7 @@ export class NotAcceptedError extends Error {
   }
 }
 
-/** A node may hold the payment. Submit the same payment again, or wait for its status. */
+/** A node may hold the payment, or have finalized it. Settle the same payment again. */
 export class UndecidedError extends Error {
   override readonly name = "UndecidedError";
 
@@ -34,6 +34,35 @@ export class UndecidedError extends Error {
     readonly id: Hex,
     override readonly cause: NodeError,
   ) {
-    super(`payment ${id} may still be finalized, so do not sign a replacement: ${cause.message}`);
+    super(
+      `payment ${id} may still be finalized, or already is, so do not sign a replacement: ${cause.message}`,
+    );
+  }
+}
+
+/** A node's finalized chain lacks a block that the follower has delivered. */
+export class ForkError extends Error {
+  override readonly name = "ForkError";
+
+  constructor(
+    readonly node: string,
+    readonly height: number,
+    readonly deliveredRoot: Hex,
+  ) {
+    super(
+      `the finalized chain has forked: ${node} has another block at height ${height} than the delivered ${deliveredRoot}; release nothing until the books are reconciled`,
+    );
+  }
+}
+
+/** A receipt does not show that money moved. With the code `declined`, it shows that none did. */
+export class ReceiptError extends Error {
+  override readonly name = "ReceiptError";
+
+  constructor(
+    readonly code: "invalid_receipt" | "declined",
+    detail: string,
+  ) {
+    super(`the receipt is no proof of payment: ${detail}`);
   }
 }

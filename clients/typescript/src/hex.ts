@@ -1,15 +1,43 @@
-// Strict hex parsing. `Buffer.from` alone stops silently at the first invalid digit.
+// Strict conversions between text, integers and bytes.
+
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import type { Hex } from "./types.js";
 
 /** Accepts either case and `0x`. The error omits `text`, which may be a secret. */
-export function parseHex(name: string, text: string, byteCount: number): Buffer {
+export function parseHex(name: string, text: string, byteCount: number): Uint8Array {
   const digits = String(text).trim().replace(/^0x/i, "");
   if (digits.length !== 2 * byteCount || /[^0-9a-f]/i.test(digits)) {
     throw new RangeError(`${name} is not ${2 * byteCount} hex digits`);
   }
-  return Buffer.from(digits, "hex");
+  return hexToBytes(digits);
 }
 
-/** The API's form of a key, id or hash. */
-export function normalizeKey(name: string, text: string): string {
-  return parseHex(name, text, 32).toString("hex");
+/** The API's form of an id or a hash. */
+export function normalizeKey(name: string, text: string): Hex {
+  return bytesToHex(parseHex(name, text, 32));
+}
+
+/** An unsigned integer from an exact JSON number or a decimal string. */
+export function parseInteger(name: string, value: number | string | bigint): bigint {
+  if (
+    !/^\d{1,20}$/.test(`${value}`) ||
+    (typeof value === "number" && !Number.isSafeInteger(value))
+  ) {
+    throw new RangeError(`${name} is ${value}, expected an unsigned integer`);
+  }
+  return BigInt(value);
+}
+
+/** `value` in `byteCount` little-endian bytes. */
+export function encodeInteger(
+  name: string,
+  value: number | string | bigint,
+  byteCount: 4 | 8,
+): Uint8Array {
+  const [integer, bytes] = [parseInteger(name, value), new Uint8Array(8)];
+  if (integer >> BigInt(8 * byteCount) !== 0n) {
+    throw new RangeError(`${name} is ${value}, expected less than 2^${8 * byteCount}`);
+  }
+  new DataView(bytes.buffer).setBigUint64(0, integer, true);
+  return bytes.subarray(0, byteCount);
 }

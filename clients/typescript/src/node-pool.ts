@@ -1,8 +1,9 @@
 // Failover: each request goes to the node that last worked, and to the others in turn if it fails.
 
-import { setTimeout as sleep } from "node:timers/promises";
+import { sleep } from "./cancellation.js";
 import { NodeError } from "./errors.js";
 import { normalizeKey } from "./hex.js";
+import { Node } from "./node.js";
 import type { Hex, NodeStatus } from "./types.js";
 
 export interface ClientOptions {
@@ -14,11 +15,14 @@ export interface ClientOptions {
   retryTimeoutMs?: number;
   /** The delay between two passes. Default: 1,000. */
   retryDelayMs?: number;
-  /** The time without a block or a terminal status after which the next node is asked. Default: 12,000. */
+  /** The time without a block or a terminal status after which the next node is asked. Default: 3 slots. */
   stallTimeoutMs?: number;
   /** Called for each failed attempt, for logging. */
   onFailure?: (error: NodeError) => void;
 }
+
+/** The bound on finality lag. */
+const STALL_SLOT_COUNT = 3;
 
 const TRANSIENT_CODES = [
   "unreachable",
@@ -36,9 +40,14 @@ function rankError(error: NodeError): number {
   return index < 0 ? NODE_FAILURE_CODES.length : index;
 }
 
+/** Whether `error` is about the request rather than about the node. */
+export function isConclusive(error: NodeError): boolean {
+  return !NODE_FAILURE_CODES.includes(error.code);
+}
+
 export function convertError(node: string, error: unknown): NodeError {
   if (error instanceof NodeError) return error;
-  const cause = ((error as Error).cause ?? error) as NodeJS.ErrnoException;
+  const cause = ((error as Error).cause ?? error) as Error & { code?: string };
   const isUnsent = cause.code === "ECONNREFUSED" || cause.code === "ENOTFOUND";
   return new NodeError(
     node,
@@ -47,115 +56,51 @@ export function convertError(node: string, error: unknown): NodeError {
   );
 }
 
-/** Returns a successful response, whose body is not yet read. */
-export async function sendRequest(
-  node: string,
-  path: string,
-  init: RequestInit,
-): Promise<Response> {
-  const response = await fetch(node + path, { ...init, redirect: "error" });
-  if (response.ok) return response;
-  const body = (await response.json().catch(() => null)) as {
-    error?: { code?: string; message: string };
-  } | null;
-  throw new NodeError(
-    node,
-    body?.error?.code ?? "no_response",
-    body?.error?.message ?? `HTTP status ${response.status}`,
-  );
-}
-
-function normalizeUrl(text: string): string {
-  const url = new URL(text.includes("://") ? text : `http://${text.trim()}`);
-  if (!["http:", "https:"].includes(url.protocol) || url.search || url.hash) {
-    throw new RangeError(`node URL is ${JSON.stringify(text)}, expected http(s)://host:port`);
-  }
-  return url.href.replace(/\/+$/, "");
-}
-
-/** Aborts a request when `parent` does, or when its timeout elapses. Always call `close`. */
-export class Deadline {
-  readonly #controller = new AbortController();
-  readonly #parent: AbortSignal | undefined;
-  #timer: NodeJS.Timeout | undefined;
-  readonly signal: AbortSignal = this.#controller.signal;
-
-  constructor(parent: AbortSignal | undefined, timeoutMs: number) {
-    parent?.throwIfAborted();
-    parent?.addEventListener("abort", this.close);
-    this.#parent = parent;
-    this.restartTimer(timeoutMs);
-  }
-
-  restartTimer(timeoutMs: number): void {
-    this.stopTimer();
-    this.#timer = setTimeout(
-      () => this.#controller.abort(new Error(`timeout of ${timeoutMs} ms`)),
-      timeoutMs,
-    );
-  }
-
-  stopTimer(): void {
-    clearTimeout(this.#timer);
-  }
-
-  readonly close = (): void => {
-    this.stopTimer();
-    this.#parent?.removeEventListener("abort", this.close);
-    this.#controller.abort();
-  };
-}
-
 export class NodePool {
-  readonly options: Required<Omit<ClientOptions, "chainId">>;
-  readonly #nodes: string[];
-  /** A failure removes a node, because the process behind its URL may have been replaced. */
-  readonly #checkedNodes = new Set<string>();
+  readonly options: Required<Omit<ClientOptions, "chainId" | "stallTimeoutMs">>;
+  readonly nodes: Node[];
+  /** The last status of any node, and when it arrived. */
+  lastStatus: { status: NodeStatus; timeMs: number } | undefined;
+  readonly #stallTimeoutMs: number | undefined;
   #chainId: Hex | undefined;
   #preferredIndex = 0;
+  /** All calls of a batch fail with one cause, which is reported once. */
+  #lastFailure: { cause: unknown; error: NodeError } | undefined;
 
   constructor(urls: string[], options: ClientOptions) {
     if (urls.length === 0) throw new RangeError("urls is empty");
-    this.#nodes = [...new Set(urls.map(normalizeUrl))];
     this.#chainId =
       options.chainId === undefined ? undefined : normalizeKey("chainId", options.chainId);
+    this.#stallTimeoutMs = options.stallTimeoutMs;
     this.options = {
       requestTimeoutMs: options.requestTimeoutMs ?? 5_000,
       retryTimeoutMs: options.retryTimeoutMs ?? 30_000,
       retryDelayMs: options.retryDelayMs ?? 1_000,
-      stallTimeoutMs: options.stallTimeoutMs ?? 12_000,
       onFailure: options.onFailure ?? (() => {}),
     };
+    this.nodes = urls.map((url) => new Node(url, this.options.requestTimeoutMs));
   }
 
-  /** One attempt at one node: a POST if there is a `body`, otherwise a GET. */
-  async fetchJson<T>(
-    node: string,
-    path: string,
-    request: { signal?: AbortSignal; body?: string; waitMs?: number },
-  ): Promise<T> {
-    const { signal, body, waitMs = 0 } = request;
-    const deadline = new Deadline(signal, this.options.requestTimeoutMs + waitMs);
-    try {
-      const init = { method: body ? "POST" : "GET", body, signal: deadline.signal };
-      return (await (await sendRequest(node, path, init)).json()) as T;
-    } finally {
-      deadline.close();
-    }
+  /** The default is known inside an attempt, which always follows a status of its node. */
+  get stallTimeoutMs(): number {
+    return (
+      this.#stallTimeoutMs ?? STALL_SLOT_COUNT * (this.lastStatus?.status.slot_duration_ms ?? 0)
+    );
   }
 
   /** A node of another chain would report this chain's finalized payments as `expired`. */
-  async fetchCheckedStatus(node: string, signal?: AbortSignal): Promise<NodeStatus> {
-    const status = await this.fetchJson<NodeStatus>(node, "/v1/status", { signal });
+  async fetchCheckedStatus(node: Node, signal?: AbortSignal): Promise<NodeStatus> {
+    const status = await node.fetchStatus(signal);
     this.#chainId ??= normalizeKey("chain_id", status.chain_id);
     if (status.chain_id !== this.#chainId) {
       throw new NodeError(
-        node,
+        node.url,
         "wrong_chain",
         `chain_id is ${status.chain_id}, expected ${this.#chainId}`,
       );
     }
-    this.#checkedNodes.add(node);
+    node.isChainChecked = true;
+    this.lastStatus = { status, timeMs: performance.now() };
     return status;
   }
 
@@ -164,20 +109,20 @@ export class NodePool {
    * the call only after its pass, because a node that lags refuses what the others accept.
    */
   async tryNodes<T>(
-    attempt: (node: string) => Promise<T>,
+    attempt: (node: Node) => Promise<T>,
     signal?: AbortSignal,
-    previousNode?: string,
+    previousNode?: Node,
   ): Promise<T> {
     const deadlineMs = performance.now() + this.options.retryTimeoutMs;
-    const firstIndex = previousNode ? this.#nodes.indexOf(previousNode) + 1 : this.#preferredIndex;
-    const nodes = [...this.#nodes.slice(firstIndex), ...this.#nodes.slice(0, firstIndex)];
+    const firstIndex = previousNode ? this.nodes.indexOf(previousNode) + 1 : this.#preferredIndex;
+    const nodes = [...this.nodes.slice(firstIndex), ...this.nodes.slice(0, firstIndex)];
     for (;;) {
       const errors: NodeError[] = [];
       for (const node of nodes) {
         try {
-          if (!this.#checkedNodes.has(node)) await this.fetchCheckedStatus(node, signal);
+          if (!node.isChainChecked) await this.fetchCheckedStatus(node, signal);
           const answer = await attempt(node);
-          this.#preferredIndex = this.#nodes.indexOf(node);
+          this.#preferredIndex = this.nodes.indexOf(node);
           return answer;
         } catch (error) {
           signal?.throwIfAborted();
@@ -188,21 +133,21 @@ export class NodePool {
         rankError(next) > rankError(best) ? next : best,
       );
       if (!TRANSIENT_CODES.includes(error.code) || performance.now() >= deadlineMs) throw error;
-      await sleep(this.options.retryDelayMs, undefined, { signal });
+      await sleep(this.options.retryDelayMs, signal);
     }
   }
 
-  recordFailure(node: string, cause: unknown): NodeError {
-    const error = convertError(node, cause);
-    this.#checkedNodes.delete(node);
-    this.options.onFailure(error);
-    return error;
+  recordFailure(node: Node, cause: unknown): NodeError {
+    node.isChainChecked = false;
+    if (!this.#lastFailure || this.#lastFailure.cause !== cause) {
+      this.#lastFailure = { cause, error: convertError(node.url, cause) };
+      this.options.onFailure(this.#lastFailure.error);
+    }
+    return this.#lastFailure.error;
   }
 
   /** Waits until `retryDelayMs` after `startMs`, so that no loop spins. */
-  async delayRetry(startMs: number, signal?: AbortSignal): Promise<void> {
-    await sleep(Math.max(0, startMs + this.options.retryDelayMs - performance.now()), undefined, {
-      signal,
-    });
+  delayRetry(startMs: number, signal?: AbortSignal): Promise<void> {
+    return sleep(startMs + this.options.retryDelayMs - performance.now(), signal);
   }
 }

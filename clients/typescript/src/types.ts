@@ -2,11 +2,13 @@
 
 /** Bytes as lower-case hex. */
 export type Hex = string;
+/** An account as 64 hex digits, or as an address (`slotfin1...`). */
+export type Account = string;
 /** An unsigned 64-bit integer in decimal. Convert it with `BigInt`, never with `Number`. */
 export type Decimal = string;
 
 export interface Transfer {
-  recipient: Hex;
+  recipient: Account;
   amount: bigint;
   /** The invoice number: 16 bytes. Default: random. */
   reference?: Hex;
@@ -51,14 +53,85 @@ export interface Block {
   payments: BlockPayment[];
 }
 
+export type StatementEntry = BlockPayment & {
+  direction: "debit" | "credit" | "self";
+  height: number;
+  slot: number;
+  /** The start of the block's slot, in Unix milliseconds. */
+  time_ms: number;
+};
+
+export interface StatementPage {
+  payments: StatementEntry[];
+  next_cursor: string | null;
+}
+
 export interface NodeStatus {
   chain_id: Hex;
   current_slot: number;
   slot_duration_ms: number;
   clock_offset_ms: number;
   sync_state: "ready" | "recovering" | "syncing";
+  is_stale: boolean;
+  first_retained_height: number;
   head: { slot: number; height: number; root: Hex };
   finalized: { checkpoint_slot: number; slot: number; height: number; root: Hex };
+}
+
+export interface BlockHeader {
+  slot: number;
+  height: number;
+  parent_root: Hex;
+  proposer: number;
+  payment_count: number;
+  payments_root: Hex;
+  parent_state_root: Hex;
+}
+
+export interface Checkpoint {
+  round: number;
+  root: Hex;
+}
+
+export interface Vote {
+  source: Checkpoint;
+  target: Checkpoint;
+}
+
+export interface Proof {
+  depth: number;
+  signature: Hex;
+  repeats: { validator: number; extra_count: number }[];
+}
+
+export interface PartialCertificate {
+  vote: Vote;
+  signers: Hex;
+  evidence: { raw: Hex[] } | { proof: Proof };
+}
+
+export interface Certificate {
+  pieces: PartialCertificate[];
+}
+
+export interface Validator {
+  public_key: Hex;
+  proof_of_possession: Hex;
+  stake: Decimal;
+  node: number;
+}
+
+/** The content of `genesis.json`. */
+export interface Genesis {
+  format_version: number;
+  genesis_time_ms: number;
+  slot_duration_ms?: number;
+  prover_profile: string;
+  max_block_payments: number;
+  account_count: number;
+  accounts_hash: Hex;
+  nodes: { name: string; identity: Hex }[];
+  validators: Validator[];
 }
 
 /** It proves nothing until `verifyReceipt` accepts it. */
@@ -68,6 +141,6 @@ export interface Receipt extends SignedPayment {
   outcome: "paid" | "insufficient_funds";
   payment_index: number;
   merkle_branch: Hex[];
-  headers: unknown[];
-  finality_proof: unknown;
+  headers: BlockHeader[];
+  finality_proof: Certificate;
 }

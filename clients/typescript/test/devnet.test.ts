@@ -12,7 +12,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import type { ShopState } from "../examples/checkout.js";
 import { Client, NotAcceptedError, verifyReceipt, Wallet } from "../src/index.js";
+import { openClientPage } from "./browser.js";
 import { reservePorts } from "./ports.js";
+
+declare const slotfin: typeof import("../src/index.js");
 
 const BINARY = `${process.env.SLOTFIN_BIN}`;
 const API_PORT = await reservePorts(8);
@@ -80,6 +83,34 @@ test(
     await assert.rejects(verifyReceipt(receipt, genesisFile, BINARY), /no proof of payment/);
   },
 );
+
+test("a browser settles, follows and verifies payments", TIMEOUT, async (context) => {
+  const genesis = JSON.parse(readFileSync(join(directory, "genesis.json"), "utf8"));
+  const page = await openClientPage(context);
+  const result = await page.evaluate(
+    async ({ urls, genesis }) => {
+      const client = new slotfin.Client(urls);
+      const [payer, payee] = [slotfin.Wallet.deriveDevnet(50), new slotfin.Wallet("09".repeat(32))];
+      const fromHeight = (await client.getNodeStatus()).finalized.height;
+      const payments = await Promise.all(
+        [5n, 6n].map((amount) => client.signPayment(payer, { recipient: payee.address, amount })),
+      );
+      await client.settlePayments(payments);
+      const amounts: string[] = [];
+      for await (const block of client.followPayments(payee.address, { fromHeight })) {
+        for (const { id } of block.payments)
+          amounts.push(
+            (await slotfin.verifyReceipt(await client.fetchReceipt(id), genesis)).amount,
+          );
+        if (amounts.length === payments.length) break;
+      }
+      return amounts.sort();
+    },
+    // Credentials make the browser send preflight requests.
+    { urls: urls.map((url) => url.replace("//", "//user:password@")), genesis },
+  );
+  assert.deepEqual(result, ["5", "6"]);
+});
 
 test(
   "the checkout releases each order once while its node is killed",

@@ -1,51 +1,22 @@
 // Failures that a devnet cannot produce on demand, from mock nodes on loopback.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { createServer, type RequestListener, type ServerResponse } from "node:http";
-import type { AddressInfo } from "node:net";
+import type { RequestListener, ServerResponse } from "node:http";
 import { text } from "node:stream/consumers";
-import { type TestContext, test } from "node:test";
-import { parseBlocks } from "../src/follower.js";
-import { Client, NotAcceptedError, UndecidedError, Wallet } from "../src/index.js";
-
-const CHAIN_ID = "11".repeat(32);
-/** One hour ahead of slot 0. */
-const FAST_CLOCK = { current_slot: 900, slot_duration_ms: 4_000, clock_offset_ms: 3_600_000 };
-const OPTIONS = { chainId: CHAIN_ID, retryDelayMs: 1, stallTimeoutMs: 300 };
-const wallet = Wallet.deriveDevnet(0);
-const signed = wallet.signPayment(CHAIN_ID, { recipient: wallet.account, amount: 1n }, 15);
-
-async function startNode(context: TestContext, handleRequest: RequestListener, chainId = CHAIN_ID) {
-  const server = createServer((request, response) => {
-    if (request.url === "/v1/status")
-      response.end(JSON.stringify({ chain_id: chainId, ...FAST_CLOCK }));
-    else handleRequest(request, response);
-  });
-  context.after(() => server.close().closeAllConnections());
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-}
-
-async function createClient(context: TestContext, ...handlers: RequestListener[]) {
-  return new Client(
-    await Promise.all(handlers.map((handler) => startNode(context, handler))),
-    OPTIONS,
-  );
-}
-
-function sendStatus(response: ServerResponse, status: string) {
-  response.end(JSON.stringify({ id: signed.id, status }));
-}
-
-function createRefusal(status: number, code: string): RequestListener {
-  return (_, response) =>
-    response.writeHead(status).end(JSON.stringify({ error: { code, message: code } }));
-}
-
-function formatEvent(height: number) {
-  return `event: finalized_block\nid: ${height}\ndata: ${JSON.stringify({ height, payments: [] })}\n\n`;
-}
+import { test } from "node:test";
+import { inspect } from "node:util";
+import { parseBlocks } from "../src/events.js";
+import { Client, NotAcceptedError, UndecidedError } from "../src/index.js";
+import {
+  createClient,
+  createRefusal,
+  formatEvent,
+  OPTIONS,
+  sendStatus,
+  signed,
+  startNode,
+  wallet,
+} from "./mock-node.js";
 
 test("the expiry slot follows the network's clock", async (context) => {
   const client = await createClient(context, () => {});
@@ -153,4 +124,27 @@ test("the event parser accepts every chunk boundary", async () => {
     for await (const block of parseBlocks(chunks)) heights.push(block.height);
     assert.deepEqual(heights, [1, 2], `offset ${offset}`);
   }
+});
+
+test("a password is sent and never printed", async (context) => {
+  let authorization: string | undefined;
+  const url = await startNode(context, (request, response) => {
+    authorization = request.headers.authorization;
+    response.writeHead(401).end();
+  });
+  const client = new Client([url.replace("//", "//user:s%40secret@")], { retryTimeoutMs: 0 });
+  const hidesPassword = (value: unknown) => !inspect(value, { depth: 9 }).includes("secret");
+  await assert.rejects(client.getBalance(wallet.account), hidesPassword);
+  assert.equal(authorization, `Basic ${btoa("user:s@secret")}`);
+  for (const invalid of ["ftp://user:secret@host", "user:secret", "user:1/secret@host"])
+    assert.throws(() => new Client([invalid]), hidesPassword);
+});
+
+test("a receipt is awaited at a node that lags", async (context) => {
+  const client = await createClient(context, (request, response) =>
+    request.url?.endsWith("/receipt?wait_ms=300")
+      ? sendStatus(response, "finalized")
+      : createRefusal(404, "not_found")(request, response),
+  );
+  assert.equal((await client.fetchReceipt(signed.id)).id, signed.id);
 });

@@ -18,13 +18,6 @@ const PREFLIGHT_HEADERS: [(HeaderName, &str); 3] = [
 #[serde(try_from = "String")]
 pub struct CorsOrigin(String);
 
-impl CorsOrigin {
-    /// Every origin.
-    pub fn any() -> Self {
-        Self("*".into())
-    }
-}
-
 impl TryFrom<String> for CorsOrigin {
     type Error = String;
 

@@ -134,7 +134,13 @@ async fn submit_items(
         results.push(match item {
             Ok(payment) => {
                 let admission = admissions.next().expect("the backend answers each payment");
-                resolve_admission(state, &payment, admission).await
+                let was_refused = admission.is_err();
+                let result = resolve_admission(state, &payment, admission).await;
+                // Only an admission shows that a pending payment is replicated.
+                if was_refused && result.as_ref().is_ok_and(|known| !known.status.is_terminal()) {
+                    return Err(Undecided);
+                }
+                result
             }
             Err(error) => Err(error),
         });

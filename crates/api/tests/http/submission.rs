@@ -176,4 +176,7 @@ async fn unreplicated_payments_get_a_504_without_an_error_key() {
         let body: Value = response.json().await.unwrap();
         assert_eq!((body["status"].as_str(), body.get("error")), (Some("undecided"), None));
     }
+    server.node.state.lock().is_replication_stalled = false;
+    server.node.state.lock().refusal = Some(ErrorCode::Expired);
+    assert_eq!(server.post("/v1/payments", encode_payment(1)).await.status(), 504);
 }

@@ -91,7 +91,7 @@ fn format_config(
             "listen": SocketAddr::new(listen_ip, peer_port),
             "peers": peers.collect::<Vec<_>>(),
         },
-        "api": { "listen": SocketAddr::new(listen_ip, api_port) },
+        "api": { "listen": SocketAddr::new(listen_ip, api_port), "cors_origins": ["*"] },
     }))?;
     overrides.iter().try_for_each(|setting| setting.apply_to(&mut config))?;
     Ok(toml::to_string(&config)?)

@@ -1,0 +1,69 @@
+// Timeouts and cancellation, for thousands of calls that share one signal.
+
+/** A signal gets one listener, because adding a listener takes time linear in their number. */
+const callbacksBySignal = new WeakMap<AbortSignal, Set<() => void>>();
+
+/** Calls `callback` when `signal` aborts, until the returned function is called. */
+export function subscribeToAbort(
+  signal: AbortSignal | undefined,
+  callback: () => void,
+): () => void {
+  if (!signal) return () => {};
+  signal.throwIfAborted();
+  const callbacks = callbacksBySignal.get(signal) ?? new Set();
+  if (!callbacksBySignal.has(signal)) {
+    callbacksBySignal.set(signal, callbacks);
+    signal.addEventListener("abort", () => {
+      for (const subscriber of callbacks) subscriber();
+    });
+  }
+  callbacks.add(callback);
+  return () => callbacks.delete(callback);
+}
+
+export function sleep(durationMs: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve, reject) => {
+    const unsubscribe = subscribeToAbort(signal, () => {
+      clearTimeout(timer);
+      reject(signal?.reason);
+    });
+    const timer = setTimeout(
+      () => {
+        unsubscribe();
+        resolve();
+      },
+      Math.max(0, durationMs),
+    );
+  });
+}
+
+/** Aborts a request when `parent` does, or when its timeout elapses. Always call `close`. */
+export class Deadline {
+  readonly #controller = new AbortController();
+  readonly #unsubscribe: () => void;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  readonly signal: AbortSignal = this.#controller.signal;
+
+  constructor(parent: AbortSignal | undefined, timeoutMs: number) {
+    this.#unsubscribe = subscribeToAbort(parent, () => this.close());
+    this.restartTimer(timeoutMs);
+  }
+
+  restartTimer(timeoutMs: number): void {
+    this.stopTimer();
+    this.#timer = setTimeout(
+      () => this.#controller.abort(new Error(`timeout of ${timeoutMs} ms`)),
+      timeoutMs,
+    );
+  }
+
+  stopTimer(): void {
+    clearTimeout(this.#timer);
+  }
+
+  close(): void {
+    this.stopTimer();
+    this.#unsubscribe();
+    this.#controller.abort();
+  }
+}

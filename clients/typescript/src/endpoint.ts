@@ -1,0 +1,85 @@
+// One HTTP exchange with one node.
+
+import { base64, utf8 } from "@scure/base";
+import { Deadline } from "./cancellation.js";
+import { NodeError } from "./errors.js";
+
+export interface Refusal {
+  error: { code: string; message: string };
+}
+
+export interface JsonRequest {
+  signal?: AbortSignal;
+  /** Makes the request a POST. */
+  body?: unknown;
+  /** The request's `wait_ms`, which extends its timeout. */
+  waitMs?: number;
+}
+
+/** The error omits `text`: in an invalid URL, any part may be the password. */
+function parseUrl(text: string): URL {
+  const absolute = text.includes("://") ? text : `http://${text.trim()}`;
+  const url = URL.canParse(absolute) ? new URL(absolute) : undefined;
+  if (
+    url &&
+    /^https?:$/.test(url.protocol) &&
+    !url.search &&
+    !url.hash &&
+    !url.pathname.includes("@")
+  ) {
+    return url;
+  }
+  throw new RangeError(
+    "a node URL is invalid; expected http(s)://[user:password@]host:port, with the password percent-encoded",
+  );
+}
+
+export class Endpoint {
+  /** Without credentials and without a trailing slash. */
+  readonly url: string;
+  readonly #headers: Record<string, string> = {};
+  readonly #requestTimeoutMs: number;
+
+  constructor(text: string, requestTimeoutMs: number) {
+    const { origin, pathname, username, password } = parseUrl(text);
+    this.url = origin + pathname.replace(/\/+$/, "");
+    this.#requestTimeoutMs = requestTimeoutMs;
+    if (username || password) {
+      const credentials = `${username}:${password}`.replace(
+        /(%[0-9a-f]{2})+/gi,
+        decodeURIComponent,
+      );
+      this.#headers.authorization = `Basic ${base64.encode(utf8.decode(credentials))}`;
+    }
+  }
+
+  /** Returns a successful response, whose body is not yet read. */
+  async sendRequest(path: string, init: RequestInit): Promise<Response> {
+    // With `redirect: "error"`, Node.js 20 and 22 lose the abort signal at garbage collection.
+    const response = await fetch(this.url + path, {
+      ...init,
+      headers: this.#headers,
+      redirect: "manual",
+    });
+    if (response.ok) return response;
+    const body = (await response.json().catch(() => null)) as Partial<
+      Refusal & { message: string }
+    > | null;
+    if (body?.error?.code) throw new NodeError(this.url, body.error.code, body.error.message);
+    // Without an `error`, as in a 504, the request may have had an effect.
+    const detail = body?.message ? `: ${body.message}` : "";
+    throw new NodeError(this.url, "no_response", `HTTP status ${response.status}${detail}`);
+  }
+
+  async fetchJson<T>(path: string, { signal, body, waitMs = 0 }: JsonRequest): Promise<T> {
+    const init = body ? { method: "POST", body: JSON.stringify(body) } : {};
+    const query = waitMs > 0 ? `?wait_ms=${Math.ceil(waitMs)}` : "";
+    const deadline = new Deadline(signal, this.#requestTimeoutMs + Math.ceil(waitMs));
+    try {
+      const response = await this.sendRequest(path + query, { ...init, signal: deadline.signal });
+      return (await response.json()) as T;
+    } finally {
+      deadline.close();
+    }
+  }
+}

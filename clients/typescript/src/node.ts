@@ -1,0 +1,75 @@
+// The requests to one node that concurrent calls share: its status, submissions and waits.
+
+import { Batcher } from "./batcher.js";
+import { Endpoint, type Refusal } from "./endpoint.js";
+import { NodeError } from "./errors.js";
+import type { Hex, NodeStatus, Payment, PaymentStatus, TerminalStatus } from "./types.js";
+
+const MIN_REQUEST_INTERVAL_MS = 2;
+/** Each wait holds a connection for seconds, and a later start does not delay its answer. */
+const MIN_WAIT_INTERVAL_MS = 100;
+
+type BatchItem = PaymentStatus | Refusal;
+
+interface Wait {
+  id: Hex;
+  deadlineMs: number;
+}
+
+export function isTerminal(response: PaymentStatus): response is TerminalStatus {
+  return ["finalized", "declined", "expired"].includes(response.status);
+}
+
+export class Node extends Endpoint {
+  /** Reset after a failure, because the process behind the URL may have been replaced. */
+  isChainChecked = false;
+  readonly #statusRequests = new Batcher(MIN_REQUEST_INTERVAL_MS, (_: null[], signal) =>
+    this.fetchJson<NodeStatus>("/v1/status", { signal }),
+  );
+  readonly #submissions = new Batcher(MIN_REQUEST_INTERVAL_MS, this.#sendSubmissions.bind(this));
+  readonly #lookups = new Batcher(0, this.#sendWaits.bind(this));
+  readonly #waits = new Batcher(MIN_WAIT_INTERVAL_MS, this.#sendWaits.bind(this));
+
+  async fetchStatus(signal?: AbortSignal): Promise<NodeStatus> {
+    return (await this.#statusRequests.sendItem(null, signal))[0];
+  }
+
+  async submitPayment(payment: Payment, signal?: AbortSignal): Promise<PaymentStatus> {
+    return this.#selectItem(...(await this.#submissions.sendItem(payment, signal)));
+  }
+
+  /** The status of `id` once it is terminal, or after `durationMs`, which may be 0. */
+  async waitForStatus(id: Hex, durationMs: number, signal?: AbortSignal): Promise<PaymentStatus> {
+    const deadlineMs = performance.now() + durationMs;
+    const batcher = durationMs === 0 ? this.#lookups : this.#waits;
+    for (;;) {
+      // A batch ends as soon as any of its waits does.
+      const response = this.#selectItem(...(await batcher.sendItem({ id, deadlineMs }, signal)));
+      if (isTerminal(response) || performance.now() >= deadlineMs) return response;
+    }
+  }
+
+  #selectItem(items: BatchItem[], index: number): PaymentStatus {
+    const item = items[index];
+    if (!item) throw new Error(`the response has no item ${index}`);
+    if ("error" in item) throw new NodeError(this.url, item.error.code, item.error.message);
+    return item;
+  }
+
+  async #sendSubmissions(payments: Payment[], signal: AbortSignal): Promise<BatchItem[]> {
+    return payments.length === 1
+      ? [await this.fetchJson("/v1/payments", { body: payments[0], signal })]
+      : this.fetchJson("/v1/payments/batch", { body: payments, signal });
+  }
+
+  async #sendWaits(waits: Wait[], signal: AbortSignal): Promise<BatchItem[]> {
+    const waitMs = Math.max(
+      0,
+      Math.min(...waits.map((wait) => wait.deadlineMs)) - performance.now(),
+    );
+    const ids = waits.map((wait) => wait.id);
+    return ids.length === 1
+      ? [await this.fetchJson(`/v1/payments/${ids[0]}`, { waitMs, signal })]
+      : this.fetchJson("/v1/payments/statuses", { body: ids, waitMs, signal });
+  }
+}

@@ -1,0 +1,86 @@
+// Forks, silent nodes, slow links and pruned history.
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import type { RequestListener } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
+import { ForkError, getCursorAfter } from "../src/index.js";
+import { createClient, createRefusal, formatEvent, startNode, wallet } from "./mock-node.js";
+
+const TIMEOUT = { timeout: 60_000 };
+const [ROOT, FORK_ROOT] = ["aa".repeat(32), "bb".repeat(32)];
+
+/** Has pruned the blocks below 9. It sends the requested block, and then one of another chain. */
+const sendFork: RequestListener = (request, response) => {
+  const height = Number(/from_height=(\d+)/.exec(`${request.url}`)?.[1]);
+  if (height < 9) return createRefusal(410, "pruned")(request, response);
+  response.write(formatEvent(height, { root: ROOT, parent_root: ROOT }));
+  response.write(formatEvent(height + 1, { root: FORK_ROOT, parent_root: FORK_ROOT }));
+};
+
+test("a follower stops at a fork, also after a restart", TIMEOUT, async (context) => {
+  const client = await createClient(context, sendFork);
+  const blocks = client.followPayments(wallet.address, { fromHeight: 9 });
+  const cursor = getCursorAfter((await blocks.next()).value);
+  await assert.rejects(blocks.next(), { name: "ForkError", height: 9, deliveredRoot: ROOT });
+  assert.equal((await client.followPayments(wallet.account, cursor).next()).value.height, 10);
+  const forked = client.followPayments(wallet.account, { ...cursor, parentRoot: FORK_ROOT });
+  await assert.rejects(forked.next(), ForkError);
+});
+
+test("a follower leaves a silent node after a garbage collection", TIMEOUT, async (context) => {
+  setFlagsFromString("--expose-gc");
+  const timer = setInterval(runInNewContext("() => gc()"), 50);
+  context.after(() => clearInterval(timer));
+  const client = await createClient(
+    context,
+    (_, response) => response.write(formatEvent(1)),
+    (_, response) => response.write(formatEvent(2)),
+  );
+  const heights: number[] = [];
+  for await (const block of client.followPayments(wallet.account, { fromHeight: 1 })) {
+    if (heights.push(block.height) === 2) break;
+  }
+  assert.deepEqual(heights, [1, 2]);
+});
+
+test("an event may outlast the stall timeout while its bytes arrive", TIMEOUT, async (context) => {
+  const client = await createClient(context, async (_, response) => {
+    for (const character of formatEvent(1, { root: ROOT, parent_root: ROOT })) {
+      response.write(character);
+      await sleep(3);
+    }
+  });
+  const blocks = client.followPayments(wallet.account, { fromHeight: 1, signal: context.signal });
+  assert.equal((await blocks.next()).value.root, ROOT);
+});
+
+test("the checkout skips pruned blocks only without a saved cursor", TIMEOUT, async (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "slotfin-shop-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  const script = fileURLToPath(new URL("../examples/checkout.js", import.meta.url));
+  const args = [script, directory, wallet.address, await startNode(context, sendFork)];
+  const runShop = () => promisify(execFile)(process.execPath, args, { signal: context.signal });
+  const statePath = join(directory, "state.json");
+  const readCursor = () => {
+    const { nextHeight, parentRoot } = JSON.parse(readFileSync(statePath, "utf8"));
+    return [nextHeight, parentRoot];
+  };
+  await assert.rejects(runShop(), /ForkError/);
+  assert.deepEqual(readCursor(), [10, ROOT]);
+
+  // A cursor may lack the root.
+  writeFileSync(statePath, JSON.stringify({ nextHeight: 20, releases: {} }));
+  await assert.rejects(runShop(), /ForkError/);
+  assert.deepEqual(readCursor(), [21, ROOT]);
+  writeFileSync(statePath, JSON.stringify({ nextHeight: 5, releases: {} }));
+  await assert.rejects(runShop(), /NodeError: .* pruned/);
+});
