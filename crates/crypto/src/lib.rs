@@ -13,7 +13,6 @@ mod key_file;
 mod merge;
 mod prover;
 mod secrets;
-mod signing_table;
 mod validator_keys;
 mod wallet_file;
 

@@ -15,11 +15,10 @@ use crate::{
     KeyFileError, bls,
     ed25519::{derive_public_key, generate_seed},
     key_file::{check_format_version, parse_secret_json, read_secret_file, write_secret_file},
-    signing_table::SigningTable,
 };
 
 const FORMAT_VERSION: u32 = 1;
-/// About 0.6 ms of signing, which outweighs the cost of a task.
+/// About 1 ms of signing, which outweighs the cost of a task.
 const MIN_SIGNATURES_PER_TASK: usize = 16;
 
 #[derive(Serialize, Deserialize)]
@@ -148,13 +147,13 @@ impl NodeSecrets {
         node: NodeIndex,
         vote: Vote,
     ) -> Verified<PartialCertificate> {
-        let table = SigningTable::new(&vote.compute_signing_root(&spec.chain_id));
+        let message = bls::HashedMessage::new(&vote.compute_signing_root(&spec.chain_id));
         let keys = self.validator_keys.par_iter().with_min_len(MIN_SIGNATURES_PER_TASK);
         let validators = spec.membership.get_validators(node);
         Verified::assume_verified(PartialCertificate {
             vote,
             signers: validators.iter().map(|validator| validator.to_usize()).collect(),
-            signatures: Signatures::Raw(keys.map(|key| table.sign_digest(key)).collect()),
+            signatures: Signatures::Raw(keys.map(|key| message.sign_with(key)).collect()),
         })
     }
 
