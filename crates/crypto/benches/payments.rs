@@ -85,7 +85,7 @@ fn main() {
     let sign_payment = |key: &WalletKey| {
         key.sign_payment(&CHAIN_ID, key.get_account(), 1, 1, Reference::default())
     };
-    let [payments, _] = SignatureBackend::ALL.map(|backend| {
+    let [payments, ..] = SignatureBackend::ALL.map(|backend| {
         let derive_key = |seed: &_| WalletKey::with_backend(backend, *seed);
         measure_signing(&format!("{backend:?}"), &seeds, derive_key, sign_payment)
     });

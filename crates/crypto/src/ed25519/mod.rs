@@ -8,6 +8,7 @@ mod commonware;
 mod dalek;
 mod signing_key;
 mod wallet_key;
+mod zebra;
 
 use slotfin_types::{AccountKey, Hash, Payment};
 
@@ -50,11 +51,13 @@ pub enum SignatureBackend {
     Commonware,
     /// Verifies with AVX2, and signs with the assembly code of `aws-lc-rs`.
     Dalek,
+    /// Verifies with `ed25519-zebra`, and signs like `Dalek`.
+    Zebra,
 }
 
 impl SignatureBackend {
     /// All backends.
-    pub const ALL: [Self; 2] = [Self::Commonware, Self::Dalek];
+    pub const ALL: [Self; 3] = [Self::Commonware, Self::Dalek, Self::Zebra];
 
     /// The backend for this CPU. `journal/payment-signatures.md` has the measurements.
     pub fn select_for_cpu() -> Self {
@@ -69,6 +72,7 @@ impl SignatureBackend {
     pub fn verify_payments(self, chain_id: &Hash, payments: &[Payment]) -> Vec<bool> {
         let validity = payments.chunks(MAX_BATCH_SIZE).flat_map(|batch| match self {
             Self::Commonware => commonware::verify_batch(chain_id, batch),
+            Self::Zebra => zebra::verify_batch(chain_id, batch),
             Self::Dalek => dalek::verify_batch(chain_id, batch),
         });
         (validity.zip(payments))
