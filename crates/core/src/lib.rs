@@ -1,24 +1,33 @@
-//! What joins a node's state machines: routing, worker queues, the signer and saved evidence.
+//! What joins a node's state machines: routing, worker queues, the signer, saved evidence, and
+//! the transport's decisions on relayed packets, boot ids and pacing.
 //!
 //! Inputs go in and [`Effect`]s come out. This crate owns no thread, socket or clock, and reaches
 //! the disk only through a `DataDirectory`. The `node` crate executes the effects on threads, and
 //! the simulator executes them in virtual time. Read [`Effect`] and [`Work`] first.
 
 mod audit;
+mod boot_registry;
+mod broadcast_pacer;
 mod cryptography;
 mod effect;
 mod evidence;
 mod interceptor;
+mod relay_filter;
 mod replica_core;
 mod signer;
 mod work;
 mod worker_queue;
 
 pub use audit::{AuditSink, format_audit_line};
+pub use boot_registry::{Boot, BootRegistry, CONTENTION_TIMEOUT, Verdict, is_supersession_proven};
+pub use broadcast_pacer::BroadcastPacer;
 pub use cryptography::{PendingVotes, ProposalVerifier, SigningKeys};
 pub use effect::Effect;
 pub use evidence::{EvidenceFile, EvidenceStore};
 pub use interceptor::{Interceptor, InterceptorFactory};
+pub use relay_filter::{
+    InvalidOriginSignature, MAX_RECENT_PACKETS, RelayFilter, compute_relay_digest,
+};
 pub use replica_core::ReplicaCore;
 pub use signer::{Signer, SignerError};
 pub use work::{Work, Workers};

@@ -2,10 +2,10 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use slotfin_core::Boot;
 use tokio::time::Instant;
 
 use crate::{
-    boot_registry::Boot,
     error::ConnectionError,
     handshake::Purpose,
     liveness::Liveness,

@@ -10,8 +10,6 @@ use ssz::{Decode as _, Encode as _};
 /// Kind (u8), slot (u64), then the sizes of the relay tree, body and padding (u32), little-endian.
 pub(crate) const HEADER_BYTES: usize = 21;
 
-/// Set in the kind of a packet whose relay tree ends with the origin's signature.
-const SIGNED_FLAG: u8 = 0x80;
 const SIGNATURE_BYTES: usize = 64;
 const MAX_RELAY_BYTES: usize = 64 + Genesis::MAX_NODES / 8 + SIGNATURE_BYTES;
 /// Bounds the upload that one received packet can cause.
@@ -46,7 +44,6 @@ pub(crate) enum Header {
         packet: Packet,
         relay_bytes: usize,
         body_bytes: usize,
-        is_signed: bool,
     },
 }
 
@@ -104,8 +101,7 @@ pub(crate) fn check_packet(packet: &Packet) -> Result<(), FrameError> {
 
 /// Appends the header and the relay tree of a packet that passed [`check_packet`].
 pub(crate) fn encode_prefix(packet: &Packet, buffer: &mut Vec<u8>) {
-    let signature = get_signature(packet);
-    buffer.put_u8(packet.topic as u8 | signature.map_or(0, |_| SIGNED_FLAG));
+    buffer.put_u8(packet.topic as u8);
     buffer.put_u64_le(packet.slot.0);
     buffer.put_u32_le(count_relay_bytes(packet) as u32);
     buffer.put_u32_le(packet.body.len() as u32);
@@ -113,7 +109,7 @@ pub(crate) fn encode_prefix(packet: &Packet, buffer: &mut Vec<u8>) {
     if let Some(tree) = &packet.relay {
         tree.ssz_append(buffer);
     }
-    buffer.extend(signature.into_iter().flatten());
+    buffer.extend(get_signature(packet).into_iter().flatten());
 }
 
 pub(crate) fn encode_signal(signal: Signal) -> Vec<u8> {
@@ -129,33 +125,21 @@ pub(crate) fn decode_header(bytes: &[u8; HEADER_BYTES]) -> Result<Header, FrameE
     if let Some(signal) = signals.into_iter().find(|signal| *signal as u8 == kind) {
         return Ok(Header::Signal(signal));
     }
-    let is_signed = kind & SIGNED_FLAG != 0;
-    let topic =
-        *TOPICS.get(usize::from(kind & !SIGNED_FLAG)).ok_or(FrameError::UnknownKind(kind))?;
+    let topic = *TOPICS.get(usize::from(kind)).ok_or(FrameError::UnknownKind(kind))?;
     let slot = Slot(fields.get_u64_le());
     let (relay_bytes, body_bytes) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
     let padding_bytes = fields.get_u32_le();
     let packet = Packet { topic, slot, body: Default::default(), padding_bytes, relay: None };
     check_sizes(&packet, relay_bytes, body_bytes)?;
-    Ok(Header::Packet { packet, relay_bytes, body_bytes, is_signed })
+    Ok(Header::Packet { packet, relay_bytes, body_bytes })
 }
 
-/// Decodes a tree over the `node_count` genesis nodes, followed by a signature if `is_signed`.
-pub(crate) fn decode_relay_tree(
-    bytes: &[u8],
-    is_signed: bool,
-    node_count: usize,
-) -> Result<RelayTree, FrameError> {
-    let (tree_bytes, signature) = if is_signed {
-        let (tree_bytes, signature) =
-            bytes.split_last_chunk().ok_or(FrameError::InvalidRelayTree)?;
-        (tree_bytes, Some(*signature))
-    } else {
-        (bytes, None)
-    };
+/// Decodes a tree over the `node_count` genesis nodes, followed by its origin's signature.
+pub(crate) fn decode_relay_tree(bytes: &[u8], node_count: usize) -> Result<RelayTree, FrameError> {
+    let (tree_bytes, signature) = bytes.split_last_chunk().ok_or(FrameError::InvalidRelayTree)?;
     RelayTree::from_ssz_bytes(tree_bytes)
         .ok()
-        .map(|tree| RelayTree { signature, ..tree })
+        .map(|tree| RelayTree { signature: Some(*signature), ..tree })
         .filter(|tree| {
             (1..=MAX_RELAY_FANOUT).contains(&tree.fanout)
                 && tree.origin.to_usize() < node_count
@@ -183,7 +167,7 @@ mod tests {
             fanout: random.random_range(1..9),
             rotation: random.random(),
             members: (1..NODE_COUNT).filter(|_| random.random()).collect(),
-            signature: random.random::<bool>().then(|| random.random()),
+            signature: Some(random.random()),
         };
         Packet {
             topic,
@@ -206,14 +190,13 @@ mod tests {
 
     fn decode_frame(bytes: &[u8]) -> Option<Packet> {
         let (header, rest) = bytes.split_first_chunk()?;
-        let Header::Packet { mut packet, relay_bytes, body_bytes, is_signed } =
-            decode_header(header).ok()?
+        let Header::Packet { mut packet, relay_bytes, body_bytes } = decode_header(header).ok()?
         else {
             return None;
         };
         let (relay, rest) = rest.split_at_checked(relay_bytes)?;
         if !relay.is_empty() {
-            packet.relay = Some(Arc::new(decode_relay_tree(relay, is_signed, NODE_COUNT).ok()?));
+            packet.relay = Some(Arc::new(decode_relay_tree(relay, NODE_COUNT).ok()?));
         }
         packet.body = rest.get(..body_bytes)?.to_vec().into();
         Some(packet)
@@ -233,7 +216,7 @@ mod tests {
     }
 
     #[test]
-    fn a_direct_frame_has_the_bytes_of_wire_version_1() {
+    fn a_direct_frame_has_the_documented_bytes() {
         let packet = Packet::new(Topic::Partials, Slot(7), &9u8).pad_to(4);
         let expected = [2, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 3, 0, 0, 0, 9];
         assert_eq!(encode_frame(&packet), expected);

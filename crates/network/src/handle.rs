@@ -6,11 +6,11 @@ use std::{
 };
 
 use aws_lc_rs::signature::Ed25519KeyPair;
+use slotfin_core::{Boot, is_supersession_proven};
 use slotfin_types::{ChainSpec, NodeIdentity, NodeIndex, Outgoing, UnixMs};
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
-    boot_registry::{Boot, is_supersession_proven},
     class::{PerClass, TrafficClass},
     error::{ServiceError, SetupError},
     fault::NetworkFaults,
@@ -90,6 +90,7 @@ impl Network {
         let state = Arc::new(NetworkState {
             spec: setup.spec,
             node,
+            start: Instant::now(),
             boot: Boot { start_time_ms: setup.start_time_ms, boot_id: setup.boot_id },
             tls: TlsEndpoint::new(&setup.identity_seed, node_indexes.keys().copied().collect())?,
             identity_key: Ed25519KeyPair::from_seed_unchecked(&setup.identity_seed)?,

@@ -3,6 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use slotfin_core::{Boot, Verdict};
 use slotfin_types::Hash;
 use ssz::{Decode, Encode};
 use ssz_derive::{Decode, Encode};
@@ -12,7 +13,6 @@ use tokio::{
 };
 
 use crate::{
-    boot_registry::{Boot, Verdict},
     class::TrafficClass,
     connection::{Connection, ConnectionInfo},
     error::ConnectionError,
@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Covers the handshake, the frames and the encodings of all packet bodies.
-const WIRE_VERSION: u32 = 1;
+const WIRE_VERSION: u32 = 2;
 /// Covers TLS and the exchange of hellos and verdicts.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -58,8 +58,9 @@ pub(crate) async fn exchange_hellos(
     write_message(&mut stream, peer, (WIRE_VERSION, local_hello)).await?;
     let hello = read_hello(&mut stream, state.spec.chain_id).await?;
 
+    let [handshake_start, now] = [start, Instant::now()].map(|time| time - state.start);
     let verdict =
-        peer.boots.lock().admit_boot(hello.boot, start, Instant::now(), peer.is_connected());
+        peer.boots.lock().admit_boot(hello.boot, handshake_start, now, peer.is_connected());
     write_message(&mut stream, peer, verdict).await?;
     let peer_verdict = read_message(&mut stream).await?;
     state.record_verdict(peer.node, peer_verdict);

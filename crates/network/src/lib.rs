@@ -1,10 +1,10 @@
 //! The transport between nodes: best-effort delivery of [`slotfin_types::Packet`]s over mutually
 //! authenticated TLS 1.3, with one connection and one bounded queue for each peer and traffic class.
 //!
-//! It owns sockets, framing, quotas, relaying, reconnection and the boot id guard of R9. It never
-//! decodes a packet's body, and leaves retries to the protocol cores. Read [`Network`] first.
+//! It owns sockets, framing, quotas, relaying and reconnection, and applies the relay filter and the
+//! boot id guard (R9) of `slotfin-core`. It never decodes
+//! a packet's body, and leaves retries to the protocol cores. Read [`Network`] first.
 
-mod boot_registry;
 mod class;
 mod connection;
 mod dialer;

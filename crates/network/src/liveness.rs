@@ -5,12 +5,13 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use slotfin_core::CONTENTION_TIMEOUT;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, sleep_until},
 };
 
-use crate::{boot_registry::CONTENTION_TIMEOUT, class::TrafficClass, frame::Signal};
+use crate::{class::TrafficClass, frame::Signal};
 
 /// How long an acknowledgement waits for a packet that makes it unnecessary.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(400);

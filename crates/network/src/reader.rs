@@ -17,6 +17,7 @@ use crate::{
     frame::{self, FrameError, HEADER_BYTES, Header, Signal},
     inbox::Delivery,
     liveness::Liveness,
+    relay,
     state::{NetworkState, Peer},
 };
 
@@ -51,7 +52,7 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
         let header = frame::decode_header(&header_bytes)?;
         self.liveness.record_receive(header != Header::Signal(Signal::Acknowledgement));
         self.state.counters.received_bytes.add_count(HEADER_BYTES);
-        let Header::Packet { mut packet, relay_bytes, body_bytes, is_signed } = header else {
+        let Header::Packet { mut packet, relay_bytes, body_bytes } = header else {
             return Ok(());
         };
         if TrafficClass::from_topic(packet.topic) != self.class {
@@ -64,19 +65,15 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
                 .await?);
         }
         if relay_bytes > 0 {
-            packet.relay = Some(Arc::new(self.read_relay_tree(relay_bytes, is_signed).await?));
+            packet.relay = Some(Arc::new(self.read_relay_tree(relay_bytes).await?));
         }
         self.read_packet(packet, body_bytes).await
     }
 
-    async fn read_relay_tree(
-        &mut self,
-        relay_bytes: usize,
-        is_signed: bool,
-    ) -> Result<RelayTree, ConnectionError> {
+    async fn read_relay_tree(&mut self, relay_bytes: usize) -> Result<RelayTree, ConnectionError> {
         let bytes = self.read_bytes(relay_bytes).await?;
         let node_count = self.state.spec.membership.node_count();
-        let tree = frame::decode_relay_tree(&bytes, is_signed, node_count)?;
+        let tree = frame::decode_relay_tree(&bytes, node_count)?;
         if tree.get_parent(self.state.node) != Some(self.peer.node) {
             return Err(FrameError::WrongRelayParent.into());
         }
@@ -84,23 +81,19 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
     }
 
     /// Whether to deliver and forward `packet`. If so, its origin is authenticated.
-    fn authenticate_packet(&self, packet: &mut Packet) -> Result<bool, FrameError> {
+    fn authenticate_packet(&self, packet: &Packet) -> Result<bool, FrameError> {
         let Some(tree) = &packet.relay else { return Ok(true) };
-        if tree.signature.is_none() {
-            self.peer.log_relay_failure(
-                &"the packet has no origin signature: upgrade this peer, which runs an older release",
-            );
-            // The connection authenticates the first hop, but no further one.
-            let is_from_origin = tree.origin == self.peer.node;
-            packet.relay = None;
-            return Ok(is_from_origin);
-        }
         let state = self.state;
         let origin = state.peers.get(&tree.origin).ok_or(FrameError::InvalidRelayTree)?;
         let mut filter = origin.relay_filters[self.class].lock();
-        filter
-            .admit_packet(&origin.identity, &state.spec.chain_id, state.get_current_slot(), packet)
-            .inspect_err(|error| self.peer.log_relay_failure(error))
+        relay::admit_packet(
+            &mut filter,
+            &origin.identity,
+            &state.spec.chain_id,
+            state.get_current_slot(),
+            packet,
+        )
+        .inspect_err(|error| self.peer.log_relay_failure(error))
     }
 
     async fn read_packet(
@@ -113,7 +106,7 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
         let peer_permit = self.peer.quotas[self.class].acquire_bytes(wire_bytes).await;
         packet.body = self.read_bytes(body_bytes).await?.into();
         self.discard_bytes(packet.padding_bytes as usize).await?;
-        if !self.authenticate_packet(&mut packet)? {
+        if !self.authenticate_packet(&packet)? {
             state.counters.dropped_packets.add_count(1);
             return Ok(());
         }

@@ -1,80 +1,49 @@
 //! Authenticates relayed packets. The origin signs each one, and every hop verifies it once, so the
 //! protocol cores can charge a packet to its origin whichever relay delivered it.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
-use slotfin_types::{Hash, NodeIdentity, Packet, RelayTree, Slot, hash_parts};
-use ssz::Encode as _;
+use slotfin_core::{InvalidOriginSignature, RelayFilter, compute_relay_digest};
+use slotfin_types::{Hash, NodeIdentity, Packet, Slot};
 
 use crate::frame::FrameError;
-
-/// Separates these signatures from those of TLS, which uses the same key.
-const SIGNATURE_DOMAIN: &[u8] = b"slotfin relayed packet v1";
-/// The limit on the packets of one origin and traffic class whose slots are not stale.
-const MAX_RECENT_PACKETS: usize = 4_096;
-
-/// The signed digest. The SSZ encoding of `tree` omits its signature.
-fn compute_digest(chain_id: &Hash, packet: &Packet, tree: &RelayTree) -> Hash {
-    hash_parts(&[
-        SIGNATURE_DOMAIN,
-        &chain_id.0,
-        &[packet.topic as u8],
-        &packet.slot.0.to_le_bytes(),
-        &packet.padding_bytes.to_le_bytes(),
-        &hash_parts(&[&packet.body]).0,
-        &tree.as_ssz_bytes(),
-    ])
-}
 
 /// Signs `packet` as its origin, if it has a relay tree.
 pub(crate) fn sign_packet(key: &Ed25519KeyPair, chain_id: &Hash, packet: &mut Packet) {
     let Some(mut tree) = packet.relay.take() else { return };
-    let signature = key.sign(&compute_digest(chain_id, packet, &tree).0);
+    let signature = key.sign(&compute_relay_digest(chain_id, packet, &tree).0);
     Arc::make_mut(&mut tree).signature = signature.as_ref().try_into().ok();
     packet.relay = Some(tree);
 }
 
-/// The relayed packets that were accepted from one origin in one traffic class.
-#[derive(Default)]
-pub(crate) struct RelayFilter {
-    /// The slot in which `digests` was last pruned.
-    pruned_slot: Slot,
-    digests: BTreeSet<(Slot, Hash)>,
-}
-
-impl RelayFilter {
-    /// Whether to deliver and forward `packet`. A stale packet, a duplicate and a packet beyond
-    /// `MAX_RECENT_PACKETS` are refused without verification.
-    pub fn admit_packet(
-        &mut self,
-        origin_identity: &NodeIdentity,
-        chain_id: &Hash,
-        current_slot: Slot,
-        packet: &Packet,
-    ) -> Result<bool, FrameError> {
-        let tree = packet.relay.as_ref().ok_or(FrameError::InvalidRelayTree)?;
-        if std::mem::replace(&mut self.pruned_slot, current_slot) != current_slot {
-            self.digests.retain(|(slot, _)| RelayTree::is_slot_relayed(*slot, current_slot));
-        }
-        if packet.is_stale(current_slot) || self.digests.len() >= MAX_RECENT_PACKETS {
-            return Ok(false);
-        }
-        let digest = compute_digest(chain_id, packet, tree);
-        if self.digests.contains(&(packet.slot, digest)) {
-            return Ok(false);
-        }
-        let public_key = UnparsedPublicKey::new(&ED25519, &origin_identity.0);
-        tree.signature
-            .and_then(|signature| public_key.verify(&digest.0, &signature).ok())
-            .ok_or(FrameError::InvalidOriginSignature(tree.origin))?;
-        Ok(self.digests.insert((packet.slot, digest)))
-    }
+/// [`RelayFilter::admit_packet`] with the Ed25519 key of `origin_identity`.
+pub(crate) fn admit_packet(
+    filter: &mut RelayFilter,
+    origin_identity: &NodeIdentity,
+    chain_id: &Hash,
+    current_slot: Slot,
+    packet: &Packet,
+) -> Result<bool, FrameError> {
+    let tree = packet.relay.as_ref().ok_or(FrameError::InvalidRelayTree)?;
+    let public_key = UnparsedPublicKey::new(&ED25519, &origin_identity.0);
+    let is_signed = |digest: &Hash| {
+        tree.signature.is_some_and(|signature| public_key.verify(&digest.0, &signature).is_ok())
+    };
+    filter
+        .admit_packet(
+            current_slot,
+            packet,
+            || compute_relay_digest(chain_id, packet, tree),
+            is_signed,
+        )
+        .map_err(|InvalidOriginSignature| FrameError::InvalidOriginSignature(tree.origin))
 }
 
 #[cfg(test)]
 mod tests {
-    use slotfin_types::{NodeIndex, Outgoing, Topic};
+    use slotfin_core::MAX_RECENT_PACKETS;
+    use slotfin_types::{NodeIndex, Outgoing, RelayTree, Topic};
 
     use super::*;
     use crate::derive_identity;
@@ -94,7 +63,7 @@ mod tests {
         slot: u64,
         packet: &Packet,
     ) -> Result<bool, FrameError> {
-        filter.admit_packet(&derive_identity(&SEED).unwrap(), &CHAIN_ID, Slot(slot), packet)
+        super::admit_packet(filter, &derive_identity(&SEED).unwrap(), &CHAIN_ID, Slot(slot), packet)
     }
 
     fn get_tree(packet: &mut Packet) -> &mut RelayTree {
@@ -137,7 +106,7 @@ mod tests {
             .filter(|slot| admit_packet(&mut filter, *slot, &packet).unwrap())
             .collect();
         assert_eq!(admission_slots, [3]);
-        assert!(filter.digests.is_empty());
+        assert!(filter.is_empty());
     }
 
     #[test]

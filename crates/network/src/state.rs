@@ -11,6 +11,7 @@ use std::{
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use parking_lot::Mutex;
+use slotfin_core::{Boot, BootRegistry, RelayFilter, Verdict};
 use slotfin_types::{Bitfield, ChainSpec, NodeIdentity, NodeIndex, Packet, Slot, UnixMs};
 use tokio::{
     sync::{mpsc, watch},
@@ -18,13 +19,11 @@ use tokio::{
 };
 
 use crate::{
-    boot_registry::{Boot, BootRegistry, Verdict},
     class::{CONNECTIONS_PER_PEER, PerClass, TrafficClass},
     connection::Connection,
     error::ConnectionError,
     fault::{Link, UploadCap},
     inbox::{InboxSenders, Quota},
-    relay::RelayFilter,
     send_queue::SendQueue,
     statistics::Counters,
     tls::TlsEndpoint,
@@ -112,6 +111,8 @@ pub(crate) struct NetworkState {
     pub spec: Arc<ChainSpec>,
     pub node: NodeIndex,
     pub boot: Boot,
+    /// Time 0 of the boot registries.
+    pub start: Instant,
     pub tls: TlsEndpoint,
     /// Signs this node's packets that have a relay tree.
     pub identity_key: Ed25519KeyPair,

@@ -93,7 +93,7 @@ impl Executor {
 
     fn dispatch_effect(&self, effect: Effect) -> anyhow::Result<()> {
         match effect {
-            Effect::Send(outgoing) => self.sender.send_packet(outgoing),
+            Effect::Send(outgoing) => self.sender.send_packet(outgoing)?,
             Effect::Replica(input) => self.replica_inputs.0.send(input)?,
             Effect::Chain(input) => {
                 self.chain_inputs.0.try_send(input).context("cannot queue an input of the chain")?

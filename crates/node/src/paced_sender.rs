@@ -1,133 +1,48 @@
-//! Hands the copies of a broadcast proof to the transport one at a time, at the link's rate.
-//!
-//! Concurrent connections share the link, so all copies would complete together at the end of the
-//! upload, while every verifier is idle. Here each node starts with its successor in the ring of
-//! node indexes, so every node receives its first proofs early and verifies them meanwhile.
+//! Passes packets to the transport at the times that the core's `BroadcastPacer` selects.
 
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Sender, bounded};
+use crossbeam_channel::{Sender, unbounded};
+use parking_lot::Mutex;
+use slotfin_core::BroadcastPacer;
 use slotfin_network::Network;
-use slotfin_types::{NodeIndex, Outgoing, PROOF_BYTES, Topic};
+use slotfin_types::Outgoing;
 
 use crate::spawn_core_thread;
 
-/// Bounds the delay of the last copy if `link_mbit_s` is below the real rate. It is far below the
-/// time after which a recipient pulls an announced partial.
-const MAX_PACING_DURATION: Duration = Duration::from_millis(40);
-
 pub(crate) struct PacedSender {
     network: Network,
-    /// Has no capacity, so it accepts a broadcast only while the thread is idle.
-    broadcasts: Sender<Outgoing>,
+    /// Time 0 of `pacer`.
+    start: Instant,
+    pacer: Mutex<BroadcastPacer>,
+    /// Needs no capacity, because schedules do not overlap.
+    schedules: Sender<Vec<(Duration, Outgoing)>>,
 }
 
 impl PacedSender {
     pub fn start_thread(network: Network, link_mbit_s: u32) -> Self {
-        let node = network.get_node_index();
-        let (broadcasts, receiver) = bounded(0);
-        // A failed start drops the sender. This thread must not end first and hide that failure.
-        let (own_sender, paced_network) = (broadcasts.clone(), network.clone());
+        let pacer = Mutex::new(BroadcastPacer::new(network.get_node_index(), link_mbit_s));
+        let (start, (schedules, receiver)) = (Instant::now(), unbounded());
+        let sender = Self { network: network.clone(), start, pacer, schedules: schedules.clone() };
         spawn_core_thread("pacer", move || {
-            let _open_channel = own_sender;
-            loop {
-                let copies = schedule_copies(node, link_mbit_s, receiver.recv()?);
-                let started = Instant::now();
-                for (delay, copy) in copies {
-                    std::thread::sleep(delay.saturating_sub(started.elapsed()));
-                    paced_network.send(copy);
-                }
+            // A failed start drops `sender`. This thread must not end first and hide that failure.
+            let _open_channel = schedules;
+            for (send_time, copy) in receiver.into_iter().flatten() {
+                std::thread::sleep(send_time.saturating_sub(start.elapsed()));
+                network.send(copy);
             }
+            Ok(())
         });
-        Self { network, broadcasts }
+        sender
     }
 
-    /// Never blocks. A broadcast that overlaps the previous one is sent without pacing.
-    pub fn send_packet(&self, outgoing: Outgoing) {
-        if !needs_pacing(&outgoing) {
-            self.network.send(outgoing);
-        } else if let Err(error) = self.broadcasts.try_send(outgoing) {
-            self.network.send(error.into_inner());
+    /// Never blocks.
+    pub fn send_packet(&self, outgoing: Outgoing) -> anyhow::Result<()> {
+        let schedule = self.pacer.lock().pace_packet(self.start.elapsed(), &outgoing);
+        match schedule {
+            Some(copies) => self.schedules.send(copies)?,
+            None => self.network.send(outgoing),
         }
-    }
-}
-
-fn needs_pacing(Outgoing { recipients, packet }: &Outgoing) -> bool {
-    packet.topic == Topic::Partials
-        && recipients.len() > 1
-        && packet.get_wire_bytes() >= PROOF_BYTES
-}
-
-/// One copy of `outgoing` for each recipient, with its delay, in ring order after `node`.
-fn schedule_copies(
-    node: NodeIndex,
-    link_mbit_s: u32,
-    outgoing: Outgoing,
-) -> Vec<(Duration, Outgoing)> {
-    let Outgoing { mut recipients, packet } = outgoing;
-    recipients.sort_by_key(|recipient| recipient.0.wrapping_sub(node.0));
-    let copy_count = recipients.len() as u32;
-    let upload_bits = 8 * (packet.get_wire_bytes() * recipients.len()) as u64;
-    let duration = (Duration::from_micros(upload_bits) / link_mbit_s).min(MAX_PACING_DURATION);
-    let schedule_copy = |(index, recipient)| {
-        (duration * index / copy_count, Outgoing::to_node(recipient, packet.clone()))
-    };
-    (0u32..).zip(recipients).map(schedule_copy).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use slotfin_types::{Packet, Slot};
-
-    use super::*;
-
-    /// 2 ms at 1,000 Mbit/s.
-    const WIRE_BYTES: u32 = 250_000;
-
-    fn create_broadcast(origin: NodeIndex, node_count: usize, fanout: u32) -> Outgoing {
-        let mut packet = Packet::new(Topic::Partials, Slot(1), &0u8);
-        packet.padding_bytes = WIRE_BYTES - packet.get_wire_bytes() as u32;
-        Outgoing::to_members(origin, &(0..node_count).collect(), fanout, 3, packet)
-    }
-
-    #[test]
-    fn copies_follow_the_ring_at_the_link_rate() {
-        let node = NodeIndex(2);
-        let schedule: Vec<_> = schedule_copies(node, 1_000, create_broadcast(node, 5, 4))
-            .into_iter()
-            .map(|(delay, copy)| (delay.as_millis(), copy.recipients))
-            .collect();
-        let expected = [(0, 3), (2, 4), (4, 0), (6, 1)];
-        assert_eq!(schedule, expected.map(|(delay_ms, index)| (delay_ms, vec![NodeIndex(index)])));
-    }
-
-    #[test]
-    fn every_relay_gets_the_unchanged_packet_within_the_limit_at_any_rate() {
-        let node = NodeIndex(40);
-        let mut broadcast = create_broadcast(node, 64, 8);
-        broadcast.recipients.sort();
-        for link_mbit_s in [1, 200, u32::MAX] {
-            let mut recipients = Vec::new();
-            for (delay, copy) in schedule_copies(node, link_mbit_s, broadcast.clone()) {
-                assert!(delay < MAX_PACING_DURATION);
-                assert_eq!(copy.packet, broadcast.packet);
-                recipients.extend(copy.recipients);
-            }
-            recipients.sort();
-            assert_eq!(recipients, broadcast.recipients);
-        }
-    }
-
-    #[test]
-    fn only_large_partials_for_several_recipients_are_paced() {
-        let needs_pacing_after = |alter_broadcast: fn(&mut Outgoing)| {
-            let mut broadcast = create_broadcast(NodeIndex(0), 4, 3);
-            alter_broadcast(&mut broadcast);
-            needs_pacing(&broadcast)
-        };
-        assert!(needs_pacing_after(|_| ()));
-        assert!(!needs_pacing_after(|broadcast| broadcast.recipients.truncate(1)));
-        assert!(!needs_pacing_after(|broadcast| broadcast.packet.padding_bytes = 0));
-        assert!(!needs_pacing_after(|broadcast| broadcast.packet.topic = Topic::Control));
+        Ok(())
     }
 }

@@ -57,7 +57,10 @@ fn slow_provers_cost_no_proposal_vote_or_finality() {
 fn twice_the_provers_are_no_slower_and_no_busier() {
     let [few, many] =
         [16, 32].map(|nodes| simulate_faults(&format!("network.nodes = {nodes}"), 20, &[]));
-    assert!(many.stages_ms.justified.max.unwrap() <= few.stages_ms.justified.max.unwrap());
+    assert!(
+        many.stages_ms.justified.max.unwrap() <= few.stages_ms.justified.max.unwrap(),
+        "{few}\n{many}"
+    );
     assert!(many.summary.node.mean_cores <= few.summary.node.mean_cores);
 }
 

@@ -1,16 +1,19 @@
 //! The model of the transport: ordered streams for each peer and traffic class, behind an upload
 //! cap. As with TCP, loss and short partitions delay packets, and a disconnection drops them.
 
+mod boots;
 mod sessions;
 mod uplink;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use rand::SeedableRng as _;
 use rand_chacha::ChaCha8Rng;
+use slotfin_core::BroadcastPacer;
 use slotfin_network::{LinkFault, TrafficClass, sample_delay_ms};
 use slotfin_testkit::{conditions::Conditions, scenario::Impairment};
 use slotfin_types::{NodeIndex, Outgoing, Packet, UnixMs};
@@ -46,6 +49,9 @@ pub(crate) struct Network {
     in_transit: EventQueue<Transmission>,
     /// Sent into a partition on a connection that has not timed out yet.
     blocked: Vec<Transmission>,
+    pacers: Vec<BroadcastPacer>,
+    /// Copies of broadcasts with their senders, until the pacer lets them enter the uplink.
+    paced_copies: EventQueue<(NodeIndex, Outgoing)>,
     uplinks: Vec<Uplink>,
     /// The nodes with an entry in `uplink_wakeups`.
     busy_senders: BTreeSet<NodeIndex>,
@@ -59,12 +65,17 @@ impl Network {
     pub fn new(context: Arc<Context>, seed: u64) -> Self {
         let node_count = context.scenario.network.nodes;
         let node_mbit_s = context.scenario.network.node_mbit_s;
+        let link_mbit_s = context.options.protocol.aggregation.link_mbit_s.get();
         Self {
             sessions: Sessions::new(context.clone(), !seed),
             context,
             rng: ChaCha8Rng::seed_from_u64(seed),
             in_transit: EventQueue::default(),
             blocked: Vec::new(),
+            pacers: (0..node_count as u32)
+                .map(|index| BroadcastPacer::new(NodeIndex(index), link_mbit_s))
+                .collect(),
+            paced_copies: EventQueue::default(),
             uplinks: (0..node_count).map(|_| Uplink::new(node_mbit_s)).collect(),
             busy_senders: BTreeSet::new(),
             uplink_wakeups: EventQueue::default(),
@@ -77,6 +88,7 @@ impl Network {
         [
             self.in_transit.get_next_time(),
             self.sessions.get_next_time(),
+            self.paced_copies.get_next_time(),
             self.uplink_wakeups.get_next_time(),
         ]
         .into_iter()
@@ -92,8 +104,25 @@ impl Network {
         }
     }
 
-    /// The recipients share the upload, so all copies leave when the last one does.
     pub fn send_packet(
+        &mut self,
+        now: UnixMs,
+        conditions: &Conditions,
+        sender: NodeIndex,
+        outgoing: Outgoing,
+    ) {
+        match self.pacers[sender.to_usize()].pace_packet(Duration::from_millis(now), &outgoing) {
+            None => self.upload_packet(now, conditions, sender, outgoing),
+            Some(copies) => {
+                for (time, copy) in copies {
+                    self.paced_copies.push_event(time.as_millis() as u64, (sender, copy));
+                }
+            }
+        }
+    }
+
+    /// The recipients share the upload, so all copies leave when the last one does.
+    fn upload_packet(
         &mut self,
         now: UnixMs,
         conditions: &Conditions,
@@ -188,6 +217,11 @@ impl Network {
             self.blocked.retain(|item| !closed_links.contains(&(item.sender, item.receiver)));
             self.stream_ends_ms
                 .retain(|(sender, receiver, _), _| !closed_links.contains(&(*sender, *receiver)));
+        }
+        while let Some((_, copies)) = self.paced_copies.pop_due_events(now) {
+            for (sender, copy) in copies {
+                self.upload_packet(now, conditions, sender, copy);
+            }
         }
         while let Some((_, senders)) = self.uplink_wakeups.pop_due_events(now) {
             for sender in senders {

@@ -5,10 +5,11 @@ use std::{ops::Range, sync::Arc};
 
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
+use slotfin_core::Verdict;
 use slotfin_testkit::conditions::Conditions;
 use slotfin_types::{NodeIndex, UnixMs};
 
-use super::{MIN_DELAY_MS, TransportEvent};
+use super::{MIN_DELAY_MS, TransportEvent, boots::Boots};
 use crate::{context::Context, event_queue::EventQueue};
 
 pub(super) const STALL_TIMEOUT_MS: Range<u64> = 2_000..6_000;
@@ -44,6 +45,7 @@ pub(super) struct Sessions {
     /// The lower triangle of the node matrix.
     sessions: Vec<Session>,
     transitions: EventQueue<Transition>,
+    boots: Boots,
 }
 
 fn compute_pair_index(left: NodeIndex, right: NodeIndex) -> usize {
@@ -59,6 +61,7 @@ impl Sessions {
             rng: ChaCha8Rng::seed_from_u64(seed),
             sessions: vec![Session::default(); node_count * (node_count + 1) / 2],
             transitions: EventQueue::default(),
+            boots: Boots::new(node_count),
         }
     }
 
@@ -75,6 +78,7 @@ impl Sessions {
         let nodes = self.context.spec.membership.iter_nodes();
         let states: Vec<_> = nodes.map(|node| (node, conditions.get_node(node))).collect();
         for (left, left_state) in &states {
+            self.boots.apply_conditions(now, *left, left_state);
             for (right, right_state) in &states[..left.to_usize()] {
                 let is_down = left_state.is_down || right_state.is_down;
                 let is_paused = left_state.is_paused || right_state.is_paused;
@@ -136,16 +140,26 @@ impl Sessions {
             if session.version != version {
                 continue;
             }
-            for (node, peer) in [(left, right), (right, left)] {
+            let directions = [(left, right), (right, left)];
+            let is_connected = session.state != SessionState::Closed;
+            let admit_peer = |(node, peer)| self.boots.admit_peer(now, node, peer, is_connected);
+            let is_accepted =
+                session.is_usable && directions.map(admit_peer) == [Verdict::Accepted; 2];
+            if session.is_usable && !is_accepted {
+                // The handshake is repeated after the session of the previous process has timed out.
+                let retry_time = now + self.rng.random_range(STALL_TIMEOUT_MS);
+                self.transitions
+                    .push_event(retry_time, Transition { nodes: [left, right], version });
+            }
+            for (node, peer) in directions {
                 if session.state != SessionState::Closed {
                     deliver_event(node, TransportEvent::Disconnected(peer));
                 }
-                if session.is_usable {
+                if is_accepted {
                     deliver_event(node, TransportEvent::Connected(peer));
                 }
             }
-            session.state =
-                if session.is_usable { SessionState::Open } else { SessionState::Closed };
+            session.state = if is_accepted { SessionState::Open } else { SessionState::Closed };
         }
     }
 }

@@ -3,18 +3,19 @@
 
 mod cpu;
 mod payments;
+mod relay;
 mod startup;
 mod work;
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, mpsc::Receiver},
 };
 
 use rand_chacha::ChaCha8Rng;
 use slotfin_adversary::Adversary;
 use slotfin_chain::{Chain, ChainInput, ChainView};
-use slotfin_core::{Effect, Interceptor, ReplicaCore, Work, WorkerQueue, Workers};
+use slotfin_core::{Effect, Interceptor, RelayFilter, ReplicaCore, Work, WorkerQueue, Workers};
 use slotfin_mempool::{Answer, PaymentPool};
 use slotfin_replica::ReplicaInput;
 use slotfin_testkit::{conditions::NodeConditions, history::AuditEntry};
@@ -54,6 +55,8 @@ pub(crate) struct Process {
     interceptor: Option<Arc<dyn Interceptor>>,
     /// Effects that have passed the interceptor.
     pending_effects: VecDeque<Effect>,
+    /// By origin and traffic class.
+    relay_filters: BTreeMap<(NodeIndex, usize), RelayFilter>,
     pub replica: ReplicaCore,
     chain: Chain,
     /// Whether the chain had an input since its outputs were drained. Polling it is not free.
@@ -146,16 +149,8 @@ impl Process {
 
     fn handle_packet(&mut self, peer: NodeIndex, packet: &Packet, effects: &mut Effects) {
         let now = self.time.clock_ms;
-        if packet.is_stale(self.context.spec.clock.get_slot(now)) {
+        if !self.receive_packet(peer, packet, effects) {
             return;
-        }
-        if let Some(tree) = &packet.relay {
-            assert_eq!(tree.get_parent(self.node), Some(peer), "a packet left its relay tree");
-            let recipients = tree.get_children(self.node);
-            if !recipients.is_empty() && self.get_interceptor().is_none_or(Interceptor::is_relaying)
-            {
-                effects.packets.push(Outgoing { recipients, packet: packet.clone() });
-            }
         }
         if self
             .get_interceptor()
@@ -210,7 +205,10 @@ impl Process {
     fn dispatch_effect(&mut self, effect: Effect, effects: &mut Effects) -> anyhow::Result<()> {
         log_effect(&effect);
         match effect {
-            Effect::Send(outgoing) => effects.packets.push(outgoing),
+            Effect::Send(mut outgoing) => {
+                self.sign_packet(&mut outgoing.packet);
+                effects.packets.push(outgoing);
+            }
             Effect::Replica(input) => self.replica.handle_input(self.time.clock_ms, input),
             Effect::SetPoolPeers(peers) => {
                 self.pool.set_reachable_peers(self.time.clock_ms, &peers)

@@ -105,6 +105,7 @@ impl Process {
             }),
             adversary,
             interceptor,
+            relay_filters: Default::default(),
             pending_effects: VecDeque::new(),
             context,
             node,

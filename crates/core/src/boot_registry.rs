@@ -5,24 +5,26 @@ use std::{collections::VecDeque, time::Duration};
 
 use slotfin_types::{Bitfield, Membership, NodeIndex};
 use ssz_derive::{Decode, Encode};
-use tokio::time::Instant;
 
 const MAX_SUPERSEDED_BOOTS: usize = 64;
 /// Longer than a session with a dead process can last: the keepalive interval plus the longest
 /// stall timeout.
-pub(crate) const CONTENTION_TIMEOUT: Duration = Duration::from_secs(15);
+pub const CONTENTION_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// One run of a node's process. Ordered by start time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
-pub(crate) struct Boot {
+pub struct Boot {
+    /// The node's clock when the process started.
     pub start_time_ms: u64,
+    /// A random number that is new for each start.
     pub boot_id: u64,
 }
 
 /// One side's answer to the other's hello.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[ssz(enum_behaviour = "tag")]
-pub(crate) enum Verdict {
+pub enum Verdict {
+    /// The connection may proceed.
     Accepted,
     /// The receiver may try again.
     Deferred,
@@ -30,17 +32,18 @@ pub(crate) enum Verdict {
     Superseded,
 }
 
-/// The processes that have presented one peer's identity.
+/// The processes that have presented one peer's identity. Times are on a monotonic clock.
 #[derive(Default)]
-pub(crate) struct BootRegistry {
+pub struct BootRegistry {
     /// The accepted process, and when it was first seen.
-    current: Option<(Boot, Instant)>,
+    current: Option<(Boot, Duration)>,
     /// A process with an earlier start time than `current`, and when it was first seen.
-    contender: Option<(Boot, Instant)>,
+    contender: Option<(Boot, Duration)>,
     superseded: VecDeque<Boot>,
 }
 
 impl BootRegistry {
+    /// Whether `boot` is the accepted process.
     pub fn is_current(&self, boot: Boot) -> bool {
         self.current.is_some_and(|(current, _)| current == boot)
     }
@@ -50,8 +53,8 @@ impl BootRegistry {
     pub fn admit_boot(
         &mut self,
         boot: Boot,
-        handshake_start: Instant,
-        now: Instant,
+        handshake_start: Duration,
+        now: Duration,
         is_connected: bool,
     ) -> Verdict {
         match self.current {
@@ -70,7 +73,12 @@ impl BootRegistry {
 
     /// `boot` is either an older process, or a restart whose predecessor's session has not timed
     /// out yet. Only in the first case does that session outlast the timeout.
-    fn handle_contender(&mut self, boot: Boot, handshake_start: Instant, now: Instant) -> Verdict {
+    fn handle_contender(
+        &mut self,
+        boot: Boot,
+        handshake_start: Duration,
+        now: Duration,
+    ) -> Verdict {
         self.contender.take_if(|(contender, _)| *contender != boot);
         let (_, first_seen) = *self.contender.get_or_insert((boot, now));
         if handshake_start < first_seen + CONTENTION_TIMEOUT {
@@ -88,7 +96,7 @@ impl BootRegistry {
 
 /// Whether the `reporters` that answered [`Verdict::Superseded`] include an honest node: they hold
 /// more than a third of stake, and are at least two unless `node` has only one peer.
-pub(crate) fn is_supersession_proven(
+pub fn is_supersession_proven(
     membership: &Membership,
     node: NodeIndex,
     reporters: &Bitfield,
@@ -110,10 +118,9 @@ mod tests {
 
     /// Each step has a boot, its handshake's start and end in seconds, and `is_connected`.
     fn assert_verdicts(steps: &[(Boot, u64, u64, bool, Verdict)]) {
-        let (mut registry, origin) = (BootRegistry::default(), Instant::now());
+        let mut registry = BootRegistry::default();
         for (index, &(boot, start_s, end_s, is_connected, expected)) in steps.iter().enumerate() {
-            let [start, end] =
-                [start_s, end_s].map(|seconds| origin + Duration::from_secs(seconds));
+            let [start, end] = [start_s, end_s].map(Duration::from_secs);
             assert_eq!(
                 registry.admit_boot(boot, start, end, is_connected),
                 expected,
