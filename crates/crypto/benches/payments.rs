@@ -3,7 +3,6 @@
 
 use std::hint::black_box;
 
-use ed25519_zebra::{VerificationKeyBytes, batch};
 use rand::{Rng as _, SeedableRng as _, rngs::StdRng};
 use slotfin_crypto::{SignatureBackend, WalletKey, get_thread_cpu_time};
 use slotfin_types::{Hash, Payment, Reference};
@@ -46,19 +45,6 @@ fn measure_signing<K, T>(
     signed
 }
 
-fn verify_with_zebra(payments: &[Payment]) -> bool {
-    let mut items = payments.iter().map(|payment| {
-        let key = VerificationKeyBytes::from(payment.sender.0);
-        batch::Item::from((key, payment.signature.0.into(), &payment.encode_message(&CHAIN_ID)))
-    });
-    if payments.len() == 1 {
-        return items.all(|item| item.verify_single().is_ok());
-    }
-    let mut verifier = batch::Verifier::new();
-    items.for_each(|item| verifier.queue(item));
-    verifier.verify(commonware_rand::rng()).is_ok()
-}
-
 fn measure_verification(mut payments: Vec<Payment>, batch_size: usize, invalid_count: usize) {
     print!("batch {batch_size}, {invalid_count} invalid:");
     let expected =
@@ -70,9 +56,6 @@ fn measure_verification(mut payments: Vec<Payment>, batch_size: usize, invalid_c
         let validity =
             payments.chunks(batch_size).flat_map(|batch| backend.verify_payments(&CHAIN_ID, batch));
         assert_eq!(print_cost(&format!("{backend:?}"), || Vec::from_iter(validity)), expected);
-    }
-    if invalid_count == 0 {
-        assert!(print_cost("zebra", || payments.chunks(batch_size).all(verify_with_zebra)));
     }
     println!();
 }

@@ -1,11 +1,10 @@
 //! Payment signatures. Validity is ZIP-215 with small-order keys refused, alone and in a batch.
 //!
 //! Nodes with different CPUs use different backends and must agree, so `tests/payments.rs` compares
-//! each [`SignatureBackend`] with `ed25519-zebra`.
+//! each [`SignatureBackend`] with the single-signature check of `ed25519-zebra`.
 
 mod account;
 mod commonware;
-mod dalek;
 mod signing_key;
 mod wallet_key;
 mod zebra;
@@ -50,20 +49,18 @@ pub enum SignatureBackend {
     /// Verifies and signs with AVX-512 IFMA or NEON.
     Commonware,
     /// Verifies with AVX2, and signs with the assembly code of `aws-lc-rs`.
-    Dalek,
-    /// Verifies with `ed25519-zebra`, and signs like `Dalek`.
     Zebra,
 }
 
 impl SignatureBackend {
     /// All backends.
-    pub const ALL: [Self; 3] = [Self::Commonware, Self::Dalek, Self::Zebra];
+    pub const ALL: [Self; 2] = [Self::Commonware, Self::Zebra];
 
     /// The backend for this CPU. `journal/payment-signatures.md` has the measurements.
     pub fn select_for_cpu() -> Self {
         #[cfg(target_arch = "x86_64")]
         if !is_x86_feature_detected!("avx512ifma") {
-            return Self::Dalek;
+            return Self::Zebra;
         }
         Self::Commonware
     }
@@ -73,7 +70,6 @@ impl SignatureBackend {
         let validity = payments.chunks(MAX_BATCH_SIZE).flat_map(|batch| match self {
             Self::Commonware => commonware::verify_batch(chain_id, batch),
             Self::Zebra => zebra::verify_batch(chain_id, batch),
-            Self::Dalek => dalek::verify_batch(chain_id, batch),
         });
         (validity.zip(payments))
             .map(|(is_valid, payment)| is_valid && !has_small_order(&payment.sender))
