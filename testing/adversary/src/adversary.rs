@@ -8,12 +8,12 @@ use serde::{
     Deserialize as _,
     de::value::{Error, StrDeserializer},
 };
-use slotfin_core::{Effect, Interceptor, SigningKeys};
+use slotfin_core::{Effect, Interceptor};
 use slotfin_types::{ChainSpec, NodeIndex, Packet, UnixMs};
 
 use crate::{
     Misbehavior,
-    behavior::{Behavior, FaultyNode},
+    behavior::{AdversaryKeys, Behavior, FaultyNode},
 };
 
 /// The interceptor of a node that can turn Byzantine. Until then, it changes nothing.
@@ -23,8 +23,8 @@ pub struct Adversary {
 }
 
 impl Adversary {
-    /// `keys` are those of the validators of node `index`.
-    pub fn new(spec: Arc<ChainSpec>, index: NodeIndex, keys: Arc<dyn SigningKeys>) -> Self {
+    /// `keys` are those of node `index`.
+    pub fn new(spec: Arc<ChainSpec>, index: NodeIndex, keys: Arc<dyn AdversaryKeys>) -> Self {
         Self { node: FaultyNode { spec, index, keys }, active: Mutex::default() }
     }
 

@@ -4,15 +4,25 @@ use std::sync::Arc;
 
 use slotfin_aggregation::encode_counted_partial;
 use slotfin_core::{Effect, SigningKeys};
+use slotfin_crypto::WalletKey;
+use slotfin_mempool::BatchKeys;
 use slotfin_replica::message::ControlMessage;
-use slotfin_types::{ChainSpec, NodeIndex, Outgoing, Packet, PartialCertificate, Topic, UnixMs};
+use slotfin_types::{
+    ChainSpec, NodeIndex, Outgoing, Packet, PartialCertificate, Payment, Topic, UnixMs,
+};
 use ssz::Decode as _;
+
+/// The keys of a faulty node's validators and identity, and the wallets' signature scheme.
+pub trait AdversaryKeys: SigningKeys + BatchKeys {
+    /// Sets the signature of `payment`, whose sender is `wallet`.
+    fn sign_payment(&self, wallet: &WalletKey, payment: Payment) -> Payment;
+}
 
 /// The node that an adversary controls.
 pub(crate) struct FaultyNode {
     pub spec: Arc<ChainSpec>,
     pub index: NodeIndex,
-    pub keys: Arc<dyn SigningKeys>,
+    pub keys: Arc<dyn AdversaryKeys>,
 }
 
 impl FaultyNode {

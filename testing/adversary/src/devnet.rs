@@ -4,12 +4,14 @@
 use std::sync::{Arc, OnceLock};
 
 use slotfin_core::{InterceptorFactory, SigningKeys};
-use slotfin_crypto::NodeSecrets;
+use slotfin_crypto::{IdentityKey, NodeSecrets, WalletKey, verify_identity_signature};
+use slotfin_mempool::BatchKeys;
 use slotfin_types::{
-    ChainSpec, NodeIndex, PartialCertificate, Proposal, SignedProposal, Verified, Vote,
+    ChainSpec, Hash, NodeIdentity, NodeIndex, PartialCertificate, Payment, Proposal,
+    SignedProposal, Verified, Vote,
 };
 
-use crate::Adversary;
+use crate::{Adversary, AdversaryKeys};
 
 struct DevnetKeys {
     spec: Arc<ChainSpec>,
@@ -32,6 +34,28 @@ impl SigningKeys for DevnetKeys {
 
     fn sign_proposal(&self, proposal: Proposal) -> Option<Verified<SignedProposal>> {
         self.get_secrets().sign_proposal(&self.spec.chain_id, proposal)
+    }
+}
+
+impl BatchKeys for DevnetKeys {
+    fn sign_batch(&self, signing_root: &Hash) -> [u8; 64] {
+        IdentityKey::from_seed(self.get_secrets().get_identity_seed()).sign_root(signing_root)
+    }
+
+    fn verify_batch(
+        &self,
+        origin: &NodeIdentity,
+        signing_root: &Hash,
+        signature: &[u8; 64],
+    ) -> bool {
+        verify_identity_signature(origin, signing_root, signature)
+    }
+}
+
+impl AdversaryKeys for DevnetKeys {
+    fn sign_payment(&self, wallet: &WalletKey, payment: Payment) -> Payment {
+        let Payment { recipient, amount, expiry_slot, reference, .. } = payment;
+        wallet.sign_payment(&self.spec.chain_id, recipient, amount, expiry_slot, reference)
     }
 }
 

@@ -5,16 +5,21 @@
 //! refuses conflicting messages. The same code runs in node processes and in the simulator.
 
 mod adversary;
+mod batch_source;
 mod behavior;
+mod censor;
+mod conflicting_batches;
 mod devnet;
 mod equivocate;
 mod false_prevote;
 mod false_status;
+mod flood;
 mod invalid;
 mod misbehavior;
 mod replay;
 mod withhold;
 
 pub use adversary::Adversary;
+pub use behavior::AdversaryKeys;
 pub use devnet::create_devnet_factory;
 pub use misbehavior::Misbehavior;

@@ -20,6 +20,12 @@ pub enum Misbehavior {
     FalseStatus,
     /// Releases its block selectively, shows one node a false quorum, and withholds its votes.
     FalsePrevote,
+    /// Broadcasts more payments than blocks hold, and sends each peer different unfunded ones.
+    Flood,
+    /// Signs different batches for each peer at the same positions.
+    ConflictingBatches,
+    /// Proposes valid blocks without payments that it should include.
+    Censor,
 }
 
 impl Misbehavior {
@@ -30,6 +36,11 @@ impl Misbehavior {
             Self::Invalid => Box::new(crate::invalid::Invalid),
             Self::Replay => Box::new(crate::replay::Replay::default()),
             Self::FalsePrevote => Box::new(crate::false_prevote::FalsePrevote::default()),
+            Self::Flood => Box::new(crate::flood::Flood::default()),
+            Self::ConflictingBatches => {
+                Box::new(crate::conflicting_batches::ConflictingBatches::default())
+            }
+            Self::Censor => Box::new(crate::censor::Censor::default()),
             Self::FalseStatus => Box::new(crate::false_status::FalseStatus),
         }
     }

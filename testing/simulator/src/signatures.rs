@@ -3,7 +3,9 @@
 
 use std::sync::Arc;
 
+use slotfin_adversary::AdversaryKeys;
 use slotfin_core::SigningKeys;
+use slotfin_crypto::WalletKey;
 use slotfin_mempool::BatchKeys;
 use slotfin_testkit::history::PaymentKind;
 use slotfin_types::{
@@ -38,6 +40,12 @@ impl BatchKeys for ChecksumKeys {
         signature: &[u8; 64],
     ) -> bool {
         *signature == compute_batch_signature(origin, signing_root)
+    }
+}
+
+impl AdversaryKeys for ChecksumKeys {
+    fn sign_payment(&self, _wallet: &WalletKey, payment: Payment) -> Payment {
+        replace_payment_signature(payment, PaymentKind::Valid)
     }
 }
 
