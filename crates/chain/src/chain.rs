@@ -323,6 +323,9 @@ impl Chain {
         }
         // Backfill leaves the bandwidth to a sync that must first restore the state.
         if self.finality.is_state_at_tip(tree) {
+            for window in &mut windows {
+                window.remove_roots(|root| self.proposals.is_assembling(root));
+            }
             windows.push(self.backfill.send_requests(context, bodies));
         }
         bodies.send_requests(context, &windows);
@@ -369,6 +372,9 @@ impl Chain {
     /// Announces and keeps a block that was just executed.
     fn insert_block(&mut self, executed: ExecutedBlock) {
         if self.is_state_at_tip() {
+            if self.importer.omits_payments(&self.context, &executed) {
+                self.context.emit_event(ChainEvent::BlockOmitsPayments(executed.root));
+            }
             self.context.emit_event(ChainEvent::BlockImported(executed.block.header));
         }
         self.proposals.handle_import(executed.root);

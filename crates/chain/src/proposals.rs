@@ -1,5 +1,8 @@
 //! Imports a proposal from the batches that its manifest names. If they are late or do not yield
 //! the header's body, the full body is fetched beside them.
+//!
+//! A node that is behind keeps the proposals whose batches it holds. It then downloads only the
+//! blocks that it missed, and so catches up even if its spare bandwidth is below the current load.
 
 use std::cmp::Reverse;
 
@@ -21,6 +24,10 @@ struct PendingProposal {
     arrival_time: UnixMs,
     has_requested_parent: bool,
     has_requested_body: bool,
+    /// Whether the pool held all batches at the last attempt.
+    has_batches: bool,
+    /// The last time at which requested batches were arriving, or else `arrival_time`.
+    progress_time: UnixMs,
     /// Whether anything has changed since the last attempt.
     is_due: bool,
 }
@@ -44,8 +51,17 @@ impl PendingProposals {
             arrival_time: now,
             has_requested_parent: false,
             has_requested_body: false,
+            has_batches: false,
+            progress_time: now,
             is_due: true,
         });
+    }
+
+    /// Whether the body of `root` is expected from batches, so that it needs no download.
+    pub fn is_assembling(&self, root: &Hash) -> bool {
+        self.0.iter().any(|proposal| {
+            proposal.root == *root && (proposal.has_batches || !proposal.has_requested_body)
+        })
     }
 
     pub fn mark_all_due(&mut self) {
@@ -76,7 +92,8 @@ impl PendingProposals {
         let due = self.0.iter_mut().enumerate().filter(|(_, proposal)| proposal.is_due);
         let (index, proposal) = due.min_by_key(|(_, proposal)| Reverse(proposal.header.slot))?;
         proposal.is_due = false;
-        if context.has_elapsed(proposal.arrival_time, context.get_timing().import_timeout_ms())
+        let timeout_ms = context.get_timing().import_timeout_ms();
+        if (!proposal.has_batches && context.has_elapsed(proposal.arrival_time, timeout_ms))
             || proposal.header.slot <= importer.tree().get_base_header().slot
             || importer.tree().contains(&proposal.root)
         {
@@ -109,18 +126,23 @@ impl PendingProposal {
                 false,
             );
         }
-        match self.resolve_manifest(context, importer.pool()) {
+        if self.has_batches && !has_parent {
+            return ImportStep::Advanced;
+        }
+        let candidates = self.resolve_manifest(context, importer.pool());
+        self.has_batches = candidates.is_some();
+        match candidates {
             Some(_) if !has_parent => return ImportStep::Advanced,
             Some(candidates) => match importer.execute_candidates(&header, &candidates) {
                 Ok(executed) => return ImportStep::Executed(executed),
-                Err(BlockError::BodyMismatch) => self.manifest = None,
+                Err(BlockError::BodyMismatch) => (self.manifest, self.has_batches) = (None, false),
                 Err(error) => return ImportStep::Rejected(root, error.to_string()),
             },
             None => {}
         }
         let fallback_ms = context.get_timing().body_fallback_ms(header.payment_count);
         let needs_body =
-            self.manifest.is_none() || context.has_elapsed(self.arrival_time, fallback_ms);
+            self.manifest.is_none() || context.has_elapsed(self.progress_time, fallback_ms);
         if needs_body && !std::mem::replace(&mut self.has_requested_body, true) {
             tracing::debug!(%root, slot = %header.slot, "fetching the full body of a proposal");
             if let Err(reason) =
@@ -139,7 +161,10 @@ impl PendingProposal {
     ) -> Option<Candidates> {
         match pool.resolve_manifest(context.now, &self.header, self.manifest.as_ref()?) {
             Resolution::Ready(candidates) => return Some(candidates),
-            Resolution::Missing(requests) => {
+            Resolution::Missing { requests, is_arriving } => {
+                if is_arriving {
+                    self.progress_time = context.now;
+                }
                 context.outputs.extend(requests.into_iter().map(ChainOutput::Send));
             }
             Resolution::Malformed => self.manifest = None,

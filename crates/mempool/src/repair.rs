@@ -1,6 +1,6 @@
 //! Schedules the requests for batches that reports or manifests name and this node lacks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 use slotfin_types::{NodeIndex, RequestScheduler, RetryPolicy, Slot, Timing, UnixMs};
@@ -23,6 +23,10 @@ const MAX_ADDITIONS_PER_SLOT: usize = 2_048;
 /// Above this number of missing batches, reports outside the schedule add none.
 const MAX_UNSCHEDULED_ITEMS: usize = 16_384;
 const MAX_PROPOSED_ITEMS: usize = 65_536;
+/// Answers for a proposal count as progress if they would deliver a full block in this time: by
+/// default from 1.3 Mbit/s on. They postpone the next attempt by at most `MAX_PROGRESS_MS`.
+const SLOWEST_BLOCK_MS: f64 = 250_000.0;
+const MAX_PROGRESS_MS: f64 = 600.0;
 /// In each report period, requests are for this fraction of `max_block_payments` on average: by
 /// default 10 Mbit/s.
 const BUDGET_DIVISOR: usize = 128;
@@ -125,6 +129,10 @@ pub(crate) struct ProposedBatches {
     scheduler: RequestScheduler<Position>,
     /// The latest slot whose proposal needs each position.
     slots: BTreeMap<Position, Slot>,
+    /// The positions that were requested at least once.
+    requested: BTreeSet<Position>,
+    /// For each slot, the time until which its answers so far postpone further attempts.
+    progress_ends: BTreeMap<Slot, f64>,
 }
 
 impl ProposedBatches {
@@ -151,21 +159,42 @@ impl ProposedBatches {
     pub fn complete_request(&mut self, position: Position, peer: NodeIndex) {
         self.scheduler.complete_item(&position, peer);
         self.slots.remove(&position);
+        self.requested.remove(&position);
     }
 
-    /// Returns the due requests among the ascending `positions`.
+    /// Records a requested batch for `slot`, whose size is `block_fraction` of a full block.
+    pub fn record_answer(&mut self, now: UnixMs, slot: Slot, block_fraction: f64) {
+        let (now, end) = (now as f64, self.progress_ends.entry(slot).or_default());
+        *end = (end.max(now) + block_fraction * SLOWEST_BLOCK_MS).min(now + MAX_PROGRESS_MS);
+    }
+
+    pub fn is_arriving(&self, now: UnixMs, slot: Slot) -> bool {
+        let is_ahead = |end: &f64| (0.0..=MAX_PROGRESS_MS).contains(&(end - now as f64));
+        self.progress_ends.get(&slot).is_some_and(is_ahead)
+    }
+
+    /// Returns the due requests among the ascending `positions`. None is repeated while answers are
+    /// arriving, because the rest is probably queued behind them.
     pub fn poll_requests(
         &mut self,
         now: UnixMs,
+        slot: Slot,
         positions: &[Position],
     ) -> Vec<(Position, NodeIndex)> {
-        let is_needed = |position: &Position, _| positions.binary_search(position).is_ok();
-        self.scheduler.poll_requests(now, &PROPOSED_POLICY, is_needed)
+        let is_arriving = self.is_arriving(now, slot);
+        let requests = self.scheduler.poll_requests(now, &PROPOSED_POLICY, |position, _| {
+            positions.binary_search(position).is_ok()
+                && !(is_arriving && self.requested.contains(position))
+        });
+        self.requested.extend(requests.iter().map(|(position, _)| *position));
+        requests
     }
 
     /// Forgets the requests for proposals before `first_slot`.
     pub fn expire_requests(&mut self, first_slot: Slot) {
+        self.progress_ends = self.progress_ends.split_off(&first_slot);
         self.slots.retain(|_, slot| *slot >= first_slot);
+        self.requested.retain(|position| self.slots.contains_key(position));
         self.scheduler.retain_items(|position| self.slots.contains_key(position));
     }
 }

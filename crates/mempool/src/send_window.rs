@@ -34,6 +34,8 @@ pub(crate) struct SendWindow<K> {
     /// The shortest round trip of the previous period and of the current one.
     min_delays_ms: [Option<u64>; 2],
     period_index: u64,
+    /// When the window last shrank.
+    congestion_time: Option<UnixMs>,
 }
 
 impl<K: Ord> SendWindow<K> {
@@ -49,6 +51,7 @@ impl<K: Ord> SendWindow<K> {
             confirmations: VecDeque::new(),
             min_delays_ms: [None; 2],
             period_index: 0,
+            congestion_time: None,
         }
     }
 
@@ -72,6 +75,11 @@ impl<K: Ord> SendWindow<K> {
         (if is_stalled { self.min_size } else { self.size }).saturating_sub(self.outstanding_count)
     }
 
+    /// Whether a confirmation was late within the last `period_ms`.
+    pub fn was_congested(&self, now: UnixMs, period_ms: u64) -> bool {
+        self.congestion_time.is_some_and(|time| now.abs_diff(time) <= period_ms)
+    }
+
     pub fn record_send(&mut self, now: UnixMs, key: K, payment_count: usize) {
         self.outstanding.insert(key, SentBatch { send_time: now, payment_count });
         self.outstanding_count += payment_count;
@@ -92,6 +100,7 @@ impl<K: Ord> SendWindow<K> {
         self.confirmations.retain(|(time, _)| now.abs_diff(*time) <= limit_ms);
         self.confirmations.push_back((now, payment_count));
         if delay_ms > limit_ms {
+            self.congestion_time = Some(now);
             // Half of the measured capacity drains the queue, so the shortest round trip recurs.
             let confirmed_count: usize = self.confirmations.iter().map(|(_, count)| count).sum();
             self.size = (confirmed_count / 2).clamp(self.min_size, self.max_size);

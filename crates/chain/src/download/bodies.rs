@@ -86,6 +86,11 @@ pub(crate) struct BodyWindow {
 }
 
 impl BodyWindow {
+    /// Excludes the blocks for which `is_excluded` holds.
+    pub fn remove_roots(&mut self, is_excluded: impl Fn(&Hash) -> bool) {
+        self.roots.retain(|root| !is_excluded(root));
+    }
+
     /// The last block of the window may exceed `max_payment_count`.
     pub fn new(max_block_count: usize, max_payment_count: u32) -> Self {
         Self { roots: Vec::new(), max_block_count, remaining_payment_count: max_payment_count }

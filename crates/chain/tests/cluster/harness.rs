@@ -31,6 +31,7 @@ pub struct Cluster {
     pub rng: ChaCha8Rng,
     pub loss_probability: f64,
     pub drops_batches: bool,
+    pub drops_downloads: bool,
     /// Multiplies the duration of jobs beyond that of an fsync.
     pub job_slowdown: f64,
     pub max_amount: u64,
@@ -52,6 +53,7 @@ impl Cluster {
             rng: ChaCha8Rng::seed_from_u64(seed),
             loss_probability: 0.0,
             drops_batches: false,
+            drops_downloads: false,
             job_slowdown: 1.0,
             max_amount: 1_999,
             events: BTreeMap::new(),
@@ -292,6 +294,7 @@ impl Cluster {
         self.nodes[index].sent_packet_count += usize::from(!is_batch);
         match self.nodes[index].behavior {
             _ if is_batch && self.drops_batches => return,
+            _ if !is_batch && self.drops_downloads => return,
             Behavior::Silent => return,
             Behavior::Corrupting if !is_batch => {
                 let mut bytes = packet.body.to_vec();

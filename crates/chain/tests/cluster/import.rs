@@ -198,3 +198,18 @@ fn imports_an_old_branch_while_newer_abandoned_forks_fill_the_cap() {
     cluster.run_for(200);
     assert!(cluster.nodes[1].has_imported(branch_tip) && !cluster.nodes[1].has_evicted(branch_tip));
 }
+
+#[test]
+fn a_node_that_is_behind_keeps_the_proposals_whose_batches_it_holds() {
+    let mut cluster = Cluster::new(9, 2);
+    cluster.nodes[1].partition = 1;
+    cluster.finalize_slot(0, 10);
+    (cluster.nodes[1].partition, cluster.drops_downloads) = (0, true);
+    let checkpoint = cluster.finalize_slots(5, 10);
+    assert!(!cluster.nodes[1].has_finalized(checkpoint));
+    (cluster.nodes[0].sent_packet_count, cluster.drops_downloads) = (0, false);
+    cluster.run_for(3_000);
+    assert!(cluster.nodes[1].has_finalized(checkpoint));
+    let answer_count = cluster.nodes[0].sent_packet_count;
+    assert!(answer_count <= 3, "{answer_count} answers, expected headers and one body");
+}

@@ -33,8 +33,13 @@ const LARGE_BLOCK_PAYMENTS: usize = 65_536;
 pub enum Resolution {
     /// The pool holds every batch.
     Ready(Candidates),
-    /// Batches are missing. The caller sends these requests and tries again.
-    Missing(Vec<Outgoing>),
+    /// Batches are missing. The caller sends the requests and tries again.
+    Missing {
+        /// The requests that are due.
+        requests: Vec<Outgoing>,
+        /// Whether earlier requests are being answered at a useful rate.
+        is_arriving: bool,
+    },
     /// The manifest cannot describe the header's body.
     Malformed,
 }
@@ -102,7 +107,9 @@ impl PaymentPool {
         let mut pool = self.lock_pool();
         let (keys, missing_positions) = pool.resolve_ranges(&ranges);
         if !missing_positions.is_empty() {
-            return Resolution::Missing(pool.request_proposed(now, header, &missing_positions));
+            let requests = pool.request_proposed(now, header, &missing_positions);
+            let is_arriving = pool.proposed.is_arriving(now, header.slot);
+            return Resolution::Missing { requests, is_arriving };
         }
         keys.iter().for_each(|key| pool.store.mark_proposed(*key, header.slot));
         let batches = keys.into_iter().filter_map(|key| pool.store[key].share_contents());
@@ -245,7 +252,7 @@ impl PoolParts {
         for position in positions {
             self.proposed.add_position(now, header.slot, *position, &holders);
         }
-        let requests = self.proposed.poll_requests(now, positions);
+        let requests = self.proposed.poll_requests(now, header.slot, positions);
         self.address_requests(self.spec.clock.get_slot(now), requests)
     }
 

@@ -229,6 +229,12 @@ impl PoolParts {
         self.counters.received_batches += 1;
         if let Some(slot) = self.proposed.find_request(position, source) {
             self.store.mark_proposed(key, slot);
+            let block_size = f64::from(self.spec.set.parameters.max_block_payments);
+            self.proposed.record_answer(
+                now,
+                slot,
+                self.store[key].payments.len() as f64 / block_size,
+            );
         }
         self.proposed.complete_request(position, source);
         if owner != Owner::Proposals {

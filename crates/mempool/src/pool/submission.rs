@@ -1,7 +1,7 @@
 //! Clients' submissions: the checks before and after signature verification.
 
 use slotfin_ledger::{FinalizedState, PreparedPayment, prepare_payments, resolve_accounts};
-use slotfin_types::{Payment, PaymentId, UnixMs};
+use slotfin_types::{Payment, PaymentId, Slot, UnixMs};
 
 use super::{PaymentPool, PoolParts};
 use crate::admission::Backlog;
@@ -160,6 +160,17 @@ impl PoolParts {
         }
     }
 
+    /// Under a backlog or congestion, refuses a payment that may expire before its block.
+    fn check_expiry_margin(&self, now: UnixMs, expiry_slot: Slot) -> Result<(), Overload> {
+        let clock = self.spec.clock;
+        if clock.get_slot_start(expiry_slot) < now + clock.timing.batch_broadcast_timeout_ms()
+            && self.window.was_congested(now, 2 * clock.timing.slot_ms())
+        {
+            return Err(Overload::Expiry);
+        }
+        self.get_backlog().check_expiry_margin(clock.get_slot(now), expiry_slot)
+    }
+
     fn find_known_id(&self, state: &FinalizedState, id: &PaymentId) -> Option<Admission> {
         let is_included = state.is_included(id);
         (is_included || self.store.is_pending(id)).then_some(Admission { id: *id, is_included })
@@ -182,7 +193,7 @@ impl PoolParts {
         }
         self.check_capacity(now, client, payment)?;
         check_submission(slot, state, payment)?;
-        self.get_backlog().check_expiry_margin(slot, id.get_expiry_slot())?;
+        self.check_expiry_margin(now, id.get_expiry_slot())?;
         self.admission.record_admission(&payment.sender, client);
         self.counters.admitted_payments += 1;
         self.sealer.append_payment(now, &mut self.store, prepared);

@@ -96,7 +96,7 @@ impl PoolParts {
             let proposed_count = self.store.pending_count() - self.store.waiting_count();
             self.block_limit.record_lag(slot, proposed_count);
         }
-        self.proposed.expire_requests(slot - 1);
+        self.proposed.expire_requests(slot - 2);
         self.retry_unresolved_ranges(now);
         self.assess_batches(now);
         output.extend(self.create_report(now));

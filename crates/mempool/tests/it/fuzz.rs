@@ -51,7 +51,7 @@ fn a_mutated_manifest_never_yields_another_body() {
                 assert!(result.ok().is_none_or(|executed| executed.block == built.block));
                 result_counts[0] += 1;
             }
-            Resolution::Missing(_) => result_counts[1] += 1,
+            Resolution::Missing { .. } => result_counts[1] += 1,
             Resolution::Malformed => result_counts[2] += 1,
         }
     }

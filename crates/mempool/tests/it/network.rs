@@ -78,7 +78,7 @@ impl TestNetwork {
     fn import_proposal(&mut self, index: usize, proposal: &(ExecutedBlock, Vec<u8>)) {
         let (block, pool) = (&proposal.0.block, self.nodes[index].pool.clone());
         let resolve_manifest = || pool.resolve_manifest(self.now, &block.header, &proposal.1);
-        if let Resolution::Missing(requests) = resolve_manifest() {
+        if let Resolution::Missing { requests, .. } = resolve_manifest() {
             self.deliver_packets(self.nodes[index].index, requests);
         }
         let is_resolved = matches!(resolve_manifest(), Resolution::Ready(_));

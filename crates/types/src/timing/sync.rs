@@ -23,11 +23,11 @@ impl Timing {
         2 * self.slot_ms()
     }
 
-    /// The time for which a proposal waits for missing batches before its full body is requested.
+    /// The time for which a proposal waits without progress before its full body is requested.
     /// The missing batches are never larger than the body, and a late one is usually queued on a
     /// congested link, so the body helps only if their holders have failed.
     pub const fn body_fallback_ms(self, payment_count: u32) -> u64 {
-        800 + payment_count as u64 / 100
+        500 + payment_count as u64 / 100
     }
 
     /// The latency of a peer's answers up to which its request window grows.
