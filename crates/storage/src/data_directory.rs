@@ -1,18 +1,21 @@
-//! Guards a data directory: one process, one chain, one format version.
+//! Guards a data directory: one process, one chain, one node, one format version.
 //!
 //! The version and the chain id are the *name* of an empty marker file. It is created atomically,
 //! and no corruption of file contents can make a directory pass for another chain's or the reverse.
 
 use std::sync::Arc;
 
-use slotfin_types::{BlockHeader, ChainSpec, Hash};
+use parking_lot::Mutex;
+use slotfin_types::{BlockHeader, ChainSpec, DataLoss, Hash, NodeIndex};
 
-use crate::{Disk, DiskLock, OpenMode, Result, StorageError};
+use crate::{ChainStore, Disk, DiskLock, OpenMode, Result, StorageError, node_record::NodeRecord};
 
 /// The version of every file format in the directory.
 const FORMAT_VERSION: u32 = 1;
 /// The entries that show that a directory holds a chain's data.
 const DATA_NAMES: [&str; 5] = ["blocks", "intake", "snapshots", "tip.0", "watermarks.0"];
+/// The recorded owner of an observer's directory.
+const OBSERVER: NodeIndex = NodeIndex(u32::MAX);
 
 /// A locked data directory of one chain. The lock lasts until all clones, and all stores opened
 /// from them, are dropped.
@@ -21,7 +24,13 @@ pub struct DataDirectory {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) chain_id: Hash,
     pub(crate) genesis_header: BlockHeader,
+    genesis_node_count: usize,
+    record: Arc<Mutex<NodeRecord>>,
     _lock: Arc<DiskLock>,
+}
+
+pub(crate) fn format_marker_name(chain_id: Hash) -> String {
+    format!("format-{FORMAT_VERSION}-chain-{chain_id}")
 }
 
 fn parse_marker_name(name: &str) -> Option<(u32, Hash)> {
@@ -43,14 +52,45 @@ fn check_marker(disk: &dyn Disk, expected: Hash) -> Result<bool> {
     Ok(!markers.is_empty())
 }
 
+/// Like [`check_marker`], but fails without a marker.
+pub(crate) fn require_marker(disk: &dyn Disk, chain_id: Hash) -> Result<()> {
+    if check_marker(disk, chain_id)? {
+        return Ok(());
+    }
+    let description = "it is not a complete slotfin data directory: it has no marker file".into();
+    Err(StorageError::from_corruption(disk.resolve_path(""), description))
+}
+
+/// The owner to record for `node`. Fails if another one is recorded, except that an observer may
+/// become a node that was not in genesis.
+pub(crate) fn check_owner(
+    disk: &dyn Disk,
+    genesis_node_count: usize,
+    recorded: Option<NodeIndex>,
+    node: Option<NodeIndex>,
+) -> Result<NodeIndex> {
+    let expected = node.unwrap_or(OBSERVER);
+    let has_joined = recorded == Some(OBSERVER) && expected.to_usize() >= genesis_node_count;
+    let Some(found) = recorded.filter(|found| *found != expected && !has_joined) else {
+        return Ok(expected);
+    };
+    let [found, expected] = [found, expected].map(|owner| match owner {
+        OBSERVER => "an observer".into(),
+        index => format!("node {index}"),
+    });
+    let reason = format!("it belongs to {found}, but key_file is that of {expected}");
+    Err(StorageError::Refused { path: disk.resolve_path(""), reason })
+}
+
 impl DataDirectory {
     /// Locks the directory, and initializes it if it holds no data. A directory that is in use,
-    /// or of another chain or format version, is refused and left unchanged.
+    /// or of another chain or format version, is refused and left unchanged. A detected loss of
+    /// data durably sets the `data_loss` flag.
     pub fn open(disk: Arc<dyn Disk>, spec: &ChainSpec) -> Result<Self> {
         disk.create_directory("")?;
         let directory = Self::acquire_lock(disk.clone(), spec)?;
         if !check_marker(&*disk, spec.chain_id)? {
-            let marker_name = format!("format-{FORMAT_VERSION}-chain-{}", spec.chain_id);
+            let marker_name = format_marker_name(spec.chain_id);
             let is_data = |name: &String| DATA_NAMES.contains(&name.as_str());
             if let Some(name) = disk.list_directory("")?.into_iter().find(is_data) {
                 let description = format!(
@@ -62,21 +102,78 @@ impl DataDirectory {
             disk.open_file(&marker_name, OpenMode::Create)?;
         }
         disk.sync_directory("")?;
+        let mut record = NodeRecord::inspect_disk(&*disk)?;
+        record.adopt_files(&*disk)?;
+        *directory.record.lock() = record;
         Ok(directory)
     }
 
     /// Like [`DataDirectory::open`], but writes nothing and refuses an uninitialized directory.
     pub fn open_existing(disk: Arc<dyn Disk>, spec: &ChainSpec) -> Result<Self> {
         let directory = Self::acquire_lock(disk.clone(), spec)?;
-        if !check_marker(&*disk, spec.chain_id)? {
-            let description = "it is not a slotfin data directory: it has no marker file".into();
-            return Err(StorageError::from_corruption(disk.resolve_path(""), description));
-        }
+        require_marker(&*disk, spec.chain_id)?;
+        *directory.record.lock() = NodeRecord::inspect_disk(&*disk)?;
         Ok(directory)
     }
 
-    fn acquire_lock(disk: Arc<dyn Disk>, spec: &ChainSpec) -> Result<Self> {
-        let lock = Arc::new(disk.acquire_lock()?);
-        Ok(Self { disk, chain_id: spec.chain_id, genesis_header: spec.genesis_header, _lock: lock })
+    pub(crate) fn acquire_lock(disk: Arc<dyn Disk>, spec: &ChainSpec) -> Result<Self> {
+        Ok(Self {
+            _lock: Arc::new(disk.acquire_lock()?),
+            disk,
+            chain_id: spec.chain_id,
+            genesis_header: spec.genesis_header,
+            genesis_node_count: spec.genesis.nodes.len(),
+            record: Arc::default(),
+        })
+    }
+
+    /// Fails if the directory belongs to another node than `node`, which is `None` for an observer.
+    /// Returns whether it has an owner at all.
+    pub fn check_node(&self, node: Option<NodeIndex>) -> Result<bool> {
+        let recorded = self.record.lock().owner;
+        check_owner(&*self.disk, self.genesis_node_count, recorded, node)?;
+        Ok(recorded.is_some())
+    }
+
+    /// Like [`DataDirectory::check_node`], and durably records `node` as the owner.
+    pub fn bind_to_node(&self, node: Option<NodeIndex>) -> Result<()> {
+        self.check_node(node)?;
+        self.update_record(|record| record.owner = Some(node.unwrap_or(OBSERVER)))
+    }
+
+    /// The `data_loss` flag (R7). Opening the [`ChainStore`] can also set it.
+    pub fn get_data_loss(&self) -> Option<DataLoss> {
+        self.record.lock().data_loss
+    }
+
+    /// Durably sets or clears the `data_loss` flag.
+    pub fn set_data_loss(&self, data_loss: Option<DataLoss>) -> Result<()> {
+        self.update_record(|record| record.data_loss = data_loss)
+    }
+
+    /// Clears the `data_loss` flag on an operator's word that the chain continues from the block
+    /// `root`, which must be the finalized tip. Returns that block's header.
+    pub fn accept_checkpoint(&self, root: Hash) -> Result<BlockHeader> {
+        let tip = ChainStore::open(self)?.1.finalized_header;
+        let (tip_root, height) = (tip.compute_root(), tip.height);
+        let reason = if tip_root != root {
+            format!("its finalized block is {tip_root} at height {height}, not {root}")
+        } else if tip == self.genesis_header && !self.disk.list_directory("blocks")?.is_empty() {
+            "it has finalized blocks but no commit record; restore it or empty it".into()
+        } else {
+            return self.set_data_loss(None).map(|()| tip);
+        };
+        Err(StorageError::Refused { path: self.disk.resolve_path(""), reason })
+    }
+
+    fn update_record(&self, update: impl FnOnce(&mut NodeRecord)) -> Result<()> {
+        let mut record = self.record.lock();
+        let mut updated = record.clone();
+        update(&mut updated);
+        if updated != *record {
+            updated.write_file(&*self.disk)?;
+            *record = updated;
+        }
+        Ok(())
     }
 }

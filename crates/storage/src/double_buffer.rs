@@ -7,7 +7,12 @@ use std::marker::PhantomData;
 
 use ssz::{Decode, Encode};
 
-use crate::{Disk, DiskFile, OpenMode, Result, error::tolerate_data_loss, record};
+use crate::{
+    Disk, DiskFile, Result,
+    disk::{open_if_present, open_or_create},
+    error::tolerate_data_loss,
+    record,
+};
 
 pub(crate) struct DoubleBuffer<T> {
     /// The copy that the next save overwrites, then the newest copy.
@@ -26,14 +31,26 @@ pub(crate) fn read_copy<T: Decode>(file: &dyn DiskFile) -> Result<Option<(u64, T
     Ok(Some((record::decode_payload(file, 0, number)?, record::decode_payload(file, 0, value)?)))
 }
 
+pub(crate) fn list_copy_paths(name: &str) -> [String; 2] {
+    [0, 1].map(|index| format!("{name}.{index}"))
+}
+
+/// The newest intact value of the double buffer `name`. It writes nothing.
+pub(crate) fn read_newest_value<T: Decode>(disk: &dyn Disk, name: &str) -> Result<Option<T>> {
+    let mut copies = Vec::new();
+    for path in list_copy_paths(name) {
+        if let Some(file) = open_if_present(disk, &path)? {
+            copies.extend(tolerate_data_loss(read_copy(&*file))?.flatten());
+        }
+    }
+    Ok(copies.into_iter().max_by_key(|(number, _)| *number).map(|(_, value)| value))
+}
+
 impl<T: Encode + Decode> DoubleBuffer<T> {
     /// Opens or creates both files, and returns the newest intact value.
     pub(crate) fn open(disk: &dyn Disk, name: &str) -> Result<(Self, Option<T>)> {
-        let open_copy = |path: String| match disk.open_file(&path, OpenMode::Update) {
-            Err(error) if error.is_not_found() => disk.open_file(&path, OpenMode::Create),
-            result => result,
-        };
-        let mut files = [open_copy(format!("{name}.0"))?, open_copy(format!("{name}.1"))?];
+        let [first_path, second_path] = list_copy_paths(name);
+        let mut files = [open_or_create(disk, &first_path)?, open_or_create(disk, &second_path)?];
         disk.sync_directory("")?;
         let (mut sequence_number, mut newest_value, mut newest_index) = (0, None, 1);
         for (index, file) in files.iter().enumerate() {

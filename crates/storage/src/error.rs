@@ -47,6 +47,14 @@ pub enum StorageError {
         /// The format version of this release.
         expected: u32,
     },
+    /// An operator's request does not apply to the directory.
+    #[error("cannot use directory {path}: {reason}")]
+    Refused {
+        /// The directory.
+        path: PathBuf,
+        /// What is true of it.
+        reason: String,
+    },
     /// The caller violated a precondition.
     #[error("invalid storage request: {0}")]
     InvalidRequest(String),

@@ -75,6 +75,17 @@ pub(crate) fn read_segment(
     Ok(())
 }
 
+/// The length of the intact records at the start of the segment `file`.
+pub(crate) fn measure_valid_bytes(file: &dyn DiskFile) -> Result<u64> {
+    let mut offset = 0;
+    loop {
+        match record::read_payload(file, offset) {
+            Err(error) if error.is_data_loss() => return Ok(offset),
+            payload => offset += record::get_record_bytes(payload?.len()),
+        }
+    }
+}
+
 impl IntakeLog {
     /// Opens the log and passes the payments that expire after `finalized_slot` to
     /// `replay_payments`, oldest first. Some may already be in blocks. Torn tails are truncated.

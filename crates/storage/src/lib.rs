@@ -4,25 +4,29 @@
 //! Start with [`DataDirectory`]. All calls block and no thread is started, so the simulator runs
 //! the same code on a [`MemoryDisk`]. `docs/storage.md` describes the formats.
 
+mod backup;
 mod chain;
+mod conflict;
 mod data_directory;
 mod disk;
 mod double_buffer;
 mod error;
 mod intake;
 pub mod interchange;
+mod node_record;
 mod record;
 mod snapshot;
 mod value_file;
 mod verify;
 mod watermarks;
 
+pub use backup::copy_directory;
 pub use chain::{
     CertifiedCheckpoint, ChainReader, ChainStore, HistoryError, MissingRange, PaymentLocation,
     PaymentLookup, ProofPath, StoredChain,
 };
 pub use data_directory::DataDirectory;
-pub use disk::{Disk, DiskFile, DiskLock, MemoryDisk, OpenMode, RealDisk};
+pub use disk::{Disk, DiskFile, DiskLock, FileId, MemoryDisk, OpenMode, RealDisk};
 pub use error::{Result, StorageError};
 pub use intake::IntakeLog;
 pub use snapshot::{Snapshot, SnapshotStore, SnapshotWriter};

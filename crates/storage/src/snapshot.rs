@@ -6,9 +6,9 @@
 use slotfin_types::Height;
 use ssz_derive::{Decode, Encode};
 
-use crate::{DataDirectory, DiskFile, OpenMode, Result, disk::parse_numbered_name, record};
+use crate::{DataDirectory, Disk, DiskFile, OpenMode, Result, disk::parse_numbered_name, record};
 
-const SNAPSHOT_DIRECTORY: &str = "snapshots";
+pub(crate) const SNAPSHOT_DIRECTORY: &str = "snapshots";
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
 /// Bounds the dirty pages of a snapshot, for which a consensus fsync might have to wait.
 const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
@@ -50,6 +50,17 @@ fn format_partial_path(height: Height) -> String {
     format!("{SNAPSHOT_DIRECTORY}/{height:012}.partial")
 }
 
+/// The heights of the snapshots on `disk`, highest first.
+pub(crate) fn list_heights(disk: &dyn Disk) -> Result<Vec<Height>> {
+    list_heights_with_suffix(disk, ".snapshot")
+}
+
+fn list_heights_with_suffix(disk: &dyn Disk, suffix: &str) -> Result<Vec<Height>> {
+    let names = disk.list_directory(SNAPSHOT_DIRECTORY)?;
+    let numbers = names.iter().rev().filter_map(|name| parse_numbered_name(name, suffix));
+    Ok(numbers.map(Height).collect())
+}
+
 impl SnapshotStore {
     /// Opens the store and removes partial snapshots.
     pub fn open(directory: &DataDirectory) -> Result<Self> {
@@ -61,7 +72,7 @@ impl SnapshotStore {
 
     /// The heights of the stored snapshots, highest first.
     pub fn list_heights(&self) -> Result<Vec<Height>> {
-        self.list_heights_with_suffix(".snapshot")
+        list_heights(&*self.directory.disk)
     }
 
     /// Starts the snapshot of the state at `height`.
@@ -93,14 +104,8 @@ impl SnapshotStore {
         Ok(Snapshot { store: self.clone(), file, table })
     }
 
-    fn list_heights_with_suffix(&self, suffix: &str) -> Result<Vec<Height>> {
-        let names = self.directory.disk.list_directory(SNAPSHOT_DIRECTORY)?;
-        let numbers = names.iter().rev().filter_map(|name| parse_numbered_name(name, suffix));
-        Ok(numbers.map(Height).collect())
-    }
-
     fn remove_partial_files_below(&self, limit: Height) -> Result<()> {
-        let heights = self.list_heights_with_suffix(".partial")?;
+        let heights = list_heights_with_suffix(&*self.directory.disk, ".partial")?;
         let mut paths =
             heights.into_iter().filter(|height| *height < limit).map(format_partial_path);
         paths.try_for_each(|path| self.directory.disk.remove_file(&path))

@@ -1,7 +1,7 @@
 //! The read-only, offline check of a whole data directory.
 
 use serde::Serialize;
-use slotfin_types::{Block, BlockHeader, Height, Watermarks};
+use slotfin_types::{Block, BlockHeader, DataLoss, Hash, Height, Watermarks};
 use ssz::Decode;
 
 use crate::{
@@ -25,6 +25,10 @@ const MAX_LISTED_DEFECTS: usize = 100;
 pub struct VerificationReport {
     /// The height of the finalized tip.
     pub finalized_height: Height,
+    /// The root of the finalized tip.
+    pub finalized_root: Hash,
+    /// The `data_loss` flag, stored or newly detected.
+    pub data_loss: Option<DataLoss>,
     /// The height below which blocks were pruned.
     pub first_retained_height: Height,
     /// The gaps that the node knows about and fetches from peers. They are not defects.
@@ -56,6 +60,8 @@ pub fn verify_directory(
     report_progress: &mut dyn FnMut(Height),
 ) -> Result<VerificationReport> {
     let mut verifier = Verifier { directory, is_proof_valid, report: Default::default() };
+    verifier.report.finalized_root = directory.genesis_header.compute_root();
+    verifier.report.data_loss = directory.get_data_loss();
     verifier.report.watermarks = verifier.verify_buffer(WATERMARKS_NAME)?.unwrap_or_default();
     verifier.verify_buffer::<CertifiedCheckpoint>(LOCK_NAME)?;
     match verifier.verify_buffer(TIP_NAME)? {
@@ -121,6 +127,7 @@ impl Verifier<'_> {
         report_progress: &mut dyn FnMut(Height),
     ) -> Result<()> {
         self.report.finalized_height = history.tip.height;
+        self.report.finalized_root = history.tip.compute_root();
         self.report.first_retained_height = history.first_retained_height;
         self.report.missing_ranges = history.missing_ranges.clone();
         if let Some(proof) = &history.finality {

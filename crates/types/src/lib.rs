@@ -14,6 +14,7 @@ mod certificate;
 mod chain_port;
 mod change;
 mod clock;
+mod data_loss;
 mod genesis;
 mod handover;
 mod hash;
@@ -47,6 +48,7 @@ pub use change::{
 pub use clock::{
     INTERVAL_MS, Interval, MAX_CLOCK_SKEW_MS, MERGE_DEADLINE_MS, Pacing, SLOT_MS, SlotClock, UnixMs,
 };
+pub use data_loss::DataLoss;
 pub use genesis::{ChainSpec, Genesis, GenesisError, GenesisNode, GenesisValidator};
 pub use handover::{Handover, HandoverError, ValidatorSets};
 pub use hash::{Hash, hash_parts};

@@ -106,7 +106,10 @@ pub(crate) struct BlockFile {
 
 impl BlockFile {
     pub(crate) fn open(disk: &dyn Disk, path: &str, mode: OpenMode) -> Result<Self> {
-        let file = disk.open_file(path, mode)?;
+        Self::from_file(disk.open_file(path, mode)?)
+    }
+
+    pub(crate) fn from_file(file: Box<dyn DiskFile>) -> Result<Self> {
         Ok(Self { summary: record::read_value(&*file, 0)?, file })
     }
 

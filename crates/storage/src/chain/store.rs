@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use slotfin_types::{Block, BlockHeader, Hash, Height, MAX_EXPIRY_SLOTS};
+use slotfin_types::{Block, BlockHeader, DataLoss, Hash, Height, MAX_EXPIRY_SLOTS};
 
 use super::{
     CertifiedCheckpoint, ChainReader, LOCK_NAME, MissingRange, StoredChain, TIP_NAME,
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     DataDirectory, Disk, OpenMode, Result, SnapshotStore, StorageError, disk::parse_numbered_name,
-    double_buffer::DoubleBuffer,
+    double_buffer::DoubleBuffer, node_record::truncate_buffer,
 };
 
 const MAX_OPEN_STAGED_FILES: usize = 64;
@@ -54,6 +54,13 @@ impl ChainStore {
         let lock_root = lock.as_ref().map(|lock| lock.checkpoint.root).unwrap_or_default();
         let has_lock_block =
             lock_root == tip.compute_root() || staged_headers.contains_key(&lock_root);
+        let [lock_round, finalized_round] =
+            [&lock, &finality].map(|stored| stored.as_ref().map(|stored| stored.checkpoint.round));
+        if !has_lock_block && lock_round > finalized_round {
+            tracing::warn!(cause = ?DataLoss::Corrupt, %lock_root, "the block of the lock is lost");
+            directory.set_data_loss(Some(DataLoss::Corrupt))?;
+            truncate_buffer(&*disk, LOCK_NAME)?;
+        }
         let lock = lock.filter(|_| has_lock_block);
 
         let reader = ChainReader::new(directory.clone(), history);

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Disk, DiskFile, DiskLock, OpenMode, split_path};
+use super::{Disk, DiskFile, DiskLock, FileId, OpenMode, split_path};
 use crate::{Result, StorageError};
 
 /// The unit in which unsynced writes survive; far below a real sector, so that small records tear.
@@ -25,6 +25,7 @@ pub struct MemoryDisk(Arc<Mutex<State>>);
 
 #[derive(Clone, Default)]
 struct Content {
+    inode_number: u64,
     visible: Arc<Vec<u8>>,
     durable: Arc<Vec<u8>>,
     /// The offsets of visible bytes that no fsync persists until they are written again.
@@ -46,6 +47,7 @@ struct State {
     durable: Namespace,
     unsynced_changes: Vec<EntryChange>,
     lock: Weak<()>,
+    created_file_count: u64,
     operation_count: u64,
     sync_count: u64,
     first_failing_operation: Option<u64>,
@@ -97,18 +99,25 @@ impl Content {
 
 impl State {
     /// A fully synced state with the paths of `namespace` and the bytes that `get_bytes` selects.
-    fn from_namespace(
+    fn derive_state(
+        &self,
         namespace: &Namespace,
         mut get_bytes: impl FnMut(&Content) -> Arc<Vec<u8>>,
     ) -> Self {
         let mut files = namespace.clone();
         for inode in files.values_mut() {
             let bytes = get_bytes(&inode.lock());
-            let content =
-                Content { visible: bytes.clone(), durable: bytes, failed_offsets: Vec::new() };
+            let inode_number = inode.lock().inode_number;
+            let content = Content {
+                inode_number,
+                visible: bytes.clone(),
+                durable: bytes,
+                failed_offsets: Vec::new(),
+            };
             *inode = Arc::new(Mutex::new(content));
         }
-        Self { visible: files.clone(), durable: files, ..Self::default() }
+        let created_file_count = self.created_file_count;
+        Self { visible: files.clone(), durable: files, created_file_count, ..Self::default() }
     }
 
     fn change_entry(&mut self, change: EntryChange) {
@@ -133,7 +142,7 @@ fn make_error(operation: &'static str, path: &str, kind: ErrorKind) -> StorageEr
 }
 
 fn persist_content(inode: &Inode) {
-    let Content { visible, durable, failed_offsets } = &mut *inode.lock();
+    let Content { visible, durable, failed_offsets, .. } = &mut *inode.lock();
     *durable = visible.clone();
     for offset in failed_offsets.iter().filter(|offset| **offset < visible.len()) {
         Arc::make_mut(durable)[*offset] = 0;
@@ -147,16 +156,26 @@ impl MemoryDisk {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut state = self.0.lock();
         state.persist_changes(|_| random.random());
-        let restarted = State::from_namespace(&state.durable, |content| {
-            content.draw_surviving_bytes(&mut random)
-        });
+        let restarted =
+            state.derive_state(&state.durable, |content| content.draw_surviving_bytes(&mut random));
         *state = State { sync_count: state.sync_count, ..restarted };
     }
 
-    /// An independent, unlocked, fully synced disk with the files as they are visible now.
+    /// An independent, unlocked, fully synced disk with the files as they are visible now. Like a
+    /// volume snapshot, it keeps their ids.
     pub fn copy_deep(&self) -> Self {
-        let copy = State::from_namespace(&self.0.lock().visible, |content| content.visible.clone());
+        let state = self.0.lock();
+        let copy = state.derive_state(&state.visible, |content| content.visible.clone());
         Self(Arc::new(Mutex::new(copy)))
+    }
+
+    /// Gives every file a new id, as copying the files to another directory does.
+    pub fn renew_file_ids(&self) {
+        let State { visible, created_file_count, .. } = &mut *self.0.lock();
+        for inode in visible.values() {
+            *created_file_count += 1;
+            inode.lock().inode_number = *created_file_count;
+        }
     }
 
     /// Lets `operation_count` more writes, fsyncs and directory changes succeed. All later ones
@@ -170,7 +189,7 @@ impl MemoryDisk {
     /// succeed without persisting them.
     pub fn fail_writeback(&self) {
         for inode in self.0.lock().visible.values() {
-            let Content { visible, durable, failed_offsets } = &mut *inode.lock();
+            let Content { visible, durable, failed_offsets, .. } = &mut *inode.lock();
             let is_unsynced = |offset: &usize| visible.get(*offset) != durable.get(*offset);
             *failed_offsets = (0..visible.len()).filter(is_unsynced).collect();
         }
@@ -230,7 +249,10 @@ impl Disk for MemoryDisk {
             if let Some(inode) = state.visible.get(path) {
                 inode.lock().visible = Arc::default();
             } else {
-                let added = Some((path.into(), Inode::default()));
+                state.created_file_count += 1;
+                let content =
+                    Content { inode_number: state.created_file_count, ..Content::default() };
+                let added = Some((path.into(), Arc::new(Mutex::new(content))));
                 state.change_entry(EntryChange { removed: None, added });
             }
         }
@@ -276,6 +298,10 @@ impl Disk for MemoryDisk {
 impl DiskFile for MemoryFile {
     fn get_path(&self) -> &Path {
         Path::new(&self.path)
+    }
+
+    fn get_id(&self) -> Result<FileId> {
+        Ok(FileId { inode: self.inode.lock().inode_number, birth_time_ns: 0 })
     }
 
     fn get_length(&self) -> Result<u64> {

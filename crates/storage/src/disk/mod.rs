@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
+use ssz_derive::{Decode, Encode};
 
 use crate::Result;
 
@@ -22,6 +23,22 @@ pub enum OpenMode {
     Update,
     /// A new or truncated file, writable.
     Create,
+}
+
+/// What distinguishes a file from a copy of it. Writes, renames and reboots do not change it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct FileId {
+    /// The inode number.
+    pub inode: u64,
+    /// The birth time in Unix nanoseconds; 0 where the file system does not report one.
+    pub birth_time_ns: u64,
+}
+
+impl FileId {
+    pub(crate) fn is_same_file(self, other: Self) -> bool {
+        let lacks_birth_time = self.birth_time_ns == 0 || other.birth_time_ns == 0;
+        self == other || (lacks_birth_time && self.inode == other.inode)
+    }
 }
 
 /// A directory tree. Paths are relative to its root, which is `""`, and use `/`.
@@ -50,6 +67,8 @@ pub trait Disk: Send + Sync {
 pub trait DiskFile: Send + Sync {
     /// The full path, for messages.
     fn get_path(&self) -> &Path;
+    /// The identity of the file.
+    fn get_id(&self) -> Result<FileId>;
     /// The size in bytes.
     fn get_length(&self) -> Result<u64>;
     /// Reads exactly `length` bytes at `offset`.
@@ -67,6 +86,32 @@ pub trait DiskFile: Send + Sync {
         self.write_at(0, &self.read_at(0, self.get_length()? as usize)?)?;
         self.sync_data()
     }
+}
+
+/// Opens the file at `path` for reading; `None` if it does not exist.
+pub(crate) fn open_if_present(disk: &dyn Disk, path: &str) -> Result<Option<Box<dyn DiskFile>>> {
+    match disk.open_file(path, OpenMode::Read) {
+        Err(error) if error.is_not_found() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Opens the file at `path` for writing, and creates it if it does not exist.
+pub(crate) fn open_or_create(disk: &dyn Disk, path: &str) -> Result<Box<dyn DiskFile>> {
+    match disk.open_file(path, OpenMode::Update) {
+        Err(error) if error.is_not_found() => disk.open_file(path, OpenMode::Create),
+        result => result,
+    }
+}
+
+/// Atomically and durably replaces the file `name` in the root directory.
+pub(crate) fn replace_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()> {
+    let partial_name = format!("{name}.partial");
+    let file = disk.open_file(&partial_name, OpenMode::Create)?;
+    file.write_at(0, bytes)?;
+    file.sync_data()?;
+    disk.rename_file(&partial_name, name)?;
+    disk.sync_directory("")
 }
 
 /// Splits `path` into its directory and its last component.

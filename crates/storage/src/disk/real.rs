@@ -3,11 +3,12 @@
 use std::{
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt as _},
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
-use super::{Disk, DiskFile, DiskLock, OpenMode};
+use super::{Disk, DiskFile, DiskLock, FileId, OpenMode};
 use crate::{Result, StorageError};
 
 /// A directory of the local file system.
@@ -106,6 +107,16 @@ impl Disk for RealDisk {
 impl DiskFile for RealFile {
     fn get_path(&self) -> &Path {
         &self.path
+    }
+
+    fn get_id(&self) -> Result<FileId> {
+        let metadata = add_context(self.file.metadata(), "stat", &self.path)?;
+        let birth_time =
+            metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(FileId {
+            inode: metadata.ino(),
+            birth_time_ns: birth_time.unwrap_or_default().as_nanos() as u64,
+        })
     }
 
     fn get_length(&self) -> Result<u64> {

@@ -169,6 +169,28 @@ fn the_chain_only_grows_across_kills_and_power_losses() {
 }
 
 #[test]
+fn kills_and_power_losses_neither_set_nor_clear_the_data_loss_flag() {
+    for seed in 0..200 {
+        let (disk, mut random) = (MemoryDisk::default(), make_random(seed));
+        let (chain, mut progress) = (make_chain(seed, 20, 2), ChainProgress::default());
+        let expected = (seed % 4 == 0).then_some(DataLoss::Restored);
+        open_directory(&disk).unwrap().set_data_loss(expected).unwrap();
+        while progress.finalized_height < 20 {
+            disk.fail_after(random.random_range(0..60));
+            tolerate_injected_failure(open_directory(&disk).and_then(|directory| {
+                let (mut store, _) = ChainStore::open(&directory)?;
+                assert_eq!(directory.get_data_loss(), expected, "seed {seed}");
+                WatermarkFile::open(&directory)?.save(make_watermarks(seed))?;
+                advance_chain(&mut store, &chain, &mut progress)
+            }));
+            if random.random() {
+                disk.lose_power(random.random());
+            }
+        }
+    }
+}
+
+#[test]
 fn an_interrupted_snapshot_sync_and_backfill_can_be_completed() {
     let chain = make_chain(2, 9, 2);
     crash_at_every_operation(

@@ -1,9 +1,11 @@
 //! Tests of storage through its public interface.
 #![allow(clippy::unwrap_used)]
 
+mod backup;
 mod chain;
 mod corruption;
 mod crash;
+mod data_loss;
 mod directory;
 mod fixtures;
 mod interchange;

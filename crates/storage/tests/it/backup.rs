@@ -1,0 +1,124 @@
+//! Copies of a data directory that changes between any two of the copier's operations.
+
+use std::{path::PathBuf, sync::Arc};
+
+use parking_lot::Mutex;
+use rand::Rng as _;
+use slotfin_storage::*;
+use slotfin_types::*;
+
+use crate::fixtures::*;
+
+/// A read-only view of `disk` that calls `run_node_step` before it opens or lists anything.
+struct ChangingDisk<F> {
+    disk: MemoryDisk,
+    run_node_step: Mutex<F>,
+}
+
+impl<F: FnMut() + Send> Disk for ChangingDisk<F> {
+    fn resolve_path(&self, path: &str) -> PathBuf {
+        path.into()
+    }
+
+    fn open_file(&self, path: &str, mode: OpenMode) -> Result<Box<dyn DiskFile>> {
+        assert_eq!(mode, OpenMode::Read);
+        self.run_node_step.lock()();
+        self.disk.open_file(path, mode)
+    }
+
+    fn list_directory(&self, path: &str) -> Result<Vec<String>> {
+        self.run_node_step.lock()();
+        self.disk.list_directory(path)
+    }
+
+    fn acquire_lock(&self) -> Result<DiskLock> {
+        panic!("the copier locks its source")
+    }
+
+    fn rename_file(&self, source: &str, _: &str) -> Result<()> {
+        panic!("the copier renames {source}")
+    }
+
+    fn remove_file(&self, path: &str) -> Result<()> {
+        panic!("the copier removes {path}")
+    }
+
+    fn create_directory(&self, path: &str) -> Result<()> {
+        panic!("the copier creates {path}")
+    }
+
+    fn sync_directory(&self, path: &str) -> Result<()> {
+        panic!("the copier syncs {path}")
+    }
+}
+
+fn copy_disk(source: &dyn Disk, destination: &MemoryDisk) -> Result<VerificationReport> {
+    let destination = Arc::new(destination.clone());
+    copy_directory(source, destination, &make_spec(), Some(NodeIndex(0)), &|_| true, &mut drop)
+}
+
+#[test]
+fn a_copy_is_consistent_while_the_node_locks_signs_finalizes_and_prunes() {
+    let chain = make_chain(1, 400, 2);
+    let mut pruned_copy_count = 0;
+    for seed in 0..30 {
+        let (disk, mut random) = (MemoryDisk::default(), make_random(seed));
+        let directory = open_directory(&disk).unwrap();
+        let (mut store, _) = ChainStore::open(&directory).unwrap();
+        let mut watermarks = WatermarkFile::open(&directory).unwrap();
+        let mut log = IntakeLog::open(&directory, Slot(0), drop).unwrap();
+        finalize_each(&mut store, &chain[1..=160]);
+        save_snapshot(&directory, 158).unwrap();
+        log.append(&[make_payment(&mut random, 1_000)]).unwrap();
+        let mut heights = 161..400;
+        let run_node_step = Mutex::new(|| {
+            let Some(height) = random.random_ratio(1, 12).then(|| heights.next()).flatten() else {
+                return;
+            };
+            finalize_each(&mut store, &chain[height..=height]);
+            let lock = certify_block(&chain[height + 1], 1);
+            store.save_lock(&lock, &chain[height + 1..=height + 1]).unwrap();
+            let source_round = lock.checkpoint.round;
+            watermarks.save(Watermarks { source_round, ..Watermarks::default() }).unwrap();
+            log.append(&[make_payment(&mut random, 1_000)]).unwrap();
+            save_snapshot(&directory, height as u64).unwrap();
+            store.prune_below(Height(seed % 2 * height as u64)).unwrap();
+        });
+        let copy = MemoryDisk::default();
+        let report = copy_disk(&ChangingDisk { disk, run_node_step }, &copy).unwrap();
+        copy.lose_power(seed);
+
+        assert!(report.intake_payment_count > 0 && !report.snapshot_heights.is_empty());
+        let (store, stored) = open_store(&copy);
+        let lock_round = stored.lock.map(|lock| lock.checkpoint.round).unwrap_or_default();
+        assert_eq!(lock_round, report.watermarks.source_round, "seed {seed}");
+        let first_height = report.first_retained_height.0.max(1) as usize;
+        let tip_height = stored.finalized_header.height.0 as usize;
+        assert!(tip_height >= 160 && first_height <= report.snapshot_heights[0].0 as usize);
+        assert_blocks_served(&store.get_reader(), &chain[first_height..=tip_height]);
+        pruned_copy_count += usize::from(first_height > 1);
+        drop(store);
+        assert_eq!(open_directory(&copy).unwrap().get_data_loss(), Some(DataLoss::Restored));
+    }
+    assert!(pruned_copy_count > 0);
+}
+
+#[test]
+fn an_interrupted_copy_is_refused_or_complete() {
+    let (source, chain) = (MemoryDisk::default(), make_chain(1, 3, 2));
+    finalize_each(&mut open_store(&source).0, &chain[1..]);
+    for operation_count in 0.. {
+        let copy = MemoryDisk::default();
+        copy.fail_after(operation_count);
+        let is_complete = copy_disk(&source, &copy).is_ok();
+        copy.lose_power(operation_count);
+        let restored = copy_disk(&copy, &MemoryDisk::default()).map(|report| report.block_count);
+        match restored {
+            Ok(block_count) => assert_eq!(block_count, 3),
+            Err(error) => assert!(!is_complete && error.to_string().contains("no marker file")),
+        }
+        if is_complete {
+            break;
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! What sets and clears the `data_loss` flag, and the owner of a directory.
+
+use slotfin_storage::*;
+use slotfin_types::*;
+
+use crate::fixtures::*;
+
+/// A disk without the flag that has finalized 3 blocks and locked a fourth.
+fn create_intact_disk() -> MemoryDisk {
+    let (disk, chain) = (MemoryDisk::default(), make_chain(1, 4, 2));
+    assert_eq!(read_flag(&disk), Some(DataLoss::Empty));
+    let directory = open_directory(&disk).unwrap();
+    let (mut store, _) = ChainStore::open(&directory).unwrap();
+    finalize_each(&mut store, &chain[1..=3]);
+    store.save_lock(&certify_block(&chain[4], 1), &chain[4..]).unwrap();
+    directory.set_data_loss(None).unwrap();
+    disk.copy_deep()
+}
+
+fn read_flag(disk: &MemoryDisk) -> Option<DataLoss> {
+    let directory = open_directory(disk).unwrap();
+    ChainStore::open(&directory).unwrap();
+    directory.get_data_loss()
+}
+
+fn overwrite_files(disk: &MemoryDisk, prefix: &str, bytes: &[u8]) {
+    for path in disk.list_paths().iter().filter(|path| path.starts_with(prefix)) {
+        disk.open_file(path, OpenMode::Create).unwrap().write_at(0, bytes).unwrap();
+    }
+}
+
+#[test]
+fn a_detected_loss_sets_the_flag_until_the_finalized_block_is_accepted() {
+    type Damage = fn(&MemoryDisk);
+    let cases: [(Damage, _); 9] = [
+        (|disk| overwrite_files(disk, "tip.1", b"torn"), None),
+        (|disk| disk.remove_file("node-record").unwrap(), None),
+        (|disk| disk.renew_file_ids(), Some(DataLoss::Replaced)),
+        (|disk| disk.remove_file("watermarks.1").unwrap(), Some(DataLoss::Replaced)),
+        (|disk| overwrite_files(disk, "watermarks.", b"corrupt"), Some(DataLoss::Corrupt)),
+        (|disk| overwrite_files(disk, "lock.", b"corrupt"), Some(DataLoss::Corrupt)),
+        (|disk| overwrite_files(disk, "staged/", b"corrupt"), Some(DataLoss::Corrupt)),
+        (|disk| overwrite_files(disk, "node-record", b"corrupt"), Some(DataLoss::Corrupt)),
+        (|disk| overwrite_files(disk, "node-record", b""), Some(DataLoss::Corrupt)),
+    ];
+    let roots = Vec::from_iter(make_chain(1, 4, 2).iter().map(|block| block.header.compute_root()));
+    for (index, (damage_disk, expected)) in cases.into_iter().enumerate() {
+        let disk = create_intact_disk();
+        damage_disk(&disk);
+        assert_eq!(read_flag(&disk), expected, "case {index}");
+        disk.lose_power(1);
+        assert!(open_directory(&disk).unwrap().accept_checkpoint(roots[2]).is_err());
+        assert_eq!(read_flag(&disk), expected, "case {index}");
+        open_directory(&disk).unwrap().accept_checkpoint(roots[3]).unwrap();
+        assert_eq!(read_flag(&disk), None, "case {index}");
+    }
+}
+
+#[test]
+fn blocks_without_a_commit_record_do_not_pass_for_genesis() {
+    let disk = create_intact_disk();
+    overwrite_files(&disk, "tip.", b"");
+    assert_eq!(read_flag(&disk), Some(DataLoss::Corrupt));
+    let genesis_root = make_spec().genesis_header.compute_root();
+    assert!(open_directory(&disk).unwrap().accept_checkpoint(genesis_root).is_err());
+}
+
+#[test]
+fn a_directory_keeps_its_node_unless_an_observer_joins_after_genesis() {
+    let [genesis_node, later_node] = [0, 1].map(|index| Some(NodeIndex(index)));
+    for (first, second, is_accepted) in [
+        (genesis_node, genesis_node, true),
+        (genesis_node, later_node, false),
+        (genesis_node, None, false),
+        (None, genesis_node, false),
+        (None, later_node, true),
+    ] {
+        let disk = MemoryDisk::default();
+        open_directory(&disk).unwrap().bind_to_node(first).unwrap();
+        let result = open_directory(&disk).unwrap().bind_to_node(second);
+        assert_eq!(result.is_ok(), is_accepted, "{first:?}, then {second:?}");
+    }
+}
