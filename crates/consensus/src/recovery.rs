@@ -1,44 +1,195 @@
 //! Recovery (R7): after any start, a node regains every lock that it may have voted from.
 //!
-//! By R6 a quorum held each such lock, and it shares more than a third of stake with the nodes
-//! that answer here.
+//! By R6 a quorum held each such lock, and it shares a third of stake with the quorum that answers
+//! here. The fault model bounds the stake that is recovering *at one instant*, so the answers must
+//! come from processes that all ran at one instant: the sending of a nonce. A process ran then if
+//! its boot id was known before that nonce, and it answers that nonce or a later one.
 
-use slotfin_types::{MAX_CLOCK_SKEW_MS, Membership, NodeIndex, Round, Slot, SlotClock, UnixMs};
+use slotfin_types::{
+    DataLoss, MAX_CLOCK_SKEW_MS, Membership, NodeIndex, Round, Slot, SlotClock, Stake, UnixMs,
+};
 
-/// The lock rounds that peers gave in answer to this process's probes.
+/// What a node reports about its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct DiskReport {
+    /// The round of its lock.
+    pub lock_round: Round,
+    /// Its `data_loss` flag.
+    pub data_loss: Option<DataLoss>,
+}
+
+impl DiskReport {
+    fn has_never_held_lock(self) -> bool {
+        self.lock_round == Round(0) && matches!(self.data_loss, None | Some(DataLoss::Empty))
+    }
+}
+
+/// A peer's answer to a probe of this process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RecoveryAnswer {
+    /// The peer's boot id.
+    pub boot_id: u64,
+    /// The nonce of the probe. Nonces increase.
+    pub nonce: u64,
+    /// The peer's lock and flag.
+    pub report: DiskReport,
+}
+
+/// How far a recovery is, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RecoveryProgress {
+    /// No quorum has answered one nonce with locks that this node holds.
+    AwaitingQuorum,
+    /// A quorum has, but its nodes without the `data_loss` flag hold at most a third of stake.
+    AwaitingIntactStake,
+    /// The node may sign.
+    Complete,
+    /// The node may sign, because no node has ever held a lock.
+    NewNetwork,
+}
+
+/// The answers of a peer's last known process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct PeerProcess {
+    boot_id: u64,
+    /// The first nonce that was sent after `boot_id` became known.
+    first_nonce: u64,
+    /// The latest answer whose lock this node is known to hold.
+    counted: Option<RecoveryAnswer>,
+    /// The next answer. A higher lock does not replace it, so that recovery does not chase an
+    /// advancing chain.
+    pending: Option<RecoveryAnswer>,
+}
+
+impl PeerProcess {
+    fn find_counted_answer(&self, own_lock_round: Round) -> Option<RecoveryAnswer> {
+        self.pending.filter(|answer| answer.report.lock_round <= own_lock_round).or(self.counted)
+    }
+}
+
+/// The stake of the answers to one nonce.
+#[derive(Default)]
+struct AnsweredStake {
+    total: u64,
+    intact: u64,
+    never_locked: u64,
+}
+
+impl AnsweredStake {
+    fn apply_report(&mut self, report: DiskReport, change_stake: impl Fn(u64) -> u64) {
+        self.total = change_stake(self.total);
+        if report.data_loss.is_none() {
+            self.intact = change_stake(self.intact);
+        }
+        if report.has_never_held_lock() {
+            self.never_locked = change_stake(self.never_locked);
+        }
+    }
+
+    fn get_progress(&self, membership: &Membership, is_genesis_recent: bool) -> RecoveryProgress {
+        let total_stake = membership.total_stake();
+        if is_genesis_recent && Stake(self.never_locked) == total_stake {
+            RecoveryProgress::NewNetwork
+        } else if !membership.is_quorum(Stake(self.total)) {
+            RecoveryProgress::AwaitingQuorum
+        } else if membership.is_quorum(total_stake - self.intact) {
+            RecoveryProgress::AwaitingIntactStake
+        } else {
+            RecoveryProgress::Complete
+        }
+    }
+}
+
+/// The answers that peers gave to this process's probes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Recovery {
-    answered_lock_rounds: Vec<Option<Round>>,
+    node: NodeIndex,
+    processes: Vec<Option<PeerProcess>>,
 }
 
 impl Recovery {
-    /// Starts with the answer of `node` itself.
+    /// Starts the recovery of `node`.
     pub fn new(membership: &Membership, node: NodeIndex) -> Self {
-        Self {
-            answered_lock_rounds: membership
-                .iter_nodes()
-                .map(|peer| (peer == node).then_some(Round(0)))
-                .collect(),
+        Self { node, processes: vec![None; membership.node_count()] }
+    }
+
+    /// Records `answer` of `peer`. `next_nonce` is above every nonce that this process has sent.
+    pub fn record_answer(
+        &mut self,
+        peer: NodeIndex,
+        answer: RecoveryAnswer,
+        next_nonce: u64,
+        own_lock_round: Round,
+    ) {
+        let Some(entry) = self.processes.get_mut(peer.to_usize()).filter(|_| peer != self.node)
+        else {
+            return;
+        };
+        let RecoveryAnswer { boot_id, nonce, report } = answer;
+        entry.take_if(|process| process.boot_id != boot_id);
+        let new_process =
+            PeerProcess { boot_id, first_nonce: next_nonce, counted: None, pending: None };
+        let process = entry.get_or_insert(new_process);
+        let is_replaceable = |pending: RecoveryAnswer| {
+            pending.report.lock_round <= own_lock_round
+                || pending.report.lock_round >= report.lock_round
+        };
+        if nonce >= process.first_nonce && process.pending.is_none_or(is_replaceable) {
+            process.counted = process.find_counted_answer(own_lock_round);
+            process.pending = Some(answer);
         }
     }
 
-    /// Records a status that is bound to a nonce of this process. The lowest one stands, so that
-    /// recovery does not chase an advancing chain.
-    pub fn record_answer(&mut self, peer: NodeIndex, lock_round: Round) {
-        if let Some(answer) = self.answered_lock_rounds.get_mut(peer.to_usize()) {
-            *answer = Some(answer.map_or(lock_round, |earlier| earlier.min(lock_round)));
-        }
+    fn iter_processes(&self) -> impl Iterator<Item = (NodeIndex, &PeerProcess)> {
+        let entries = (0..).map(NodeIndex).zip(&self.processes);
+        entries.filter_map(|(peer, process)| Some((peer, process.as_ref()?)))
     }
 
-    /// Whether `own_lock_round` is at least the answers of more than two thirds of stake.
-    pub fn is_complete(&self, membership: &Membership, own_lock_round: Round) -> bool {
-        let stake = membership
-            .iter_nodes()
-            .zip(&self.answered_lock_rounds)
-            .filter(|(_, answer)| answer.is_some_and(|round| round <= own_lock_round))
-            .map(|(peer, _)| membership.get_node_stake(peer))
-            .sum();
-        membership.is_recovery_quorum(stake)
+    /// The peers to ask again: once the boot ids of a quorum are known, those that have not
+    /// answered a nonce from after the newest of them. A peer is not asked while its lock is pending.
+    pub fn list_challenged_peers(
+        &self,
+        membership: &Membership,
+        own_lock_round: Round,
+    ) -> Vec<NodeIndex> {
+        let known_nodes = self.iter_processes().map(|(peer, _)| peer).chain([self.node]);
+        if !membership.is_quorum(known_nodes.map(|node| membership.get_node_stake(node)).sum()) {
+            return Vec::new();
+        }
+        let common_nonce = self.iter_processes().map(|(_, process)| process.first_nonce).max();
+        let is_outdated = |answer: RecoveryAnswer| {
+            Some(answer.nonce) < common_nonce && answer.report.lock_round <= own_lock_round
+        };
+        self.iter_processes()
+            .filter(|(_, process)| process.pending.is_none_or(is_outdated))
+            .map(|(peer, _)| peer)
+            .collect()
+    }
+
+    /// The best result that the answers to any one nonce give, with `own_report` among them.
+    pub fn compute_progress(
+        &self,
+        membership: &Membership,
+        own_report: DiskReport,
+        is_genesis_recent: bool,
+    ) -> RecoveryProgress {
+        // Each answer counts for a range of nonces. This is a sweep over the bounds of the ranges.
+        let mut bounds = Vec::new();
+        for (peer, process) in self.iter_processes() {
+            if let Some(answer) = process.find_counted_answer(own_report.lock_round) {
+                bounds.push((process.first_nonce, false, peer, answer.report));
+                bounds.push((answer.nonce, true, peer, answer.report));
+            }
+        }
+        bounds.push((0, false, self.node, own_report));
+        bounds.sort_unstable_by_key(|(nonce, is_end, ..)| (*nonce, *is_end));
+        let (mut answered, mut best) = (AnsweredStake::default(), RecoveryProgress::AwaitingQuorum);
+        for (_, is_end, node, report) in bounds {
+            let stake = membership.get_node_stake(node).0;
+            answered.apply_report(report, |sum| if is_end { sum - stake } else { sum + stake });
+            best = best.max(answered.get_progress(membership, is_genesis_recent));
+        }
+        best
     }
 
     /// The last slot in which an earlier process may have signed, given that R9 holds at `now`.

@@ -142,18 +142,6 @@ fn witness_needs_a_report_and_a_later_answer_from_one_boot() {
 }
 
 #[test]
-fn recovery_needs_more_than_two_thirds_and_their_locks() {
-    let membership = &build_spec(&[1, 1, 1]).membership;
-    let mut recovery = Recovery::new(membership, NodeIndex(0));
-    recovery.record_answer(NodeIndex(1), Round(2));
-    assert!(!recovery.is_complete(membership, Round(8)));
-    recovery.record_answer(NodeIndex(2), Round(4));
-    recovery.record_answer(NodeIndex(2), Round(6));
-    assert!(!recovery.is_complete(membership, Round(2)));
-    assert!(recovery.is_complete(membership, Round(4)));
-}
-
-#[test]
 fn ranking_covers_every_node_and_follows_stake() {
     let spec = build_spec(&[10, 20, 30, 15, 25]);
     let mut first_counts = [0u64; 5];

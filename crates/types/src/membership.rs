@@ -99,9 +99,4 @@ impl Membership {
     pub fn is_quorum(&self, stake: Stake) -> bool {
         self.compare_with_two_thirds(stake).is_ge()
     }
-
-    /// Whether `stake` is more than two thirds of the total, as recovery requires (R7).
-    pub fn is_recovery_quorum(&self, stake: Stake) -> bool {
-        self.compare_with_two_thirds(stake).is_gt()
-    }
 }

@@ -1,16 +1,19 @@
 //! An exhaustive bounded check of rules R1 to R7, run on the types of the `consensus` crate.
 //!
-//! One model of both votes and messages is too large to explore, so the argument has two parts.
+//! One model of both votes and messages is too large to explore, so the argument has three parts.
 //! [`LockTransferModel`] has every message of R6 and R7, and shows that a node which signed from a
-//! lock regains that lock after any disk loss. [`VotingModel`] assumes that result, and shows that
+//! lock regains that lock after a disk loss. [`RecoveryModel`] extends that to 7 nodes and any
+//! number of disk losses. [`VotingModel`] assumes the result, and shows that
 //! no conflicting blocks are finalized.
 
 mod lock_transfer;
+mod recovery;
 mod voting;
 
 use std::{fmt::Debug, hash::Hash};
 
 pub use lock_transfer::{LockTransferAblation, LockTransferModel};
+pub use recovery::{DiskFaults, RecoveryAblation, RecoveryModel};
 use slotfin_types::{ChainSpec, Genesis, Membership, NodeIndex};
 use stateright::{Checker, HasDiscoveries, Model};
 pub use voting::{VotingAblation, VotingModel};

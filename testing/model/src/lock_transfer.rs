@@ -3,11 +3,16 @@
 //! The exchanges of different signers and lock rounds only read their peers' locks, so one signer
 //! (node 0) and one lock round stand for all of them. Delaying an answer to a recovering node
 //! only delays its recovery, so that delay is modelled by making completion a step of its own.
+//! Both exchanges of R7 are one step here; `recovery.rs` separates them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use slotfin_consensus::{Recovery, SigningGuard, Witness};
-use slotfin_types::{Checkpoint, Hash, Membership, NodeIndex, Round, Slot, Vote, Watermarks};
+use slotfin_consensus::{
+    DiskReport, Recovery, RecoveryAnswer, RecoveryProgress, SigningGuard, Witness,
+};
+use slotfin_types::{
+    Checkpoint, Hash, Membership, NodeIndex, Round, Slot, Stake, Vote, Watermarks,
+};
 use stateright::{Model, Property};
 
 use crate::{PROGRESS, SAFETY, build_membership};
@@ -100,13 +105,13 @@ impl LockTransferModel {
                 && Some(*other) != self.liar
                 && state.nodes[other.to_usize()].recovery.is_none()
         };
-        let sound_stake = self
+        let sound_stake: Stake = self
             .membership
             .iter_nodes()
             .filter(is_sound)
             .map(|other| self.membership.get_node_stake(other))
             .sum();
-        self.membership.is_recovery_quorum(sound_stake)
+        3 * sound_stake.0 > 2 * self.membership.total_stake().0
             && state.nodes.iter().map(|node| node.boot_id).sum::<u64>() < self.max_wipes
     }
 
@@ -244,7 +249,12 @@ impl Model for LockTransferModel {
                     || self.ablation == Some(LockTransferAblation::StaleStatuses);
                 let lock_round =
                     if is_denied { Round(0) } else { state.nodes[sender.to_usize()].lock_round };
-                state.nodes[asker.to_usize()].recovery.as_mut()?.record_answer(sender, lock_round);
+                let recovery = state.nodes[asker.to_usize()].recovery.as_mut()?;
+                let report = DiskReport { lock_round, data_loss: None };
+                for nonce in [0, 1, 1] {
+                    let answer = RecoveryAnswer { boot_id: 0, nonce, report };
+                    recovery.record_answer(sender, answer, nonce + 1, Round(0));
+                }
             }
             Action::CompleteRecovery(index) => {
                 let node = &mut state.nodes[index.to_usize()];
@@ -253,8 +263,11 @@ impl Model for LockTransferModel {
                 } else {
                     node.lock_round
                 };
-                node.recovery
-                    .take_if(|recovery| recovery.is_complete(&self.membership, lock_round))?;
+                let own_report = DiskReport { lock_round, data_loss: None };
+                node.recovery.take_if(|recovery| {
+                    recovery.compute_progress(&self.membership, own_report, false)
+                        == RecoveryProgress::Complete
+                })?;
             }
             Action::Sign => {
                 let source_round = state.nodes[SIGNER.to_usize()].lock_round;

@@ -15,6 +15,7 @@ mod observer;
 mod options;
 mod process;
 mod random;
+mod recovery_tests;
 mod report;
 mod search;
 mod seeds;

@@ -89,8 +89,7 @@ fn write_network(args: &Args) -> anyhow::Result<ExitCode> {
 
 fn warn_about_stake(ChainSpec { genesis, membership, .. }: &ChainSpec) {
     for (index, node) in membership.iter_nodes().zip(&genesis.nodes) {
-        let other_stake = Stake(membership.total_stake().0 - membership.get_node_stake(index).0);
-        if !membership.is_recovery_quorum(other_stake) {
+        if membership.get_node_stake(index) >= Stake(membership.total_stake().0.div_ceil(3)) {
             eprintln!(
                 "warning: node {} has a third of stake or more, so it is a single point of failure",
                 node.name

@@ -9,6 +9,8 @@ mod mempool;
 mod replica;
 mod sync;
 
+mod recovery;
+
 use std::ops::RangeInclusive;
 
 /// The protocol's times for one slot duration, in milliseconds.

@@ -1,0 +1,107 @@
+//! Recovery (R7) under fault schedules whose next step depends on the state of the nodes.
+#![cfg(test)]
+
+use std::sync::Arc;
+
+use slotfin_replica::{ReplicaStatus, SyncState};
+use slotfin_storage::MemoryDisk;
+use slotfin_testkit::{
+    conditions::FaultWindow,
+    scenario::{FaultKind, Scenario},
+};
+use slotfin_types::NodeIndex;
+
+use crate::{Options, cluster::Cluster, context::Context};
+
+const RESTART_DELAY_MS: u64 = 100;
+
+fn start_ready_cluster(node_count: usize) -> Cluster {
+    let text = format!(
+        "name = 'recovery'\nseed = 1\nduration_s = 4\n\
+         network = {{ nodes = {node_count}, validators = {node_count}, wallets = 100 }}"
+    );
+    let context = Context::new(&Scenario::from_toml(&text).unwrap(), &Options::default());
+    let mut cluster = Cluster::new(&Arc::new(context.unwrap()));
+    cluster.run_until(cluster.now + 15_000);
+    assert!(cluster.hosts.iter().all(|host| host.get_ready_process().is_some()));
+    cluster
+}
+
+fn run_fault(cluster: &mut Cluster, kind: FaultKind, nodes: &[u32], duration_ms: u64) {
+    let (start_ms, end_ms) = (cluster.now, cluster.now + duration_ms);
+    let nodes = nodes.iter().copied().map(NodeIndex).collect();
+    cluster.fault_windows.push(FaultWindow { start_ms, end_ms, nodes, kind });
+    for time_ms in [start_ms + RESTART_DELAY_MS, end_ms] {
+        cluster.apply_faults();
+        cluster.run_until(time_ms);
+    }
+}
+
+fn run_partition(cluster: &mut Cluster, side: &[u32], duration_ms: u64) {
+    run_fault(cluster, FaultKind::Partition { one_way: false }, side, duration_ms);
+}
+
+/// Kills `node`, which starts on `disk` after `RESTART_DELAY_MS` of the next fault.
+fn restart_on_disk(cluster: &mut Cluster, node: u32, disk: MemoryDisk) {
+    cluster.hosts[node as usize].replace_disk(disk);
+    cluster.fault_windows.push(FaultWindow {
+        start_ms: cluster.now,
+        end_ms: cluster.now + RESTART_DELAY_MS,
+        nodes: vec![NodeIndex(node)],
+        kind: FaultKind::Kill {},
+    });
+}
+
+fn get_status(cluster: &Cluster, node: usize) -> ReplicaStatus {
+    cluster.hosts[node].get_running_process().unwrap().replica.get_status()
+}
+
+fn count_recovering_nodes(cluster: &Cluster) -> usize {
+    let states = (0..cluster.hosts.len()).map(|node| get_status(cluster, node).sync_state);
+    states.filter(|state| *state == SyncState::Recovering).count()
+}
+
+fn assert_all_nodes_rejoin(cluster: &mut Cluster) {
+    run_partition(cluster, &[], 20_000);
+    for host in &cluster.hosts {
+        assert!(host.get_ready_process().is_some(), "node {}: {:?}", host.node, host.exit_error);
+    }
+}
+
+/// Node 0 hears of no lock from five of seven nodes, but never from five at one instant.
+#[test]
+fn sequential_undetected_rollbacks_do_not_finalize_a_conflicting_block() {
+    let cluster = &mut start_ready_cluster(7);
+    let old_disks: Vec<_> = cluster.hosts.iter().map(|host| host.disk.copy_deep()).collect();
+    let roll_back_node = |cluster: &mut Cluster, node: u32| {
+        restart_on_disk(cluster, node, old_disks[node as usize].copy_deep());
+    };
+    run_partition(cluster, &[5, 6], 24_000);
+    assert!(get_status(cluster, 0).finalized > get_status(cluster, 5).finalized);
+
+    roll_back_node(cluster, 0);
+    roll_back_node(cluster, 1);
+    run_partition(cluster, &[0, 1, 5, 6], 3_000);
+    run_partition(cluster, &[0, 5, 6], 4_000);
+    // The fault model allows two recovering nodes.
+    if count_recovering_nodes(cluster) < 2 {
+        roll_back_node(cluster, 2);
+    }
+    run_partition(cluster, &[0, 2, 5, 6], 3_000);
+    if count_recovering_nodes(cluster) < 2 {
+        roll_back_node(cluster, 1);
+    }
+    run_partition(cluster, &[0, 1, 2, 5, 6], 24_000);
+    assert_all_nodes_rejoin(cluster);
+}
+
+#[test]
+fn a_node_restarts_while_exactly_a_third_of_stake_is_down() {
+    let cluster = &mut start_ready_cluster(6);
+    for disk in [cluster.hosts[2].disk.clone(), MemoryDisk::default()] {
+        run_fault(cluster, FaultKind::Kill {}, &[0, 1], 8_000);
+        restart_on_disk(cluster, 2, disk);
+        run_fault(cluster, FaultKind::Kill {}, &[0, 1], 12_000);
+        assert_eq!(get_status(cluster, 2).sync_state, SyncState::Ready);
+    }
+}
