@@ -52,7 +52,15 @@ fn offline_commands_read_every_version_1_file() {
         assert_eq!(report[field], *value, "{field}");
     }
     let watermarks = "source round 10, target round 11, proposal slot 5";
-    assert_output(directory, "watermarks export --config north.toml", 0, watermarks);
+    // A version 1 directory does not record its node, and the export must be safe for either.
+    let [north_round, south_round] = ["north", "south"].map(|name| {
+        let arguments =
+            format!("watermarks export out.json --config {name}.toml --data-dir data/north");
+        assert_output(directory, &arguments, 0, watermarks);
+        let record = &read_json(directory.join("out.json"))["data"][0]["signed_attestations"][0];
+        record["target_epoch"].as_str().unwrap().parse::<u64>().unwrap()
+    });
+    assert!(north_round == 11 && south_round > 11, "{north_round}, {south_round}");
     run_json_command(directory, "receipt verify receipt.json --genesis genesis.json");
     for name in ["south.key.json", "shop.key.json"] {
         NodeSecrets::read_file(&directory.join(name)).unwrap();

@@ -56,8 +56,12 @@ function diagnoseNode(snapshot) {
     const detail = `It is ${offset} its peers' median, so the node signs nothing. Check NTP.`;
     return { severity: "critical", title: "This node's clock is wrong", detail };
   }
+  if (status.signing_blocker === "data_loss") {
+    const detail = "Start the other nodes, or follow the runbook to accept a checkpoint.";
+    return { severity: "critical", title: "Too many nodes have an empty or restored disk", detail };
+  }
   if (status.sync_state === "recovering") {
-    const detail = `It waits for more than two thirds of stake to answer. ${describeParticipation(snapshot)}`;
+    const detail = `It waits for two thirds of stake to answer. ${describeParticipation(snapshot)}`;
     return { severity: "warning", title: "This node is recovering after a start", detail };
   }
   if (status.sync_state !== "ready" && measureParticipation(snapshot).hasQuorum) {

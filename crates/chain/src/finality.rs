@@ -19,6 +19,8 @@ struct Target {
 pub(crate) struct Finality {
     /// The highest durable checkpoint. Its block is the tip.
     checkpoint: Checkpoint,
+    /// The proof of `checkpoint`; `None` for genesis.
+    proof: Option<CertifiedCheckpoint>,
     tip_height: Height,
     targets: BTreeMap<Round, Target>,
     /// The proof that the store queue is writing.
@@ -30,6 +32,7 @@ impl Finality {
         let round = stored.finality.as_ref().map_or(Round(0), |finality| finality.checkpoint.round);
         Self {
             checkpoint: Checkpoint { round, root: stored.finalized_header.compute_root() },
+            proof: stored.finality.clone(),
             tip_height: stored.finalized_header.height,
             targets: BTreeMap::new(),
             in_flight: None,
@@ -78,7 +81,8 @@ impl Finality {
     ) -> Result<(), ChainError> {
         let (checkpoint, latest) = (finality.checkpoint, self.get_latest_checkpoint());
         if checkpoint.round == latest.round && checkpoint.root != latest.root {
-            return Err(self.describe_conflict(checkpoint.root));
+            let local = self.in_flight.clone().or(self.proof.clone());
+            return Err(self.create_conflict_error(checkpoint.root, [local, Some(finality)]));
         }
         if checkpoint.round > latest.round {
             self.targets.entry(checkpoint.round).or_insert(Target { finality, holders });
@@ -113,10 +117,10 @@ impl Finality {
         let finality = target.finality.clone();
         let Checkpoint { round, root } = finality.checkpoint;
         let superseded: Vec<_> = self.targets.extract_if(..=round, |_, _| true).collect();
-        if superseded.iter().any(|(_, lower)| {
+        if let Some((_, lower)) = superseded.into_iter().find(|(_, lower)| {
             is_held(lower) && !tree.is_descendant(&root, &lower.finality.checkpoint.root)
         }) {
-            return Err(self.describe_conflict(root));
+            return Err(self.create_conflict_error(root, [Some(lower.finality), Some(finality)]));
         }
         self.in_flight = Some(finality.clone());
         Ok(Some(finality))
@@ -126,13 +130,25 @@ impl Finality {
     pub fn complete_write(&mut self, tree: &BlockTree) -> Option<CertifiedCheckpoint> {
         let finality = self.in_flight.take()?;
         self.tip_height = tree.find_header(&finality.checkpoint.root)?.height;
-        self.checkpoint = finality.checkpoint;
+        (self.checkpoint, self.proof) = (finality.checkpoint, Some(finality.clone()));
         Some(finality)
     }
 
     /// The error for a finalized block `root` that does not descend from the tip.
     pub fn describe_conflict(&self, root: Hash) -> ChainError {
+        let mut proofs = self.targets.values().map(|target| &target.finality);
+        // Without a target of its own, the block was synced as an ancestor of the highest one.
+        let proof =
+            proofs.clone().find(|proof| proof.checkpoint.root == root).or(proofs.next_back());
+        self.create_conflict_error(root, [self.proof.clone(), proof.cloned()])
+    }
+
+    fn create_conflict_error(
+        &self,
+        root: Hash,
+        proofs: [Option<CertifiedCheckpoint>; 2],
+    ) -> ChainError {
         let (local_root, local_height) = (self.checkpoint.root, self.tip_height);
-        ChainError::ConflictingFinality { root, local_root, local_height }
+        ChainError::ConflictingFinality { root, local_root, local_height, proofs: proofs.into() }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use slotfin_ledger::Seed;
 use slotfin_mempool::{BatchKeys, PaymentVerifier, PoolConfig};
-use slotfin_storage::{DataDirectory, StorageError};
+use slotfin_storage::{CertifiedCheckpoint, DataDirectory, StorageError};
 use slotfin_types::{
     Certificate, ChainCommand, ChainEvent, ChainSpec, Hash, Height, NodeIndex, Outgoing, Packet,
 };
@@ -77,7 +77,7 @@ pub enum ChainError {
     /// Two finality proofs conflict.
     #[error(
         "finalized block {root} does not descend from this node's finalized block {local_root} at \
-         height {local_height}: at least a third of stake signed conflicting votes"
+         height {local_height}: at least a third of stake lied or lost its disk"
     )]
     ConflictingFinality {
         /// The block under the new proof.
@@ -86,6 +86,8 @@ pub enum ChainError {
         local_root: Hash,
         /// The height of `local_root`.
         local_height: Height,
+        /// The proofs of `local_root` and of `root`, or of descendants; `None` if unreadable.
+        proofs: Box<[Option<CertifiedCheckpoint>; 2]>,
     },
     /// A quorum finalized a block that this node cannot execute.
     #[error("finalized block {root} is invalid on this node: {reason}")]

@@ -65,6 +65,7 @@ pub fn open_chain(
         seed: setup.seed,
     });
     let restored = RestoredChain {
+        data_loss: setup.directory.get_data_loss(),
         finalized_header: stored.finalized_header,
         finality_proof: stored.finality.as_ref().map(|finality| finality.certificate.clone()),
         lock_certificate: stored.lock.as_ref().map(|lock| lock.certificate.clone()),

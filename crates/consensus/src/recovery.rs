@@ -92,7 +92,7 @@ impl AnsweredStake {
             RecoveryProgress::NewNetwork
         } else if !membership.is_quorum(Stake(self.total)) {
             RecoveryProgress::AwaitingQuorum
-        } else if membership.is_quorum(total_stake - self.intact) {
+        } else if !membership.exceeds_one_third(Stake(self.intact)) {
             RecoveryProgress::AwaitingIntactStake
         } else {
             RecoveryProgress::Complete

@@ -1,6 +1,6 @@
 //! The routing table: where each output of a state machine goes.
 
-use slotfin_chain::{ChainInput, ChainOutput};
+use slotfin_chain::{ChainError, ChainInput, ChainOutput};
 use slotfin_replica::{ReplicaInput, ReplicaOutput};
 use slotfin_types::{Bitfield, Outgoing};
 
@@ -35,6 +35,7 @@ impl From<ReplicaOutput> for Effect {
             ReplicaOutput::SaveReputation(reputation) => {
                 Self::Run(Work::SaveReputation(reputation))
             }
+            ReplicaOutput::ClearDataLoss => Self::Run(Work::ClearDataLoss),
             ReplicaOutput::Run(task) => Self::Run(Work::Task(task)),
         }
     }
@@ -46,6 +47,12 @@ impl From<ChainOutput> for Effect {
             ChainOutput::Event(event) => Self::Replica(ReplicaInput::Chain(event)),
             ChainOutput::Send(outgoing) => Self::Send(outgoing),
             ChainOutput::Run(job) => Self::Run(Work::Job(job)),
+            ChainOutput::Fatal(ref error @ ChainError::ConflictingFinality { ref proofs, .. }) => {
+                Self::Run(Work::SaveConflict {
+                    description: error.to_string(),
+                    proofs: proofs.clone(),
+                })
+            }
             ChainOutput::Fatal(error) => Self::Stop(error.into()),
         }
     }

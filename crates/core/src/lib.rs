@@ -8,6 +8,7 @@
 mod audit;
 mod boot_registry;
 mod broadcast_pacer;
+mod conflict;
 mod cryptography;
 mod effect;
 mod evidence;
@@ -21,6 +22,7 @@ mod worker_queue;
 pub use audit::{AuditSink, format_audit_line};
 pub use boot_registry::{Boot, BootRegistry, CONTENTION_TIMEOUT, Verdict, is_supersession_proven};
 pub use broadcast_pacer::BroadcastPacer;
+pub use conflict::FinalityConflict;
 pub use cryptography::{PendingVotes, ProposalVerifier, SigningKeys};
 pub use effect::Effect;
 pub use evidence::{EvidenceFile, EvidenceStore};

@@ -7,9 +7,10 @@ use slotfin_aggregation::{Task, TaskResult};
 use slotfin_chain::{ChainExecutor, ChainInput, Job, JobLane};
 use slotfin_consensus::Reputation;
 use slotfin_replica::{Equivocation, ReplicaInput, SignRequest};
+use slotfin_storage::{CertifiedCheckpoint, DataDirectory};
 use slotfin_types::{Prover, SignedProposal, Watermarks};
 
-use crate::{Effect, EvidenceFile, ProposalVerifier, Signer, WorkerQueue};
+use crate::{Effect, EvidenceFile, FinalityConflict, ProposalVerifier, Signer, WorkerQueue};
 
 /// The argument of [`Workers::run_work`].
 #[derive(Debug)]
@@ -26,13 +27,22 @@ pub enum Work {
     SaveEvidence(Equivocation),
     /// Replaces the saved bans and demotions.
     SaveReputation(Reputation),
+    /// Durably clears the `data_loss` flag (R7).
+    ClearDataLoss,
+    /// Saves two conflicting finality proofs, and then fails with a [`FinalityConflict`].
+    SaveConflict {
+        /// Names the two blocks.
+        description: String,
+        /// This node's proof, then the other one.
+        proofs: Box<[Option<CertifiedCheckpoint>; 2]>,
+    },
 }
 
 impl Work {
     /// The queue in which the item waits.
     pub fn get_queue(&self) -> WorkerQueue {
         match self {
-            Self::Sign(..) => WorkerQueue::Signer,
+            Self::Sign(..) | Self::ClearDataLoss | Self::SaveConflict { .. } => WorkerQueue::Signer,
             Self::VerifyProposal(_) => WorkerQueue::Proposals,
             Self::Task(Task::Verify { .. }) => WorkerQueue::Verifier,
             Self::Task(Task::Prove { .. } | Task::ProveProposal { .. }) => WorkerQueue::Prover,
@@ -59,6 +69,8 @@ pub struct Workers {
     pub chain: ChainExecutor,
     /// Saves evidence.
     pub evidence: Mutex<EvidenceFile>,
+    /// Holds the `data_loss` flag and the proofs of a conflict.
+    pub directory: DataDirectory,
 }
 
 impl Workers {
@@ -77,6 +89,12 @@ impl Workers {
             Work::SaveReputation(reputation) => {
                 self.evidence.lock().save_reputation(&reputation)?;
                 None
+            }
+            Work::ClearDataLoss => self.directory.set_data_loss(None).map(|()| None)?,
+            Work::SaveConflict { description, proofs } => {
+                return Err(
+                    FinalityConflict::save_proofs(&self.directory, &description, &proofs).into()
+                );
             }
             Work::SaveEvidence(equivocation) => {
                 self.evidence.lock().append_equivocation(&equivocation)?;

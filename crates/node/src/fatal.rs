@@ -2,12 +2,26 @@
 //! and never continues after a failed write.
 
 use anyhow::Context as _;
+use slotfin_core::FinalityConflict;
 
-/// Logs `error` and ends the process with exit code 1.
+use crate::LogQueue;
+
+/// Tells a supervisor not to restart the node.
+const CONFLICT_EXIT_CODE: u8 = 4;
+
+/// The exit code of a node that stops because of `error`.
+pub fn get_exit_code(error: &anyhow::Error) -> u8 {
+    if error.is::<FinalityConflict>() { CONFLICT_EXIT_CODE } else { 1 }
+}
+
+/// Logs `error` as the last line, and ends the process. Of several failures, the first counts.
 pub fn exit_with_error(error: anyhow::Error) -> ! {
+    while !LogQueue::reserve_for_current_thread() {
+        std::thread::park();
+    }
     tracing::error!("stopping the node: {error:#}");
-    crate::LogQueue::get_global().wait_until_written();
-    std::process::exit(1)
+    LogQueue::get_global().wait_until_written();
+    std::process::exit(get_exit_code(&error).into())
 }
 
 /// Starts a thread named `name`. The process ends if `body` fails, panics or returns.

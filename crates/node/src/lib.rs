@@ -26,7 +26,7 @@ pub use clock::Clock;
 pub use config::{ApiConfig, NetworkConfig, NodeConfig, PeerConfig};
 pub use context::DriverContext;
 pub use executor::Executor;
-pub use fatal::{exit_with_error, spawn_core_thread};
+pub use fatal::{exit_with_error, get_exit_code, spawn_core_thread};
 pub use faults::FaultSettings;
 pub use log_queue::LogQueue;
 pub use replica_driver::{ReplicaHandle, ReplicaReports};

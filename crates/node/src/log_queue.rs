@@ -4,9 +4,10 @@
 use std::{
     io::{self, Write},
     sync::{
-        LazyLock,
+        LazyLock, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
+    thread::{self, ThreadId},
     time::Duration,
 };
 
@@ -25,6 +26,8 @@ enum Entry {
 }
 
 static DROPPED_LINE_COUNT: AtomicU64 = AtomicU64::new(0);
+/// Once it is set, the lines of all other threads are discarded.
+static LAST_WRITER: OnceLock<ThreadId> = OnceLock::new();
 static QUEUE: LazyLock<Sender<Entry>> = LazyLock::new(|| {
     let (sender, entries) = bounded(MAX_QUEUED_LINES);
     spawn_core_thread("log", move || {
@@ -53,6 +56,11 @@ impl LogQueue {
         Self(&QUEUE)
     }
 
+    /// Discards the later lines of all other threads. Returns false if another thread did so first.
+    pub(crate) fn reserve_for_current_thread() -> bool {
+        *LAST_WRITER.get_or_init(|| thread::current().id()) == thread::current().id()
+    }
+
     /// Waits for a bounded time until the queued lines are written, and returns whether they are.
     pub fn wait_until_written(self) -> bool {
         let (reply, replies) = bounded(1);
@@ -63,7 +71,8 @@ impl LogQueue {
 
 impl Write for LogQueue {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        if self.0.try_send(Entry::Line(line.to_vec())).is_err() {
+        let is_allowed = LAST_WRITER.get().is_none_or(|id| *id == thread::current().id());
+        if is_allowed && self.0.try_send(Entry::Line(line.to_vec())).is_err() {
             DROPPED_LINE_COUNT.fetch_add(1, Ordering::Relaxed);
         }
         Ok(line.len())

@@ -10,7 +10,9 @@ use std::{
 
 use anyhow::Context as _;
 use slotfin_api::ApiServer;
-use slotfin_core::{EvidenceStore, InterceptorFactory, ReplicaCore, Signer, Workers};
+use slotfin_core::{
+    EvidenceStore, FinalityConflict, InterceptorFactory, ReplicaCore, Signer, Workers,
+};
 use slotfin_crypto::{IdentityKey, NodeSecrets, StandInProver};
 use slotfin_network::{Inboxes, Network, NetworkService, NetworkSetup, ServiceError};
 use slotfin_replica::ReplicaSetup;
@@ -62,6 +64,8 @@ pub fn run_node(
 
     let disk = Arc::new(RealDisk::new(&config.data_dir));
     let directory = DataDirectory::open(disk, spec).context("cannot open data_dir")?;
+    directory.bind_to_node(spec.set.find_node(&secrets.get_identity()))?;
+    FinalityConflict::check_directory(&directory)?;
     let peer_listener = bind_listener("network.listen", config.network.listen)?;
     let api_listener = bind_listener("api.listen", config.api.listen)?;
     let api_server = start_drivers(&context, secrets, &directory, inboxes, api_listener)?;
@@ -214,6 +218,7 @@ fn start_drivers(
         verify_proposal: Box::new(move |signed| keys.verify_proposal(signed)),
         chain: chain.get_job_executor(),
         evidence: evidence_file.into(),
+        directory: directory.clone(),
     };
     start_workers(context, workers);
     let chain_view = chain.start(blocks, sync);

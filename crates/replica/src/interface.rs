@@ -100,6 +100,8 @@ pub enum ReplicaOutput {
     VerifyProposal(Box<SignedProposal>),
     /// Saves the banned and the demoted proposers.
     SaveReputation(Reputation),
+    /// Durably clears the `data_loss` flag (R7).
+    ClearDataLoss,
     /// Runs a task on the verifier pool or the prover lane.
     Run(Task),
 }

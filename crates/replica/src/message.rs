@@ -1,7 +1,7 @@
 //! The messages of `Topic::Control`. A packet of `Topic::Certificates` holds one `Certificate`.
 
 use slotfin_consensus::PreVoteList;
-use slotfin_types::{Certificate, Membership, Round, SignedProposal, Slot, UnixMs};
+use slotfin_types::{Certificate, DataLoss, Membership, Round, SignedProposal, Slot, UnixMs};
 use ssz_derive::{Decode, Encode};
 
 /// The rounds of a node's lock and of its finalized checkpoint.
@@ -39,6 +39,8 @@ pub struct Status {
     pub first_duty_slot: Slot,
     /// The sender's proving time, relative to the profile.
     pub job_time_percent: u16,
+    /// The flag of its disk (R7).
+    pub data_loss: Option<DataLoss>,
 }
 
 /// The sender's pre-votes for one slot.

@@ -1,9 +1,9 @@
 //! Whether the node may sign (R7, R9) and whether it may answer data requests (R8).
 
-use slotfin_consensus::{Recovery, SigningGuard};
-use slotfin_types::{ChainSpec, MAX_CLOCK_SKEW_MS, NodeIndex, Round, Slot, UnixMs};
+use slotfin_consensus::{DiskReport, Recovery, RecoveryAnswer, RecoveryProgress, SigningGuard};
+use slotfin_types::{ChainSpec, DataLoss, MAX_CLOCK_SKEW_MS, NodeIndex, Round, Slot, UnixMs};
 
-use crate::{SigningBlocker, SyncState};
+use crate::{ReplicaOutput, SigningBlocker, SyncState, context::Context, message::Answer};
 
 /// A sync that ends further behind the clock than this is followed by another before the node is
 /// ready. Otherwise its first answers would exceed the promised lag.
@@ -13,6 +13,11 @@ pub(crate) struct Readiness {
     has_validators: bool,
     /// `None` once recovery is complete.
     recovery: Option<Recovery>,
+    progress: RecoveryProgress,
+    challenged_at: UnixMs,
+    data_loss: Option<DataLoss>,
+    /// Whether the disk has the `data_loss` flag.
+    is_flag_stored: bool,
     first_duty_slot: Slot,
     /// The median clock minus the local clock; `None` without a connected quorum.
     median_offset_ms: Option<i64>,
@@ -23,11 +28,20 @@ pub(crate) struct Readiness {
 }
 
 impl Readiness {
-    pub fn new(spec: &ChainSpec, node: NodeIndex, now: UnixMs) -> Self {
+    pub fn new(
+        spec: &ChainSpec,
+        node: NodeIndex,
+        data_loss: Option<DataLoss>,
+        now: UnixMs,
+    ) -> Self {
         let has_validators = !spec.membership.get_validators(node).is_empty();
         Self {
             has_validators,
             recovery: has_validators.then(|| Recovery::new(&spec.membership, node)),
+            progress: RecoveryProgress::AwaitingQuorum,
+            challenged_at: 0,
+            data_loss,
+            is_flag_stored: data_loss.is_some(),
             first_duty_slot: Slot(u64::MAX),
             median_offset_ms: None,
             start_slot: spec.clock.get_slot(now),
@@ -50,7 +64,14 @@ impl Readiness {
         if !self.has_validators {
             return Some(SigningBlocker::NoValidators);
         }
-        self.get_clock_blocker().or(self.recovery.as_ref().map(|_| SigningBlocker::Recovering))
+        self.get_clock_blocker().or(self.recovery.as_ref().map(|_| match self.progress {
+            RecoveryProgress::AwaitingIntactStake => SigningBlocker::DataLoss,
+            _ => SigningBlocker::Recovering,
+        }))
+    }
+
+    pub fn get_data_loss(&self) -> Option<DataLoss> {
+        self.data_loss
     }
 
     /// The first slot in which the node signs; `None` while signing is blocked.
@@ -71,9 +92,44 @@ impl Readiness {
         }
     }
 
-    pub fn record_answer(&mut self, peer: NodeIndex, lock_round: Round) {
-        if let Some(recovery) = &mut self.recovery {
-            recovery.record_answer(peer, lock_round);
+    /// `next_nonce` is that of this process's next probe, and `lock_round` that of its lock.
+    pub fn record_answer(
+        &mut self,
+        peer: NodeIndex,
+        answer: &Answer,
+        next_nonce: u64,
+        lock_round: Round,
+    ) {
+        let (Some(recovery), Answer { probe, status, .. }) = (&mut self.recovery, answer) else {
+            return;
+        };
+        let report =
+            DiskReport { lock_round: status.progress.lock_round, data_loss: status.data_loss };
+        let answer = RecoveryAnswer { boot_id: status.boot_id, nonce: probe.nonce, report };
+        recovery.record_answer(peer, answer, next_nonce, lock_round);
+    }
+
+    /// The peers that recovery asks again now, without waiting for their periodic probes.
+    pub fn poll_challenge(
+        &mut self,
+        context: &Context,
+        lock_round: Round,
+        hop_ms: u64,
+    ) -> Vec<NodeIndex> {
+        let interval_ms = context.timing().recovery_challenge_interval_ms(hop_ms);
+        let is_due = context.now().abs_diff(self.challenged_at) >= interval_ms;
+        let Some(recovery) = self.recovery.as_ref().filter(|_| is_due) else { return Vec::new() };
+        let peers = recovery.list_challenged_peers(context.membership(), lock_round);
+        if !peers.is_empty() {
+            self.challenged_at = context.now();
+        }
+        peers
+    }
+
+    /// Has the driver clear the stored `data_loss` flag, once this process no longer has it.
+    pub fn save_cleared_flag(&mut self, context: &mut Context) {
+        if self.data_loss.is_none() && std::mem::take(&mut self.is_flag_stored) {
+            context.push_output(ReplicaOutput::ClearDataLoss);
         }
     }
 
@@ -94,8 +150,31 @@ impl Readiness {
             && self.finalized_slot + MAX_READY_LAG_SLOTS >= current_slot;
         let is_recovered = self.recovery.is_none() && self.get_clock_blocker().is_none();
         if !self.is_ready && is_recovered && is_current {
-            self.is_ready = true;
+            (self.is_ready, self.data_loss) = (true, None);
             tracing::info!(checkpoint_slot = %self.finalized_slot, "node is ready");
+        }
+    }
+
+    fn advance_recovery(
+        &mut self,
+        spec: &ChainSpec,
+        now: UnixMs,
+        lock_round: Round,
+        guard: &mut SigningGuard,
+    ) {
+        let Some(recovery) = &self.recovery else { return };
+        let own_report = DiskReport { lock_round, data_loss: self.data_loss };
+        let genesis_age_ms = now.saturating_sub(spec.clock.genesis_time_ms);
+        let is_genesis_recent = genesis_age_ms < spec.clock.timing.max_new_network_age_ms();
+        self.progress = recovery.compute_progress(&spec.membership, own_report, is_genesis_recent);
+        if self.progress >= RecoveryProgress::Complete {
+            self.recovery = None;
+            guard.skip_through(Recovery::get_last_unsafe_slot(&spec.clock, now));
+            self.first_duty_slot = guard.get_watermarks().target_round.to_slot() + 1;
+        }
+        // Otherwise a power loss between the first lock and the first finality needs an operator.
+        if self.progress == RecoveryProgress::NewNetwork {
+            self.data_loss = None;
         }
     }
 
@@ -112,14 +191,7 @@ impl Readiness {
         self.median_offset_ms = median_offset_ms;
         match self.get_clock_blocker() {
             Some(SigningBlocker::ClockSkew) => self.start_slot = spec.clock.get_slot(now),
-            None if self
-                .recovery
-                .take_if(|recovery| recovery.is_complete(&spec.membership, lock_round))
-                .is_some() =>
-            {
-                guard.skip_through(Recovery::get_last_unsafe_slot(&spec.clock, now));
-                self.first_duty_slot = guard.get_watermarks().target_round.to_slot() + 1;
-            }
+            None => self.advance_recovery(spec, now, lock_round, guard),
             _ => {}
         }
         self.check_ready(spec.clock.get_slot(now));
@@ -129,6 +201,10 @@ impl Readiness {
             Some(SigningBlocker::Recovering) => {
                 tracing::info!("recovering the locks of the connected peers")
             }
+            Some(SigningBlocker::DataLoss) => tracing::warn!(
+                "signing is blocked: too many of the connected nodes have an empty or restored \
+                 data_dir; start the other nodes, or see `slotfin accept-checkpoint --help`"
+            ),
             Some(cause) => tracing::warn!(
                 ?cause,
                 clock_offset_ms = self.get_clock_offset_ms(),

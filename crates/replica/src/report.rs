@@ -2,7 +2,8 @@
 
 use serde::Serialize;
 use slotfin_types::{
-    BlockHeader, Checkpoint, NodeIndex, PartialCertificate, Round, SignedProposal, Slot, Stake,
+    BlockHeader, Checkpoint, DataLoss, NodeIndex, PartialCertificate, Round, SignedProposal, Slot,
+    Stake,
 };
 use utoipa::ToSchema;
 
@@ -10,7 +11,7 @@ use utoipa::ToSchema;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SyncState {
-    /// It waits for fresh statuses from more than two thirds of stake (R7).
+    /// It waits for fresh statuses from a quorum (R7).
     Recovering,
     /// It has not yet finalized a checkpoint from a slot after its start (R8).
     Syncing,
@@ -26,6 +27,9 @@ pub enum SigningBlocker {
     NoValidators,
     /// Recovery is incomplete (R7).
     Recovering,
+    /// Of the quorum that answers, the nodes without the `data_loss` flag hold at most a third of
+    /// stake (R7).
+    DataLoss,
     /// Less than a quorum answers its probes (R9).
     NoQuorumConnected,
     /// Its clock is too far from the stake-weighted median (R9).
@@ -39,6 +43,8 @@ pub struct ReplicaStatus {
     pub sync_state: SyncState,
     /// `None` while the node signs.
     pub signing_blocker: Option<SigningBlocker>,
+    /// The flag of the disk (R7).
+    pub data_loss: Option<DataLoss>,
     /// The fork choice.
     pub head: BlockHeader,
     /// The lock.
@@ -111,6 +117,8 @@ pub struct PeerReport {
     pub lock_round: Round,
     /// The finalized round that it claims.
     pub finalized_round: Round,
+    /// The `data_loss` flag that it claims.
+    pub data_loss: Option<DataLoss>,
     /// Its job time as a percentage of the modelled time.
     pub job_time_percent: u16,
 }

@@ -12,8 +12,11 @@ use crate::{
         block_file::{self, BlockFile, STAGED_DIRECTORY},
         history::History,
     },
+    disk::open_if_present,
     double_buffer,
     intake::{self, INTAKE_DIRECTORY},
+    node_record::{NODE_RECORD_NAME, NodeRecord},
+    record,
     watermarks::WATERMARKS_NAME,
 };
 
@@ -62,6 +65,9 @@ pub fn verify_directory(
     let mut verifier = Verifier { directory, is_proof_valid, report: Default::default() };
     verifier.report.finalized_root = directory.genesis_header.compute_root();
     verifier.report.data_loss = directory.get_data_loss();
+    if let Some(file) = open_if_present(&*directory.disk, NODE_RECORD_NAME)? {
+        verifier.record_data_loss(record::read_value::<NodeRecord>(&*file, 0))?;
+    }
     verifier.report.watermarks = verifier.verify_buffer(WATERMARKS_NAME)?.unwrap_or_default();
     verifier.verify_buffer::<CertifiedCheckpoint>(LOCK_NAME)?;
     match verifier.verify_buffer(TIP_NAME)? {

@@ -359,9 +359,12 @@ pub struct StatusResponse {
     pub finalized: FinalizedStatus,
     /// The node's index in genesis; null for an observer.
     pub node_index: Option<NodeIndex>,
-    /// Null while the node signs, otherwise `no_validators`, `recovering`, `no_quorum_connected`
-    /// or `clock_skew`.
+    /// Null while the node signs, otherwise `no_validators`, `recovering`, `data_loss`,
+    /// `no_quorum_connected` or `clock_skew`.
     pub signing_blocker: Option<String>,
+    /// Null for an intact disk; otherwise `empty`, `corrupt`, `replaced` or `restored`, until the
+    /// node is ready.
+    pub data_loss: Option<String>,
     /// The stake of the nodes that this one sees as live, in decimal.
     #[serde(with = "decimal")]
     #[schema(value_type = String)]

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use crate::{Bitfield, BlockHeader, Certificate, Checkpoint, Hash, NodeIndex, Slot};
+use crate::{Bitfield, BlockHeader, Certificate, Checkpoint, DataLoss, Hash, NodeIndex, Slot};
 
 /// A request of the replica. Every certificate in it has been verified.
 #[derive(Clone, Debug)]
@@ -101,6 +101,8 @@ pub enum ChainEvent {
 /// What the chain found on disk at start-up.
 #[derive(Clone, Debug)]
 pub struct RestoredChain {
+    /// The `data_loss` flag of the disk (R7).
+    pub data_loss: Option<DataLoss>,
     /// The finalized tip; the genesis header on an empty disk.
     pub finalized_header: BlockHeader,
     /// The finality proof of the highest checkpoint of that block; `None` only at genesis.

@@ -1,9 +1,11 @@
-//! The options by which the offline commands find a stopped node's files.
+//! The options by which the offline commands find a node's files.
 
 use std::path::PathBuf;
 
+use anyhow::Context as _;
+use slotfin_crypto::NodeSecrets;
 use slotfin_node::{NodeConfig, read_genesis};
-use slotfin_types::ChainSpec;
+use slotfin_types::{ChainSpec, NodeIndex};
 
 /// Overrides work as in `slotfin node`, so that both use the same data directory.
 #[derive(clap::Args)]
@@ -32,4 +34,10 @@ impl DataOptions {
         let spec = read_genesis(&config.genesis_file)?;
         Ok((config, spec))
     }
+}
+
+/// The index of the node whose keys are in `key_file`; `None` for an observer.
+pub fn find_node_index(config: &NodeConfig, spec: &ChainSpec) -> anyhow::Result<Option<NodeIndex>> {
+    let secrets = NodeSecrets::read_file(&config.key_file).context("cannot load key_file")?;
+    Ok(spec.set.find_node(&secrets.get_identity()))
 }

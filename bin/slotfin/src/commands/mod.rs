@@ -1,5 +1,7 @@
 //! The subcommands. Each module has its clap `Args` and a `run` function.
 
+mod accept_checkpoint;
+mod backup;
 mod balance;
 mod check;
 mod client_options;
@@ -8,6 +10,7 @@ mod devnet;
 mod genesis;
 mod keygen;
 mod load;
+mod mark_restored;
 mod node;
 mod output;
 mod pay;
@@ -52,6 +55,22 @@ pub enum Command {
     Check(check::Args),
     /// Check the data directory of a stopped node
     VerifyData(verify_data::Args),
+    /// Copy the data directory of a running or stopped node, and verify the copy
+    Backup(backup::BackupArgs),
+    /// Fill the empty data directory of a stopped node from a backup
+    Restore(backup::RestoreArgs),
+    /// Mark the data directory of a stopped node as restored by another tool
+    MarkRestored(mark_restored::Args),
+    /// Continue the chain from a named checkpoint after most nodes have lost their data
+    ///
+    /// Nodes sign only while the connected nodes with an intact data directory hold more than a
+    /// third of stake. This command makes a stopped node's directory count as intact, once.
+    /// Payments that were finalized after the checkpoint can be reversed, so first start every
+    /// node that still exists, and follow docs/runbook.md.
+    ///
+    /// A new network needs it, with the checkpoint `genesis`, only to start without one of its
+    /// nodes or more than a day after genesis.
+    AcceptCheckpoint(accept_checkpoint::Args),
     /// Export or import signing watermarks in the EIP-3076 format
     Watermarks(watermarks::Args),
 }
@@ -74,6 +93,10 @@ impl Command {
             Self::Load(args) => load::run(args),
             Self::Check(args) => check::run(args),
             Self::VerifyData(args) => verify_data::run(args),
+            Self::Backup(args) => backup::run_backup(args),
+            Self::Restore(args) => backup::run_restore(args),
+            Self::MarkRestored(args) => mark_restored::run(args),
+            Self::AcceptCheckpoint(args) => accept_checkpoint::run(args),
             Self::Watermarks(args) => watermarks::run(args),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
 
-use slotfin_node::{LogQueue, NodeConfig, StopReason, run_node};
+use slotfin_node::{LogQueue, NodeConfig, StopReason, get_exit_code, run_node};
 
 /// Tells a supervisor not to restart the node.
 const SUPERSEDED_EXIT_CODE: u8 = 3;
@@ -53,8 +53,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match result {
         Ok(StopReason::Signal) => Ok(ExitCode::SUCCESS),
         Ok(StopReason::Superseded) => Ok(SUPERSEDED_EXIT_CODE.into()),
-        Err(error) if is_log_written => Err(error),
-        // Printing the error would block the exit.
-        Err(_) => Ok(ExitCode::FAILURE),
+        Err(error) => {
+            // While standard error is blocked, printing would block the exit.
+            if is_log_written {
+                eprintln!("error: {error:#}");
+            }
+            Ok(get_exit_code(&error).into())
+        }
     }
 }

@@ -61,14 +61,21 @@ fn format_node_status(status: &StatusResponse) -> String {
                 .as_ref()
                 .map_or("yes".into(), |blocker| format!("no: {blocker}")),
         ),
+        ("data loss", status.data_loss.clone().unwrap_or("no".into())),
         ("slot", status.current_slot.to_string()),
         ("head", format!("height {}, slot {}", status.head.height, status.head.slot)),
         (
             "finalized",
             format!("height {}, slot {}, lag {lag_slots}", finalized.height, finalized.slot),
         ),
+        ("checkpoint", finalized.root.to_string()),
         ("live stake", format!("{} of {}", status.live_stake, status.total_stake)),
         ("clock offset", format!("{} ms", status.clock_offset_ms)),
     ];
-    rows.map(|(label, value)| format!("{label:<14}{}", value.escape_debug())).join("\n")
+    let text = rows.map(|(label, value)| format!("{label:<14}{}", value.escape_debug())).join("\n");
+    if status.signing_blocker.as_deref() != Some("data_loss") {
+        return text;
+    }
+    text + "\nToo many of the connected nodes have an empty or restored data_dir.\n\
+            Start the other nodes, or see `slotfin accept-checkpoint --help`."
 }

@@ -11,6 +11,7 @@ use slotfin_crypto::ValidatorKeys;
 use slotfin_storage::{
     CertifiedCheckpoint, DataDirectory, RealDisk, VerificationReport, verify_directory,
 };
+use slotfin_types::{ChainSpec, Height};
 
 use super::data_options::DataOptions;
 
@@ -30,24 +31,37 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (config, spec) = args.data.load_config()?;
     let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(config.data_dir)), &spec)?;
-    let keys = ValidatorKeys::from_trusted_genesis(&spec)?;
-    let is_proof_valid = |proof: &CertifiedCheckpoint| {
-        proof.certificate.get_finalized(&spec.membership) == Some(proof.checkpoint)
-            && keys.verify_certificate_signatures(&proof.certificate)
-    };
-    let mut last_progress = Instant::now();
-    let report = verify_directory(&directory, &is_proof_valid, &mut |height| {
-        if last_progress.elapsed() >= PROGRESS_INTERVAL {
-            last_progress = Instant::now();
-            eprintln!("verified down to height {height}");
-        }
-    })?;
+    let is_proof_valid = create_proof_verifier(&spec)?;
+    let report =
+        verify_directory(&directory, &is_proof_valid, &mut create_progress_printer("verified"))?;
     if args.json {
         writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&report)?)?;
     } else {
         print_report(&report)?;
     }
     Ok(if report.defect_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Returns a function that checks the quorum and the signatures of a stored finality proof.
+pub fn create_proof_verifier(
+    spec: &ChainSpec,
+) -> anyhow::Result<impl Fn(&CertifiedCheckpoint) -> bool> {
+    let keys = ValidatorKeys::from_trusted_genesis(spec)?;
+    Ok(move |proof: &CertifiedCheckpoint| {
+        proof.certificate.get_finalized(&spec.membership) == Some(proof.checkpoint)
+            && keys.verify_certificate_signatures(&proof.certificate)
+    })
+}
+
+/// Returns a function that prints `verb` and a height, at most once in `PROGRESS_INTERVAL`.
+pub fn create_progress_printer(verb: &str) -> impl FnMut(Height) {
+    let mut printed_at = Instant::now();
+    move |height| {
+        if printed_at.elapsed() >= PROGRESS_INTERVAL {
+            printed_at = Instant::now();
+            eprintln!("{verb} down to height {height}");
+        }
+    }
 }
 
 fn print_report(report: &VerificationReport) -> io::Result<()> {

@@ -10,15 +10,19 @@ use std::{
 };
 
 use anyhow::Context as _;
+use slotfin_consensus::{Recovery, SigningGuard};
 use slotfin_crypto::NodeSecrets;
 use slotfin_node::{Clock, NodeConfig};
-use slotfin_storage::{DataDirectory, RealDisk, WatermarkFile, interchange};
-use slotfin_types::{BlsPublicKey, ChainSpec, Watermarks, text::decode_text};
+use slotfin_storage::{ChainStore, DataDirectory, RealDisk, WatermarkFile, interchange};
+use slotfin_types::{
+    BlsPublicKey, ChainSpec, DataLoss, Height, NodeIndex, Slot, Watermarks, text::decode_text,
+};
 
-use super::data_options::DataOptions;
+use super::data_options::{DataOptions, find_node_index};
 
 /// One hour. Watermarks cannot be lowered, so one far ahead of the clock would disable signing.
 const MAX_SLOTS_AHEAD: u64 = 900;
+const MAX_SEARCHED_BLOCKS: usize = 10_000;
 
 /// The epoch fields of the format hold rounds.
 #[derive(clap::Args)]
@@ -62,9 +66,26 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn export_watermarks(path: Option<&Path>, data: DataOptions) -> anyhow::Result<Watermarks> {
     let (config, spec) = data.load_config()?;
     let public_keys = find_public_keys(&config, &spec)?;
-    let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(config.data_dir)), &spec)?;
+    let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(&config.data_dir)), &spec)?;
+    let node = find_node_index(&config, &spec)?;
+    let has_owner = directory.check_node(node)?;
     let watermarks = WatermarkFile::open(&directory)?.get_watermarks();
-    let text = interchange::encode_watermarks(spec.chain_id, &public_keys, watermarks)? + "\n";
+    let mut guard = SigningGuard::new(watermarks);
+    // An otherwise empty directory has watermarks only from an import.
+    let may_be_outdated = (directory.get_data_loss())
+        .is_some_and(|cause| cause != DataLoss::Empty || watermarks == Watermarks::default());
+    if may_be_outdated
+        || (!has_owner && find_proposer(&directory, watermarks.proposal_slot)? != node)
+    {
+        let slot = Recovery::get_last_unsafe_slot(&spec.clock, Clock::default().read_ms());
+        guard.skip_through(slot);
+        eprintln!(
+            "data_dir has lost data or does not record its node, so the export excludes every \
+             duty through slot {slot}"
+        );
+    }
+    let text =
+        interchange::encode_watermarks(spec.chain_id, &public_keys, guard.get_watermarks())? + "\n";
     match path {
         Some(path) => {
             fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?
@@ -72,6 +93,15 @@ fn export_watermarks(path: Option<&Path>, data: DataOptions) -> anyhow::Result<W
         None => io::stdout().write_all(text.as_bytes())?,
     }
     Ok(watermarks)
+}
+
+/// The proposer of the finalized block of `slot`, which identifies the owner of an older directory.
+fn find_proposer(directory: &DataDirectory, slot: Slot) -> anyhow::Result<Option<NodeIndex>> {
+    let reader = ChainStore::open(directory)?.0.get_reader();
+    let heights = (1..=reader.get_tip().height.0).rev().take(MAX_SEARCHED_BLOCKS);
+    let mut headers = heights.map_while(|height| reader.read_header(Height(height)).ok());
+    let header = headers.find(|header| header.slot <= slot).filter(|header| header.slot == slot);
+    Ok(header.map(|header| header.proposer))
 }
 
 fn import_watermarks(path: &Path, data: DataOptions) -> anyhow::Result<Watermarks> {
@@ -94,7 +124,8 @@ fn import_watermarks(path: &Path, data: DataOptions) -> anyhow::Result<Watermark
         let (found, expected) = (imported.validator_count, public_keys.len());
         eprintln!("warning: the file has records for {found} of this node's {expected} validators");
     }
-    let directory = DataDirectory::open(Arc::new(RealDisk::new(config.data_dir)), &spec)?;
+    let directory = DataDirectory::open(Arc::new(RealDisk::new(&config.data_dir)), &spec)?;
+    directory.bind_to_node(find_node_index(&config, &spec)?)?;
     let mut file = WatermarkFile::open(&directory)?;
     file.save(imported.watermarks)?;
     Ok(file.get_watermarks())

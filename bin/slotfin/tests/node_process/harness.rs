@@ -188,9 +188,13 @@ impl NodeProcess {
     }
 
     #[track_caller]
+    pub fn wait_for_exit_code(&mut self) -> Option<i32> {
+        crate::support::wait_for_value(|| self.child.0.try_wait().unwrap()).code()
+    }
+
+    #[track_caller]
     pub fn assert_exit(mut self, expected_code: i32, expected_text: &str) {
-        wait_until(|| self.child.0.try_wait().unwrap().is_some());
-        assert_eq!(self.child.0.wait().unwrap().code(), Some(expected_code));
+        assert_eq!(self.wait_for_exit_code(), Some(expected_code));
         assert!(self.read_log().contains(expected_text), "the log lacks {expected_text:?}");
     }
 }

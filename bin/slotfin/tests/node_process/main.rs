@@ -6,6 +6,7 @@ mod blocked_files;
 mod harness;
 mod membership;
 mod refusals;
+mod restores;
 mod stopping;
 #[path = "../support/mod.rs"]
 mod support;

@@ -88,6 +88,7 @@ pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
         },
         node_index: Some(backend.get_node_index()).filter(|node| node.to_usize() < node_count),
         signing_blocker: status.signing_blocker.map(get_variant_name),
+        data_loss: status.data_loss.map(get_variant_name),
         live_stake: status.live_stake.0,
         total_stake: spec.membership.total_stake().0,
         clock_offset_ms: status.clock_offset_ms,

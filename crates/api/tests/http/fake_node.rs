@@ -62,6 +62,7 @@ impl FakeNode {
         let status = watch::Sender::new(ReplicaStatus {
             sync_state: SyncState::Ready,
             signing_blocker: None,
+            data_loss: None,
             head: header,
             justified: checkpoint,
             finalized: checkpoint,

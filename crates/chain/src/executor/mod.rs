@@ -103,10 +103,12 @@ impl Resources {
         if let Ok(parent) = store.get_reader().read_header(header.height - 1)
             && parent.compute_root() != header.parent_root
         {
+            let reader = store.get_reader();
             return Err(ChainError::ConflictingFinality {
                 root: header.compute_root(),
                 local_root: parent.compute_root(),
                 local_height: parent.height,
+                proofs: Box::new([reader.read_own_proof(parent.height), reader.get_finality()]),
             });
         }
         store.backfill_block(&fetched.block, fetched.proof.as_ref())?;

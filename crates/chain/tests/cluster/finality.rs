@@ -77,7 +77,11 @@ fn stops_on_conflicting_finality() {
         cluster.nodes[1].partition = 0;
         cluster.send_finalize(1, checkpoint);
         cluster.run_for(SLOT_MS);
-        assert!(matches!(cluster.nodes[1].error, Some(ChainError::ConflictingFinality { .. })));
+        let Some(ChainError::ConflictingFinality { proofs, .. }) = &cluster.nodes[1].error else {
+            panic!("the error is {:?}", cluster.nodes[1].error);
+        };
+        let [local, foreign] = proofs.clone().map(|proof| proof.unwrap().checkpoint);
+        assert!(cluster.nodes[1].has_finalized(local) && foreign == checkpoint);
         assert!(!cluster.nodes[1].has_finalized(checkpoint));
     }
 }

@@ -97,6 +97,7 @@ fn read_stored_status(directory: &DataDirectory) -> anyhow::Result<ReplicaStatus
     Ok(ReplicaStatus {
         sync_state: SyncState::Recovering,
         signing_blocker: Some(SigningBlocker::Recovering),
+        data_loss: directory.get_data_loss(),
         head: lock_header.unwrap_or(stored.finalized_header),
         justified,
         finalized,

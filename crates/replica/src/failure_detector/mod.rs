@@ -127,6 +127,7 @@ impl FailureDetector {
                 clock_offset_ms: peer.clock_offset_ms,
                 lock_round: peer.status.progress.lock_round,
                 finalized_round: peer.status.progress.finalized_round,
+                data_loss: peer.status.data_loss,
                 job_time_percent: peer.status.job_time_percent,
             })
             .collect()

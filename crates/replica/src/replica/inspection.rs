@@ -10,6 +10,7 @@ impl Replica {
         ReplicaStatus {
             sync_state: self.readiness.get_sync_state(),
             signing_blocker: self.readiness.get_blocker(),
+            data_loss: self.readiness.get_data_loss(),
             head: self.head,
             justified: self.locks.lock().checkpoint,
             finalized: self.locks.finalized().checkpoint,

@@ -94,7 +94,7 @@ impl Replica {
             config,
             detector: FailureDetector::new(&context, boot_id),
             announced_status: Status::default(),
-            readiness: Readiness::new(context.spec(), node, now),
+            readiness: Readiness::new(context.spec(), node, restored.data_loss, now),
             guard: SigningGuard::new(watermarks),
             witness,
             last_challenge: None,

@@ -13,6 +13,7 @@ impl Replica {
             progress: self.locks.get_durable_progress(),
             first_duty_slot: self.readiness.get_first_duty_slot().unwrap_or(Slot(u64::MAX)),
             job_time_percent: self.aggregator.get_job_time_percent(),
+            data_loss: self.readiness.get_data_loss(),
         }
     }
 
@@ -44,7 +45,8 @@ impl Replica {
         }
         self.handle_status(peer, status);
         self.witness.record_answer(self.context.membership(), peer, status.boot_id, probe.nonce);
-        self.readiness.record_answer(peer, status.progress.lock_round);
+        let lock_round = self.locks.lock().checkpoint.round;
+        self.readiness.record_answer(peer, &answer, self.detector.next_nonce(), lock_round);
         if self.detector.record_answer(&mut self.context, peer, &answer)
             && self.readiness.get_blocker().is_some()
         {
@@ -84,6 +86,10 @@ impl Replica {
         let median_offset_ms = self.detector.find_median_clock_offset(&self.context);
         let lock_round = self.locks.lock().checkpoint.round;
         self.readiness.update(spec, now, median_offset_ms, lock_round, &mut self.guard);
+        self.readiness.save_cleared_flag(&mut self.context);
+        let challenged_peers =
+            self.readiness.poll_challenge(&self.context, lock_round, self.detector.hop_ms());
+        self.detector.send_probe(&mut self.context, challenged_peers);
 
         self.higher_lock_reports =
             (lock_round, self.detector.sum_stake_locked_above(&self.context, lock_round));

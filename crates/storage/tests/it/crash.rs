@@ -178,7 +178,8 @@ fn kills_and_power_losses_neither_set_nor_clear_the_data_loss_flag() {
         while progress.finalized_height < 20 {
             disk.fail_after(random.random_range(0..60));
             tolerate_injected_failure(open_directory(&disk).and_then(|directory| {
-                let (mut store, _) = ChainStore::open(&directory)?;
+                let (mut store, stored) = ChainStore::open(&directory)?;
+                progress.finalized_height = stored.finalized_header.height.0 as usize;
                 assert_eq!(directory.get_data_loss(), expected, "seed {seed}");
                 WatermarkFile::open(&directory)?.save(make_watermarks(seed))?;
                 advance_chain(&mut store, &chain, &mut progress)

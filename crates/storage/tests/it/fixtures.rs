@@ -135,5 +135,6 @@ pub fn backfill_all(store: &mut ChainStore, chain: &[Arc<Block>]) -> Result<()> 
 }
 
 pub fn verify_disk(disk: &MemoryDisk) -> VerificationReport {
-    verify_directory(&open_directory(&disk.copy_deep()).unwrap(), &|_| true, &mut |_| {}).unwrap()
+    let directory = DataDirectory::open_existing(Arc::new(disk.copy_deep()), &make_spec());
+    verify_directory(&directory.unwrap(), &|_| true, &mut |_| {}).unwrap()
 }

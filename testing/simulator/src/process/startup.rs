@@ -52,6 +52,7 @@ impl Process {
     ) -> anyhow::Result<Self> {
         let (spec, mut rng) = (&context.spec, ChaCha8Rng::seed_from_u64(seed));
         let directory = DataDirectory::open(Arc::new(disk.clone()), spec)?;
+        directory.bind_to_node(Some(node))?;
         let keys = Arc::new(ChecksumKeys { spec: spec.clone(), node });
         let (audit_sink, audit_entries) = create_audit_sink(spec, node);
         let signer = Signer::open(&directory, keys.clone(), audit_sink)?;
@@ -99,6 +100,7 @@ impl Process {
                 prover: keys,
                 chain: executor,
                 evidence: evidence_file.into(),
+                directory: directory.clone(),
             },
             worker_pools: WorkerQueue::ALL.map(|queue| {
                 WorkerPool::new(queue.get_thread_count(context.options.verifier_cores.get()))

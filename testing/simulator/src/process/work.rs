@@ -47,7 +47,10 @@ impl Process {
             Work::Task(Task::ProveProposal { .. }) => {
                 estimate_job_ms(JobShape { raw_votes: 1, ..JobShape::default() })
             }
-            Work::SaveEvidence(_) | Work::SaveReputation(_) => self.sample_fsync_ms(),
+            Work::SaveEvidence(_)
+            | Work::SaveReputation(_)
+            | Work::ClearDataLoss
+            | Work::SaveConflict { .. } => self.sample_fsync_ms(),
             Work::Job(job) if work.get_queue() == WorkerQueue::Store => {
                 self.sample_fsync_ms().max(job.estimate_duration_ms())
             }

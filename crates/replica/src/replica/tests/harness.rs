@@ -45,6 +45,7 @@ impl Harness {
         let ranking = rank_proposers(&spec, SLOT);
         let setup = ReplicaSetup {
             restored: RestoredChain {
+                data_loss: None,
                 finalized_header: spec.genesis_header,
                 finality_proof: None,
                 lock_certificate: None,

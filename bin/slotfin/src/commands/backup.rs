@@ -1,0 +1,81 @@
+//! `slotfin backup` and `slotfin restore`: the same verified copy, in opposite directions.
+
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+};
+
+use slotfin_node::NodeConfig;
+use slotfin_storage::{RealDisk, copy_directory};
+use slotfin_types::ChainSpec;
+
+use super::{
+    data_options::{DataOptions, find_node_index},
+    output::Output,
+    verify_data::{create_progress_printer, create_proof_verifier},
+};
+
+/// The arguments of `slotfin backup`.
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    /// An empty or absent directory, which receives the backup
+    directory: PathBuf,
+    #[command(flatten)]
+    data: DataOptions,
+    #[command(flatten)]
+    output: Output,
+}
+
+/// The arguments of `slotfin restore`.
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// A backup of this node, or a copy of its data directory
+    directory: PathBuf,
+    #[command(flatten)]
+    data: DataOptions,
+    #[command(flatten)]
+    output: Output,
+}
+
+/// Copies `data_dir` to the backup directory.
+pub fn run_backup(BackupArgs { directory, data, output }: BackupArgs) -> anyhow::Result<ExitCode> {
+    output.report_error(data.load_config().and_then(|(config, spec)| {
+        copy_and_report(&config.data_dir, &directory, &config, &spec, &output)
+    }))
+}
+
+/// Copies the backup directory to `data_dir`.
+pub fn run_restore(
+    RestoreArgs { directory, data, output }: RestoreArgs,
+) -> anyhow::Result<ExitCode> {
+    output.report_error(data.load_config().and_then(|(config, spec)| {
+        copy_and_report(&directory, &config.data_dir, &config, &spec, &output)
+    }))
+}
+
+fn copy_and_report(
+    source: &Path,
+    destination: &Path,
+    config: &NodeConfig,
+    spec: &ChainSpec,
+    output: &Output,
+) -> anyhow::Result<ExitCode> {
+    let report = copy_directory(
+        &RealDisk::new(source),
+        Arc::new(RealDisk::new(destination)),
+        spec,
+        find_node_index(config, spec)?,
+        &create_proof_verifier(spec)?,
+        &mut create_progress_printer("read"),
+    )?;
+    let text = format!(
+        "wrote and verified {}: {} blocks with {} payments\ncheckpoint {} at height {}",
+        destination.display(),
+        report.block_count,
+        report.payment_count,
+        report.finalized_root,
+        report.finalized_height
+    );
+    output.print_result(&report, &text)
+}

@@ -1,0 +1,28 @@
+//! `slotfin mark-restored`: sets the `data_loss` flag after a restore that a node cannot detect.
+
+use std::{
+    io::{self, Write as _},
+    process::ExitCode,
+    sync::Arc,
+};
+
+use slotfin_storage::{DataDirectory, RealDisk};
+use slotfin_types::DataLoss;
+
+use super::data_options::DataOptions;
+
+/// The arguments of `slotfin mark-restored`.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    data: DataOptions,
+}
+
+/// Sets the flag.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (config, spec) = args.data.load_config()?;
+    let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(&config.data_dir)), &spec)?;
+    directory.set_data_loss(Some(DataLoss::Restored))?;
+    writeln!(io::stdout(), "set the data_loss flag of {}", config.data_dir.display())?;
+    Ok(ExitCode::SUCCESS)
+}

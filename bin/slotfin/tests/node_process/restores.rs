@@ -1,0 +1,144 @@
+//! Backups, restores of most nodes, conflicting finality, and the owner of a data directory.
+
+use std::{fs, process::Command};
+
+use serde_json::Value;
+
+use crate::{
+    harness::{NodeProcess, TestNetwork},
+    support::{assert_output, read_json, wait_until},
+};
+
+/// Runs a command with the configuration of node `index`.
+#[track_caller]
+fn assert_command(network: &TestNetwork, index: usize, arguments: &str, code: i32, text: &str) {
+    assert_output(&network.get_path(""), &format!("{arguments} --config {index}.toml"), code, text);
+}
+
+fn run_shell(network: &TestNetwork, script: &str) {
+    let status =
+        Command::new("sh").args(["-ec", script]).current_dir(network.get_path("")).status();
+    assert!(status.unwrap().success(), "{script}");
+}
+
+fn get_status(node: &NodeProcess) -> Value {
+    node.send_request("/v1/status", None)
+}
+
+#[track_caller]
+fn wait_until_blocked(node: &NodeProcess, expected_flag: Option<&str>) {
+    wait_until(|| {
+        let status = get_status(node);
+        assert_ne!(status["sync_state"], "ready");
+        status["signing_blocker"] == "data_loss"
+    });
+    assert_eq!(get_status(node)["data_loss"].as_str(), expected_flag);
+}
+
+#[test]
+fn a_restore_of_five_of_six_nodes_does_not_reverse_a_finalized_payment() {
+    let network = TestNetwork::create_files(6);
+    let nodes = network.start_ready_nodes(6);
+    for index in 0..5 {
+        assert_command(&network, index, &format!("backup backup-{index}"), 0, "wrote and verified");
+    }
+    drop(nodes);
+    run_shell(&network, "for index in 0 1 2; do cp -a data-$index copy-$index; done");
+    let nodes = network.start_ready_nodes(6);
+    let payment_id = nodes[5].submit_payment(7);
+    nodes[5].wait_until_finalized(&payment_id);
+    drop(nodes);
+
+    assert_command(&network, 3, "restore backup-3", 1, "never overwrites");
+    run_shell(
+        &network,
+        "rm -r data-[0-4]; for index in 0 1 2; do mv copy-$index data-$index; done",
+    );
+    assert_command(&network, 3, "restore backup-4", 1, "it belongs to node 4");
+    assert_command(&network, 3, "restore backup-3", 0, "wrote and verified");
+    run_shell(&network, "mv backup-4 data-4");
+    let mut nodes = Vec::new();
+    // The second start shows that a restart does not clear the flag.
+    for _ in 0..2 {
+        nodes.clear();
+        nodes.extend((0..5).map(|index| network.start_node(index)));
+        nodes[..3].iter().for_each(|node| wait_until_blocked(node, Some("replaced")));
+        nodes[3..].iter().for_each(|node| wait_until_blocked(node, Some("restored")));
+    }
+
+    // The intact node has too little stake to end the halt, but the others fetch its chain.
+    let intact_node = network.start_node(5);
+    wait_until_blocked(&intact_node, None);
+    let root = get_status(&intact_node)["finalized"]["root"].take();
+    wait_until(|| nodes.iter().all(|node| get_status(node)["finalized"]["root"] == root));
+    nodes.truncate(3);
+    for index in [3, 4] {
+        assert_command(&network, index, "accept-checkpoint genesis", 1, "its finalized block is");
+        let arguments = format!("accept-checkpoint {}", root.as_str().unwrap());
+        assert_command(&network, index, &arguments, 0, "accepted checkpoint");
+        nodes.push(network.start_node(index));
+    }
+    for node in &nodes {
+        node.wait_until_finalized(&payment_id);
+        assert_eq!(get_status(node)["data_loss"], Value::Null);
+    }
+}
+
+/// Node 0 is a quorum by itself, and its operator restarts the chain from genesis.
+#[test]
+fn a_node_that_sees_conflicting_finality_saves_both_proofs_and_stays_stopped() {
+    let mut network = TestNetwork::create_files(2);
+    network.genesis.validators[0].stake = 3;
+    network.write_genesis();
+    drop(network.start_ready_nodes(2));
+    fs::remove_dir_all(network.get_path("data-0")).unwrap();
+    wait_until_blocked(&network.start_node(0), Some("empty"));
+    assert_command(&network, 0, "accept-checkpoint genesis", 0, "at height 0");
+    let _forked_node = network.start_ready_nodes(1);
+
+    for _ in 0..2 {
+        let mut node = network.start_node(1);
+        assert_eq!(node.wait_for_exit_code(), Some(4));
+        let log = node.read_log();
+        let last_line = log.lines().next_back().unwrap();
+        assert!(last_line.contains("conflicting finality") && last_line.contains("conflict.json"));
+    }
+    let conflict = read_json(network.get_path("data-1/conflict.json"));
+    let spec = slotfin_types::ChainSpec::new(network.genesis.clone()).unwrap();
+    let keys = slotfin_crypto::ValidatorKeys::from_trusted_genesis(&spec).unwrap();
+    let [local_root, conflicting_root] = ["local", "conflicting"].map(|side| {
+        let proof = serde_json::from_value(conflict[side]["finality_proof"].clone()).unwrap();
+        assert!(keys.verify_certificate_signatures(&proof));
+        proof.get_finalized(&spec.membership).unwrap().root
+    });
+    assert_ne!(local_root, conflicting_root);
+    assert_command(&network, 1, "verify-data --json", 0, &local_root.to_string());
+    let unit = include_str!("../../../../deploy/slotfin.service");
+    let codes = unit.lines().find_map(|line| line.strip_prefix("RestartPreventExitStatus="));
+    assert!(codes.unwrap().split(' ').any(|code| code == "4"));
+}
+
+#[test]
+fn an_old_genesis_and_a_marked_directory_each_need_an_accepted_checkpoint() {
+    let mut network = TestNetwork::create_files(1);
+    network.genesis.genesis_time_ms -= 25 * 3_600_000;
+    network.write_genesis();
+    wait_until_blocked(&network.start_node(0), Some("empty"));
+    assert_command(&network, 0, "accept-checkpoint genesis", 0, "accepted checkpoint");
+    drop(network.start_ready_nodes(1));
+    assert_command(&network, 0, "mark-restored", 0, "set the data_loss flag");
+    wait_until_blocked(&network.start_node(0), Some("restored"));
+}
+
+#[test]
+fn the_data_directory_of_another_node_is_refused() {
+    let network = TestNetwork::create_files(2);
+    let node = network.start_node(0);
+    wait_until(|| node.read_log().contains("started"));
+    drop(node);
+    let message = "it belongs to node 0, but key_file is that of node 1";
+    for arguments in ["watermarks export", "backup copy", "accept-checkpoint genesis"] {
+        assert_command(&network, 1, &format!("{arguments} --data-dir data-0"), 1, message);
+    }
+    network.start_in_shell(1, "export SLOTFIN_DATA_DIR=data-0").assert_exit(1, message);
+}
