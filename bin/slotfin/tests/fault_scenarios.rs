@@ -35,14 +35,12 @@ fn run_scenario(
     Ok(std::fs::remove_dir_all(directory)?)
 }
 
-/// Every valid payment must be in a finalized block, unless its sole copy was on a lost disk.
+/// Every valid payment must be in a finalized block.
 fn check_inclusion(report: &Value, text: &str) -> anyhow::Result<()> {
     let payments: PaymentCounts = serde_json::from_value(report["payments"].clone())?;
-    let lost_count: u64 = serde_json::from_value(report["expired_with_disk"].clone())?;
     let included_count = payments.finalized + payments.declined;
-    assert_eq!(included_count + lost_count, payments.offered, "payments were dropped\n{text}");
-    let percentile = if lost_count == 0 { "max" } else { "p99" };
-    assert!(report["finality_latency_ms"][percentile].is_u64(), "{percentile} is infinite\n{text}");
+    assert_eq!(included_count, payments.offered, "payments were dropped\n{text}");
+    assert!(report["finality_latency_ms"]["max"].is_u64(), "a latency is infinite\n{text}");
     Ok(())
 }
 

@@ -20,6 +20,14 @@ use slotfin_types::{MAX_CLOCK_SKEW_MS, NodeIndex};
 
 use crate::Overrides;
 
+const BEHAVIORS: &[Misbehavior] = &[
+    Misbehavior::Equivocate,
+    Misbehavior::Withhold,
+    Misbehavior::Invalid,
+    Misbehavior::Replay,
+    Misbehavior::FalseStatus,
+    Misbehavior::FalsePrevote,
+];
 const DURATION_S: f64 = 100.0;
 /// Later faults would leave too little time to observe their effect.
 const LAST_FAULT_START_S: f64 = 60.0;
@@ -115,7 +123,6 @@ impl FaultGenerator {
     }
 
     fn draw_kind(&mut self) -> FaultKind {
-        use Misbehavior::{Equivocate, FalseStatus, Invalid, Replay, Withhold};
         let rng = &mut self.rng;
         match rng.random_range(0..16) {
             0..2 => FaultKind::Kill {},
@@ -136,9 +143,7 @@ impl FaultGenerator {
                     * choose_item(rng, &[100, 400, 900, 1_500, 5_000, 3_600_000]),
             },
             12 => FaultKind::SlowProver { slowdown: choose_item(rng, &[1.5, 3.0, 20.0]) },
-            _ => FaultKind::Byzantine {
-                behavior: choose_item(rng, &[Equivocate, Withhold, Invalid, Replay, FalseStatus]),
-            },
+            _ => FaultKind::Byzantine { behavior: choose_item(rng, BEHAVIORS) },
         }
     }
 

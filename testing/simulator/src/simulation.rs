@@ -149,7 +149,9 @@ impl Simulation<'_> {
         let PaymentSummary { counts: payments, finality: finality_latency_ms, latencies } =
             summarize_payments(&clients.run, &timeline, &observer.blocks, &results, &inclusion);
         let safety_violations = observer.check_safety(&cluster.hosts, &timeline);
-        let violations = [safety_violations, payment_violations, liveness.violations].concat();
+        let violations =
+            [safety_violations, payment_violations, liveness.violations, inclusion.violations]
+                .concat();
         let first_slot = clock.get_slot(start_ms);
         let slots =
             summarize_slots(&observer.slots, first_slot..first_slot + load_slots, &timeline);

@@ -176,6 +176,20 @@ def leave_payment_unknown(history: History) -> None:
 @register_defect("inclusion")
 def drop_payment_without_fault(history: History) -> None:
     history.submissions[EXPIRED].kind = "plain"
+    history.submissions[EXPIRED].attempts = [Attempt(2, 5010, True, "pending")]
+
+
+@register_defect("inclusion")
+def drop_payment_with_the_disk_of_its_entry_node(history: History) -> None:
+    drop_payment_without_fault(history)
+    add_fault(history, "wipe", [2], range(2, 3))
+
+
+@register_defect("inclusion")
+def finalize_payment_late(history: History) -> None:
+    for delivery in history.deliveries:
+        if delivery.height == PAYMENT_HEIGHT:
+            delivery.received_ms = 5010 + 5 * SLOT_MS + 1
 
 
 @register_defect("inclusion")

@@ -42,11 +42,11 @@ def test_payment_may_be_refused_once_its_expiry_slot_is_final() -> None:
     assert find_violations(Analysis(history)) == {}
 
 
-def test_payment_may_expire_after_its_node_is_wiped() -> None:
+def test_payment_may_expire_without_five_slots_with_a_quorum() -> None:
     history = build_history()
     defects.drop_payment_without_fault(history)
-    defects.add_fault(history, "wipe", [2], range(2, 3))
-    assert find_violations(Analysis(history)) == {}
+    defects.add_fault(history, "pause", [0, 1], range(6, 12))
+    assert "inclusion" not in find_violations(Analysis(history))
 
 
 def test_wiped_node_may_report_a_lower_height_while_syncing() -> None:

@@ -2,7 +2,6 @@
 
 mod audit;
 mod chart;
-mod disk_loss;
 mod html;
 mod latency;
 mod recovery;
@@ -57,7 +56,6 @@ pub struct RunReport {
     overrides: Vec<String>,
     #[serde(flatten)]
     clients: latency::ClientMeasures,
-    expired_with_disk: usize,
     failed_attempts: BTreeMap<String, u64>,
     slot_stages_ms: StageTimings,
     longest_job_ms: Option<u64>,
@@ -183,6 +181,7 @@ fn build_report(
         check_durability(statuses, timeline),
         payments.violations,
         liveness.violations,
+        inclusion.violations,
         audit_violations,
     ]
     .concat();
@@ -206,10 +205,6 @@ fn build_report(
         network: run.scenario.network.clone(),
         overrides: run.overrides.clone(),
         clients: latency.clients,
-        expired_with_disk: disk_loss::count_expired_with_disk(
-            &payments.results,
-            &run.fault_windows,
-        ),
         failed_attempts: run.failed_attempts.clone(),
         slot_stages_ms: slots.stages,
         longest_job_ms: observations.jobs.iter().map(|job| job.longest_job_ms).max(),

@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from ..analysis import Analysis
 from ..load import RETRYABLE_OUTCOMES
 from ..records import (
-    DISK_LOSS_KINDS,
     NO_ANSWER,
     SLOT_MS,
     TERMINAL_STATUSES,
@@ -14,11 +13,11 @@ from ..records import (
     Attempt,
     Submission,
 )
-from ..timeline import Interval, merge_intervals
+from ..timeline import merge_intervals
 from ..workload import EXPECTED_REFUSALS, ORDINARY_KINDS
 from .liveness import find_stable_intervals
 
-INCLUSION_TIMEOUT_MS = 4 * SLOT_MS
+ADMISSION_TIMEOUT_MS = 4 * SLOT_MS
 FINALITY_TIMEOUT_MS = 5 * SLOT_MS
 
 
@@ -116,24 +115,22 @@ def find_overdue_payments(analysis: Analysis) -> Iterator[Submission]:
 
 
 def check_inclusion(analysis: Analysis) -> Iterator[str]:
-    """A valid payment may expire only if faults kept it from a stable node with an intact disk."""
-    stable_intervals = [find_stable_intervals(analysis, node) for node in analysis.nodes]
-
-    def could_include(node: int, span: Interval) -> bool:
-        return not analysis.find_faults(node, DISK_LOSS_KINDS, span) and any(
-            min(end_ms, span.end_ms) - max(start_ms, span.start_ms) >= INCLUSION_TIMEOUT_MS
-            for start_ms, end_ms in stable_intervals[node]
+    """No acknowledged payment is overdue, and no valid one is refused for long by stable nodes."""
+    for submission in find_overdue_payments(analysis):
+        yield (
+            f"payment {submission.id} was not finalized 5 slots with a quorum after its "
+            f"acknowledgement: {submission.attempts[-3:]}"
         )
-
+    stable_intervals = [
+        interval for node in analysis.nodes for interval in find_stable_intervals(analysis, node)
+    ]
     for submission in analysis.history.submissions:
-        if submission.kind not in ORDINARY_KINDS or submission.id in analysis.inclusions:
+        is_accepted = submission.id in analysis.inclusions or submission.is_acknowledged()
+        if is_accepted or submission.kind not in ORDINARY_KINDS:
             continue
         expiry_ms = analysis.run.get_slot_start_ms(submission.payment.expiry_slot)
-        holders = [
-            (attempt.node, attempt.answered_ms)
-            for attempt in submission.attempts
-            if attempt.is_acknowledged
-        ]
-        candidates = holders or [(node, submission.scheduled_ms) for node in analysis.nodes]
-        if any(could_include(node, Interval(time_ms, expiry_ms)) for node, time_ms in candidates):
-            yield f"valid payment {submission.id} was never included: {submission.attempts[-3:]}"
+        if any(
+            min(end_ms, expiry_ms) - max(start_ms, submission.scheduled_ms) >= ADMISSION_TIMEOUT_MS
+            for start_ms, end_ms in stable_intervals
+        ):
+            yield f"valid payment {submission.id} was never accepted: {submission.attempts[-3:]}"
