@@ -79,6 +79,18 @@ impl Aggregator {
             }
             AggregatorInput::ReserveProposal(slot) => self.reserved_slot = Some(slot),
             AggregatorInput::Proposed(slot) => self.proposed_slot = Some(slot),
+            AggregatorInput::PreparedVotes(votes) => {
+                if let Some((state, context)) = self.open_round(votes.get_vote().target.round) {
+                    state.handle_prepared_votes(context, votes);
+                }
+            }
+            AggregatorInput::PreparedProof(task_id, proof) => {
+                if let Some(round) = self.prover.finish_job(&mut self.context, task_id)
+                    && let Some(state) = self.rounds.get_mut(&round)
+                {
+                    state.handle_prepared_proof(&mut self.context, task_id, proof);
+                }
+            }
             AggregatorInput::OwnVotes(votes) => {
                 if let Some((state, context)) = self.open_round(votes.vote.target.round) {
                     state.handle_own_votes(context, &votes);
@@ -174,8 +186,8 @@ impl Aggregator {
         }
         self.roster_slot = Some(slot);
         for round in [slot.to_vote_round(), slot.to_confirm_round()] {
-            if let Some((state, _)) = self.open_round(round) {
-                state.set_plan(plans.get_plan(round).clone());
+            if let Some((state, context)) = self.open_round(round) {
+                state.set_plan(context, plans.get_plan(round).clone());
             }
         }
         if plans.vote.id != self.plans.vote.id {
@@ -220,19 +232,31 @@ impl Aggregator {
     /// Does all work that is due. The order of the steps is the priority of the job classes.
     fn advance_rounds(&mut self) {
         self.start_proposal_job();
-        for is_confirm in [false, true] {
-            let rounds = self.rounds.iter_mut();
-            for (round, state) in rounds.filter(|(round, _)| round.is_confirm() == is_confirm) {
-                let is_next_slot_reserved = self.reserved_slot == Some(round.to_slot() + 1);
-                let deadline =
-                    state.schedule().get_job_deadline(&self.context, is_next_slot_reserved);
-                state.run_due_work(&mut self.context, &self.planner, &mut self.prover, deadline);
-                state.record_top_duties(&mut self.context, &mut self.top_duties);
+        let mut rounds: Vec<_> = self.rounds.keys().copied().collect();
+        rounds.sort_by_key(|round| round.is_confirm());
+        for round in rounds {
+            // An early confirm leaf must not delay this node's merges in the vote round.
+            let is_early_leaf_due = self.rounds[&round].has_pending_early_leaf()
+                && self.prover.get_idle_ms().is_some()
+                && !(round.is_confirm() && self.has_pending_job(round - 1));
+            let Some(state) = self.rounds.get_mut(&round) else { continue };
+            let is_next_slot_reserved = self.reserved_slot == Some(round.to_slot() + 1);
+            let deadline = state.schedule().get_job_deadline(&self.context, is_next_slot_reserved);
+            state.run_due_work(&mut self.context, &self.planner, &mut self.prover, deadline);
+            if is_early_leaf_due {
+                state.start_early_job(&mut self.context, &mut self.prover, deadline);
             }
+            state.record_top_duties(&mut self.context, &mut self.top_duties);
         }
         self.start_root_job();
         self.start_background_job();
         self.prover.schedule_wakeup(&mut self.context);
+    }
+
+    fn has_pending_job(&self, round: Round) -> bool {
+        self.rounds
+            .get(&round)
+            .is_some_and(|state| state.find_pending_position(&self.context).is_some())
     }
 
     fn start_proposal_job(&mut self) {

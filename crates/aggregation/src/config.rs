@@ -43,10 +43,7 @@ pub struct AggregationConfig {
     /// The largest planned number of partials in a vote round's certificate; 0 selects raw votes.
     /// The planner exceeds it if no such tree ends in time.
     pub vote_piece_limit: usize,
-    /// The same limit for a confirm round. At 4,096 validators, 0 finalizes 230 to 380 ms sooner.
-    /// It is not the default because it doubles a node's upload, which then grows with the
-    /// validator count; use it on small networks with fast links. See
-    /// `journal/aggregation-alternatives.md`.
+    /// The same limit for a confirm round, whose certificate is not merged into a root.
     pub confirm_piece_limit: usize,
     /// When backup provers start.
     pub backups: BackupPolicy,
@@ -54,10 +51,10 @@ pub struct AggregationConfig {
     pub tree_shape: TreeShape,
     /// The upload rate of a node that the planner assumes.
     pub link_mbit_s: NonZeroU32,
-    /// The number of proofs that the planner assumes a node to verify in parallel. A value above 4
-    /// also adds verifier threads: 12 finalizes about 0.1 s sooner at 4,096 validators. It is not
-    /// the default because nodes that share a machine gain nothing; use it if every node has 16
-    /// cores of its own. See `journal/slot-critical-path.md`.
+    /// The number of proofs that this node verifies at once, if it has that many cores. Plans use
+    /// the number that a quorum reports, so this setting may differ between nodes. 12 finalizes
+    /// about 0.1 s sooner at 4,096 validators. It is not the default because nodes that share a
+    /// machine gain nothing; use it on 16 dedicated cores. See `journal/slot-critical-path.md`.
     pub verifier_core_count: NonZeroU32,
 }
 
@@ -72,11 +69,11 @@ impl Default for AggregationConfig {
         Self {
             pacing: Pacing::default(),
             vote_piece_limit: 16,
-            confirm_piece_limit: 16,
+            confirm_piece_limit: 64,
             backups: BackupPolicy::default(),
             tree_shape: TreeShape::default(),
             link_mbit_s: const { NonZeroU32::new(1_000).unwrap() },
-            verifier_core_count: const { NonZeroU32::new(2).unwrap() },
+            verifier_core_count: const { NonZeroU32::new(4).unwrap() },
         }
     }
 }

@@ -1,10 +1,11 @@
 //! The inputs and outputs of the aggregator.
 
 use slotfin_types::{
-    Bitfield, NodeIndex, Outgoing, Packet, PartialCertificate, Roster, Round, Slot, Verified,
+    Bitfield, NodeIndex, Outgoing, Packet, PartialCertificate, PreparedPartial, Roster, Round,
+    Slot, Verified,
 };
 
-/// CPU work that the driver runs outside the core. Each task gets exactly one [`TaskResult`].
+/// CPU work that the driver runs outside the core. Each task gets exactly one result.
 #[derive(Clone, Debug)]
 pub enum Task {
     /// Verifies a well-formed partial on the verifier pool.
@@ -20,6 +21,14 @@ pub enum Task {
         task_id: u64,
         /// Raw votes and child proofs.
         inputs: Vec<Verified<PartialCertificate>>,
+    },
+    /// Proves votes that are not released yet as a leaf, on the prover lane. Its result is
+    /// [`AggregatorInput::PreparedProof`].
+    ProvePrepared {
+        /// Returned in the result.
+        task_id: u64,
+        /// The votes.
+        votes: PreparedPartial,
     },
     /// Burns the cost of the proof of a block's signature, one raw vote, on the prover lane.
     /// The same job measures the speed of a slow prover that has no other work.
@@ -53,7 +62,11 @@ pub enum AggregatorInput {
     ReserveProposal(Slot),
     /// This node proposed in this slot, which costs one small job.
     Proposed(Slot),
-    /// The raw votes of all of this node's validators for one round.
+    /// The votes that this node's validators will probably release (R5).
+    PreparedVotes(PreparedPartial),
+    /// The [`Task::ProvePrepared`] with this id ended.
+    PreparedProof(u64, Option<PreparedPartial>),
+    /// The released votes of all of this node's validators for one round.
     OwnVotes(Verified<PartialCertificate>),
     /// A packet of topic `Partials` or `PartialControl` from the authenticated peer.
     Packet(NodeIndex, Packet),

@@ -1,11 +1,11 @@
 //! A proof tree with its placement and predicted times. A plan is a hint, never a validity rule.
 //!
-//! Times are milliseconds after the round's votes are signed. Votes that no leaf contains are the
-//! *reserve*: their host broadcasts them raw if the quorum needs them.
+//! Times are milliseconds after the round's votes are released. Votes that no top proof contains
+//! are the *reserve*: they are broadcast, raw or as a leaf, if the quorum needs them.
 
 use std::{ops::Range, sync::Arc};
 
-use slotfin_types::{Bitfield, JobShape, NodeIndex, Round, Stake, Timing};
+use slotfin_types::{Bitfield, JobShape, NodeIndex, Regions, Round, Stake, Timing};
 
 use crate::{PlanReport, PositionReport, job::RootJob};
 
@@ -31,17 +31,28 @@ pub(crate) struct Route {
     pub input_index: usize,
 }
 
+/// Where the proof of a position goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Output {
+    Parent(Route),
+    /// To all nodes. Such a position is a *top*.
+    Broadcast,
+    Reserve,
+}
+
 /// One job of the tree.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Position {
     pub node: NodeIndex,
     /// A prover that is idle during this job and backs up no other position.
     pub backup: Option<NodeIndex>,
-    /// `None` for a top position, whose proof is broadcast.
-    pub parent: Option<Route>,
+    pub output: Output,
     pub inputs: Vec<PlannedInput>,
     pub shape: JobShape,
     pub stake: Stake,
+    /// Whether this is a leaf of its prover's own votes that may start before their release (R5).
+    pub is_early: bool,
+    /// This and `end_ms` are 0 for a time before the release.
     pub start_ms: f64,
     pub end_ms: f64,
 }
@@ -60,6 +71,8 @@ pub struct Plan {
     /// Equal on all nodes that derived this plan.
     pub(crate) id: u64,
     pub(crate) hop_ms: u64,
+    pub(crate) regions: Regions,
+    pub(crate) is_shed: bool,
     /// Children precede their parents.
     pub(crate) positions: Vec<Position>,
     /// The usable provers, in ascending order of stake.
@@ -96,6 +109,11 @@ impl Plan {
         self.certificate_positions.len()
     }
 
+    /// Whether this is a confirm round that would delay the next slot, and so is not run.
+    pub fn is_shed(&self) -> bool {
+        self.is_shed
+    }
+
     /// The smallest depth among the certificate's proofs; `None` if it consists of raw votes.
     pub fn get_certificate_depth(&self) -> Option<u8> {
         self.certificate_positions.iter().map(|index| self.positions[*index].shape.depth).min()
@@ -119,7 +137,7 @@ impl Plan {
 
     /// The positions whose proofs are broadcast.
     pub(crate) fn iter_tops(&self) -> impl Iterator<Item = &Position> {
-        self.positions.iter().rev().take_while(|position| position.parent.is_none())
+        self.positions.iter().rev().take_while(|position| position.output == Output::Broadcast)
     }
 
     pub(crate) fn iter_sources(&self) -> impl Iterator<Item = (Route, &Source)> {
@@ -149,9 +167,10 @@ impl Plan {
         }
     }
 
-    /// The stake of the votes that the leaves take from `hosts`.
+    /// The stake of the votes of `hosts` that are not in the reserve.
     pub(crate) fn sum_planned_stake(&self, hosts: &Bitfield) -> Stake {
         self.iter_sources()
+            .filter(|(route, _)| self.positions[route.position_index].output != Output::Reserve)
             .filter_map(|(_, source)| match source {
                 Source::Votes { host, stake, .. } if hosts.contains(host.to_usize()) => {
                     Some(*stake)
@@ -159,6 +178,11 @@ impl Plan {
                 _ => None,
             })
             .sum()
+    }
+
+    /// The planned end of the last job that the certificate needs.
+    pub(crate) fn get_last_job_end_ms(&self) -> f64 {
+        self.certificate_positions.last().map_or(0.0, |index| self.positions[*index].end_ms)
     }
 
     /// The planned end of the last job of `node`; `None` if it has no job.
@@ -173,8 +197,11 @@ impl Plan {
             .iter()
             .map(|position| PositionReport {
                 node: position.node,
-                parent: position.parent.map(|route| route.position_index),
-                is_top: position.parent.is_none(),
+                parent: match position.output {
+                    Output::Parent(route) => Some(route.position_index),
+                    Output::Broadcast | Output::Reserve => None,
+                },
+                is_top: position.output == Output::Broadcast,
                 shape: position.shape,
                 start_ms: position.start_ms as u64,
                 end_ms: position.end_ms as u64,

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use slotfin_types::{JobShape, PartialCertificate, Round, UnixMs, Verified};
+use slotfin_types::{JobShape, PartialCertificate, PreparedPartial, Round, UnixMs, Verified};
 
 use crate::{
     JobClass, JobReport, Task,
@@ -149,6 +149,25 @@ impl ProverScheduler {
             let shape = JobShape::from_inputs(inputs.iter().map(|input| &**input));
             (shape, context.start_task(|task_id| Task::Prove { task_id, inputs }))
         };
+        self.record_start(context, task_id, round, class, shape)
+    }
+
+    /// Starts a leaf over `votes` on the idle prover.
+    pub fn start_early_job(&mut self, context: &mut Context, votes: PreparedPartial) -> u64 {
+        let (round, shape) =
+            (votes.get_vote().target.round, make_leaf_shape(votes.get_signer_count()));
+        let task_id = context.start_task(|task_id| Task::ProvePrepared { task_id, votes });
+        self.record_start(context, task_id, round, JobClass::from_round(round), shape)
+    }
+
+    fn record_start(
+        &mut self,
+        context: &Context,
+        task_id: u64,
+        round: Round,
+        class: JobClass,
+        shape: JobShape,
+    ) -> u64 {
         self.running = Some(RunningJob {
             task_id,
             round,

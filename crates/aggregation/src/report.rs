@@ -106,6 +106,8 @@ pub struct AggregationCounters {
     pub shed_job_count: u64,
     /// Jobs that were still running at their deadline.
     pub overrun_job_count: u64,
+    /// Leaves that were proved early for a vote that was not released (R5).
+    pub discarded_job_count: u64,
     /// Partials that were sent again because their aggregator failed.
     pub failover_count: u64,
     /// Partials that were handed to the verifier pool.

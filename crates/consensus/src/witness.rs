@@ -3,6 +3,8 @@
 //! A node that reported the lock before a challenge was issued, and answers that challenge under
 //! the same boot id, held the lock at the instant of the challenge. Reports alone do not show
 //! this, because each reporter could lose its disk before the next one reports.
+//!
+//! The exchange may start before the node holds the lock itself. Its own stake then does not count.
 
 use std::collections::VecDeque;
 
@@ -28,10 +30,14 @@ struct Challenge {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Witness {
     node: NodeIndex,
+    /// The round of the node's own lock.
     lock_round: Round,
-    is_witnessed: bool,
+    /// The round that reports and challenges must reach; at least `lock_round`.
+    expected_round: Round,
+    /// The highest round that a quorum has held at one instant.
+    witnessed_round: Round,
     reports: Vec<Report>,
-    /// The stake of this node and of the peers whose report is at least `lock_round`.
+    /// The stake of the peers whose report is at least `expected_round`.
     reported_stake: Stake,
     challenges: VecDeque<Challenge>,
 }
@@ -42,7 +48,8 @@ impl Witness {
         Self {
             node,
             lock_round: Round(0),
-            is_witnessed: true,
+            expected_round: Round(0),
+            witnessed_round: Round(0),
             reports: vec![Report::default(); membership.node_count()],
             reported_stake: membership.total_stake(),
             challenges: VecDeque::new(),
@@ -51,24 +58,49 @@ impl Witness {
 
     /// Whether a quorum has held a lock of at least the node's own at one instant.
     pub fn is_witnessed(&self) -> bool {
-        self.is_witnessed
+        self.witnessed_round >= self.lock_round
     }
 
-    /// Starts over for a higher, fsynced lock of this node.
+    /// Records a higher, fsynced lock of this node.
     pub fn raise_lock(&mut self, membership: &Membership, lock_round: Round) {
         if lock_round <= self.lock_round {
             return;
         }
-        let own_stake = membership.get_node_stake(self.node);
         self.lock_round = lock_round;
-        self.is_witnessed = membership.is_quorum(own_stake);
-        self.reported_stake = membership.sum_node_stake(&self.collect_reporters()) + own_stake.0;
+        if lock_round != self.expected_round {
+            self.restart_exchange(membership, lock_round);
+        }
+        if membership.is_quorum(self.get_own_stake(membership)) {
+            self.witnessed_round = self.witnessed_round.max(lock_round);
+        }
+    }
+
+    /// Starts the exchange for a lock of `round` that this node does not hold yet, unless the
+    /// exchange for its current lock is still open.
+    pub fn expect_lock(&mut self, membership: &Membership, round: Round) {
+        if self.is_witnessed() && round > self.expected_round {
+            self.restart_exchange(membership, round);
+        }
+    }
+
+    fn restart_exchange(&mut self, membership: &Membership, round: Round) {
+        self.expected_round = round;
+        self.reported_stake = membership.sum_node_stake(&self.collect_reporters());
         self.challenges.clear();
+    }
+
+    /// This node's stake if it holds the expected lock, and otherwise 0.
+    fn get_own_stake(&self, membership: &Membership) -> Stake {
+        if self.lock_round == self.expected_round {
+            membership.get_node_stake(self.node)
+        } else {
+            Stake(0)
+        }
     }
 
     fn collect_reporters(&self) -> Bitfield {
         (0..self.reports.len())
-            .filter(|peer| self.reports[*peer].lock_round >= self.lock_round)
+            .filter(|peer| self.reports[*peer].lock_round >= self.expected_round)
             .collect()
     }
 
@@ -85,7 +117,7 @@ impl Witness {
             return;
         };
         let stake = membership.get_node_stake(peer).0;
-        if report.lock_round >= self.lock_round {
+        if report.lock_round >= self.expected_round {
             self.reported_stake = self.reported_stake - stake;
         }
         if report.boot_id == boot_id {
@@ -96,14 +128,15 @@ impl Witness {
                 challenge.awaited_peers.remove(peer.to_usize());
             }
         }
-        if report.lock_round >= self.lock_round {
+        if report.lock_round >= self.expected_round {
             self.reported_stake = self.reported_stake + stake;
         }
     }
 
     /// Whether a quorum has reported the lock, so that a challenge can succeed.
     pub fn needs_challenge(&self, membership: &Membership) -> bool {
-        !self.is_witnessed && membership.is_quorum(self.reported_stake)
+        self.witnessed_round < self.expected_round
+            && membership.is_quorum(self.reported_stake + self.get_own_stake(membership).0)
     }
 
     /// Opens a challenge and returns the peers to probe. `nonce` must be above every nonce that
@@ -116,7 +149,7 @@ impl Witness {
         self.challenges.push_back(Challenge {
             nonce,
             awaited_peers: reporters.clone(),
-            confirmed_stake: membership.get_node_stake(self.node),
+            confirmed_stake: self.get_own_stake(membership),
         });
         reporters
     }
@@ -138,10 +171,12 @@ impl Witness {
                 challenge.awaited_peers.remove(peer.to_usize());
                 challenge.confirmed_stake =
                     challenge.confirmed_stake + membership.get_node_stake(peer).0;
-                self.is_witnessed |= membership.is_quorum(challenge.confirmed_stake);
+                if membership.is_quorum(challenge.confirmed_stake) {
+                    self.witnessed_round = self.witnessed_round.max(self.expected_round);
+                }
             }
         }
-        if self.is_witnessed {
+        if self.witnessed_round >= self.expected_round {
             self.challenges.clear();
         }
     }

@@ -30,6 +30,10 @@ impl From<ReplicaOutput> for Effect {
             ReplicaOutput::Send(outgoing) => Self::Send(outgoing),
             ReplicaOutput::Chain(command) => Self::Chain(ChainInput::Command(command)),
             ReplicaOutput::SetPoolPeers(peers) => Self::SetPoolPeers(peers),
+            ReplicaOutput::PrepareVotes(vote) => Self::Run(Work::PrepareVotes(vote)),
+            ReplicaOutput::SaveWatermarks(watermarks) => {
+                Self::Run(Work::SaveWatermarks(watermarks))
+            }
             ReplicaOutput::Sign(watermarks, request) => Self::Run(Work::Sign(watermarks, request)),
             ReplicaOutput::VerifyProposal(signed) => Self::Run(Work::VerifyProposal(signed)),
             ReplicaOutput::SaveReputation(reputation) => {

@@ -17,6 +17,7 @@ const MAX_EVIDENCE_BYTES: usize = 16 << 20;
 /// The disk format of an [`Equivocation`].
 #[derive(Encode, Decode)]
 #[ssz(enum_behaviour = "union")]
+#[expect(clippy::large_enum_variant, reason = "there are at most 256 records")]
 enum Record {
     Proposals((SignedProposal, SignedProposal)),
     Votes((PartialCertificate, PartialCertificate)),

@@ -33,6 +33,8 @@ pub struct Signer {
     keys: Arc<dyn SigningKeys>,
     guard: SigningGuard,
     watermark_file: WatermarkFile,
+    /// The values read at the start may be an earlier process's write that was never fsynced.
+    has_synced_file: bool,
     record_audit_entry: AuditSink,
     /// The last prepared votes, which a release of the same vote reuses.
     prepared_votes: Option<Verified<PartialCertificate>>,
@@ -47,7 +49,14 @@ impl Signer {
     ) -> Result<Self, StorageError> {
         let watermark_file = WatermarkFile::open(directory)?;
         let guard = SigningGuard::new(watermark_file.get_watermarks());
-        Ok(Self { keys, guard, watermark_file, record_audit_entry, prepared_votes: None })
+        Ok(Self {
+            keys,
+            guard,
+            watermark_file,
+            has_synced_file: false,
+            record_audit_entry,
+            prepared_votes: None,
+        })
     }
 
     /// The watermarks on disk.
@@ -62,6 +71,29 @@ impl Signer {
         trial_guard.approve_vote(&vote).ok()?;
         let votes = self.prepared_votes.insert(self.keys.sign_votes(vote));
         Some(PreparedPartial::new(votes.clone()))
+    }
+
+    /// Whether a release of `vote` would reuse prepared signatures.
+    pub fn has_prepared(&self, vote: &Vote) -> bool {
+        self.prepared_votes.as_ref().is_some_and(|votes| votes.vote == *vote)
+    }
+
+    /// Whether this process has fsynced `watermarks`, or higher ones.
+    pub fn has_saved(&self, watermarks: Watermarks) -> bool {
+        let saved = self.watermark_file.get_watermarks();
+        self.has_synced_file
+            && saved.source_round >= watermarks.source_round
+            && saved.target_round >= watermarks.target_round
+            && saved.proposal_slot >= watermarks.proposal_slot
+    }
+
+    /// Raises the watermarks on disk, which only restricts what a later process may sign.
+    pub fn save_watermarks(&mut self, watermarks: Watermarks) -> Result<(), SignerError> {
+        if !self.has_saved(watermarks) {
+            self.watermark_file.save(watermarks)?;
+            self.has_synced_file = true;
+        }
+        Ok(())
     }
 
     /// Applies the guard, fsyncs the watermarks, records the audit entry, and only then returns the
@@ -105,7 +137,7 @@ impl Signer {
             target_round: approved.target_round.max(min_watermarks.target_round),
             proposal_slot: approved.proposal_slot.max(min_watermarks.proposal_slot),
         });
-        self.watermark_file.save(self.guard.get_watermarks())?;
+        self.save_watermarks(self.guard.get_watermarks())?;
         (self.record_audit_entry)(request).map_err(SignerError::Audit)
     }
 }

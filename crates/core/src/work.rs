@@ -8,13 +8,17 @@ use slotfin_chain::{ChainExecutor, ChainInput, Job, JobLane};
 use slotfin_consensus::Reputation;
 use slotfin_replica::{Equivocation, ReplicaInput, SignRequest};
 use slotfin_storage::{CertifiedCheckpoint, DataDirectory};
-use slotfin_types::{Prover, SignedProposal, Watermarks};
+use slotfin_types::{Prover, SignedProposal, Vote, Watermarks};
 
 use crate::{Effect, EvidenceFile, FinalityConflict, ProposalVerifier, Signer, WorkerQueue};
 
 /// The argument of [`Workers::run_work`].
 #[derive(Debug)]
 pub enum Work {
+    /// Signs a vote for the local prover alone (R5).
+    PrepareVotes(Vote),
+    /// Fsyncs the watermarks of a coming release.
+    SaveWatermarks(Watermarks),
     /// Releases signatures (R5). The watermarks are those of the replica.
     Sign(Watermarks, SignRequest),
     /// Checks a proposal's signature.
@@ -42,10 +46,14 @@ impl Work {
     /// The queue in which the item waits.
     pub fn get_queue(&self) -> WorkerQueue {
         match self {
-            Self::Sign(..) | Self::ClearDataLoss | Self::SaveConflict { .. } => WorkerQueue::Signer,
+            Self::PrepareVotes(_)
+            | Self::SaveWatermarks(_)
+            | Self::Sign(..)
+            | Self::ClearDataLoss
+            | Self::SaveConflict { .. } => WorkerQueue::Signer,
             Self::VerifyProposal(_) => WorkerQueue::Proposals,
             Self::Task(Task::Verify { .. }) => WorkerQueue::Verifier,
-            Self::Task(Task::Prove { .. } | Task::ProveProposal { .. }) => WorkerQueue::Prover,
+            Self::Task(_) => WorkerQueue::Prover,
             Self::Job(job) => match job.get_lane() {
                 JobLane::Store => WorkerQueue::Store,
                 JobLane::Verify => WorkerQueue::Bodies,
@@ -78,6 +86,12 @@ impl Workers {
     /// passed to the [`Prover`].
     pub fn run_work(&self, work: Work, prover_slowdown: f64) -> anyhow::Result<Option<Effect>> {
         Ok(match work {
+            Work::PrepareVotes(vote) => (self.signer.lock().prepare_votes(vote))
+                .map(|votes| Effect::Replica(ReplicaInput::VotesPrepared(votes))),
+            Work::SaveWatermarks(watermarks) => {
+                self.signer.lock().save_watermarks(watermarks)?;
+                None
+            }
             Work::Sign(watermarks, request) => {
                 Some(Effect::Replica(self.signer.lock().release_signatures(watermarks, &request)?))
             }
@@ -108,6 +122,11 @@ impl Workers {
             Task::Verify { task_id, partial } => (task_id, self.prover.verify_partial(partial)),
             Task::Prove { task_id, inputs } => {
                 (task_id, self.prover.prove_votes(&inputs, slowdown))
+            }
+            Task::ProvePrepared { task_id, votes } => {
+                let proof = votes.prove(&*self.prover, slowdown);
+                tracing::debug!(task_id, ?proof, "task ended");
+                return Effect::Replica(ReplicaInput::PreparedProof(task_id, proof));
             }
             Task::ProveProposal { task_id } => {
                 self.prover.prove_proposal(slowdown);

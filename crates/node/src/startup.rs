@@ -209,6 +209,7 @@ fn start_drivers(
         config: context.config.protocol.clone(),
         node: context.node,
         boot_id: context.boot_id,
+        core_count: std::thread::available_parallelism().map_or(1, usize::from),
         watermarks: signer.get_watermarks(),
         restored,
     };

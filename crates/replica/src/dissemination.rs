@@ -16,7 +16,7 @@ pub(crate) fn broadcast_proposal(
     reachable_peers: &Bitfield,
     signed: SignedProposal,
 ) {
-    let slot = signed.proposal.header.slot;
+    let (slot, regions) = (signed.proposal.header.slot, signed.proposal.roster.regions.clone());
     let packet = Packet::new(Topic::Control, slot, &ControlMessage::Proposal(signed));
     let node_count = context.membership().node_count();
     let fanout = (DIRECT_UPLOAD_BYTES / packet.get_wire_bytes()).max(MIN_FANOUT);
@@ -26,9 +26,16 @@ pub(crate) fn broadcast_proposal(
     // Two trees with disjoint relays, so that one failed relay delays nobody.
     for tree_index in 0..if is_direct { 1 } else { 2 } {
         let rotation = (slot.0 as u32).wrapping_add(tree_index * members.len() as u32 / 2);
-        let outgoing =
-            Outgoing::to_members(context.node(), &members, fanout as u32, rotation, packet.clone());
-        context.push_output(ReplicaOutput::Send(outgoing));
+        for outgoing in Outgoing::to_regions(
+            context.node(),
+            &members,
+            &regions,
+            fanout,
+            rotation,
+            packet.clone(),
+        ) {
+            context.push_output(ReplicaOutput::Send(outgoing));
+        }
     }
 }
 

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use slotfin_aggregation::{AggregationConfig, Task, TaskResult};
 use slotfin_consensus::Reputation;
 use slotfin_types::{
-    ChainCommand, ChainEvent, ChainSpec, NodeIndex, Outgoing, Packet, PartialCertificate, Proposal,
-    RestoredChain, SignedProposal, Verified, Vote, Watermarks,
+    ChainCommand, ChainEvent, ChainSpec, NodeIndex, Outgoing, Packet, PartialCertificate,
+    PreparedPartial, Proposal, RestoredChain, SignedProposal, Verified, Vote, Watermarks,
 };
 
 use crate::AggregatorFactory;
@@ -47,6 +47,8 @@ pub struct ReplicaSetup {
     pub node: NodeIndex,
     /// A random number that is new for each start of the process.
     pub boot_id: u64,
+    /// The number of cores that the process may use.
+    pub core_count: usize,
     /// The watermarks on disk; all zero on an empty disk.
     pub watermarks: Watermarks,
     /// The blocks and certificates on disk.
@@ -75,6 +77,10 @@ pub enum ReplicaInput {
     PeerDisconnected(NodeIndex),
     /// A notification from the chain.
     Chain(ChainEvent),
+    /// The answer to `PrepareVotes`. A vote that could not be released gets none.
+    VotesPrepared(PreparedPartial),
+    /// The `Task::ProvePrepared` with this id ended.
+    PreparedProof(u64, Option<PreparedPartial>),
     /// The raw votes of all of the node's validators.
     VotesSigned(Verified<PartialCertificate>),
     /// The node's own proposal.
@@ -94,6 +100,10 @@ pub enum ReplicaOutput {
     Chain(ChainCommand),
     /// Tells the payment pool which peers answer probes.
     SetPoolPeers(slotfin_types::Bitfield),
+    /// Signs a vote for the local prover alone, and changes no watermark (R5).
+    PrepareVotes(Vote),
+    /// Fsyncs the watermarks of a coming release, which then needs no fsync of its own.
+    SaveWatermarks(Watermarks),
     /// Fsyncs the watermarks, and only then releases the signatures (R5). Requests run in order.
     Sign(Watermarks, SignRequest),
     /// Checks the signature of the proposer's first validator.

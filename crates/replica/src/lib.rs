@@ -20,6 +20,7 @@ mod proposal_store;
 mod readiness;
 mod replica;
 mod report;
+mod roster;
 mod slot_log;
 mod slot_view;
 mod vote_rule;

@@ -1,7 +1,9 @@
 //! The messages of `Topic::Control`. A packet of `Topic::Certificates` holds one `Certificate`.
 
 use slotfin_consensus::PreVoteList;
-use slotfin_types::{Certificate, DataLoss, Membership, Round, SignedProposal, Slot, UnixMs};
+use slotfin_types::{
+    Certificate, DataLoss, Membership, NodeIndex, Round, SignedProposal, Slot, UnixMs,
+};
 use ssz_derive::{Decode, Encode};
 
 /// The rounds of a node's lock and of its finalized checkpoint.
@@ -41,6 +43,10 @@ pub struct Status {
     pub job_time_percent: u16,
     /// The flag of its disk (R7).
     pub data_loss: Option<DataLoss>,
+    /// The number of proofs that the sender verifies at once.
+    pub verifier_core_count: u8,
+    /// The lowest index among the sender and the peers of its region.
+    pub region_anchor: NodeIndex,
 }
 
 /// The sender's pre-votes for one slot.
@@ -77,6 +83,7 @@ pub struct Answer {
 /// The body of a `Topic::Control` packet.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[ssz(enum_behaviour = "union")]
+#[expect(clippy::large_enum_variant, reason = "a message lives only while it is handled")]
 pub enum ControlMessage {
     /// Announces a changed status.
     Status(Status),

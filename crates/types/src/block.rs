@@ -6,8 +6,8 @@ use ssz_derive::{Decode, Encode};
 use utoipa::ToSchema;
 
 use crate::{
-    BlsSignature, Checkpoint, Epoch, Hash, Height, NodeIndex, Outcome, Payment, Slot, hash_parts,
-    merkle,
+    BlsSignature, Checkpoint, Epoch, Hash, Height, NodeIndex, Outcome, Payment, Roster, Slot,
+    hash_parts, merkle,
 };
 
 /// What a block root commits to.
@@ -65,16 +65,6 @@ impl Block {
             && self.outcomes.len() == self.payments.len()
             && merkle::compute_root(self.compute_leaves()) == self.header.payments_root
     }
-}
-
-/// The proposer's view of the provers, from which all nodes derive one aggregation plan.
-/// It is a hint, never a validity rule.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
-pub struct Roster {
-    /// The typical one-way delay between two nodes.
-    pub hop_ms: u16,
-    /// For each node, its job time as a percentage of the modelled time; 0 if it is not live.
-    pub job_time_percents: Vec<u16>,
 }
 
 /// A block as it is announced in its slot.

@@ -122,6 +122,20 @@ impl PartialCertificate {
     }
 }
 
+impl Verified<PartialCertificate> {
+    /// The raw votes of `signers`; a proof cannot be split, and is returned whole. `None` if the
+    /// partial contains none of `signers`.
+    pub fn select_signers(&self, signers: &Bitfield) -> Option<Self> {
+        let signers =
+            Some(self.signers.intersection(signers)).filter(|common| !common.is_empty())?;
+        let Signatures::Raw(signatures) = &self.signatures else { return Some(self.clone()) };
+        let selected = std::iter::zip(self.signers.iter(), signatures)
+            .filter_map(|(signer, signature)| signers.contains(signer).then_some(*signature));
+        let signatures = Signatures::Raw(selected.collect());
+        Some(Self(PartialCertificate { vote: self.vote, signers, signatures }))
+    }
+}
+
 impl JobShape {
     /// The shape of the job that merges `inputs`.
     pub fn from_inputs<'a>(inputs: impl IntoIterator<Item = &'a PartialCertificate>) -> Self {

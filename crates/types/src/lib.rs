@@ -27,8 +27,10 @@ mod profile;
 mod prover;
 mod quantities;
 mod receipt;
+mod region;
 mod relay;
 mod request_scheduler;
+mod roster;
 pub mod text;
 mod timing;
 mod validator_set;
@@ -36,7 +38,7 @@ mod vote;
 
 pub use account::{AccountError, AccountKey};
 pub use bitfield::Bitfield;
-pub use block::{Block, BlockHeader, Proposal, Roster, SignedProposal};
+pub use block::{Block, BlockHeader, Proposal, SignedProposal};
 pub use certificate::{
     Certificate, CertificateError, PartialCertificate, Proof, Repeat, Signatures, Verified,
 };
@@ -62,8 +64,10 @@ pub use profile::{JobShape, PROOF_BYTES, ProverProfile, RAW_VOTE_BYTES};
 pub use prover::Prover;
 pub use quantities::{Epoch, Height, NodeIndex, Round, Slot, Stake, ValidatorIndex};
 pub use receipt::{Receipt, ReceiptError};
+pub use region::Regions;
 pub use relay::RelayTree;
 pub use request_scheduler::{PeerPenalties, RequestScheduler, RetryPolicy};
+pub use roster::Roster;
 pub use timing::Timing;
 pub use validator_set::{ChainParameters, Member, OperatorKey, ValidatorSet};
 pub use vote::{BlsPublicKey, BlsSignature, Checkpoint, NodeIdentity, Vote, Watermarks};

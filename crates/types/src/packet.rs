@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{Bitfield, NodeIndex, RelayTree, Slot};
+use crate::{Bitfield, NodeIndex, Regions, RelayTree, Slot};
 
 /// Selects the core that decodes a packet, and the queue that carries it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -114,5 +114,26 @@ impl Outgoing {
             packet.relay = Some(Arc::new(tree));
         }
         Self { recipients, packet }
+    }
+
+    /// [`Outgoing::to_members`] with one relay tree in each of `regions`. The origin's own region
+    /// comes last, because its copies have the shortest delay.
+    pub fn to_regions(
+        origin: NodeIndex,
+        members: &Bitfield,
+        regions: &Regions,
+        fanout: usize,
+        rotation: u32,
+        packet: Packet,
+    ) -> Vec<Self> {
+        if members.len() - usize::from(members.contains(origin.to_usize())) <= fanout {
+            return vec![Self::to_members(origin, members, fanout as u32, rotation, packet)];
+        }
+        let mut trees = regions.split_relay_members(members, fanout);
+        trees.sort_by_key(|(region, ..)| *region == regions.get_region(origin));
+        let address_tree = |(_, members, fanout): &(u8, Bitfield, usize)| {
+            Self::to_members(origin, members, *fanout as u32, rotation, packet.clone())
+        };
+        trees.iter().map(address_tree).filter(|outgoing| !outgoing.recipients.is_empty()).collect()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{PartialCertificate, Prover, Signatures, Verified, Vote};
+use crate::{Bitfield, PartialCertificate, Prover, Signatures, Verified, Vote};
 
 /// A node's own votes, or their proof, for a vote that no watermark covers yet.
 ///
@@ -31,6 +31,11 @@ impl PreparedPartial {
     /// The number of validators that signed.
     pub fn get_signer_count(&self) -> usize {
         self.0.signers.len()
+    }
+
+    /// See [`Verified::select_signers`].
+    pub fn select_signers(&self, signers: &Bitfield) -> Option<Self> {
+        self.0.select_signers(signers).map(Self)
     }
 
     /// Proves the votes as one leaf on the local `prover`. The proof is as hidden as they are.

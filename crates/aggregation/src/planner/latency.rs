@@ -1,28 +1,93 @@
 //! The planner's model of everything between jobs: hops, transfers and verification.
 
-use slotfin_types::{PROOF_BYTES, ProverProfile, RAW_VOTE_BYTES, Roster, Stake};
+use slotfin_types::{
+    Bitfield, NodeIndex, PROOF_BYTES, ProverProfile, RAW_VOTE_BYTES, Regions, Roster, Stake,
+};
 
 use super::votes::LiveVotes;
 use crate::{AggregationConfig, plan::Position, round::choose_fanout};
 
-pub(super) struct LatencyModel {
-    pub hop_ms: f64,
-    profile: ProverProfile,
-    bytes_per_ms: f64,
-    core_count: usize,
-    peer_count: usize,
+/// The assumed one-way delay inside a region.
+const REGIONAL_HOP_MS: f64 = Regions::MAX_ROUND_TRIP_MS as f64 / 4.0;
+
+/// One of the relay trees of a broadcast.
+struct RelayShape {
+    fanout: usize,
+    /// The levels below the origin's recipients.
+    relay_level_count: u32,
+    /// The delay between those levels.
+    hop_ms: f64,
 }
 
-impl LatencyModel {
-    pub fn new(profile: ProverProfile, config: &AggregationConfig, roster: &Roster) -> Self {
-        let live_count = roster.job_time_percents.iter().filter(|percent| **percent > 0).count();
+pub(super) struct LatencyModel<'a> {
+    roster: &'a Roster,
+    profile: ProverProfile,
+    bytes_per_ms: f64,
+    peer_count: usize,
+    region_count: usize,
+    relay_shapes: Vec<RelayShape>,
+}
+
+fn select_hop_ms(roster: &Roster, is_regional: bool) -> f64 {
+    let hop_ms = f64::from(roster.hop_ms);
+    if is_regional { hop_ms.min(REGIONAL_HOP_MS) } else { hop_ms }
+}
+
+impl<'a> LatencyModel<'a> {
+    pub fn new(profile: ProverProfile, config: &AggregationConfig, roster: &'a Roster) -> Self {
+        let percents = &roster.job_time_percents;
+        let live_nodes: Bitfield =
+            (0..percents.len()).filter(|index| percents[*index] > 0).collect();
+        let peer_count = live_nodes.len().saturating_sub(1);
+        let fanout = choose_fanout(peer_count);
+        let trees = roster.regions.split_relay_members(&live_nodes, fanout);
+        let measure_tree = |(region, members, fanout): &(u8, Bitfield, usize)| {
+            let (mut relay_level_count, mut reached_count) = (0, *fanout);
+            while reached_count < members.len() - 1 {
+                reached_count = (reached_count + 1) * fanout;
+                relay_level_count += 1;
+            }
+            let hop_ms = select_hop_ms(roster, *region != 0);
+            RelayShape { fanout: members.len().min(*fanout), relay_level_count, hop_ms }
+        };
+        let relay_shapes = if fanout == peer_count {
+            vec![RelayShape { fanout, relay_level_count: 0, hop_ms: 0.0 }]
+        } else {
+            trees.iter().map(measure_tree).collect()
+        };
         Self {
-            hop_ms: roster.hop_ms.into(),
+            roster,
             profile,
             bytes_per_ms: config.get_link_bytes_per_ms() as f64,
-            core_count: config.verifier_core_count.get() as usize,
-            peer_count: live_count.saturating_sub(1),
+            peer_count,
+            region_count: trees.iter().filter(|(region, ..)| *region != 0).count(),
+            relay_shapes,
         }
+    }
+
+    pub fn hop_ms(&self) -> u64 {
+        self.roster.hop_ms.into()
+    }
+
+    pub fn core_count(&self) -> usize {
+        self.roster.verifier_core_count.into()
+    }
+
+    pub fn regions(&self) -> &Regions {
+        &self.roster.regions
+    }
+
+    pub fn has_regions(&self) -> bool {
+        self.region_count > 0
+    }
+
+    pub fn get_hop_ms(&self, sender: NodeIndex, receiver: NodeIndex) -> f64 {
+        select_hop_ms(self.roster, self.regions().is_same_region(sender, receiver))
+    }
+
+    /// The typical delay of the inputs of a tree level with `job_count` jobs.
+    pub fn get_level_hop_ms(&self, job_count: usize) -> f64 {
+        select_hop_ms(self.roster, (1..=job_count).contains(&self.region_count))
     }
 
     fn predict_transfer_ms(&self, byte_count: usize) -> f64 {
@@ -31,50 +96,55 @@ impl LatencyModel {
 
     /// The time until `byte_count` bytes from one node have reached all peers.
     fn predict_broadcast_ms(&self, byte_count: usize) -> f64 {
-        let fanout = choose_fanout(self.peer_count);
-        let (mut level_count, mut reached_count) = (0.0, 0);
-        while reached_count < self.peer_count {
-            reached_count = (reached_count + 1) * fanout;
-            level_count += 1.0;
-        }
-        level_count * (self.hop_ms + self.predict_transfer_ms(byte_count * fanout))
+        let copy_count: usize = self.relay_shapes.iter().map(|shape| shape.fanout).sum();
+        let predict_relay_ms = |shape: &RelayShape| {
+            f64::from(shape.relay_level_count)
+                * (shape.hop_ms + self.predict_transfer_ms(byte_count * shape.fanout))
+        };
+        self.hop_ms() as f64
+            + self.predict_transfer_ms(byte_count * copy_count)
+            + self.relay_shapes.iter().map(predict_relay_ms).fold(0.0, f64::max)
     }
 
-    /// The time to receive and verify `vote_count` raw votes from other nodes.
-    pub fn predict_vote_delivery_ms(&self, vote_count: usize) -> f64 {
-        self.hop_ms
-            + self.predict_transfer_ms(vote_count * RAW_VOTE_BYTES)
+    /// The time to download and verify `vote_count` raw votes.
+    pub fn predict_vote_reception_ms(&self, vote_count: usize) -> f64 {
+        self.predict_transfer_ms(vote_count * RAW_VOTE_BYTES)
             + self.profile.estimate_vote_verification_ms(vote_count)
     }
 
-    /// The time to receive and verify `proof_count` proofs of `depth` from other nodes.
-    pub fn predict_proof_delivery_ms(&self, proof_count: usize, depth: u8) -> f64 {
-        self.hop_ms
-            + self.predict_transfer_ms(proof_count * PROOF_BYTES)
-            + self.profile.estimate_proof_verification_ms(depth)
-                * proof_count.div_ceil(self.core_count) as f64
+    fn predict_verification_ms(&self, proof_count: usize, depth: u8) -> f64 {
+        self.profile.estimate_proof_verification_ms(depth)
+            * proof_count.div_ceil(self.core_count()) as f64
     }
 
-    /// The time until all peers have verified one new proof of `depth`.
-    pub fn predict_publication_ms(&self, depth: u8) -> f64 {
-        self.predict_broadcast_ms(PROOF_BYTES) + self.profile.estimate_proof_verification_ms(depth)
+    /// The time to download and verify `proof_count` proofs of `depth`.
+    pub fn predict_proof_reception_ms(&self, proof_count: usize, depth: u8) -> f64 {
+        self.predict_transfer_ms(proof_count * PROOF_BYTES)
+            + self.predict_verification_ms(proof_count, depth)
+    }
+
+    /// The time until all peers have verified `proof_count` new proofs of `depth`.
+    pub fn predict_publication_ms(&self, proof_count: usize, depth: u8) -> f64 {
+        let download_ms = self.predict_transfer_ms((proof_count - 1) * PROOF_BYTES);
+        self.predict_broadcast_ms(PROOF_BYTES)
+            + self.predict_verification_ms(proof_count, depth).max(download_ms)
     }
 
     /// The time to a certificate if every host broadcasts its votes.
     pub fn predict_raw_certificate_ms(&self, votes: &LiveVotes) -> f64 {
-        let vote_count: usize = votes.count_by_host(usize::MAX).iter().sum();
+        let vote_count = votes.live_count();
         let verification_ms = self.profile.estimate_vote_verification_ms(vote_count * 2 / 3);
         let host_bytes = vote_count * RAW_VOTE_BYTES / (self.peer_count + 1);
         let download_ms = self.predict_transfer_ms(host_bytes * self.peer_count);
         self.predict_broadcast_ms(host_bytes).max(download_ms)
-            + verification_ms / self.core_count as f64
+            + verification_ms / self.core_count() as f64
     }
 
     /// The number of `tops`, given in the order of their ends, that a node verifies until it has a
     /// certificate, and the time at which it is done.
-    pub fn predict_certificate<'a>(
+    pub fn predict_certificate<'b>(
         &self,
-        tops: impl Iterator<Item = &'a Position>,
+        tops: impl Iterator<Item = &'b Position>,
         votes: &LiveVotes,
     ) -> (usize, f64) {
         let broadcast_ms = self.predict_broadcast_ms(PROOF_BYTES);
@@ -83,7 +153,8 @@ impl LatencyModel {
         for top in tops {
             let download_end_ms = arrival_ms + self.predict_transfer_ms(PROOF_BYTES);
             arrival_ms = f64::max(top.end_ms + broadcast_ms, download_end_ms);
-            let core_free_ms = verified_times.iter().nth_back(self.core_count - 1).unwrap_or(&0.0);
+            let core_free_ms =
+                verified_times.iter().nth_back(self.core_count() - 1).unwrap_or(&0.0);
             let verification_ms = self.profile.estimate_proof_verification_ms(top.shape.depth);
             verified_times.push(arrival_ms.max(*core_free_ms) + verification_ms);
             stake = stake + top.stake.0;

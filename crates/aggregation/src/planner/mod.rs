@@ -2,13 +2,15 @@
 //! trees of a slot.
 //!
 //! It selects the votes to prove ([`votes`]), tries several ways to cut them into leaves
-//! ([`leaves`]), searches the fan-ins above each ([`search`]), and keeps the tree that is predicted
-//! ([`latency`]) to reach a quorum first. [`slot`] fits both rounds and the root onto the lanes.
+//! ([`leaves`]), searches the fan-ins above each ([`search`]), and keeps the [`tree`] that is
+//! predicted ([`latency`]) to reach a quorum first. [`slot`] fits both rounds and the root onto the
+//! provers.
 
 mod latency;
 mod leaves;
 mod search;
 mod slot;
+mod tree;
 mod votes;
 
 use std::{collections::VecDeque, sync::Arc};
@@ -16,18 +18,22 @@ use std::{collections::VecDeque, sync::Arc};
 use slotfin_types::{ChainSpec, Roster, hash_parts};
 use ssz::Encode as _;
 
-use self::slot::SlotPlanner;
+use self::{slot::SlotPlanner, votes::RankedVotes};
 use crate::{AggregationConfig, Plan, Plans, prover_scheduler::quantize_percent};
 
 /// The number of rosters whose plans are kept.
 const CACHE_CAPACITY: usize = 4;
 /// Bounds the timeouts that a proposer's roster can cause.
 const MAX_HOP_MS: u16 = 200;
+/// The `verifier_core_count` for a roster that has none.
+const DEFAULT_CORE_COUNT: u8 = 2;
+
 /// Derives plans from rosters, and caches the latest.
 #[derive(Debug)]
 pub struct Planner {
     spec: Arc<ChainSpec>,
     config: AggregationConfig,
+    votes: RankedVotes,
     /// Normalized rosters with their plans, most recently used first.
     cache: VecDeque<(Roster, Plans)>,
 }
@@ -35,7 +41,7 @@ pub struct Planner {
 impl Planner {
     /// A planner for the validators and the prover profile of `spec`.
     pub fn new(spec: Arc<ChainSpec>, config: AggregationConfig) -> Self {
-        Self { spec, config, cache: VecDeque::new() }
+        Self { votes: RankedVotes::new(&spec.membership), spec, config, cache: VecDeque::new() }
     }
 
     /// The plans for `roster`. Nodes that it omits count as live, at the modelled speed.
@@ -46,7 +52,7 @@ impl Planner {
             Some((_, plans)) => plans,
             None => {
                 let (vote, confirm) =
-                    SlotPlanner::new(&self.spec, &self.config, &roster).plan_slot();
+                    SlotPlanner::new(&self.spec, &self.config, &self.votes, &roster).plan_slot();
                 let id = self.compute_plan_id(&roster);
                 Plans {
                     vote: Arc::new(Plan { id, ..vote }),
@@ -62,7 +68,7 @@ impl Planner {
     /// The vote round's best tree for `roster`, even if it is so slow that nodes use raw votes
     /// instead. `None` if no prover is usable.
     pub fn plan_vote_tree(&self, roster: &Roster) -> Option<Plan> {
-        SlotPlanner::new(&self.spec, &self.config, &self.normalize_roster(roster))
+        SlotPlanner::new(&self.spec, &self.config, &self.votes, &self.normalize_roster(roster))
             .plan_vote_tree(self.config.vote_piece_limit)
     }
 
@@ -79,6 +85,16 @@ impl Planner {
                 .take(self.spec.membership.node_count())
                 .map(|percent| if percent == 0 { 0 } else { quantize_percent(percent) })
                 .collect(),
+            regions: self
+                .spec
+                .membership
+                .iter_nodes()
+                .map(|node| roster.regions.get_region(node))
+                .collect(),
+            verifier_core_count: match roster.verifier_core_count {
+                0 => DEFAULT_CORE_COUNT,
+                count => count,
+            },
         }
     }
 
@@ -89,7 +105,7 @@ impl Planner {
             config.confirm_piece_limit as u64,
             config.tree_shape as u64,
             config.link_mbit_s.get().into(),
-            config.verifier_core_count.get().into(),
+            config.pacing as u64,
         ];
         let digest = hash_parts(&[&settings.as_ssz_bytes(), &roster.as_ssz_bytes()]);
         u64::from_le_bytes(std::array::from_fn(|index| digest.0[index]))

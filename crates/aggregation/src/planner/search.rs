@@ -1,233 +1,270 @@
-//! A branch-and-bound search over the merge levels above a layout of leaves.
+//! Searches the leaf layouts and the merge levels above them.
+//!
+//! Each candidate first gets an estimate from its counts alone. The best candidates are then built
+//! and scored exactly: nearly all on a small network, and a few on a large one.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+use std::collections::BTreeSet;
+
+use slotfin_types::{JobShape, NodeIndex, Stake};
+
+use super::{
+    latency::LatencyModel,
+    leaves::{Layout, Workload},
+    tree::{Level, TreeBuilder},
+    votes::LiveVotes,
 };
-
-use slotfin_types::NodeIndex;
-
-use super::{latency::LatencyModel, leaves::Leaf, votes::LiveVotes};
 use crate::{
     Plan,
-    job::{JobCost, MAX_CHILDREN, combine_shapes, make_leaf_shape, make_parent_shape},
-    plan::{PlannedInput, Position, Route, Source},
+    job::{MAX_CHILDREN, make_leaf_shape},
+    plan::Output,
 };
 
-/// The time that one partial fewer is worth: every node downloads and verifies each partial.
-const PARTIAL_COST_MS: f64 = 15.0;
+/// The time that one partial fewer is worth to a node with one verifier core: every node downloads
+/// and verifies each partial.
+const PARTIAL_COST_MS: f64 = 30.0;
 /// The time that it is worth for every leaf to depend on its own host alone.
 const REMOTE_VOTES_COST_MS: f64 = 30.0;
+/// The time that it is worth to keep no proof in reserve, and so to have the full margin.
+const RESERVE_COST_MS: f64 = 30.0;
+/// The number of candidates that a search builds, times the node count.
+const BUILD_BUDGET: usize = 2_048;
+const MIN_BUILD_COUNT: usize = 3;
+/// Above this many proofs in a level, the treatment of a remainder changes too little to search.
+const MAX_REMAINDER_SEARCH_COUNT: usize = 64;
 
 /// What a round's tree should achieve. Among trees that achieve the same, the fastest wins.
-#[derive(Clone, Copy)]
 pub(super) struct Goal {
     /// The smallest depth of a proof in the certificate. This has priority over `partial_limit`.
     pub min_depth: u8,
     pub partial_limit: usize,
     /// The time to a certificate beyond which `partial_limit` is not worth keeping.
     pub budget_ms: f64,
-    /// The time to a certificate beyond which `min_depth` is not worth keeping either.
+    /// The time to a certificate beyond which only speed counts.
     pub deadline_ms: f64,
+    /// For each node, the time from which its prover is idle.
+    pub idle_times_ms: Vec<f64>,
+    pub allows_early_leaves: bool,
+    /// For a vote round, the time from its certificate to the release of the confirm votes.
+    pub confirm_delay_ms: Option<f64>,
 }
 
 /// Lower is better; the fields are in descending order of priority.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Score {
     is_late: bool,
     is_too_shallow: bool,
     is_over_limit: bool,
-    cost_ms: f64,
+    cost_ms: u64,
 }
 
-/// The end of the last planned job on each lane that has one.
-type LaneEnds = BTreeMap<NodeIndex, f64>;
+#[derive(Clone)]
+struct Candidate<'a> {
+    workload: &'a Workload,
+    layout: Layout,
+    has_remote_votes: bool,
+    levels: Vec<Level>,
+}
 
 pub(super) struct TreeSearch<'a> {
     votes: &'a LiveVotes<'a>,
-    latency: &'a LatencyModel,
+    latency: &'a LatencyModel<'a>,
     goal: Goal,
-    /// The tree under construction.
-    positions: Vec<Position>,
-    has_remote_votes: bool,
-    best: Option<(Score, Plan)>,
+    required_count: usize,
+    candidates: Vec<(Score, Candidate<'a>)>,
 }
 
 impl<'a> TreeSearch<'a> {
-    pub fn new(votes: &'a LiveVotes<'a>, latency: &'a LatencyModel, goal: Goal) -> Self {
-        Self { votes, latency, goal, positions: Vec::new(), has_remote_votes: false, best: None }
-    }
-
-    /// Evaluates the trees whose leaves are `layout`.
-    pub fn try_layout(&mut self, cost: JobCost, provers: &[NodeIndex], layout: Vec<Leaf>) {
-        self.has_remote_votes =
-            layout.iter().any(|leaf| leaf.segments.iter().any(|(host, _)| *host != leaf.node));
-        let mut lane_ends = LaneEnds::new();
-        self.positions =
-            layout.into_iter().map(|leaf| self.place_leaf(cost, leaf, &mut lane_ends)).collect();
-        self.search_levels(cost, provers, 0, &lane_ends);
-    }
-
-    pub fn into_best_plan(self) -> Option<Plan> {
-        let (_, mut plan) = self.best?;
-        let links: Vec<(usize, Route)> = plan
-            .iter_sources()
-            .filter_map(|(route, source)| match source {
-                Source::Child(child_index) => Some((*child_index, route)),
-                Source::Votes { .. } => None,
-            })
-            .collect();
-        for (child_index, route) in links {
-            plan.positions[child_index].parent = Some(route);
+    pub fn new(votes: &'a LiveVotes<'a>, latency: &'a LatencyModel<'a>, goal: Goal) -> Self {
+        Self {
+            votes,
+            latency,
+            goal,
+            required_count: votes.count_required(),
+            candidates: Vec::new(),
         }
-        Some(plan)
     }
 
-    /// Evaluates the tree whose top level starts at `first_top_index`, and all trees above it.
-    fn search_levels(
-        &mut self,
-        cost: JobCost,
-        provers: &[NodeIndex],
-        first_top_index: usize,
-        lane_ends: &LaneEnds,
-    ) {
-        let position_count = self.positions.len();
-        let mut tops: Vec<usize> = (first_top_index..position_count).collect();
-        tops.sort_by_key(|index| {
-            let top = &self.positions[*index];
-            (top.end_ms as u64, Reverse(top.stake))
-        });
-        let earliest_end_ms = self.positions[tops[0]].end_ms;
-        let bound = Score {
-            is_late: earliest_end_ms > self.goal.deadline_ms,
-            is_too_shallow: false,
-            is_over_limit: earliest_end_ms > self.goal.budget_ms,
-            cost_ms: earliest_end_ms,
-        };
-        if !self.is_improvement(bound) {
-            return;
-        }
-        self.evaluate_tree(provers, &tops);
-        let merge_counts: BTreeSet<usize> = (2..=MAX_CHILDREN)
-            .flat_map(|fan_in| [tops.len() / fan_in, tops.len().div_ceil(fan_in)])
-            .collect();
-        for &merge_count in merge_counts.range(1..tops.len()).rev() {
-            if let Some(lane_ends) = self.push_level(cost, &tops, merge_count, lane_ends) {
-                self.search_levels(cost, provers, position_count, &lane_ends);
+    /// The best tree for any of `workloads`.
+    pub fn find_best_plan(mut self, workloads: &'a [Workload]) -> Option<Plan> {
+        for workload in workloads {
+            for layout in workload.list_layouts() {
+                let has_remote_votes = workload.has_remote_votes(layout);
+                let leaf_size = layout.even_size.midpoint(layout.local_size);
+                let end_ms = workload.cost.estimate_ms(make_leaf_shape(leaf_size))
+                    + f64::from(has_remote_votes)
+                        * (self.latency.get_level_hop_ms(layout.leaf_count)
+                            + self.latency.predict_vote_reception_ms(layout.even_size));
+                let candidate =
+                    Candidate { workload, layout, has_remote_votes, levels: Vec::new() };
+                self.add_candidates(candidate, layout.leaf_count, MAX_CHILDREN, end_ms);
             }
-            self.positions.truncate(position_count);
         }
+        self.candidates.sort_by_key(|(estimate, _)| *estimate);
+        let groupings: &[bool] = if self.latency.has_regions() { &[true, false] } else { &[false] };
+        let build_count = (BUILD_BUDGET / self.goal.idle_times_ms.len()).max(MIN_BUILD_COUNT);
+        let plans = self.candidates.iter().filter_map(|(_, candidate)| {
+            (groupings.iter().filter_map(|is_regional| self.build_plan(candidate, *is_regional)))
+                .min_by_key(|(score, _)| *score)
+        });
+        plans.take(build_count).min_by_key(|(score, _)| *score).map(|(_, plan)| plan)
     }
 
-    fn is_improvement(&self, score: Score) -> bool {
-        self.best.as_ref().is_none_or(|(best_score, _)| score < *best_score)
-    }
-
-    fn evaluate_tree(&mut self, provers: &[NodeIndex], tops: &[usize]) {
-        let top_positions = tops.iter().map(|index| &self.positions[*index]);
-        let (partial_count, certificate_ms) =
-            self.latency.predict_certificate(top_positions, self.votes);
-        let score = Score {
-            is_late: certificate_ms > self.goal.deadline_ms,
-            is_too_shallow: self.positions[tops[0]].shape.depth < self.goal.min_depth,
-            is_over_limit: partial_count > self.goal.partial_limit
-                || certificate_ms > self.goal.budget_ms,
-            cost_ms: certificate_ms
-                + PARTIAL_COST_MS * partial_count as f64
-                + REMOTE_VOTES_COST_MS * f64::from(self.has_remote_votes),
-        };
-        if self.is_improvement(score) {
-            let plan = Plan {
-                hop_ms: self.latency.hop_ms as u64,
-                positions: self.positions.clone(),
-                provers: provers.to_vec(),
-                certificate_positions: tops[..partial_count].to_vec(),
-                certificate_ms,
-                ..Plan::default()
-            };
-            self.best = Some((score, plan));
-        }
-    }
-
-    /// Appends `merge_count` merges over `tops`; the earliest tops form the larger groups. `None`
-    /// if a job exceeds the limit.
-    fn push_level(
+    /// Adds `candidate`, whose `top_count` top proofs end at about `end_ms`, and the trees above
+    /// it. Fan-ins do not grow toward the top, where each child costs more.
+    fn add_candidates(
         &mut self,
-        cost: JobCost,
-        mut tops: &[usize],
-        merge_count: usize,
-        lane_ends: &LaneEnds,
-    ) -> Option<LaneEnds> {
-        // Only the provers of this level are candidates for the next one.
-        let mut level_ends = LaneEnds::new();
-        for remaining_count in (1..=merge_count).rev() {
-            let children = tops.split_off(..tops.len().div_ceil(remaining_count))?;
-            let get_lane_end = |node| *level_ends.get(&node).unwrap_or(&lane_ends[&node]);
-            let merge = self.place_merge(cost, children, get_lane_end)?;
-            level_ends.insert(merge.node, merge.end_ms);
-            self.positions.push(merge);
+        candidate: Candidate<'a>,
+        top_count: usize,
+        max_fan_in: usize,
+        end_ms: f64,
+    ) {
+        let Workload { cost, vote_count, .. } = *candidate.workload;
+        let depth = candidate.levels.len() as u8;
+        let partial_count = (top_count * self.required_count).div_ceil(vote_count);
+        let certificate_ms = end_ms + self.latency.predict_publication_ms(partial_count, depth);
+        let estimate = self.compute_score(&candidate, partial_count, certificate_ms, 0.0);
+
+        let mut levels = BTreeSet::new();
+        for fan_in in 2..=max_fan_in {
+            levels.insert(Level { merge_count: top_count.div_ceil(fan_in), reserve_count: 0 });
+            if top_count <= MAX_REMAINDER_SEARCH_COUNT || fan_in == 2 {
+                levels.insert(Level { merge_count: top_count / fan_in, reserve_count: 0 });
+            }
+            if top_count <= MAX_REMAINDER_SEARCH_COUNT && depth == 0 {
+                levels.insert(Level {
+                    merge_count: top_count / fan_in,
+                    reserve_count: top_count % fan_in,
+                });
+            }
         }
-        Some(level_ends)
+        for level in levels.into_iter().rev() {
+            let child_count = top_count - level.reserve_count;
+            if !(1..=child_count / 2).contains(&level.merge_count) {
+                continue;
+            }
+            let make_shape = |children| JobShape {
+                raw_votes: 0,
+                children,
+                signers_in_children: vote_count * children / top_count,
+                depth: depth + 1,
+            };
+            let largest_fan_in = child_count.div_ceil(level.merge_count);
+            // A quorum needs the larger groups only if they hold more than a third of the children.
+            let larger_group_count = child_count % level.merge_count;
+            let fan_in = child_count / level.merge_count
+                + usize::from(3 * larger_group_count * largest_fan_in > child_count);
+            let level_end_ms = end_ms
+                + self.latency.get_level_hop_ms(level.merge_count)
+                + self.latency.predict_proof_reception_ms(fan_in - 1, depth)
+                + cost.estimate_ms(make_shape(fan_in));
+            let mut higher = candidate.clone();
+            higher.levels.push(level);
+            if cost.is_within_limit(make_shape(largest_fan_in))
+                && self.compute_score(&higher, 1, level_end_ms, 0.0) < estimate
+            {
+                self.add_candidates(higher, level.merge_count, largest_fan_in, level_end_ms);
+            }
+        }
+        self.candidates.push((estimate, candidate));
     }
 
-    fn place_leaf(&self, cost: JobCost, leaf: Leaf, lane_ends: &mut LaneEnds) -> Position {
-        let Leaf { node, segments, vote_count } = leaf;
-        let remote_segments = segments.iter().filter(|(host, _)| *host != node);
-        let remote_count = remote_segments.map(|(_, ranks)| ranks.len()).sum();
-        let delivery_ms = self.latency.predict_vote_delivery_ms(remote_count);
-        let (stakes, inputs): (Vec<_>, Vec<_>) = segments
-            .into_iter()
-            .map(|(host, ranks)| {
-                let stake = self.votes.sum_stake(host, ranks.clone());
-                let arrival_ms = if host == node { 0.0 } else { delivery_ms };
-                (stake, PlannedInput { source: Source::Votes { host, ranks, stake }, arrival_ms })
-            })
-            .unzip();
-        let shape = make_leaf_shape(vote_count);
-        let lane_end_ms = lane_ends.entry(node).or_default();
-        let start_ms = inputs.iter().map(|input| input.arrival_ms).fold(*lane_end_ms, f64::max);
-        let end_ms = start_ms + cost.estimate_ms(shape);
-        *lane_end_ms = end_ms;
-        let stake = stakes.into_iter().sum();
-        Position { node, backup: None, parent: None, inputs, shape, stake, start_ms, end_ms }
-    }
-
-    /// Places a merge on the prover of its last child, whose proof then needs no hop and no
-    /// verification. The prover of another child, which has no further job, is the backup.
-    fn place_merge(
+    fn compute_score(
         &self,
-        cost: JobCost,
-        child_indexes: &[usize],
-        get_lane_end: impl Fn(NodeIndex) -> f64,
-    ) -> Option<Position> {
-        let children = child_indexes.iter().map(|index| &self.positions[*index]);
-        let shape = children
-            .clone()
-            .map(|child| make_parent_shape(child.shape))
-            .reduce(combine_shapes)
-            .filter(|shape| shape.children > 1 && cost.is_within_limit(*shape))?;
-        let last_end_ms = children.clone().map(|child| child.end_ms).fold(0.0, f64::max);
-        let mut nodes = children.clone().rev().map(|child| child.node);
-        let node = nodes.clone().min_by_key(|node| get_lane_end(*node).max(last_end_ms) as u64)?;
-        let remote_count = nodes.clone().filter(|other| *other != node).count();
-        let delivery_ms = self.latency.predict_proof_delivery_ms(remote_count, shape.depth - 1);
-        let inputs: Vec<_> = std::iter::zip(child_indexes, children.clone())
-            .map(|(index, child)| PlannedInput {
-                source: Source::Child(*index),
-                arrival_ms: child.end_ms + if child.node == node { 0.0 } else { delivery_ms },
+        candidate: &Candidate,
+        partial_count: usize,
+        certificate_ms: f64,
+        extra_cost_ms: f64,
+    ) -> Score {
+        let goal = &self.goal;
+        let is_late = certificate_ms > goal.deadline_ms;
+        let has_reserve = candidate.levels.iter().any(|level| level.reserve_count > 0);
+        let side_costs_ms = PARTIAL_COST_MS * partial_count as f64
+            / self.latency.core_count() as f64
+            + REMOTE_VOTES_COST_MS * f64::from(candidate.has_remote_votes)
+            + RESERVE_COST_MS * f64::from(has_reserve)
+            + extra_cost_ms;
+        Score {
+            is_late,
+            is_too_shallow: candidate.levels.len() < goal.min_depth.into(),
+            is_over_limit: partial_count > goal.partial_limit || certificate_ms > goal.budget_ms,
+            cost_ms: (certificate_ms + if is_late { 0.0 } else { side_costs_ms }) as u64,
+        }
+    }
+
+    /// `None` if a job exceeds the limit, or the reserve holds too much stake.
+    fn build_plan(&self, candidate: &Candidate, is_regional: bool) -> Option<(Score, Plan)> {
+        let Self { votes, latency, goal, .. } = self;
+        let workload = candidate.workload;
+        let leaves = workload.assign_votes(candidate.layout, latency.regions());
+        let idle_times_ms = goal.idle_times_ms.clone();
+        let mut tree = TreeBuilder::new(
+            latency,
+            workload,
+            votes,
+            leaves,
+            idle_times_ms,
+            goal.allows_early_leaves,
+        );
+        for level in &candidate.levels {
+            tree.push_level(*level, is_regional)?;
+        }
+        let top_stake: Stake = tree.iter_tops().map(|top| top.stake).sum();
+        if tree.positions().iter().any(|position| position.output == Output::Reserve)
+            && !votes.is_dispensable(votes.live_stake() - top_stake.0)
+        {
+            return None;
+        }
+        let (partial_count, certificate_ms) = latency.predict_certificate(tree.iter_tops(), votes);
+        let extra_cost_ms = goal.confirm_delay_ms.map_or(0.0, |confirm_delay_ms| {
+            let leaves_end_ms = self.predict_confirm_leaves_end_ms(workload, &tree);
+            let confirm_wait_ms = leaves_end_ms - certificate_ms - confirm_delay_ms;
+            predict_proposer_delay_ms(workload, &tree, partial_count).max(confirm_wait_ms)
+        });
+        let score = self.compute_score(candidate, partial_count, certificate_ms, extra_cost_ms);
+        let (positions, mut certificate_positions) = tree.into_parts();
+        certificate_positions.truncate(partial_count);
+        let plan = Plan {
+            hop_ms: latency.hop_ms(),
+            regions: latency.regions().clone(),
+            positions,
+            provers: workload.provers.clone(),
+            certificate_positions,
+            certificate_ms,
+            ..Plan::default()
+        };
+        Some((score, plan))
+    }
+
+    /// When hosts with a quorum have proved their early confirm leaves, each after its last job in
+    /// the vote round's `tree`. So a tree with few mergers can finalize sooner than a faster one.
+    fn predict_confirm_leaves_end_ms(&self, workload: &Workload, tree: &TreeBuilder) -> f64 {
+        if !self.goal.allows_early_leaves {
+            return 0.0;
+        }
+        let hosts = (0..).map(NodeIndex).zip(&workload.host_counts).zip(tree.idle_times_ms());
+        let mut leaves: Vec<(f64, Stake)> = hosts
+            .map(|((host, count), idle_time_ms)| {
+                let end_ms = idle_time_ms + workload.cost.estimate_ms(make_leaf_shape(*count));
+                (end_ms, self.votes.sum_stake(host, 0..*count))
             })
             .collect();
-        let start_ms =
-            inputs.iter().map(|input| input.arrival_ms).fold(get_lane_end(node), f64::max);
-        Some(Position {
-            node,
-            backup: nodes.find(|other| *other != node),
-            parent: None,
-            inputs,
-            shape,
-            stake: children.map(|child| child.stake).sum(),
-            start_ms,
-            end_ms: start_ms + cost.estimate_ms(shape),
-        })
+        leaves.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let mut total = Stake(0);
+        let last_leaf = leaves.iter().find(|(_, stake)| {
+            total = total + stake.0;
+            self.votes.is_sufficient(total)
+        });
+        last_leaf.map_or(0.0, |(end_ms, _)| *end_ms)
+    }
+}
+
+/// The proposer's leaf starts after its proposal job. This is the delay of a certificate of
+/// `partial_count` top proofs, which then waits for that leaf or for one more top proof.
+fn predict_proposer_delay_ms(workload: &Workload, tree: &TreeBuilder, partial_count: usize) -> f64 {
+    let proposal_job_ms = workload.cost.estimate_ms(make_leaf_shape(1));
+    let mut tops = tree.iter_tops().skip(partial_count - 1);
+    match (tops.next(), tops.next()) {
+        (Some(last), Some(next)) => proposal_job_ms.min(next.end_ms - last.end_ms),
+        _ => proposal_job_ms,
     }
 }

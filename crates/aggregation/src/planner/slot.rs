@@ -1,14 +1,14 @@
-//! Fits the vote round, the confirm round and the root merge of one slot onto the provers' lanes.
+//! Fits the vote round, the confirm round and the root merge of one slot onto the provers.
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use slotfin_types::{ChainSpec, NodeIndex, PROOF_BYTES, RAW_VOTE_BYTES, Roster, Timing};
+use slotfin_types::{ChainSpec, NodeIndex, PROOF_BYTES, Pacing, RAW_VOTE_BYTES, Roster, Timing};
 
 use super::{
     latency::LatencyModel,
-    leaves,
+    leaves::Workload,
     search::{Goal, TreeSearch},
-    votes::LiveVotes,
+    votes::{LiveVotes, RankedVotes},
 };
 use crate::{
     AggregationConfig, Plan,
@@ -19,8 +19,10 @@ use crate::{
 
 /// A prover whose largest leaf is smaller than this saves too few bytes to be worth a job.
 const MIN_USEFUL_LEAF_SIZE: usize = 3 * PROOF_BYTES / (2 * RAW_VOTE_BYTES);
-/// The delay of the vote round's certificate that a timely root is worth.
+/// The delay of finality that a timely root is worth.
 const MAX_ROOT_PENALTY_MS: f64 = 80.0;
+/// A tree with still fewer partials can be faster again, so the search continues this far beyond.
+const ROOT_SEARCH_MARGIN_MS: f64 = 200.0;
 
 /// When a plan has its root proof, best first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -37,7 +39,9 @@ pub(super) struct SlotPlanner<'a> {
     config: &'a AggregationConfig,
     roster: &'a Roster,
     votes: LiveVotes<'a>,
-    latency: LatencyModel,
+    ranked_votes: &'a RankedVotes,
+    workloads: Vec<Workload>,
+    latency: LatencyModel<'a>,
     timing: Timing,
     /// The plan without positions, in which every host broadcasts its votes.
     raw_plan: Plan,
@@ -45,8 +49,14 @@ pub(super) struct SlotPlanner<'a> {
 }
 
 impl<'a> SlotPlanner<'a> {
-    pub fn new(spec: &'a ChainSpec, config: &'a AggregationConfig, roster: &'a Roster) -> Self {
-        let votes = LiveVotes::new(&spec.membership, roster);
+    pub fn new(
+        spec: &'a ChainSpec,
+        config: &'a AggregationConfig,
+        ranked_votes: &'a RankedVotes,
+        roster: &'a Roster,
+    ) -> Self {
+        let votes = LiveVotes::new(&spec.membership, ranked_votes, roster);
+        let workloads = list_workloads(spec, config, roster, &votes);
         let latency = LatencyModel::new(spec.genesis.prover_profile, config, roster);
         let raw_plan = Plan {
             hop_ms: roster.hop_ms.into(),
@@ -59,6 +69,8 @@ impl<'a> SlotPlanner<'a> {
             config,
             roster,
             votes,
+            ranked_votes,
+            workloads,
             latency,
             timing: spec.clock.timing,
             raw_plan,
@@ -70,17 +82,21 @@ impl<'a> SlotPlanner<'a> {
     /// longer to merge, so a late root is traded against fewer partials.
     pub fn plan_slot(&self) -> (Plan, Plan) {
         let mut best = self.plan_rounds(self.config.vote_piece_limit);
-        let max_certificate_ms = best.0.certificate_ms + MAX_ROOT_PENALTY_MS;
+        let get_finality_ms =
+            |(vote, confirm): &(Plan, Plan)| vote.certificate_ms + confirm.certificate_ms;
+        let max_finality_ms = get_finality_ms(&best) + MAX_ROOT_PENALTY_MS;
         let mut partial_count = best.0.get_partial_count();
         while partial_count > 1 && self.classify_root(&best.0) != RootTiming::WithSlack {
             let plans = self.plan_rounds(partial_count - 1);
             if plans.0.get_partial_count() >= partial_count
-                || plans.0.certificate_ms > max_certificate_ms
+                || get_finality_ms(&plans) > max_finality_ms + ROOT_SEARCH_MARGIN_MS
             {
                 break;
             }
             partial_count = plans.0.get_partial_count();
-            best = std::cmp::min_by_key(best, plans, |(vote, _)| self.classify_root(vote));
+            if get_finality_ms(&plans) <= max_finality_ms {
+                best = std::cmp::min_by_key(best, plans, |(vote, _)| self.classify_root(vote));
+            }
         }
         best
     }
@@ -105,17 +121,45 @@ impl<'a> SlotPlanner<'a> {
             min_depth: 1,
             budget_ms: 3.0 * self.timing.interval_ms() as f64,
             deadline_ms: self.timing.merge_deadline_ms() as f64 - self.signing_delay_ms,
+            idle_times_ms: vec![0.0; self.spec.membership.node_count()],
+            allows_early_leaves: self.config.pacing == Pacing::Eager,
+            confirm_delay_ms: Some(self.signing_delay_ms),
         })
     }
 
-    /// The tree of a confirm round that starts at `start_ms`; `None` if raw votes serve better.
-    fn plan_confirm_tree(&self, start_ms: f64) -> Option<Plan> {
-        let budget_ms = self.timing.slot_ms() as f64 - self.signing_delay_ms - start_ms;
+    /// The tree of the confirm round after `vote`; `None` if raw votes serve better.
+    fn plan_confirm_tree(&self, vote: &Plan) -> Option<Plan> {
+        let start_ms = vote.certificate_ms + self.signing_delay_ms;
+        let mut idle_times_ms = vec![-start_ms; self.spec.membership.node_count()];
+        for position in &vote.positions {
+            idle_times_ms[position.node.to_usize()] = position.end_ms - start_ms;
+        }
+        // The jobs must end before the next slot's votes. Their proofs may be verified later, until
+        // the next slot's leaves need the verifiers.
+        let job_budget_ms = self.timing.slot_ms() as f64 - start_ms;
+        let budget_ms = job_budget_ms - self.signing_delay_ms;
         let is_raw_allowed = self.spec.membership.validator_count() <= MAX_RAW_FALLBACK_VOTES;
-        let deadline_ms = if is_raw_allowed { budget_ms } else { f64::INFINITY };
-        let partial_limit = self.config.confirm_piece_limit;
-        self.plan_round(Goal { partial_limit, min_depth: 0, budget_ms, deadline_ms })
-            .filter(|plan| plan.certificate_ms <= deadline_ms)
+        let deadline_ms = if is_raw_allowed {
+            budget_ms
+        } else {
+            job_budget_ms + Timing::MAX_CONFIRM_OVERRUN_MS as f64
+        };
+        let plan = self.plan_round(Goal {
+            partial_limit: self.config.confirm_piece_limit,
+            min_depth: 0,
+            budget_ms,
+            deadline_ms,
+            idle_times_ms,
+            allows_early_leaves: self.config.pacing == Pacing::Eager,
+            confirm_delay_ms: None,
+        })?;
+        let is_on_time = plan.certificate_ms <= deadline_ms;
+        if is_raw_allowed {
+            return is_on_time.then_some(plan);
+        }
+        let is_shed = plan.get_last_job_end_ms() > job_budget_ms
+            || plan.certificate_ms > job_budget_ms + self.timing.max_job_ms() as f64;
+        Some(Plan { is_shed, ..plan })
     }
 
     fn plan_rounds(&self, vote_piece_limit: usize) -> (Plan, Plan) {
@@ -128,23 +172,24 @@ impl<'a> SlotPlanner<'a> {
             .filter(|plan| plan.certificate_ms <= max_certificate_ms)
             .unwrap_or_else(|| self.raw_plan.clone());
         let confirm_start_ms = vote.certificate_ms + self.signing_delay_ms;
-        let mut confirm =
-            self.plan_confirm_tree(confirm_start_ms).unwrap_or_else(|| self.raw_plan.clone());
+        let mut confirm = self.plan_confirm_tree(&vote).unwrap_or_else(|| self.raw_plan.clone());
         let Some(root_prover) = vote.provers.first().copied() else { return (vote, confirm) };
-        let lane_free_ms = confirm
+        let idle_time_ms = confirm
             .find_last_job_end_ms(root_prover)
+            .filter(|end_ms| *end_ms > 0.0)
             .map_or(vote.certificate_ms, |end_ms| confirm_start_ms + end_ms);
-        vote.root = self.plan_root(&vote, lane_free_ms);
+        vote.root = self.plan_root(&vote, idle_time_ms);
 
         // The root starts sooner if the confirm round can do without its prover.
         if self.classify_root(&vote) != RootTiming::WithSlack
-            && self.votes.is_dispensable(root_prover)
+            && idle_time_ms > vote.certificate_ms
+            && self.votes.is_dispensable(self.spec.membership.get_node_stake(root_prover))
             && let Some(root) = self.plan_root(&vote, vote.certificate_ms)
         {
             let mut others = self.roster.clone();
             others.job_time_percents[root_prover.to_usize()] = 0;
-            let planner = SlotPlanner::new(self.spec, self.config, &others);
-            if let Some(plan) = planner.plan_confirm_tree(confirm_start_ms)
+            let planner = SlotPlanner::new(self.spec, self.config, self.ranked_votes, &others);
+            if let Some(plan) = planner.plan_confirm_tree(&vote)
                 && plan.certificate_ms <= 1.02 * confirm.certificate_ms
             {
                 (confirm, vote.root) = (plan, Some(root));
@@ -155,36 +200,10 @@ impl<'a> SlotPlanner<'a> {
 
     /// The best tree for `goal`; `None` if the provers cannot prove a quorum.
     fn plan_round(&self, goal: Goal) -> Option<Plan> {
-        let Self { roster, votes, latency, .. } = self;
-        let required_count = votes.count_required();
-        if goal.partial_limit == 0 || required_count == 0 {
+        if goal.partial_limit == 0 {
             return None;
         }
-        let membership = &self.spec.membership;
-        let preferred_count = votes.count_preferred(self.config.tree_shape);
-        let mut search = TreeSearch::new(votes, latency, goal);
-        let percents: BTreeSet<u16> = roster.job_time_percents.iter().copied().collect();
-        // Each pass uses the provers up to one job time, and plans as if all were that slow.
-        for &job_time_percent in percents.range(1..) {
-            let cost = JobCost { job_time_percent, ..JobCost::from_spec(self.spec) };
-            let max_leaf_size = cost.find_max_leaf_size();
-            if max_leaf_size < MIN_USEFUL_LEAF_SIZE {
-                break;
-            }
-            let is_usable = |node: &NodeIndex| {
-                (1..=job_time_percent).contains(&roster.job_time_percents[node.to_usize()])
-            };
-            let mut provers: Vec<_> = membership.iter_nodes().filter(is_usable).collect();
-            provers.sort_by_key(|node| (membership.get_node_stake(*node), Reverse(*node)));
-            // A lane runs several leaves in turn only if the quorum needs that.
-            let capacity = required_count.next_multiple_of(provers.len() * max_leaf_size);
-
-            let host_counts = votes.count_by_host(preferred_count.min(capacity));
-            for layout in leaves::list_layouts(&host_counts, &provers, max_leaf_size) {
-                search.try_layout(cost, &provers, layout);
-            }
-        }
-        search.into_best_plan()
+        TreeSearch::new(&self.votes, &self.latency, goal).find_best_plan(&self.workloads)
     }
 
     /// The root merge of `vote` that starts at `start_ms`; `None` if it cannot end in the slot.
@@ -197,11 +216,42 @@ impl<'a> SlotPlanner<'a> {
             return Some(RootPlan { jobs, start_ms, verified_ms: vote.certificate_ms });
         };
         let end_ms = start_ms + jobs.iter().map(|job| job.duration_ms).sum::<f64>();
-        let verified_ms = end_ms + self.latency.predict_publication_ms(last_job.shape.depth);
+        let verified_ms = end_ms + self.latency.predict_publication_ms(1, last_job.shape.depth);
         (self.signing_delay_ms + end_ms <= self.timing.slot_ms() as f64).then_some(RootPlan {
             jobs,
             start_ms,
             verified_ms,
         })
     }
+}
+
+/// One workload for each job time in `roster`. It uses the provers up to that job time, as if all
+/// were that slow.
+fn list_workloads(
+    spec: &ChainSpec,
+    config: &AggregationConfig,
+    roster: &Roster,
+    votes: &LiveVotes,
+) -> Vec<Workload> {
+    let membership = &spec.membership;
+    let required_count = votes.count_required();
+    let preferred_count = votes.count_preferred(config.tree_shape);
+    let percents: BTreeSet<u16> = roster.job_time_percents.iter().copied().collect();
+    let make_workload = |&job_time_percent: &u16| {
+        let cost = JobCost { job_time_percent, ..JobCost::from_spec(spec) };
+        let max_leaf_size = cost.find_max_leaf_size();
+        if required_count == 0 || max_leaf_size < MIN_USEFUL_LEAF_SIZE {
+            return None;
+        }
+        let is_usable = |node: &NodeIndex| {
+            (1..=job_time_percent).contains(&roster.job_time_percents[node.to_usize()])
+        };
+        let mut provers: Vec<_> = membership.iter_nodes().filter(is_usable).collect();
+        provers.sort_by_key(|node| (membership.get_node_stake(*node), Reverse(*node)));
+        // A prover runs several leaves in turn only if the quorum needs that.
+        let capacity = required_count.next_multiple_of(provers.len() * max_leaf_size);
+        let host_counts = votes.count_by_host(preferred_count.min(capacity));
+        Some(Workload::new(cost, provers, host_counts, &roster.regions))
+    };
+    percents.range(1..).map_while(make_workload).collect()
 }

@@ -1,4 +1,7 @@
 //! The votes of the live hosts in descending order of stake, from which a tree takes a prefix.
+//!
+//! Votes of one host and one stake are stored as a run, so with equal stakes the cost of a plan
+//! depends on the node count alone.
 
 use std::{cmp::Reverse, ops::Range};
 
@@ -6,31 +9,90 @@ use slotfin_types::{Membership, NodeIndex, Roster, Stake};
 
 use crate::TreeShape;
 
+/// The validators of `host` with `ranks`, each of which has `stake`.
+#[derive(Clone, Debug)]
+struct Run {
+    stake: u64,
+    host: NodeIndex,
+    ranks: Range<u32>,
+}
+
+impl Run {
+    fn sum_stake(&self) -> u64 {
+        self.stake * self.ranks.len() as u64
+    }
+
+    fn count_below(&self, rank: usize) -> usize {
+        rank.saturating_sub(self.ranks.start as usize).min(self.ranks.len())
+    }
+}
+
+/// The smallest number up to `limit` that satisfies the monotonic `predicate`, or else `limit`.
+fn find_first(limit: usize, predicate: impl Fn(usize) -> bool) -> usize {
+    let (mut low, mut high) = (0, limit);
+    while low < high {
+        let middle = usize::midpoint(low, high);
+        (low, high) = if predicate(middle) { (low, middle) } else { (middle + 1, high) };
+    }
+    low
+}
+
+/// The votes of all hosts. They are sorted once for a validator set.
+#[derive(Debug)]
+pub(super) struct RankedVotes {
+    /// In descending order of stake.
+    runs: Vec<Run>,
+    /// For each host, its indexes into `runs`.
+    host_runs: Vec<Vec<u32>>,
+}
+
+impl RankedVotes {
+    pub fn new(membership: &Membership) -> Self {
+        let mut runs = Vec::new();
+        for host in membership.iter_nodes() {
+            let validators = membership.get_validators(host).iter();
+            let mut stakes: Vec<_> =
+                validators.map(|index| membership.get_validator_stake(*index).0).collect();
+            stakes.sort_unstable_by_key(|stake| Reverse(*stake));
+            let mut ranks = 0..0;
+            for equal_stakes in stakes.chunk_by(u64::eq) {
+                ranks = ranks.end..ranks.end + equal_stakes.len() as u32;
+                runs.push(Run { stake: equal_stakes[0], host, ranks: ranks.clone() });
+            }
+        }
+        runs.sort_unstable_by_key(|run| (Reverse(run.stake), run.host));
+        let mut host_runs = vec![Vec::new(); membership.node_count()];
+        for (index, run) in (0..).zip(&runs) {
+            host_runs[run.host.to_usize()].push(index);
+        }
+        Self { runs, host_runs }
+    }
+}
+
 pub(super) struct LiveVotes<'a> {
     membership: &'a Membership,
-    /// For each host, the stakes of its validators in descending order; empty if it is not live.
-    host_stakes: Vec<Vec<Stake>>,
-    /// Equal stakes alternate between hosts, so that every prefix loads the hosts evenly.
-    ordered: Vec<(Stake, NodeIndex)>,
+    ranked: &'a RankedVotes,
+    /// The runs of the live hosts.
+    runs: Vec<&'a Run>,
     live_stake: Stake,
+    live_count: usize,
 }
 
 impl<'a> LiveVotes<'a> {
-    pub fn new(membership: &'a Membership, roster: &Roster) -> Self {
-        let mut host_stakes = vec![Vec::new(); membership.node_count()];
-        let mut ranked = Vec::new();
-        for (host, stakes) in membership.iter_nodes().zip(&mut host_stakes) {
-            if roster.job_time_percents[host.to_usize()] > 0 {
-                let validators = membership.get_validators(host).iter();
-                stakes.extend(validators.map(|index| membership.get_validator_stake(*index)));
-                stakes.sort_by_key(|stake| Reverse(*stake));
-                ranked.extend(stakes.iter().zip(0u32..).map(|(stake, rank)| (*stake, rank, host)));
-            }
-        }
-        ranked.sort_by_key(|(stake, rank, _)| (Reverse(*stake), *rank));
-        let ordered: Vec<_> = ranked.into_iter().map(|(stake, _, host)| (stake, host)).collect();
-        let live_stake = ordered.iter().map(|(stake, _)| *stake).sum();
-        Self { membership, host_stakes, ordered, live_stake }
+    pub fn new(membership: &'a Membership, ranked: &'a RankedVotes, roster: &Roster) -> Self {
+        let is_live = |run: &&Run| roster.job_time_percents[run.host.to_usize()] > 0;
+        let runs: Vec<_> = ranked.runs.iter().filter(is_live).collect();
+        let live_stake = Stake(runs.iter().map(|run| run.sum_stake()).sum());
+        let live_count = runs.iter().map(|run| run.ranks.len()).sum();
+        Self { membership, ranked, runs, live_stake, live_count }
+    }
+
+    pub fn live_stake(&self) -> Stake {
+        self.live_stake
+    }
+
+    pub fn live_count(&self) -> usize {
+        self.live_count
     }
 
     /// Whether `stake` is a quorum, or all live stake if that is less.
@@ -38,52 +100,114 @@ impl<'a> LiveVotes<'a> {
         self.membership.is_quorum(stake) || stake == self.live_stake
     }
 
-    /// Whether `stake` is at most one `divisor`-th of the live stake beyond a quorum.
-    fn is_within_surplus(&self, stake: Stake, divisor: u64) -> bool {
-        self.membership.is_quorum(self.live_stake - stake.0.saturating_mul(divisor))
-    }
-
-    /// Whether a round keeps most of its margin without the votes of `host`.
-    pub fn is_dispensable(&self, host: NodeIndex) -> bool {
-        self.is_within_surplus(self.membership.get_node_stake(host), 2)
+    /// Whether a round keeps half of its margin, the live stake beyond a quorum, without `stake`.
+    pub fn is_dispensable(&self, stake: Stake) -> bool {
+        self.membership.is_quorum(self.live_stake - stake.0.saturating_mul(2))
     }
 
     /// The length of the shortest prefix that is sufficient.
     pub fn count_required(&self) -> usize {
-        let mut total = Stake(0);
-        let is_required = |(stake, _): &&(Stake, NodeIndex)| {
-            let was_sufficient = self.is_sufficient(total);
-            total = total + stake.0;
-            !was_sufficient
-        };
-        self.ordered.iter().take_while(is_required).count()
+        let (mut stake, mut count) = (Stake(0), 0);
+        for run in &self.runs {
+            let is_enough = |taken: usize| self.is_sufficient(stake + run.stake * taken as u64);
+            if is_enough(run.ranks.len()) {
+                return count + find_first(run.ranks.len(), is_enough);
+            }
+            (stake, count) = (stake + run.sum_stake(), count + run.ranks.len());
+        }
+        count
     }
 
     /// The length of the prefix to prove if the provers have the capacity. A stake-aware tree
-    /// omits votes below the mean stake, up to half of the stake beyond a quorum.
+    /// omits dispensable votes below the mean stake.
     pub fn count_preferred(&self, tree_shape: TreeShape) -> usize {
         if tree_shape == TreeShape::Uniform {
-            return self.ordered.len();
+            return self.live_count;
         }
-        let mean_stake = self.live_stake.0 / self.ordered.len().max(1) as u64;
-        let mut omitted = Stake(0);
-        let is_omitted = |(stake, _): &&(Stake, NodeIndex)| {
-            omitted = omitted + stake.0;
-            stake.0 < mean_stake && self.is_within_surplus(omitted, 2)
-        };
-        self.ordered.len() - self.ordered.iter().rev().take_while(is_omitted).count()
+        let mean_stake = self.live_stake.0 / self.live_count.max(1) as u64;
+        let (mut omitted, mut count) = (Stake(0), self.live_count);
+        for run in self.runs.iter().rev().take_while(|run| run.stake < mean_stake) {
+            let is_needed =
+                |index: usize| !self.is_dispensable(omitted + run.stake * (index as u64 + 1));
+            let omitted_count = find_first(run.ranks.len(), is_needed);
+            (omitted, count) = (omitted + run.sum_stake(), count - omitted_count);
+            if omitted_count < run.ranks.len() {
+                break;
+            }
+        }
+        count
     }
 
-    /// For each host, its number of votes among the first `prefix_length`.
+    /// For each host, its number of votes among the first `prefix_length`. Equal stakes are ordered
+    /// by rank, so that every prefix loads the hosts evenly.
     pub fn count_by_host(&self, prefix_length: usize) -> Vec<usize> {
-        let mut counts = vec![0; self.host_stakes.len()];
-        for (_, host) in self.ordered.iter().take(prefix_length) {
-            counts[host.to_usize()] += 1;
+        let mut counts = vec![0; self.membership.node_count()];
+        let mut remaining = prefix_length;
+        for runs in self.runs.chunk_by(|left, right| left.stake == right.stake) {
+            let count_below = |rank| runs.iter().map(|run| run.count_below(rank)).sum::<usize>();
+            if count_below(usize::MAX) <= remaining {
+                remaining -= count_below(usize::MAX);
+                runs.iter().for_each(|run| counts[run.host.to_usize()] += run.ranks.len());
+                continue;
+            }
+            let last_rank = find_first(self.live_count, |rank| count_below(rank + 1) > remaining);
+            remaining -= count_below(last_rank);
+            for run in runs {
+                let has_last_rank = remaining > 0 && run.ranks.contains(&(last_rank as u32));
+                counts[run.host.to_usize()] +=
+                    run.count_below(last_rank) + usize::from(has_last_rank);
+                remaining -= usize::from(has_last_rank);
+            }
+            break;
         }
         counts
     }
 
     pub fn sum_stake(&self, host: NodeIndex, ranks: Range<usize>) -> Stake {
-        self.host_stakes[host.to_usize()][ranks].iter().copied().sum()
+        let indexes = &self.ranked.host_runs[host.to_usize()];
+        let get_run = |index: &u32| &self.ranked.runs[*index as usize];
+        let first =
+            indexes.partition_point(|index| get_run(index).ranks.end as usize <= ranks.start);
+        (indexes[first..].iter().map(get_run))
+            .take_while(|run| (run.ranks.start as usize) < ranks.end)
+            .map(|run| (run.stake, run.count_below(ranks.end) - run.count_below(ranks.start)))
+            .map(|(stake, count)| Stake(stake * count as u64))
+            .sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng as _, SeedableRng as _};
+    use slotfin_types::{ChainSpec, Genesis};
+
+    use super::*;
+
+    #[test]
+    fn runs_agree_with_a_sorted_list_of_single_votes() {
+        for seed in 0..200 {
+            let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+            let validators: Vec<_> = (0..random.random_range(1..60))
+                .map(|_| (NodeIndex(random.random_range(0..5)), random.random_range(1..5u64)))
+                .collect();
+            let spec = ChainSpec::new(Genesis::without_keys(5, validators.clone())).unwrap();
+            let roster =
+                Roster { job_time_percents: vec![0, 100, 100, 100, 100], ..Roster::default() };
+            let ranked = RankedVotes::new(&spec.membership);
+            let votes = LiveVotes::new(&spec.membership, &ranked, &roster);
+            let live = validators.iter().filter(|(host, _)| host.0 > 0);
+            let mut stakes: Vec<_> = live.map(|(_, stake)| Stake(*stake)).collect();
+            stakes.sort_by_key(|stake| Reverse(*stake));
+            for length in 0..=stakes.len() {
+                let expected: Stake = stakes[..length].iter().copied().sum();
+                let counts = (0..).map(NodeIndex).zip(votes.count_by_host(length));
+                let stake: Stake =
+                    counts.map(|(host, count)| votes.sum_stake(host, 0..count)).sum();
+                assert_eq!(stake, expected, "seed {seed}");
+                assert_eq!(votes.is_sufficient(stake), length >= votes.count_required());
+            }
+            let omitted = &stakes[votes.count_preferred(TreeShape::StakeAware)..];
+            assert!(omitted.is_empty() || votes.is_dispensable(omitted.iter().copied().sum()));
+        }
     }
 }

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use slotfin_types::{
-    Bitfield, Hash, NodeIndex, Outgoing, Packet, PartialCertificate, Stake, Timing, Verified,
-    hash_parts,
+    Bitfield, Hash, NodeIndex, Outgoing, Packet, PartialCertificate, Stake, Timing, UnixMs,
+    Verified, hash_parts,
 };
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
     tally::{Demand, Tally},
 };
 use crate::{
-    Plan, TaskResult,
+    TaskResult,
     context::Context,
     message::{Announcement, Message, PartialId},
     plan::Position,
@@ -55,7 +55,7 @@ fn address_broadcast(
     partial: &PartialCertificate,
     packet: Packet,
     digest: Hash,
-) -> Outgoing {
+) -> Vec<Outgoing> {
     let peer_count = context.live_nodes.len() - usize::from(context.is_live(context.node));
     let is_fallback = partial.get_depth() < schedule.plan().get_certificate_depth().or(Some(0));
     let fanout = if is_fallback && peer_count <= MAX_DIRECT_FALLBACK_PEERS {
@@ -64,15 +64,19 @@ fn address_broadcast(
         choose_fanout(peer_count)
     };
     let rotation = u32::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
-    let mut outgoing =
-        Outgoing::to_members(context.node, &context.live_nodes, fanout as u32, rotation, packet);
+    let regions = &schedule.plan().regions;
+    let mut outgoings =
+        Outgoing::to_regions(context.node, &context.live_nodes, regions, fanout, rotation, packet);
     // A node that is catching up would otherwise pull the same proofs later, as a certificate.
     let membership = &context.spec.membership;
-    if partial.get_depth().is_some() && membership.node_count() <= MAX_DIRECT_PEERS {
+    if partial.get_depth().is_some()
+        && membership.node_count() <= MAX_DIRECT_PEERS
+        && let [outgoing] = &mut outgoings[..]
+    {
         let others = membership.iter_nodes().filter(|node| *node != context.node);
         outgoing.recipients.extend(others.filter(|node| !context.is_live(*node)));
     }
-    outgoing
+    outgoings
 }
 
 #[derive(Default)]
@@ -85,6 +89,8 @@ pub(super) struct Broadcasts {
     origins: Bitfield,
     /// For each node that broadcast a proof, the stake of its largest one of the planned depth.
     proved_stakes: BTreeMap<NodeIndex, Stake>,
+    /// When the first proof of the planned depth was broadcast.
+    first_proof_time: Option<UnixMs>,
     repair: Repair,
     tally: Tally,
 }
@@ -130,19 +136,32 @@ impl Broadcasts {
         if partial.get_depth().is_some() {
             let stake = self.proved_stakes.entry(origin).or_default();
             if partial.get_depth() >= schedule.plan().get_certificate_depth() {
+                self.first_proof_time.get_or_insert(context.now);
                 *stake = context.spec.membership.sum_validator_stake(&partial.signers).max(*stake);
             }
         }
     }
 
-    /// Whether the top proofs that arrived, and those that live nodes still owe, are a quorum.
-    pub fn can_tree_reach_quorum(&self, context: &Context, plan: &Plan) -> bool {
+    /// Whether the top proofs that arrived, and those that live nodes still owe, are a quorum, and
+    /// the latter are not overdue. The first proof bounds the wait of a node that voted late.
+    pub fn is_tree_on_schedule(&self, context: &mut Context, schedule: &Schedule) -> bool {
+        let plan = schedule.plan();
+        let first_end_ms = plan.iter_tops().map(|top| top.end_ms as u64).min().unwrap_or(0);
+        let inferred_vote_time =
+            self.first_proof_time.map(|time| time.saturating_sub(first_end_ms));
+        let Some(vote_time) = schedule.vote_time().into_iter().chain(inferred_vote_time).min()
+        else {
+            return false;
+        };
         let get_stake = |top: &Position| match self.proved_stakes.get(&top.node) {
             Some(stake) => top.stake.min(*stake),
             None if context.is_live(top.node) => top.stake,
             None => Stake(0),
         };
         context.spec.membership.is_quorum(plan.iter_tops().map(get_stake).sum())
+            && !context.poll_deadline(
+                vote_time + plan.certificate_ms as u64 + Timing::fallback_step_ms(plan.hop_ms),
+            )
     }
 
     pub fn handle_announcement(
@@ -196,15 +215,17 @@ impl Broadcasts {
         partial: Verified<PartialCertificate>,
     ) {
         let (packet, digest) = encode_broadcast(&partial);
-        let outgoing = address_broadcast(context, schedule, &partial, packet.clone(), digest);
-        let sent_bytes = self.sent_bytes + packet.get_wire_bytes() * outgoing.recipients.len();
+        let outgoings = address_broadcast(context, schedule, &partial, packet.clone(), digest);
+        let copy_count: usize = outgoings.iter().map(|outgoing| outgoing.recipients.len()).sum();
+        let sent_bytes = self.sent_bytes + packet.get_wire_bytes() * copy_count;
         let claimed_count = self.tally.count_claimed_signers(&partial.vote.target);
         if is_partial_shed(context, schedule, &partial, claimed_count, sent_bytes) {
             return;
         }
         self.sent_bytes = sent_bytes;
-        let hop_count = if outgoing.packet.relay.is_some() { RELAY_HOP_COUNT } else { 1 };
-        context.send_outgoing(outgoing);
+        let is_relayed = outgoings.iter().any(|outgoing| outgoing.packet.relay.is_some());
+        let hop_count = if is_relayed { RELAY_HOP_COUNT } else { 1 };
+        outgoings.into_iter().for_each(|outgoing| context.send_outgoing(outgoing));
         self.announce_partial(
             context,
             &partial,

@@ -5,9 +5,11 @@
 //! ([`broadcast`], [`repair`]); each node verifies as many of them as a quorum needs ([`tally`]),
 //! and one node merges those into the root proof ([`root`]). [`quota`] bounds what a peer can cost,
 //! and [`shedding`] what a fallback can cost. Each part owns its state and reads the round's
-//! [`schedule`]; [`RoundState`] moves partials between them.
+//! [`schedule`]; [`RoundState`] moves partials between them. [`early_leaves`] proves this node's
+//! own votes before their release.
 
 mod broadcast;
+mod early_leaves;
 mod input_queue;
 mod position;
 mod quota;
@@ -20,10 +22,13 @@ mod tally;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use slotfin_types::{NodeIndex, PartialCertificate, Round, UnixMs, Verified, hash_parts};
+use slotfin_types::{
+    NodeIndex, PartialCertificate, PreparedPartial, Round, UnixMs, Verified, hash_parts,
+};
 
 use self::{
     broadcast::Broadcasts,
+    early_leaves::{EarlyLeaves, ReleasedJob},
     input_queue::InputQueue,
     position::{PositionOutput, Positions},
     quota::Quotas,
@@ -34,13 +39,18 @@ use self::{
 };
 pub(crate) use self::{broadcast::choose_fanout, shedding::MAX_RAW_FALLBACK_VOTES};
 use crate::{
-    Plan, Planner, TaskResult, context::Context, duties::DutyRecord, message::Message,
+    Plan, Planner, TaskResult,
+    context::Context,
+    duties::DutyRecord,
+    message::Message,
+    plan::{Output, Position},
     prover_scheduler::ProverScheduler,
 };
 
 pub(crate) struct RoundState {
     schedule: Schedule,
     quotas: Quotas,
+    early_leaves: EarlyLeaves,
     input_queue: InputQueue,
     positions: Positions,
     submissions: Submissions,
@@ -54,6 +64,7 @@ impl RoundState {
         Self {
             schedule: Schedule::new(round, plan),
             quotas: Quotas::default(),
+            early_leaves: EarlyLeaves::default(),
             input_queue: InputQueue::default(),
             positions: Positions::default(),
             submissions: Submissions::default(),
@@ -67,8 +78,9 @@ impl RoundState {
         &self.schedule
     }
 
-    pub fn set_plan(&mut self, plan: Arc<Plan>) {
+    pub fn set_plan(&mut self, context: &Context, plan: Arc<Plan>) {
         self.schedule.set_plan(plan);
+        self.early_leaves.apply_plan(context, &self.schedule);
     }
 
     pub fn has_voted(&self) -> bool {
@@ -88,16 +100,34 @@ impl RoundState {
         self.submissions.iter_recipients()
     }
 
+    pub fn handle_prepared_votes(&mut self, context: &Context, votes: PreparedPartial) {
+        self.early_leaves.set_votes(context, &self.schedule, votes);
+    }
+
     pub fn handle_own_votes(
         &mut self,
         context: &mut Context,
         votes: &Verified<PartialCertificate>,
     ) {
         self.schedule.record_vote(context.now);
-        if !self.schedule.is_certified() && !shedding::is_round_shed(context, &self.schedule) {
-            self.submissions.submit_votes(context, self.schedule.plan(), votes);
-            self.submissions.release_needed_reserve(context, &self.schedule, &mut self.broadcasts);
+        let early_jobs = self.early_leaves.release_jobs(context, votes);
+        let is_certified = self.schedule.is_certified();
+        if is_certified && early_jobs.is_empty() || shedding::is_round_shed(context, &self.schedule)
+        {
+            return;
         }
+        self.submissions.submit_votes(context, self.schedule.plan(), votes);
+        self.route_local_inputs(context.now);
+        for ReleasedJob { task_id, signers, proof } in early_jobs {
+            self.positions.adopt_job(task_id, &signers);
+            if proof.is_some() {
+                self.handle_proof(context, TaskResult { task_id, partial: proof });
+            }
+        }
+        if is_certified {
+            self.mark_certified(context.now);
+        }
+        self.submissions.release_needed_reserve(context, &self.schedule, &mut self.broadcasts);
     }
 
     pub fn handle_liveness_change(&mut self, context: &mut Context) {
@@ -163,6 +193,37 @@ impl RoundState {
         }
     }
 
+    /// Handles the end of an early job. Its position has taken it over if the votes are released.
+    pub fn handle_prepared_proof(
+        &mut self,
+        context: &mut Context,
+        task_id: u64,
+        proof: Option<PreparedPartial>,
+    ) {
+        let partial = self.early_leaves.finish_job(task_id, proof);
+        self.handle_proof(context, TaskResult { task_id, partial });
+    }
+
+    pub fn has_pending_early_leaf(&self) -> bool {
+        self.early_leaves.has_pending_leaf() && !self.schedule.is_certified()
+    }
+
+    pub fn start_early_job(
+        &mut self,
+        context: &mut Context,
+        prover: &mut ProverScheduler,
+        job_deadline: UnixMs,
+    ) {
+        self.early_leaves.start_job(context, prover, job_deadline);
+    }
+
+    /// This node's last planned position, unless its job was started or is no longer needed.
+    pub fn find_pending_position(&self, context: &Context) -> Option<&Position> {
+        let plan = Some(self.schedule.plan()).filter(|_| !self.schedule.is_certified())?;
+        let index = plan.positions.iter().rposition(|position| position.node == context.node)?;
+        (!self.positions.has_left_collection(plan, index)).then(|| &plan.positions[index])
+    }
+
     /// Does the work that is due. Jobs must end by `job_deadline`.
     pub fn run_due_work(
         &mut self,
@@ -196,16 +257,13 @@ impl RoundState {
     fn compute_demand(&self, context: &mut Context, is_past_cutoff: bool) -> Demand {
         let plan = self.schedule.plan();
         let min_eager_depth = plan.get_certificate_depth().filter(|_| !is_past_cutoff);
-        let timeout_ms = plan.certificate_ms as u64 + plan.get_input_timeout_ms();
         Demand {
             is_quorum_needed: !self.schedule.is_certified() || self.is_building_root(context),
             min_eager_depth,
             // A confirm round has no root to build, so it takes the first quorum in any form.
             is_tree_on_schedule: !self.schedule.round().is_confirm()
                 && self.broadcasts.tally().has_candidate_below(min_eager_depth)
-                && self.broadcasts.can_tree_reach_quorum(context, plan)
-                && (self.schedule.vote_time())
-                    .is_some_and(|vote_time| !context.poll_deadline(vote_time + timeout_ms)),
+                && self.broadcasts.is_tree_on_schedule(context, &self.schedule),
         }
     }
 
@@ -243,10 +301,10 @@ impl RoundState {
 
     /// Submits the output of a position to its parent, or broadcasts that of a top position.
     fn forward_output(&mut self, context: &mut Context, output: PositionOutput) {
-        let PositionOutput { plan, parent, proof, mut unmerged } = output;
+        let PositionOutput { plan, output, proof, mut unmerged } = output;
         let is_certified = self.schedule.is_certified();
         unmerged.retain(|partial| !is_certified && self.admit_forwarding(context, partial));
-        let Some(route) = parent else {
+        if output == Output::Broadcast {
             // Other nodes may still lack a quorum, so a finished top proof is always sent.
             if let Some(proof) = proof {
                 self.broadcasts.broadcast_partial(context, &self.schedule, proof);
@@ -255,13 +313,17 @@ impl RoundState {
                 self.broadcasts.broadcast_unless_covered(context, &self.schedule, partial);
             }
             return;
-        };
+        }
         let mut partials = unmerged.into_iter().chain(proof.filter(|_| !is_certified)).peekable();
         while let Some(partial) = partials.next() {
             let is_last = partials.peek().is_none();
-            let destination = Destination { plan: plan.clone(), route, is_last };
+            let destination = match output {
+                Output::Parent(route) => Some(Destination { plan: plan.clone(), route, is_last }),
+                _ => None,
+            };
             self.submissions.submit_output(context, partial, destination);
         }
+        self.submissions.release_needed_reserve(context, &self.schedule, &mut self.broadcasts);
         self.route_local_inputs(context.now);
     }
 
@@ -282,14 +344,12 @@ impl RoundState {
         certified_time: UnixMs,
     ) -> Option<UnixMs> {
         let plan = self.schedule.plan();
-        let index = plan.positions.iter().rposition(|position| position.node == context.node)?;
+        // An early leaf has priority over the root from its preparation on.
+        let start_ms =
+            self.find_pending_position(context).filter(|last| !last.is_early)?.start_ms as u64;
         let vote_time =
             self.schedule.vote_time().unwrap_or(certified_time + plan.get_signing_delay_ms());
-        let is_pending =
-            !self.schedule.is_certified() && !self.positions.has_left_collection(plan, index);
-        is_pending.then(|| {
-            vote_time + plan.positions[index].start_ms as u64 + 2 * plan.get_input_timeout_ms()
-        })
+        Some(vote_time + start_ms + 2 * plan.get_input_timeout_ms())
     }
 
     /// For a round that has ended: records whether the root prover did its duty.

@@ -12,7 +12,7 @@ use crate::{
     JobClass, Plan,
     context::Context,
     job::{JobCost, combine_shapes},
-    plan::{PlannedInput, Route},
+    plan::{Output, PlannedInput},
     prover_scheduler::{Admission, ProverScheduler},
 };
 
@@ -34,8 +34,7 @@ enum Phase {
 /// What a position passes on.
 pub(super) struct PositionOutput {
     pub plan: Arc<Plan>,
-    /// `None` for a top position.
-    pub parent: Option<Route>,
+    pub output: Output,
     pub proof: Option<Verified<PartialCertificate>>,
     /// The inputs that `proof` does not cover.
     pub unmerged: Vec<Verified<PartialCertificate>>,
@@ -159,8 +158,8 @@ impl HeldPosition {
                 input.vote != proof.vote || !input.signers.is_subset(&proof.signers)
             });
         }
-        let parent = self.plan.positions[self.index].parent;
-        PositionOutput { plan: self.plan.clone(), parent, proof, unmerged }
+        let output = self.plan.positions[self.index].output;
+        PositionOutput { plan: self.plan.clone(), output, proof, unmerged }
     }
 }
 
@@ -214,6 +213,17 @@ impl Positions {
         held.partials.push(partial);
         if is_last {
             held.complete_inputs.insert(route.input_index);
+        }
+    }
+
+    /// Makes the early job with `task_id` the job of the leaf that holds the votes of `signers`.
+    pub fn adopt_job(&mut self, task_id: u64, signers: &Bitfield) {
+        let is_match = |held: &&mut HeldPosition| {
+            matches!(held.phase, Phase::Collecting)
+                && matches!(&held.partials[..], [votes] if votes.signers == *signers)
+        };
+        if let Some(held) = self.held.values_mut().find(is_match) {
+            held.phase = Phase::Proving { task_id, inputs: std::mem::take(&mut held.partials) };
         }
     }
 

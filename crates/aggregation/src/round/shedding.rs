@@ -17,10 +17,10 @@ pub(super) fn is_round_shed(context: &Context, schedule: &Schedule) -> bool {
     let plan = schedule.plan();
     schedule.round().is_confirm()
         && context.spec.membership.validator_count() > MAX_RAW_FALLBACK_VOTES
-        && plan.certificate_positions.last().is_some_and(|index| {
-            context.now + plan.positions[*index].end_ms as u64
-                > schedule.get_job_deadline(context, false)
-        })
+        && !plan.positions.is_empty()
+        && (plan.is_shed
+            || context.now + plan.get_last_job_end_ms() as u64
+                > schedule.get_job_deadline(context, false))
 }
 
 /// Whether `partial` consists of raw confirm votes whose slot has ended.

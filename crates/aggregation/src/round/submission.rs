@@ -5,9 +5,7 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use slotfin_types::{
-    Bitfield, NodeIndex, PartialCertificate, Signatures, Timing, ValidatorIndex, Verified,
-};
+use slotfin_types::{NodeIndex, PartialCertificate, Timing, ValidatorIndex, Verified};
 
 use super::{Schedule, broadcast::Broadcasts, shedding::is_expired};
 use crate::{
@@ -31,25 +29,18 @@ pub(super) struct Destination {
 
 struct Submission {
     partial: Verified<PartialCertificate>,
-    /// `None` for reserve votes.
+    /// `None` for the reserve.
     destination: Option<Destination>,
     recipients: Vec<NodeIndex>,
     is_own_votes: bool,
 }
 
-/// The raw votes of `signers` in `partial`; a proof cannot be split, and is returned whole. `None`
-/// if `partial` contains none of `signers`.
-fn select_signers(
-    partial: &Verified<PartialCertificate>,
-    signers: &Bitfield,
-) -> Option<Verified<PartialCertificate>> {
-    let signers =
-        Some(partial.signers.intersection(signers)).filter(|common| !common.is_empty())?;
-    let Signatures::Raw(signatures) = &partial.signatures else { return Some(partial.clone()) };
-    let selected = std::iter::zip(partial.signers.iter(), signatures)
-        .filter_map(|(signer, signature)| signers.contains(signer).then_some(*signature));
-    let signatures = Signatures::Raw(selected.collect());
-    Some(Verified::assume_verified(PartialCertificate { vote: partial.vote, signers, signatures }))
+/// This node's validators in descending order of stake, the order of a plan's ranks.
+pub(super) fn rank_own_validators(context: &Context) -> Vec<ValidatorIndex> {
+    let membership = &context.spec.membership;
+    let mut ranked = membership.get_validators(context.node).to_vec();
+    ranked.sort_by_key(|validator| Reverse(membership.get_validator_stake(*validator)));
+    ranked
 }
 
 fn broadcast_fallback(
@@ -72,7 +63,7 @@ impl Submission {
         broadcasts: &mut Broadcasts,
     ) -> bool {
         let (partial, tally) = (&self.partial, broadcasts.tally());
-        let uncovered = select_signers(partial, &tally.find_uncovered_signers(partial));
+        let uncovered = partial.select_signers(&tally.find_uncovered_signers(partial));
         if !self.is_own_votes {
             let Some(uncovered) = uncovered else { return false };
             broadcast_fallback(context, schedule, broadcasts, uncovered);
@@ -116,11 +107,9 @@ impl Submissions {
         plan: &Arc<Plan>,
         votes: &Verified<PartialCertificate>,
     ) {
-        let membership = &context.spec.membership;
-        let mut ranked = membership.get_validators(context.node).to_vec();
-        ranked.sort_by_key(|validator| Reverse(membership.get_validator_stake(*validator)));
+        let ranked = rank_own_validators(context);
         let select_votes = |validators: &[ValidatorIndex]| {
-            select_signers(votes, &validators.iter().map(|index| index.to_usize()).collect())
+            votes.select_signers(&validators.iter().map(|index| index.to_usize()).collect())
         };
         let mut planned_count = 0;
         for (route, source) in plan.iter_sources() {
@@ -158,9 +147,9 @@ impl Submissions {
         &mut self,
         context: &mut Context,
         partial: Verified<PartialCertificate>,
-        destination: Destination,
+        destination: Option<Destination>,
     ) {
-        let (destination, recipients) = (Some(destination), Vec::new());
+        let recipients = Vec::new();
         self.add_submission(
             context,
             Submission { partial, destination, recipients, is_own_votes: false },
@@ -223,7 +212,7 @@ impl Submissions {
         self.submissions = submissions;
     }
 
-    /// Broadcasts the reserve votes if the planned votes of the live hosts are not a quorum.
+    /// Broadcasts the reserve if the planned votes of the live hosts are not a quorum.
     pub fn release_needed_reserve(
         &mut self,
         context: &mut Context,

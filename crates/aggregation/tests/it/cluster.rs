@@ -8,11 +8,12 @@ use slotfin_aggregation::{
 };
 use slotfin_types::{
     Bitfield, ChainSpec, Checkpoint, JobShape, NodeIndex, Outgoing, Packet, PartialCertificate,
-    Roster, Round, SLOT_MS, Slot, Topic, UnixMs,
+    PreparedPartial, Roster, Round, Slot, Topic, UnixMs,
 };
 
 use crate::partials::{make_even_spec, make_vote, merge_partials, sign_votes, verify_partial};
 
+const SLOT_MS: u64 = slotfin_types::Timing::DEFAULT.slot_ms();
 /// The time from a slot's start or a certificate to signed votes.
 pub const SIGNING_MS: u64 = 80;
 
@@ -174,7 +175,11 @@ impl Cluster {
         let percents = self.nodes.iter().map(|node| {
             if node.faults.is_down { 0 } else { node.aggregator.get_job_time_percent() }
         });
-        let roster = Roster { hop_ms: self.hop_ms as u16, job_time_percents: percents.collect() };
+        let roster = Roster {
+            hop_ms: self.hop_ms as u16,
+            job_time_percents: percents.collect(),
+            ..Roster::default()
+        };
         let proposer = slot.0 as usize % self.nodes.len();
         self.schedule_input(self.now + 10, proposer, AggregatorInput::Proposed(slot));
         for index in 0..self.nodes.len() {
@@ -206,6 +211,14 @@ impl Cluster {
         {
             let recipients = relay.get_children(NodeIndex(index as u32));
             self.send_packet(index, &Outgoing { recipients, packet: packet.clone() });
+        }
+        if let AggregatorInput::OwnVotes(votes) = &input
+            && let Checkpoint { round, root } = votes.vote.target
+            && !round.is_confirm()
+        {
+            let votes = sign_votes(&self.spec, index, make_vote(round + 1, root.0[0]));
+            let input = AggregatorInput::PreparedVotes(PreparedPartial::new(votes));
+            self.schedule_input(self.now, index, input);
         }
         self.nodes[index].aggregator.handle_input(self.now, input);
         while let Some(output) = self.nodes[index].aggregator.poll_output() {
@@ -267,6 +280,15 @@ impl Cluster {
                 let shape = JobShape::from_inputs(inputs.iter().map(|input| &**input));
                 assert!(profile.estimate_job_ms(shape) <= 800.0, "{shape:?} is too large");
                 (task_id, Some(merge_partials(&inputs)), compute_job_end(shape))
+            }
+            Task::ProvePrepared { task_id, votes } => {
+                let shape = JobShape { raw_votes: votes.get_signer_count(), ..JobShape::default() };
+                let all_votes = sign_votes(&self.spec, index, votes.get_vote());
+                let proof = votes
+                    .release(&all_votes)
+                    .map(|votes| PreparedPartial::new(merge_partials(&[votes])));
+                let input = AggregatorInput::PreparedProof(task_id, proof);
+                return self.schedule_input(compute_job_end(shape), index, input);
             }
             Task::ProveProposal { task_id } => {
                 (task_id, None, compute_job_end(JobShape { raw_votes: 1, ..JobShape::default() }))

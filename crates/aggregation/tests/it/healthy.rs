@@ -14,8 +14,8 @@ fn customer_network_justifies_on_merged_proofs_and_builds_its_root_in_time() {
     cluster.run_until(17, 0);
     for slot in (1..=16).map(Slot) {
         let justified = cluster.get_worst_quorum(slot.to_vote_round());
-        assert!(justified.min_depth >= Some(1) && justified.time_ms <= 1_250, "{justified:?}");
-        assert!(cluster.get_worst_quorum(slot.to_confirm_round()).time_ms <= 1_950);
+        assert!(justified.min_depth >= Some(1), "{justified:?}");
+        assert!(cluster.get_worst_quorum(slot.to_confirm_round()).time_ms <= 1_600);
         assert!(cluster.get_root_time_ms(slot) <= 3_200);
     }
     assert_eq!(cluster.sum_counter(|counters| counters.shed_job_count + counters.pull_count), 0);
@@ -27,8 +27,8 @@ fn nodes_verify_no_more_partials_than_a_quorum_needs() {
     let mut cluster = Cluster::new(make_even_spec(4_096, 16), &AggregationConfig::default());
     cluster.run_until(2, 0);
     for node in &cluster.nodes {
-        // One child, 6 of the 8 top partials, 11 of the 15 confirm leaves, and the root.
-        assert!(node.aggregator.get_report().counters.verification_count <= 19);
+        // Two children, 4 of the 5 top partials, 11 of the 16 confirm leaves, and the root.
+        assert!(node.aggregator.get_report().counters.verification_count <= 18);
     }
 }
 

@@ -41,6 +41,10 @@ fn plans_use_live_lanes_one_short_job_at_a_time() {
             job_time_percents: (0..random.random_range(0..2 * node_count))
                 .map(|_| *percents.choose(&mut random).unwrap())
                 .collect(),
+            regions: (0..random.random_range(0..2 * node_count))
+                .map(|_| random.random_range(0..=seed as u8 % 12))
+                .collect(),
+            verifier_core_count: random.random::<u8>() >> random.random_range(0..8),
         };
         let plans = Planner::new(spec.clone(), Default::default()).get_plans(&roster);
         check_plan(&plans.vote.to_report(), &roster, seed);
@@ -52,14 +56,22 @@ fn plans_use_live_lanes_one_short_job_at_a_time() {
 #[test]
 fn a_roster_without_live_nodes_selects_raw_votes() {
     let mut planner = Planner::new(make_even_spec(64, 4), AggregationConfig::default());
-    let plans = planner.get_plans(&Roster { hop_ms: 0, job_time_percents: vec![0; 4] });
+    let plans = planner.get_plans(&Roster {
+        hop_ms: 0,
+        job_time_percents: vec![0; 4],
+        ..Roster::default()
+    });
     assert_eq!((plans.vote.get_partial_count(), plans.confirm.get_partial_count()), (0, 0));
 }
 
 #[test]
 fn measurement_noise_does_not_change_the_plan() {
     let mut planner = Planner::new(make_even_spec(4_096, 16), AggregationConfig::default());
-    let noisy = Roster { hop_ms: 7, job_time_percents: (90..140).step_by(3).collect() };
+    let noisy = Roster {
+        hop_ms: 7,
+        job_time_percents: (90..140).step_by(3).collect(),
+        ..Roster::default()
+    };
     assert!(planner.get_plans(&noisy) == planner.get_plans(&Roster::default()));
 }
 

@@ -94,7 +94,7 @@ fn a_pause_neither_counts_as_a_slowdown_nor_leaves_old_work() {
 #[test]
 fn a_large_confirm_round_that_cannot_end_in_the_slot_costs_nothing() {
     let spec = make_even_spec(16_384, 64);
-    for (offset_ms, is_shed) in [(2_000, false), (3_300, true)] {
+    for (offset_ms, is_shed) in [(2_000, false), (3_700, true)] {
         let mut aggregator = Aggregator::new(spec.clone(), NodeIndex(0), Default::default());
         let votes = sign_votes(&spec, 0, make_vote(Slot(1).to_confirm_round(), 0));
         aggregator.handle_input(4_000 + offset_ms, AggregatorInput::OwnVotes(votes));

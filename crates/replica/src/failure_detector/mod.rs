@@ -27,6 +27,7 @@ pub(crate) struct FailureDetector {
     live_nodes: Bitfield,
     live_stake: Stake,
     hop_ms: u64,
+    region_anchor: NodeIndex,
 }
 
 impl FailureDetector {
@@ -41,6 +42,7 @@ impl FailureDetector {
             live_nodes: Bitfield::default(),
             live_stake: Stake(0),
             hop_ms: 0,
+            region_anchor: context.node(),
         }
     }
 
@@ -65,6 +67,11 @@ impl FailureDetector {
 
     pub fn live_stake(&self) -> Stake {
         self.live_stake
+    }
+
+    /// The lowest index among this node and the peers of its region.
+    pub fn region_anchor(&self) -> NodeIndex {
+        self.region_anchor
     }
 
     /// Half of the median round-trip time to the reachable peers.
@@ -145,7 +152,9 @@ impl FailureDetector {
     }
 
     pub fn record_status(&mut self, context: &mut Context, peer: NodeIndex, status: Status) {
-        let previous = std::mem::replace(&mut self.get_peer_mut(peer).status, status);
+        let peer = self.get_peer_mut(peer);
+        let previous = std::mem::replace(&mut peer.status, status);
+        peer.is_in_region &= previous.boot_id == status.boot_id;
         if previous.first_duty_slot != status.first_duty_slot {
             context.request_scan();
         }
@@ -226,6 +235,8 @@ impl FailureDetector {
                 .is_none_or(|since| context.now().abs_diff(since) <= timeout_ms);
         }
         self.hop_ms = self.estimate_hop_ms();
+        let first_in_region = self.iter_peers().find(|(_, peer)| peer.is_in_region);
+        self.region_anchor = first_in_region.map_or(self.node, |(index, _)| index.min(self.node));
         let reachable_peers = self.select_peers(|peer| peer.is_reachable);
         let has_changed = reachable_peers != self.reachable_peers;
         self.reachable_peers = reachable_peers;

@@ -1,6 +1,6 @@
 //! What round-trip probes have shown about one peer and its clock.
 
-use slotfin_types::{Round, Slot, Timing, UnixMs};
+use slotfin_types::{Regions, Round, Slot, Timing, UnixMs};
 
 use crate::message::{Answer, Status};
 
@@ -9,6 +9,8 @@ pub(super) struct Peer {
     pub status: Status,
     pub is_reachable: bool,
     pub round_trip_ms: u64,
+    /// Whether the peer's current process has had a round trip short enough for one region.
+    pub is_in_region: bool,
     /// The peer's clock minus the local clock.
     pub clock_offset_ms: i64,
     /// The peer gets no duties before this slot, because it misbehaved.
@@ -41,6 +43,7 @@ impl Peer {
         } else {
             round_trip_ms.min((3 * self.round_trip_ms + round_trip_ms).div_ceil(4))
         };
+        self.is_in_region |= round_trip_ms <= Regions::MAX_ROUND_TRIP_MS;
         self.clock_offset_ms = answer.clock.wrapping_sub(now - round_trip_ms / 2).cast_signed();
         self.answered_at = Some(now);
         self.unanswered_since = None;

@@ -1,6 +1,7 @@
 //! Routes the replica's inputs to its parts, and the results of each part to the others.
 
 mod certificates;
+mod confirm;
 mod inspection;
 mod probes;
 mod proposals;
@@ -40,6 +41,7 @@ use crate::{
 struct SlotDuties {
     is_prover_reserved: bool,
     has_requested_block: bool,
+    has_saved_watermarks: bool,
     has_voted: bool,
     has_rated_proposer: bool,
 }
@@ -49,11 +51,14 @@ struct SlotDuties {
 pub struct Replica {
     context: Context,
     config: ProtocolConfig,
+    verifier_core_count: u8,
 
     detector: FailureDetector,
     announced_status: Status,
     readiness: Readiness,
     guard: SigningGuard,
+    /// The last vote that the signer was asked to prepare.
+    prepared_vote: Option<slotfin_types::Vote>,
     witness: Witness,
     /// When the last challenge for the current lock was sent, and its timeout.
     last_challenge: Option<(UnixMs, u64)>,
@@ -83,19 +88,23 @@ impl Replica {
     /// Creates a replica that signs nothing until it has completed recovery (R7).
     pub fn new(setup: ReplicaSetup, now: UnixMs) -> Self {
         let aggregator = create_aggregator(&setup);
-        let ReplicaSetup { spec, config, node, boot_id, watermarks, restored } = setup;
+        let ReplicaSetup { spec, config, node, boot_id, core_count, watermarks, restored } = setup;
         let context = Context::new(spec, node, now);
         let locks = LockTracker::new(&context, &restored);
         let mut witness = Witness::new(context.membership(), node);
         witness.raise_lock(context.membership(), locks.lock().checkpoint.round);
         let mut fork_choice = ForkChoice::new(restored.finalized_header);
         restored.unfinalized_headers.into_iter().for_each(|header| fork_choice.add_block(header));
+        let verifier_core_count =
+            core_count.min(config.aggregation.verifier_core_count.get() as usize);
         let mut replica = Self {
             config,
+            verifier_core_count: verifier_core_count.try_into().unwrap_or(u8::MAX),
             detector: FailureDetector::new(&context, boot_id),
             announced_status: Status::default(),
             readiness: Readiness::new(context.spec(), node, restored.data_loss, now),
             guard: SigningGuard::new(watermarks),
+            prepared_vote: None,
             witness,
             last_challenge: None,
             proposals: ProposalStore::default(),
@@ -140,6 +149,12 @@ impl Replica {
                 self.detector.record_disconnection(&mut self.context, peer)
             }
             ReplicaInput::Chain(event) => self.handle_chain_event(event),
+            ReplicaInput::VotesPrepared(votes) => {
+                self.notify_aggregator(AggregatorInput::PreparedVotes(votes))
+            }
+            ReplicaInput::PreparedProof(task_id, proof) => {
+                self.notify_aggregator(AggregatorInput::PreparedProof(task_id, proof))
+            }
             ReplicaInput::VotesSigned(votes) => self.handle_own_votes(votes),
             ReplicaInput::ProposalSigned(proposal) => self.handle_own_proposal(*proposal),
             ReplicaInput::ProposalVerified(proposal) => self.add_proposal(*proposal),
@@ -282,9 +297,7 @@ impl Replica {
 
     fn run_due_duties(&mut self) {
         self.challenge_reporters();
-        if self.witness.is_witnessed() {
-            self.confirm_if_due();
-        }
+        self.confirm_if_due();
         if !self.context.poll_timer(self.context.get_slot_start() + self.get_lock_wait_offset_ms())
         {
             return;

@@ -14,6 +14,8 @@ impl Replica {
             first_duty_slot: self.readiness.get_first_duty_slot().unwrap_or(Slot(u64::MAX)),
             job_time_percent: self.aggregator.get_job_time_percent(),
             data_loss: self.readiness.get_data_loss(),
+            verifier_core_count: self.verifier_core_count,
+            region_anchor: self.detector.region_anchor(),
         }
     }
 

@@ -14,14 +14,13 @@ use crate::{
     message::ControlMessage,
     proposal_rule::decide_proposal,
     proposal_store::{Insertion, Validity},
+    roster::build_roster,
 };
 
 /// The number of upcoming proposers that get fast probes.
 const WATCHED_PROPOSER_COUNT: usize = 6;
 /// A lock of this age means that two slots in a row had no certificate.
 const STALLED_LOCK_AGE_SLOTS: u64 = 3;
-/// Rosters round the hop time up to a multiple of this, so that plans stay the same.
-const HOP_QUANTUM_MS: u64 = 10;
 
 impl Replica {
     /// The first proposers of the current and the next slot, unless this node has voted in it.
@@ -81,20 +80,20 @@ impl Replica {
     }
 
     fn build_roster(&self) -> Roster {
-        let get_job_time_percent = |node: NodeIndex| match node {
-            _ if !self.detector.live_nodes().contains(node.to_usize()) => 0,
-            _ if node == self.context.node() => self.aggregator.get_job_time_percent(),
-            _ => self.detector.get_status(node).job_time_percent,
+        let get_status = |node: NodeIndex| {
+            if node == self.context.node() {
+                self.announced_status
+            } else {
+                self.detector.get_status(node)
+            }
         };
-        Roster {
-            hop_ms: self.detector.hop_ms().max(1).next_multiple_of(HOP_QUANTUM_MS) as u16,
-            job_time_percents: self
-                .context
-                .membership()
-                .iter_nodes()
-                .map(get_job_time_percent)
-                .collect(),
-        }
+        let statuses: Vec<_> = self.context.membership().iter_nodes().map(get_status).collect();
+        build_roster(
+            self.context.membership(),
+            &statuses,
+            self.detector.live_nodes(),
+            self.detector.hop_ms(),
+        )
     }
 
     pub(super) fn handle_block_built(&mut self, header: BlockHeader, manifest: Vec<u8>) {

@@ -1,4 +1,4 @@
-//! Signs this node's votes and confirm votes (R1, R2).
+//! Signs this node's votes (R1).
 
 use slotfin_aggregation::AggregatorInput;
 use slotfin_consensus::{BlockView as _, Eligibility};
@@ -14,7 +14,7 @@ use crate::{
 
 impl Replica {
     /// Whether interval pacing lets a step of `interval` start.
-    fn is_interval_open(&mut self, interval: Interval) -> bool {
+    pub(super) fn is_interval_open(&mut self, interval: Interval) -> bool {
         let start = self.context.spec().clock.get_interval_start(self.context.slot(), interval);
         self.config.aggregation.pacing == Pacing::Eager || self.context.poll_timer(start)
     }
@@ -113,20 +113,8 @@ impl Replica {
         }
     }
 
-    /// R2.
-    pub(super) fn confirm_if_due(&mut self) {
-        let (lock, slot) = (self.locks.lock().checkpoint, self.context.slot());
-        if self.config.confirm_round
-            && lock.round == self.context.get_vote_round(slot)
-            && self.locks.get_verified_progress().finalized_round < lock.round
-            && self.is_interval_open(Interval::Confirm)
-        {
-            self.sign_vote(Checkpoint { round: self.context.get_confirm_round(slot), ..lock });
-        }
-    }
-
     /// Signs a vote from the lock to `target`, if the signing guard allows it (R5).
-    fn sign_vote(&mut self, target: Checkpoint) -> bool {
+    pub(super) fn sign_vote(&mut self, target: Checkpoint) -> bool {
         let vote = Vote { source: self.locks.lock().checkpoint, target };
         let Ok(watermarks) = self.guard.approve_vote(&vote) else { return false };
         tracing::debug!(?vote, "signing");
@@ -140,6 +128,7 @@ impl Replica {
             self.slot_log.record_time(slot, now, |record| &mut record.confirmed_ms);
         } else {
             self.slot_log.record_time(slot, now, |record| &mut record.voted_ms);
+            self.prepare_confirm_round(votes.vote.target);
         }
         self.notify_aggregator(AggregatorInput::OwnVotes(votes));
     }

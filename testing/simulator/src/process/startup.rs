@@ -82,6 +82,7 @@ impl Process {
             config: context.options.protocol.clone(),
             node,
             boot_id: rng.random(),
+            core_count: context.options.verifier_cores.get(),
             watermarks: signer.get_watermarks(),
             restored,
         };

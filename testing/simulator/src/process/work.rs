@@ -29,20 +29,33 @@ impl Process {
         let profile = self.context.spec.genesis.prover_profile;
         let estimate_job_ms =
             |shape| profile.estimate_job_ms(shape) * self.conditions.prover_slowdown;
+        let validator_count = self.context.spec.membership.get_validators(self.node).len();
+        let signing_ms = SIGNATURE_MS
+            * validator_count.div_ceil(self.context.options.verifier_cores.get()) as f64;
         match work {
-            Work::Sign(_, SignRequest::Vote(_)) => {
-                let validator_count = self.context.spec.membership.get_validators(self.node).len();
-                let count_per_core =
-                    validator_count.div_ceil(self.context.options.verifier_cores.get());
-                self.sample_fsync_ms().max(SIGNATURE_MS * count_per_core as f64)
+            Work::PrepareVotes(_) => signing_ms,
+            Work::Sign(watermarks, SignRequest::Vote(vote)) => {
+                let has_prepared = self.workers.signer.lock().has_prepared(vote);
+                let has_saved = self.workers.signer.lock().has_saved(*watermarks);
+                let fsync_ms = if has_saved { 0.0 } else { self.sample_fsync_ms() };
+                if has_prepared { fsync_ms } else { fsync_ms.max(signing_ms) }
             }
-            Work::Sign(_, SignRequest::Proposal(_)) => self.sample_fsync_ms(),
+            Work::SaveWatermarks(_) | Work::Sign(_, SignRequest::Proposal(_)) => {
+                self.sample_fsync_ms()
+            }
             Work::VerifyProposal(_) => PAIRING_CHECK_MS,
             Work::Task(Task::Verify { partial, .. }) => estimate_verification_ms(partial, profile),
             Work::Task(Task::Prove { task_id, inputs }) => {
                 let shape = JobShape::from_inputs(inputs.iter().map(|input| &**input));
                 tracing::debug!(task_id, ?shape, "job started");
                 estimate_job_ms(shape)
+            }
+            Work::Task(Task::ProvePrepared { task_id, votes }) => {
+                tracing::debug!(task_id, ?votes, "job started");
+                estimate_job_ms(JobShape {
+                    raw_votes: votes.get_signer_count(),
+                    ..JobShape::default()
+                })
             }
             Work::Task(Task::ProveProposal { .. }) => {
                 estimate_job_ms(JobShape { raw_votes: 1, ..JobShape::default() })

@@ -6,7 +6,7 @@ use anyhow::Context as _;
 use serde::Deserialize;
 use slotfin_aggregation::{AggregationConfig, Planner};
 use slotfin_consensus::rank_proposers;
-use slotfin_types::{ChainSpec, NodeIndex, Roster, UnixMs};
+use slotfin_types::{ChainSpec, NodeIndex, Regions, Roster, UnixMs};
 
 use crate::{
     cluster::Override,
@@ -80,7 +80,15 @@ fn predict_roster(spec: &ChainSpec, network: &NetworkSettings, conditions: &Cond
         if is_live { (state.prover_slowdown * 100.0) as u16 } else { 0 }
     });
     let hop_ms = if network.sites > 1 { (network.site_rtt_ms / 2) as u16 } else { 0 };
-    Roster { hop_ms, job_time_percents: percents.collect() }
+    let region_count =
+        if network.site_rtt_ms > Regions::MAX_ROUND_TRIP_MS { network.sites } else { 1 };
+    let anchors: Vec<_> = nodes().map(|node| NodeIndex(node.0 % region_count as u32)).collect();
+    Roster {
+        hop_ms,
+        job_time_percents: percents.collect(),
+        regions: Regions::from_anchors(&anchors),
+        verifier_core_count: AggregationConfig::default().verifier_core_count.get() as u8,
+    }
 }
 
 fn read_aggregation_config(overrides: &[Override]) -> anyhow::Result<AggregationConfig> {

@@ -53,6 +53,7 @@ impl Harness {
             },
             spec,
             config: Default::default(),
+            core_count: 2,
             node: ranking[rank],
             boot_id: 1,
             watermarks: Watermarks::default(),
@@ -149,7 +150,11 @@ impl Harness {
         let proposal = Proposal {
             header,
             lock: Checkpoint { round: Round(0), root },
-            roster: Roster { hop_ms: 10, job_time_percents: vec![100; NODE_COUNT] },
+            roster: Roster {
+                hop_ms: 10,
+                job_time_percents: vec![100; NODE_COUNT],
+                ..Roster::default()
+            },
             manifest: Vec::new(),
         };
         SignedProposal { proposal, signature: BlsSignature::default() }

@@ -1,0 +1,185 @@
+//! Places the jobs of one tree on provers, level by level, and predicts their times.
+
+use std::cmp::Reverse;
+
+use slotfin_types::NodeIndex;
+
+use super::{
+    latency::LatencyModel,
+    leaves::{Leaf, Workload},
+    votes::LiveVotes,
+};
+use crate::{
+    job::{combine_shapes, make_leaf_shape, make_parent_shape},
+    plan::{Output, PlannedInput, Position, Route, Source},
+};
+
+/// One level of merges.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Level {
+    pub merge_count: usize,
+    /// The number of proofs of the level below, the latest ones, that stay in reserve.
+    pub reserve_count: usize,
+}
+
+pub(super) struct TreeBuilder<'a> {
+    latency: &'a LatencyModel<'a>,
+    workload: &'a Workload,
+    positions: Vec<Position>,
+    /// The indexes of the highest level, in the order of their ends.
+    tops: Vec<usize>,
+    /// For each node, the end of its last job. It is negative before the votes are released.
+    idle_times_ms: Vec<f64>,
+}
+
+impl<'a> TreeBuilder<'a> {
+    /// A tree of `leaves` alone, on provers that are idle from `idle_times_ms`. If
+    /// `allows_early_leaves`, a leaf of its prover's own votes does not wait for their release.
+    pub fn new(
+        latency: &'a LatencyModel,
+        workload: &'a Workload,
+        votes: &LiveVotes,
+        leaves: Vec<Leaf>,
+        idle_times_ms: Vec<f64>,
+        allows_early_leaves: bool,
+    ) -> Self {
+        let mut tree =
+            Self { latency, workload, positions: Vec::new(), tops: Vec::new(), idle_times_ms };
+        for leaf in leaves {
+            tree.place_leaf(votes, leaf, allows_early_leaves);
+        }
+        tree.set_top_level(0);
+        tree
+    }
+
+    /// The positions of the highest level, in the order of their ends.
+    pub fn iter_tops(&self) -> impl Iterator<Item = &Position> {
+        self.tops.iter().map(|index| &self.positions[*index])
+    }
+
+    pub fn positions(&self) -> &[Position] {
+        &self.positions
+    }
+
+    pub fn idle_times_ms(&self) -> &[f64] {
+        &self.idle_times_ms
+    }
+
+    /// The positions, and the indexes of the top ones in the order of their ends.
+    pub fn into_parts(self) -> (Vec<Position>, Vec<usize>) {
+        (self.positions, self.tops)
+    }
+
+    /// Merges the top level; the earliest tops form the larger groups. If `is_regional`, tops are
+    /// grouped by region first. `None` if a job exceeds the limit.
+    pub fn push_level(&mut self, level: Level, is_regional: bool) -> Option<()> {
+        let mut tops = std::mem::take(&mut self.tops);
+        for index in tops.split_off(tops.len().checked_sub(level.reserve_count)?) {
+            self.positions[index].output = Output::Reserve;
+        }
+        if is_regional {
+            tops.sort_by_key(|index| {
+                self.latency.regions().get_region(self.positions[*index].node)
+            });
+        }
+        let (first_index, mut remaining) = (self.positions.len(), &mut tops[..]);
+        for remaining_count in (1..=level.merge_count).rev() {
+            let children = remaining.split_off_mut(..remaining.len().div_ceil(remaining_count))?;
+            children.sort_by_key(|index| self.positions[*index].end_ms as u64);
+            self.place_merge(children)?;
+        }
+        self.set_top_level(first_index);
+        Some(())
+    }
+
+    fn set_top_level(&mut self, first_index: usize) {
+        self.tops = (first_index..self.positions.len()).collect();
+        self.tops.sort_by_key(|index| {
+            let top = &self.positions[*index];
+            (top.end_ms as u64, Reverse(top.stake))
+        });
+    }
+
+    fn place_leaf(&mut self, votes: &LiveVotes, leaf: Leaf, allows_early_leaves: bool) {
+        let Leaf { node, segments, vote_count } = leaf;
+        let remote_segments = segments.iter().filter(|(host, _)| *host != node);
+        let remote_count = remote_segments.map(|(_, ranks)| ranks.len()).sum();
+        let reception_ms = self.latency.predict_vote_reception_ms(remote_count);
+        let (stakes, inputs): (Vec<_>, Vec<_>) = segments
+            .into_iter()
+            .map(|(host, ranks)| {
+                let stake = votes.sum_stake(host, ranks.clone());
+                let arrival_ms = self.predict_delivery_ms(host, node, reception_ms);
+                (stake, PlannedInput { source: Source::Votes { host, ranks, stake }, arrival_ms })
+            })
+            .unzip();
+        let shape = make_leaf_shape(vote_count);
+        let is_early = allows_early_leaves && remote_count == 0;
+        let idle_time_ms = &mut self.idle_times_ms[node.to_usize()];
+        let arrivals = inputs.iter().filter(|_| !is_early).map(|input| input.arrival_ms);
+        let start_ms = arrivals.fold(*idle_time_ms, f64::max);
+        *idle_time_ms = start_ms + self.workload.cost.estimate_ms(shape);
+        self.positions.push(Position {
+            node,
+            backup: None,
+            output: Output::Broadcast,
+            inputs,
+            shape,
+            stake: stakes.into_iter().sum(),
+            is_early,
+            start_ms: start_ms.max(0.0),
+            end_ms: idle_time_ms.max(0.0),
+        });
+    }
+
+    /// Places a merge on the prover of the child with which it can start first: usually the last
+    /// one, whose proof then needs no hop and no verification. A tie spares the root prover. The
+    /// prover of another child, which has no further job in the round, is the backup.
+    fn place_merge(&mut self, child_indexes: &[usize]) -> Option<()> {
+        let children = child_indexes.iter().map(|index| &self.positions[*index]);
+        let shape = (children.clone().map(|child| make_parent_shape(child.shape)))
+            .reduce(combine_shapes)
+            .filter(|shape| shape.children > 1 && self.workload.cost.is_within_limit(*shape))?;
+        let mut nodes = children.clone().rev().map(|child| child.node);
+        let tree = &*self;
+        let iter_arrivals = |node: NodeIndex| {
+            let remote_count = children.clone().filter(|child| child.node != node).count();
+            let reception_ms =
+                tree.latency.predict_proof_reception_ms(remote_count, shape.depth - 1);
+            (children.clone()).map(move |child| {
+                child.end_ms + tree.predict_delivery_ms(child.node, node, reception_ms)
+            })
+        };
+        let (node, start_ms) = (nodes.clone())
+            .map(|node| {
+                (node, iter_arrivals(node).fold(self.idle_times_ms[node.to_usize()], f64::max))
+            })
+            .min_by_key(|(node, start_ms)| {
+                (*start_ms as u64, self.workload.provers.first() == Some(node))
+            })?;
+        let inputs = std::iter::zip(child_indexes, iter_arrivals(node))
+            .map(|(index, arrival_ms)| PlannedInput { source: Source::Child(*index), arrival_ms });
+        let merge = Position {
+            node,
+            backup: nodes.find(|other| *other != node),
+            output: Output::Broadcast,
+            inputs: inputs.collect(),
+            shape,
+            stake: children.map(|child| child.stake).sum(),
+            is_early: false,
+            start_ms,
+            end_ms: start_ms + self.workload.cost.estimate_ms(shape),
+        };
+        let position_index = self.positions.len();
+        for (input_index, index) in child_indexes.iter().enumerate() {
+            self.positions[*index].output = Output::Parent(Route { position_index, input_index });
+        }
+        self.idle_times_ms[node.to_usize()] = merge.end_ms;
+        self.positions.push(merge);
+        Some(())
+    }
+
+    fn predict_delivery_ms(&self, sender: NodeIndex, node: NodeIndex, reception_ms: f64) -> f64 {
+        if sender == node { 0.0 } else { self.latency.get_hop_ms(sender, node) + reception_ms }
+    }
+}

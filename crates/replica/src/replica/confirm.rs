@@ -1,0 +1,57 @@
+//! The confirm vote (R2), and the steps that start before its release (R5).
+
+use slotfin_types::{Checkpoint, Interval, Pacing, Vote};
+
+use super::Replica;
+use crate::ReplicaOutput;
+
+impl Replica {
+    /// Has the signer sign `vote` for the local prover alone. This changes no watermark, so another
+    /// vote can still be released.
+    pub(super) fn prepare_vote(&mut self, vote: Vote) {
+        if self.config.aggregation.pacing == Pacing::Eager
+            && self.prepared_vote.replace(vote) != Some(vote)
+        {
+            self.context.push_output(ReplicaOutput::PrepareVotes(vote));
+        }
+    }
+
+    /// Prepares the confirm round that follows if `target`, which this node voted for, is justified.
+    pub(super) fn prepare_confirm_round(&mut self, target: Checkpoint) {
+        if self.config.confirm_round {
+            self.prepare_vote(self.make_confirm_vote(target));
+            self.witness.expect_lock(self.context.membership(), target.round);
+        }
+    }
+
+    fn make_confirm_vote(&self, source: Checkpoint) -> Vote {
+        let round = self.context.get_confirm_round(source.round.to_slot());
+        Vote { source, target: Checkpoint { round, ..source } }
+    }
+
+    /// R2. Until R6 holds, only the vote's watermarks are saved.
+    pub(super) fn confirm_if_due(&mut self) {
+        let (lock, slot) = (self.locks.lock().checkpoint, self.context.slot());
+        if !self.config.confirm_round || lock.round != self.context.get_vote_round(slot) {
+            return;
+        }
+        let vote = self.make_confirm_vote(lock);
+        // Peers may still lack a quorum, so a prepared vote is released even after finality.
+        let is_useful = self.locks.get_verified_progress().finalized_round < lock.round
+            || self.prepared_vote == Some(vote);
+        if !is_useful || !self.is_interval_open(Interval::Confirm) {
+            return;
+        }
+        let mut trial_guard = self.guard;
+        if self.witness.is_witnessed() {
+            self.sign_vote(vote.target);
+        } else if let Ok(watermarks) = trial_guard.approve_vote(&vote)
+            && !std::mem::replace(
+                &mut self.duties.entry(slot).or_default().has_saved_watermarks,
+                true,
+            )
+        {
+            self.context.push_output(ReplicaOutput::SaveWatermarks(watermarks));
+        }
+    }
+}
