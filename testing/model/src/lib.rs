@@ -6,12 +6,16 @@
 //! number of disk losses. [`VotingModel`] assumes the result, and shows that
 //! no conflicting blocks are finalized.
 
+mod early_challenge;
+mod early_proving;
 mod lock_transfer;
 mod recovery;
 mod voting;
 
 use std::{fmt::Debug, hash::Hash};
 
+pub use early_challenge::EarlyChallengeModel;
+pub use early_proving::{EarlyProvingAblation, EarlyProvingFailure, EarlyProvingModel};
 pub use lock_transfer::{LockTransferAblation, LockTransferModel};
 pub use recovery::{DiskFaults, RecoveryAblation, RecoveryModel};
 use slotfin_types::{ChainSpec, Genesis, Membership, NodeIndex};
