@@ -50,6 +50,8 @@ impl Replica {
         if has_pre_voted && let Some(root) = self.pre_votes.get_own_root(&self.context) {
             self.pre_votes.send_own_list(&mut self.context, self.detector.list_peers());
             self.adopt_roster(root);
+            let target = Checkpoint { round: self.context.get_vote_round(slot), root };
+            self.prepare_vote(Vote { source: self.locks.lock().checkpoint, target });
         }
 
         let timing = self.context.timing();
