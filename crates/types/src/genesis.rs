@@ -78,7 +78,7 @@ impl Genesis {
     /// The largest number of nodes.
     pub const MAX_NODES: usize = 1 << 13;
     /// The largest number of validators.
-    pub const MAX_VALIDATORS: usize = 1 << 17;
+    pub const MAX_VALIDATORS: usize = 1 << 20;
 
     /// A genesis with placeholder keys and no accounts, for planning, simulation and tests.
     /// `validators` holds each validator's host and stake.
