@@ -18,7 +18,7 @@ use slotfin_types::{
 };
 
 use crate::{
-    ChainError, ChainInput, ChainOutput, ChainSetup, ChainView, Job, JobLane,
+    ChainError, ChainInput, ChainOutput, ChainSetup, ChainView, Job, JobClass,
     backfill::Backfill,
     context::Context,
     download::{BodyDownloads, check_header_limits},
@@ -425,7 +425,7 @@ impl Chain {
         self.snapshot_schedule.stagger_interval(self.context.node);
         // On the store queue, the snapshot is durable before the tip that can only be replayed from it.
         let task = Task::WriteSnapshot(self.importer.take_snapshot());
-        self.context.outputs.push_back(ChainOutput::Run(Job { lane: JobLane::Store, task }));
+        self.context.outputs.push_back(ChainOutput::Run(Job { class: JobClass::Store, task }));
         self.compare_state_with_tip()
     }
 

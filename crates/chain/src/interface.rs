@@ -59,7 +59,7 @@ pub enum ChainOutput {
     Event(ChainEvent),
     /// Sends a packet.
     Send(Outgoing),
-    /// Runs a job on its lane.
+    /// Runs a job in the worker queue of its class.
     Run(Job),
     /// Stops the node. It is the last output.
     Fatal(ChainError),

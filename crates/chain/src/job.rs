@@ -10,9 +10,9 @@ use slotfin_types::{
 
 use crate::{ChainError, download::BodyPurpose, message::Request};
 
-/// A class of jobs. No lane may wait for another.
+/// Each class has a worker queue of its own, so that none waits for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum JobLane {
+pub enum JobClass {
     /// Writes of the chain. They run one at a time, and their results return, in FIFO order.
     Store,
     /// Checks of downloaded bodies, in any order.
@@ -23,23 +23,12 @@ pub enum JobLane {
     Background,
 }
 
-impl JobLane {
-    /// All lanes.
-    pub const ALL: [Self; 4] = [Self::Store, Self::Verify, Self::Serve, Self::Background];
-
-    /// The number of the lane's jobs that a driver runs at once.
-    pub const fn get_concurrency(self) -> usize {
-        match self {
-            Self::Store | Self::Background => 1,
-            Self::Verify => 2,
-            Self::Serve => 4,
-        }
-    }
-}
+/// The number of [`JobClass::Serve`] jobs that a driver must be able to run at once.
+pub const MAX_RUNNING_SERVE_JOBS: usize = 4;
 
 /// The argument of `ChainExecutor::run_job`.
 pub struct Job {
-    pub(crate) lane: JobLane,
+    pub(crate) class: JobClass,
     pub(crate) task: Task,
 }
 
@@ -112,9 +101,9 @@ pub(crate) enum BodyVerdict {
 }
 
 impl Job {
-    /// The lane on which the job runs.
-    pub fn get_lane(&self) -> JobLane {
-        self.lane
+    /// The class, which selects the job's worker queue.
+    pub fn get_class(&self) -> JobClass {
+        self.class
     }
 
     /// A model of the job's duration with a local SSD, for drivers that run in virtual time.
@@ -142,18 +131,18 @@ impl Job {
 
 impl From<Task> for Job {
     fn from(task: Task) -> Self {
-        let lane = match task {
-            Task::WriteSnapshot(_) => JobLane::Background,
-            Task::CheckBody { .. } => JobLane::Verify,
-            Task::Serve(_) => JobLane::Serve,
-            _ => JobLane::Store,
+        let class = match task {
+            Task::WriteSnapshot(_) => JobClass::Background,
+            Task::CheckBody { .. } => JobClass::Verify,
+            Task::Serve(_) => JobClass::Serve,
+            _ => JobClass::Store,
         };
-        Self { lane, task }
+        Self { class, task }
     }
 }
 
 impl fmt::Debug for Job {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Job").field("lane", &self.lane).finish_non_exhaustive()
+        formatter.debug_struct("Job").field("class", &self.class).finish_non_exhaustive()
     }
 }

@@ -33,7 +33,7 @@ pub use chain::Chain;
 pub use config::ChainConfig;
 pub use executor::ChainExecutor;
 pub use interface::{CertificateVerifier, ChainError, ChainInput, ChainOutput, ChainSetup};
-pub use job::{Job, JobLane, JobResult};
+pub use job::{Job, JobClass, JobResult, MAX_RUNNING_SERVE_JOBS};
 pub use restore::{OpenedChain, open_chain};
 pub use slotfin_storage::{CertifiedCheckpoint, HistoryError, PaymentLocation, ProofPath};
 pub use view::{ChainProgress, ChainView, FinalizedBlock, PaymentStatus, SyncStage};

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use slotfin_types::{NodeIndex, UnixMs};
 
-use crate::{JobLane, message::Request};
+use crate::{MAX_RUNNING_SERVE_JOBS, message::Request};
 
-/// Each of the two topics has half of the lane, so history never delays a current block.
-const MAX_RUNNING_COUNT: usize = JobLane::Serve.get_concurrency() / 2;
+/// Each of the two topics has half of the threads, so history never delays a current block.
+const MAX_RUNNING_COUNT: usize = MAX_RUNNING_SERVE_JOBS / 2;
 const MAX_QUEUED_COUNT: usize = 1_024;
 const MAX_QUEUED_COUNT_PER_PEER: usize = 128;
 /// 64 MB/s, about half of a 1 Gbit/s link.

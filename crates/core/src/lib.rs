@@ -13,6 +13,7 @@ mod cryptography;
 mod effect;
 mod evidence;
 mod interceptor;
+pub mod queries;
 mod relay_filter;
 mod replica_core;
 mod signer;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use slotfin_aggregation::{Task, TaskResult};
-use slotfin_chain::{ChainExecutor, ChainInput, Job, JobLane};
+use slotfin_chain::{ChainExecutor, ChainInput, Job, JobClass};
 use slotfin_consensus::Reputation;
 use slotfin_replica::{Equivocation, ReplicaInput, SignRequest};
 use slotfin_storage::{CertifiedCheckpoint, DataDirectory};
@@ -54,11 +54,11 @@ impl Work {
             Self::VerifyProposal(_) => WorkerQueue::Proposals,
             Self::Task(Task::Verify { .. }) => WorkerQueue::Verifier,
             Self::Task(_) => WorkerQueue::Prover,
-            Self::Job(job) => match job.get_lane() {
-                JobLane::Store => WorkerQueue::Store,
-                JobLane::Verify => WorkerQueue::Bodies,
-                JobLane::Serve => WorkerQueue::Serve,
-                JobLane::Background => WorkerQueue::Background,
+            Self::Job(job) => match job.get_class() {
+                JobClass::Store => WorkerQueue::Store,
+                JobClass::Verify => WorkerQueue::Bodies,
+                JobClass::Serve => WorkerQueue::Serve,
+                JobClass::Background => WorkerQueue::Background,
             },
             Self::SaveEvidence(_) | Self::SaveReputation(_) => WorkerQueue::Evidence,
         }

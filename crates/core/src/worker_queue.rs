@@ -53,8 +53,8 @@ impl WorkerQueue {
     pub fn get_thread_count(self, verifier_count: usize) -> usize {
         match self {
             Self::Verifier => verifier_count,
-            Self::Bodies => slotfin_chain::JobLane::Verify.get_concurrency(),
-            Self::Serve => slotfin_chain::JobLane::Serve.get_concurrency(),
+            Self::Bodies => 2,
+            Self::Serve => slotfin_chain::MAX_RUNNING_SERVE_JOBS,
             _ => 1,
         }
     }

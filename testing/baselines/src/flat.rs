@@ -8,8 +8,8 @@ use std::{
 
 use slotfin_aggregation::{AggregatorInput, AggregatorOutput, Task, TaskResult};
 use slotfin_types::{
-    Bitfield, ChainSpec, INTERVAL_MS, Interval, JobShape, NodeIndex, Outgoing, Packet,
-    PartialCertificate, Slot, Stake, Topic, UnixMs, Verified, Vote,
+    Bitfield, ChainSpec, Interval, JobShape, NodeIndex, Outgoing, Packet, PartialCertificate, Slot,
+    Stake, Topic, UnixMs, Verified, Vote,
 };
 use ssz::{Decode as _, Encode as _};
 
@@ -79,7 +79,8 @@ impl FlatAggregator {
 
     /// The start of the next interval.
     pub fn get_next_wakeup(&self, now: UnixMs) -> UnixMs {
-        now + INTERVAL_MS - now.saturating_sub(self.spec.clock.genesis_time_ms) % INTERVAL_MS
+        let interval_ms = self.spec.clock.timing.interval_ms();
+        now + interval_ms - now.saturating_sub(self.spec.clock.genesis_time_ms) % interval_ms
     }
 
     /// Queues the proof of this node's block of `slot`. Returns its task if the lane was idle.
@@ -113,7 +114,8 @@ impl FlatAggregator {
         match self.baseline {
             Baseline::Deadline => {
                 let shape = JobShape { raw_votes: vote_count + 1, ..JobShape::default() };
-                self.spec.genesis.prover_profile.estimate_job_ms(shape) > INTERVAL_MS as f64
+                self.spec.genesis.prover_profile.estimate_job_ms(shape)
+                    > self.spec.clock.timing.interval_ms() as f64
             }
             Baseline::Quorum => self.spec.membership.is_quorum(stake),
             Baseline::SharedLane | Baseline::Backlog => false,

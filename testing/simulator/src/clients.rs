@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use rand::{Rng as _, SeedableRng as _, seq::IndexedRandom as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_chain::{ChainView, PaymentStatus};
+use slotfin_core::queries::read_payment;
 use slotfin_mempool::{Answer, Undecided};
 use slotfin_testkit::{
     check::{PaymentChecker, PaymentResult, Violation},
@@ -14,14 +14,16 @@ use slotfin_testkit::{
     },
     load::{Attempt, AttemptResult, RunDescription, Workload},
 };
-use slotfin_types::{AccountKey, Height, NodeIndex, Outcome, PaymentId, UnixMs};
+use slotfin_types::{
+    AccountKey, Height, NodeIndex, Outcome, PaymentId, UnixMs, api::PaymentStatus,
+};
 
 use crate::{
     cluster::Cluster,
     context::Context,
     event_queue::EventQueue,
     host::{Host, create_block_sample},
-    process::RequestId,
+    process::{Process, RequestId},
 };
 
 /// The load generator's timeout. A request to a node that crashes ends with it too.
@@ -54,22 +56,18 @@ fn convert_answer(answer: Answer) -> anyhow::Result<AttemptResult> {
 }
 
 /// `None` if the node lacks the history to answer.
-fn query_status(node: NodeIndex, view: &ChainView, id: PaymentId) -> Option<PaymentAnswer> {
-    let mut answer =
-        PaymentAnswer { id, node, node_height: view.get_tip().height, ..Default::default() };
-    match view.find_payment(&id).ok()? {
-        PaymentStatus::Included(location) => {
-            answer.state = match location.outcome {
-                Outcome::Paid => PaymentState::Finalized,
-                Outcome::InsufficientFunds => PaymentState::Declined,
-            };
-            answer.height = location.height;
-            answer.root_prefix = *location.block_root.0.first_chunk()?;
-        }
-        PaymentStatus::Expired => answer.state = PaymentState::Expired,
-        PaymentStatus::InUnfinalizedBlock | PaymentStatus::Undecided => {}
-    }
-    Some(answer)
+fn query_status(node: NodeIndex, process: &Process, id: PaymentId) -> Option<PaymentAnswer> {
+    let node_height = process.view.get_tip().height;
+    let response = read_payment(&process.view, &process.pool, &id).ok()?;
+    let state = match response.status {
+        PaymentStatus::Finalized => PaymentState::Finalized,
+        PaymentStatus::Declined => PaymentState::Declined,
+        PaymentStatus::Expired => PaymentState::Expired,
+        PaymentStatus::Pending | PaymentStatus::Unknown => PaymentState::Undecided,
+    };
+    let root_prefix = *response.block_root.unwrap_or_default().0.first_chunk()?;
+    let height = response.height.unwrap_or_default();
+    Some(PaymentAnswer { id, node, node_height, state, height, root_prefix })
 }
 
 impl<'a> Clients<'a> {
@@ -156,7 +154,7 @@ impl<'a> Clients<'a> {
         let Some(process) = host.get_ready_process() else { return false };
         let is_resolved = |submission: &Submission| {
             submission.outcome != SubmissionOutcome::Acknowledged
-                || query_status(host.node, &process.view, submission.id)
+                || query_status(host.node, process, submission.id)
                     .is_some_and(|answer| answer.state != PaymentState::Undecided)
         };
         self.get_next_time().is_none() && self.submissions.iter().rev().all(is_resolved)
@@ -174,20 +172,21 @@ impl<'a> Clients<'a> {
         }
     }
 
-    fn choose_ready_node<'h>(&mut self, hosts: &'h [Host]) -> Option<(NodeIndex, &'h ChainView)> {
+    fn choose_ready_node<'h>(&mut self, hosts: &'h [Host]) -> Option<(NodeIndex, &'h Process)> {
         let host = hosts.choose(&mut self.rng)?;
-        Some((host.node, &host.get_ready_process()?.view))
+        Some((host.node, host.get_ready_process()?))
     }
 
     fn query_payment(&mut self, hosts: &[Host], id: PaymentId) {
-        let answer =
-            self.choose_ready_node(hosts).and_then(|(node, view)| query_status(node, view, id));
+        let answer = self
+            .choose_ready_node(hosts)
+            .and_then(|(node, process)| query_status(node, process, id));
         self.answers.extend(answer);
     }
 
     fn query_balance(&mut self, hosts: &[Host], account: AccountKey) {
-        if let Some((node, view)) = self.choose_ready_node(hosts)
-            && let Ok((balance, height)) = view.get_balance(&account)
+        if let Some((node, process)) = self.choose_ready_node(hosts)
+            && let Ok((balance, height)) = process.view.get_balance(&account)
         {
             self.balances.push(BalanceSample { account, node, height, balance });
         }

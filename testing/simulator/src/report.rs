@@ -28,7 +28,9 @@ impl std::iter::Sum for Traffic {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TrafficCounters {
     pub by_topic: BTreeMap<Topic, Traffic>,
-    bytes_by_second: BTreeMap<u64, u64>,
+    /// The last second with traffic, and its bytes.
+    last_second: (u64, u64),
+    peak_bytes_per_second: u64,
 }
 
 impl TrafficCounters {
@@ -36,11 +38,15 @@ impl TrafficCounters {
         let traffic = self.by_topic.entry(topic).or_default();
         traffic.messages += messages;
         traffic.bytes += bytes;
-        *self.bytes_by_second.entry(time_ms / 1_000).or_default() += bytes;
+        if self.last_second.0 != time_ms / 1_000 {
+            self.last_second = (time_ms / 1_000, 0);
+        }
+        self.last_second.1 += bytes;
+        self.peak_bytes_per_second = self.peak_bytes_per_second.max(self.last_second.1);
     }
 
     pub fn get_peak_mbit_s(&self) -> f64 {
-        self.bytes_by_second.values().max().map_or(0.0, |bytes| *bytes as f64 * 8.0 / 1e6)
+        self.peak_bytes_per_second as f64 * 8.0 / 1e6
     }
 }
 

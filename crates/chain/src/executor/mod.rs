@@ -23,7 +23,7 @@ pub struct ChainExecutor(Arc<Resources>);
 
 struct Resources {
     spec: Arc<ChainSpec>,
-    /// Only the store lane takes this lock.
+    /// Only the store queue takes this lock.
     store: Mutex<ChainStore>,
     snapshots: SnapshotStore,
     server: Server,

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_chain::{ChainInput, ChainOutput, Job, JobLane, PaymentStatus};
+use slotfin_chain::{ChainInput, ChainOutput, Job, JobClass, PaymentStatus};
 use slotfin_mempool::ClientId;
 use slotfin_types::{
     BlockHeader, ChainCommand, ChainEvent, ChainSpec, Checkpoint, Genesis, Hash, Height, NodeIndex,
@@ -281,7 +281,7 @@ impl Cluster {
         let extra_ms = (estimate_ms - FSYNC_MS).max(0.0) * (self.job_slowdown - 1.0);
         let duration_ms = (estimate_ms + extra_ms) as u64 + self.rng.random_range(1..5);
         let mut end_time = self.now + duration_ms;
-        if job.get_lane() == JobLane::Store {
+        if job.get_class() == JobClass::Store {
             end_time = node.store_idle_time.max(self.now) + duration_ms;
             node.store_idle_time = end_time;
         }

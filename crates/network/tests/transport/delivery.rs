@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use slotfin_network::{LinkFault, NetworkFaults};
-use slotfin_types::{NodeIndex, Outgoing, PROOF_BYTES, Packet, SLOT_MS, Topic};
+use slotfin_types::{NodeIndex, Outgoing, PROOF_BYTES, Packet, Timing, Topic};
 
 use crate::harness::{make_packet, receive_item, start_mesh, wait_until};
 
@@ -45,7 +45,7 @@ fn padding_crosses_the_socket() {
 fn sender_and_receiver_each_drop_stale_partials() {
     for advanced_node in 0..2 {
         let nodes = start_mesh(2);
-        nodes[advanced_node].clock_ms.store(10 * SLOT_MS, Ordering::Relaxed);
+        nodes[advanced_node].clock_ms.store(10 * Timing::DEFAULT.slot_ms(), Ordering::Relaxed);
         for slot in [8, 9] {
             nodes[0]
                 .send_packet(1, &make_packet(Topic::Partials, slot, 50_000).pad_to(PROOF_BYTES));

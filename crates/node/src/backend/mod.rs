@@ -16,13 +16,13 @@ use slotfin_api::{
     Admission, ApiError, ApiResult, ApiServer, Backend, FinalizedBlock, Sample, ThreadHooks,
     Undecided,
 };
-use slotfin_chain::{ChainView, PaymentStatus as ChainStatus, SyncStage};
+use slotfin_chain::{ChainView, PaymentStatus as ChainStatus};
+use slotfin_core::queries;
 use slotfin_mempool::ClientId;
 use slotfin_replica::{Equivocation, PeerReport, ReplicaStatus, SlotRecord};
-use slotfin_storage::PaymentLocation;
 use slotfin_types::{
     AccountKey, BlockHeader, ChainSpec, Height, NodeIndex, Payment, PaymentId, Receipt, UnixMs,
-    api::{AccountResponse, ErrorCode, PaymentResponse, PaymentStatus, SyncProgress},
+    api::{AccountResponse, ErrorCode, PaymentResponse, SyncProgress},
 };
 use tokio::sync::watch;
 
@@ -122,22 +122,7 @@ impl Backend for NodeBackend {
     }
 
     fn get_sync_progress(&self) -> Option<SyncProgress> {
-        let chain = &self.loaded.get()?.chain;
-        let progress = chain.get_progress();
-        let (mut completed_count, mut total_count) =
-            (progress.completed_count, progress.total_count);
-        let stage = match progress.sync {
-            SyncStage::Headers => "headers",
-            SyncStage::Blocks => "blocks",
-            SyncStage::Snapshot => "snapshot",
-            SyncStage::Idle if progress.missing_block_count == 0 => return None,
-            SyncStage::Idle => {
-                total_count = chain.get_tip().height.0;
-                completed_count = total_count.saturating_sub(progress.missing_block_count);
-                "backfill"
-            }
-        };
-        Some(SyncProgress { stage: stage.to_owned(), completed_count, total_count })
+        queries::get_sync_progress(&self.loaded.get()?.chain)
     }
 
     fn submit_payments(
@@ -166,19 +151,9 @@ impl Backend for NodeBackend {
     }
 
     fn read_payment(&self, id: &PaymentId) -> ApiResult<PaymentResponse> {
-        // A payment leaves the pool after the chain shows it, so this order cannot miss it in both.
-        let is_in_pool = self.get_loaded()?.payments.get_pool().is_pending(id);
-        let status = match self.find_in_chain(id)? {
-            ChainStatus::Included(PaymentLocation {
-                outcome, slot, height, block_root, ..
-            }) => {
-                return Ok(PaymentResponse::with_block(*id, outcome, slot, height, block_root));
-            }
-            ChainStatus::Expired => PaymentStatus::Expired,
-            ChainStatus::Undecided if !is_in_pool => PaymentStatus::Unknown,
-            ChainStatus::Undecided | ChainStatus::InUnfinalizedBlock => PaymentStatus::Pending,
-        };
-        Ok(PaymentResponse::without_block(*id, status))
+        let LoadedState { chain, payments } = self.get_loaded()?;
+        queries::read_payment(chain, payments.get_pool(), id)
+            .map_err(|error| convert_history_error(error, "id", id))
     }
 
     fn read_receipt(&self, id: &PaymentId) -> ApiResult<Option<Receipt>> {

@@ -13,7 +13,7 @@ use slotfin_baselines::Case;
 use slotfin_testkit::{
     analysis::RunSamples, check::Check, history::StatusSample, report::summarize_slots,
 };
-use slotfin_types::{SLOT_MS, Slot};
+use slotfin_types::Slot;
 
 use crate::processes::{AggregateEvent, Run, run_network};
 
@@ -79,7 +79,9 @@ fn format_measures(case: Case, run: &Run) -> anyhow::Result<String> {
     let counts = summarize_slots(records, slots.clone(), timeline).counts;
     let justified_count = (slots.start.0..slots.end.0)
         .map(|slot| summarize_slots(records, Slot(slot)..Slot(slot + 1), timeline).stages)
-        .filter(|stages| stages.justified.p50.is_some_and(|time_ms| time_ms <= SLOT_MS))
+        .filter(|stages| {
+            stages.justified.p50.is_some_and(|time_ms| time_ms <= timeline.clock.timing.slot_ms())
+        })
         .count();
 
     // The nodes have equal stake.

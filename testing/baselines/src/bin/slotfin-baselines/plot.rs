@@ -1,7 +1,7 @@
 //! Draws the time to a certificate against the validator count, as SVG with linear axes.
 
 use slotfin_testkit::svg::{PlotArea, iter_ticks, render_text};
-use slotfin_types::SLOT_MS;
+use slotfin_types::Timing;
 
 use crate::certificate_time::{Measurement, NODE_COUNT};
 
@@ -48,7 +48,7 @@ pub fn render_plot(rows: &[Measurement]) -> String {
         left_right: (LEFT, RIGHT),
         top_bottom: (TOP, BOTTOM),
         max_x: rows.iter().map(|row| row.validator_count).fold(1, usize::max) as f64,
-        max_y: times_ms.fold(SLOT_MS, u64::max).next_multiple_of(1_000) as f64,
+        max_y: times_ms.fold(Timing::DEFAULT.slot_ms(), u64::max).next_multiple_of(1_000) as f64,
     };
     let title = format!("Time from signed votes to a certificate, on {NODE_COUNT} nodes");
     let mut elements = vec![
@@ -70,7 +70,7 @@ fn render_axes(area: &PlotArea, rows: &[Measurement]) -> Vec<String> {
     for Measurement { validator_count, .. } in rows {
         elements.push(area.render_x_label(*validator_count as f64, &validator_count.to_string()));
     }
-    let slot_ms = SLOT_MS as f64;
+    let slot_ms = Timing::DEFAULT.slot_ms() as f64;
     elements.extend([
         render_text(LEFT.midpoint(RIGHT), BOTTOM + 38.0, "middle", "Validators"),
         area.render_line("slot", &[(0.0, slot_ms), (area.max_x, slot_ms)]),

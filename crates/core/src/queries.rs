@@ -1,0 +1,46 @@
+//! Answers to clients that combine several reads of the chain and the pool.
+
+use slotfin_chain::{ChainView, HistoryError, PaymentStatus as ChainStatus, SyncStage};
+use slotfin_mempool::PaymentPool;
+use slotfin_storage::PaymentLocation;
+use slotfin_types::{
+    PaymentId,
+    api::{PaymentResponse, PaymentStatus, SyncProgress},
+};
+
+/// The status of the payment `id`. It may read the disk.
+pub fn read_payment(
+    chain: &ChainView,
+    pool: &PaymentPool,
+    id: &PaymentId,
+) -> Result<PaymentResponse, HistoryError> {
+    // A payment leaves the pool after the chain shows it, so this order cannot miss it in both.
+    let is_in_pool = pool.is_pending(id);
+    let status = match chain.find_payment(id)? {
+        ChainStatus::Included(PaymentLocation { outcome, slot, height, block_root, .. }) => {
+            return Ok(PaymentResponse::with_block(*id, outcome, slot, height, block_root));
+        }
+        ChainStatus::Expired => PaymentStatus::Expired,
+        ChainStatus::Undecided if !is_in_pool => PaymentStatus::Unknown,
+        ChainStatus::Undecided | ChainStatus::InUnfinalizedBlock => PaymentStatus::Pending,
+    };
+    Ok(PaymentResponse::without_block(*id, status))
+}
+
+/// What the chain is downloading; `None` if it lacks nothing.
+pub fn get_sync_progress(chain: &ChainView) -> Option<SyncProgress> {
+    let progress = chain.get_progress();
+    let (mut completed_count, mut total_count) = (progress.completed_count, progress.total_count);
+    let stage = match progress.sync {
+        SyncStage::Headers => "headers",
+        SyncStage::Blocks => "blocks",
+        SyncStage::Snapshot => "snapshot",
+        SyncStage::Idle if progress.missing_block_count == 0 => return None,
+        SyncStage::Idle => {
+            total_count = chain.get_tip().height.0;
+            completed_count = total_count.saturating_sub(progress.missing_block_count);
+            "backfill"
+        }
+    };
+    Some(SyncProgress { stage: stage.to_owned(), completed_count, total_count })
+}
