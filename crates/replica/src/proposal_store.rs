@@ -87,6 +87,20 @@ impl ProposalStore {
         self.slots.get(&slot)
     }
 
+    /// Moves `proposer` to the top of the ranking of `slot`.
+    pub fn promote_proposer(&mut self, slot: Slot, proposer: NodeIndex) {
+        if let Some(SlotProposals { ranking, candidates, .. }) = self.slots.get_mut(&slot)
+            && let Some(old_rank) = ranking.iter().position(|node| *node == proposer)
+        {
+            ranking[..=old_rank].rotate_right(1);
+            let get_new_rank =
+                |rank| if rank <= old_rank { (rank + 1) % (old_rank + 1) } else { rank };
+            *candidates = (std::mem::take(candidates).into_iter())
+                .map(|(rank, candidate)| (get_new_rank(rank), candidate))
+                .collect();
+        }
+    }
+
     /// Whether the signature of `signed` is worth verifying. Charges the quota of `origin`.
     pub fn admit_verification(
         &mut self,

@@ -15,10 +15,10 @@ pub(crate) enum Choice {
 
 /// What the node prefers unless a better input arrives, and from which offset into the slot.
 pub(crate) fn decide_vote(view: &SlotView, timing: &Timing) -> (Choice, u64) {
-    // After a split, all nodes have seen the same votes, so their heads agree whatever the next
-    // proposer does. Proposals count in every other slot, in case they have not.
+    // After a second split, no proposer is trusted: all nodes have seen the same votes, so their
+    // heads agree. Proposals count in every other slot, in case they have not.
     let lock_age = view.slot.0.saturating_sub(view.lock.round.to_slot().0);
-    if view.follows_split && lock_age.is_multiple_of(2) {
+    if view.follows_split && !lock_age.is_multiple_of(2) {
         return (Choice::Head(view.slot - 1), 0);
     }
     let scheduled = (view.iter_turns(timing))

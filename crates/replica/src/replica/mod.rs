@@ -3,6 +3,7 @@
 mod certificates;
 mod confirm;
 mod inspection;
+mod penalties;
 mod probes;
 mod proposals;
 #[cfg(test)]
@@ -43,7 +44,7 @@ struct SlotDuties {
     has_requested_block: bool,
     has_saved_watermarks: bool,
     has_voted: bool,
-    has_rated_proposer: bool,
+    has_checked_split: bool,
 }
 
 /// One node's protocol state. A driver calls [`Replica::handle_input`], drains
@@ -291,7 +292,7 @@ impl Replica {
         if self.pre_votes.poll_final_list(&self.context) {
             self.pre_votes.send_own_list(&mut self.context, self.detector.list_peers());
         }
-        self.demote_proposer_if_due();
+        self.detect_split_if_due();
         self.drain_aggregator();
     }
 

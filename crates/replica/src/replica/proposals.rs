@@ -1,7 +1,6 @@
 //! Builds this node's proposals, and routes those of others to the proposal store and the chain.
 
 use slotfin_aggregation::AggregatorInput;
-use slotfin_consensus::PreVote;
 use slotfin_types::{
     Bitfield, BlockHeader, ChainCommand, Hash, NodeIndex, Proposal, Roster, SignedProposal, Slot,
     Verified,
@@ -130,46 +129,6 @@ impl Replica {
             Insertion::Added(rank) => self.import_candidate(header.slot, rank),
             Insertion::Conflict(proposals) => self.ban_proposer(proposals),
             Insertion::Ignored => {}
-        }
-    }
-
-    /// Bans the signer of two conflicting `proposals`, and sends both to every peer.
-    fn ban_proposer(&mut self, proposals: Box<[SignedProposal; 2]>) {
-        let proposer = proposals[0].proposal.header.proposer;
-        if proposer != self.context.node() && self.reputation.ban_proposer(proposer) {
-            for proposal in proposals.iter().cloned() {
-                self.context
-                    .send_control(self.detector.list_peers(), &ControlMessage::Proposal(proposal));
-            }
-            self.evidence.record_double_proposal(proposals);
-            self.context.push_output(ReplicaOutput::SaveReputation(self.reputation.clone()));
-        }
-    }
-
-    /// Demotes the leading proposer of a contested slot that has no certificate by the merge
-    /// deadline. Only a node that controls when its block arrives can split the honest nodes.
-    pub(super) fn demote_proposer_if_due(&mut self) {
-        let (context, slot) = (&self.context, self.context.slot());
-        let deadline = context.get_slot_start() + context.timing().merge_deadline_ms();
-        let has_failed = self.locks.get_verified_progress().lock_round.to_slot() < slot
-            && self.pre_votes.get_pre_vote(context, slot).is_some_and(PreVote::is_contested);
-        if !self.context.poll_timer(deadline)
-            || std::mem::replace(&mut self.duties.entry(slot).or_default().has_rated_proposer, true)
-            || !has_failed
-        {
-            return;
-        }
-        self.split_slot = Some(slot);
-        if let Some(proposals) = self.proposals.get_slot(slot)
-            && let Some(proposer) = (proposals.candidates().keys())
-                .map(|rank| proposals.ranking()[*rank])
-                .find(|proposer| !self.reputation.is_demoted(*proposer))
-            && proposer != self.context.node()
-            && !self.reputation.is_banned(proposer)
-            && self.reputation.demote_proposer(self.context.membership(), proposer, slot)
-        {
-            tracing::warn!(node = %proposer, %slot, "proposer is demoted after a split vote");
-            self.context.push_output(ReplicaOutput::SaveReputation(self.reputation.clone()));
         }
     }
 

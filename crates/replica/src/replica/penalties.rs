@@ -1,0 +1,56 @@
+//! Bans proposers that equivocate, and reacts to a slot whose vote has split.
+
+use slotfin_consensus::PreVote;
+use slotfin_types::SignedProposal;
+
+use super::Replica;
+use crate::{ReplicaOutput, message::ControlMessage};
+
+impl Replica {
+    /// Bans the signer of two conflicting `proposals`, and sends both to every peer.
+    pub(super) fn ban_proposer(&mut self, proposals: Box<[SignedProposal; 2]>) {
+        let proposer = proposals[0].proposal.header.proposer;
+        if proposer != self.context.node() && self.reputation.ban_proposer(proposer) {
+            for proposal in proposals.iter().cloned() {
+                self.context
+                    .send_control(self.detector.list_peers(), &ControlMessage::Proposal(proposal));
+            }
+            self.evidence.record_double_proposal(proposals);
+            self.context.push_output(ReplicaOutput::SaveReputation(self.reputation.clone()));
+        }
+    }
+
+    /// A slot has split if its pre-vote was contested, and it has no certificate by the merge
+    /// deadline.
+    pub(super) fn detect_split_if_due(&mut self) {
+        let slot = self.context.slot();
+        let deadline = self.context.get_slot_start() + self.context.timing().merge_deadline_ms();
+        if self.context.poll_timer(deadline)
+            && !std::mem::replace(&mut self.duties.entry(slot).or_default().has_checked_split, true)
+            && self.locks.get_verified_progress().lock_round.to_slot() < slot
+            && self.pre_votes.get_pre_vote(&self.context, slot).is_some_and(PreVote::is_contested)
+        {
+            self.split_slot = Some(slot);
+            self.demote_leading_proposer();
+            // The next proposers may be faulty too. The lock's proposer has just led a good slot.
+            if let Some(header) = self.fork_choice.get_header(&self.locks.lock().checkpoint.root) {
+                self.proposals.promote_proposer(slot + 1, header.proposer);
+            }
+        }
+    }
+
+    /// Only the best-ranked proposer can split the honest nodes, by timing its block's arrival.
+    fn demote_leading_proposer(&mut self) {
+        let slot = self.context.slot();
+        if let Some(proposals) = self.proposals.get_slot(slot)
+            && let Some(proposer) =
+                proposals.candidates().keys().next().map(|rank| proposals.ranking()[*rank])
+            && proposer != self.context.node()
+            && !self.reputation.is_banned(proposer)
+            && self.reputation.demote_proposer(self.context.membership(), proposer, slot)
+        {
+            tracing::warn!(node = %proposer, %slot, "proposer is demoted after a split vote");
+            self.context.push_output(ReplicaOutput::SaveReputation(self.reputation.clone()));
+        }
+    }
+}
