@@ -23,6 +23,8 @@ mod report;
 mod roster;
 mod slot_log;
 mod slot_view;
+#[cfg(test)]
+mod tests;
 mod vote_rule;
 
 pub use aggregation::{Aggregation, AggregatorFactory};

@@ -1,0 +1,98 @@
+//! Values for a network of four nodes with one validator each.
+
+use std::sync::Arc;
+
+use slotfin_types::*;
+use ssz::Decode as _;
+
+use crate::{
+    ReplicaOutput,
+    context::Context,
+    lock_tracker::LockTracker,
+    message::{ControlMessage, Progress},
+};
+
+pub const SLOT: Slot = Slot(10);
+pub const SLOT_START_MS: UnixMs = SLOT.0 * Timing::DEFAULT.slot_ms();
+pub const NODE_COUNT: usize = 4;
+
+/// The context of node 0 at the start of `SLOT`.
+pub fn create_context() -> Context {
+    let validators = (0..NODE_COUNT as u32).map(|index| (NodeIndex(index), 1));
+    let spec = ChainSpec::new(Genesis::without_keys(NODE_COUNT, validators)).unwrap();
+    Context::new(Arc::new(spec), NodeIndex(0), SLOT_START_MS)
+}
+
+pub fn advance_time(context: &mut Context, duration_ms: u64) {
+    context.set_time(context.now() + duration_ms);
+}
+
+pub fn take_outputs(context: &mut Context) -> Vec<ReplicaOutput> {
+    std::iter::from_fn(|| context.pop_output()).collect()
+}
+
+/// Takes the outputs, and returns the recipients of their control messages.
+pub fn take_recipients(context: &mut Context) -> Vec<u32> {
+    let get_recipients = |output| match output {
+        ReplicaOutput::Send(Outgoing { recipients, packet }) => {
+            ControlMessage::from_ssz_bytes(&packet.body).unwrap();
+            recipients
+        }
+        _ => Vec::new(),
+    };
+    take_outputs(context).into_iter().flat_map(get_recipients).map(|node| node.0).collect()
+}
+
+pub fn create_progress(lock_round: u64) -> Progress {
+    Progress { lock_round: Round(lock_round), finalized_round: Round(0) }
+}
+
+/// The raw votes of all validators for `root` in `round`, from genesis.
+pub fn create_votes(round: u64, root: Hash) -> PartialCertificate {
+    PartialCertificate {
+        vote: Vote {
+            source: Checkpoint::default(),
+            target: Checkpoint { round: Round(round), root },
+        },
+        signers: (0..NODE_COUNT).collect(),
+        signatures: Signatures::Raw(vec![BlsSignature::default(); NODE_COUNT]),
+    }
+}
+
+pub fn create_certificate(round: u64, root: Hash) -> (Checkpoint, Arc<Certificate>) {
+    let votes = create_votes(round, root);
+    (votes.vote.target, Arc::new(Certificate { pieces: vec![votes] }))
+}
+
+pub fn create_lock_tracker(
+    context: &Context,
+    lock_certificate: Option<Arc<Certificate>>,
+) -> LockTracker {
+    let restored = RestoredChain {
+        finalized_header: context.spec().genesis_header,
+        finality_proof: None,
+        lock_certificate,
+        data_loss: None,
+        unfinalized_headers: Vec::new(),
+    };
+    LockTracker::new(context, &restored)
+}
+
+/// A child of genesis for `SLOT`.
+pub fn create_proposal(context: &Context, proposer: NodeIndex) -> SignedProposal {
+    let root = context.spec().genesis_header.compute_root();
+    let header = BlockHeader {
+        slot: SLOT,
+        height: Height(1),
+        parent_root: root,
+        proposer,
+        ..Default::default()
+    };
+    let proposal = Proposal {
+        header,
+        lock: Checkpoint { round: Round(0), root },
+        roster: Roster { job_time_percents: vec![100; NODE_COUNT], ..Roster::default() },
+        manifest: Vec::new(),
+    };
+    SignedProposal { proposal, signature: BlsSignature::default() }
+}

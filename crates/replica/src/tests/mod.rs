@@ -1,0 +1,11 @@
+//! Each part of the replica by itself.
+
+mod certificate_server;
+mod certificate_sync;
+mod evidence;
+mod failure_detector;
+mod fixtures;
+mod lock_tracker;
+mod pre_vote_exchange;
+mod proposal_store;
+mod rules;
