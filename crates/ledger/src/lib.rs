@@ -1,4 +1,4 @@
-//! Accounts and block execution. No clock, thread, socket or file is used here.
+//! Accounts and block execution. No clock, socket or file is used here.
 //!
 //! [`Ledger`] belongs to the chain core: it builds, validates and finalizes blocks, and takes
 //! [`Snapshot`]s. [`StateReader`] gives other threads the finalized balances.

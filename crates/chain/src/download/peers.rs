@@ -19,7 +19,7 @@ pub(super) struct OpenRequest {
     pub request: Request,
     pub topic: Topic,
     pub byte_count: u64,
-    pub send_time: UnixMs,
+    pub send_time: u64,
     /// `byte_count` and the bytes that were requested ahead of it.
     pub queued_bytes: u64,
 }
@@ -53,6 +53,9 @@ pub(crate) struct PeerTable {
     penalties: PeerPenalties,
     windows: BTreeMap<NodeIndex, Window>,
     rotation: usize,
+    /// The time for which the core was ready to read answers, and when that was last updated.
+    clock_ms: u64,
+    clock_update_time: UnixMs,
 }
 
 impl PeerTable {
@@ -63,6 +66,8 @@ impl PeerTable {
             penalties: PeerPenalties::default(),
             windows: BTreeMap::new(),
             rotation: node.to_usize(),
+            clock_ms: 0,
+            clock_update_time: 0,
         }
     }
 
@@ -82,6 +87,7 @@ impl PeerTable {
         peer: NodeIndex,
         request: &Request,
     ) {
+        let now = self.advance_clock(now, timing);
         let Some(window) = self.windows.get_mut(&peer) else { return };
         let take_request = |requests: &mut Vec<OpenRequest>| {
             let index = requests.iter().rposition(|open| open.request == *request)?;
@@ -98,6 +104,7 @@ impl PeerTable {
     }
 
     pub fn expire_requests(&mut self, now: UnixMs, timing: Timing) {
+        let now = self.advance_clock(now, timing);
         for window in self.windows.values_mut() {
             let has_expired = |open: &mut OpenRequest| {
                 now.abs_diff(open.send_time)
@@ -111,6 +118,18 @@ impl PeerTable {
                 .expired_requests
                 .drain(..window.expired_requests.len().saturating_sub(MAX_EXPIRED_COUNT));
         }
+    }
+
+    /// Requests are timed on a clock that skips long gaps between calls. While the core executes a
+    /// block, answers wait in its own inbox, which is no fault of their senders.
+    fn advance_clock(&mut self, now: UnixMs, timing: Timing) -> u64 {
+        let elapsed_ms = now.abs_diff(std::mem::replace(&mut self.clock_update_time, now));
+        self.clock_ms += elapsed_ms.min(2 * timing.chain_tick_ms(false));
+        self.clock_ms
+    }
+
+    pub(super) fn get_clock_ms(&self) -> u64 {
+        self.clock_ms
     }
 
     pub(super) fn record_request(&mut self, peer: NodeIndex, open: OpenRequest) {

@@ -17,8 +17,14 @@ const MAX_COPY_COUNT: usize = 3;
 struct PartRequest {
     index: u32,
     peer: NodeIndex,
-    send_time: UnixMs,
+    send_time: u64,
     queued_bytes: u64,
+}
+
+impl PartRequest {
+    fn get_age_ms(&self, context: &Context) -> u64 {
+        context.peers.get_clock_ms() - self.send_time
+    }
 }
 
 pub(super) struct Transfer {
@@ -169,7 +175,7 @@ impl Transfer {
         index: u32,
         request: Request,
     ) {
-        let (send_time, byte_count) = (context.now, self.part_bytes);
+        let (send_time, byte_count) = (context.peers.get_clock_ms(), self.part_bytes);
         let queued_bytes = context.peers.count_queued_bytes(peer, topic) + byte_count;
         self.requests.push(PartRequest { index, peer, send_time, queued_bytes });
         if !self.asked_peers.contains(&peer) {
@@ -189,7 +195,7 @@ impl Transfer {
             return None;
         }
         let hedge_ms = context.get_timing().download_hedge_ms(context.peers.get_latency_ms(peer));
-        let is_overdue = |request: &PartRequest| context.has_elapsed(request.send_time, hedge_ms);
+        let is_overdue = |request: &PartRequest| request.get_age_ms(context) >= hedge_ms;
         let overdue = self.requests.iter().take_while(|request| is_overdue(request));
         overdue.map(|request| request.index).find(|index| {
             let mut copies = self.requests.iter().filter(|request| request.index == *index);
@@ -202,7 +208,7 @@ impl Transfer {
             let latency_ms = context.peers.get_latency_ms(request.peer);
             let timeout_ms =
                 context.get_timing().download_timeout_ms(request.queued_bytes, latency_ms);
-            context.has_elapsed(request.send_time, timeout_ms)
+            request.get_age_ms(context) >= timeout_ms
         }) {
             tracing::debug!(%peer, "a sync request timed out");
             context.peers.record_fault(context.now, peer);

@@ -48,7 +48,7 @@ impl StateSummary {
             format_version: Self::FORMAT_VERSION,
             header: version.header,
             account_count: version.accounts.get_count() as u64,
-            page_hashes: version.accounts.pages.iter().map(|page| page.compute_hash()).collect(),
+            page_hashes: version.accounts.compute_page_hashes(),
             segments: segments.collect(),
         }
     }

@@ -2,9 +2,10 @@
 
 use std::sync::{Arc, OnceLock};
 
+use rayon::prelude::*;
 use slotfin_types::{AccountKey, Hash, hash_parts};
 
-use super::balance_tree::{BalancePage, Subtree as _, group_changes};
+use super::balance_tree::{BalancePage, Subtree as _};
 
 /// An account's position in order of creation: the accounts file first, then new recipients.
 pub(crate) type AccountIndex = u32;
@@ -13,6 +14,8 @@ pub(crate) type AccountIndex = u32;
 pub(crate) const PAGE_ACCOUNTS: usize = BalancePage::CAPACITY;
 /// The size of a key (32 bytes) with its balance (u64 LE).
 pub(crate) const RECORD_BYTES: usize = 40;
+/// A state of fewer than twice this many pages (4 million accounts) is updated on one thread.
+const MIN_PAGES_PER_THREAD: usize = 128;
 
 #[derive(Clone, Default)]
 struct KeyPage {
@@ -92,9 +95,23 @@ impl Accounts {
             page.keys.push(key.0);
             page.hash.take();
         }
-        for group in group_changes(changes, PAGE_ACCOUNTS) {
-            let page = &mut self.pages[group[0].0 as usize / PAGE_ACCOUNTS];
-            Arc::make_mut(&mut page.balances).set_balances(group);
-        }
+        let pages = self.pages.par_iter_mut().with_min_len(MIN_PAGES_PER_THREAD);
+        pages.enumerate().for_each(|(page_index, page)| {
+            let find_start = |page_index| {
+                changes.partition_point(|change| (change.0 as usize) < page_index * PAGE_ACCOUNTS)
+            };
+            let page_changes = &changes[find_start(page_index)..find_start(page_index + 1)];
+            if !page_changes.is_empty() {
+                Arc::make_mut(&mut page.balances).set_balances(page_changes);
+            }
+        });
+    }
+
+    pub fn compute_page_hashes(&self) -> Vec<Hash> {
+        self.pages
+            .par_iter()
+            .with_min_len(MIN_PAGES_PER_THREAD)
+            .map(AccountPage::compute_hash)
+            .collect()
     }
 }
