@@ -26,8 +26,9 @@ fn reproduce_failure(case: Case, remove_load: fn(&mut Scenario)) -> SimulationRe
 
     let failure = simulate_network(&scenario, Some(case.get_schedule()));
     assert!(!failure.summary.passed, "{failure}");
-    let mut violations = failure.summary.violations.iter();
-    assert!(violations.all(|violation| violation.check == Check::Liveness), "{failure}");
+    let violations = &failure.summary.violations;
+    assert!(violations.iter().any(|violation| violation.check == Check::Liveness), "{failure}");
+    assert!(violations.iter().all(|violation| violation.kind.is_liveness()), "{failure}");
 
     remove_load(&mut scenario);
     let control = simulate_network(&scenario, Some(case.get_schedule())).summary;
