@@ -27,6 +27,9 @@ const BEHAVIORS: &[Misbehavior] = &[
     Misbehavior::Replay,
     Misbehavior::FalseStatus,
     Misbehavior::FalsePrevote,
+    Misbehavior::Flood,
+    Misbehavior::ConflictingBatches,
+    Misbehavior::Censor,
 ];
 const DURATION_S: f64 = 100.0;
 /// Later faults would leave too little time to observe their effect.
@@ -48,7 +51,7 @@ pub(crate) fn draw_disk_loss(rng: &mut ChaCha8Rng) -> FaultKind {
     choose_item(rng, &[FaultKind::Wipe {}, FaultKind::Rollback { rollback_s }])
 }
 
-fn draw_network(rng: &mut ChaCha8Rng, overrides: &Overrides) -> NetworkSettings {
+fn draw_network(rng: &mut ChaCha8Rng) -> NetworkSettings {
     use Distribution::{Uniform, Zipf};
     let (nodes, validators_per_node) = match rng.random_range(0..100) {
         0..8 => (rng.random_range(1..=3), choose_item(rng, &[1, 16, 256])),
@@ -56,7 +59,7 @@ fn draw_network(rng: &mut ChaCha8Rng, overrides: &Overrides) -> NetworkSettings 
         75..97 => (rng.random_range(10..=16), choose_item(rng, &[1, 16, 256])),
         _ => (rng.random_range(17..=48), choose_item(rng, &[1, 1, 64])),
     };
-    let mut network = NetworkSettings {
+    NetworkSettings {
         nodes,
         validators: nodes * validators_per_node,
         wallets: 256,
@@ -66,9 +69,32 @@ fn draw_network(rng: &mut ChaCha8Rng, overrides: &Overrides) -> NetworkSettings 
         site_rtt_ms: choose_item(rng, &[0, 0, 20, 80, 120, 200]),
         node_mbit_s: choose_item(rng, &[200, 1_000, 1_000, 10_000]),
         ..NetworkSettings::default()
-    };
-    overrides.apply_to_network(&mut network);
-    network
+    }
+}
+
+/// A small fleet whose uplinks carry the steady load, and a burst that they do not carry.
+fn draw_uplink_burst(rng: &mut ChaCha8Rng, network: &mut NetworkSettings) -> Vec<LoadStep> {
+    network.nodes = rng.random_range(4..=6);
+    network.validators = network.nodes * choose_item(rng, &[1, 16, 64]);
+    network.node_mbit_s = choose_item(rng, &[20, 50]);
+    let steady_tps = choose_item(rng, &[500, 2_000]);
+    let burst_s = draw_seconds(rng, LAST_FAULT_START_S).round();
+    [(0.0, steady_tps), (burst_s, 45_000), (burst_s + 6.0, steady_tps)]
+        .map(|(at_s, tps)| LoadStep { at_s, tps })
+        .to_vec()
+}
+
+/// Gives a few seeds slow uplinks or another slot duration.
+fn draw_rare_settings(seed: u64, network: &mut NetworkSettings, load_steps: &mut Vec<LoadStep>) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(u64::MAX);
+    match rng.random_range(0..100) {
+        0..2 => *load_steps = draw_uplink_burst(&mut rng, network),
+        // The proofs of a larger fleet do not fit into a short slot.
+        2..8 if network.validators <= 256 => network.slot_duration_ms = 2_000,
+        8..12 => network.slot_duration_ms = choose_item(&mut rng, &[6_500, 12_000]),
+        _ => {}
+    }
 }
 
 struct FaultGenerator {
@@ -211,9 +237,13 @@ pub fn draw_scenario(
     overrides: &Overrides,
 ) -> Result<Scenario, slotfin_testkit::scenario::ScenarioError> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let network = draw_network(&mut rng, overrides);
+    let mut network = draw_network(&mut rng);
+    let mut load_steps = vec![LoadStep { at_s: 0.0, tps: choose_item(&mut rng, &[1, 2, 5]) }];
+    if overrides.nodes.is_none() && overrides.validators.is_none() {
+        draw_rare_settings(seed, &mut network, &mut load_steps);
+    }
+    overrides.apply_to_network(&mut network);
     network.validate()?;
-    let tps = choose_item(&mut rng, &[1, 2, 5]);
     let mut generator = FaultGenerator { rng, node_stakes: Fleet::new(&network, seed).node_stakes };
     let mut faults = if generator.rng.random_bool(0.08) {
         generator.draw_sequential_disk_losses()
@@ -234,7 +264,7 @@ pub fn draw_scenario(
             invalid_fraction: 0.03,
             ..TrafficSettings::default()
         },
-        load_steps: vec![LoadStep { at_s: 0.0, tps }],
+        load_steps,
         faults,
     })
 }

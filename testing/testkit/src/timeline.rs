@@ -62,6 +62,7 @@ pub struct Timeline {
     pub run_span: Range<UnixMs>,
     /// The faults.
     pub windows: Vec<FaultWindow>,
+    node_stakes: Vec<u64>,
     nodes: Vec<Presence>,
     network: Presence,
     outages: Spans,
@@ -140,7 +141,15 @@ impl Timeline {
                 }
             }
         }
-        Self { clock, run_span, windows, nodes, network, outages }
+        Self {
+            clock,
+            run_span,
+            windows,
+            node_stakes: node_stakes.to_vec(),
+            nodes,
+            network,
+            outages,
+        }
     }
 
     /// The seconds from time 0 to `time_ms`.
@@ -156,6 +165,12 @@ impl Timeline {
     /// All nodes.
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeIndex> + use<> {
         (0..self.nodes.len() as u32).map(NodeIndex)
+    }
+
+    /// Whether the distinct `nodes` hold more than a third of stake.
+    pub fn exceeds_one_third(&self, nodes: impl Iterator<Item = NodeIndex>) -> bool {
+        let stake: u64 = nodes.map(|node| self.node_stakes[node.to_usize()]).sum();
+        stake > self.node_stakes.iter().sum::<u64>() / 3
     }
 
     /// The windows without a quorum.

@@ -49,6 +49,15 @@ def test_payment_may_expire_without_five_slots_with_a_quorum() -> None:
     assert "inclusion" not in find_violations(Analysis(history))
 
 
+def test_payment_may_expire_with_the_disks_of_all_possible_holders() -> None:
+    history = build_history()
+    defects.drop_payment_without_fault(history)
+    defects.add_fault(history, "wipe", [1, 2], range(2, 3))
+    assert "inclusion" not in find_violations(Analysis(history))
+    history.faults[0].kind = "kill"
+    assert "inclusion" in find_violations(Analysis(history))
+
+
 def test_wiped_node_may_report_a_lower_height_while_syncing() -> None:
     history = build_history()
     defects.lose_height_in_kill(history)

@@ -30,6 +30,8 @@ struct Session {
     state: SessionState,
     /// Both processes run, and packets pass in both directions.
     is_usable: bool,
+    /// The round-trip time under the last conditions.
+    round_trip_ms: u32,
     /// Counts the changes of conditions. A transition scheduled before the last one is void.
     version: u16,
 }
@@ -104,11 +106,16 @@ impl Sessions {
         if is_down && session.state == SessionState::Open {
             session.state = SessionState::HalfOpen;
         }
-        if std::mem::replace(&mut session.is_usable, is_usable) == is_usable {
-            return;
-        }
         let round_trip_ms: u64 =
             links.iter().map(|link| MIN_DELAY_MS + link.impairment.delay_ms).sum();
+        // A handshake in progress becomes faster when a `delay` fault ends.
+        let previous_ms = std::mem::replace(&mut session.round_trip_ms, round_trip_ms as u32);
+        let is_handshake_faster =
+            is_usable && session.state != SessionState::Open && round_trip_ms < previous_ms.into();
+        if std::mem::replace(&mut session.is_usable, is_usable) == is_usable && !is_handshake_faster
+        {
+            return;
+        }
         // A killed process closes its sockets; a machine that loses power does not.
         let delay_ms = if is_usable {
             self.rng.random_range(RECONNECT_BACKOFF_MS) + HANDSHAKE_ROUND_TRIPS * round_trip_ms

@@ -34,16 +34,16 @@ pub(super) struct Candidate {
 }
 
 impl Candidate {
-    /// A network without faults. Most are small, because a run's cost is quadratic in the nodes.
+    /// A network without faults. Most are small, because a run's cost grows with its links.
     pub fn draw_network(
         seed: u64,
         overrides: &Overrides,
         rng: &mut ChaCha8Rng,
     ) -> Result<Self, ScenarioError> {
         let nodes = match rng.random_range(0..100) {
-            0..65 => rng.random_range(4..=7),
-            65..90 => rng.random_range(8..=10),
-            90..98 => rng.random_range(11..=16),
+            0..76 => rng.random_range(4..=7),
+            76..94 => rng.random_range(8..=10),
+            94..99 => rng.random_range(11..=16),
             // Only these are large enough to relay.
             _ => rng.random_range(22..=25),
         };

@@ -40,6 +40,30 @@ fn find_deadline(
     ))
 }
 
+/// Whether the quorum before `deadline_ms` may lack every replica: disks were lost around an outage,
+/// and those nodes and the absent ones include `entry_node` and hold over a third of stake.
+fn may_lack_replicas(
+    timeline: &Timeline,
+    entry_node: NodeIndex,
+    acknowledged_ms: UnixMs,
+    deadline_ms: UnixMs,
+) -> bool {
+    let overlaps = |start_ms, end_ms| start_ms < deadline_ms && acknowledged_ms <= end_ms;
+    let has_lost_disk = |node| {
+        (timeline.iter_node_windows(node))
+            .any(|window| window.kind.is_disk_loss() && overlaps(window.start_ms, window.end_ms))
+    };
+    let start_ms = deadline_ms - MAX_INCLUSION_SLOTS * timeline.get_slot_ms();
+    let is_unavailable = |node: &NodeIndex| {
+        let mut spans = timeline.get_quorum_spans(*node).iter();
+        has_lost_disk(*node) || !spans.any(|span| span.start <= start_ms && deadline_ms <= span.end)
+    };
+    timeline.get_outages().iter().any(|outage| overlaps(outage.start, outage.end))
+        && is_unavailable(&entry_node)
+        && timeline.iter_nodes().any(has_lost_disk)
+        && timeline.exceeds_one_third(timeline.iter_nodes().filter(is_unavailable))
+}
+
 /// A block counts as finalized from the first report of an honest node in `blocks`.
 pub fn check_inclusion(
     results: &[PaymentResult],
@@ -61,6 +85,7 @@ pub fn check_inclusion(
         };
         let outcome = match finality_times.get(&result.height) {
             Some(&time_ms) if time_ms <= deadline_ms => continue,
+            _ if may_lack_replicas(timeline, node, acknowledged_ms, deadline_ms) => continue,
             Some(&time_ms) => format!("was finalized at {:.1} s", timeline.get_elapsed_s(time_ms)),
             None => "is in no finalized block".to_owned(),
         };

@@ -111,7 +111,7 @@ pub struct PaymentCounts {
     pub unresolved: u64,
     /// Acknowledged by an honest node, and not finalized within the limit of check 6.
     pub overdue: u64,
-    /// Expired, and not overdue: the expiry came first, or no honest node acknowledged it.
+    /// Expired, and not overdue: for example, its expiry came first or its entry node was Byzantine.
     pub other_expired: u64,
 }
 

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from ..analysis import Analysis
 from ..load import RETRYABLE_OUTCOMES
 from ..records import (
+    DISK_LOSS_KINDS,
     NO_ANSWER,
     SLOT_MS,
     TERMINAL_STATUSES,
@@ -13,7 +14,7 @@ from ..records import (
     Attempt,
     Submission,
 )
-from ..timeline import merge_intervals
+from ..timeline import Interval, has_quorum, merge_intervals
 from ..workload import EXPECTED_REFUSALS, ORDINARY_KINDS
 from .liveness import find_stable_intervals
 
@@ -90,6 +91,29 @@ def check_resolution(analysis: Analysis) -> Iterator[str]:
             yield f"acknowledged payment {submission.id} has no terminal status after its expiry"
 
 
+def may_lack_replicas(analysis: Analysis, entry_node: int, span: Interval) -> bool:
+    """Return whether the quorum of the last 5 slots of `span` may hold no copy of a payment.
+
+    That takes disks lost around an outage. Those nodes and the absent ones must include
+    `entry_node` and hold over a third of stake.
+    """
+    intact_nodes = {
+        node for node in analysis.nodes if not analysis.find_faults(node, DISK_LOSS_KINDS, span)
+    }
+    segments = [
+        item
+        for item in analysis.segments
+        if span.start_ms <= item.end_ms and item.start_ms < span.end_ms
+    ]
+    if len(intact_nodes) == len(analysis.nodes) or all(item.quorum for item in segments):
+        return False
+    quorums = (item.quorum for item in segments if item.end_ms > span.end_ms - FINALITY_TIMEOUT_MS)
+    available_nodes = intact_nodes.intersection(*quorums)
+    return entry_node not in available_nodes and not has_quorum(
+        analysis.run.node_stakes, available_nodes
+    )
+
+
 def find_overdue_payments(analysis: Analysis) -> Iterator[Submission]:
     """Yield the acknowledged payments that were not finalized after 5 slots with a quorum.
 
@@ -101,17 +125,20 @@ def find_overdue_payments(analysis: Analysis) -> Iterator[Submission]:
         earliest_ms = finality_times.get(delivery.height, math.inf)
         finality_times[delivery.height] = min(earliest_ms, delivery.received_ms)
     for submission in analysis.history.submissions:
-        times = (attempt.answered_ms for attempt in submission.attempts if attempt.is_acknowledged)
-        acknowledged_ms = min(times, default=math.inf)
+        attempt = next((item for item in submission.attempts if item.is_acknowledged), None)
+        if not attempt:
+            continue
         inclusion = analysis.inclusions.get(submission.id)
         finalized_ms = finality_times.get(inclusion[0].height, math.inf) if inclusion else math.inf
         expiry_ms = analysis.run.get_slot_start_ms(submission.payment.expiry_slot + 1)
-        if any(
-            max(start_ms, acknowledged_ms) + FINALITY_TIMEOUT_MS
-            < min(end_ms, finalized_ms, expiry_ms)
-            for start_ms, end_ms in quorum_intervals
-        ):
-            yield submission
+        for start_ms, end_ms in quorum_intervals:
+            span = Interval(
+                attempt.answered_ms, max(start_ms, attempt.answered_ms) + FINALITY_TIMEOUT_MS
+            )
+            if span.end_ms < min(end_ms, finalized_ms, expiry_ms):
+                if not may_lack_replicas(analysis, attempt.node, span):
+                    yield submission
+                break
 
 
 def check_inclusion(analysis: Analysis) -> Iterator[str]:
