@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Tests a running devnet against its own /openapi.json with Schemathesis.
+# Tests a running devnet against its own /openapi.json with Schemathesis and a generated client.
 #   SLOTFIN_BIN  the slotfin binary (required)
 set -euo pipefail
 slotfin_bin=$(realpath "${SLOTFIN_BIN:?must be the path of the slotfin binary}")
@@ -24,4 +24,11 @@ api_url=$(python -c 'import json; print(json.load(open("devnet/devnet.json"))["n
 
 PAYMENT_ID=$(python "$test_directory/pay_from_docs.py" "$api_url")
 export PAYMENT_ID
+openapi-generator-cli generate --input-spec "$api_url/openapi.json" --generator-name rust \
+  --additional-properties supportAsync=false --output generated >/dev/null
+cp "$test_directory/generated_client.rs" generated/src/main.rs
+# It pins the dependencies that the generated crate shares with the workspace.
+cp "$test_directory/../../Cargo.lock" generated
+RUSTFLAGS=--allow=warnings cargo run --quiet --manifest-path generated/Cargo.toml \
+  --target-dir generated/target --no-default-features -- "$api_url" "$PAYMENT_ID"
 schemathesis --config-file "$test_directory/schemathesis.toml" run "$api_url/openapi.json"

@@ -33,7 +33,7 @@ const TRANSIENT_CODES = [
   "no_finality",
 ];
 /** Failures of a node rather than of the request, the least informative first. */
-const NODE_FAILURE_CODES = ["wrong_chain", "pruned", ...TRANSIENT_CODES];
+const NODE_FAILURE_CODES = ["wrong_chain", "not_indexed", "pruned", ...TRANSIENT_CODES];
 
 function rankError(error: NodeError): number {
   const index = NODE_FAILURE_CODES.indexOf(error.code);

@@ -54,7 +54,7 @@ export interface Block {
 }
 
 export type StatementEntry = BlockPayment & {
-  direction: "debit" | "credit" | "self";
+  direction: "debit" | "credit" | "both";
   height: number;
   slot: number;
   /** The start of the block's slot, in Unix milliseconds. */

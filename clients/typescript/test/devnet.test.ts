@@ -73,6 +73,11 @@ test(
     assert.deepEqual(await client.getPaymentStatus(signed.id), result);
     assert.equal((await client.getBalance(payee.account)).balance, 1250n);
 
+    const statement: string[] = [];
+    for await (const entry of client.listAccountPayments(payee.address, { fromTimeMs: 1 }))
+      statement.push(`${entry.direction} ${entry.amount}`);
+    assert.deepEqual(statement, ["credit 1250"]);
+
     const overdraft = await client.signPayment(payee, { recipient: payer.account, amount: 1251n });
     await assert.rejects(client.settlePayment(overdraft, signal), NotAcceptedError);
 

@@ -9,6 +9,7 @@ use slotfin_types::{
     AccountKey, Block, BlockHeader, ChainSpec, Height, NodeIndex, Payment, PaymentId, Receipt,
     UnixMs,
     api::{AccountResponse, PaymentResponse, SyncProgress},
+    statement::{Page, PageRequest},
 };
 use tokio::sync::watch;
 
@@ -62,8 +63,12 @@ pub trait Backend: Send + Sync + 'static {
     fn find_recent_payment(&self, id: &PaymentId) -> Option<ApiResult<PaymentResponse>>;
     /// The status of a payment of any age.
     fn read_payment(&self, id: &PaymentId) -> ApiResult<PaymentResponse>;
-    /// The receipt of a payment; `None` if it is in no finalized block.
-    fn read_receipt(&self, id: &PaymentId) -> ApiResult<Option<Receipt>>;
+    /// Whether a receipt from the block at `height` needs no pass over that block.
+    fn are_receipts_cached(&self, height: Height) -> bool;
+    /// The receipt of a payment; `None` unless the finalized block at `height` holds it.
+    fn read_receipt(&self, id: &PaymentId, height: Height) -> ApiResult<Option<Receipt>>;
+    /// A page of an account's payments.
+    fn read_statement_page(&self, request: &PageRequest) -> ApiResult<Page>;
     /// An account at the finalized tip.
     fn get_account(&self, key: &AccountKey) -> ApiResult<AccountResponse>;
     /// The header of a finalized block.

@@ -19,7 +19,7 @@ use crate::{
 const MAX_RETAINED_BLOCKS: usize = 16;
 const MAX_RETAINED_PAYMENTS: usize = 50_000;
 /// Blocks this close to the tip skip all queues, so readers of history never delay live events.
-const LIVE_BLOCK_COUNT: u64 = 3;
+pub(crate) const LIVE_BLOCK_COUNT: u64 = 3;
 const MAX_CONCURRENT_READS: usize = 2;
 
 /// Locked while its block is loaded.

@@ -1,7 +1,8 @@
 //! Runs disk reads off the threads that serve requests, with a bound on their concurrency.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, net::IpAddr, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use slotfin_types::api::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -47,6 +48,45 @@ impl ReadQueue {
     }
 }
 
+/// A [`ReadQueue`] that its clients share equally. Each has at most `capacity` requests in it, so a
+/// client's backlog delays another client by one read, however long it is.
+pub(crate) struct FairQueue {
+    shared: ReadQueue,
+    capacity: usize,
+    client_queues: Mutex<HashMap<IpAddr, Arc<ReadQueue>>>,
+}
+
+impl FairQueue {
+    pub(crate) fn new(resource_name: &'static str, capacity: usize) -> Self {
+        Self {
+            shared: ReadQueue::new(resource_name, capacity),
+            capacity,
+            client_queues: Mutex::default(),
+        }
+    }
+
+    /// [`ReadQueue::run_read`] for a request of `client`.
+    pub(crate) async fn run_read<T: Send + 'static>(
+        &self,
+        client: IpAddr,
+        read: impl FnOnce() -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let client_queue = self.get_client_queue(client);
+        let _permit = client_queue.acquire_units(1).await?;
+        self.shared.run_read(read).await
+    }
+
+    fn get_client_queue(&self, client: IpAddr) -> Arc<ReadQueue> {
+        let mut queues = self.client_queues.lock();
+        // Removes idle clients before the map would grow.
+        if queues.len() == queues.capacity() && !queues.contains_key(&client) {
+            queues.retain(|_, queue| Arc::strong_count(queue) > 1);
+        }
+        let create_queue = || Arc::new(ReadQueue::new(self.shared.resource_name, self.capacity));
+        queues.entry(client).or_insert_with(create_queue).clone()
+    }
+}
+
 /// Runs `work` on a blocking thread, without queueing.
 pub(crate) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
@@ -54,4 +94,27 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await.map_err(|cause| {
         ApiError::new(ErrorCode::Syncing, format!("the node is stopping: {cause}"))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_backlog_of_one_client_delays_another_by_one_read() {
+        let (queue, served_hosts) = (FairQueue::new("reads", 1), Arc::new(Mutex::new(Vec::new())));
+        let (gate, gate_receiver) = crossbeam_channel::bounded::<()>(0);
+        let mut reads = futures_util::future::join_all([1, 1, 1, 1, 1, 2].map(|host| {
+            let (served_hosts, gate_receiver) = (served_hosts.clone(), gate_receiver.clone());
+            queue.run_read([127, 0, 0, host].into(), move || {
+                let _ = gate_receiver.recv();
+                served_hosts.lock().push(host);
+                Ok(())
+            })
+        }));
+        assert!(futures_util::poll!(&mut reads).is_pending());
+        drop(gate);
+        reads.await;
+        assert_eq!(*served_hosts.lock(), [1, 2, 1, 1, 1, 1]);
+    }
 }

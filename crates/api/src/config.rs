@@ -19,6 +19,9 @@ pub struct ApiConfig {
     /// The origins whose pages may call the API. There are none by default, because a page in an
     /// operator's browser could otherwise read a node on a private address.
     pub cors_origins: Vec<CorsOrigin>,
+    /// Whether to keep the index for account statements. By default only an observer does, because
+    /// its compaction competes with a validator's fsyncs. See `journal/account-index.md`.
+    pub account_index: Option<bool>,
     /// The largest number of threads that serve requests; never more than there are cores.
     pub max_threads: NonZeroU32,
     /// Open connections of all clients.
@@ -43,6 +46,7 @@ impl Default for ApiConfig {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 8100).into(),
             cors_origins: Vec::new(),
+            account_index: None,
             max_threads: to_nonzero(4),
             max_connections: to_nonzero(16_384),
             max_connections_per_client: to_nonzero(12_288),

@@ -2,6 +2,7 @@
 //! the wake-up of waiters.
 
 use std::{
+    net::IpAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -16,7 +17,7 @@ use tokio::sync::{Semaphore, watch};
 use crate::{
     ApiConfig, ApiError, ApiResult, Backend,
     block_cache::BlockCache,
-    blocking::ReadQueue,
+    blocking::{FairQueue, ReadQueue},
     latency::LatencySampler,
     limits::Limits,
     metrics::Metrics,
@@ -24,8 +25,10 @@ use crate::{
 };
 
 const MAX_CONCURRENT_LOOKUPS: usize = 8;
-/// A receipt hashes its whole block, so receipts get one core at most.
-const MAX_CONCURRENT_RECEIPTS: usize = 1;
+const MAX_CONCURRENT_RECEIPTS: usize = 8;
+/// Each of these hashes a whole block.
+const MAX_CONCURRENT_UNCACHED_RECEIPTS: usize = 2;
+const MAX_CONCURRENT_STATEMENTS: usize = 4;
 const STALENESS_POLL_PERIOD: Duration = Duration::from_millis(100);
 
 pub(crate) type SharedState = Arc<ApiState>;
@@ -36,14 +39,16 @@ pub(crate) struct ApiState {
     pub(crate) status: watch::Receiver<ReplicaStatus>,
     pub(crate) is_stopping: watch::Sender<bool>,
     pub(crate) blocks: BlockCache,
-    pub(crate) receipts: ReadQueue,
+    pub(crate) receipts: FairQueue,
+    pub(crate) uncached_receipts: FairQueue,
+    pub(crate) statements: FairQueue,
     pub(crate) scrapes: ReadQueue,
     pub(crate) stream_permits: Arc<Semaphore>,
     pub(crate) limits: Limits,
     pub(crate) metrics: Metrics,
     pub(crate) latency: LatencySampler,
     staleness: StalenessMonitor,
-    lookups: ReadQueue,
+    lookups: FairQueue,
     changes: watch::Sender<()>,
 }
 
@@ -53,14 +58,19 @@ impl ApiState {
             status: backend.subscribe_status(),
             is_stopping: watch::Sender::new(false),
             blocks: BlockCache::new(backend.clone()),
-            receipts: ReadQueue::new("receipts", MAX_CONCURRENT_RECEIPTS),
+            receipts: FairQueue::new("receipts", MAX_CONCURRENT_RECEIPTS),
+            uncached_receipts: FairQueue::new(
+                "receipts of old blocks",
+                MAX_CONCURRENT_UNCACHED_RECEIPTS,
+            ),
+            statements: FairQueue::new("statements", MAX_CONCURRENT_STATEMENTS),
             scrapes: ReadQueue::new("metrics scrapes", 1),
             stream_permits: Arc::new(Semaphore::new(config.max_event_streams as usize)),
             limits: Limits::new(&config),
             metrics: Metrics::new(backend.get_time_ms())?,
             latency: LatencySampler::default(),
             staleness: StalenessMonitor::new(backend.get_spec().clock.timing, Instant::now()),
-            lookups: ReadQueue::new("look-ups of old payments", MAX_CONCURRENT_LOOKUPS),
+            lookups: FairQueue::new("look-ups of old payments", MAX_CONCURRENT_LOOKUPS),
             changes: watch::Sender::new(()),
             config,
             backend,
@@ -141,13 +151,17 @@ impl ApiState {
     }
 
     /// The status of `id`. A stale node gives only a terminal one.
-    pub(crate) async fn find_payment(&self, id: PaymentId) -> ApiResult<PaymentResponse> {
+    pub(crate) async fn find_payment(
+        &self,
+        client: IpAddr,
+        id: PaymentId,
+    ) -> ApiResult<PaymentResponse> {
         let freshness = self.check_current();
         let payment = match self.backend.find_recent_payment(&id) {
             Some(result) => result?,
             None => {
                 let backend = self.backend.clone();
-                self.lookups.run_read(move || backend.read_payment(&id)).await?
+                self.lookups.run_read(client, move || backend.read_payment(&id)).await?
             }
         };
         if payment.status.is_terminal() { Ok(payment) } else { freshness.map(|()| payment) }

@@ -60,7 +60,10 @@ impl ClientError {
 
     /// Whether the error is about the request rather than about the node.
     pub(crate) fn is_conclusive(&self) -> bool {
-        !self.is_transient() && self.get_code().is_some_and(|code| code != ErrorCode::Pruned)
+        !self.is_transient()
+            && self
+                .get_code()
+                .is_some_and(|code| !matches!(code, ErrorCode::Pruned | ErrorCode::NotIndexed))
     }
 }
 

@@ -28,6 +28,7 @@ mod follower;
 mod node;
 mod payments;
 mod receipts;
+mod statement;
 mod url;
 
 pub use client::{Client, ClientOptions};
@@ -38,4 +39,5 @@ pub use payments::{MAX_CONCURRENT_SETTLEMENTS, SignedPayment};
 pub use receipts::{ReceiptVerifier, VerificationError};
 pub use slotfin_crypto::{InvalidAccount, WalletKey, check_account};
 pub use slotfin_types as types;
+pub use statement::StatementQuery;
 pub use url::{normalize_url, redact_url};

@@ -8,8 +8,8 @@ use slotfin_network::count_max_sockets;
 
 use crate::NodeConfig;
 
-/// For storage, the runtimes, and API connections that are being refused.
-const BASE_DESCRIPTOR_COUNT: usize = 384;
+/// For storage, the account index, the runtimes, and API connections that are being refused.
+const BASE_DESCRIPTOR_COUNT: usize = 432;
 
 /// Lowers the API's connection limits to what the open-file limit leaves for them.
 pub(crate) fn fit_connection_limits(

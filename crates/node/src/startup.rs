@@ -224,7 +224,7 @@ fn start_drivers(
     start_workers(context, workers);
     let chain_view = chain.start(blocks, sync);
     start_scrub(chain_view.get_reader().clone());
-    loaded.get_or_init(|| backend::LoadedState { chain: chain_view, payments: payment_handle });
+    loaded.get_or_init(|| backend::LoadedState::new(context, chain_view, payment_handle));
     let interceptor = context.executor.get_interceptor();
     let replica = ReplicaCore::new(replica_setup, evidence, interceptor, context.clock.read_ms());
     start_replica(context, replica, publisher, control, consensus);

@@ -1,4 +1,5 @@
-//! Stores blocks of new payments back to back, and checks 200,000 look-ups after each.
+//! Stores blocks of new payments back to back, and checks 200,000 look-ups and 36,000 receipts
+//! after each.
 //!
 //! `cargo bench -p slotfin-storage --bench chain_store -- [PAYMENTS [BLOCKS [LIFETIME_SLOTS]]]`
 //!
@@ -21,6 +22,9 @@ type BenchResult<T> = Result<T, Box<dyn Error>>;
 
 /// 50,000 a second.
 const LOOKUPS_PER_BLOCK: usize = 200_000;
+
+/// 9,000 a second.
+const RECEIPTS_PER_BLOCK: usize = 36_000;
 
 struct Workload {
     spec: ChainSpec,
@@ -64,11 +68,13 @@ impl Workload {
         };
         let payments =
             (0..self.payment_count).map(|index| self.make_payment(header.height.0 as u32, index));
-        Block {
+        let mut block = Block {
             header,
             payments: payments.collect(),
             outcomes: vec![Outcome::Paid; self.payment_count as usize],
-        }
+        };
+        block.header.payments_root = merkle::compute_root(block.compute_leaves());
+        block
     }
 
     fn make_query(&self, random: &mut ChaCha8Rng, tip_height: u32) -> Query {
@@ -148,12 +154,31 @@ fn check_queries(reader: &ChainReader, queries: &[Query]) -> BenchResult<()> {
     Ok(())
 }
 
+/// Reads what the receipts of the first `receipt_count` included payments of `queries` need.
+fn check_receipts(
+    reader: &ChainReader,
+    prover: &InclusionProver,
+    queries: &[Query],
+    receipt_count: usize,
+) -> BenchResult<()> {
+    for (id, expected) in queries.iter().filter(|query| query.1.is_some()).take(receipt_count) {
+        let PaymentLookup::Included(PaymentLocation { height, .. }) = reader.find_payment(id)?
+        else {
+            return Err(format!("payment {id} is not found").into());
+        };
+        let proof = prover.prove_inclusion(id, height)?;
+        assert_eq!(proof.map(|proof| (height, proof.payment_index)), *expected);
+        reader.find_proof(height)?;
+    }
+    Ok(())
+}
+
 fn run_workload(workload: &Workload, directory: &DataDirectory) -> BenchResult<Timings> {
     let (mut store, _) = ChainStore::open(directory)?;
     let mut watermarks = WatermarkFile::open(directory)?;
     let mut intake = IntakeLog::open(directory, Slot(0), drop)?;
     let (reader, mut timings) = (store.get_reader(), Timings::default());
-    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let (prover, mut random) = (InclusionProver::new(reader.clone()), ChaCha8Rng::seed_from_u64(1));
     let mut make_queries = |count, tip_height| -> Vec<Query> {
         (0..count).map(|_| workload.make_query(&mut random, tip_height)).collect()
     };
@@ -167,6 +192,15 @@ fn run_workload(workload: &Workload, directory: &DataDirectory) -> BenchResult<T
         timings.measure_call("intake of 100", || Ok(intake.append(&[Payment::default(); 100])?))?;
         let queries = make_queries(LOOKUPS_PER_BLOCK, height);
         timings.measure_call("200,000 look-ups", || check_queries(&reader, &queries))?;
+        let first_query = [(
+            block.payments[0].compute_id(&workload.spec.chain_id),
+            Some((block.header.height, 0)),
+        )];
+        timings
+            .measure_call("first receipt", || check_receipts(&reader, &prover, &first_query, 1))?;
+        timings.measure_call("36,000 receipts", || {
+            check_receipts(&reader, &prover, &queries, RECEIPTS_PER_BLOCK)
+        })?;
     }
     let queries = make_queries(1_000, workload.block_count.div_ceil(2));
     timings.measure_call("1,000 old ids", || check_queries(&reader, &queries))?;

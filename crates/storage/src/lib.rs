@@ -22,8 +22,8 @@ mod watermarks;
 
 pub use backup::copy_directory;
 pub use chain::{
-    CertifiedCheckpoint, ChainReader, ChainStore, HistoryError, MissingRange, PaymentLocation,
-    PaymentLookup, ProofPath, StoredChain,
+    CertifiedCheckpoint, ChainReader, ChainStore, HistoryError, InclusionProof, InclusionProver,
+    MissingRange, PaymentLocation, PaymentLookup, ProofPath, StoredChain,
 };
 pub use data_directory::DataDirectory;
 pub use disk::{Disk, DiskFile, DiskLock, FileId, MemoryDisk, OpenMode, RealDisk};

@@ -141,6 +141,8 @@ pub enum ErrorCode {
     BadSignature,
     /// 404: there is no such route, finalized block or receipt.
     NotFound,
+    /// 404: the node keeps no account index.
+    NotIndexed,
     /// 405: the route does not support the method.
     MethodNotAllowed,
     /// 408: the request body did not arrive in time.
@@ -168,7 +170,7 @@ impl ErrorCode {
     pub fn to_http_status(self) -> u16 {
         match self {
             Self::Malformed | Self::BadSignature => 400,
-            Self::NotFound => 404,
+            Self::NotFound | Self::NotIndexed => 404,
             Self::MethodNotAllowed => 405,
             Self::RequestTimeout => 408,
             Self::Pruned => 410,

@@ -31,6 +31,7 @@ mod region;
 mod relay;
 mod request_scheduler;
 mod roster;
+pub mod statement;
 pub mod text;
 mod timing;
 mod validator_set;

@@ -24,15 +24,38 @@ pub fn compute_root(mut leaves: Vec<Hash>) -> Hash {
     leaves.first().copied().unwrap_or_default()
 }
 
-/// The siblings on the path from the leaf at `index` to the root, lowest first.
-pub fn build_branch(mut leaves: Vec<Hash>, mut index: usize) -> Vec<Hash> {
-    let mut branch = Vec::new();
-    while leaves.len() > 1 {
-        branch.extend(leaves.get(index ^ 1));
-        reduce_level(&mut leaves);
-        index /= 2;
+/// All levels of a tree, so that a branch costs no hash.
+pub struct MerkleTree {
+    /// From the leaves to the root.
+    levels: Vec<Vec<Hash>>,
+}
+
+impl MerkleTree {
+    /// The tree over `leaves`.
+    pub fn new(mut leaves: Vec<Hash>) -> Self {
+        let mut levels = vec![leaves.clone()];
+        while leaves.len() > 1 {
+            reduce_level(&mut leaves);
+            levels.push(leaves.clone());
+        }
+        Self { levels }
     }
-    branch
+
+    /// The root; all zero without leaves.
+    pub fn get_root(&self) -> Hash {
+        self.levels.last().and_then(|level| level.first()).copied().unwrap_or_default()
+    }
+
+    /// The siblings on the path from the leaf at `index` to the root, lowest first.
+    pub fn get_branch(&self, index: usize) -> Vec<Hash> {
+        let levels = self.levels.iter().enumerate();
+        levels.filter_map(|(depth, level)| level.get((index >> depth) ^ 1).copied()).collect()
+    }
+}
+
+/// The siblings on the path from the leaf at `index` to the root, lowest first.
+pub fn build_branch(leaves: Vec<Hash>, index: usize) -> Vec<Hash> {
+    MerkleTree::new(leaves).get_branch(index)
 }
 
 /// Whether `branch` places `leaf` at `index` among `leaf_count` leaves under `root`.

@@ -18,9 +18,10 @@ pub struct Args {
     output: Output,
 }
 
+/// Selects an account.
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
-struct Owner {
+pub struct Owner {
     /// The account: an address or 64 hex digits
     account: Option<AccountKey>,
     /// Use the account of this wallet file
@@ -31,13 +32,20 @@ struct Owner {
     devnet_wallet: Option<u64>,
 }
 
+impl Owner {
+    /// The account that the arguments select.
+    pub fn resolve_account(&self) -> anyhow::Result<AccountKey> {
+        match self.account {
+            Some(account) => Ok(account),
+            None => Ok(load_wallet(self.key_file.as_ref(), self.devnet_wallet)?.get_account()),
+        }
+    }
+}
+
 /// Prints the balance.
 pub fn run(Args { owner, nodes, output }: Args) -> anyhow::Result<ExitCode> {
     output.report_error(nodes.run_with_client(async |client| {
-        let account = match owner.account {
-            Some(account) => account,
-            None => load_wallet(owner.key_file.as_ref(), owner.devnet_wallet)?.get_account(),
-        };
+        let account = owner.resolve_account()?;
         let response = client.get_balance(account).await?;
         let balance = response.balance.to_string();
         output.print_result(

@@ -18,6 +18,7 @@ mod plan;
 mod receipt;
 mod scenario;
 mod simulate;
+mod statement;
 mod status;
 mod verify_data;
 mod watermarks;
@@ -33,6 +34,8 @@ pub enum Command {
     Pay(pay::Args),
     /// Show an account's finalized balance
     Balance(balance::Args),
+    /// Print an account's debits and credits as CSV
+    Statement(statement::Args),
     /// Show the status of a payment, or of a node
     Status(status::Args),
     /// Fetch a payment's receipt, or verify one offline
@@ -82,6 +85,7 @@ impl Command {
             Self::Devnet(args) => devnet::run(args),
             Self::Pay(args) => pay::run(args),
             Self::Balance(args) => balance::run(args),
+            Self::Statement(args) => statement::run(args),
             Self::Status(args) => status::run(args),
             Self::Receipt(args) => receipt::run(args),
             Self::Keygen(args) => keygen::run(args),

@@ -1,8 +1,10 @@
 //! Follows `docs/operations.md` with the real binary and fresh keys.
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
+mod merchant;
 mod network;
 mod setup;
 #[path = "../support/mod.rs"]
 mod support;
+mod tls;
 mod workspace;

@@ -7,11 +7,11 @@ use crate::{
     workspace::{GENESIS_COMMAND, OPERATORS, Workspace},
 };
 
-const OBSERVER_INDEX: usize = OPERATORS.len();
+pub const OBSERVER_INDEX: usize = OPERATORS.len();
 /// Long enough for nodes to become ready on a busy machine.
-const RETRY_FLAG: &str = "--retry-timeout-s 180";
+pub const RETRY_FLAG: &str = "--retry-timeout-s 180";
 
-fn start_network(workspace: &Workspace) -> Vec<ChildGuard> {
+pub fn start_network(workspace: &Workspace) -> Vec<ChildGuard> {
     workspace.expect_success(&format!("{GENESIS_COMMAND} --out network"));
     let identity = workspace.get_field("keygen observer shop --out network", "identity");
     let format_listen = |index| format!("listen = {:?}", workspace.get_peer_address(index));

@@ -62,7 +62,7 @@ impl Workspace {
         fs::write(self.resolve_path(name), text).unwrap();
     }
 
-    fn build_command(&self, arguments: &str) -> Command {
+    pub fn build_command(&self, arguments: &str) -> Command {
         let nodes: Vec<_> = (0..OPERATORS.len()).map(|index| self.get_api_address(index)).collect();
         let mut command = create_command(self.directory.path(), arguments);
         command.env("SLOTFIN_NODES", nodes.join(","));

@@ -6,6 +6,7 @@ mod dashboard;
 mod diagnostics;
 mod events;
 mod payments;
+mod statement;
 mod status;
 mod submission;
 
@@ -64,6 +65,7 @@ fn build_documented_routes() -> OpenApiRouter<SharedState> {
         .routes(routes!(payments::get_payments))
         .routes(routes!(payments::get_receipt))
         .routes(routes!(chain::get_account))
+        .routes(routes!(statement::get_statement))
         .routes(routes!(chain::get_block))
         .routes(routes!(events::stream_events))
         .routes(routes!(status::get_status))

@@ -1,8 +1,8 @@
 //! The statuses and the receipts of payments.
 
-use std::{ops::ControlFlow, time::Duration};
+use std::{net::IpAddr, ops::ControlFlow, time::Duration};
 
-use axum::{Json, extract::State};
+use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use slotfin_types::{
     PaymentId, Receipt,
@@ -16,6 +16,7 @@ use super::{
 };
 use crate::{
     ApiError, ApiResult,
+    block_cache::LIVE_BLOCK_COUNT,
     parameters::{PathSegment, QueryParameters},
     state::{ApiState, SharedState},
 };
@@ -52,18 +53,19 @@ fn classify_answer<T>(is_final: bool, answer: T) -> ControlFlow<T, T> {
 #[utoipa::path(get, path = "/v1/payments/{id}", tag = "payments",
     params(
         ("id" = PaymentId, Path),
-        ("wait_ms" = Option<u64>, Query,
+        ("wait_ms" = Option<u64>, Query, maximum = 18446744073709551615u64,
             description = "Waits this long for a terminal status. Values over 120000 mean 120000."),
     ),
     responses((status = 200, description = "The status.", body = PaymentResponse), DataRouteErrors)
 )]
 pub(super) async fn get_payment(
     State(state): State<SharedState>,
+    Extension(client): Extension<IpAddr>,
     PathSegment(id): PathSegment<PaymentId>,
     query: QueryParameters,
 ) -> ApiResult<Json<PaymentResponse>> {
     let read_status = || async {
-        let payment = state.find_payment(id).await?;
+        let payment = state.find_payment(client, id).await?;
         Ok(classify_answer(payment.status.is_terminal(), payment))
     };
     wait_for_answer(&state, &query, read_status).await.map(Json)
@@ -71,7 +73,7 @@ pub(super) async fn get_payment(
 
 /// The statuses of up to 1,000 payments.
 #[utoipa::path(post, path = "/v1/payments/statuses", tag = "payments", request_body = Vec<PaymentId>,
-    params(("wait_ms" = Option<u64>, Query,
+    params(("wait_ms" = Option<u64>, Query, maximum = 18446744073709551615u64,
         description = "Waits this long for any one of them to be terminal or an error. Values over \
                        120000 mean 120000.")),
     responses(
@@ -82,6 +84,7 @@ pub(super) async fn get_payment(
 )]
 pub(super) async fn get_payments(
     State(state): State<SharedState>,
+    Extension(client): Extension<IpAddr>,
     query: QueryParameters,
     body: Bytes,
 ) -> ApiResult<Json<Vec<BatchItem>>> {
@@ -90,7 +93,7 @@ pub(super) async fn get_payments(
     let read_statuses = || async {
         let (mut items, mut is_final) = (Vec::with_capacity(ids.len()), ids.is_empty());
         for id in &ids {
-            let result = state.find_payment(*id).await;
+            let result = state.find_payment(client, *id).await;
             is_final |= result.as_ref().ok().is_none_or(|payment| payment.status.is_terminal());
             items.push(convert_to_item(result));
             tokio::task::consume_budget().await;
@@ -106,7 +109,7 @@ pub(super) async fn get_payments(
 #[utoipa::path(get, path = "/v1/payments/{id}/receipt", tag = "payments",
     params(
         ("id" = PaymentId, Path),
-        ("wait_ms" = Option<u64>, Query,
+        ("wait_ms" = Option<u64>, Query, maximum = 18446744073709551615u64,
             description = "Waits this long for a terminal status, which another node may have \
                            reported first. Values over 120000 mean 120000."),
     ),
@@ -118,13 +121,21 @@ pub(super) async fn get_payments(
 )]
 pub(super) async fn get_receipt(
     State(state): State<SharedState>,
+    Extension(client): Extension<IpAddr>,
     PathSegment(id): PathSegment<PaymentId>,
     query: QueryParameters,
 ) -> ApiResult<Json<Receipt>> {
-    let Json(payment) = get_payment(State(state.clone()), PathSegment(id), query).await?;
-    let backend = state.backend.clone();
-    state.receipts.run_read(move || backend.read_receipt(&id)).await?.map(Json).ok_or_else(|| {
+    let Json(payment) =
+        get_payment(State(state.clone()), Extension(client), PathSegment(id), query).await?;
+    let create_error = || {
         let message = format!("id {id} has no receipt: its status is {}", payment.status);
         ApiError::new(ErrorCode::NotFound, message)
-    })
+    };
+    let (height, backend) = (payment.height.ok_or_else(create_error)?, state.backend.clone());
+    // Readers of old history never delay the receipts of new blocks.
+    let is_quick =
+        backend.are_receipts_cached(height) || state.get_tip().height < height + LIVE_BLOCK_COUNT;
+    let queue = if is_quick { &state.receipts } else { &state.uncached_receipts };
+    let receipt = queue.run_read(client, move || backend.read_receipt(&id, height)).await?;
+    receipt.map(Json).ok_or_else(create_error)
 }

@@ -135,7 +135,7 @@ async fn submit_items(
             Ok(payment) => {
                 let admission = admissions.next().expect("the backend answers each payment");
                 let was_refused = admission.is_err();
-                let result = resolve_admission(state, &payment, admission).await;
+                let result = resolve_admission(state, client, &payment, admission).await;
                 // Only an admission shows that a pending payment is replicated.
                 if was_refused && result.as_ref().is_ok_and(|known| !known.status.is_terminal()) {
                     return Err(Undecided);
@@ -153,11 +153,12 @@ async fn submit_items(
 /// a client that retries a finalized payment after its expiry slot must not be told `expired`.
 async fn resolve_admission(
     state: &ApiState,
+    client: IpAddr,
     payment: &Payment,
     admission: ApiResult<Admission>,
 ) -> ApiResult<PaymentResponse> {
     let refusal = match admission {
-        Ok(Admission { id, is_included: true }) => return state.find_payment(id).await,
+        Ok(Admission { id, is_included: true }) => return state.find_payment(client, id).await,
         Ok(Admission { id, .. }) => {
             return Ok(PaymentResponse::without_block(id, PaymentStatus::Pending));
         }
@@ -172,7 +173,8 @@ async fn resolve_admission(
     if !needs_lookup {
         return Err(refusal);
     }
-    let known = state.find_payment(payment.compute_id(&state.backend.get_spec().chain_id)).await?;
+    let known =
+        state.find_payment(client, payment.compute_id(&state.backend.get_spec().chain_id)).await?;
     match known.status {
         PaymentStatus::Unknown | PaymentStatus::Expired => Err(refusal),
         PaymentStatus::Pending | PaymentStatus::Finalized | PaymentStatus::Declined => Ok(known),

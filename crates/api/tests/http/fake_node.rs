@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use slotfin_aggregation::AggregationReport;
 use slotfin_api::{Admission, ApiError, ApiResult, Backend, FinalizedBlock, Sample, Undecided};
 use slotfin_replica::{Equivocation, PeerReport, ReplicaStatus, SlotRecord, SyncState};
-use slotfin_types::{api::*, *};
+use slotfin_types::{api::*, statement::*, *};
 use tokio::sync::watch;
 
 #[derive(Default)]
@@ -191,8 +191,37 @@ impl Backend for FakeNode {
         Ok(PaymentResponse::without_block(*id, status))
     }
 
+    fn are_receipts_cached(&self, _height: Height) -> bool {
+        false
+    }
+
+    fn read_statement_page(&self, request: &PageRequest) -> ApiResult<Page> {
+        let mut payments = Vec::new();
+        for FinalizedBlock { block, .. } in &self.state.lock().blocks {
+            for ((&payment, &outcome), index) in block.payments.iter().zip(&block.outcomes).zip(0..)
+            {
+                if [payment.sender, payment.recipient].contains(&request.account)
+                    && request.positions.contains(&Position { height: block.header.height, index })
+                {
+                    payments.push(IncludedPayment {
+                        header: block.header,
+                        index,
+                        payment,
+                        outcome,
+                    });
+                }
+            }
+        }
+        if request.order == Order::Descending {
+            payments.reverse();
+        }
+        let is_last = payments.len() <= request.limit;
+        payments.truncate(request.limit);
+        Ok(Page { payments, is_last })
+    }
+
     /// The proof finalizes the tip, with placeholder signatures of two of the three validators.
-    fn read_receipt(&self, id: &PaymentId) -> ApiResult<Option<Receipt>> {
+    fn read_receipt(&self, id: &PaymentId, _height: Height) -> ApiResult<Option<Receipt>> {
         let Some((block, index)) = self.locate_payment(id) else { return Ok(None) };
         let tip = *self.tip.borrow();
         let source = Checkpoint { round: tip.slot.to_vote_round(), root: tip.compute_root() };

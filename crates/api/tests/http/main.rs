@@ -11,4 +11,5 @@ mod limits;
 mod queries;
 mod receipts;
 mod staleness;
+mod statement;
 mod submission;

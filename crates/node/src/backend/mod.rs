@@ -1,6 +1,7 @@
 //! Connects the HTTP server to the read handles of the replica, the chain and the pool.
 
 mod errors;
+mod indexer;
 mod samples;
 
 use std::{
@@ -11,18 +12,21 @@ use std::{
 
 use anyhow::Context as _;
 use futures_util::future::BoxFuture;
+use slotfin_account_index::AccountIndex;
 use slotfin_aggregation::AggregationReport;
 use slotfin_api::{
     Admission, ApiError, ApiResult, ApiServer, Backend, FinalizedBlock, Sample, ThreadHooks,
     Undecided,
 };
-use slotfin_chain::{ChainView, PaymentStatus as ChainStatus};
+use slotfin_chain::ChainView;
 use slotfin_core::queries;
 use slotfin_mempool::ClientId;
 use slotfin_replica::{Equivocation, PeerReport, ReplicaStatus, SlotRecord};
+use slotfin_storage::{InclusionProof, InclusionProver};
 use slotfin_types::{
     AccountKey, BlockHeader, ChainSpec, Height, NodeIndex, Payment, PaymentId, Receipt, UnixMs,
     api::{AccountResponse, ErrorCode, PaymentResponse, SyncProgress},
+    statement::{Page, PageRequest},
 };
 use tokio::sync::watch;
 
@@ -46,8 +50,21 @@ const THREAD_HOOKS: ThreadHooks = ThreadHooks {
 
 /// The handles that exist once the node has loaded its state.
 pub(crate) struct LoadedState {
-    pub chain: ChainView,
-    pub payments: PaymentHandle,
+    chain: ChainView,
+    payments: PaymentHandle,
+    inclusion_prover: InclusionProver,
+    account_index: Option<Arc<AccountIndex>>,
+}
+
+impl LoadedState {
+    pub(crate) fn new(context: &DriverContext, chain: ChainView, payments: PaymentHandle) -> Self {
+        Self {
+            inclusion_prover: InclusionProver::new(chain.get_reader().clone()),
+            account_index: indexer::start_indexer(context, chain.get_reader().clone()),
+            chain,
+            payments,
+        }
+    }
 }
 
 /// Starts the HTTP server. It stops when the result is dropped. `loaded` must be set before
@@ -82,13 +99,6 @@ impl NodeBackend {
     fn get_loaded(&self) -> ApiResult<&LoadedState> {
         let refuse = || ApiError::new(ErrorCode::Syncing, "the node is loading its state".into());
         self.loaded.get().ok_or_else(refuse)
-    }
-
-    fn find_in_chain(&self, id: &PaymentId) -> ApiResult<ChainStatus> {
-        self.get_loaded()?
-            .chain
-            .find_payment(id)
-            .map_err(|error| convert_history_error(error, "id", id))
     }
 }
 
@@ -151,27 +161,46 @@ impl Backend for NodeBackend {
     }
 
     fn read_payment(&self, id: &PaymentId) -> ApiResult<PaymentResponse> {
-        let LoadedState { chain, payments } = self.get_loaded()?;
+        let LoadedState { chain, payments, .. } = self.get_loaded()?;
         queries::read_payment(chain, payments.get_pool(), id)
             .map_err(|error| convert_history_error(error, "id", id))
     }
 
-    fn read_receipt(&self, id: &PaymentId) -> ApiResult<Option<Receipt>> {
-        let ChainStatus::Included(location) = self.find_in_chain(id)? else { return Ok(None) };
-        let block = self.read_block(location.height)?.block;
-        let path = self
-            .get_loaded()?
-            .chain
-            .find_proof(location.height)
-            .map_err(|error| convert_history_error(error, "id", id))?;
-        let proof = Arc::unwrap_or_clone(path.finality.certificate);
-        Ok(Receipt::from_block(
-            self.context.spec.chain_id,
-            &block,
-            location.index,
-            path.headers,
-            proof,
-        ))
+    fn are_receipts_cached(&self, height: Height) -> bool {
+        self.loaded.get().is_some_and(|loaded| loaded.inclusion_prover.is_cached(height))
+    }
+
+    fn read_receipt(&self, id: &PaymentId, height: Height) -> ApiResult<Option<Receipt>> {
+        let LoadedState { chain, inclusion_prover, .. } = self.get_loaded()?;
+        let convert_error = |error| convert_history_error(error, "id", id);
+        let Some(InclusionProof { payment, outcome, payment_index, merkle_branch }) =
+            inclusion_prover.prove_inclusion(id, height).map_err(convert_error)?
+        else {
+            return Ok(None);
+        };
+        let path = chain.find_proof(height).map_err(convert_error)?;
+        Ok(Some(Receipt {
+            version: Receipt::VERSION,
+            chain_id: self.context.spec.chain_id,
+            id: *id,
+            payment,
+            outcome,
+            payment_index,
+            merkle_branch,
+            headers: path.headers,
+            finality_proof: Arc::unwrap_or_clone(path.finality.certificate),
+        }))
+    }
+
+    fn read_statement_page(&self, request: &PageRequest) -> ApiResult<Page> {
+        let index = self.get_loaded()?.account_index.as_ref().ok_or_else(|| {
+            let message =
+                "this node keeps no account index; ask an observer, or set api.account_index";
+            ApiError::new(ErrorCode::NotIndexed, message.into())
+        })?;
+        index
+            .read_page(request)
+            .map_err(|error| convert_history_error(error, "key", request.account))
     }
 
     fn get_account(&self, key: &AccountKey) -> ApiResult<AccountResponse> {
@@ -217,7 +246,7 @@ impl Backend for NodeBackend {
 
     fn collect_samples(&self) -> Vec<Sample> {
         let network = samples::describe_network(&self.context.network.get_statistics());
-        let Some(LoadedState { chain, payments }) = self.loaded.get() else { return network };
+        let Some(LoadedState { chain, payments, .. }) = self.loaded.get() else { return network };
         let pool = samples::describe_pool(
             &payments.get_pool().get_stats(),
             payments.get_undecided_count(),

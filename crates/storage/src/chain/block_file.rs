@@ -3,6 +3,8 @@
 //! Its records are the summary, the SSZ block, the payment index and, optionally, a finality
 //! proof. Every offset follows from the payment count in the summary.
 
+use std::ops::Range;
+
 use slotfin_types::{Block, BlockHeader, Hash, Height, Outcome, Payment, PaymentId, Slot};
 use ssz::Encode;
 use ssz_derive::{Decode, Encode};
@@ -98,7 +100,7 @@ pub(crate) fn encode_block_file(block: &Block, chain_id: &Hash) -> Result<Vec<u8
     Ok(bytes)
 }
 
-/// An open block file. Every read is verified.
+/// An open block file. Every read of a whole record is verified.
 pub(crate) struct BlockFile {
     pub file: Box<dyn DiskFile>,
     pub summary: BlockSummary,
@@ -133,6 +135,26 @@ impl BlockFile {
         record::decode_payload(&*self.file, self.summary.get_block_offset(), &bytes)
     }
 
+    /// The payments at `indexes`. No checksum covers a part of a block, so the caller verifies them.
+    pub(crate) fn read_payments(&self, indexes: Range<u32>) -> Result<Vec<Payment>> {
+        self.read_block_part(
+            BlockSummary::get_payment_offset(indexes.start),
+            indexes.len() * Payment::ENCODED_BYTES,
+        )
+    }
+
+    /// The outcomes at `indexes`, which the caller verifies.
+    pub(crate) fn read_outcomes(&self, indexes: Range<u32>) -> Result<Vec<Outcome>> {
+        let first_offset = BlockSummary::get_payment_offset(self.summary.header.payment_count);
+        self.read_block_part(first_offset + indexes.start as usize, indexes.len())
+    }
+
+    fn read_block_part<T: ssz::Decode>(&self, offset_in_block: usize, length: usize) -> Result<T> {
+        let offset =
+            self.summary.get_block_offset() + record::PAYLOAD_OFFSET + offset_in_block as u64;
+        record::decode_payload(&*self.file, offset, &self.file.read_at(offset, length)?)
+    }
+
     /// The index and outcome of the payment with `id`, if the block holds it.
     pub(crate) fn find_payment(
         &self,
@@ -143,12 +165,7 @@ impl BlockFile {
         let (file, key) = (&*self.file, payment_index::get_key(id));
         for (index, outcome) in self.summary.get_run_layout().find_entries(file, page_keys, key)? {
             let block_offset = self.summary.get_block_offset();
-            let offset = block_offset
-                + record::PAYLOAD_OFFSET
-                + BlockSummary::get_payment_offset(index) as u64;
-            let bytes = file.read_at(offset, Payment::ENCODED_BYTES)?;
-            let found =
-                record::decode_payload::<Payment>(file, offset, &bytes)?.compute_id(chain_id);
+            let found = self.read_payments(index..index + 1)?[0].compute_id(chain_id);
             if found == *id {
                 return Ok(Some((index, outcome)));
             }

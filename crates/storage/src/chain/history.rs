@@ -15,7 +15,7 @@ pub enum HistoryError {
     #[error("the block is not finalized")]
     NotFinalized,
     /// A needed block awaits backfill or repair.
-    #[error("this node has not yet fetched or repaired the needed history")]
+    #[error("this node has not yet fetched, repaired or indexed the needed history")]
     Missing,
     /// A needed block was pruned.
     #[error("this node has pruned the needed history")]

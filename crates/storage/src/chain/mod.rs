@@ -5,6 +5,7 @@
 
 pub(crate) mod block_file;
 pub(crate) mod history;
+mod inclusion;
 mod lookup;
 pub(crate) mod payment_index;
 mod reader;
@@ -14,6 +15,7 @@ mod store;
 use std::sync::Arc;
 
 pub use history::{HistoryError, MissingRange};
+pub use inclusion::{InclusionProof, InclusionProver};
 pub use lookup::{PaymentLocation, PaymentLookup};
 pub use reader::{ChainReader, ProofPath};
 use slotfin_types::{Block, BlockHeader, Certificate, Checkpoint};

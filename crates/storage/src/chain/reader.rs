@@ -9,7 +9,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use slotfin_types::{Block, BlockHeader, Height};
+use slotfin_types::{Block, BlockHeader, Height, Payment};
 use ssz::Encode as _;
 
 use super::{
@@ -98,6 +98,18 @@ impl ChainReader {
             return Ok(self.read_block(height)?.as_ssz_bytes());
         }
         self.read_file(height, BlockFile::read_block_bytes)
+    }
+
+    /// The payment at `index` in the finalized block at `height`, with the block's header. The
+    /// caller must verify the payment, because no checksum covers a part of a block.
+    pub fn read_unverified_payment(
+        &self,
+        height: Height,
+        index: u32,
+    ) -> Result<(BlockHeader, Payment), HistoryError> {
+        self.read_file(height, |file| {
+            Ok((file.summary.header, file.read_payments(index..index + 1)?[0]))
+        })
     }
 
     /// The proof that finalizes a checkpoint of the block at `height` itself, if one is stored.

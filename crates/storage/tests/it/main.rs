@@ -8,5 +8,6 @@ mod crash;
 mod data_loss;
 mod directory;
 mod fixtures;
+mod inclusion;
 mod interchange;
 mod lookup;

@@ -34,6 +34,16 @@ impl NodeAddresses {
 pub struct Override {
     keys: Vec<String>,
     value: Value,
+    /// The only node to which the setting applies, if it is not for all.
+    node_index: Option<usize>,
+}
+
+impl Override {
+    /// Makes the node at `node_index` keep the account index.
+    pub(crate) fn enable_account_index(node_index: usize) -> Self {
+        let keys = vec!["api".into(), "account_index".into()];
+        Self { keys, value: true.into(), node_index: Some(node_index) }
+    }
 }
 
 impl FromStr for Override {
@@ -46,7 +56,7 @@ impl FromStr for Override {
             "expected table.key=value, such as protocol.confirm_round=false"
         );
         let value = value.trim();
-        Ok(Self { keys, value: value.parse().unwrap_or_else(|_| value.into()) })
+        Ok(Self { keys, value: value.parse().unwrap_or_else(|_| value.into()), node_index: None })
     }
 }
 
@@ -93,7 +103,9 @@ fn format_config(
         },
         "api": { "listen": SocketAddr::new(listen_ip, api_port), "cors_origins": ["*"] },
     }))?;
-    overrides.iter().try_for_each(|setting| setting.apply_to(&mut config))?;
+    (overrides.iter())
+        .filter(|setting| setting.node_index.is_none_or(|selected| selected == index))
+        .try_for_each(|setting| setting.apply_to(&mut config))?;
     Ok(toml::to_string(&config)?)
 }
 

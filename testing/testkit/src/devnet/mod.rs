@@ -67,6 +67,11 @@ pub struct DevnetOptions {
 }
 
 impl DevnetOptions {
+    /// A devnet has no observer, so node 0 serves statements.
+    fn list_overrides(&self) -> Vec<Override> {
+        [&[Override::enable_account_index(0)], &self.overrides[..]].concat()
+    }
+
     fn resolve_settings(
         &self,
         layout: &Layout,
@@ -119,7 +124,7 @@ pub fn run_devnet(options: &DevnetOptions) -> anyhow::Result<()> {
     ignore_not_found(std::fs::remove_file(layout.resolve_path(MANIFEST_FILE)))?;
     let spec = open_genesis(&layout, &settings, options.genesis_time_ms)?;
     let first_api_port = Some(options.api_port).filter(|&port| port > 0);
-    let mut cluster = Cluster::new(&layout, &spec, first_api_port, &options.overrides)?;
+    let mut cluster = Cluster::new(&layout, &spec, first_api_port, &options.list_overrides())?;
     let scenario = Scenario {
         seed: settings.seed,
         duration_s: options.duration_s.unwrap_or(f64::INFINITY),

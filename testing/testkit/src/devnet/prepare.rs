@@ -74,7 +74,7 @@ pub fn prepare_devnet(options: &DevnetOptions, deployment: &Deployment) -> anyho
     let spec = open_genesis(&layout, &settings, options.genesis_time_ms)?;
     writeln!(io::stdout(), "chain id {}", spec.chain_id)?;
     for index in indexes {
-        write_node_files(&layout, &spec, &addresses, index, &options.overrides)?;
+        write_node_files(&layout, &spec, &addresses, index, &options.list_overrides())?;
         writeln!(
             io::stdout(),
             "node {index}, API at {}: slotfin node --config {}",

@@ -6,7 +6,7 @@ use anyhow::bail;
 use parking_lot::Mutex;
 use reqwest::{RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
-use slotfin_client::normalize_url;
+use slotfin_client::{normalize_url, redact_url};
 use slotfin_types::{
     Height, NodeIndex,
     api::{BlockResponse, StatusResponse},
@@ -152,7 +152,10 @@ impl NodeSet {
             let states = self.iter_nodes().filter_map(|node| match self.get_status(node) {
                 Some(status) if status.is_ready() => None,
                 Some(status) => Some(format!("{node} ({:?})", status.sync_state)),
-                None => Some(format!("{node} (no status at {})", self.urls[node.to_usize()])),
+                None => Some(format!(
+                    "{node} (no status at {})",
+                    redact_url(&self.urls[node.to_usize()])
+                )),
             });
             let states = states.collect::<Vec<_>>().join(", ");
             if read_clock_ms() >= deadline_ms {

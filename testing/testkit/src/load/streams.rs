@@ -3,13 +3,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use eventsource_stream::Eventsource as _;
-use futures_util::StreamExt as _;
 use rand::seq::IteratorRandom as _;
+use slotfin_client::EventParser;
 use slotfin_types::{
     AccountKey, Height, NodeIndex,
-    api::{BlockPayment, BlockResponse, FINALIZED_BLOCK_EVENT, PaymentStatus},
+    api::{BlockPayment, BlockResponse, PaymentStatus},
 };
+use tokio::time::{Instant, timeout_at};
 
 use super::{
     NodeSet, Session,
@@ -73,10 +73,12 @@ impl EventFollower {
         let Ok(response) = tokio::time::timeout(EVENT_TIMEOUT, request).await else {
             return Ok(());
         };
-        let mut events = response?.bytes_stream().eventsource();
-        while let Ok(Some(Ok(event))) = tokio::time::timeout(EVENT_TIMEOUT, events.next()).await {
-            if event.event == FINALIZED_BLOCK_EVENT {
-                self.record_event(&serde_json::from_str(&event.data)?);
+        let (mut response, mut parser) = (response?, EventParser::default());
+        let mut deadline = Instant::now() + EVENT_TIMEOUT;
+        while let Ok(Ok(Some(mut chunk))) = timeout_at(deadline, response.chunk()).await {
+            while let Some(block) = parser.parse_block(&mut chunk)? {
+                self.record_event(&block);
+                deadline = Instant::now() + EVENT_TIMEOUT;
             }
         }
         Ok(())

@@ -1,0 +1,91 @@
+//! `slotfin statement`: prints an account's debits and credits as CSV.
+
+use std::{
+    io::{BufWriter, Write},
+    process::ExitCode,
+};
+
+use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
+use slotfin_client::StatementQuery;
+use slotfin_types::{
+    Height, UnixMs,
+    api::{BlockPayment, PaymentStatus},
+    statement::{Direction, StatementEntry},
+};
+
+use super::{balance::Owner, client_options::NodeOptions};
+
+const HEADER: &str = "time,height,direction,status,amount,balance_change,counterparty,counterparty_address,reference,id";
+const PAGE_PAYMENT_COUNT: usize = 1_000;
+
+/// The arguments of `slotfin statement`.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    owner: Owner,
+    /// Start at this time, such as 2027-01-08 or 2027-01-08T09:00+01:00; UTC without an offset
+    #[arg(long = "from", value_name = "TIME", value_parser = parse_time)]
+    from_time_ms: Option<UnixMs>,
+    /// Stop before this time
+    #[arg(long = "before", value_name = "TIME", value_parser = parse_time)]
+    before_time_ms: Option<UnixMs>,
+    /// Start at this height
+    #[arg(long, value_name = "HEIGHT")]
+    from_height: Option<u64>,
+    /// Stop before this height
+    #[arg(long, value_name = "HEIGHT")]
+    before_height: Option<u64>,
+    #[command(flatten)]
+    nodes: NodeOptions,
+}
+
+fn parse_time(text: &str) -> Result<UnixMs, jiff::Error> {
+    let parse_as_utc = |_| TimeZone::UTC.to_timestamp(text.parse::<DateTime>()?);
+    let timestamp = text.parse::<Timestamp>().or_else(parse_as_utc)?;
+    Ok(timestamp.as_millisecond().try_into().unwrap_or(0))
+}
+
+/// Prints the statement. It is complete only if the command succeeds.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let account = args.owner.resolve_account()?;
+    let mut query = StatementQuery {
+        from_height: args.from_height.map(Height),
+        before_height: args.before_height.map(Height),
+        from_time_ms: args.from_time_ms,
+        before_time_ms: args.before_time_ms,
+        limit: Some(PAGE_PAYMENT_COUNT),
+        ..StatementQuery::default()
+    };
+    args.nodes.run_with_client(async |client| {
+        let mut page = client.list_account_payments(account, &query).await?;
+        let mut output = BufWriter::new(std::io::stdout().lock());
+        writeln!(output, "{HEADER}")?;
+        loop {
+            page.payments.iter().try_for_each(|entry| write_row(&mut output, entry))?;
+            output.flush()?;
+            query.cursor = page.next_cursor;
+            if query.cursor.is_none() {
+                eprintln!("complete as of height {}", page.height);
+                return Ok(ExitCode::SUCCESS);
+            }
+            page = client.list_account_payments(account, &query).await?;
+        }
+    })
+}
+
+/// No field can hold a comma or a quotation mark.
+fn write_row(output: &mut impl Write, entry: &StatementEntry) -> anyhow::Result<()> {
+    let BlockPayment { id, sender, recipient, amount, reference, status, .. } = entry.payment;
+    let (direction, sign, counterparty) = match entry.direction {
+        Direction::Debit => ("debit", -1, recipient),
+        Direction::Credit => ("credit", 1, sender),
+        Direction::Both => ("both", 0, sender),
+    };
+    let change = if status == PaymentStatus::Finalized { sign * i128::from(amount) } else { 0 };
+    let (time, height) = (Timestamp::from_millisecond(entry.time_ms.try_into()?)?, entry.height);
+    let address = counterparty.to_address();
+    Ok(writeln!(
+        output,
+        "{time:.3},{height},{direction},{status},{amount},{change},{counterparty},{address},{reference},{id}"
+    )?)
+}

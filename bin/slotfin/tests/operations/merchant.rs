@@ -1,0 +1,98 @@
+//! A payroll that is interrupted and repeated, and the statement that shows it.
+
+use std::process::Stdio;
+
+use slotfin_client::WalletKey;
+
+use crate::{
+    network::{OBSERVER_INDEX, RETRY_FLAG, start_network},
+    support::{ChildGuard, wait_until},
+    workspace::Workspace,
+};
+
+const PAY_COMMAND: &str = "pay --key-file payer.wallet.json --file payroll.csv";
+const ROW_COUNT: u64 = 1_200;
+
+fn derive_address(wallet_index: u64) -> String {
+    WalletKey::derive_devnet(wallet_index).get_account().to_address()
+}
+
+#[test]
+fn an_invalid_row_or_recipient_is_refused_before_any_request() {
+    let (workspace, address) = (Workspace::with_keys(), derive_address(0));
+    let (reference, invalid_key) = ("07".repeat(16), "02".repeat(32));
+    for (row, expected_text) in [
+        (format!("{address},1,500"), "amount is ambiguous"),
+        (format!("{address},0,"), "amount is 0"),
+        (format!("{address}q,5,"), "account is invalid: address"),
+        (format!("{invalid_key},5,"), "account 0202"),
+        (format!("{address},5,{reference}"), "the row equals line 2"),
+    ] {
+        let text = format!("recipient,amount,reference\n{address},5,{reference}\n{row}\n");
+        workspace.write_file("payroll.csv", &text);
+        workspace.expect_error(PAY_COMMAND, &format!("line 3: {expected_text}"));
+    }
+    let command = format!("pay --devnet-wallet 0 --amount 1 --to {invalid_key}");
+    workspace.expect_error(&command, "not a valid Ed25519 public key");
+}
+
+#[test]
+fn an_interrupted_payroll_pays_each_row_once() {
+    let workspace = Workspace::with_keys();
+    let _nodes = start_network(&workspace);
+    let observer_flags =
+        format!("--node {} {RETRY_FLAG}", workspace.get_api_address(OBSERVER_INDEX));
+    let rows: String = (1..=ROW_COUNT)
+        .map(|row| format!("Name {row};{};{row}\r\n", derive_address(row)))
+        .collect();
+    workspace.write_file("payroll.csv", &format!("Name;Recipient;Amount\r\n{rows}"));
+    workspace.write_file("payroll.csv.state", "");
+
+    let command = format!("{PAY_COMMAND} {observer_flags}");
+    let child = ChildGuard::spawn(workspace.build_command(&command).stderr(Stdio::null()));
+    // The kill comes once a node has the first payment.
+    wait_until(|| {
+        let state = workspace.read_file("payroll.csv.state");
+        let id = state.split_once("\"id\":\"").and_then(|(_, suffix)| suffix.get(..64));
+        id.is_some_and(|id| {
+            workspace.get_field(&format!("status {id} {observer_flags}"), "status") != "unknown"
+        })
+    });
+    drop(child);
+    let torn_state = workspace.read_file("payroll.csv.state") + "{\"row_index\":";
+    workspace.write_file("payroll.csv.state", &torn_state);
+    assert_eq!(workspace.expect_success(&command)["finalized_count"], ROW_COUNT);
+    assert_eq!(workspace.expect_success(&command)["previously_finalized_count"], ROW_COUNT);
+
+    workspace.write_file("payroll.csv", &format!("to,amount\n{},999999\n", derive_address(0)));
+    workspace.expect_error(&command, "other rows");
+    std::fs::remove_file(workspace.resolve_path("payroll.csv.state")).unwrap();
+    workspace.expect_error(&command, "total 999999, but the payer's balance is 279400");
+
+    let stored_payment = format!(
+        "pay --key-file payer.wallet.json --to {} --amount 1 --reference {:032} --expiry-slot 0 {observer_flags}",
+        derive_address(0),
+        1
+    );
+    assert_eq!(workspace.expect_exit_code(&stored_payment, 1)["status"], "expired");
+    check_statement(&workspace, &observer_flags);
+}
+
+fn check_statement(workspace: &Workspace, observer_flags: &str) {
+    let command =
+        format!("statement --key-file payer.wallet.json --node {}", workspace.get_api_address(0));
+    let refusal = workspace.run_command(&format!("{command} {RETRY_FLAG}"));
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("not_indexed"), "{refusal:?}");
+    for (bounds, row_count) in
+        [("--from 2020-01-01", ROW_COUNT), ("--before 2020-01-01T09:00+01:00", 0)]
+    {
+        let output = workspace.run_command(&format!("{command} {observer_flags} {bounds}"));
+        assert!(output.status.success(), "{output:?}");
+        let text = String::from_utf8(output.stdout).unwrap();
+        let mut fields = text.lines().map(|line| line.split(',').nth(5).unwrap());
+        assert_eq!(fields.next(), Some("balance_change"));
+        let mut changes: Vec<i64> = fields.map(|field| field.parse().unwrap()).collect();
+        changes.sort_unstable();
+        assert_eq!(changes, Vec::from_iter(-(row_count as i64)..0));
+    }
+}

@@ -1,0 +1,31 @@
+//! Failures of the index. None of them loses data, because the blocks are the record.
+
+use std::{error::Error, io};
+
+use slotfin_types::Height;
+
+/// Why the index was closed. The next update opens or rebuilds it.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant")]
+pub enum IndexError {
+    #[error("its database failed: {0}")]
+    Database(#[from] fjall::Error),
+    #[error("its coverage record is malformed: {0}")]
+    Coverage(#[from] serde_json::Error),
+    #[error("its directory cannot be changed: {0}")]
+    Directory(#[from] io::Error),
+    #[error("the last process ended while opening it")]
+    Interrupted,
+    #[error("it does not match the stored block at height {0}")]
+    Mismatch(Height),
+}
+
+impl IndexError {
+    /// Whether the cause is in the index's files, unlike a full disk or a lack of descriptors.
+    pub(crate) fn needs_rebuild(&self) -> bool {
+        let causes = std::iter::successors(Some(self as &dyn Error), |&cause| cause.source());
+        !causes
+            .filter_map(|cause| cause.downcast_ref::<io::Error>())
+            .any(|cause| cause.raw_os_error().is_some() && cause.kind() != io::ErrorKind::NotFound)
+    }
+}

@@ -1,0 +1,150 @@
+//! Reads one page of a statement.
+
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use slotfin_storage::{ChainReader, HistoryError};
+use slotfin_types::{
+    Height,
+    statement::{IncludedPayment, Order, Page, PageRequest, Position},
+};
+
+use crate::{
+    IndexError,
+    entry::{decode_outcome, decode_position, encode_key},
+    store::Store,
+};
+
+/// A page reads this many blocks that are not yet indexed, so it never waits for the newest ones.
+const MAX_UNINDEXED_BLOCKS: usize = 4;
+
+pub(crate) struct PageReader<'a> {
+    reader: &'a ChainReader,
+    store: Option<&'a Store>,
+    index_error: &'a Mutex<Option<IndexError>>,
+    request: &'a PageRequest,
+    /// One payment above the limit shows that the page is not the last.
+    payments: Vec<IncludedPayment>,
+}
+
+fn iterate_in_order<I: DoubleEndedIterator>(
+    mut items: I,
+    order: Order,
+) -> impl Iterator<Item = I::Item> {
+    std::iter::from_fn(move || match order {
+        Order::Ascending => items.next(),
+        Order::Descending => items.next_back(),
+    })
+}
+
+impl<'a> PageReader<'a> {
+    /// A failure of `store` is reported in `index_error`.
+    pub(crate) fn new(
+        reader: &'a ChainReader,
+        store: Option<&'a Store>,
+        index_error: &'a Mutex<Option<IndexError>>,
+        request: &'a PageRequest,
+    ) -> Self {
+        Self { reader, store, index_error, request, payments: Vec::new() }
+    }
+
+    pub(crate) fn read_page(mut self) -> Result<Page, HistoryError> {
+        let result = self.search_heights();
+        if self.payments.is_empty() {
+            result?;
+        }
+        let is_last = result.is_ok() && !self.is_full();
+        self.payments.truncate(self.request.limit);
+        Ok(Page { payments: self.payments, is_last })
+    }
+
+    fn is_full(&self) -> bool {
+        self.payments.len() > self.request.limit
+    }
+
+    fn search_heights(&mut self) -> Result<(), HistoryError> {
+        let Range { start, end } = self.request.positions;
+        let mut remaining = start.height..end.height + u64::from(end.index > 0);
+        let covered_heights =
+            self.store.map(|store| store.get_coverage().heights).unwrap_or_default();
+        let (is_ascending, mut unindexed_count) = (self.request.order == Order::Ascending, 0);
+        while !remaining.is_empty() && !self.is_full() {
+            let height = if is_ascending { remaining.start } else { remaining.end - 1 };
+            let searched = match self.store.zip(covered_heights.get(&height)) {
+                Some((store, heights)) => {
+                    self.search_index(store, heights).map(|()| heights.clone())?
+                }
+                None if unindexed_count < MAX_UNINDEXED_BLOCKS => {
+                    unindexed_count += 1;
+                    self.search_block(height).map(|()| height..height + 1)?
+                }
+                None => return Err(HistoryError::Missing),
+            };
+            remaining = if is_ascending {
+                searched.end..remaining.end
+            } else {
+                remaining.start..searched.start
+            };
+        }
+        Ok(())
+    }
+
+    fn search_block(&mut self, height: Height) -> Result<(), HistoryError> {
+        let block = self.reader.read_block(height)?;
+        let payments = block.payments.iter().zip(&block.outcomes).enumerate();
+        for (index, (&payment, &outcome)) in iterate_in_order(payments, self.request.order) {
+            let index = index as u32;
+            if self.request.positions.contains(&Position { height, index }) && !self.is_full() {
+                self.add_if_matching(IncludedPayment {
+                    header: block.header,
+                    index,
+                    payment,
+                    outcome,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn search_index(&mut self, store: &Store, heights: &Range<Height>) -> Result<(), HistoryError> {
+        let PageRequest { account, positions, order, .. } = self.request;
+        let (start, end) =
+            (positions.start.max(heights.start.into()), positions.end.min(heights.end.into()));
+        let entries =
+            store.entries.range(encode_key(account, start)..encode_key(account, end.max(start)));
+        // Pruning may have dropped entries between the reading of the coverage and this snapshot.
+        let first_retained_height = self.reader.get_first_retained_height();
+        let retention =
+            if start.height < first_retained_height { Err(HistoryError::Pruned) } else { Ok(()) };
+        if *order == Order::Ascending {
+            retention?;
+        }
+        for entry in iterate_in_order(entries, *order) {
+            let (key, value) =
+                entry.into_inner().map_err(|error| self.report_error(error.into()))?;
+            let Some(Position { height, index }) = decode_position(&key) else { continue };
+            let (header, payment) = self.reader.read_unverified_payment(height, index)?;
+            let Some(outcome) = decode_outcome(&value, &payment) else {
+                // The checksum of the whole block shows which of the two is corrupt.
+                self.reader.read_block_bytes(height)?;
+                return Err(self.report_error(IndexError::Mismatch(height)));
+            };
+            self.add_if_matching(IncludedPayment { header, index, payment, outcome });
+            if self.is_full() {
+                break;
+            }
+        }
+        retention
+    }
+
+    fn add_if_matching(&mut self, included: IncludedPayment) {
+        if [included.payment.sender, included.payment.recipient].contains(&self.request.account) {
+            self.payments.push(included);
+        }
+    }
+
+    fn report_error(&self, error: IndexError) -> HistoryError {
+        *self.index_error.lock() = Some(error);
+        HistoryError::Missing
+    }
+}

@@ -1,0 +1,111 @@
+//! The LSM tree. A block's entries and the record of the covered heights are one atomic batch, so a
+//! crash only shortens the coverage.
+
+use std::{path::Path, sync::Arc};
+
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, config::FilterPolicy};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+use slotfin_types::{Block, Hash, Height, statement::Position};
+
+use crate::{
+    IndexError,
+    entry::{encode_key, encode_value},
+    pruning::PruningFilter,
+};
+
+const COVERAGE_KEY: &str = "coverage";
+const MAX_OPEN_TABLE_FILES: usize = 32;
+const MEMTABLE_BYTES: u64 = 32 << 20;
+const MAX_JOURNAL_BYTES: u64 = 128 << 20;
+
+/// Which blocks have all their entries in the store.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Coverage {
+    pub heights: RangeSet<Height>,
+    /// The highest block that was ever added, with its root. It identifies the chain below it.
+    pub highest_block: Option<(Height, Hash)>,
+}
+
+pub(crate) struct Store {
+    pub entries: Keyspace,
+    database: Database,
+    coverage: Mutex<Coverage>,
+    pruning: PruningFilter,
+}
+
+impl Store {
+    pub(crate) fn open(path: &Path) -> Result<Self, IndexError> {
+        let pruning = PruningFilter::default();
+        let factory = Arc::new(pruning.clone());
+        let database = Database::builder(path)
+            .worker_threads(2)
+            .max_cached_files(Some(MAX_OPEN_TABLE_FILES))
+            .max_journaling_size(MAX_JOURNAL_BYTES)
+            .with_compaction_filter_factories(Arc::new(move |_| Some(factory.clone())))
+            .open()?;
+        // Every read is a range scan, which uses no filter.
+        let options = KeyspaceCreateOptions::default().filter_policy(FilterPolicy::disabled());
+        let entries =
+            database.keyspace("entries-v1", || options.max_memtable_size(MEMTABLE_BYTES))?;
+        let coverage = entries.get(COVERAGE_KEY)?.map(|value| serde_json::from_slice(&value));
+        Ok(Self {
+            entries,
+            database,
+            coverage: Mutex::new(coverage.transpose()?.unwrap_or_default()),
+            pruning,
+        })
+    }
+
+    pub(crate) fn get_coverage(&self) -> Coverage {
+        self.coverage.lock().clone()
+    }
+
+    pub(crate) fn add_block(&self, block: &Block) -> Result<(), IndexError> {
+        let (height, mut entries) =
+            (block.header.height, Vec::with_capacity(2 * block.payments.len()));
+        for ((payment, outcome), index) in block.payments.iter().zip(&block.outcomes).zip(0..) {
+            let (position, value) = (Position { height, index }, encode_value(payment, *outcome));
+            entries.extend(
+                [payment.sender, payment.recipient]
+                    .map(|account| (encode_key(&account, position), value)),
+            );
+        }
+        // Sorted inserts have fewer cache misses. A payment to its own sender has one entry.
+        entries.sort_unstable();
+        entries.dedup();
+        let mut batch = self.database.batch();
+        entries.into_iter().for_each(|(key, value)| batch.insert(&self.entries, key, value));
+        let mut coverage = self.get_coverage();
+        coverage.heights.insert(height..height + 1);
+        coverage.highest_block =
+            coverage.highest_block.max(Some((height, block.header.compute_root())));
+        self.commit_batch(batch, coverage)
+    }
+
+    pub(crate) fn prune_below(&self, height: Height) -> Result<(), IndexError> {
+        let mut coverage = self.get_coverage();
+        if coverage.heights.first().is_some_and(|range| range.start < height) {
+            coverage.heights.remove(Height(0)..height);
+            // Durable before any entry is dropped.
+            self.commit_batch(
+                self.database.batch().durability(Some(PersistMode::SyncData)),
+                coverage,
+            )?;
+        }
+        self.pruning.set_limit(height);
+        Ok(())
+    }
+
+    fn commit_batch(
+        &self,
+        mut batch: fjall::OwnedWriteBatch,
+        coverage: Coverage,
+    ) -> Result<(), IndexError> {
+        batch.insert(&self.entries, COVERAGE_KEY, serde_json::to_vec(&coverage)?);
+        batch.commit()?;
+        *self.coverage.lock() = coverage;
+        Ok(())
+    }
+}

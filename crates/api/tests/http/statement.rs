@@ -1,0 +1,79 @@
+//! The bounds and the cursor of `GET /v1/accounts/{key}/payments`.
+
+use slotfin_types::{AccountKey, Height, Slot, api::ErrorCode, statement::StatementResponse};
+
+use crate::{
+    client::{TestServer, assert_error},
+    fake_node::{create_account, create_payment},
+};
+
+/// The block at height `h` has the time `24_000 * h`, and pays account 0 `10 * h + 1` and `10 * h + 2`.
+fn start_server_with_chain() -> TestServer {
+    let server = TestServer::start();
+    for base in [10, 20, 30, 40, 50] {
+        let payments = [(1, 0), (5, 1), (2, 0)]
+            .map(|(offset, recipient)| create_payment(base + offset, recipient));
+        server.node.finalize_block(payments.into());
+    }
+    server
+}
+
+fn format_path(query: &str) -> String {
+    format!("/v1/accounts/{}/payments?{query}", create_account(0))
+}
+
+async fn read_amounts(server: &TestServer, query: &str) -> Vec<u64> {
+    let (mut amounts, mut cursor) = (Vec::new(), String::new());
+    loop {
+        let path = format_path(&format!("limit=3&{query}{cursor}"));
+        let page: StatementResponse = server.get(&path).await.json().await.unwrap();
+        amounts.extend(page.payments.iter().map(|entry| entry.payment.amount));
+        let Some(next_cursor) = page.next_cursor else { return amounts };
+        cursor = format!("&cursor={next_cursor}");
+    }
+}
+
+#[tokio::test]
+async fn pages_cover_exactly_the_requested_heights_and_times() {
+    let server = start_server_with_chain();
+    for (query, expected) in [
+        ("", &[11, 12, 21, 22, 31, 32, 41, 42, 51, 52][..]),
+        ("from_height=2&before_height=4", &[21, 22, 31, 32]),
+        ("from_time_ms=48000&before_time_ms=96000&order=desc", &[32, 31, 22, 21]),
+        ("from_time_ms=48001&before_time_ms=96001", &[31, 32, 41, 42]),
+        ("from_time_ms=0&before_time_ms=24001", &[11, 12]),
+        ("from_time_ms=120001", &[]),
+        ("from_height=5&before_time_ms=999999", &[51, 52]),
+    ] {
+        assert_eq!(read_amounts(&server, query).await, expected, "{query}");
+    }
+    let entry = &server.get_json(&format_path("from_height=2")).await["payments"][0];
+    assert_eq!([&entry["direction"], &entry["status"]], ["credit", "declined"]);
+    assert_eq!(entry["time_ms"], 48_000);
+    let sender_path = format!("/v1/accounts/{}/payments", AccountKey::default());
+    assert_eq!(server.get_json(&sender_path).await["payments"][0]["direction"], "debit");
+}
+
+#[tokio::test]
+async fn a_page_that_could_be_wrong_is_refused() {
+    let server = start_server_with_chain();
+    server
+        .node
+        .state
+        .lock()
+        .unavailable_heights
+        .extend([1, 2, 3].map(|height| (Height(height), ErrorCode::Pruned)));
+    assert_eq!(read_amounts(&server, "from_time_ms=96001").await, [51, 52]);
+    server.node.state.lock().time_ms = server.node.spec.clock.get_slot_start(Slot(14));
+    assert_eq!(read_amounts(&server, "from_height=5&before_height=6").await, [51, 52]);
+    for (query, status, code) in [
+        ("from_height=5", 503, ErrorCode::NoFinality),
+        ("from_time_ms=72000", 410, ErrorCode::Pruned),
+        (&format!("cursor=4-0-{:064}", 0), 404, ErrorCode::NotFound),
+        ("cursor=4", 400, ErrorCode::Malformed),
+        ("limit=0", 400, ErrorCode::Malformed),
+        ("limit=1001", 400, ErrorCode::Malformed),
+    ] {
+        assert_error(server.get(&format_path(query)).await, status, code, &[]).await;
+    }
+}

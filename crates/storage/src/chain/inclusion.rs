@@ -1,0 +1,166 @@
+//! Merkle branches for receipts, at a cost that does not depend on the size of the block.
+//!
+//! A block is hashed once. Only the tree above its chunks of 32 payments stays in memory, 2 bytes for
+//! each payment. A branch then costs one chunk's read and hashes.
+
+use std::{ops::Range, sync::Arc};
+
+use quick_cache::{Weighter, sync::Cache};
+use slotfin_types::{
+    Hash, Height, Outcome, Payment, PaymentId,
+    merkle::{self, MerkleTree},
+};
+
+use super::{ChainReader, HistoryError, block_file::BlockFile};
+use crate::{Result, StorageError};
+
+/// A power of two, so that each chunk is a subtree.
+const CHUNK_PAYMENT_COUNT: u32 = 32;
+/// A larger block is hashed on several threads, so that its first receipt waits no longer.
+const MAX_CHUNKS_PER_THREAD: u32 = 1_024;
+/// Three hours of blocks at 3,000 payments a second.
+const MAX_CACHE_BYTES: u64 = 64 << 20;
+const ESTIMATED_CACHED_BLOCK_COUNT: usize = 256;
+const ENTRY_OVERHEAD_BYTES: u64 = 1_024;
+
+/// A payment with its path to the `payments_root` of its block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InclusionProof {
+    /// The payment.
+    pub payment: Payment,
+    /// The payment's effect.
+    pub outcome: Outcome,
+    /// The payment's index in its block.
+    pub payment_index: u32,
+    /// The siblings on the path, lowest first.
+    pub merkle_branch: Vec<Hash>,
+}
+
+struct BlockTree {
+    /// Its leaves are the roots of the chunks.
+    upper_tree: MerkleTree,
+    chunk_count: u32,
+    /// The first key of each page of the payment index.
+    page_keys: Vec<u64>,
+}
+
+#[derive(Clone)]
+struct MemoryWeighter;
+
+impl Weighter<Height, Arc<BlockTree>> for MemoryWeighter {
+    fn weight(&self, _: &Height, tree: &Arc<BlockTree>) -> u64 {
+        let tree_bytes = 2 * size_of::<Hash>() * tree.chunk_count as usize;
+        ENTRY_OVERHEAD_BYTES + (tree_bytes + size_of_val(&*tree.page_keys)) as u64
+    }
+}
+
+/// Proves the inclusion of payments in finalized blocks.
+pub struct InclusionProver {
+    reader: ChainReader,
+    trees: Cache<Height, Arc<BlockTree>, MemoryWeighter>,
+}
+
+impl InclusionProver {
+    /// A prover with an empty cache.
+    pub fn new(reader: ChainReader) -> Self {
+        let trees =
+            Cache::with_weighter(ESTIMATED_CACHED_BLOCK_COUNT, MAX_CACHE_BYTES, MemoryWeighter);
+        Self { reader, trees }
+    }
+
+    /// Whether a proof for the block at `height` needs no pass over the whole block.
+    pub fn is_cached(&self, height: Height) -> bool {
+        self.trees.contains_key(&height)
+    }
+
+    /// The proof for `id`; `None` unless the block at `height` holds that payment.
+    pub fn prove_inclusion(
+        &self,
+        id: &PaymentId,
+        height: Height,
+    ) -> Result<Option<InclusionProof>, HistoryError> {
+        self.reader.read_file(height, |file| {
+            let tree = self.trees.get_or_insert_with(&height, || build_tree(file).map(Arc::new))?;
+            let entry = file.find_payment(id, &tree.page_keys, &self.reader.directory.chain_id)?;
+            entry.map(|(payment_index, _)| build_proof(file, &tree, payment_index)).transpose()
+        })
+    }
+}
+
+struct Chunk {
+    payments: Vec<Payment>,
+    outcomes: Vec<Outcome>,
+    leaves: Vec<Hash>,
+}
+
+fn read_chunk(file: &BlockFile, chunk_index: u32) -> Result<Chunk> {
+    let start = chunk_index * CHUNK_PAYMENT_COUNT;
+    let indexes = start..file.summary.header.payment_count.min(start + CHUNK_PAYMENT_COUNT);
+    let (payments, outcomes) = (file.read_payments(indexes.clone())?, file.read_outcomes(indexes)?);
+    let leaves = payments
+        .iter()
+        .zip(&outcomes)
+        .map(|(payment, outcome)| payment.compute_leaf(*outcome))
+        .collect();
+    Ok(Chunk { payments, outcomes, leaves })
+}
+
+fn build_tree(file: &BlockFile) -> Result<BlockTree> {
+    let chunk_count = file.summary.header.payment_count.div_ceil(CHUNK_PAYMENT_COUNT);
+    let hash_chunks = |indexes: Range<u32>| -> Result<Vec<Hash>> {
+        indexes.map(|index| Ok(merkle::compute_root(read_chunk(file, index)?.leaves))).collect()
+    };
+    // Unlike a shared pool, these threads inherit the caller's low priority.
+    let chunk_roots = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..chunk_count)
+            .step_by(MAX_CHUNKS_PER_THREAD as usize)
+            .map(|start| {
+                scope.spawn(move || {
+                    hash_chunks(start..chunk_count.min(start + MAX_CHUNKS_PER_THREAD))
+                })
+            })
+            .collect();
+        (threads.into_iter())
+            .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect::<Result<Vec<_>>>()
+    })?;
+    let upper_tree = MerkleTree::new(chunk_roots.concat());
+    if upper_tree.get_root() != file.summary.header.payments_root {
+        return Err(create_mismatch_error(file));
+    }
+    let page_keys = file.summary.get_run_layout().read_page_keys(&*file.file)?;
+    Ok(BlockTree { upper_tree, chunk_count, page_keys })
+}
+
+fn build_proof(file: &BlockFile, tree: &BlockTree, payment_index: u32) -> Result<InclusionProof> {
+    let (chunk_index, offset) =
+        (payment_index / CHUNK_PAYMENT_COUNT, (payment_index % CHUNK_PAYMENT_COUNT) as usize);
+    let Chunk { payments, outcomes, leaves } = read_chunk(file, chunk_index)?;
+    let (header, leaf) = (&file.summary.header, leaves[offset]);
+    let mut merkle_branch = merkle::build_branch(leaves, offset);
+    merkle_branch.extend(tree.upper_tree.get_branch(chunk_index as usize));
+    // The root serves as the checksum of the chunk.
+    let leaf_count = header.payment_count as usize;
+    if !merkle::verify_branch(
+        leaf,
+        payment_index as usize,
+        leaf_count,
+        &merkle_branch,
+        header.payments_root,
+    ) {
+        return Err(create_mismatch_error(file));
+    }
+    Ok(InclusionProof {
+        payment: payments[offset],
+        outcome: outcomes[offset],
+        payment_index,
+        merkle_branch,
+    })
+}
+
+fn create_mismatch_error(file: &BlockFile) -> StorageError {
+    StorageError::from_corruption(
+        file.file.get_path(),
+        "its payments do not match payments_root".into(),
+    )
+}

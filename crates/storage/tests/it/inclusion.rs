@@ -1,0 +1,53 @@
+//! Merkle branches from cached upper levels and one chunk.
+
+use slotfin_storage::*;
+use slotfin_types::*;
+
+use crate::fixtures::*;
+
+#[test]
+fn each_branch_equals_that_of_the_whole_tree() {
+    let (mut store, _) = open_store(&MemoryDisk::default());
+    let (reader, chain_id) = (store.get_reader(), make_spec().chain_id);
+    let prover = InclusionProver::new(reader.clone());
+    for payment_count in [1, 2, 31, 32, 33, 96, 97, 161, 32_769] {
+        let block = make_child(&mut make_random(1), &reader.get_tip(), 1, payment_count);
+        finalize_each(&mut store, std::slice::from_ref(&block));
+        let (height, tree) = (block.header.height, merkle::MerkleTree::new(block.compute_leaves()));
+        assert!(!prover.is_cached(height));
+        for index in (0..block.payments.len()).rev().take(200) {
+            let (payment, outcome) = (block.payments[index], block.outcomes[index]);
+            let expected = InclusionProof {
+                payment,
+                outcome,
+                payment_index: index as u32,
+                merkle_branch: tree.get_branch(index),
+            };
+            assert_eq!(
+                prover.prove_inclusion(&payment.compute_id(&chain_id), height),
+                Ok(Some(expected))
+            );
+        }
+        assert!(prover.is_cached(height));
+        assert_eq!(prover.prove_inclusion(&PaymentId::default(), height), Ok(None));
+    }
+}
+
+#[test]
+fn a_cached_block_is_read_only_in_part_and_a_corrupt_part_is_reported() {
+    let (disk, spec) = (MemoryDisk::default(), make_spec());
+    let (mut store, _) = open_store(&disk);
+    let block = make_child(&mut make_random(1), &spec.genesis_header, 1, 100);
+    finalize_each(&mut store, std::slice::from_ref(&block));
+    let prove = |prover: &InclusionProver, index: usize| {
+        prover.prove_inclusion(&block.payments[index].compute_id(&spec.chain_id), Height(1))
+    };
+    let prover = InclusionProver::new(store.get_reader());
+    let expected = prove(&prover, 99).unwrap();
+    // The offset is inside the first chunk, after its first payment.
+    let file = disk.open_file("blocks/00000000/000000000001.block", OpenMode::Update).unwrap();
+    file.write_at(2_000, &[0xff; 4]).unwrap();
+    assert_eq!(prove(&prover, 99), Ok(expected));
+    assert_eq!(prove(&prover, 0), Err(HistoryError::Missing));
+    assert_eq!(store.get_reader().get_missing_ranges().len(), 1);
+}
