@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use slotfin_ledger::{ExecutedBlock, FinalizedState, Ledger};
+use slotfin_ledger::{ExecutedBlock, FinalizedState, Ledger, StateRootCheck};
 use slotfin_mempool::PaymentPool;
 use slotfin_storage::{CertifiedCheckpoint, StoredChain};
 use slotfin_types::{
@@ -299,8 +299,8 @@ impl Chain {
                     self.sync.adopt_headers(chain, tree, &self.snapshot_schedule);
                 }
             }
-            Some(SyncStep::Block(fetched)) => {
-                self.import_finalized_block(fetched)?;
+            Some(SyncStep::Block(fetched, root_check)) => {
+                self.import_finalized_block(fetched, root_check)?;
                 // The window moves with each block, so downloads continue during a run of imports.
                 self.are_requests_due = true;
                 self.send_due_requests();
@@ -400,9 +400,13 @@ impl Chain {
         }
     }
 
-    fn import_finalized_block(&mut self, fetched: FetchedBlock) -> Result<(), ChainError> {
+    fn import_finalized_block(
+        &mut self,
+        fetched: FetchedBlock,
+        root_check: StateRootCheck,
+    ) -> Result<(), ChainError> {
         let header = fetched.block.header;
-        let executed = self.importer.execute_body(&fetched).map_err(|error| {
+        let executed = self.importer.execute_body(&fetched, root_check).map_err(|error| {
             ChainError::InvalidFinalizedBlock {
                 root: header.compute_root(),
                 reason: error.to_string(),

@@ -3,6 +3,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
+use slotfin_ledger::StateRootCheck;
 use slotfin_types::{BlockHeader, Hash, NodeIndex, Topic, UnixMs};
 
 use crate::{
@@ -65,10 +66,12 @@ impl Fetch {
                         ImportStep::Rejected(root, "a payment signature is invalid".into())
                     }
                     // The job that checked the body has verified its signatures.
-                    BodyStatus::Valid(fetched) => match importer.execute_body(&fetched) {
-                        Ok(executed) => ImportStep::Executed(executed),
-                        Err(error) => ImportStep::Rejected(root, error.to_string()),
-                    },
+                    BodyStatus::Valid(fetched) => {
+                        match importer.execute_body(&fetched, StateRootCheck::Immediate) {
+                            Ok(executed) => ImportStep::Executed(executed),
+                            Err(error) => ImportStep::Rejected(root, error.to_string()),
+                        }
+                    }
                 }
             }
         })

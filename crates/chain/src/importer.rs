@@ -3,7 +3,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use slotfin_ledger::{BlockError, ExecutedBlock, FinalizedState, Ledger, Snapshot};
+use slotfin_ledger::{BlockError, ExecutedBlock, FinalizedState, Ledger, Snapshot, StateRootCheck};
 use slotfin_mempool::{Candidates, PaymentPool};
 use slotfin_storage::StoredChain;
 use slotfin_types::{Block, BlockHeader, ChainEvent, Hash, Slot};
@@ -104,8 +104,12 @@ impl BlockImporter {
     }
 
     /// Executes a downloaded block.
-    pub fn execute_body(&mut self, fetched: &FetchedBlock) -> Result<ExecutedBlock, BlockError> {
-        self.ledger.import_prepared_block(&fetched.block, &fetched.prepared_payments)
+    pub fn execute_body(
+        &mut self,
+        fetched: &FetchedBlock,
+        root_check: StateRootCheck,
+    ) -> Result<ExecutedBlock, BlockError> {
+        self.ledger.import_prepared_block(&fetched.block, &fetched.prepared_payments, root_check)
     }
 
     /// Whether a peer's block of the current or the next slot omits payments that it should hold.
@@ -121,11 +125,13 @@ impl BlockImporter {
         let header = executed.block.header;
         // Old empty blocks, and a slot's blocks after its first, are mostly on losing forks. They
         // are hashed and written only when a child, a lock or a finality proof needs them.
-        if (header.payment_count > 0 || header.slot + 1 >= context.get_slot())
+        let is_current = header.slot + 1 >= context.get_slot();
+        if (header.payment_count > 0 || is_current)
             && std::mem::replace(&mut self.staged_slot, header.slot) != header.slot
         {
             context.start_task(Task::StageBlock(executed.block.clone(), context.now));
-            self.deferred_steps.push_back(DeferredStep::ComputeStateRoot(executed.root));
+            self.deferred_steps
+                .extend(is_current.then_some(DeferredStep::ComputeStateRoot(executed.root)));
         }
         self.tree.insert_block(executed);
     }

@@ -4,7 +4,7 @@
 //! A sync keeps its target while it makes progress. The headers and bodies of a later target are
 //! downloaded behind it, so the next sync starts without a round trip.
 
-use slotfin_ledger::{FinalizedState, Seed};
+use slotfin_ledger::{FinalizedState, Seed, StateRootCheck};
 use slotfin_types::{Hash, Height, NodeIndex, Topic};
 
 use crate::{
@@ -24,7 +24,7 @@ pub(crate) enum SyncStep {
     /// Only the sync's own state or the targets changed.
     Advanced,
     /// A finalized block whose parent the tree holds.
-    Block(FetchedBlock),
+    Block(FetchedBlock, StateRootCheck),
     /// A finalized state above the base of the tree.
     State(Box<FinalizedState>),
 }
@@ -103,7 +103,14 @@ impl StateSync {
             Linkage::Linked(root, header) if sync.snapshot.is_none() && !is_tree_full => {
                 return match bodies.get_status(&root, &header, BodyPurpose::Sync) {
                     BodyStatus::Pending => Ok(None),
-                    BodyStatus::Valid(fetched) => Ok(Some(SyncStep::Block(fetched))),
+                    BodyStatus::Valid(fetched) => {
+                        let root_check = if root == sync.root {
+                            StateRootCheck::Immediate
+                        } else {
+                            StateRootCheck::Deferred
+                        };
+                        Ok(Some(SyncStep::Block(fetched, root_check)))
+                    }
                     BodyStatus::InvalidSignature => {
                         let reason = "a payment signature is invalid".into();
                         Err(ChainError::InvalidFinalizedBlock { root, reason })

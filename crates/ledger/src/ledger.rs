@@ -39,6 +39,16 @@ pub enum BlockError {
     Invalid(String),
 }
 
+/// When a block's `parent_state_root` is compared with this node's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StateRootCheck {
+    /// Before the block is executed.
+    Immediate,
+    /// With a finalized descendant that the caller imports next, so that a run of finalized blocks
+    /// hashes each changed balance once.
+    Deferred,
+}
+
 /// The finalized state, and an overlay for each imported descendant of the finalized tip.
 pub struct Ledger {
     spec: Arc<ChainSpec>,
@@ -102,7 +112,7 @@ impl Ledger {
             parent_state_root: parent.compute_root(),
             ..BlockHeader::default()
         };
-        self.check_header(&header)?;
+        self.check_header(&header, StateRootCheck::Immediate)?;
         let max_count = max_count.min(self.spec.genesis.max_block_payments as usize);
         let has_backlog = self.has_unfinalized_backlog(&parent_root);
         let mut execution = self.with_parent_state(&header, &parent, |state| {
@@ -152,7 +162,7 @@ impl Ledger {
         header: &BlockHeader,
         groups: &[&[PreparedPayment]],
     ) -> Result<ExecutedBlock, BlockError> {
-        let parent = self.check_header(header)?;
+        let parent = self.check_header(header, StateRootCheck::Immediate)?;
         let execution = self.execute_body(header, &parent, groups);
         if !is_committed(header, &execution) {
             return Err(BlockError::BodyMismatch);
@@ -164,7 +174,7 @@ impl Ledger {
     /// `PaymentPool::has_valid_signatures`, or holds a finality proof that covers the block.
     pub fn import_block(&mut self, block: Arc<Block>) -> Result<ExecutedBlock, BlockError> {
         let payments = prepare_payments(&self.spec.chain_id, &self.finalized, &block.payments);
-        self.import_prepared_block(&block, &payments)
+        self.import_prepared_block(&block, &payments, StateRootCheck::Immediate)
     }
 
     /// Like [`Self::import_block`], with the block's `payments` prepared on another thread.
@@ -172,9 +182,10 @@ impl Ledger {
         &mut self,
         block: &Block,
         payments: &[PreparedPayment],
+        root_check: StateRootCheck,
     ) -> Result<ExecutedBlock, BlockError> {
         let header = block.header;
-        let parent = self.check_header(&header)?;
+        let parent = self.check_header(&header, root_check)?;
         if block.payments.len() != header.payment_count as usize {
             return Err(BlockError::BodyMismatch);
         }
@@ -230,7 +241,11 @@ impl Ledger {
     }
 
     /// Checks the rules that need no body. Returns the parent's state.
-    fn check_header(&self, header: &BlockHeader) -> Result<Arc<StateVersion>, BlockError> {
+    fn check_header(
+        &self,
+        header: &BlockHeader,
+        root_check: StateRootCheck,
+    ) -> Result<Arc<StateVersion>, BlockError> {
         let parent = self.get_version(&header.parent_root)?;
         let BlockHeader { slot, height, payment_count, parent_state_root, .. } = *header;
         let max_count = self.spec.genesis.max_block_payments;
@@ -240,7 +255,9 @@ impl Ledger {
             format!("height is {height}, expected {}", parent.header.height + 1)
         } else if payment_count > max_count {
             format!("payment_count is {payment_count}, expected at most {max_count}")
-        } else if parent_state_root != parent.compute_root() {
+        } else if root_check == StateRootCheck::Immediate
+            && parent_state_root != parent.compute_root()
+        {
             format!("parent_state_root is {parent_state_root}, expected {}", parent.compute_root())
         } else {
             return Ok(parent);

@@ -11,7 +11,7 @@ mod snapshot;
 mod state;
 
 pub use compact_index::{CompactIndex, KeyHash, KeyedHasher, KeyedMap, create_hasher};
-pub use ledger::{BlockError, ExecutedBlock, Ledger};
+pub use ledger::{BlockError, ExecutedBlock, Ledger, StateRootCheck};
 pub use prepared::{PAYMENTS_PER_LOCK, PreparedPayment, prepare_payments, resolve_accounts};
 pub use snapshot::{Snapshot, SnapshotError, SnapshotLoader};
 pub use state::{AccountsError, FinalizedState, StateReader};

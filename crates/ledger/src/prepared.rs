@@ -34,9 +34,12 @@ impl PreparedPayment {
 pub fn resolve_accounts(state: &StateReader, payments: &mut [PreparedPayment]) {
     for chunk in payments.chunks_mut(PAYMENTS_PER_LOCK) {
         let state = state.lock_state();
-        for prepared in chunk {
-            prepared.sender = state.find_account(&prepared.payment.sender);
-            prepared.recipient = state.find_account(&prepared.payment.recipient);
+        let keys = chunk
+            .iter()
+            .flat_map(|prepared| [&prepared.payment.sender, &prepared.payment.recipient]);
+        let accounts = state.find_accounts(&keys.collect::<Vec<_>>());
+        for (prepared, [sender, recipient]) in chunk.iter_mut().zip(accounts.as_chunks().0) {
+            (prepared.sender, prepared.recipient) = (*sender, *recipient);
         }
     }
 }

@@ -39,19 +39,24 @@ impl FinalizedState {
         seed: Seed,
     ) -> Result<Self, AccountsError> {
         let accounts = read_accounts(spec, accounts_file)?;
-        let mut indexes = Indexes::new(&seed, accounts.get_count());
-        for record in 0..accounts.get_count() as AccountIndex {
-            let key = AccountKey(*accounts.get_key(record));
-            if let Some(first_record) = indexes.find_account(&accounts, &key) {
-                return Err(AccountsError::DuplicateKey { record, first_record, key });
-            }
-            indexes.insert_account(&key.0, record);
-        }
         let version = StateVersion::new(spec.genesis_header, accounts, Vec::new());
         // Hashing all accounts now keeps it out of the first block's propose interval.
-        version.compute_root();
-        Ok(Self { version, indexes })
+        let (indexes, _) =
+            rayon::join(|| index_accounts(&version.accounts, &seed), || version.compute_root());
+        Ok(Self { indexes: indexes?, version })
     }
+}
+
+fn index_accounts(accounts: &Accounts, seed: &Seed) -> Result<Indexes, AccountsError> {
+    let mut indexes = Indexes::new(seed, accounts.get_count());
+    for record in 0..accounts.get_count() as AccountIndex {
+        let key = AccountKey(*accounts.get_key(record));
+        if let Some(first_record) = indexes.find_account(accounts, &key) {
+            return Err(AccountsError::DuplicateKey { record, first_record, key });
+        }
+        indexes.insert_account(&key.0, record);
+    }
+    Ok(indexes)
 }
 
 fn read_accounts(spec: &ChainSpec, mut file: impl Read) -> Result<Accounts, AccountsError> {

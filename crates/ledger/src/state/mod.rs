@@ -83,6 +83,20 @@ impl FinalizedState {
         self.indexes.find_account(&self.version.accounts, key)
     }
 
+    /// Looks up many keys. Each stage is its own loop, so that their cache misses overlap.
+    pub(crate) fn find_accounts(&self, keys: &[&AccountKey]) -> Vec<Option<AccountIndex>> {
+        let hashes: Vec<_> =
+            keys.iter().map(|key| KeyHash::new(&self.indexes.hasher, &key.0)).collect();
+        let find_candidate = |hash| self.indexes.accounts.find_position(hash, |_| true);
+        let mut accounts: Vec<_> = hashes.into_iter().map(find_candidate).collect();
+        for (account, key) in accounts.iter_mut().zip(keys) {
+            if account.is_some_and(|candidate| *self.version.accounts.get_key(candidate) != key.0) {
+                *account = self.find_account(key);
+            }
+        }
+        accounts
+    }
+
     /// The balance of `key`, or 0 without an account.
     pub fn get_balance(&self, key: &AccountKey) -> u64 {
         self.find_account(key).map_or(0, |account| self.version.accounts.get_balance(account))
