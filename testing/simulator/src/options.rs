@@ -1,8 +1,9 @@
 //! The settings of a simulation that a scenario file does not hold.
 
+use slotfin_adversary::Misbehavior;
 use slotfin_core::InterceptorFactory;
 use slotfin_replica::ProtocolConfig;
-use slotfin_testkit::scenario::{NetworkSettings, Scenario, ScenarioError};
+use slotfin_testkit::scenario::{FaultKind, NetworkSettings, Scenario, ScenarioError};
 use slotfin_types::ProverProfile;
 
 /// How a scenario is simulated.
@@ -30,10 +31,22 @@ impl Default for Options {
     }
 }
 
+/// Whether the nodes of a fault of `kind` create payments of their own, about a block in each slot.
+fn is_payment_flood(kind: FaultKind) -> bool {
+    matches!(
+        kind,
+        FaultKind::Byzantine { behavior: Misbehavior::Flood | Misbehavior::ConflictingBatches }
+    )
+}
+
 impl Options {
     pub(crate) fn get_payment_scale(&self, scenario: &Scenario) -> u32 {
         const MAX_TOTAL_TPS: u64 = 4_000;
-        let peak_tps = scenario.load_steps.iter().map(|step| step.tps).fold(1, u32::max);
+        let network = &scenario.network;
+        let full_block_tps = network.max_block_payments * 1_000 / network.slot_duration_ms as u32;
+        let floods = scenario.faults.iter().filter(|fault| is_payment_flood(fault.kind));
+        let rates = scenario.load_steps.iter().map(|step| step.tps);
+        let peak_tps = rates.chain(floods.map(|_| full_block_tps)).fold(1, u32::max);
         let total_tps = u64::from(peak_tps) * scenario.network.nodes as u64;
         self.payment_scale.map_or(total_tps.div_ceil(MAX_TOTAL_TPS) as u32, u32::from)
     }
