@@ -47,6 +47,7 @@ impl Aggregator {
         let mut planner = Planner::new(spec.clone(), config.clone());
         let plans = planner.get_plans(&Roster::default());
         Self {
+            certified_round: spec.anchor.round,
             prover: ProverScheduler::new(JobCost::from_spec(&spec)),
             context: Context::new(spec, node, config),
             planned_peers: list_planned_peers(&plans, node),
@@ -54,7 +55,6 @@ impl Aggregator {
             plans,
             roster_slot: None,
             rounds: BTreeMap::new(),
-            certified_round: Round(0),
             top_duties: DutyRecord::default(),
             root_duties: DutyRecord::default(),
             reserved_slot: None,
@@ -159,9 +159,12 @@ impl Aggregator {
         }
     }
 
-    /// The state of `round`, created on first use; `None` if it is too old or too far ahead.
+    /// The state of `round`, created on first use; `None` if it is too old, too far ahead, or of
+    /// another epoch.
     fn open_round(&mut self, round: Round) -> Option<(&mut RoundState, &mut Context)> {
-        if !is_adjacent(round.to_slot(), self.get_current_slot()) {
+        if !is_adjacent(round.to_slot(), self.get_current_slot())
+            || round.to_epoch() != self.context.spec.epoch
+        {
             return None;
         }
         let state = self
@@ -180,12 +183,14 @@ impl Aggregator {
         }
         // A roster that this node does not adopt is planned too: peers may address partials by its plan.
         let plans = self.planner.get_plans(roster);
-        let has_voted = self.rounds.get(&slot.to_vote_round()).is_some_and(RoundState::has_voted);
+        let epoch = self.context.spec.epoch;
+        let has_voted =
+            self.rounds.get(&epoch.get_vote_round(slot)).is_some_and(RoundState::has_voted);
         if self.roster_slot == Some(slot + 1) || has_voted && self.roster_slot == Some(slot) {
             return;
         }
         self.roster_slot = Some(slot);
-        for round in [slot.to_vote_round(), slot.to_confirm_round()] {
+        for round in [epoch.get_vote_round(slot), epoch.get_confirm_round(slot)] {
             if let Some((state, context)) = self.open_round(round) {
                 state.set_plan(context, plans.get_plan(round).clone());
             }
@@ -269,7 +274,7 @@ impl Aggregator {
             Admission::Start => {
                 self.prover.start_job(
                     context,
-                    slot.to_vote_round(),
+                    context.spec.epoch.get_vote_round(slot),
                     JobClass::Proposal,
                     Vec::new(),
                 );
@@ -280,21 +285,21 @@ impl Aggregator {
 
     /// Merges toward the current slot's root, unless the prover is reserved for its confirm round.
     fn start_root_job(&mut self) {
-        let slot = self.get_current_slot();
+        let (slot, epoch) = (self.get_current_slot(), self.context.spec.epoch);
         let context = &mut self.context;
         let Some(certified_time) = self
             .rounds
-            .get(&slot.to_vote_round())
+            .get(&epoch.get_vote_round(slot))
             .filter(|state| state.is_building_root(context))
             .and_then(|state| state.schedule().certified_time())
         else {
             return;
         };
         let reservation_end = self
-            .open_round(slot.to_confirm_round())
+            .open_round(epoch.get_confirm_round(slot))
             .and_then(|(state, context)| state.find_reservation_end(context, certified_time));
         if reservation_end.is_none_or(|end| self.context.poll_deadline(end))
-            && let Some(state) = self.rounds.get_mut(&slot.to_vote_round())
+            && let Some(state) = self.rounds.get_mut(&epoch.get_vote_round(slot))
         {
             state.start_root_job(&mut self.context, &mut self.prover);
         }
@@ -312,7 +317,7 @@ impl Aggregator {
         let timing = self.context.spec.clock.timing;
         let period_ms = if has_planned_job { timing.slot_ms() } else { timing.interval_ms() };
         if self.context.poll_deadline(self.context.now + period_ms.saturating_sub(idle_ms)) {
-            let round = self.get_current_slot().to_vote_round();
+            let round = self.context.spec.epoch.get_vote_round(self.get_current_slot());
             self.prover.start_job(&mut self.context, round, JobClass::Background, Vec::new());
         }
     }

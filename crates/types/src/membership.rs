@@ -15,16 +15,26 @@ pub struct Membership {
 impl Membership {
     /// The stakes of `set`, each of whose validators must be hosted by one of its nodes.
     pub fn new(set: &ValidatorSet) -> Self {
-        let (node_count, validators) = (set.nodes.len(), &set.validators);
+        let validators = set.validators.iter().map(|validator| (validator.node, validator.stake));
+        Self::from_hosts(set.nodes.len(), validators)
+    }
+
+    /// `validators` has each validator's host, which must be below `node_count`, and its stake.
+    pub fn from_hosts(
+        node_count: usize,
+        validators: impl IntoIterator<Item = (NodeIndex, u64)>,
+    ) -> Self {
+        let (validator_hosts, validator_stakes): (Vec<_>, Vec<_>) =
+            validators.into_iter().map(|(host, stake)| (host, Stake(stake))).unzip();
         let mut node_stakes = vec![Stake(0); node_count];
         let mut node_validators = vec![Vec::new(); node_count];
-        for (index, validator) in (0..).zip(validators) {
-            node_stakes[validator.node.to_usize()].0 += validator.stake;
-            node_validators[validator.node.to_usize()].push(ValidatorIndex(index));
+        for (index, (host, stake)) in (0..).zip(validator_hosts.iter().zip(&validator_stakes)) {
+            node_stakes[host.to_usize()].0 += stake.0;
+            node_validators[host.to_usize()].push(ValidatorIndex(index));
         }
         Self {
-            validator_stakes: validators.iter().map(|validator| Stake(validator.stake)).collect(),
-            validator_hosts: validators.iter().map(|validator| validator.node).collect(),
+            validator_stakes,
+            validator_hosts,
             total_stake: node_stakes.iter().copied().sum(),
             node_stakes,
             node_validators,

@@ -10,13 +10,16 @@ use std::{
 };
 
 use clap::value_parser;
+use rayon::prelude::*;
 use serde::Serialize;
 use slotfin_aggregation::{AggregationConfig, PlanReport, Planner, PositionReport};
 use slotfin_testkit::{
     fleet::{Distribution, Fleet},
     scenario::NetworkSettings,
 };
-use slotfin_types::{ChainSpec, Genesis, MERGE_DEADLINE_MS, ProverProfile, Roster, SLOT_MS};
+use slotfin_types::{
+    ChainSpec, Genesis, Membership, NodeIndex, ProverProfile, Regions, Roster, Timing,
+};
 
 /// The network to plan for.
 #[derive(clap::Args)]
@@ -41,6 +44,16 @@ pub struct Args {
     /// Typical round-trip time between two nodes
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u16).range(..=400))]
     rtt_ms: u16,
+    /// Number of regions, with --rtt-ms between any two of them [default: one for each node]
+    #[arg(long, value_parser = value_parser!(u32).range(2..))]
+    sites: Option<u32>,
+    /// Number of proofs that a node verifies at once
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u8).range(1..))]
+    verifier_cores: u8,
+    /// Duration of a slot
+    #[arg(long, default_value_t = Timing::DEFAULT.slot_ms())]
+    #[arg(value_parser = value_parser!(u64).range(Timing::SLOT_MS_RANGE))]
+    slot_duration_ms: u64,
     /// Upload rate of a node
     #[arg(long, default_value_t = AggregationConfig::default().link_mbit_s)]
     link_mbit_s: NonZeroU32,
@@ -89,22 +102,25 @@ struct Output {
 
 /// Prints the plan.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let timing = Timing::new(args.slot_duration_ms).map_err(anyhow::Error::msg)?;
+    let meets_all_deadlines = |prediction: &Prediction| {
+        prediction.finalized_at_ms <= timing.slot_ms()
+            && prediction.root_at_ms.is_some_and(|root_ms| root_ms <= timing.merge_deadline_ms())
+    };
+    let samples = predict_powers_of_two(&args)?;
     let output = Output {
         validators: args.validators,
         provers: args.provers,
         profile: args.profile,
-        min_provers: find_min_provers(&args, |prediction| prediction.fits)?,
-        recommended_provers: find_min_provers(&args, |prediction| {
-            prediction.finalized_at_ms <= SLOT_MS
-                && prediction.root_at_ms.is_some_and(|root_ms| root_ms <= MERGE_DEADLINE_MS)
-        })?,
+        min_provers: find_min_provers(&args, &samples, |prediction| prediction.fits)?,
+        recommended_provers: find_min_provers(&args, &samples, meets_all_deadlines)?,
         prediction: predict_slot(&args, args.provers)?,
     };
     let mut stdout = io::stdout().lock();
     if args.json {
         writeln!(stdout, "{}", serde_json::to_string_pretty(&output)?)?;
     } else {
-        write_text(&mut stdout, &output)?;
+        write_text(&mut stdout, &output, timing)?;
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -119,15 +135,29 @@ fn predict_slot(args: &Args, prover_count: u32) -> anyhow::Result<Prediction> {
     };
     let genesis = Genesis {
         prover_profile: args.profile,
-        ..Genesis::without_keys(prover_count as usize, Fleet::new(&network, 0).validators)
+        slot_duration_ms: args.slot_duration_ms,
+        ..Genesis::without_keys(1, [(NodeIndex(0), 1)])
     };
+    // The planner reads no keys, so the genesis lists none: hashing them would take most of the time.
+    let membership =
+        Membership::from_hosts(prover_count as usize, Fleet::new(&network, 0).validators);
+    let mut spec = ChainSpec::new(genesis)?;
+    spec.membership = membership;
+    let timing = spec.clock.timing;
     let config = AggregationConfig {
         link_mbit_s: args.link_mbit_s,
         vote_piece_limit: args.vote_piece_limit as usize,
         ..AggregationConfig::default()
     };
-    let roster = Roster { hop_ms: args.rtt_ms / 2, ..Roster::default() };
-    let mut planner = Planner::new(Arc::new(ChainSpec::new(genesis)?), config);
+    let site_count = args.sites.unwrap_or(prover_count);
+    let anchors: Vec<_> = (0..prover_count).map(|index| NodeIndex(index % site_count)).collect();
+    let roster = Roster {
+        hop_ms: args.rtt_ms / 2,
+        regions: Regions::from_anchors(&anchors),
+        verifier_core_count: args.verifier_cores,
+        ..Roster::default()
+    };
+    let mut planner = Planner::new(Arc::new(spec), config);
     let plans = planner.get_plans(&roster);
     let (vote_tree, confirm_tree) = (plans.vote.to_report(), plans.confirm.to_report());
     let piece_count = plans.vote.get_partial_count();
@@ -137,7 +167,7 @@ fn predict_slot(args: &Args, prover_count: u32) -> anyhow::Result<Prediction> {
 
     let signing_ms = plans.vote.get_signing_delay_ms();
     let justified_at_ms = signing_ms + vote_tree.predicted_certificate_ms;
-    let slack_ms = MERGE_DEADLINE_MS as i64 - (signing_ms + certificate_ms) as i64;
+    let slack_ms = timing.merge_deadline_ms() as i64 - (signing_ms + certificate_ms) as i64;
     Ok(Prediction {
         predicted_certificate_ms: certificate_ms,
         predicted_root_ms: vote_tree.predicted_root_ms,
@@ -145,25 +175,33 @@ fn predict_slot(args: &Args, prover_count: u32) -> anyhow::Result<Prediction> {
         slack_ms,
         piece_count,
         justified_at_ms,
-        finalized_at_ms: justified_at_ms + signing_ms + confirm_tree.predicted_certificate_ms,
+        finalized_at_ms: justified_at_ms
+            + if plans.confirm.is_shed() {
+                timing.slot_ms()
+            } else {
+                signing_ms + confirm_tree.predicted_certificate_ms
+            },
         root_at_ms: vote_tree.predicted_root_ms.map(|root_ms| signing_ms + root_ms),
         vote_tree,
         confirm_tree,
     })
 }
 
-/// The fewest provers that satisfy `is_enough`, by doubling and then bisection.
+/// The predictions for 1, 2, 4 and so on provers.
+fn predict_powers_of_two(args: &Args) -> anyhow::Result<Vec<Prediction>> {
+    let exponents = (0..=Genesis::MAX_NODES.ilog2()).into_par_iter();
+    exponents.map(|exponent| predict_slot(args, 1 << exponent)).collect()
+}
+
+/// The fewest provers that satisfy `is_enough`, by bisection between two of the `samples` from
+/// [`predict_powers_of_two`].
 fn find_min_provers(
     args: &Args,
-    is_enough: fn(&Prediction) -> bool,
+    samples: &[Prediction],
+    is_enough: impl Fn(&Prediction) -> bool,
 ) -> anyhow::Result<Option<u32>> {
-    let mut upper_count = 1;
-    while !is_enough(&predict_slot(args, upper_count)?) {
-        upper_count *= 2;
-        if upper_count as usize > Genesis::MAX_NODES {
-            return Ok(None);
-        }
-    }
+    let Some(exponent) = samples.iter().position(&is_enough) else { return Ok(None) };
+    let mut upper_count: u32 = 1 << exponent;
     let mut lower_count = upper_count / 2;
     while lower_count + 1 < upper_count {
         let count = lower_count.midpoint(upper_count);
@@ -176,7 +214,7 @@ fn find_min_provers(
     Ok(Some(upper_count))
 }
 
-fn write_text(writer: &mut impl Write, output: &Output) -> io::Result<()> {
+fn write_text(writer: &mut impl Write, output: &Output, timing: Timing) -> io::Result<()> {
     let Output { validators, provers, profile, prediction, .. } = output;
     writeln!(writer, "{validators} validators on {provers} provers, profile {profile}")?;
     write_tree(writer, "Vote round", &prediction.vote_tree)?;
@@ -184,9 +222,9 @@ fn write_text(writer: &mut impl Write, output: &Output) -> io::Result<()> {
 
     writeln!(writer, "\nAfter the slot's start   time   deadline      slack")?;
     for (event, time_ms, deadline_ms) in [
-        ("justified", Some(prediction.justified_at_ms), MERGE_DEADLINE_MS),
-        ("finalized", Some(prediction.finalized_at_ms), SLOT_MS),
-        ("root proof", prediction.root_at_ms, MERGE_DEADLINE_MS),
+        ("justified", Some(prediction.justified_at_ms), timing.merge_deadline_ms()),
+        ("finalized", Some(prediction.finalized_at_ms), timing.slot_ms()),
+        ("root proof", prediction.root_at_ms, timing.merge_deadline_ms()),
     ] {
         if let Some(time_ms) = time_ms {
             let slack_ms = deadline_ms as i64 - time_ms as i64;
@@ -254,7 +292,11 @@ mod tests {
     fn min_provers_is_the_boundary_of_fits() {
         let matches = Args::augment_args(clap::Command::new("plan")).get_matches_from(["plan"]);
         let args = Args::from_arg_matches(&matches).unwrap();
-        let count = find_min_provers(&args, |prediction| prediction.fits).unwrap().unwrap();
+        let count = find_min_provers(&args, &predict_powers_of_two(&args).unwrap(), |prediction| {
+            prediction.fits
+        })
+        .unwrap()
+        .unwrap();
         assert!(predict_slot(&args, count).unwrap().fits);
         let too_few = predict_slot(&args, count - 1).unwrap();
         assert!(!too_few.fits && too_few.slack_ms < 0 && too_few.piece_count == 0);

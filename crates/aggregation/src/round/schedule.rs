@@ -75,7 +75,16 @@ impl Schedule {
 
     /// The time at which the tree counts as failed if the round has no certificate (R11).
     pub fn get_cutoff_time(&self, context: &Context) -> UnixMs {
-        let end_time = self.get_end_time(context);
+        // A tree that is planned to end after its interval is still faster than its fallbacks.
+        let planned_time = context.spec.clock.get_slot_start(self.round.to_slot())
+            + self.plan.get_signing_delay_ms()
+            + self.plan.certificate_ms as u64;
+        let end_time = match self.get_end_time(context) {
+            end_time if end_time < planned_time && self.plan.get_partial_count() > 0 => {
+                planned_time + self.plan.get_input_timeout_ms()
+            }
+            end_time => end_time,
+        };
         let timeout_ms = Timing::tree_timeout_ms(self.plan.certificate_ms as u64, self.plan.hop_ms);
         match self.vote_time {
             Some(vote_time) if self.round.is_confirm() => vote_time + timeout_ms,
