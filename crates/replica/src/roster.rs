@@ -6,9 +6,6 @@ use slotfin_types::{Bitfield, Membership, NodeIndex, Regions, Roster, Stake};
 
 use crate::message::Status;
 
-/// Rosters round the hop time up to a multiple of this, so that plans stay the same.
-const HOP_QUANTUM_MS: u64 = 10;
-
 /// `statuses` has the last status of each node, and the default for a node that has sent none.
 pub(crate) fn build_roster(
     membership: &Membership,
@@ -24,7 +21,7 @@ pub(crate) fn build_roster(
     };
     let anchors: Vec<_> = membership.iter_nodes().zip(statuses).map(get_anchor).collect();
     Roster {
-        hop_ms: hop_ms.max(1).next_multiple_of(HOP_QUANTUM_MS) as u16,
+        hop_ms: hop_ms as u16,
         job_time_percents: statuses.iter().enumerate().map(get_job_time_percent).collect(),
         regions: Regions::from_anchors(&anchors),
         verifier_core_count: find_quorum_core_count(membership, statuses),
@@ -62,7 +59,7 @@ mod tests {
         statuses.push(Status::default());
         let spec = ChainSpec::new(genesis).unwrap();
         let expected = Roster {
-            hop_ms: 70,
+            hop_ms: 61,
             job_time_percents: vec![100, 100, 100, 100, 0, 0],
             regions: [1, 2, 1, 2, 1, 0].into_iter().collect(),
             verifier_core_count: 4,

@@ -3,6 +3,7 @@
 mod bad_input;
 mod byzantine;
 mod cluster;
+mod early_leaves;
 mod failover;
 mod healthy;
 mod partials;

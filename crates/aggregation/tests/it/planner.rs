@@ -97,3 +97,29 @@ fn stake_aware_trees_are_faster_under_skewed_stake() {
         });
     assert!(stake_aware_ms + 100 < uniform_ms, "{stake_aware_ms} ms against {uniform_ms} ms");
 }
+
+#[test]
+fn first_merges_stay_inside_a_region() {
+    let regions = (0..256).map(|index| (1 + index % 5) as u8).collect();
+    let roster = Roster { hop_ms: 60, regions, verifier_core_count: 4, ..Roster::default() };
+    let plans = Planner::new(make_even_spec(65_536, 256), Default::default()).get_plans(&roster);
+    for positions in [plans.vote.to_report().positions, plans.confirm.to_report().positions] {
+        let leaves = positions.iter().filter(|position| position.shape.depth == 0);
+        let crossing_leaves = leaves.filter(|leaf| {
+            !roster.regions.is_same_region(leaf.node, positions[leaf.parent.unwrap()].node)
+        });
+        // At most three inputs at each of the four boundaries between regions.
+        assert!(crossing_leaves.count() <= 12);
+    }
+}
+
+#[test]
+fn a_confirm_round_is_shed_only_if_it_would_delay_the_next_slot() {
+    for (validator_count, node_count, is_shed) in [(65_536, 256, false), (262_144, 1_000, true)] {
+        let roster = Roster { hop_ms: 60, verifier_core_count: 4, ..Roster::default() };
+        let spec = make_even_spec(validator_count, node_count);
+        let plans = Planner::new(spec, Default::default()).get_plans(&roster);
+        assert_eq!(plans.confirm.is_shed(), is_shed);
+        assert!(plans.vote.to_report().predicted_certificate_ms <= 3_200);
+    }
+}
