@@ -147,3 +147,22 @@ fn only_a_release_writes_an_audit_line_which_has_the_documented_fields() {
     });
     assert_eq!(lines.try_iter().collect::<Vec<_>>(), [format!("{expected}\n")]);
 }
+
+#[test]
+fn a_release_needs_no_disk_access_after_its_watermarks_were_saved() {
+    let disk = MemoryDisk::default();
+    let mut signer = open_signer(&disk);
+    let watermarks =
+        Watermarks { source_round: Round(4), target_round: Round(6), proposal_slot: Slot(0) };
+    signer.save_watermarks(watermarks).unwrap();
+    disk.fail_after(0);
+    assert!(release_vote(&mut signer, create_vote(4, 6, 2)).is_ok());
+    assert!(matches!(
+        release_vote(&mut signer, create_vote(4, 8, 2)),
+        Err(SignerError::Storage(_))
+    ));
+    drop(signer);
+    disk.lose_power(0);
+    let result = release_vote(&mut open_signer(&disk), create_vote(4, 6, 3));
+    assert!(matches!(result, Err(SignerError::Refused(_))));
+}

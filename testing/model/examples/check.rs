@@ -45,4 +45,12 @@ fn main() {
         "messages, 3 wipes",
         &check_model(LockTransferModel::new(&[1; 4], None, 3, None)),
     );
+    print_verdict(
+        "early proving, 3 wipes",
+        &check_model(EarlyProvingModel { max_wipes: 3, ablation: None }),
+    );
+    print_verdict(
+        "early challenge, 3 wipes",
+        &check_model(EarlyChallengeModel::new(&[1; 4], 3, false)),
+    );
 }

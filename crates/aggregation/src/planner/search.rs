@@ -86,14 +86,26 @@ impl<'a> TreeSearch<'a> {
 
     /// The best tree for any of `workloads`.
     pub fn find_best_plan(mut self, workloads: &'a [Workload]) -> Option<Plan> {
+        // Early leaves start when two thirds of the provers are idle.
+        let mut idle_times_ms = self.goal.idle_times_ms.clone();
+        idle_times_ms.sort_by(f64::total_cmp);
+        let early_start_ms = if self.goal.allows_early_leaves {
+            idle_times_ms[idle_times_ms.len() * 2 / 3]
+        } else {
+            0.0
+        };
         for workload in workloads {
             for layout in workload.list_layouts() {
                 let has_remote_votes = workload.has_remote_votes(layout);
                 let leaf_size = layout.even_size.midpoint(layout.local_size);
-                let end_ms = workload.cost.estimate_ms(make_leaf_shape(leaf_size))
-                    + f64::from(has_remote_votes)
-                        * (self.latency.get_level_hop_ms(layout.leaf_count)
-                            + self.latency.predict_vote_reception_ms(layout.even_size));
+                let start_ms = if has_remote_votes {
+                    self.latency.get_level_hop_ms(layout.leaf_count)
+                        + self.latency.predict_vote_reception_ms(layout.even_size)
+                } else {
+                    early_start_ms
+                };
+                let end_ms =
+                    (start_ms + workload.cost.estimate_ms(make_leaf_shape(leaf_size))).max(0.0);
                 let candidate =
                     Candidate { workload, layout, has_remote_votes, levels: Vec::new() };
                 self.add_candidates(candidate, layout.leaf_count, MAX_CHILDREN, end_ms);

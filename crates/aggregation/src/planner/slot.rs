@@ -123,7 +123,8 @@ impl<'a> SlotPlanner<'a> {
             min_depth: 1,
             budget_ms: 3.0 * self.timing.interval_ms() as f64,
             deadline_ms: self.timing.merge_deadline_ms() as f64 - self.signing_delay_ms,
-            idle_times_ms: vec![0.0; self.spec.membership.node_count()],
+            // Early leaves start with the pre-vote, one hop before the votes are released.
+            idle_times_ms: vec![-f64::from(self.roster.hop_ms); self.spec.membership.node_count()],
             allows_early_leaves: self.config.pacing == Pacing::Eager,
             confirm_delay_ms: Some(self.signing_delay_ms),
         })

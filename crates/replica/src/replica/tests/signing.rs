@@ -105,3 +105,39 @@ fn slow_sync_does_not_make_the_node_ready_behind_the_clock() {
     harness.certify_round(6, 7);
     assert_eq!(harness.replica.get_status().sync_state, SyncState::Ready);
 }
+
+#[test]
+fn a_prepared_confirm_vote_is_released_only_after_its_lock_is_witnessed() {
+    let mut harness = Harness::new(1);
+    harness.run_until(SLOT_START_MS + 10);
+    let root = harness.replica.context.spec().genesis_header.compute_root();
+    let [genesis, lock, successor] =
+        [0, 4, 5].map(|round| Checkpoint { round: Round(round), root });
+    harness.pass_input(ReplicaInput::VotesSigned(Verified::assume_verified(PartialCertificate {
+        vote: Vote { source: genesis, target: lock },
+        signers: [harness.ranking[1].to_usize()].into_iter().collect(),
+        signatures: Signatures::Raw(vec![BlsSignature::default()]),
+    })));
+    let list_steps = |harness: &Harness| -> Vec<&str> {
+        let name_step = |output: &ReplicaOutput| match output {
+            ReplicaOutput::PrepareVotes(vote) if vote.target == successor => Some("prepare"),
+            ReplicaOutput::SaveWatermarks(_) => Some("save"),
+            ReplicaOutput::Sign(_, SignRequest::Vote(vote)) if vote.target == successor => {
+                Some("release")
+            }
+            _ => None,
+        };
+        harness.outputs.iter().filter_map(name_step).collect()
+    };
+    assert_eq!(list_steps(&harness), ["prepare"]);
+    assert_eq!(harness.replica.guard.get_watermarks().source_round, Round(0));
+
+    harness.certify_round(0, 4);
+    harness.run_until(SLOT_START_MS + 1_000);
+    assert_eq!(list_steps(&harness), ["prepare", "save"]);
+
+    let progress = Progress { lock_round: lock.round, finalized_round: Round(0) };
+    harness.peer_status = Some(Status { progress, ..Status::default() });
+    harness.run_until(SLOT_START_MS + 1_500);
+    assert_eq!(list_steps(&harness), ["prepare", "save", "release"]);
+}
