@@ -91,13 +91,27 @@ pub(crate) fn truncate_buffer(disk: &dyn Disk, name: &str) -> Result<()> {
     paths.iter().try_for_each(|path| disk.open_file(path, OpenMode::Create)?.sync_data())
 }
 
-fn detect_data_loss(disk: &dyn Disk, stored: Option<&NodeRecord>) -> Result<Option<DataLoss>> {
-    let recorded_ids = stored.map_or(&[][..], |record| &record.file_ids);
-    for (path, recorded_id) in iter_tracked_paths().zip(recorded_ids) {
+fn is_any_file_replaced(disk: &dyn Disk, record: &NodeRecord) -> Result<bool> {
+    for (path, recorded_id) in iter_tracked_paths().zip(&record.file_ids) {
         let id = open_if_present(disk, &path)?.map(|file| file.get_id()).transpose()?;
         if !id.is_some_and(|id| id.is_same_file(*recorded_id)) {
-            return Ok(Some(DataLoss::Replaced));
+            return Ok(true);
         }
+    }
+    Ok(false)
+}
+
+/// Whether `disk` records the inodes and birth times of its files, and still has those files.
+pub fn has_recorded_files(disk: &dyn Disk) -> Result<bool> {
+    let Some(record) = NodeRecord::read_file(disk)? else { return Ok(false) };
+    Ok(!is_any_file_replaced(disk, &record)?)
+}
+
+fn detect_data_loss(disk: &dyn Disk, stored: Option<&NodeRecord>) -> Result<Option<DataLoss>> {
+    if let Some(record) = stored
+        && is_any_file_replaced(disk, record)?
+    {
+        return Ok(Some(DataLoss::Replaced));
     }
     let has_tip = has_value(disk, TIP_NAME)?;
     let mut is_corrupt = (stored.is_none() && open_if_present(disk, NODE_RECORD_NAME)?.is_some())

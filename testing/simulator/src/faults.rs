@@ -48,7 +48,7 @@ impl<'a> FaultInjector<'a> {
         let mut steps = EventQueue::default();
         for (index, fault) in context.scenario.faults.iter().enumerate() {
             let span = fault.get_span_ms(&context.scenario);
-            if let FaultKind::Rollback { rollback_s } = fault.kind {
+            if let FaultKind::Rollback { rollback_s, .. } = fault.kind {
                 let copy_ms = span.start.saturating_sub(convert_to_ms(rollback_s));
                 steps.push_event(start_ms + copy_ms, FaultStep::CopyDisks(index));
             }
@@ -113,7 +113,7 @@ impl<'a> FaultInjector<'a> {
             let copies = self.disk_copies.remove(&index).unwrap_or_default();
             for node in &nodes {
                 let disk = copies.get(node.to_usize()).cloned().unwrap_or_default();
-                cluster.hosts[node.to_usize()].replace_disk(disk);
+                cluster.hosts[node.to_usize()].replace_disk(disk, kind.is_detected_disk_loss());
             }
         }
         let [start_ms, end_ms] = [span.start, span.end].map(|offset_ms| self.start_ms + offset_ms);

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_replica::SyncState;
-use slotfin_storage::MemoryDisk;
+use slotfin_storage::{DataDirectory, MemoryDisk};
 use slotfin_testkit::{
     conditions::{Conditions, NodeConditions},
     history::BlockSample,
 };
-use slotfin_types::{BlockHeader, Height, NodeIndex, Payment, UnixMs};
+use slotfin_types::{BlockHeader, DataLoss, Height, NodeIndex, Payment, UnixMs};
 
 use crate::{
     context::{Context, GENESIS_TIME_MS},
@@ -25,6 +25,8 @@ pub(crate) struct Host {
     pub disk: MemoryDisk,
     /// The finalized tip that the last process could read, which the next one must read too (R8).
     saved_height: Option<Height>,
+    /// Whether the first process on a replaced disk must have the `data_loss` flag.
+    expects_data_loss: Option<bool>,
     process: Option<Box<Process>>,
     conditions: NodeConditions,
     /// When `conditions` were last set.
@@ -59,6 +61,7 @@ impl Host {
             rng: ChaCha8Rng::seed_from_u64(seed),
             disk: MemoryDisk::default(),
             saved_height: None,
+            expects_data_loss: None,
             process: None,
             conditions: Conditions::new(&[], GENESIS_TIME_MS).get_node(node),
             conditions_time_ms: GENESIS_TIME_MS,
@@ -107,8 +110,16 @@ impl Host {
         }
     }
 
-    pub fn replace_disk(&mut self, disk: MemoryDisk) {
+    /// Unless `is_detected`, the files of `disk` keep their ids, as those of a volume snapshot do.
+    pub fn replace_disk(&mut self, disk: MemoryDisk, is_detected: bool) {
         self.kill_process();
+        let directory =
+            DataDirectory::open_existing(Arc::new(disk.copy_deep()), &self.context.spec);
+        let was_intact = directory.is_ok_and(|directory| directory.get_data_loss().is_none());
+        self.expects_data_loss = Some(is_detected || !was_intact);
+        if is_detected {
+            disk.renew_file_ids();
+        }
         (self.disk, self.saved_height) = (disk, None);
     }
 
@@ -160,6 +171,13 @@ impl Host {
                     let is_saved = process.view.read_block(height).is_ok();
                     anyhow::ensure!(is_saved, "finalized block {height} was lost in a restart");
                 }
+                let flag = process.replica.get_status().data_loss;
+                let expected = self.expects_data_loss.take();
+                anyhow::ensure!(
+                    flag != Some(DataLoss::Corrupt)
+                        && expected.is_none_or(|expected| expected == flag.is_some()),
+                    "the data_loss flag is {flag:?} after a start"
+                );
                 self.process.insert(Box::new(process))
             }
         };

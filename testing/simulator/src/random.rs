@@ -48,7 +48,9 @@ fn draw_seconds(rng: &mut ChaCha8Rng, max_s: f64) -> f64 {
 
 pub(crate) fn draw_disk_loss(rng: &mut ChaCha8Rng) -> FaultKind {
     let rollback_s = draw_seconds(rng, 30.0);
-    choose_item(rng, &[FaultKind::Wipe {}, FaultKind::Rollback { rollback_s }])
+    let [undetected, detected] =
+        [false, true].map(|detected| FaultKind::Rollback { rollback_s, detected });
+    choose_item(rng, &[FaultKind::Wipe {}, detected, undetected, undetected])
 }
 
 fn draw_network(rng: &mut ChaCha8Rng) -> NetworkSettings {

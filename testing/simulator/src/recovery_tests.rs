@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use slotfin_replica::{ReplicaStatus, SyncState};
+use slotfin_replica::{ReplicaStatus, SigningBlocker, SyncState};
 use slotfin_storage::MemoryDisk;
 use slotfin_testkit::{
     conditions::FaultWindow,
@@ -43,7 +43,7 @@ fn run_partition(cluster: &mut Cluster, side: &[u32], duration_ms: u64) {
 
 /// Kills `node`, which starts on `disk` after `RESTART_DELAY_MS` of the next fault.
 fn restart_on_disk(cluster: &mut Cluster, node: u32, disk: MemoryDisk) {
-    cluster.hosts[node as usize].replace_disk(disk);
+    cluster.hosts[node as usize].replace_disk(disk, false);
     cluster.fault_windows.push(FaultWindow {
         start_ms: cluster.now,
         end_ms: cluster.now + RESTART_DELAY_MS,
@@ -104,4 +104,21 @@ fn a_node_restarts_while_exactly_a_third_of_stake_is_down() {
         run_fault(cluster, FaultKind::Kill {}, &[0, 1], 12_000);
         assert_eq!(get_status(cluster, 2).sync_state, SyncState::Ready);
     }
+}
+
+/// Three of seven nodes lose their disks at once, which is outside the fault model.
+#[test]
+fn any_number_of_detected_rollbacks_waits_for_the_intact_nodes() {
+    let cluster = &mut start_ready_cluster(7);
+    let old_disks: Vec<_> = cluster.hosts.iter().map(|host| host.disk.copy_deep()).collect();
+    run_partition(cluster, &[0, 1], 24_000);
+    let finalized = get_status(cluster, 0).finalized;
+    for node in [2, 3, 4] {
+        old_disks[node].renew_file_ids();
+        restart_on_disk(cluster, node as u32, old_disks[node].clone());
+    }
+    run_partition(cluster, &[5, 6], 24_000);
+    assert_eq!(get_status(cluster, 2).signing_blocker, Some(SigningBlocker::DataLoss));
+    assert_eq!(get_status(cluster, 0).finalized, finalized);
+    assert_all_nodes_rejoin(cluster);
 }

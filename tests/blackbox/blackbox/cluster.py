@@ -3,11 +3,14 @@
 import asyncio
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 from contextlib import suppress
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from .history import History
 from .processes import kill_process, start_process
@@ -29,6 +32,14 @@ def copy_live_directory(source: Path, destination: Path) -> None:
                 shutil.copy(Path(directory, file_name), target_directory)
 
 
+def overwrite_directory(source: Path, destination: Path) -> None:
+    """Copy `source` as `rsync --inplace --delete` would: files that remain keep their inodes."""
+    for path in list(destination.rglob("*")):
+        if path.is_file() and not (source / path.relative_to(destination)).exists():
+            path.unlink()
+    shutil.copytree(source, destination, dirs_exist_ok=True)
+
+
 def is_link_blocked(fault: Fault, sender: int, receiver: int) -> bool:
     if fault.kind == "one_way_partition":
         return sender in fault.nodes and receiver not in fault.nodes
@@ -44,6 +55,9 @@ class Cluster:
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.active_faults: list[Fault] = []
         self.disk_locks = [asyncio.Lock() for _ in self.nodes]
+        self.replacement_times_ms = [0 for _ in self.nodes]
+        # For a replaced disk: the log's size then, and whether the next start must detect the loss.
+        self.expected_detections: dict[int, tuple[int, bool]] = {}
 
     def apply_faults(self) -> None:
         """Bring every link and process into the state that `active_faults` requires."""
@@ -81,32 +95,58 @@ class Cluster:
         self.apply_faults()
         if planned.kind in DISK_LOSS_KINDS:
             for node in planned.nodes:
-                await self._replace_disk(node, backup_directory / str(node))
+                await self._replace_disk(node, backup_directory / str(node), planned)
         await sleep_until(planned.end_ms)
         self.active_faults.remove(planned)
         self.apply_faults()
-        self.history.faults.append(
-            Fault(planned.kind, planned.nodes, start_ms, get_time_ms(), planned.backup_age_ms)
-        )
+        self.history.faults.append(replace(planned, start_ms=start_ms, end_ms=get_time_ms()))
 
-    async def _replace_disk(self, node: int, replacement: Path) -> None:
+    async def _replace_disk(self, node: int, replacement: Path, fault: Fault) -> None:
         """An absent `replacement` gives an empty data directory."""
         data_directory = self._get_data_directory(node)
+        is_detected = fault.kind == "wipe" or fault.detected
         async with self.disk_locks[node]:
-            await asyncio.to_thread(shutil.rmtree, data_directory)
-            replacement.mkdir(parents=True, exist_ok=True)
-            replacement.rename(data_directory)
+            self.expected_detections[node] = (self._get_log_file(node).stat().st_size, is_detected)
+            if is_detected:
+                await asyncio.to_thread(shutil.rmtree, data_directory)
+                replacement.mkdir(parents=True, exist_ok=True)
+                replacement.rename(data_directory)
+                self.replacement_times_ms[node] = get_time_ms()
+                return
+            await asyncio.to_thread(overwrite_directory, replacement, data_directory)
+            # A backup of an earlier or still empty directory does not record the present inodes.
+            is_earlier = fault.start_ms - fault.backup_age_ms <= self.replacement_times_ms[node]
+            if is_earlier or not (replacement / "node-record").exists():
+                del self.expected_detections[node]
+
+    def _check_detection(self, node: int) -> None:
+        """Check the `data_loss` flag of the first completed start on a replaced disk."""
+        if node not in self.expected_detections:
+            return
+        log_offset, expected = self.expected_detections[node]
+        log, started, _ = self._get_log_file(node).read_bytes()[log_offset:].partition(b" started ")
+        if started:
+            del self.expected_detections[node]
+            is_detected = re.search(rb"cause=(Empty|Replaced)", log) is not None
+            if is_detected != expected:
+                self.history.errors.append(
+                    f"node {node} detected a replaced disk: {is_detected}, expected {expected}"
+                )
+
+    def _get_log_file(self, node: int) -> Path:
+        return self.directory / "logs" / f"node-{node}.log"
 
     def _get_data_directory(self, node: int) -> Path:
         return self.directory / "data" / f"node-{node}"
 
     def _start_node(self, node: int) -> None:
         command = [str(self.binary), "node", "--config", str(self.directory / f"node-{node}.toml")]
-        self.processes[node] = start_process(command, self.directory / "logs" / f"node-{node}.log")
+        self.processes[node] = start_process(command, self._get_log_file(node))
 
     def _kill_node(self, node: int) -> None:
         if process := self.processes.pop(node, None):
             kill_process(process)
+            self._check_detection(node)
             if process.returncode != -signal.SIGKILL:
                 self.history.errors.append(f"node {node} exited with code {process.returncode}")
 

@@ -60,6 +60,8 @@ class Fault(Struct):
     start_ms: int
     end_ms: int
     backup_age_ms: int = 0
+    detected: bool = False
+    """A rollback puts new files in place instead of overwriting the existing ones."""
 
 
 class Payment(Struct, gc=False):

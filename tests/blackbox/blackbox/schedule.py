@@ -72,7 +72,8 @@ def draw_schedule(run: Run) -> list[Fault]:
         if nodes := draw_targets(random, run.node_stakes, faults, kind, start_ms):
             backup_age_ms = random.randrange(4000, 60_000) if kind == "rollback" else 0
             end_ms = min(start_ms + duration_ms, run.end_ms)
-            faults.append(Fault(kind, nodes, start_ms, end_ms, backup_age_ms))
+            detected = backup_age_ms % 2 == 1
+            faults.append(Fault(kind, nodes, start_ms, end_ms, backup_age_ms, detected))
             unused_kinds.remove(kind)
         start_ms += random.randrange(500, 18_000)
     if random.random() < OUTAGE_PROBABILITY:

@@ -10,13 +10,14 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use slotfin_types::{ChainSpec, NodeIndex, UnixMs};
 
-use super::duties::{list_duty_holders, list_node_stakes};
+use super::{
+    disk_loss::restore_directory,
+    duties::{list_duty_holders, list_node_stakes},
+};
 use crate::{
     cluster::{Cluster, Layout, ProcessState},
     conditions::{Conditions, FaultWindow, LinkConditions},
-    files::{
-        copy_directory, create_directory, measure_directory_bytes, remove_directory, write_json,
-    },
+    files::{copy_directory, measure_directory_bytes, remove_directory, write_json},
     load::NodeSet,
     records::DiskSizes,
     runtime::{create_interval, read_clock_ms, sleep_until},
@@ -175,7 +176,7 @@ impl<'a> Injector<'a> {
         let fault = &self.scenario.faults[fault_index];
         let span_ms = fault.get_span_ms(self.scenario);
         let backup_root = self.layout.resolve_path(format!("backup-{fault_index}"));
-        if let FaultKind::Rollback { rollback_s } = fault.kind {
+        if let FaultKind::Rollback { rollback_s, .. } = fault.kind {
             sleep_until(run_start_ms + span_ms.start.saturating_sub(convert_to_ms(rollback_s)))
                 .await;
             let candidates = match (&self.targets, &fault.target) {
@@ -201,7 +202,10 @@ impl<'a> Injector<'a> {
         self.windows.borrow_mut().push(window);
         apply_change("starts", start_ms)?;
         if fault.kind.is_disk_loss() {
-            self.modify_disks(&nodes, &backup_root, restore_directory).await?;
+            let is_detected = fault.kind.is_detected_disk_loss();
+            let restore =
+                move |data: &Path, backup: &Path| restore_directory(data, backup, is_detected);
+            self.modify_disks(&nodes, &backup_root, restore).await?;
             remove_directory(&backup_root)?;
         }
 
@@ -234,21 +238,15 @@ impl<'a> Injector<'a> {
         &self,
         nodes: &[NodeIndex],
         backup_root: &Path,
-        operation: fn(&Path, &Path) -> anyhow::Result<()>,
+        operation: impl Fn(&Path, &Path) -> anyhow::Result<()> + Clone + Send + 'static,
     ) -> anyhow::Result<()> {
         let _guard = self.disk_lock.lock().await;
         let tasks = nodes.iter().filter(|node| self.local_nodes.contains(node)).map(|node| {
             let path = Layout::get_data_directory(node.to_usize());
             let (data, backup) = (self.layout.resolve_path(&path), backup_root.join(&path));
+            let operation = operation.clone();
             tokio::task::spawn_blocking(move || operation(&data, &backup))
         });
         try_join_all(tasks).await?.into_iter().collect()
     }
-}
-
-/// Replaces `data_directory` with its backup, which for a wipe is empty.
-fn restore_directory(data_directory: &Path, backup_directory: &Path) -> anyhow::Result<()> {
-    create_directory(backup_directory)?;
-    remove_directory(data_directory)?;
-    Ok(std::fs::rename(backup_directory, data_directory)?)
 }

@@ -4,6 +4,7 @@
 //! On separate machines, [`run_host`] does the first and the third, and [`run_client`] the rest.
 
 mod client;
+mod disk_loss;
 mod duties;
 mod host;
 mod host_interface;

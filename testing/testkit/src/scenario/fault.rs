@@ -44,6 +44,10 @@ pub enum FaultKind {
         /// The age of the copy at the fault's start.
         #[serde(default = "get_default_rollback_s")]
         rollback_s: f64,
+        /// Puts new files in place, which sets the `data_loss` flag, instead of overwriting the
+        /// existing ones.
+        #[serde(default)]
+        detected: bool,
     },
     /// Drops the packets between the target and the other nodes.
     Partition {
@@ -121,10 +125,15 @@ impl FaultKind {
         matches!(self, Self::Wipe {} | Self::Rollback { .. })
     }
 
+    /// Whether the node must have the `data_loss` flag afterwards.
+    pub fn is_detected_disk_loss(&self) -> bool {
+        matches!(self, Self::Wipe {} | Self::Rollback { detected: true, .. })
+    }
+
     fn validate(&self) -> Result<(), ScenarioError> {
         const MAX_SKEW_MS: i64 = 86_400_000;
         match *self {
-            Self::Rollback { rollback_s } => {
+            Self::Rollback { rollback_s, .. } => {
                 check_range("rollback_s", rollback_s, 0.0..=MAX_DURATION_S)
             }
             Self::Delay(impairment) | Self::Loss(impairment) => {
