@@ -87,8 +87,8 @@ fn an_operator_verifies_a_node_and_moves_its_watermarks() {
     let export = fs::read_to_string(root.path().join("export.json")).unwrap();
     fs::write(root.path().join("older.json"), export.replace("\"7\"", "\"2\"")).unwrap();
     assert_command("watermarks import older.json --data-dir new", 0, stored);
-    fs::write(root.path().join("future.json"), export.replace("\"7\"", "\"90000000000\"")).unwrap();
-    assert_command("watermarks import future.json", 1, "slot 45000000000");
+    fs::write(root.path().join("future.json"), export.replace("\"7\"", "\"4000000000\"")).unwrap();
+    assert_command("watermarks import future.json", 1, "slot 2000000000");
 
     assert_command("verify-data", 0, "1 blocks, 0 payments, 1 finality proofs");
     fs::write(root.path().join("data/blocks/00000000/000000000001.block"), "corrupt").unwrap();

@@ -84,7 +84,7 @@ impl ApiState {
             _ if *self.is_stopping.borrow() => "the node is stopping",
             SyncState::Ready => return Ok(()),
             SyncState::Recovering => {
-                "sync_state is \"recovering\": waiting for more than two thirds of stake to answer"
+                "sync_state is \"recovering\": waiting for two thirds of stake to answer"
             }
             SyncState::Syncing => {
                 "sync_state is \"syncing\": the node has yet to finalize a recent checkpoint, or \
