@@ -8,6 +8,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [proposers-and-split-votes](proposers-and-split-votes.md): backup proposers, and recovery from split votes.
 - [starved-nodes](starved-nodes.md): a feedback loop in certificate pulls, and slots lost for lack of CPU.
 - [status-scaling](status-scaling.md): what all-to-all statuses cost up to 4,096 nodes.
+- [recovery-rule](recovery-rule.md): a fork in R7 on seven nodes, and the rule that replaced it.
+- [data-loss-and-backups](data-loss-and-backups.md): detecting restores, and copying a running node.
 - [boot-id-guard](boot-id-guard.md): which of two processes with one identity exits.
 
 ## Aggregation

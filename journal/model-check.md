@@ -36,4 +36,6 @@ We expected plain reports to need three wipes for a surround vote. Two are enoug
 
 ## Limits
 
+Four nodes were too few: R7 as checked here [forks on seven](recovery-rule.md).
+
 The lock-transfer model has one challenge for each boot of the signer; the code keeps up to 8, which are independent. Clocks appear only through R9's effect. Liveness is the simulator's job.
