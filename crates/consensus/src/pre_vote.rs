@@ -46,8 +46,10 @@ pub trait BlockView {
 /// The timeouts of a step, which start once a quorum has been heard in it.
 #[derive(Clone, Copy, Debug)]
 pub struct StepTimeouts {
-    /// The wait for further pre-votes in step 0. Each later step adds as much again.
+    /// The wait for further pre-votes in step 0.
     pub step_ms: u64,
+    /// What each later step adds to that wait.
+    pub increment_ms: u64,
     /// The further wait for a missing block that may have had a quorum.
     pub fetch_ms: u64,
 }
@@ -181,7 +183,11 @@ impl PreVote {
     /// When this node's current step times out; `None` until a quorum has been heard in it.
     pub fn get_step_deadline(&self, timeouts: StepTimeouts) -> Option<UnixMs> {
         let step_count = self.own_list.roots.len();
-        Some(self.get_current_step()?.quorum_heard_at? + step_count as u64 * timeouts.step_ms)
+        Some(
+            self.get_current_step()?.quorum_heard_at?
+                + timeouts.step_ms
+                + (step_count as u64 - 1) * timeouts.increment_ms,
+        )
     }
 
     fn get_current_step(&self) -> Option<&Step> {

@@ -10,7 +10,7 @@ use slotfin_types::*;
 
 const FIRST: Hash = Hash([1; 32]);
 const SECOND: Hash = Hash([2; 32]);
-const TIMEOUTS: StepTimeouts = StepTimeouts { step_ms: 40, fetch_ms: 800 };
+const TIMEOUTS: StepTimeouts = StepTimeouts { step_ms: 40, increment_ms: 40, fetch_ms: 800 };
 
 fn build_membership(stakes: &[u64]) -> Membership {
     let validators = (0..).map(NodeIndex).zip(stakes.iter().copied());

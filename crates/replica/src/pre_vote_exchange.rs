@@ -26,7 +26,11 @@ pub(crate) struct PreVoteExchange {
 
 fn get_step_timeouts(context: &Context, hop_ms: u64) -> StepTimeouts {
     let timing = context.timing();
-    StepTimeouts { step_ms: timing.pre_vote_step_ms(hop_ms), fetch_ms: timing.interval_ms() }
+    StepTimeouts {
+        step_ms: timing.pre_vote_step_ms(hop_ms),
+        increment_ms: timing.pre_vote_step_ms(0),
+        fetch_ms: timing.interval_ms(),
+    }
 }
 
 impl PreVoteExchange {

@@ -149,7 +149,9 @@ impl Readiness {
         let is_current = self.finalized_slot > self.start_slot
             && self.finalized_slot + MAX_READY_LAG_SLOTS >= current_slot;
         let is_recovered = self.recovery.is_none() && self.get_clock_blocker().is_none();
-        if !self.is_ready && is_recovered && is_current {
+        // An operator who sees `ready` may stop the next node, so this one must be voting.
+        let is_on_duty = !self.has_validators || self.first_duty_slot <= current_slot;
+        if !self.is_ready && is_recovered && is_on_duty && is_current {
             (self.is_ready, self.data_loss) = (true, None);
             tracing::info!(checkpoint_slot = %self.finalized_slot, "node is ready");
         }

@@ -33,7 +33,9 @@ impl Replica {
             self.split_slot = Some(slot);
             self.demote_leading_proposer();
             // The next proposers may be faulty too. The lock's proposer has just led a good slot.
-            if let Some(header) = self.fork_choice.get_header(&self.locks.lock().checkpoint.root) {
+            if let Some(header) = self.fork_choice.get_header(&self.locks.lock().checkpoint.root)
+                && !self.reputation.is_demoted(header.proposer)
+            {
                 self.proposals.promote_proposer(slot + 1, header.proposer);
             }
         }

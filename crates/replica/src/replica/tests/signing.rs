@@ -71,6 +71,20 @@ fn ready_needs_a_finalized_checkpoint_from_after_the_start() {
 }
 
 #[test]
+fn a_node_that_still_skips_its_duties_is_not_ready() {
+    let mut harness = Harness::start(1);
+    harness.peer_status = Some(create_locked_status());
+    harness.run_until(SLOT_START_MS + 2_500);
+    harness.certify_round(4, 5);
+    for (time, expected) in
+        [(4 * SLOT_MS - 10, SyncState::Syncing), (4 * SLOT_MS, SyncState::Ready)]
+    {
+        harness.run_until(time);
+        assert_eq!(harness.replica.get_status().sync_state, expected);
+    }
+}
+
+#[test]
 fn skewed_clock_blocks_signing_until_it_agrees_with_the_peers() {
     let mut harness = Harness::new(1);
     harness.peer_offset_ms = MAX_CLOCK_SKEW_MS + 1;
