@@ -75,6 +75,8 @@ pub struct PreVote {
     counted_steps: Vec<u8>,
     /// The length of the longest list.
     opened_step_count: usize,
+    /// The stake that has left step 0 without a signature.
+    undecided_stake: Stake,
 }
 
 impl PreVote {
@@ -87,6 +89,7 @@ impl PreVote {
             steps: Default::default(),
             counted_steps: vec![0; membership.node_count()],
             opened_step_count: 0,
+            undecided_stake: Stake(0),
         }
     }
 
@@ -109,6 +112,9 @@ impl PreVote {
             return;
         };
         self.opened_step_count = self.opened_step_count.max(list.roots.len());
+        if *counted < 2 && list.roots.len() >= 2 + usize::from(list.is_final) {
+            self.undecided_stake = self.undecided_stake + stake.0;
+        }
         let final_root = list.roots.last().filter(|_| list.is_final);
         let roots = list.roots.iter().chain(final_root.into_iter().cycle());
         for (step, root) in self.steps.iter_mut().zip(roots).skip(usize::from(*counted)) {
@@ -137,9 +143,9 @@ impl PreVote {
         Some((step.leader.1, &step.supporters.get(&step.leader.1)?.1))
     }
 
-    /// Whether a quorum went beyond step 0.
-    pub fn is_contested(&self) -> bool {
-        self.steps[1].quorum_heard_at.is_some()
+    /// Whether over a third of stake has left step 0 without a signature.
+    pub fn is_contested(&self, membership: &Membership) -> bool {
+        membership.exceeds_one_third(self.undecided_stake)
     }
 
     /// Ends this node's steps, because it has signed `root`.

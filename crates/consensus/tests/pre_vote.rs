@@ -134,6 +134,16 @@ fn a_final_list_counts_in_every_later_step() {
     assert_eq!(node.find_agreed_root(), Some(FIRST));
 }
 
+#[test]
+fn stragglers_and_final_lists_do_not_make_a_slot_contested() {
+    let mut node = Node::new(Eligibility::Eligible, None);
+    node.receive_lists(&[1, 2, 2], &[SECOND, FIRST], false);
+    node.receive_lists(&[3, 4, 5], &[FIRST, FIRST], true);
+    assert!(!node.pre_vote.is_contested(&node.membership));
+    node.receive_lists(&[6], &[SECOND, SECOND, FIRST], true);
+    assert!(node.pre_vote.is_contested(&node.membership));
+}
+
 /// Runs nodes with random stakes and preferences. Each link delivers in order, at a random rate
 /// for the first 2 s. Returns the signed root of each node.
 fn run_random_network(seed: u64) -> Vec<Option<Hash>> {

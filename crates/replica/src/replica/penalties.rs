@@ -1,6 +1,5 @@
 //! Bans proposers that equivocate, and reacts to a slot whose vote has split.
 
-use slotfin_consensus::PreVote;
 use slotfin_types::SignedProposal;
 
 use super::Replica;
@@ -28,7 +27,10 @@ impl Replica {
         if self.context.poll_timer(deadline)
             && !std::mem::replace(&mut self.duties.entry(slot).or_default().has_checked_split, true)
             && self.locks.get_verified_progress().lock_round.to_slot() < slot
-            && self.pre_votes.get_pre_vote(&self.context, slot).is_some_and(PreVote::is_contested)
+            && self
+                .pre_votes
+                .get_pre_vote(&self.context, slot)
+                .is_some_and(|pre_vote| pre_vote.is_contested(self.context.membership()))
         {
             self.split_slot = Some(slot);
             self.demote_leading_proposer();
