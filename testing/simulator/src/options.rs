@@ -31,7 +31,10 @@ impl Default for Options {
     }
 }
 
-/// Whether the nodes of a fault of `kind` create payments of their own, about a block in each slot.
+/// An upper estimate of what all nodes of a flood create.
+const FLOOD_BLOCKS_PER_SLOT: u32 = 4;
+
+/// Whether the nodes of a fault of `kind` create payments of their own.
 fn is_payment_flood(kind: FaultKind) -> bool {
     matches!(
         kind,
@@ -46,7 +49,8 @@ impl Options {
         let full_block_tps = network.max_block_payments * 1_000 / network.slot_duration_ms as u32;
         let floods = scenario.faults.iter().filter(|fault| is_payment_flood(fault.kind));
         let rates = scenario.load_steps.iter().map(|step| step.tps);
-        let peak_tps = rates.chain(floods.map(|_| full_block_tps)).fold(1, u32::max);
+        let peak_tps =
+            rates.chain(floods.map(|_| FLOOD_BLOCKS_PER_SLOT * full_block_tps)).fold(1, u32::max);
         let total_tps = u64::from(peak_tps) * scenario.network.nodes as u64;
         self.payment_scale.map_or(total_tps.div_ceil(MAX_TOTAL_TPS) as u32, u32::from)
     }
