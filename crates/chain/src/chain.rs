@@ -76,7 +76,7 @@ impl Chain {
             fetches: Fetches::default(),
             sync: StateSync::new(setup.seed),
             backfill: Backfill::default(),
-            bodies: BodyDownloads::default(),
+            bodies: BodyDownloads::new(&setup.config),
             dispatcher: RequestDispatcher::default(),
             retained_blocks: setup.config.retained_blocks,
             deferred_lock: None,

@@ -1,6 +1,6 @@
 //! The `[chain]` table of the node configuration.
 
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,10 @@ pub struct ChainConfig {
     /// It is off because the node can then serve neither their receipts and statuses nor a peer's
     /// backfill. Turn it on only where other nodes keep the history. See `journal/chain-sync.md`.
     pub retained_blocks: Option<u64>,
+    /// The number of payments that one payment stands for in a download. It is not a configuration
+    /// key: only a simulator that samples payments sets it, to one value on all nodes.
+    #[serde(skip)]
+    pub payment_scale: NonZeroU32,
 }
 
 impl Default for ChainConfig {
@@ -26,6 +30,7 @@ impl Default for ChainConfig {
             snapshot_interval_blocks: const { NonZeroU64::new(512).unwrap() },
             snapshot_interval_payments: None,
             retained_blocks: None,
+            payment_scale: NonZeroU32::MIN,
         }
     }
 }

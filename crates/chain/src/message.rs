@@ -10,17 +10,41 @@ const FORMAT_VERSION: u8 = 1;
 /// The largest number of headers in a response (240 KiB).
 pub(crate) const MAX_HEADER_COUNT: u32 = 2_048;
 /// The number of payments in each part of a body but the last (316 KiB).
-pub(crate) const PART_PAYMENT_COUNT: u32 = 2_048;
+const PART_PAYMENT_COUNT: u32 = 2_048;
 
-/// The number of parts of the body of `header`, at least 1.
-pub(crate) fn count_parts(header: &BlockHeader) -> u32 {
-    header.payment_count.div_ceil(PART_PAYMENT_COUNT).max(1)
+/// How bodies are divided into parts.
+#[derive(Clone, Copy)]
+pub(crate) struct PartLayout {
+    payment_scale: u32,
 }
 
-/// The indexes of the payments in part `index` of the body of `header`.
-pub(crate) fn compute_part_range(header: &BlockHeader, index: u32) -> std::ops::Range<usize> {
-    let start = index.saturating_mul(PART_PAYMENT_COUNT).min(header.payment_count);
-    start as usize..start.saturating_add(PART_PAYMENT_COUNT).min(header.payment_count) as usize
+impl PartLayout {
+    pub fn new(config: &crate::ChainConfig) -> Self {
+        Self { payment_scale: config.payment_scale.get() }
+    }
+
+    fn get_part_length(self) -> u32 {
+        PART_PAYMENT_COUNT.div_ceil(self.payment_scale)
+    }
+
+    /// The number of parts of the body of `header`, at least 1.
+    pub fn count_parts(self, header: &BlockHeader) -> u32 {
+        header.payment_count.div_ceil(self.get_part_length()).max(1)
+    }
+
+    /// The indexes of the payments in part `index` of the body of `header`.
+    pub fn compute_part_range(self, header: &BlockHeader, index: u32) -> std::ops::Range<usize> {
+        let length = self.get_part_length();
+        let start = index.saturating_mul(length).min(header.payment_count);
+        start as usize..start.saturating_add(length).min(header.payment_count) as usize
+    }
+
+    /// The size of the payments in the largest part of the body of `header`.
+    pub fn compute_part_bytes(self, header: &BlockHeader) -> usize {
+        self.compute_part_range(header, 0).len()
+            * self.payment_scale as usize
+            * Payment::ENCODED_BYTES
+    }
 }
 
 /// Asks for the header of `root`, then those of its ancestors.

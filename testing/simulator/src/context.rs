@@ -67,6 +67,7 @@ impl Context {
             spec: Arc::new(spec),
             chain_config: ChainConfig {
                 snapshot_interval_blocks: SNAPSHOT_INTERVAL_BLOCKS,
+                payment_scale: payment_scale.try_into()?,
                 ..ChainConfig::default()
             },
             node_stakes,

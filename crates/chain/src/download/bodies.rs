@@ -5,13 +5,14 @@ use std::{
     sync::Arc,
 };
 
-use slotfin_types::{Block, BlockHeader, Hash, NodeIndex, Payment, Topic};
+use slotfin_types::{Block, BlockHeader, Hash, NodeIndex, Topic};
 
 use super::transfer::Transfer;
 use crate::{
+    ChainConfig,
     context::Context,
     job::{BodyVerdict, FetchedBlock, Task},
-    message::{BodyPart, BodyRequest, Request, compute_part_range, count_parts},
+    message::{BodyPart, BodyRequest, PartLayout, Request},
 };
 
 /// The number of a chain's headers that are examined for bodies to download.
@@ -67,6 +68,7 @@ pub(crate) enum BodyStatus {
 }
 
 struct Download {
+    layout: PartLayout,
     header: BlockHeader,
     purpose: BodyPurpose,
     transfer: Transfer,
@@ -101,10 +103,16 @@ impl BodyWindow {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct BodyDownloads(BTreeMap<Hash, Download>);
+pub(crate) struct BodyDownloads {
+    layout: PartLayout,
+    downloads: BTreeMap<Hash, Download>,
+}
 
 impl BodyDownloads {
+    pub fn new(config: &ChainConfig) -> Self {
+        Self { layout: PartLayout::new(config), downloads: BTreeMap::new() }
+    }
+
     /// Adds the first bodies of `headers` to `window`, and starts their downloads.
     pub fn start_downloads<'a>(
         &mut self,
@@ -121,8 +129,12 @@ impl BodyDownloads {
             if window.roots.contains(root) {
                 continue;
             }
-            let create_download = || Download::new(*header, holders.to_vec(), purpose);
-            self.0.entry(*root).or_insert_with(create_download).transfer.add_holders(holders);
+            let create_download = || Download::new(*header, self.layout, holders.to_vec(), purpose);
+            self.downloads
+                .entry(*root)
+                .or_insert_with(create_download)
+                .transfer
+                .add_holders(holders);
             window.roots.push(*root);
             window.remaining_payment_count =
                 window.remaining_payment_count.saturating_sub(header.payment_count);
@@ -132,9 +144,9 @@ impl BodyDownloads {
     /// Drops the downloads outside `windows`, and sends the due requests of the others in order.
     pub fn send_requests(&mut self, context: &mut Context, windows: &[BodyWindow]) {
         let roots = windows.iter().flat_map(|window| &window.roots);
-        self.0.retain(|root, _| roots.clone().any(|retained| retained == root));
+        self.downloads.retain(|root, _| roots.clone().any(|retained| retained == root));
         for &root in roots {
-            let Some(download) = self.0.get_mut(&root) else { continue };
+            let Some(download) = self.downloads.get_mut(&root) else { continue };
             let Download { header, purpose, .. } = *download;
             let topic = if purpose.is_finalized() { Topic::Sync } else { Topic::Blocks };
             download.transfer.send_requests(context, topic, |part_index| {
@@ -165,7 +177,7 @@ impl BodyDownloads {
                 prepared_payments: Arc::default(),
             });
         }
-        match self.0.get(root).map(|download| &download.status) {
+        match self.downloads.get(root).map(|download| &download.status) {
             Some(BodyStatus::Valid(fetched)) => BodyStatus::Valid(fetched.clone()),
             Some(BodyStatus::InvalidSignature) => BodyStatus::InvalidSignature,
             Some(BodyStatus::Pending) | None => BodyStatus::Pending,
@@ -173,25 +185,25 @@ impl BodyDownloads {
     }
 
     pub fn is_stalled(&self, root: &Hash) -> bool {
-        self.0.get(root).is_some_and(|download| download.transfer.is_stalled())
+        self.downloads.get(root).is_some_and(|download| download.transfer.is_stalled())
     }
 
     pub fn handle_unavailable(&mut self, sender: NodeIndex, request: &Request) {
         if let Request::Body(request) = request
-            && let Some(download) = self.0.get_mut(&request.root)
+            && let Some(download) = self.downloads.get_mut(&request.root)
         {
             download.transfer.skip_peer(sender);
         }
     }
 
     pub fn handle_part(&mut self, context: &mut Context, sender: NodeIndex, part: BodyPart) {
-        if let Some(download) = self.0.get_mut(&part.request.root) {
+        if let Some(download) = self.downloads.get_mut(&part.request.root) {
             download.handle_part(context, sender, part);
         }
     }
 
     pub fn handle_verdict(&mut self, context: &mut Context, root: &Hash, verdict: BodyVerdict) {
-        let Some(download) = self.0.get_mut(root) else { return };
+        let Some(download) = self.downloads.get_mut(root) else { return };
         match verdict {
             BodyVerdict::Valid(fetched) => {
                 download.penalize_forgers(context, &fetched.block);
@@ -214,14 +226,20 @@ impl BodyDownloads {
 }
 
 impl Download {
-    fn new(header: BlockHeader, holders: Vec<NodeIndex>, purpose: BodyPurpose) -> Self {
-        let part_bytes = compute_part_range(&header, 0).len() * Payment::ENCODED_BYTES;
+    fn new(
+        header: BlockHeader,
+        layout: PartLayout,
+        holders: Vec<NodeIndex>,
+        purpose: BodyPurpose,
+    ) -> Self {
+        let part_bytes = layout.compute_part_bytes(&header);
         Self {
+            layout,
             header,
             purpose,
             transfer: Transfer::new(
                 holders,
-                count_parts(&header),
+                layout.count_parts(&header),
                 part_bytes,
                 purpose.get_stripe_width(),
             ),
@@ -237,7 +255,7 @@ impl Download {
         if !self.transfer.is_expected_part(sender, index) {
             return;
         }
-        let expected_count = compute_part_range(&self.header, index).len();
+        let expected_count = self.layout.compute_part_range(&self.header, index).len();
         if part.payments.len() != expected_count
             || part.outcomes.len() != expected_count
             || (part.proof.is_some() && (index > 0 || !self.purpose.is_finalized()))
@@ -259,7 +277,7 @@ impl Download {
     fn penalize_forgers(&mut self, context: &mut Context, valid: &Block) {
         let Some((forged, senders)) = self.forgery.take() else { return };
         for (index, sender) in senders {
-            let range = || compute_part_range(&self.header, index);
+            let range = || self.layout.compute_part_range(&self.header, index);
             if forged.payments[range()] != valid.payments[range()]
                 || forged.outcomes[range()] != valid.outcomes[range()]
                 || (index == 0 && *forged == *valid)

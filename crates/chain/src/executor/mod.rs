@@ -14,6 +14,7 @@ use crate::{
     CertificateVerifier, ChainError, ChainSetup, Job, JobResult,
     download::BodyPurpose,
     job::{BodyVerdict, FetchedBlock, Task, TaskOutput},
+    message::PartLayout,
 };
 use server::Server;
 
@@ -42,7 +43,11 @@ impl ChainExecutor {
     ) -> Self {
         Self(Arc::new(Resources {
             spec: setup.spec.clone(),
-            server: Server::new(store.get_reader(), snapshots.clone()),
+            server: Server::new(
+                store.get_reader(),
+                snapshots.clone(),
+                PartLayout::new(&setup.config),
+            ),
             store: Mutex::new(store),
             snapshots,
             pool,

@@ -10,8 +10,8 @@ use slotfin_types::{Block, BlockHeader, Height, Payment};
 use crate::{
     job::{ServeTask, TaskOutput},
     message::{
-        BodyPart, BodyRequest, HeaderRun, HeadersRequest, MAX_HEADER_COUNT, Message, Request,
-        SnapshotChunk, SnapshotRequest, compute_part_range, count_parts,
+        BodyPart, BodyRequest, HeaderRun, HeadersRequest, MAX_HEADER_COUNT, Message, PartLayout,
+        Request, SnapshotChunk, SnapshotRequest,
     },
 };
 
@@ -22,13 +22,14 @@ const CACHED_BLOCK_COUNT: usize = 4;
 pub(super) struct Server {
     reader: ChainReader,
     snapshots: SnapshotStore,
+    layout: PartLayout,
     /// The last blocks read from disk, so that a block is read once for all of its parts.
     cached_blocks: Mutex<VecDeque<Arc<Block>>>,
 }
 
 impl Server {
-    pub fn new(reader: ChainReader, snapshots: SnapshotStore) -> Self {
-        Self { reader, snapshots, cached_blocks: Mutex::default() }
+    pub fn new(reader: ChainReader, snapshots: SnapshotStore, layout: PartLayout) -> Self {
+        Self { reader, snapshots, layout, cached_blocks: Mutex::default() }
     }
 
     pub fn clear_cache(&self) {
@@ -80,11 +81,11 @@ impl Server {
     ) -> Option<Message> {
         let block = held_block.or_else(|| self.read_block(request.height, read_bytes))?;
         if block.header.compute_root() != request.root
-            || request.part_index >= count_parts(&block.header)
+            || request.part_index >= self.layout.count_parts(&block.header)
         {
             return None;
         }
-        let range = compute_part_range(&block.header, request.part_index);
+        let range = self.layout.compute_part_range(&block.header, request.part_index);
         let proof = request.includes_proof.then(|| self.reader.read_own_proof(request.height));
         Some(Message::Body(BodyPart {
             request,
@@ -101,7 +102,7 @@ impl Server {
         }
         let block = Arc::new(self.reader.read_block(height).ok()?);
         *read_bytes += block.payments.len() * Payment::ENCODED_BYTES;
-        if count_parts(&block.header) > 1 {
+        if self.layout.count_parts(&block.header) > 1 {
             let mut cached_blocks = self.cached_blocks.lock();
             cached_blocks.push_front(block.clone());
             cached_blocks.truncate(CACHED_BLOCK_COUNT);
