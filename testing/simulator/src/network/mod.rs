@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use slotfin_core::BroadcastPacer;
 use slotfin_network::{LinkFault, TrafficClass, sample_delay_ms};
 use slotfin_testkit::{conditions::Conditions, scenario::Impairment};
-use slotfin_types::{NodeIndex, Outgoing, Packet, UnixMs};
+use slotfin_types::{NodeIndex, Outgoing, Packet, Slot, UnixMs};
 
 use crate::{context::Context, event_queue::EventQueue, report::TrafficCounters};
 use sessions::{STALL_TIMEOUT_MS, Sessions};
@@ -135,6 +135,19 @@ impl Network {
         if !recipients.is_empty() {
             let packet_bytes = self.context.scale_wire_bytes(&packet) + FRAME_OVERHEAD_BYTES;
             let byte_count = packet_bytes * recipients.len() as u64;
+            // Most packets are small and find the uplink idle, so they skip its queues.
+            if !packet.is_stale(self.get_node_slot(now, conditions, sender))
+                && self.uplinks[sender.to_usize()].try_spend_bytes(now, byte_count)
+            {
+                let traffic = &mut self.sent_traffic[sender.to_usize()];
+                traffic.record_packets(now, packet.topic, recipients.len() as u64, byte_count);
+                return self.transmit_copies(
+                    now,
+                    conditions,
+                    sender,
+                    Outgoing { recipients, packet },
+                );
+            }
             self.uplinks[sender.to_usize()]
                 .push_packet(Outgoing { recipients, packet }, byte_count);
             self.advance_uplink(now, conditions, sender);
@@ -144,24 +157,38 @@ impl Network {
     /// Transmits what leaves the uplink of `sender` in the millisecond `now`.
     fn advance_uplink(&mut self, now: UnixMs, conditions: &Conditions, sender: NodeIndex) {
         let index = sender.to_usize();
-        let sender_clock = now.saturating_add_signed(conditions.get_node(sender).clock_skew_ms);
-        let slot = self.context.spec.clock.get_slot(sender_clock);
-        while let Some(Outgoing { recipients, packet }) =
+        let slot = self.get_node_slot(now, conditions, sender);
+        while let Some(outgoing) =
             self.uplinks[index].poll_departure(now, &mut self.sent_traffic[index], |outgoing| {
                 let is_open = |receiver: &NodeIndex| self.sessions.is_open(sender, *receiver);
                 outgoing.packet.is_stale(slot) || !outgoing.recipients.iter().any(is_open)
             })
         {
-            let packet = Arc::new(packet);
-            for receiver in recipients {
-                if self.sessions.is_open(sender, receiver) {
-                    let transmission = Transmission { sender, receiver, packet: packet.clone() };
-                    self.transmit_packet(now, conditions, transmission);
-                }
-            }
+            self.transmit_copies(now, conditions, sender, outgoing);
         }
         if !self.uplinks[index].is_idle() && self.busy_senders.insert(sender) {
             self.uplink_wakeups.push_event(now + 1, sender);
+        }
+    }
+
+    fn get_node_slot(&self, now: UnixMs, conditions: &Conditions, node: NodeIndex) -> Slot {
+        let clock_ms = now.saturating_add_signed(conditions.get_node(node).clock_skew_ms);
+        self.context.spec.clock.get_slot(clock_ms)
+    }
+
+    fn transmit_copies(
+        &mut self,
+        now: UnixMs,
+        conditions: &Conditions,
+        sender: NodeIndex,
+        Outgoing { recipients, packet }: Outgoing,
+    ) {
+        let packet = Arc::new(packet);
+        for receiver in recipients {
+            if self.sessions.is_open(sender, receiver) {
+                let transmission = Transmission { sender, receiver, packet: packet.clone() };
+                self.transmit_packet(now, conditions, transmission);
+            }
         }
     }
 

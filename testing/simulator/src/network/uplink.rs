@@ -60,6 +60,22 @@ impl Uplink {
         self.queues.iter().all(|queue| queue.uploads.is_empty())
     }
 
+    /// Spends `byte_count` of the capacity of the millisecond `now`, if it fits and nothing is queued.
+    pub fn try_spend_bytes(&mut self, now: UnixMs, byte_count: u64) -> bool {
+        self.renew_budget(now);
+        let is_available = byte_count <= self.budget_bytes && self.is_idle();
+        if is_available {
+            self.budget_bytes -= byte_count;
+        }
+        is_available
+    }
+
+    fn renew_budget(&mut self, now: UnixMs) {
+        if std::mem::replace(&mut self.budget_time, now) != now {
+            self.budget_bytes = self.bytes_per_ms;
+        }
+    }
+
     /// Queues `outgoing`, whose copies have `byte_count` bytes together.
     pub fn push_packet(&mut self, outgoing: Outgoing, byte_count: u64) {
         let queue = &mut self.queues[get_queue_index(outgoing.packet.topic)];
@@ -77,9 +93,7 @@ impl Uplink {
         traffic: &mut TrafficCounters,
         is_dropped: impl Fn(&Outgoing) -> bool,
     ) -> Option<Outgoing> {
-        if std::mem::replace(&mut self.budget_time, now) != now {
-            self.budget_bytes = self.bytes_per_ms;
-        }
+        self.renew_budget(now);
         loop {
             let active_indexes = self.list_active_queues();
             let mut total_weight = 0;

@@ -190,7 +190,10 @@ impl Process {
             if let Some(effect) = self.pending_effects.pop_front() {
                 self.dispatch_effect(effect, effects)?;
             } else if let Some(effect) = self.replica.poll_effect() {
-                self.execute_effect(effect);
+                match self.get_interceptor() {
+                    Some(_) => self.execute_effect(effect),
+                    None => self.dispatch_effect(effect, effects)?,
+                }
             } else if self.has_chain_input
                 && let Some(output) = self.chain.poll_output()
             {
