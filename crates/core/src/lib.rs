@@ -6,6 +6,7 @@
 //! the simulator executes them in virtual time. Read [`Effect`] and [`Work`] first.
 
 mod audit;
+mod batch_log;
 mod boot_registry;
 mod broadcast_pacer;
 mod conflict;
@@ -21,6 +22,7 @@ mod work;
 mod worker_queue;
 
 pub use audit::{AuditSink, format_audit_line};
+pub use batch_log::BatchLog;
 pub use boot_registry::{Boot, BootRegistry, CONTENTION_TIMEOUT, Verdict, is_supersession_proven};
 pub use broadcast_pacer::BroadcastPacer;
 pub use conflict::FinalityConflict;

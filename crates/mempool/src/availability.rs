@@ -178,6 +178,7 @@ impl AvailabilityTracker {
         let batches = Vec::from_iter(batches.filter(|batch| {
             now.abs_diff(batch.status.arrival_time) >= MIN_REPORTED_AGE_MS
                 && batch.proposed_slot.is_none_or(|proposed_slot| proposed_slot < slot)
+                && batch.status.segment_number.is_some()
                 && !batch.status.has_unknown_sender
         }));
         let mut sizes = batches.iter().map(|batch| batch.payments.len());

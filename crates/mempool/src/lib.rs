@@ -2,8 +2,7 @@
 //!
 //! - [`PaymentPool`] admits payments, broadcasts them in batches, tracks which nodes hold each
 //!   batch, and turns batches into manifests and back. Read it first.
-//! - [`Intake`] takes a client's request through its queue, the pool, the intake log and
-//!   replication, to its answer.
+//! - [`Intake`] takes a client's request through its queue, the pool and replication to its answer.
 //! - [`ReceptionQueue`] groups peers' batches for verification.
 //!
 //! `docs/mempool.md` states the guarantees.
@@ -11,6 +10,7 @@
 mod admission;
 mod availability;
 mod block_limit;
+mod group_commit;
 mod intake;
 mod memory;
 mod peers;
@@ -29,7 +29,7 @@ mod validity;
 pub mod wire;
 
 pub use intake::{Answer, DecidedRequest, Intake, MicroBatch, Undecided};
-pub use pool::{Candidates, PaymentPool, Resolution};
+pub use pool::{Candidates, LogWrite, PaymentPool, Resolution};
 pub use reception_queue::ReceptionQueue;
 pub use refusal::{Admission, ClientId, FinalityLoss, Overload, Refusal};
 pub use setup::{BatchKeys, PaymentVerifier, PoolConfig, PoolSetup};

@@ -35,6 +35,8 @@ pub(crate) struct BatchHandle {
 pub(crate) struct BatchStatus {
     /// When the batch was received or sealed.
     pub arrival_time: UnixMs,
+    /// The segment of the intake log in which the batch is durable.
+    pub segment_number: Option<u64>,
     pub holders: Holders,
     pub availability: Availability,
     /// Whether a sender has no finalized account. An honest origin admits no such payment.

@@ -189,7 +189,9 @@ fn run_workload(workload: &Workload, directory: &DataDirectory) -> BenchResult<T
         timings.measure_call("save watermarks", || Ok(watermarks.save(Watermarks::default())?))?;
         timings.measure_call("save_lock", || Ok(store.save_lock(&certified, &[])?))?;
         timings.measure_call("finalize", || Ok(store.finalize(&certified, &[])?))?;
-        timings.measure_call("intake of 100", || Ok(intake.append(&[Payment::default(); 100])?))?;
+        timings.measure_call("intake of 100", || {
+            Ok(intake.append(&[Payment::default(); 100], &[])?)
+        })?;
         let queries = make_queries(LOOKUPS_PER_BLOCK, height);
         timings.measure_call("200,000 look-ups", || check_queries(&reader, &queries))?;
         let first_query = [(

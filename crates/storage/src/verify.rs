@@ -231,7 +231,8 @@ impl Verifier<'_> {
         for name in disk.list_directory(INTAKE_DIRECTORY)? {
             let file = disk.open_file(&format!("{INTAKE_DIRECTORY}/{name}"), OpenMode::Read)?;
             let count = &mut self.report.intake_payment_count;
-            let result = intake::read_segment(&*file, |payments| *count += payments.len() as u64);
+            let result =
+                intake::read_segment(&name, &*file, |payments, _| *count += payments.len() as u64);
             self.record_data_loss(result)?;
         }
         Ok(())

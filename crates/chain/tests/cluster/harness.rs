@@ -224,7 +224,8 @@ impl Cluster {
     }
 
     fn tick_node(&mut self, index: usize) {
-        let packets = self.nodes[index].process.as_ref().unwrap().pool.handle_tick(self.now);
+        let pool = &self.nodes[index].process.as_ref().unwrap().pool;
+        let packets = [pool.handle_tick(self.now), skip_write(pool, self.now)].concat();
         packets.into_iter().for_each(|outgoing| self.send_packet(index, outgoing));
         self.pass_input(index, ChainInput::Tick);
     }
@@ -234,7 +235,8 @@ impl Cluster {
         let Some(process) = &self.nodes[index].process else { return };
         let input = match event {
             Event::Packet(sender, packet) if packet.topic == Topic::Payments => {
-                let answers = process.pool.handle_batch_packets(self.now, [(sender, &packet)]);
+                process.pool.handle_batch_packets(self.now, [(sender, &packet)]);
+                let answers = skip_write(&process.pool, self.now);
                 answers.into_iter().for_each(|outgoing| self.send_packet(index, outgoing));
                 ChainInput::BatchesArrived
             }
@@ -324,4 +326,9 @@ impl Cluster {
         self.event_count += 1;
         self.events.insert((time, self.event_count), (index, event));
     }
+}
+
+/// Completes the pool's due write without an intake log. Returns the receipts.
+fn skip_write(pool: &slotfin_mempool::PaymentPool, now: u64) -> Vec<Outgoing> {
+    pool.poll_write(now).map_or_else(Vec::new, |_| pool.finish_write(now, 0))
 }

@@ -1,11 +1,12 @@
 //! A chain with funded wallets. A signature is valid unless its first byte is `BAD_SIGNATURE`.
 #![allow(dead_code, reason = "the tests of two crates and a benchmark each use a part")]
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use slotfin_ledger::{BlockError, ExecutedBlock, FinalizedState, Ledger};
 use slotfin_mempool::{
-    Admission, BatchKeys, ClientId, PaymentPool, PoolSetup, Refusal, Resolution,
+    Admission, BatchKeys, ClientId, LogWrite, PaymentPool, PoolSetup, Refusal, Resolution,
 };
 use slotfin_types::{
     AccountKey, ChainSpec, Genesis, Hash, NodeIdentity, NodeIndex, Outgoing, Packet, Payment,
@@ -102,7 +103,13 @@ impl TestChain {
         let (config, keys) = (Default::default(), Arc::new(self.get_keys(index)));
         let setup =
             PoolSetup { spec, config, node, state: ledger.get_reader(), verifier, keys, seed };
-        TestNode { index: node, ledger, pool: PaymentPool::new(setup) }
+        TestNode {
+            index: node,
+            ledger,
+            pool: PaymentPool::new(setup),
+            log: RefCell::default(),
+            is_disk_stalled: false,
+        }
     }
 }
 
@@ -110,6 +117,8 @@ pub struct TestNode {
     pub index: NodeIndex,
     pub ledger: Ledger,
     pub pool: PaymentPool,
+    pub log: RefCell<Vec<LogWrite>>,
+    pub is_disk_stalled: bool,
 }
 
 impl TestNode {
@@ -136,9 +145,21 @@ impl TestNode {
 
     pub fn handle_packet(&self, now: UnixMs, sender: NodeIndex, packet: &Packet) -> Vec<Outgoing> {
         match packet.topic {
-            Topic::Payments => self.pool.handle_batch_packets(now, [(sender, packet)]),
+            Topic::Payments => {
+                self.pool.handle_batch_packets(now, [(sender, packet)]);
+                self.run_write(now)
+            }
             _ => self.pool.handle_control_packet(now, sender, packet),
         }
+    }
+
+    /// Completes a due write at once, unless the disk is stalled. Returns the receipts.
+    pub fn run_write(&self, now: UnixMs) -> Vec<Outgoing> {
+        let Some(write) = self.pool.poll_write(now).filter(|_| !self.is_disk_stalled) else {
+            return Vec::new();
+        };
+        self.log.borrow_mut().push(write);
+        self.pool.finish_write(now, 0)
     }
 
     pub fn import_manifest(

@@ -1,16 +1,14 @@
 //! The path of a client's request to its answer.
 //!
 //! ```text
-//! queue -> micro-batch -> pool -> group commit -> replication -> answer
+//! queue -> micro-batch -> pool -> wait for the disk and for receipts -> answer
 //! ```
 //!
-//! [`Intake`] decides when each stage runs, and the driver does the blocking work between its
-//! calls: [`MicroBatch::decide_requests`] and the write to the intake log. A payment is broadcast
-//! without waiting for the disk, so the fsync delays only its acknowledgement.
+//! [`Intake`] decides when each stage runs. Between its calls, the driver does the blocking work of
+//! [`MicroBatch::decide_requests`].
 //!
 //! `uptime_ms` is a monotonic clock, and `now` is the node's clock.
 
-mod group_commit;
 mod pacer;
 mod queue;
 mod quota;
@@ -18,7 +16,6 @@ mod quota;
 use slotfin_types::{Payment, PaymentId, UnixMs};
 
 use crate::{Admission, ClientId, Overload, PaymentPool, Refusal};
-use group_commit::GroupCommit;
 use pacer::AdmissionPacer;
 use queue::RequestQueue;
 use quota::QueueQuota;
@@ -54,11 +51,11 @@ pub struct DecidedRequest<R> {
 
 impl<R> MicroBatch<R> {
     /// Verifies the payments and passes them to the pool. Several threads may call this at once.
-    pub fn decide_requests(mut self, now: UnixMs) -> Vec<DecidedRequest<R>> {
+    pub fn decide_requests(self, now: UnixMs) -> Vec<DecidedRequest<R>> {
         let mut results = match self.overload {
             Some(overload) => Vec::from_iter(
-                (self.requests.iter_mut())
-                    .flat_map(|request| self.pool.refuse_unknown(&mut request.payments, overload)),
+                (self.requests.iter())
+                    .flat_map(|request| self.pool.refuse_unknown(&request.payments, overload)),
             ),
             None => {
                 let submissions = self.requests.iter().flat_map(|request| {
@@ -81,8 +78,6 @@ fn get_pending_id(result: &Result<Admission, Refusal>) -> Option<PaymentId> {
 
 struct WaitingRequest<R> {
     decided: DecidedRequest<R>,
-    /// The write to the intake log after which all its payments are durable.
-    write_number: u64,
     /// The number of leading results that need no further receipt.
     replicated_count: usize,
     deadline_ms: u64,
@@ -94,7 +89,6 @@ pub struct Intake<R> {
     quota: QueueQuota,
     queue: RequestQueue<R>,
     pacer: AdmissionPacer,
-    commit: GroupCommit,
     waiting: Vec<WaitingRequest<R>>,
     undecided_count: u64,
 }
@@ -102,8 +96,8 @@ pub struct Intake<R> {
 impl<R> Intake<R> {
     /// An intake without requests.
     pub fn new(pool: PaymentPool) -> Self {
-        let (quota, queue, pacer, commit, waiting) = Default::default();
-        Self { pool, quota, queue, pacer, commit, waiting, undecided_count: 0 }
+        let (quota, queue, pacer, waiting) = Default::default();
+        Self { pool, quota, queue, pacer, waiting, undecided_count: 0 }
     }
 
     /// The number of payments whose requests were answered with [`Undecided`].
@@ -160,39 +154,15 @@ impl<R> Intake<R> {
     /// Takes the result of [`MicroBatch::decide_requests`].
     pub fn push_decided(&mut self, uptime_ms: u64, requests: Vec<DecidedRequest<R>>) {
         let deadline_ms = uptime_ms + self.pool.get_acknowledgement_timeout_ms();
-        for decided in requests {
-            // This includes a payment that was pending before, which this disk may not hold.
-            let entries = decided.results.iter().zip(&decided.request.payments);
-            let pending =
-                entries.filter_map(|(result, payment)| Some((get_pending_id(result)?, payment)));
-            let write_number = self.commit.push_payments(pending);
-            self.waiting.push(WaitingRequest {
-                decided,
-                write_number,
-                replicated_count: 0,
-                deadline_ms,
-            });
-        }
+        self.waiting.extend(requests.into_iter().map(|decided| WaitingRequest {
+            decided,
+            replicated_count: 0,
+            deadline_ms,
+        }));
     }
 
-    /// The payments to append to the intake log, if a write is due. Only one write runs at a time.
-    pub fn poll_write(&mut self, uptime_ms: u64) -> Option<Vec<Payment>> {
-        self.commit.poll_write(uptime_ms)
-    }
-
-    /// When [`Self::poll_write`] is next due.
-    pub fn get_write_wakeup(&self) -> Option<u64> {
-        self.commit.get_next_wakeup()
-    }
-
-    /// Reports that the running write is durable.
-    pub fn finish_write(&mut self) {
-        self.commit.finish_write(self.pool.get_state_reader().get_finalized_header().slot);
-    }
-
-    /// The requests that can be answered. Call it after [`Self::push_decided`] and
-    /// [`Self::finish_write`], after the pool's ticks and control packets, and at
-    /// [`Self::get_answer_wakeup`].
+    /// The requests that can be answered. Call it after [`Self::push_decided`], after the pool's
+    /// writes, ticks and control packets, and at [`Self::get_answer_wakeup`].
     pub fn poll_answers(&mut self, uptime_ms: u64) -> Vec<(R, Answer)> {
         if self.waiting.is_empty() {
             return Vec::new();
@@ -204,10 +174,8 @@ impl<R> Intake<R> {
                     ids.take_while(|id| id.as_ref().is_none_or(is_replicated)).count();
             }
         });
-        let is_acknowledged = |waiting: &WaitingRequest<R>| {
-            waiting.replicated_count == waiting.decided.results.len()
-                && self.commit.is_durable(waiting.write_number)
-        };
+        let is_acknowledged =
+            |waiting: &WaitingRequest<R>| waiting.replicated_count == waiting.decided.results.len();
         let is_due = |waiting: &mut WaitingRequest<R>| {
             is_acknowledged(waiting) || waiting.deadline_ms <= uptime_ms
         };
@@ -229,8 +197,8 @@ impl<R> Intake<R> {
 impl PaymentPool {
     /// Answers a request for which the intake has no capacity. A refusal promises that the payment
     /// had no effect, so a pending one makes the request [`Undecided`].
-    pub fn answer_without_queue(&self, mut payments: Vec<Payment>) -> Answer {
-        let results = self.refuse_unknown(&mut payments, Overload::Queue);
+    pub fn answer_without_queue(&self, payments: &[Payment]) -> Answer {
+        let results = self.refuse_unknown(payments, Overload::Queue);
         let has_pending = results.iter().any(|result| get_pending_id(result).is_some());
         if has_pending { Err(Undecided) } else { Ok(results) }
     }

@@ -258,6 +258,7 @@ impl PoolParts {
 
     fn sweep_batches(&mut self, state: &FinalizedState, slot: Slot) {
         self.store.sweep_batches(slot, |id| state.is_terminal(id));
+        self.commit.retain_batches(|handle| self.store.get_batch(*handle).is_some());
         self.window.retain_batches(|handle| self.store.get_batch(*handle).is_some());
         // An honest origin may have finalized the sender's account before this node.
         let funded = self.store.iter_retained().filter(|batch| {

@@ -6,6 +6,7 @@
 
 mod blocks;
 mod control;
+mod durability;
 mod reception;
 mod submission;
 mod timers;
@@ -20,10 +21,12 @@ use slotfin_ledger::{FinalizedState, PAYMENTS_PER_LOCK, StateReader, create_hash
 use slotfin_types::{Bitfield, ChainSpec, Hash, NodeIndex, Payment, PaymentId, SlotClock, UnixMs};
 
 pub use blocks::{Candidates, Resolution};
+pub use durability::LogWrite;
 
 use crate::admission::AdmissionControl;
 use crate::availability::AvailabilityTracker;
 use crate::block_limit::BlockLimit;
+use crate::group_commit::GroupCommit;
 use crate::memory::{MemoryQuota, Owner};
 use crate::peers::{PeerQuotas, ReachablePeers, is_direct_network};
 use crate::repair::{ProposedBatches, ReportedBatches};
@@ -42,6 +45,7 @@ struct PoolParts {
     admission: AdmissionControl,
     block_limit: BlockLimit,
     sealer: Sealer,
+    commit: GroupCommit,
     replication: ReplicationRule,
     window: SendWindow<BatchHandle>,
     availability: AvailabilityTracker,
@@ -70,6 +74,7 @@ impl PoolParts {
             node: *node,
             sealer: Sealer::new(spec.clone(), keys.clone(), *node, rng.random()),
             rng,
+            commit: GroupCommit::default(),
             store: BatchStore::new(hasher.clone(), memory),
             admission: AdmissionControl::new(hasher, setup.state.get_finalized_header().slot),
             block_limit: BlockLimit::new(max_block_payments),

@@ -1,17 +1,14 @@
-//! Peers' batches: authentication, verification, storage and receipts.
-
-use std::collections::BTreeMap;
+//! Peers' batches: authentication, verification and storage.
 
 use slotfin_ledger::{FinalizedState, PreparedPayment, prepare_payments};
-use slotfin_types::{Height, NodeIndex, Outgoing, Packet, Slot, UnixMs};
+use slotfin_types::{Height, NodeIndex, Packet, Slot, UnixMs};
 
 use super::{PaymentPool, PoolParts};
 use crate::memory::Owner;
 use crate::sealer::compute_batch_capacity;
+use crate::store::BatchHandle;
 use crate::validity::is_admissible_by_peer;
-use crate::wire::{
-    BatchId, BatchMessage, BatchSeal, ControlMessage, OBSERVER_ORIGIN, Position, decode_message,
-};
+use crate::wire::{BatchMessage, BatchSeal, OBSERVER_ORIGIN, Position, decode_message};
 
 /// Older packets are dropped undecoded, so that a node back from a pause does not verify a backlog
 /// of payments that are already finalized. Repair recovers those that are not.
@@ -40,19 +37,18 @@ struct ReceivedBatch {
     checked_height: Height,
 }
 
-fn list_pending(state: &FinalizedState, payments: &[PreparedPayment]) -> Vec<bool> {
+pub(super) fn list_pending(state: &FinalizedState, payments: &[PreparedPayment]) -> Vec<bool> {
     payments.iter().map(|prepared| !state.is_terminal(&prepared.id)).collect()
 }
 
 impl PaymentPool {
-    /// Handles packets of `Topic::Payments` with their senders, and returns one receipt for each
-    /// origin. It verifies all their signatures together, on the calling thread; several threads
-    /// may call it at once.
+    /// Handles packets of `Topic::Payments` with their senders. It verifies all their signatures
+    /// together, on the calling thread; several threads may call it at once.
     pub fn handle_batch_packets<'a>(
         &self,
         now: UnixMs,
         packets: impl IntoIterator<Item = (NodeIndex, &'a Packet)>,
-    ) -> Vec<Outgoing> {
+    ) {
         let (slot, mut packet_count) = (self.0.clock.get_slot(now), 0);
         let batches = Vec::from_iter(packets.into_iter().filter_map(|(sender, packet)| {
             packet_count += 1;
@@ -62,30 +58,22 @@ impl PaymentPool {
         let payments = batches.iter().flat_map(|batch| &batch.payments);
         let validity = self.verify_signatures(payments.map(|copy| (copy.id, &copy.payment)));
 
-        let mut receipts = BTreeMap::<NodeIndex, Vec<BatchId>>::new();
         self.with_pool_and_state(|pool, state| {
             pool.counters.dropped_packets += (packet_count - batches.len()) as u64;
             let mut validity = &validity[..];
             for batch in batches {
-                let (Delivery { seal, source, .. }, payment_count) =
-                    (batch.delivery, batch.payments.len());
+                let (source, payment_count) = (batch.delivery.source, batch.payments.len());
                 if validity
                     .split_off(..payment_count)
                     .is_none_or(|results| results.contains(&false))
                 {
                     pool.counters.discarded_payments += payment_count as u64;
                     pool.quotas.ban_peer(slot, source);
-                } else if let Some(Owner::Node(origin)) = pool.store_batch(now, state, batch)
-                    && origin != pool.node
-                    && pool.replication.sends_receipt(seal.header.sample_seed, pool.node)
-                {
-                    receipts.entry(origin).or_default().push(seal.id);
+                } else {
+                    pool.store_batch(now, state, batch);
                 }
             }
         });
-        Vec::from_iter(receipts.into_iter().map(|(origin, ids)| {
-            Outgoing::to_node(origin, ControlMessage::Receipt(ids).to_packet(slot))
-        }))
     }
 
     /// Does the checks that are cheaper than the verification of the payments' signatures.
@@ -195,13 +183,8 @@ impl PoolParts {
         }
     }
 
-    /// Stores a verified batch, and returns its owner.
-    fn store_batch(
-        &mut self,
-        now: UnixMs,
-        state: &FinalizedState,
-        batch: ReceivedBatch,
-    ) -> Option<Owner> {
+    /// Stores a verified batch, and queues it for the intake log.
+    fn store_batch(&mut self, now: UnixMs, state: &FinalizedState, batch: ReceivedBatch) {
         let ReceivedBatch { delivery, payments, mut is_pending, checked_height } = batch;
         let (Delivery { seal, source, .. }, position) = (delivery, delivery.seal.header.position);
         // A block may have been finalized, or a copy of the batch stored, during verification.
@@ -209,10 +192,9 @@ impl PoolParts {
             is_pending = list_pending(state, &payments);
         }
         if !is_pending.contains(&true) {
-            self.discard_decided_batch(&delivery, payments.len());
-            return None;
+            return self.discard_decided_batch(&delivery, payments.len());
         }
-        let owner = self.choose_owner(&delivery)?;
+        let Some(owner) = self.choose_owner(&delivery) else { return };
         let superseded = self.store.iter_at(position).filter(|other| {
             other.seal.is_some_and(|other_seal| other_seal.id == seal.id)
                 || (other.owner == Owner::UnknownObserver && owner != Owner::Proposals)
@@ -221,26 +203,35 @@ impl PoolParts {
             self.store.remove_batch(key);
         }
 
-        let has_unknown_sender = !payments.iter().all(|prepared| state.has_sender(prepared));
-        let key = self.store.insert_batch(owner, payments, is_pending).key;
-        self.store.set_seal(key, seal);
-        let status = self.store.get_status_mut(key);
-        (status.arrival_time, status.has_unknown_sender) = (now, has_unknown_sender);
+        let handle = self.insert_sealed(now, state, owner, seal, payments, is_pending);
         self.counters.received_batches += 1;
         if let Some(slot) = self.proposed.find_request(position, source) {
-            self.store.mark_proposed(key, slot);
+            self.store.mark_proposed(handle.key, slot);
             let block_size = f64::from(self.spec.set.parameters.max_block_payments);
-            self.proposed.record_answer(
-                now,
-                slot,
-                self.store[key].payments.len() as f64 / block_size,
-            );
+            let block_fraction = self.store[handle.key].payments.len() as f64 / block_size;
+            self.proposed.record_answer(now, slot, block_fraction);
         }
         self.proposed.complete_request(position, source);
         if owner != Owner::Proposals {
             self.reported.complete_request(position, source);
-            [self.node, source].into_iter().for_each(|node| self.add_holder(now, key, node));
+            self.commit.push_batch(handle);
         }
-        Some(owner)
+    }
+
+    pub(super) fn insert_sealed(
+        &mut self,
+        now: UnixMs,
+        state: &FinalizedState,
+        owner: Owner,
+        seal: BatchSeal,
+        payments: Vec<PreparedPayment>,
+        is_pending: Vec<bool>,
+    ) -> BatchHandle {
+        let has_unknown_sender = !payments.iter().all(|prepared| state.has_sender(prepared));
+        let handle = self.store.insert_batch(owner, payments, is_pending);
+        self.store.set_seal(handle.key, seal);
+        let status = self.store.get_status_mut(handle.key);
+        (status.arrival_time, status.has_unknown_sender) = (now, has_unknown_sender);
+        handle
     }
 }

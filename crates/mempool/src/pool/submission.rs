@@ -54,25 +54,21 @@ impl PaymentPool {
         results
     }
 
-    /// Refuses the `payments` whose ids are unknown, without checking a signature. A pending one is
-    /// overwritten with the pool's verified copy.
+    /// Refuses the `payments` whose ids are unknown, without checking a signature.
     pub(crate) fn refuse_unknown(
         &self,
-        payments: &mut [Payment],
+        payments: &[Payment],
         overload: Overload,
     ) -> Vec<Result<Admission, Refusal>> {
         let chain_id = &self.0.chain_id;
         let ids: Vec<_> = payments.iter().map(|payment| payment.compute_id(chain_id)).collect();
         self.with_pool_and_state(|pool, state| {
-            let decide_payment = |(payment, id): (&mut Payment, PaymentId)| {
-                if let Some((_, copy)) = pool.store.iter_copies(id).next() {
-                    *payment = copy.payment;
-                }
+            let decide_payment = |id| {
                 let admission = pool.find_known_id(state, &id);
                 pool.counters.refused_payments += u64::from(admission.is_none());
                 admission.ok_or(overload.into())
             };
-            payments.iter_mut().zip(ids).map(decide_payment).collect()
+            ids.into_iter().map(decide_payment).collect()
         })
     }
 
@@ -90,22 +86,22 @@ impl PaymentPool {
         timing.batch_period_ms(spec.membership.node_count()) + timing.replication_timeout_ms()
     }
 
-    /// Passes `action` a test of whether a payment is replicated or in a finalized block.
+    /// Passes `action` a test of whether a payment is durable and replicated, or in a finalized block.
     pub(crate) fn with_replication_test<T>(
         &self,
         action: impl FnOnce(&dyn Fn(&PaymentId) -> bool) -> T,
     ) -> T {
         self.with_pool_and_state(|pool, state| {
             action(&|id| {
-                pool.store.iter_copies(*id).any(|(batch, _)| pool.is_batch_replicated(batch))
-                    || state.is_included(id)
+                pool.store.iter_copies(*id).any(|(batch, _)| {
+                    batch.status.segment_number.is_some() && pool.is_batch_replicated(batch)
+                }) || state.is_included(id)
             })
         })
     }
 
-    /// Returns payments from this node's intake log to the pool, without verifying them again.
-    /// Those still pending when the node has caught up are broadcast.
-    pub fn restore_payments(&self, payments: &[Payment]) {
+    /// Stores verified payments for [`PoolParts::reopen_restored_batches`].
+    pub(super) fn restore_unsealed(&self, payments: &[Payment]) {
         let (shared, spec) = (&self.0, self.get_spec());
         for chunk in payments.chunks(compute_batch_capacity(&spec)) {
             let mut payments = prepare_payments(&spec.chain_id, &shared.state, chunk);
@@ -207,7 +203,7 @@ impl PoolParts {
         let is_covered = self.store.iter_copies(*id).any(|(batch, _)| {
             let is_recent =
                 batch.seal.is_some() && now.abs_diff(batch.status.arrival_time) < timeout_ms;
-            self.is_batch_replicated(batch)
+            (self.is_batch_replicated(batch) && batch.owner != Owner::Proposals)
                 || (self.is_own(batch) && (is_recent || self.sealer.is_open(batch.handle)))
         });
         !is_covered

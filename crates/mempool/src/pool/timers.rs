@@ -60,7 +60,7 @@ impl PoolParts {
             self.counters.sealed_batches += 1;
             self.store.get_status_mut(handle.key).arrival_time = now;
             self.window.record_send(now, handle, self.store[handle.key].payments.len());
-            self.add_holder(now, handle.key, self.node);
+            self.commit.push_batch(handle);
             let outgoing = self.address_batch(now, handle.key);
             if outgoing.as_ref().is_some_and(|outgoing| outgoing.packet.relay.is_some()) {
                 self.relayed_batches.push_back((now, handle));

@@ -72,7 +72,7 @@ fn missing_batches_of_a_manifest_come_from_the_proposer() {
 }
 
 #[test]
-fn restored_payments_are_broadcast_unless_they_were_finalized() {
+fn restored_payments_without_seals_are_broadcast_unless_they_were_finalized() {
     let mut network = TestNetwork::new(2, 1_000);
     let payments = [0, 1].map(|reference| create_payment(0, 1, 5, reference));
     network.submit_payment(0, payments[0]);
@@ -80,7 +80,7 @@ fn restored_payments_are_broadcast_unless_they_were_finalized() {
     let unsent_id = network.submit_payment(0, payments[1]);
 
     let mut restarted = network.chain.start_node(0, 1);
-    restarted.pool.restore_payments(&payments);
+    restarted.pool.restore_record(network.now, 0, &payments, &[]);
     assert!(restarted.pool.is_pending(&unsent_id));
     restarted.ledger.import_block(finalized.block.clone()).unwrap();
     restarted.finalize_block(&finalized);

@@ -38,7 +38,7 @@ fn relay_packet(node: &TestNode, origin: u32, relay: u32, packet: &Packet) -> Ve
     let (origin, members) = (NodeIndex(origin), Bitfield::default());
     let tree = RelayTree { origin, fanout: 1, rotation: 0, members, signature: None };
     let packet = Packet { relay: Some(Arc::new(tree)), ..packet.clone() };
-    node.handle_packet(0, NodeIndex(relay), &packet)
+    node.handle_packet(10, NodeIndex(relay), &packet)
 }
 
 #[test]

@@ -13,6 +13,7 @@ fn mutated_packets_leave_only_valid_payments_and_no_memory() {
     let [origin, mut receiver, mut validator] = [0, 1, 2].map(|index| chain.start_node(index, 0));
     origin.submit_payments(0, (0..3).map(|sender| create_payment(sender, 1, 5, 0)));
     let batch = origin.pool.handle_tick(100).remove(0).packet;
+    origin.run_write(100);
     let report = origin.pool.handle_tick(400).remove(0).packet;
     receiver.handle_packet(400, origin.index, &report);
     let request = receiver.pool.handle_tick(1_000).remove(0).packet;

@@ -3,14 +3,12 @@
 use slotfin_mempool::{Answer, ClientId, Intake, Overload, Refusal, Undecided};
 use slotfin_types::{Payment, UnixMs};
 
-use crate::fixture::{BAD_SIGNATURE, create_payment};
+use crate::fixture::create_payment;
 use crate::network::TestNetwork;
 
 struct TestIntake {
     network: TestNetwork,
     intake: Intake<()>,
-    logged_payments: Vec<Payment>,
-    is_disk_stalled: bool,
 }
 
 impl TestIntake {
@@ -18,7 +16,7 @@ impl TestIntake {
         let mut network = TestNetwork::new(node_count, 262_144);
         (network.isolated_nodes, network.now) = (isolated_nodes.into_iter().collect(), 500);
         let intake = Intake::new(network.nodes[0].pool.clone());
-        Self { network, intake, logged_payments: Vec::new(), is_disk_stalled: false }
+        Self { network, intake }
     }
 
     /// Runs until the request is answered. Returns the answer and its delay.
@@ -30,10 +28,6 @@ impl TestIntake {
             let now = network.now;
             if let Some(micro_batch) = intake.poll_micro_batch(now, now) {
                 intake.push_decided(now, micro_batch.decide_requests(now));
-            }
-            if let Some(payments) = intake.poll_write(now).filter(|_| !self.is_disk_stalled) {
-                self.logged_payments.extend(payments);
-                intake.finish_write();
             }
             if let Some(((), answer)) = intake.poll_answers(now).pop() {
                 return (answer, now - start_time);
@@ -65,7 +59,7 @@ fn an_acknowledgement_needs_more_than_a_third_of_stake() {
 #[test]
 fn an_acknowledgement_needs_the_disk() {
     let mut test = TestIntake::new(4, []);
-    test.is_disk_stalled = true;
+    test.network.nodes[0].is_disk_stalled = true;
     for _ in 0..2 {
         assert_eq!(test.send_request([create_payment(0, 1, 5, 0)]).0, Err(Undecided));
     }
@@ -82,7 +76,6 @@ fn a_timeout_leaves_the_whole_request_undecided_and_a_retry_is_acknowledged() {
 
     test.network.isolated_nodes.clear();
     assert!(test.is_acknowledged(valid));
-    assert_eq!(test.logged_payments, [valid]);
     test.network.isolated_nodes = [0].into();
     assert_eq!(test.network.run_slot(3).0.block.payments, [valid]);
 }
@@ -94,7 +87,7 @@ fn a_duplicate_of_a_peer_s_payment_is_acknowledged_without_waiting_for_reports()
     test.network.submit_payment(1, payment);
     test.network.advance_clock(530);
     let (answer, delay_ms) = test.send_request([payment]);
-    assert!(answer.is_ok() && delay_ms <= 25, "{answer:?} after {delay_ms} ms");
+    assert!(answer.is_ok() && delay_ms <= 30, "{answer:?} after {delay_ms} ms");
     assert_eq!(test.network.run_slot(3).0.block.payments, [payment]);
 }
 
@@ -113,14 +106,21 @@ fn a_full_send_window_refuses_new_payments_without_effect_until_repair_empties_i
 }
 
 #[test]
-fn an_unverified_signature_never_reaches_the_intake_log() {
+fn a_peer_confirms_only_what_is_on_its_disk() {
+    let mut test = TestIntake::new(4, []);
+    test.network.nodes[1..].iter_mut().for_each(|node| node.is_disk_stalled = true);
+    assert_eq!(test.send_request([create_payment(0, 1, 5, 0)]).0, Err(Undecided));
+}
+
+#[test]
+fn an_acknowledged_payment_survives_a_restart_of_all_peers_and_the_loss_of_its_origin() {
     let mut test = TestIntake::new(4, 2..4);
-    let (valid, mut forged) = (create_payment(0, 1, 7, 0), create_payment(0, 1, 7, 0));
-    forged.signature.0[0] = BAD_SIGNATURE;
-    test.network.submit_payment(1, valid);
-    // Two of four nodes acknowledge, but are no quorum, so the window fills.
-    assert!(test.send_request((0..1_000).map(|sender| create_payment(sender, 1, 5, 0))).0.is_ok());
-    test.network.advance_clock(test.network.now + 500);
-    assert!(test.is_acknowledged(forged));
-    assert_eq!(test.logged_payments.last(), Some(&valid));
+    let payment = create_payment(0, 1, 5, 0);
+    assert!(test.is_acknowledged(payment));
+    let network = &mut test.network;
+    network.isolated_nodes = [0].into();
+    (1..4).for_each(|index| network.restart_node(index));
+    assert_eq!(network.nodes[1].pool.list_needed_segments(), [0].into());
+    assert_eq!(network.run_slot(3).0.block.payments, [payment]);
+    assert_eq!(network.nodes[1].pool.list_needed_segments(), [].into());
 }

@@ -28,6 +28,15 @@ impl TestNetwork {
         self.nodes[node].submit_payments(self.now, [payment])[0].unwrap().id
     }
 
+    /// Restarts a node that has finalized nothing, from its intake log.
+    pub fn restart_node(&mut self, index: usize) {
+        let restarted = self.chain.start_node(index as u32, 1);
+        for write in self.nodes[index].log.take() {
+            restarted.pool.restore_record(self.now, 0, &write.payments, &write.seals);
+        }
+        self.nodes[index] = restarted;
+    }
+
     pub fn sum_counter(&self, get_counter: impl Fn(PoolCounters) -> u64) -> u64 {
         self.nodes.iter().map(|node| get_counter(node.pool.get_stats().counters)).sum()
     }
@@ -56,9 +65,14 @@ impl TestNetwork {
     pub fn advance_clock(&mut self, end_time: UnixMs) {
         while self.now < end_time {
             let wakeups = self.nodes.iter().map(|node| node.pool.get_next_wakeup(self.now));
-            self.now = wakeups.fold(end_time, u64::min);
+            let write_timeouts =
+                self.nodes.iter().filter_map(|node| node.pool.get_write_timeout_ms(self.now));
+            self.now = wakeups
+                .chain(write_timeouts.map(|timeout_ms| self.now + timeout_ms))
+                .fold(end_time, u64::min);
             for node in &self.nodes {
                 self.deliver_packets(node.index, node.pool.handle_tick(self.now));
+                self.deliver_packets(node.index, node.run_write(self.now));
             }
         }
     }

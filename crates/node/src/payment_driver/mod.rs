@@ -3,7 +3,7 @@
 //! | Thread | Work |
 //! |---|---|
 //! | `submissions-N` | verifies and admits clients' payments |
-//! | `intake-log` | writes them to disk |
+//! | `intake-log` | writes batches to disk, and sends their receipts |
 //! | `batches-N` | verifies peers' batches |
 //! | `pool-control` | handles receipts, reports and requests |
 //! | `pool-timer` | seals batches, and times out requests |
@@ -14,15 +14,17 @@ mod submission;
 mod tests;
 
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use anyhow::Context as _;
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use slotfin_core::BatchLog;
 use slotfin_crypto::{IdentityKey, verify_identity_signature, verify_payments};
 use slotfin_mempool::{BatchKeys, PaymentPool, PaymentVerifier, ReceptionQueue};
 use slotfin_network::Delivery;
-use slotfin_storage::{DataDirectory, IntakeLog};
+use slotfin_storage::DataDirectory;
 use slotfin_types::{Hash, NodeIdentity, Outgoing};
 
 pub use submission::PaymentHandle;
@@ -77,18 +79,14 @@ pub fn start_payment_driver(
     control: Receiver<Delivery>,
     batch_notifier: Sender<()>,
 ) -> anyhow::Result<PaymentHandle> {
-    let finalized_slot = pool.get_state_reader().get_finalized_header().slot;
-    let mut log =
-        IntakeLog::open(directory, finalized_slot, |payments| pool.restore_payments(&payments))
-            .context("cannot open the intake log")?;
-
-    let (timer_notifier, timer_signals) = mpsc::sync_channel(1);
-    let handle = PaymentHandle::new(pool, context.clock.clone(), timer_notifier);
-    let log_handle = handle.clone();
+    let log = BatchLog::open(context.clock.read_ms(), directory, pool.clone())
+        .context("cannot open the intake log")?;
+    let [(timer_notifier, timer_signals), (log_notifier, log_signals)] =
+        [(); 2].map(|()| mpsc::sync_channel(1));
+    let handle = PaymentHandle::new(pool, context.clock.clone(), timer_notifier, log_notifier);
+    let (DriverContext { clock, executor, .. }, log_handle) = (context.clone(), handle.clone());
     spawn_core_thread("intake-log", move || {
-        loop {
-            log_handle.run_next_write(&mut log)?;
-        }
+        run_log(&clock, &log_handle, log, &log_signals, |packet| executor.send_packet(packet))
     });
 
     let receiver = ReceptionWorker {
@@ -130,10 +128,35 @@ fn run_timer(
     let pool = handle.get_pool();
     loop {
         pool.handle_tick(clock.read_ms()).into_iter().for_each(&send_packet);
+        if pool.get_write_timeout_ms(clock.read_ms()).is_some() {
+            handle.notify_log();
+        }
         let answer_timeout = handle.send_answers();
         let pool_timeout = clock.compute_timeout(pool.get_next_wakeup(clock.read_ms()));
         // `handle` holds the sender, so the only error is the timeout.
         let _ = signals.recv_timeout(answer_timeout.into_iter().fold(pool_timeout, Ord::min));
+    }
+}
+
+fn run_log(
+    clock: &Clock,
+    handle: &PaymentHandle,
+    mut log: BatchLog,
+    signals: &mpsc::Receiver<()>,
+    send_packet: impl Fn(Outgoing),
+) -> anyhow::Result<()> {
+    let pool = handle.get_pool();
+    loop {
+        if let Some(write) = pool.poll_write(clock.read_ms()) {
+            log.append_write(&write).context("cannot append to the intake log")?;
+            log.finish_write(clock.read_ms()).into_iter().for_each(&send_packet);
+            handle.send_answers();
+            log.prune_segments().context("cannot prune the intake log")?;
+        }
+        match pool.get_write_timeout_ms(clock.read_ms()) {
+            Some(timeout_ms) => std::thread::sleep(Duration::from_millis(timeout_ms)),
+            None => signals.recv()?,
+        }
     }
 }
 

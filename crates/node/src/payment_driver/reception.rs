@@ -34,9 +34,9 @@ impl ReceptionWorker {
             let (start, start_cpu_time) = (Instant::now(), get_thread_cpu_time());
             let admitted = group.iter().filter(|delivery| executor.admit_delivery(delivery));
             let packets = admitted.map(|delivery| (delivery.sender, &delivery.packet));
-            let receipts = self.handle.get_pool().handle_batch_packets(clock.read_ms(), packets);
+            self.handle.get_pool().handle_batch_packets(clock.read_ms(), packets);
             let wait_time = start.elapsed().saturating_sub(get_thread_cpu_time() - start_cpu_time);
-            receipts.into_iter().for_each(|receipt| executor.send_packet(receipt));
+            self.handle.notify_log();
             // A full channel already holds a signal.
             let _ = self.batch_notifier.try_send(());
             self.handle.record_reception(wait_time, is_congested);

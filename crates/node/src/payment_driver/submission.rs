@@ -1,12 +1,10 @@
-//! Shares the [`Intake`] between the HTTP tasks, the submission workers and the intake log's thread.
+//! Shares the [`Intake`] between the HTTP tasks and the driver's threads.
 
 use std::sync::{Arc, mpsc::SyncSender};
 use std::time::{Duration, Instant};
 
-use anyhow::Context as _;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use slotfin_mempool::{Answer, ClientId, Intake, PaymentPool, Undecided};
-use slotfin_storage::IntakeLog;
 use slotfin_types::Payment;
 use tokio::sync::oneshot;
 
@@ -20,7 +18,7 @@ struct SharedIntake {
     start_time: Instant,
     intake: Mutex<NodeIntake>,
     micro_batch_signal: Condvar,
-    write_signal: Condvar,
+    log_notifier: SyncSender<()>,
     timer_notifier: SyncSender<()>,
 }
 
@@ -30,14 +28,19 @@ pub struct PaymentHandle(Arc<SharedIntake>);
 
 impl PaymentHandle {
     /// `timer_notifier` is signalled when the pool's or the answers' next wakeup may be earlier.
-    pub(super) fn new(pool: PaymentPool, clock: Clock, timer_notifier: SyncSender<()>) -> Self {
+    pub(super) fn new(
+        pool: PaymentPool,
+        clock: Clock,
+        timer_notifier: SyncSender<()>,
+        log_notifier: SyncSender<()>,
+    ) -> Self {
         Self(Arc::new(SharedIntake {
             intake: Mutex::new(Intake::new(pool.clone())),
             pool,
             clock,
             start_time: Instant::now(),
             micro_batch_signal: Condvar::new(),
-            write_signal: Condvar::new(),
+            log_notifier,
             timer_notifier,
         }))
     }
@@ -56,7 +59,7 @@ impl PaymentHandle {
     pub async fn submit_payments(&self, client: ClientId, payments: Vec<Payment>) -> Answer {
         match self.push_request(client, payments) {
             Ok(answer) => answer.await.unwrap_or(Err(Undecided)),
-            Err(payments) => self.0.pool.answer_without_queue(payments),
+            Err(payments) => self.0.pool.answer_without_queue(&payments),
         }
     }
 
@@ -78,23 +81,9 @@ impl PaymentHandle {
         self.0.start_time.elapsed().as_millis() as u64
     }
 
-    fn wait_for_signal(
-        &self,
-        signal: &Condvar,
-        intake: &mut MutexGuard<NodeIntake>,
-        wakeup_ms: Option<u64>,
-    ) {
-        match wakeup_ms {
-            Some(wakeup_ms) => {
-                signal.wait_until(intake, self.0.start_time + Duration::from_millis(wakeup_ms));
-            }
-            None => signal.wait(intake),
-        }
-    }
-
     /// Waits for a micro-batch, and verifies and admits its payments.
     pub(super) fn run_next_micro_batch(&self) {
-        let SharedIntake { clock, micro_batch_signal, write_signal, .. } = &*self.0;
+        let SharedIntake { clock, micro_batch_signal, .. } = &*self.0;
         let mut intake = self.0.intake.lock();
         let micro_batch = loop {
             if let Some(micro_batch) =
@@ -102,40 +91,27 @@ impl PaymentHandle {
             {
                 break micro_batch;
             }
-            let wakeup_ms = intake.get_micro_batch_wakeup();
-            self.wait_for_signal(micro_batch_signal, &mut intake, wakeup_ms);
+            match intake.get_micro_batch_wakeup().map(Duration::from_millis) {
+                Some(wakeup) => {
+                    micro_batch_signal.wait_until(&mut intake, self.0.start_time + wakeup);
+                }
+                None => micro_batch_signal.wait(&mut intake),
+            }
         };
         if intake.get_micro_batch_wakeup().is_some() {
             micro_batch_signal.notify_one();
         }
         let decided =
             MutexGuard::unlocked(&mut intake, || micro_batch.decide_requests(clock.read_ms()));
-        let previous_wakeup = intake.get_write_wakeup();
         intake.push_decided(self.read_uptime_ms(), decided);
-        if intake.get_write_wakeup() != previous_wakeup {
-            write_signal.notify_one();
-        }
         drop(intake);
         // A full channel already holds a signal.
         let _ = self.0.timer_notifier.try_send(());
     }
 
-    /// Waits for a group commit, and makes it durable in `log`.
-    pub(super) fn run_next_write(&self, log: &mut IntakeLog) -> anyhow::Result<()> {
-        let mut intake = self.0.intake.lock();
-        let payments = loop {
-            if let Some(payments) = intake.poll_write(self.read_uptime_ms()) {
-                break payments;
-            }
-            let wakeup_ms = intake.get_write_wakeup();
-            self.wait_for_signal(&self.0.write_signal, &mut intake, wakeup_ms);
-        };
-        drop(intake);
-        log.append(&payments).context("cannot append to the intake log")?;
-        self.0.intake.lock().finish_write();
-        self.send_answers();
-        let finalized_slot = self.0.pool.get_state_reader().get_finalized_header().slot;
-        log.drop_expired(finalized_slot).context("cannot prune the intake log")
+    /// Wakes the thread of the intake log, after the pool may have stored batches.
+    pub(super) fn notify_log(&self) {
+        let _ = self.0.log_notifier.try_send(());
     }
 
     /// Answers the requests that are complete or have timed out. Returns the time until the next

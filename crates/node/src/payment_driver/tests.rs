@@ -5,7 +5,7 @@ use std::thread::JoinHandle;
 use slotfin_crypto::{NodeSecrets, WalletKey};
 use slotfin_ledger::{FinalizedState, Ledger};
 use slotfin_mempool::{Admission, ClientId, PoolSetup, Refusal, Undecided};
-use slotfin_storage::MemoryDisk;
+use slotfin_storage::{IntakeLog, MemoryDisk};
 use slotfin_types::{AccountKey, ChainSpec, Genesis, NodeIndex, Payment, Reference, Slot};
 
 use super::*;
@@ -37,9 +37,11 @@ fn start_pipeline() -> TestPipeline {
 
     let disk = MemoryDisk::default();
     let directory = DataDirectory::open(Arc::new(disk.clone()), &spec).unwrap();
-    let mut log = IntakeLog::open(&directory, Slot(0), |_| {}).unwrap();
-    let (timer_notifier, timer_signals) = mpsc::sync_channel(1);
-    let handle = PaymentHandle::new(PaymentPool::new(setup), clock.clone(), timer_notifier);
+    let pool = PaymentPool::new(setup);
+    let log = BatchLog::open(0, &directory, pool.clone()).unwrap();
+    let [(timer_notifier, timer_signals), (log_notifier, log_signals)] =
+        [(); 2].map(|()| mpsc::sync_channel(1));
+    let handle = PaymentHandle::new(pool, clock.clone(), timer_notifier, log_notifier);
     for worker in [handle.clone(), handle.clone()] {
         std::thread::spawn(move || {
             loop {
@@ -50,9 +52,7 @@ fn start_pipeline() -> TestPipeline {
     let (timer_handle, log_handle) = (handle.clone(), handle.clone());
     std::thread::spawn(move || run_timer(&clock, &timer_handle, &timer_signals, drop));
     let log_thread = std::thread::spawn(move || {
-        loop {
-            log_handle.run_next_write(&mut log)?;
-        }
+        run_log(&Clock::default(), &log_handle, log, &log_signals, drop)
     });
     TestPipeline { spec, disk, handle, log_thread }
 }
@@ -88,7 +88,8 @@ async fn concurrent_requests_get_their_own_results_and_survive_a_power_loss() {
     disk.lose_power(1);
 
     let (directory, mut restored) = (DataDirectory::open(Arc::new(disk), &spec), Vec::new());
-    IntakeLog::open(&directory.unwrap(), Slot(0), |payments| restored.extend(payments)).unwrap();
+    IntakeLog::open(&directory.unwrap(), Slot(0), |record| restored.extend(record.payments))
+        .unwrap();
     restored.sort_by_key(|payment| payment.amount);
     assert_eq!((restored.len(), restored), (258, acknowledged));
 }

@@ -69,7 +69,7 @@ fn a_copy_is_consistent_while_the_node_locks_signs_finalizes_and_prunes() {
         let mut log = IntakeLog::open(&directory, Slot(0), drop).unwrap();
         finalize_each(&mut store, &chain[1..=160]);
         save_snapshot(&directory, 158).unwrap();
-        log.append(&[make_payment(&mut random, 1_000)]).unwrap();
+        log.append(&[make_payment(&mut random, 1_000)], &[]).unwrap();
         let mut heights = 161..400;
         let run_node_step = Mutex::new(|| {
             let Some(height) = random.random_ratio(1, 12).then(|| heights.next()).flatten() else {
@@ -80,7 +80,7 @@ fn a_copy_is_consistent_while_the_node_locks_signs_finalizes_and_prunes() {
             store.save_lock(&lock, &chain[height + 1..=height + 1]).unwrap();
             let source_round = lock.checkpoint.round;
             watermarks.save(Watermarks { source_round, ..Watermarks::default() }).unwrap();
-            log.append(&[make_payment(&mut random, 1_000)]).unwrap();
+            log.append(&[make_payment(&mut random, 1_000)], &[]).unwrap();
             save_snapshot(&directory, height as u64).unwrap();
             store.prune_below(Height(seed % 2 * height as u64)).unwrap();
         });

@@ -20,7 +20,7 @@ fn populate_disk(chain: &[Arc<Block>], payments: &[Payment]) -> MemoryDisk {
     save_snapshot(&directory, 2).unwrap();
     WatermarkFile::open(&directory).unwrap().save(Watermarks::default()).unwrap();
     let mut log = IntakeLog::open(&directory, Slot(0), drop).unwrap();
-    payments.chunks(2).for_each(|group| log.append(group).unwrap());
+    payments.chunks(2).for_each(|group| _ = log.append(group, &[]).unwrap());
     disk
 }
 
@@ -88,7 +88,7 @@ fn damaged_files_are_never_served_and_are_repaired() {
             Watermarks::default()
         );
         let mut replayed = Vec::new();
-        IntakeLog::open(&directory, Slot(0), |group| replayed.extend(group)).unwrap();
+        IntakeLog::open(&directory, Slot(0), |group| replayed.extend(group.payments)).unwrap();
         assert!(payments.starts_with(&replayed));
         let snapshots = SnapshotStore::open(&directory).unwrap();
         let chunks = snapshots.open_snapshot(Height(2)).and_then(|snapshot| {
@@ -162,15 +162,15 @@ fn intake_segments_are_intact_with_and_without_prewritten_zeros() {
     let payments: Vec<_> = (0..100).map(|_| make_payment(&mut random, 99)).collect();
     let mut log = IntakeLog::open(&open_directory(&disk).unwrap(), Slot(0), drop).unwrap();
     let mut sizes = Vec::from_iter(payments.chunks(1).map(|group| {
-        log.append(group).unwrap();
+        log.append(group, &[]).unwrap();
         disk.get_used_bytes()
     }));
     sizes.dedup();
     assert_eq!(sizes.len(), 7);
     drop(log);
 
-    let file = disk.open_file("intake/000000000000.log", OpenMode::Update).unwrap();
-    let records_end = 100 * (Payment::ENCODED_BYTES as u64 + 8);
+    let file = disk.open_file("intake/000000000000.batches", OpenMode::Update).unwrap();
+    let records_end = 100 * (Payment::ENCODED_BYTES as u64 + 16);
     flip_bit(&*file, records_end + 50);
     assert_eq!(verify_disk(&disk).defect_count, 1);
     flip_bit(&*file, records_end + 50);
@@ -178,7 +178,7 @@ fn intake_segments_are_intact_with_and_without_prewritten_zeros() {
         file.set_length(length).unwrap();
         assert_eq!(verify_disk(&disk).defect_count, 0);
         let (directory, mut replayed) = (open_directory(&disk).unwrap(), Vec::new());
-        IntakeLog::open(&directory, Slot(0), |group| replayed.extend(group)).unwrap();
+        IntakeLog::open(&directory, Slot(0), |group| replayed.extend(group.payments)).unwrap();
         assert_eq!(replayed, payments);
     }
 }

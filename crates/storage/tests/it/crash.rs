@@ -252,7 +252,7 @@ fn acknowledged_payments_are_replayed_until_they_expire() {
             for segment in payments.chunks(6) {
                 let mut log = IntakeLog::open(directory, Slot(0), drop)?;
                 for group in segment.chunks(2) {
-                    log.append(group)?;
+                    log.append(group, &[])?;
                     *acknowledged_count += group.len();
                 }
             }
@@ -263,8 +263,10 @@ fn acknowledged_payments_are_replayed_until_they_expire() {
             for expired_count in [0, 5, 6, 7, 18] {
                 let mut replayed = payments[..expired_count].to_vec();
                 let finalized_slot = Slot(9 + expired_count as u64);
-                IntakeLog::open(&directory, finalized_slot, |group| replayed.extend(group))
-                    .unwrap();
+                IntakeLog::open(&directory, finalized_slot, |group| {
+                    replayed.extend(group.payments)
+                })
+                .unwrap();
                 assert!(replayed.len() >= *acknowledged_count && payments.starts_with(&replayed));
             }
             assert_eq!(disk.list_directory("intake").unwrap(), [""; 0]);

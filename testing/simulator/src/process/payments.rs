@@ -2,10 +2,10 @@
 //! takes one fsync.
 
 use slotfin_chain::ChainInput;
-use slotfin_core::Effect;
-use slotfin_mempool::{Answer, ClientId, Intake, PaymentPool, ReceptionQueue};
-use slotfin_storage::{DataDirectory, IntakeLog};
-use slotfin_types::{NodeIndex, Outgoing, Packet, Payment, Topic};
+use slotfin_core::{BatchLog, Effect};
+use slotfin_mempool::{Answer, ClientId, Intake, LogWrite, PaymentPool, ReceptionQueue};
+use slotfin_storage::DataDirectory;
+use slotfin_types::{NodeIndex, Outgoing, Packet, Payment, Topic, UnixMs};
 
 use super::{Effects, Process, ProcessTime};
 
@@ -15,22 +15,23 @@ pub(crate) type RequestId = u64;
 pub(super) struct PaymentPath {
     intake: Intake<RequestId>,
     reception: ReceptionQueue<(NodeIndex, Packet)>,
-    log: IntakeLog,
+    log: BatchLog,
     new_requests: Vec<(RequestId, Payment)>,
-    /// The payments of the running write, after the uptime at which it ends.
-    running_write: Option<(u64, Vec<Payment>)>,
+    /// The running write, after the uptime at which it ends.
+    running_write: Option<(u64, LogWrite)>,
 }
 
 impl PaymentPath {
     /// Replays the intake log into `pool`.
-    pub fn open(directory: &DataDirectory, pool: &PaymentPool) -> anyhow::Result<Self> {
-        let finalized_slot = pool.get_state_reader().get_finalized_header().slot;
+    pub fn open(
+        now: UnixMs,
+        directory: &DataDirectory,
+        pool: &PaymentPool,
+    ) -> anyhow::Result<Self> {
         Ok(Self {
             intake: Intake::new(pool.clone()),
             reception: ReceptionQueue::new(pool.get_spec().clock),
-            log: IntakeLog::open(directory, finalized_slot, |payments| {
-                pool.restore_payments(&payments)
-            })?,
+            log: BatchLog::open(now, directory, pool.clone())?,
             new_requests: Vec::new(),
             running_write: None,
         })
@@ -64,17 +65,18 @@ impl Process {
         let ProcessTime { clock_ms: now, uptime_ms } = self.time;
         while let Some(group) = self.payments.reception.poll_group(now) {
             let packets = group.iter().map(|(peer, packet)| (*peer, packet));
-            self.send_pool_packets(self.pool.handle_batch_packets(now, packets));
+            self.pool.handle_batch_packets(now, packets);
             self.pass_chain_input(ChainInput::BatchesArrived);
         }
-        self.run_intake(&mut effects.answers)?;
+        self.run_intake(&mut effects.answers);
         self.send_pool_packets(self.pool.handle_tick(now));
+        self.run_writes()?;
 
         let PaymentPath { intake, reception, running_write, .. } = &mut self.payments;
         effects.answers.extend(intake.poll_answers(uptime_ms));
         let wakeups = [
             intake.get_micro_batch_wakeup(),
-            intake.get_write_wakeup(),
+            self.pool.get_write_timeout_ms(now).map(|timeout_ms| uptime_ms + timeout_ms),
             intake.get_answer_wakeup(),
             running_write.as_ref().map(|(end_ms, _)| *end_ms),
             reception.get_timeout_ms(now).map(|timeout_ms| uptime_ms + timeout_ms),
@@ -85,27 +87,33 @@ impl Process {
             .fold(uptime_ms + self.pool.get_next_wakeup(now) - now, u64::min))
     }
 
-    fn run_intake(&mut self, answers: &mut Vec<(RequestId, Answer)>) -> anyhow::Result<()> {
+    fn run_intake(&mut self, answers: &mut Vec<(RequestId, Answer)>) {
         let ProcessTime { clock_ms: now, uptime_ms } = self.time;
-        let PaymentPath { intake, log, new_requests, running_write, .. } = &mut self.payments;
+        let PaymentPath { intake, new_requests, .. } = &mut self.payments;
         for (request, payment) in new_requests.drain(..) {
             if let Err(payments) =
                 intake.push_request(uptime_ms, ClientId::default(), vec![payment], request)
             {
-                answers.push((request, self.pool.answer_without_queue(payments)));
+                answers.push((request, self.pool.answer_without_queue(&payments)));
             }
         }
         while let Some(micro_batch) = intake.poll_micro_batch(uptime_ms, now) {
             intake.push_decided(uptime_ms, micro_batch.decide_requests(now));
         }
-        if let Some((_, payments)) = running_write.take_if(|(end_ms, _)| *end_ms <= uptime_ms) {
-            log.append(&payments)?;
-            log.drop_expired(self.pool.get_state_reader().get_finalized_header().slot)?;
-            intake.finish_write();
+    }
+
+    fn run_writes(&mut self) -> anyhow::Result<()> {
+        let ProcessTime { clock_ms: now, uptime_ms } = self.time;
+        let PaymentPath { log, running_write, .. } = &mut self.payments;
+        if let Some((_, write)) = running_write.take_if(|(end_ms, _)| *end_ms <= uptime_ms) {
+            log.append_write(&write)?;
+            let receipts = log.finish_write(now);
+            log.prune_segments()?;
+            self.send_pool_packets(receipts);
         }
-        if let Some(payments) = intake.poll_write(uptime_ms) {
+        if let Some(write) = self.pool.poll_write(now) {
             let end_ms = uptime_ms + self.sample_fsync_ms().ceil() as u64;
-            self.payments.running_write = Some((end_ms, payments));
+            self.payments.running_write = Some((end_ms, write));
         }
         Ok(())
     }

@@ -76,7 +76,7 @@ impl Process {
                 FinalizedState::from_genesis(spec, &context.accounts[..], chain_seed)
                     .map_err(|error| error.to_string())
             })?;
-        let payments = PaymentPath::open(&directory, &pool)?;
+        let payments = PaymentPath::open(time.clock_ms, &directory, &pool)?;
         let replica_setup = ReplicaSetup {
             spec: spec.clone(),
             config: context.options.protocol.clone(),
