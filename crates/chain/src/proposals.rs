@@ -1,5 +1,5 @@
 //! Imports a proposal from the batches that its manifest names. If they are late or do not yield
-//! the header's body, the full body is fetched beside them.
+//! the header's body, the full body is fetched instead.
 //!
 //! A node that is behind keeps the proposals whose batches it holds. It then downloads only the
 //! blocks that it missed, and so catches up even if its spare bandwidth is below the current load.
@@ -161,6 +161,8 @@ impl PendingProposal {
     ) -> Option<Candidates> {
         match pool.resolve_manifest(context.now, &self.header, self.manifest.as_ref()?) {
             Resolution::Ready(candidates) => return Some(candidates),
+            // Answers would repeat the download, and delay the batches of later blocks.
+            Resolution::Missing { .. } if self.has_requested_body => {}
             Resolution::Missing { requests, is_arriving } => {
                 if is_arriving {
                     self.progress_time = context.now;

@@ -35,13 +35,14 @@ pub(crate) enum Availability {
     Unknown,
     /// The broadcast timeout has passed, and at most a third of stake holds it.
     Stalled,
-    /// A majority of stake holds it, so a block with it causes few requests.
+    /// Most of the peers' stake holds it, so a block with it causes few requests.
     Majority,
     /// Two thirds of stake have held it since this time.
     Quorum(UnixMs),
 }
 
 /// The answers of the recent reporters about one batch.
+#[derive(Default)]
 struct Poll {
     reporter_count: usize,
     polled_stake: u128,
@@ -122,9 +123,7 @@ impl AvailabilityTracker {
         let start_time = (status.arrival_time + REPORTING_DELAY_MS)
             .min(now.saturating_sub(period_ms + MIN_REPORTED_AGE_MS));
         let get_stake = |node| u128::from(self.spec.membership.get_node_stake(node).0);
-        // In a small sample, this node's own stake would bias the result.
-        let own_stake = if self.is_direct() { get_stake(self.node) } else { 0 };
-        let mut poll = Poll { reporter_count: 0, polled_stake: own_stake, holder_stake: own_stake };
+        let mut poll = Poll::default();
         for (peer, _) in self.reporters.iter().filter(|(_, time)| *time >= start_time) {
             poll.reporter_count += 1;
             poll.polled_stake += get_stake(*peer);

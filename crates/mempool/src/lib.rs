@@ -11,6 +11,7 @@ mod admission;
 mod availability;
 mod block_limit;
 mod group_commit;
+mod inbound_links;
 mod intake;
 mod memory;
 mod peers;

@@ -100,7 +100,7 @@ impl ReportedBatches {
         &mut self,
         now: UnixMs,
         rng: &mut impl Rng,
-        is_usable: impl Fn(NodeIndex) -> bool,
+        is_usable: impl Fn(Position, NodeIndex) -> bool,
     ) -> Vec<(Position, NodeIndex)> {
         let period_index = now / self.timing.slot_ms();
         if std::mem::replace(&mut self.addition_period_index, period_index) != period_index {
@@ -115,7 +115,7 @@ impl ReportedBatches {
             let Claim { reporter, payment_count, .. } = self.claims[position];
             let spent_count = spent_counts.entry((reporter, position.origin)).or_default();
             let remaining_count = pair_budget.saturating_sub(*spent_count);
-            remaining_count > 0 && is_usable(peer) && {
+            remaining_count > 0 && is_usable(*position, peer) && {
                 *spent_count += payment_count;
                 rng.random_range(0..payment_count) < remaining_count
             }
@@ -180,10 +180,12 @@ impl ProposedBatches {
         now: UnixMs,
         slot: Slot,
         positions: &[Position],
+        is_usable: impl Fn(Position, NodeIndex) -> bool,
     ) -> Vec<(Position, NodeIndex)> {
         let is_arriving = self.is_arriving(now, slot);
-        let requests = self.scheduler.poll_requests(now, &PROPOSED_POLICY, |position, _| {
+        let requests = self.scheduler.poll_requests(now, &PROPOSED_POLICY, |position, peer| {
             positions.binary_search(position).is_ok()
+                && is_usable(*position, peer)
                 && !(is_arriving && self.requested.contains(position))
         });
         self.requested.extend(requests.iter().map(|(position, _)| *position));
@@ -219,7 +221,7 @@ mod tests {
                     repair.add_claim(Position { origin, sequence }, claim);
                 }
             }
-            let requests = repair.poll_requests(time, &mut rng, |_| true);
+            let requests = repair.poll_requests(time, &mut rng, |_, _| true);
             requests.into_iter().map(|(position, _)| position).collect()
         }))
     }

@@ -28,8 +28,8 @@ pub use chain::{
 pub use data_directory::DataDirectory;
 pub use disk::{Disk, DiskFile, DiskLock, FileId, MemoryDisk, OpenMode, RealDisk};
 pub use error::{Result, StorageError};
-pub use node_record::has_recorded_files;
 pub use intake::{IntakeLog, IntakeRecord};
+pub use node_record::has_recorded_files;
 pub use snapshot::{Snapshot, SnapshotStore, SnapshotWriter};
 pub use value_file::ValueFile;
 pub use verify::{VerificationReport, verify_directory};

@@ -107,9 +107,7 @@ impl PaymentPool {
         let mut pool = self.lock_pool();
         let (keys, missing_positions) = pool.resolve_ranges(&ranges);
         if !missing_positions.is_empty() {
-            let requests = pool.request_proposed(now, header, &missing_positions);
-            let is_arriving = pool.proposed.is_arriving(now, header.slot);
-            return Resolution::Missing { requests, is_arriving };
+            return pool.request_proposed(now, header, &missing_positions);
         }
         keys.iter().for_each(|key| pool.store.mark_proposed(*key, header.slot));
         let batches = keys.into_iter().filter_map(|key| pool.store[key].share_contents());
@@ -239,7 +237,7 @@ impl PoolParts {
         now: UnixMs,
         header: &BlockHeader,
         positions: &[Position],
-    ) -> Vec<Outgoing> {
+    ) -> Resolution {
         // Repeated calls for one block choose the same holders.
         let seed = hash_parts(&[&header.compute_root().0, &self.node.0.to_le_bytes()]);
         let mut rng = ChaCha8Rng::from_seed(seed.0);
@@ -252,8 +250,14 @@ impl PoolParts {
         for position in positions {
             self.proposed.add_position(now, header.slot, *position, &holders);
         }
-        let requests = self.proposed.poll_requests(now, header.slot, positions);
-        self.address_requests(self.spec.clock.get_slot(now), requests)
+        let is_usable = |position, peer| !self.links.is_request_futile(now, position, peer);
+        let requests = self.proposed.poll_requests(now, header.slot, positions, is_usable);
+        let is_arriving = self.proposed.is_arriving(now, header.slot)
+            || positions
+                .iter()
+                .any(|position| !holders.iter().any(|peer| is_usable(*position, *peer)));
+        let requests = self.address_requests(self.spec.clock.get_slot(now), requests);
+        Resolution::Missing { requests, is_arriving }
     }
 
     fn sweep_batches(&mut self, state: &FinalizedState, slot: Slot) {

@@ -80,6 +80,9 @@ impl PoolParts {
         for ReportedRange { range, mean_payment_count } in &report.ranges {
             let Some(remainder) = self.add_range_holder(now, reporter, *range) else { continue };
             remainders.push(remainder);
+            if range.last.origin == reporter {
+                self.links.record_report(now, range.last);
+            }
             if !self.find_owner(range.last.origin).is_some_and(|owner| self.has_memory_for(owner)) {
                 continue;
             }

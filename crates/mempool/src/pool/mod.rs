@@ -27,6 +27,7 @@ use crate::admission::AdmissionControl;
 use crate::availability::AvailabilityTracker;
 use crate::block_limit::BlockLimit;
 use crate::group_commit::GroupCommit;
+use crate::inbound_links::InboundLinks;
 use crate::memory::{MemoryQuota, Owner};
 use crate::peers::{PeerQuotas, ReachablePeers, is_direct_network};
 use crate::repair::{ProposedBatches, ReportedBatches};
@@ -52,6 +53,7 @@ struct PoolParts {
     reported: ReportedBatches,
     proposed: ProposedBatches,
     peers: ReachablePeers,
+    links: InboundLinks,
     quotas: PeerQuotas,
     /// Payments from the intake log, which are broadcast once the node has caught up.
     restored_batches: VecDeque<BatchHandle>,
@@ -74,6 +76,7 @@ impl PoolParts {
             node: *node,
             sealer: Sealer::new(spec.clone(), keys.clone(), *node, rng.random()),
             rng,
+            links: InboundLinks::default(),
             commit: GroupCommit::default(),
             store: BatchStore::new(hasher.clone(), memory),
             admission: AdmissionControl::new(hasher, setup.state.get_finalized_header().slot),

@@ -52,7 +52,7 @@ impl PaymentPool {
         let (slot, mut packet_count) = (self.0.clock.get_slot(now), 0);
         let batches = Vec::from_iter(packets.into_iter().filter_map(|(sender, packet)| {
             packet_count += 1;
-            self.prepare_batch(slot, packet.get_origin(sender), packet)
+            self.prepare_batch(now, packet.get_origin(sender), packet)
         }));
         // Terminal payments are verified too, so that this node never serves an invalid batch.
         let payments = batches.iter().flat_map(|batch| &batch.payments);
@@ -79,14 +79,19 @@ impl PaymentPool {
     /// Does the checks that are cheaper than the verification of the payments' signatures.
     fn prepare_batch(
         &self,
-        slot: Slot,
+        now: UnixMs,
         source: NodeIndex,
         packet: &Packet,
     ) -> Option<ReceivedBatch> {
-        let (shared, spec) = (&self.0, self.get_spec());
+        let (shared, slot) = (&self.0, self.0.clock.get_slot(now));
         let BatchMessage { seal, payments } =
             is_recent_packet(slot, packet).then(|| decode_message(packet))??;
-        let mut delivery = self.lock_pool().check_delivery(slot, source, seal)?;
+        let mut pool = self.lock_pool();
+        if packet.relay.is_none() {
+            pool.links.record_batch(now, source, seal.header.position);
+        }
+        let (mut delivery, spec) = (pool.check_delivery(slot, source, seal)?, pool.spec.clone());
+        drop(pool);
         let latest_slot = slot.max(shared.state.get_finalized_header().slot);
         if !(1..=compute_batch_capacity(&spec)).contains(&payments.len())
             || !payments.iter().all(|payment| is_admissible_by_peer(latest_slot, payment))

@@ -101,10 +101,12 @@ impl PoolParts {
         self.assess_batches(now);
         output.extend(self.create_report(now));
         let node_count = self.spec.membership.node_count();
-        let requests = self.reported.poll_requests(now, &mut self.rng, |peer: NodeIndex| {
-            (self.peers.contains(peer) || peer.to_usize() >= node_count)
-                && !self.quotas.is_banned(slot, peer)
-        });
+        let requests =
+            self.reported.poll_requests(now, &mut self.rng, |position, peer: NodeIndex| {
+                (self.peers.contains(peer) || peer.to_usize() >= node_count)
+                    && !self.quotas.is_banned(slot, peer)
+                    && !self.links.is_request_futile(now, position, peer)
+            });
         output.extend(self.address_requests(slot, requests));
     }
 
