@@ -253,10 +253,13 @@ impl<'a> TreeSearch<'a> {
         if !self.goal.allows_early_leaves {
             return 0.0;
         }
+        // A larger host sends the rest of its votes to other provers.
+        let even_size = workload.vote_count.div_ceil(workload.provers.len());
         let hosts = (0..).map(NodeIndex).zip(&workload.host_counts).zip(tree.idle_times_ms());
         let mut leaves: Vec<(f64, Stake)> = hosts
             .map(|((host, count), idle_time_ms)| {
-                let end_ms = idle_time_ms + workload.cost.estimate_ms(make_leaf_shape(*count));
+                let end_ms = idle_time_ms
+                    + workload.cost.estimate_ms(make_leaf_shape(even_size.min(*count)));
                 (end_ms, self.votes.sum_stake(host, 0..*count))
             })
             .collect();
