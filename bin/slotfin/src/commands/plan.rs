@@ -12,7 +12,9 @@ use std::{
 use clap::value_parser;
 use rayon::prelude::*;
 use serde::Serialize;
-use slotfin_aggregation::{AggregationConfig, PlanReport, Planner, PositionReport};
+use slotfin_aggregation::{
+    AggregationConfig, PlanReport, Planner, PositionReport, compute_max_partial_count,
+};
 use slotfin_testkit::{
     fleet::{Distribution, Fleet},
     scenario::NetworkSettings,
@@ -73,7 +75,7 @@ struct Prediction {
     predicted_certificate_ms: u64,
     /// From signed votes to the root proof; `None` if it cannot be built within the slot.
     predicted_root_ms: Option<u64>,
-    /// Whether proofs justify the slot by the end of the merge interval.
+    /// Whether proofs justify the slot by the end of the merge interval, and fit into a packet.
     fits: bool,
     /// The time from that certificate to the end of the merge interval.
     slack_ms: i64,
@@ -171,7 +173,8 @@ fn predict_slot(args: &Args, prover_count: u32) -> anyhow::Result<Prediction> {
     Ok(Prediction {
         predicted_certificate_ms: certificate_ms,
         predicted_root_ms: vote_tree.predicted_root_ms,
-        fits: piece_count > 0 && slack_ms >= 0,
+        fits: (1..=compute_max_partial_count(args.validators as usize)).contains(&piece_count)
+            && slack_ms >= 0,
         slack_ms,
         piece_count,
         justified_at_ms,
@@ -235,6 +238,12 @@ fn write_text(writer: &mut impl Write, output: &Output, timing: Timing) -> io::R
     }
     if prediction.fits {
         writeln!(writer, "\nFits: yes. Proofs in the certificate: {}", prediction.piece_count)?;
+    } else if prediction.slack_ms >= 0 && prediction.piece_count > 0 {
+        writeln!(
+            writer,
+            "\nFits: no. {} proofs exceed the size of a packet",
+            prediction.piece_count
+        )?;
     } else {
         writeln!(writer, "\nFits: no. Proofs would be {} ms late", -prediction.slack_ms)?;
     }

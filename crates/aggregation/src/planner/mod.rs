@@ -15,7 +15,7 @@ mod votes;
 
 use std::{collections::VecDeque, sync::Arc};
 
-use slotfin_types::{ChainSpec, Roster, hash_parts};
+use slotfin_types::{ChainSpec, Packet, Roster, hash_parts};
 use ssz::Encode as _;
 
 use self::{slot::SlotPlanner, votes::RankedVotes};
@@ -27,6 +27,12 @@ const CACHE_CAPACITY: usize = 4;
 const MAX_HOP_MS: u16 = 200;
 /// The `verifier_core_count` for a roster that has none.
 const DEFAULT_CORE_COUNT: u8 = 2;
+
+/// The most partials in a certificate that fits into a packet beside its block's first payments.
+/// Each partial has one bit for each of `validator_count` validators.
+pub fn compute_max_partial_count(validator_count: usize) -> usize {
+    Packet::MAX_BODY_BYTES * 7 / 8 / validator_count.div_ceil(8)
+}
 
 /// Derives plans from rosters, and caches the latest.
 #[derive(Debug)]

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use slotfin_types::{JobShape, NodeIndex, Stake};
 
 use super::{
+    compute_max_partial_count,
     latency::LatencyModel,
     leaves::{Layout, Workload},
     tree::{Level, TreeBuilder},
@@ -51,6 +52,7 @@ pub(super) struct Goal {
 /// Lower is better; the fields are in descending order of priority.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Score {
+    is_oversized: bool,
     is_late: bool,
     is_too_shallow: bool,
     is_over_limit: bool,
@@ -196,6 +198,7 @@ impl<'a> TreeSearch<'a> {
             + RESERVE_COST_MS * f64::from(has_reserve)
             + extra_cost_ms;
         Score {
+            is_oversized: partial_count > compute_max_partial_count(self.votes.validator_count()),
             is_late,
             is_too_shallow: candidate.levels.len() < goal.min_depth.into(),
             is_over_limit: partial_count > goal.partial_limit || certificate_ms > goal.budget_ms,

@@ -2,9 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use slotfin_types::{
-    ChainSpec, NodeIndex, PROOF_BYTES, Pacing, Packet, RAW_VOTE_BYTES, Roster, Timing,
-};
+use slotfin_types::{ChainSpec, NodeIndex, PROOF_BYTES, Pacing, RAW_VOTE_BYTES, Roster, Timing};
 
 use super::{
     latency::LatencyModel,
@@ -147,11 +145,8 @@ impl<'a> SlotPlanner<'a> {
         } else {
             job_budget_ms + Timing::MAX_CONFIRM_OVERRUN_MS as f64
         };
-        // Each partial has a bit for every validator, and a finality proof travels with its block.
-        let bitfield_bytes = self.spec.membership.validator_count().div_ceil(8);
-        let max_partial_count = Packet::MAX_BODY_BYTES / 2 / bitfield_bytes;
         let plan = self.plan_round(Goal {
-            partial_limit: self.config.confirm_piece_limit.min(max_partial_count),
+            partial_limit: self.config.confirm_piece_limit,
             min_depth: 0,
             budget_ms,
             deadline_ms,

@@ -87,6 +87,11 @@ impl<'a> LiveVotes<'a> {
         Self { membership, ranked, runs, live_stake, live_count }
     }
 
+    /// The number of validators, live or not.
+    pub fn validator_count(&self) -> usize {
+        self.membership.validator_count()
+    }
+
     pub fn live_stake(&self) -> Stake {
         self.live_stake
     }
