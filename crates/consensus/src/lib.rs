@@ -24,7 +24,7 @@ pub use guard::{SigningGuard, SigningRefusal};
 pub use pre_vote::{
     BlockView, Eligibility, MAX_PRE_VOTE_STEPS, PreVote, PreVoteList, StepTimeouts,
 };
-pub use ranking::rank_proposers;
+pub use ranking::{rank_proposers, rerank_proposers};
 pub use recovery::{DiskReport, Recovery, RecoveryAnswer, RecoveryProgress};
 pub use reputation::{DEMOTION_SLOTS, Reputation};
 pub use tally::Tally;

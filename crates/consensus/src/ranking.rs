@@ -4,12 +4,21 @@ use rand_chacha::{
     ChaCha8Rng,
     rand_core::{RngCore, SeedableRng},
 };
-use slotfin_types::{ChainSpec, NodeIndex, Slot, hash_parts};
+use slotfin_types::{ChainSpec, Hash, NodeIndex, Slot, hash_parts};
 
 /// All nodes that host validators, best rank first: a weighted draw without replacement, in
 /// integer arithmetic so that every platform agrees.
 pub fn rank_proposers(spec: &ChainSpec, slot: Slot) -> Vec<NodeIndex> {
     let seed = hash_parts(&[b"slotfin/ranking/v1", &spec.chain_id.0, &slot.0.to_le_bytes()]);
+    draw_ranking(spec, seed)
+}
+
+/// Another ranking for `slot`, which nobody knows before the block `lock_root` exists.
+pub fn rerank_proposers(spec: &ChainSpec, slot: Slot, lock_root: Hash) -> Vec<NodeIndex> {
+    draw_ranking(spec, hash_parts(&[b"slotfin/reranking/v1", &lock_root.0, &slot.0.to_le_bytes()]))
+}
+
+fn draw_ranking(spec: &ChainSpec, seed: Hash) -> Vec<NodeIndex> {
     let mut random = ChaCha8Rng::from_seed(seed.0);
 
     // A binary sum tree over the remaining stake, with node `i` at `first_leaf + i`.

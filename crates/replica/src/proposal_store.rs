@@ -87,18 +87,17 @@ impl ProposalStore {
         self.slots.get(&slot)
     }
 
-    /// Moves `proposer` to the top of the ranking of `slot`.
-    pub fn promote_proposer(&mut self, slot: Slot, proposer: NodeIndex) {
-        if let Some(SlotProposals { ranking, candidates, .. }) = self.slots.get_mut(&slot)
-            && let Some(old_rank) = ranking.iter().position(|node| *node == proposer)
-        {
-            ranking[..=old_rank].rotate_right(1);
-            let get_new_rank =
-                |rank| if rank <= old_rank { (rank + 1) % (old_rank + 1) } else { rank };
-            *candidates = (std::mem::take(candidates).into_iter())
-                .map(|(rank, candidate)| (get_new_rank(rank), candidate))
-                .collect();
-        }
+    /// Replaces the ranking of `slot` by `new_ranking`, which has the same nodes.
+    pub fn replace_ranking(&mut self, slot: Slot, new_ranking: Vec<NodeIndex>) {
+        let Some(SlotProposals { ranking, candidates, .. }) = self.slots.get_mut(&slot) else {
+            return;
+        };
+        let find_new_rank =
+            |rank: usize| new_ranking.iter().position(|node| *node == ranking[rank]);
+        *candidates = (std::mem::take(candidates).into_iter())
+            .filter_map(|(rank, candidate)| Some((find_new_rank(rank)?, candidate)))
+            .collect();
+        *ranking = new_ranking;
     }
 
     /// Whether the signature of `signed` is worth verifying. Charges the quota of `origin`.

@@ -1,5 +1,6 @@
 //! Bans proposers that equivocate, and reacts to a slot whose vote has split.
 
+use slotfin_consensus::rerank_proposers;
 use slotfin_types::SignedProposal;
 
 use super::Replica;
@@ -34,12 +35,10 @@ impl Replica {
         {
             self.split_slot = Some(slot);
             self.demote_leading_proposer();
-            // The next proposers may be faulty too. The lock's proposer has just led a good slot.
-            if let Some(header) = self.fork_choice.get_header(&self.locks.lock().checkpoint.root)
-                && !self.reputation.is_demoted(header.proposer)
-            {
-                self.proposals.promote_proposer(slot + 1, header.proposer);
-            }
+            // The schedule is public, so an attacker may hold the next proposers too.
+            let lock_root = self.locks.lock().checkpoint.root;
+            let ranking = rerank_proposers(self.context.spec(), slot + 1, lock_root);
+            self.proposals.replace_ranking(slot + 1, ranking);
         }
     }
 

@@ -48,12 +48,12 @@ fn an_implausible_proposal_is_not_verified() {
 }
 
 #[test]
-fn a_promotion_keeps_each_candidate_with_its_proposer() {
+fn a_new_ranking_keeps_each_candidate_with_its_proposer() {
     let (context, mut store, ranking) = create_store();
     for proposer in &ranking {
         store.insert_proposal(Verified::assume_verified(create_proposal(&context, *proposer)));
     }
-    store.promote_proposer(SLOT, ranking[2]);
+    store.replace_ranking(SLOT, [2, 0, 1, 3].map(|rank| ranking[rank]).into());
     let proposals = store.get_slot(SLOT).unwrap();
     let proposers =
         proposals.candidates().values().map(|candidate| candidate.signed.proposal.header.proposer);
