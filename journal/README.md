@@ -34,6 +34,7 @@ One entry for each design decision: the problem, the options with their figures,
 
 ## Node and clients
 
+- [shared-core](shared-core.md): one core under the node and the simulator, the signer, and Byzantine behavior as interceptors.
 - [transport](transport.md): connections, stall detection and fault injection.
 - [node-start-up](node-start-up.md): start-up time with 65,536 validators.
 - [http-server](http-server.md): limits and the cost of a request.
