@@ -3,16 +3,21 @@
 
 use std::{
     collections::{HashMap, VecDeque},
+    net::IpAddr,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
+use futures_util::FutureExt as _;
 use parking_lot::Mutex;
 use slotfin_types::{BlockHeader, Height};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
     ApiResult, Backend,
     block_json::BlockJson,
-    blocking::{ReadQueue, run_blocking},
+    blocking::{FairQueue, ReadQueue, run_blocking},
+    memory::MemoryLimits,
 };
 
 /// The last loaded blocks stay cached without a reader, within these limits; the very last always.
@@ -21,6 +26,12 @@ const MAX_RETAINED_PAYMENTS: usize = 50_000;
 /// Blocks this close to the tip skip all queues, so readers of history never delay live events.
 pub(crate) const LIVE_BLOCK_COUNT: u64 = 3;
 const MAX_CONCURRENT_READS: usize = 2;
+/// A payment with its outcome, its id and its entry in the index by recipient.
+const PAYMENT_MEMORY_BYTES: usize = 216;
+/// The time for which an old block may stay in memory while other reads wait.
+pub(crate) const MIN_HOLD_DURATION: Duration = Duration::from_millis(250);
+/// The time for which a block that was loaded near the tip may stay in memory without a permit.
+const LIVE_HOLD_DURATION: Duration = Duration::from_secs(8);
 
 /// Locked while its block is loaded.
 type CacheEntry = Arc<tokio::sync::RwLock<Weak<BlockJson>>>;
@@ -32,18 +43,27 @@ pub(crate) struct BlockCache {
     reads: ReadQueue,
     /// One unit for each payment of an old block in memory.
     memory: ReadQueue,
+    max_payment_count: u32,
+    /// Each read that waits for `memory` holds a clone.
+    memory_waiters: Arc<()>,
+    /// Limits each client's reads in the queue of `memory`.
+    clients: FairQueue,
 }
 
 impl BlockCache {
-    pub(crate) fn new(backend: Arc<dyn Backend>) -> Self {
+    pub(crate) fn new(backend: Arc<dyn Backend>, limits: MemoryLimits) -> Self {
         let max_block_payments = backend.get_spec().genesis.max_block_payments as usize;
+        let max_payment_count = (limits.block_bytes / PAYMENT_MEMORY_BYTES)
+            .clamp(1, 2 * max_block_payments + MAX_RETAINED_PAYMENTS);
         Self {
             backend,
             entries: Mutex::default(),
             retained_blocks: Mutex::default(),
             reads: ReadQueue::new("block reads", MAX_CONCURRENT_READS),
-            // Whatever is retained, one block of the largest size still fits.
-            memory: ReadQueue::new("old blocks", 2 * max_block_payments + MAX_RETAINED_PAYMENTS),
+            memory: ReadQueue::new("old blocks", max_payment_count),
+            max_payment_count: max_payment_count as u32,
+            memory_waiters: Arc::default(),
+            clients: FairQueue::new("this client's reads of old blocks", MAX_CONCURRENT_READS),
         }
     }
 
@@ -54,6 +74,7 @@ impl BlockCache {
 
     pub(crate) async fn read_block(
         &self,
+        client: IpAddr,
         height: Height,
         tip: Height,
     ) -> ApiResult<Arc<BlockJson>> {
@@ -62,19 +83,46 @@ impl BlockCache {
             self.read_header(height).await?;
         }
         let entry = self.get_entry(height);
-        if let Some(block) = entry.read().await.upgrade() {
-            return Ok(block);
-        }
-        let mut cached = entry.write().await;
-        if let Some(block) = cached.upgrade() {
+        let get_usable =
+            |cached: &Weak<BlockJson>| cached.upgrade().filter(|block| !self.must_release(block));
+        if let Some(block) = get_usable(&*entry.read().await) {
             return Ok(block);
         }
         let is_live = tip < height + LIVE_BLOCK_COUNT;
+        let _client_permit =
+            if is_live { None } else { Some(self.clients.admit_client(client).await?) };
+        let mut cached = entry.write().await;
+        if let Some(block) = get_usable(&cached) {
+            return Ok(block);
+        }
         let block = Arc::new(self.load_block(height, is_live).await?);
         *cached = Arc::downgrade(&block);
         drop(cached);
         self.retain_block(block.clone());
         Ok(block)
+    }
+
+    /// Whether the readers of `block` must drop it, and read it again if they still need it.
+    pub(crate) fn must_release(&self, block: &BlockJson) -> bool {
+        match block.memory_permit {
+            Some(_) => self.has_memory_waiters() && block.load_time.elapsed() >= MIN_HOLD_DURATION,
+            None => block.load_time.elapsed() >= LIVE_HOLD_DURATION,
+        }
+    }
+
+    fn has_memory_waiters(&self) -> bool {
+        Arc::strong_count(&self.memory_waiters) > 1
+    }
+
+    /// A block above the capacity takes all of it.
+    async fn acquire_memory(&self, payment_count: u32) -> ApiResult<OwnedSemaphorePermit> {
+        let acquire_units = || self.memory.acquire_units(payment_count.min(self.max_payment_count));
+        if let Some(permit) = acquire_units().now_or_never() {
+            return permit;
+        }
+        let _waiter = self.memory_waiters.clone();
+        self.retained_blocks.lock().retain(|block| block.memory_permit.is_none());
+        acquire_units().await
     }
 
     fn get_entry(&self, height: Height) -> CacheEntry {
@@ -94,12 +142,15 @@ impl BlockCache {
             return Ok(BlockJson::new(run_blocking(read).await??, None));
         }
         let payment_count = self.read_header(height).await?.payment_count;
-        let memory_permit = self.memory.acquire_units(payment_count).await?;
+        let memory_permit = self.acquire_memory(payment_count).await?;
         Ok(BlockJson::new(self.reads.run_read(read).await?, Some(memory_permit)))
     }
 
     fn retain_block(&self, block: Arc<BlockJson>) {
         let mut blocks = self.retained_blocks.lock();
+        if block.memory_permit.is_some() && self.has_memory_waiters() {
+            return;
+        }
         blocks.push_front(block);
         let mut payment_count = 0;
         let within_limits = blocks.iter().take(MAX_RETAINED_BLOCKS).take_while(|block| {

@@ -4,17 +4,15 @@
 //! first chunk is sent while later ones are still unrendered. Each reader renders its own chunks,
 //! which was faster than keeping shared ones (journal/block-json-and-event-streams.md).
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc, time::Instant};
 
-use bytes::Bytes;
 use slotfin_types::{AccountKey, BlockHeader, Outcome, api::BlockResponse};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit};
 
 use crate::{ApiResult, FinalizedBlock, blocking::run_blocking};
 
-/// Makes chunks of about 90 KB.
-const CHUNK_PAYMENTS: usize = 256;
-const TYPICAL_PAYMENT_JSON_BYTES: usize = 360;
+/// Exceeds the longest JSON of a payment, with the end of a block and of an event.
+const MAX_PAYMENT_JSON_BYTES: usize = 448;
 
 /// The response for `header`, without the list of payments.
 pub(crate) fn describe_header(header: &BlockHeader) -> BlockResponse {
@@ -29,28 +27,34 @@ pub(crate) fn describe_header(header: &BlockHeader) -> BlockResponse {
     }
 }
 
+/// The key prefix of a payment's recipient, and the payment's index.
+pub(crate) type RecipientEntry = (u64, usize);
+
 /// A block with its index by recipient, which is built on first use.
 pub(crate) struct BlockJson {
     source: FinalizedBlock,
     /// The JSON up to the first payment.
-    prefix: Bytes,
-    /// Pairs of a recipient's key prefix and a payment index, sorted.
-    recipient_index: OnceCell<Vec<(u64, usize)>>,
-    _memory_permit: Option<OwnedSemaphorePermit>,
+    pub(crate) prefix: String,
+    /// Sorted by key prefix, recipient and index.
+    recipient_index: OnceCell<Vec<RecipientEntry>>,
+    pub(crate) load_time: Instant,
+    /// `None` for a block that was loaded near the tip.
+    pub(crate) memory_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl BlockJson {
     /// `memory_permit` is released when the last reader drops the block.
     pub(crate) fn new(source: FinalizedBlock, memory_permit: Option<OwnedSemaphorePermit>) -> Self {
-        let mut prefix = serde_json::to_vec(&describe_header(&source.block.header))
+        let mut prefix = serde_json::to_string(&describe_header(&source.block.header))
             .expect("a block response has only string keys");
         prefix.pop();
-        prefix.extend_from_slice(br#","payments":["#);
+        prefix.push_str(r#","payments":["#);
         Self {
-            prefix: prefix.into(),
+            prefix,
             source,
             recipient_index: OnceCell::new(),
-            _memory_permit: memory_permit,
+            load_time: Instant::now(),
+            memory_permit,
         }
     }
 
@@ -58,54 +62,56 @@ impl BlockJson {
         self.source.block.payments.len()
     }
 
-    /// The indexes of the payments to `recipient`, ascending.
-    pub(crate) async fn find_payments_to(&self, recipient: &AccountKey) -> ApiResult<Vec<usize>> {
+    /// The payments to `recipient`, by ascending index.
+    pub(crate) async fn find_payments_to(
+        &self,
+        recipient: &AccountKey,
+    ) -> ApiResult<&[RecipientEntry]> {
         let build_index = || {
             let block = Arc::clone(&self.source.block);
             run_blocking(move || {
                 let prefixes =
                     block.payments.iter().map(|payment| get_key_prefix(&payment.recipient));
-                let mut entries: Vec<_> = prefixes.zip(0..).collect();
+                let mut entries: Vec<RecipientEntry> = prefixes.zip(0..).collect();
                 entries.sort_unstable();
+                for run in entries.chunk_by_mut(|left, right| left.0 == right.0) {
+                    run.sort_by_key(|entry| block.payments[entry.1].recipient);
+                }
                 entries
             })
         };
         let entries = self.recipient_index.get_or_try_init(build_index).await?;
-        let key_prefix = get_key_prefix(recipient);
-        Ok(entries[entries.partition_point(|entry| entry.0 < key_prefix)..]
-            .iter()
-            .take_while(|entry| entry.0 == key_prefix)
-            .map(|entry| entry.1)
-            .filter(|index| self.source.block.payments[*index].recipient == *recipient)
-            .collect())
+        let compare_entry = |entry: &RecipientEntry| {
+            (entry.0.cmp(&get_key_prefix(recipient)))
+                .then_with(|| self.source.block.payments[entry.1].recipient.cmp(recipient))
+        };
+        let start = entries.partition_point(|entry| compare_entry(entry).is_lt());
+        Ok(&entries[start..entries.partition_point(|entry| compare_entry(entry).is_le())])
     }
 
-    /// The block's JSON on one line, with the payments at `selected_indexes`, or with all.
-    pub(crate) fn iter_chunks<'a>(
-        &'a self,
-        selected_indexes: Option<&'a [usize]>,
-    ) -> impl Iterator<Item = Bytes> + Send + 'a {
-        let payment_count = selected_indexes.map_or(self.get_payment_count(), <[usize]>::len);
-        let payments = (0..payment_count).step_by(CHUNK_PAYMENTS).map(move |start| {
-            let range = start..payment_count.min(start + CHUNK_PAYMENTS);
-            let chunk = match selected_indexes {
-                Some(indexes) => self.render_payments(indexes[range].iter().copied()),
-                None => self.render_payments(range),
-            };
-            if start == 0 { chunk.slice(1..) } else { chunk }
-        });
-        [self.prefix.clone()].into_iter().chain(payments).chain([Bytes::from_static(b"]}")])
-    }
-
-    /// Renders a comma and a `BlockPayment` for each index. Hex and digits need no escaping, which
-    /// is where `serde_json` spends its time; a test keeps the two outputs identical.
-    fn render_payments(&self, indexes: impl ExactSizeIterator<Item = usize>) -> Bytes {
-        let mut json = String::with_capacity(indexes.len() * TYPICAL_PAYMENT_JSON_BYTES);
+    /// Appends as many of the payments at `positions` as fit in `capacity_bytes`, and removes them
+    /// from `positions`. A position refers to `selected_indexes`, or without them to the block.
+    ///
+    /// Hex and digits need no escaping, which is where `serde_json` spends its time; a test keeps
+    /// the two outputs identical.
+    pub(crate) fn render_payments(
+        &self,
+        json: &mut String,
+        capacity_bytes: usize,
+        positions: &mut Range<usize>,
+        selected_indexes: Option<&[RecipientEntry]>,
+    ) {
+        let count = positions.len().min((capacity_bytes - json.len()) / MAX_PAYMENT_JSON_BYTES);
+        json.reserve_exact(count * MAX_PAYMENT_JSON_BYTES);
         let (mut long_hex, mut short_hex) = (hex::Buffer::<32>::new(), hex::Buffer::<16>::new());
         let mut digits = itoa::Buffer::new();
-        for index in indexes {
+        for position in positions.take(count) {
+            let index = selected_indexes.map_or(position, |entries| entries[position].1);
+            if position > 0 {
+                json.push(',');
+            }
             let payment = &self.source.block.payments[index];
-            json.extend([r#",{"id":""#, long_hex.format(&self.source.payment_ids[index].0)]);
+            json.extend([r#"{"id":""#, long_hex.format(&self.source.payment_ids[index].0)]);
             json.extend([r#"","sender":""#, long_hex.format(&payment.sender.0)]);
             json.extend([r#"","recipient":""#, long_hex.format(&payment.recipient.0)]);
             json.extend([r#"","amount":""#, digits.format(payment.amount)]);
@@ -118,7 +124,6 @@ impl BlockJson {
                 }
             });
         }
-        json.into()
     }
 }
 

@@ -71,9 +71,17 @@ impl FairQueue {
         client: IpAddr,
         read: impl FnOnce() -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let client_queue = self.get_client_queue(client);
-        let _permit = client_queue.acquire_units(1).await?;
+        let _permit = self.admit_client(client).await?;
         self.shared.run_read(read).await
+    }
+
+    /// Waits until `client` has fewer than `capacity` requests in progress. The result counts as one.
+    pub(crate) async fn admit_client(
+        &self,
+        client: IpAddr,
+    ) -> ApiResult<(OwnedSemaphorePermit, Arc<ReadQueue>)> {
+        let client_queue = self.get_client_queue(client);
+        Ok((client_queue.acquire_units(1).await?, client_queue))
     }
 
     fn get_client_queue(&self, client: IpAddr) -> Arc<ReadQueue> {

@@ -38,6 +38,9 @@ pub struct ApiConfig {
     pub body_timeout_ms: NonZeroU32,
     /// Closes a connection whose client has not read one block, or reads nothing.
     pub send_timeout_ms: NonZeroU32,
+    /// The server's part of the node's memory budget. It is not a key of the table.
+    #[serde(skip)]
+    pub memory_bytes: usize,
 }
 
 impl Default for ApiConfig {
@@ -55,6 +58,7 @@ impl Default for ApiConfig {
             header_timeout_ms: to_nonzero(30_000),
             body_timeout_ms: to_nonzero(10_000),
             send_timeout_ms: to_nonzero(30_000),
+            memory_bytes: 1 << 30,
         }
     }
 }

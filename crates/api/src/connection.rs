@@ -30,17 +30,19 @@ use tokio_io_timeout::TimeoutWriter;
 use crate::{
     ApiError,
     config::to_duration,
+    connection_table::ConnectionPermit,
     cors::apply_cors,
     error::RETRY_AFTER_SECONDS,
-    limits::ConnectionPermit,
     routes::build_router,
+    socket::{MAX_HEAD_BYTES, MonitoredSocket},
     state::{ApiState, SharedState},
 };
 
 /// Connections over the limit that are being sent their 429. Further ones are closed at once.
 const MAX_REFUSED_CONNECTIONS: usize = 128;
-/// The read buffer and the write buffer of a connection, and so the largest request head.
-const MAX_BUFFER_BYTES: usize = 64 << 10;
+/// Without this, the kernel holds megabytes for each client that does not read.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 16 << 10;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -96,34 +98,52 @@ async fn serve_connection(
     let Ok(mut socket) = socket.set_nodelay(true).and_then(|()| TcpStream::from_std(socket)) else {
         return;
     };
-    let mut writer = TimeoutWriter::new(&mut socket);
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+    let activity = &permit.activity;
+    let mut writer = TimeoutWriter::new(MonitoredSocket::new(
+        &mut socket,
+        activity.clone(),
+        &state.limits.buffer_quota,
+    ));
     writer.set_timeout(Some(to_duration(state.config.send_timeout_ms)));
     let service = service_fn(|request| async {
+        activity.record_head();
         let handler = |request| handle_request(&state, &router, &permit, request);
         let response = apply_cors(&state.config.cors_origins, request, handler).await;
         state.metrics.count_response(response.extensions().get::<ErrorCode>().copied());
+        activity.record_response();
         Ok::<_, Infallible>(response)
     });
     let mut connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(to_duration(state.config.header_timeout_ms))
         .half_close(true)
-        .max_buf_size(MAX_BUFFER_BYTES)
+        .max_buf_size(MAX_HEAD_BYTES)
         .serve_connection(TokioIo::new(Box::pin(writer)), service);
     // The server waits at shutdown until all such receivers are dropped.
     let mut is_stopping = state.is_stopping.subscribe();
     let result = tokio::select! {
-        result = &mut connection => result,
+        result = &mut connection => Some(result),
+        () = activity.evicted.notified() => None,
         () = is_stopping.wait_for(|is_stopping| *is_stopping).map(drop) => {
             std::pin::Pin::new(&mut connection).graceful_shutdown();
-            (&mut connection).await
+            Some((&mut connection).await)
         }
     };
     drop(connection);
+    let Some(result) = result else {
+        // A reset frees the kernel's buffers at once.
+        let _ = socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO));
+        return;
+    };
     if let Err(error) = result {
         tracing::debug!(%error, client = %permit.client, "an API connection failed");
     }
-    close_socket(socket, &[]).await;
+    tokio::select! {
+        () = close_socket(socket, &[]) => {}
+        () = activity.evicted.notified() => {}
+    }
 }
 
 async fn handle_request(
@@ -140,6 +160,7 @@ async fn handle_request(
             return ([(CONNECTION, HeaderValue::from_static("close"))], error).into_response();
         }
     };
+    permit.activity.record_body();
     if let Err(error) = state.limits.check_request_rate(permit.client) {
         return error.into_response();
     }

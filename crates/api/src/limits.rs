@@ -1,56 +1,29 @@
 //! The limits that apply to every route: connections, request rate and request bodies.
 
-use std::{collections::HashMap, net::IpAddr, sync::Arc};
+use std::{net::IpAddr, sync::Arc};
 
 use axum::body::Body;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use governor::{DefaultKeyedRateLimiter, Quota};
 use hyper::body::Body as _;
-use parking_lot::Mutex;
 use slotfin_types::api::ErrorCode;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::{ApiConfig, ApiError, ApiResult, config::to_duration};
+use crate::{
+    ApiConfig, ApiError, ApiResult,
+    config::to_duration,
+    connection_table::{ConnectionPermit, ConnectionTable},
+    memory::MemoryLimits,
+};
 
 /// The largest body of a batch. 1,000 payments take about 400 KB.
 const MAX_BODY_BYTES: usize = 1 << 20;
 /// The largest body of a single payment. Bodies up to this size are bounded by the connection
 /// limit alone, so that batches cannot crowd them out.
 pub(crate) const MAX_PAYMENT_BODY_BYTES: usize = 8 << 10;
-/// The total size of the larger bodies whose requests are in progress.
-const MAX_BUFFERED_BODY_BYTES: usize = 64 << 20;
-/// One client's part of that, so that its unfinished bodies cannot exclude all other batches.
-const MAX_CLIENT_BODY_BYTES: usize = 48 << 20;
 
-#[derive(Default)]
-struct ConnectionCounts {
-    total: u32,
-    by_client: HashMap<IpAddr, u32>,
-    /// The unused body bytes of each client in `by_client`.
-    body_quotas: HashMap<IpAddr, Arc<Semaphore>>,
-}
-
-/// Counts as one connection of `client` until it is dropped.
-pub(crate) struct ConnectionPermit {
-    pub(crate) client: IpAddr,
-    body_quota: Arc<Semaphore>,
-    counts: Arc<Mutex<ConnectionCounts>>,
-}
-
-impl Drop for ConnectionPermit {
-    fn drop(&mut self) {
-        let mut counts = self.counts.lock();
-        counts.total -= 1;
-        if let Some(count @ 2..) = counts.by_client.remove(&self.client) {
-            counts.by_client.insert(self.client, count - 1);
-        } else {
-            counts.body_quotas.remove(&self.client);
-        }
-    }
-}
-
-/// A request body. It counts toward `MAX_BUFFERED_BODY_BYTES` until it is dropped.
+/// A request body. It counts toward the memory for bodies until it is dropped.
 #[derive(Default)]
 pub(crate) struct BufferedBody<'a> {
     pub(crate) bytes: Bytes,
@@ -59,47 +32,36 @@ pub(crate) struct BufferedBody<'a> {
 
 pub(crate) struct Limits {
     config: ApiConfig,
-    connections: Arc<Mutex<ConnectionCounts>>,
+    connections: ConnectionTable,
     request_rates: DefaultKeyedRateLimiter<IpAddr>,
     body_bytes: Semaphore,
+    /// The unused bytes for large response chunks and large request heads.
+    pub(crate) buffer_quota: Arc<Semaphore>,
 }
 
 impl Limits {
     pub(crate) fn new(config: &ApiConfig) -> Self {
         let quota = Quota::per_second(config.max_requests_per_second_per_client);
+        let memory = MemoryLimits::new(config.memory_bytes);
         Self {
             config: config.clone(),
-            connections: Arc::default(),
+            connections: ConnectionTable::new(config),
             request_rates: DefaultKeyedRateLimiter::keyed(quota),
-            body_bytes: Semaphore::new(MAX_BUFFERED_BODY_BYTES),
+            body_bytes: Semaphore::new(memory.body_bytes),
+            buffer_quota: Arc::new(Semaphore::new(memory.buffer_bytes)),
         }
     }
 
     pub(crate) fn admit_connection(&self, client: IpAddr) -> ApiResult<ConnectionPermit> {
-        let ApiConfig { max_connections, max_connections_per_client: max_per_client, .. } =
-            self.config;
-        let mut counts = self.connections.lock();
-        let message = if counts.total >= max_connections.get() {
-            format!("api.max_connections ({max_connections}) is reached")
-        } else if counts.by_client.get(&client).is_some_and(|count| *count >= max_per_client.get())
-        {
-            format!("client {client} has reached api.max_connections_per_client ({max_per_client})")
-        } else {
-            counts.total += 1;
-            *counts.by_client.entry(client).or_default() += 1;
-            let create_quota = || Arc::new(Semaphore::new(MAX_CLIENT_BODY_BYTES));
-            let body_quota = counts.body_quotas.entry(client).or_insert_with(create_quota).clone();
-            return Ok(ConnectionPermit { client, body_quota, counts: self.connections.clone() });
-        };
-        Err(ApiError::new(ErrorCode::Overloaded, message))
+        self.connections.admit_connection(client)
     }
 
     pub(crate) fn get_connection_count(&self) -> u32 {
-        self.connections.lock().total
+        self.connections.get_connection_count()
     }
 
     pub(crate) fn get_buffered_body_bytes(&self) -> usize {
-        MAX_BUFFERED_BODY_BYTES - self.body_bytes.available_permits()
+        MemoryLimits::new(self.config.memory_bytes).body_bytes - self.body_bytes.available_permits()
     }
 
     pub(crate) fn check_request_rate(&self, client: IpAddr) -> ApiResult<()> {
@@ -201,6 +163,6 @@ mod tests {
         }
         drop(bodies);
         drop(connections);
-        assert!(limits.connections.lock().body_quotas.is_empty());
+        assert_eq!(limits.connections.get_client_count(), 0);
     }
 }

@@ -20,6 +20,7 @@ use crate::{
     blocking::{FairQueue, ReadQueue},
     latency::LatencySampler,
     limits::Limits,
+    memory::MemoryLimits,
     metrics::Metrics,
     staleness::{Staleness, StalenessMonitor},
 };
@@ -57,7 +58,7 @@ impl ApiState {
         Ok(Self {
             status: backend.subscribe_status(),
             is_stopping: watch::Sender::new(false),
-            blocks: BlockCache::new(backend.clone()),
+            blocks: BlockCache::new(backend.clone(), MemoryLimits::new(config.memory_bytes)),
             receipts: FairQueue::new("receipts", MAX_CONCURRENT_RECEIPTS),
             uncached_receipts: FairQueue::new(
                 "receipts of old blocks",

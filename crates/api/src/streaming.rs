@@ -3,45 +3,94 @@
 //! The producer is a task, not a stream, because a body is not polled while its client reads
 //! nothing. A task still reaches its timeout then, and releases the block that it holds.
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use axum::body::Body;
 use bytes::Bytes;
 use futures_util::{StreamExt, future::ready, stream};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-const QUEUED_CHUNK_COUNT: usize = 6;
+use crate::{config::to_duration, state::ApiState};
+
+/// The size of a chunk while the server's shared buffer has capacity.
+const LARGE_CHUNK_BYTES: usize = 96 << 10;
+/// The size of a chunk otherwise. It is part of the connection's own memory, so stalled clients
+/// cannot stop another client's response.
+const SMALL_CHUNK_BYTES: usize = 8 << 10;
+/// A body's unwritten chunks are at most this many large ones, or one small one.
+const WINDOW_CHUNK_COUNT: u32 = 4;
+
+/// The memory for one chunk, which is released once the socket has accepted the chunk.
+pub(crate) struct ChunkPermit {
+    _window_permit: OwnedSemaphorePermit,
+    buffer_permit: Option<OwnedSemaphorePermit>,
+}
+
+impl ChunkPermit {
+    pub(crate) fn get_capacity_bytes(&self) -> usize {
+        if self.buffer_permit.is_some() { LARGE_CHUNK_BYTES } else { SMALL_CHUNK_BYTES }
+    }
+}
+
+struct Chunk {
+    text: String,
+    _permit: ChunkPermit,
+}
+
+impl AsRef<[u8]> for Chunk {
+    fn as_ref(&self) -> &[u8] {
+        self.text.as_bytes()
+    }
+}
 
 /// The producer's end of a body.
 pub(crate) struct BodySender {
-    chunks: mpsc::Sender<Bytes>,
-    send_timeout: Duration,
+    chunks: mpsc::UnboundedSender<Bytes>,
+    window: Arc<Semaphore>,
+    buffer_quota: Arc<Semaphore>,
+    pub(crate) send_timeout: Duration,
 }
 
 impl BodySender {
-    /// Fails unless the client takes all of `chunks` within the send timeout.
-    pub(crate) async fn send_chunks(
-        &self,
-        chunks: impl IntoIterator<Item = Bytes>,
-    ) -> io::Result<()> {
-        let send_all = async {
-            for chunk in chunks {
-                self.chunks.send(chunk).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
-            }
-            Ok(())
+    /// Waits until the client has read enough for another chunk. It is cancellation safe.
+    pub(crate) async fn reserve_chunk(&self) -> io::Result<ChunkPermit> {
+        let acquire_window = async |count| {
+            self.window.clone().acquire_many_owned(count).await.map_err(io::Error::other)
         };
-        tokio::time::timeout(self.send_timeout, send_all).await?
+        let mut window_permit = acquire_window(1).await?;
+        let buffer_permit =
+            self.buffer_quota.clone().try_acquire_many_owned(LARGE_CHUNK_BYTES as u32).ok();
+        if buffer_permit.is_none() {
+            window_permit.merge(acquire_window(WINDOW_CHUNK_COUNT - 1).await?);
+        }
+        Ok(ChunkPermit { _window_permit: window_permit, buffer_permit })
+    }
+
+    pub(crate) fn send_chunk(&self, text: String, permit: ChunkPermit) -> io::Result<()> {
+        let chunk = Bytes::from_owner(Chunk { text, _permit: permit });
+        Ok(self.chunks.send(chunk).map_err(|_| io::ErrorKind::BrokenPipe)?)
+    }
+
+    /// Sends a short `text`. Fails unless the client reads within the send timeout.
+    pub(crate) async fn send_text(&self, text: String) -> io::Result<()> {
+        let permit = tokio::time::timeout(self.send_timeout, self.reserve_chunk()).await??;
+        self.send_chunk(text, permit)
     }
 }
 
 /// A body fed by `produce`, which is cancelled when the client disconnects. If it fails, the
 /// connection is aborted, so that the client cannot take a truncated body for a complete one.
-pub(crate) fn spawn_body<F>(send_timeout: Duration, produce: impl FnOnce(BodySender) -> F) -> Body
+pub(crate) fn spawn_body<F>(state: &ApiState, produce: impl FnOnce(BodySender) -> F) -> Body
 where
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
-    let (sender, mut receiver) = mpsc::channel(QUEUED_CHUNK_COUNT);
-    let producer = produce(BodySender { chunks: sender.clone(), send_timeout });
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let producer = produce(BodySender {
+        chunks: sender.clone(),
+        window: Arc::new(Semaphore::new(WINDOW_CHUNK_COUNT as usize)),
+        buffer_quota: state.limits.buffer_quota.clone(),
+        send_timeout: to_duration(state.config.send_timeout_ms),
+    });
     let task = tokio::spawn(async move {
         tokio::select! {
             result = producer => result,

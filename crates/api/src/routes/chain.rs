@@ -1,7 +1,9 @@
 //! Accounts and finalized blocks.
 
+use std::net::IpAddr;
+
 use axum::{
-    Json,
+    Extension, Json,
     extract::State,
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
@@ -15,7 +17,7 @@ use super::DataRouteErrors;
 use crate::{
     ApiResult,
     block_json::describe_header,
-    config::to_duration,
+    block_reader::BlockReader,
     parameters::{PathSegment, QueryParameters},
     state::SharedState,
     streaming::spawn_body,
@@ -48,6 +50,7 @@ pub(super) async fn get_account(
 )]
 pub(super) async fn get_block(
     State(state): State<SharedState>,
+    Extension(client): Extension<IpAddr>,
     PathSegment(height): PathSegment<u64>,
     query: QueryParameters,
 ) -> ApiResult<Response> {
@@ -61,9 +64,9 @@ pub(super) async fn get_block(
         let header = state.blocks.read_header(Height(height)).await?;
         return Ok(Json(describe_header(&header)).into_response());
     }
-    let block = state.blocks.read_block(Height(height), state.get_tip().height).await?;
-    let body = spawn_body(to_duration(state.config.send_timeout_ms), |sender| async move {
-        sender.send_chunks(block.iter_chunks(None)).await
+    let reader = BlockReader::open(state.clone(), client, Height(height)).await?;
+    let body = spawn_body(&state, |sender| async move {
+        reader.send_block(&sender, None, String::new(), "").await
     });
     Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
 }

@@ -3,14 +3,14 @@
 //! A stream is a cursor over the finalized chain, not a subscription with a queue. It cannot skip a
 //! height, catching up and following the tip are one code path, and a slow client only falls behind.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, net::IpAddr, time::Duration};
 
 use axum::{
+    Extension,
     extract::State,
     http::HeaderMap,
     response::{IntoResponse, Response},
 };
-use bytes::Bytes;
 use slotfin_types::{
     AccountKey, Height,
     api::{ErrorCode, FINALIZED_BLOCK_EVENT},
@@ -23,8 +23,7 @@ use tokio::{
 use super::DataRouteErrors;
 use crate::{
     ApiError, ApiResult,
-    block_json::BlockJson,
-    config::to_duration,
+    block_reader::BlockReader,
     parameters::{QueryParameters, parse_parameter},
     state::SharedState,
     streaming::{BodySender, spawn_body},
@@ -57,6 +56,7 @@ const RESPONSE_HEADERS: [(&str, &str); 3] = [
 )]
 pub(super) async fn stream_events(
     State(state): State<SharedState>,
+    Extension(client): Extension<IpAddr>,
     query: QueryParameters,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
@@ -72,11 +72,11 @@ pub(super) async fn stream_events(
         )
     })?;
     let next_height = first_height.unwrap_or_else(|| state.get_tip().height + 1);
-    let send_timeout = to_duration(state.config.send_timeout_ms);
-    let stream = EventStream { state, recipient, next_height, _permit: permit };
+    let stream =
+        EventStream { state: state.clone(), client, recipient, next_height, _permit: permit };
     // Missing or pruned history can be an HTTP error only before the response starts.
     let first_event = stream.read_event().await?;
-    let body = spawn_body(send_timeout, |sender| stream.send_events(first_event, sender));
+    let body = spawn_body(&state, |sender| stream.send_events(first_event, sender));
     Ok((RESPONSE_HEADERS, body).into_response())
 }
 
@@ -86,14 +86,9 @@ fn parse_last_event_id(headers: &HeaderMap) -> ApiResult<Option<Height>> {
     text.map(|text| parse_parameter("Last-Event-ID", &text).map(Height)).transpose()
 }
 
-struct BlockEvent {
-    block: Arc<BlockJson>,
-    /// The payments that pass the stream's filter, if it has one.
-    selected_indexes: Option<Vec<usize>>,
-}
-
 struct EventStream {
     state: SharedState,
+    client: IpAddr,
     recipient: Option<AccountKey>,
     next_height: Height,
     _permit: OwnedSemaphorePermit,
@@ -101,23 +96,18 @@ struct EventStream {
 
 impl EventStream {
     /// The event at `next_height`; `None` if that block is not yet finalized.
-    async fn read_event(&self) -> ApiResult<Option<BlockEvent>> {
+    async fn read_event(&self) -> ApiResult<Option<BlockReader>> {
         self.state.check_ready()?;
         let tip_height = self.state.get_tip().height;
         if self.next_height > tip_height {
             return Ok(None);
         }
-        let block = self.state.blocks.read_block(self.next_height, tip_height).await?;
-        let selected_indexes = match &self.recipient {
-            Some(recipient) => Some(block.find_payments_to(recipient).await?),
-            None => None,
-        };
-        Ok(Some(BlockEvent { block, selected_indexes }))
+        BlockReader::open(self.state.clone(), self.client, self.next_height).await.map(Some)
     }
 
     async fn send_events(
         mut self,
-        first_event: Option<BlockEvent>,
+        first_event: Option<BlockReader>,
         sender: BodySender,
     ) -> io::Result<()> {
         let mut changes = self.state.subscribe_changes();
@@ -132,21 +122,19 @@ impl EventStream {
                 Ok(None) if timeout_at(keep_alive_time, changes.changed()).await.is_ok() => {
                     continue;
                 }
-                Ok(None) => sender.send_chunks([Bytes::from_static(b": keep-alive\n\n")]).await?,
+                Ok(None) => sender.send_text(": keep-alive\n\n".into()).await?,
                 // A comment, so that each `data` line of a stream is a block.
                 Err(error) => {
-                    return sender.send_chunks([format!(": {}\n\n", error.0).into()]).await;
+                    return sender.send_text(format!(": {}\n\n", error.0)).await;
                 }
             }
             keep_alive_time = Instant::now() + KEEP_ALIVE_PERIOD;
         }
     }
 
-    async fn send_event(&mut self, event: BlockEvent, sender: &BodySender) -> io::Result<()> {
+    async fn send_event(&mut self, event: BlockReader, sender: &BodySender) -> io::Result<()> {
         let fields = format!("event: {FINALIZED_BLOCK_EVENT}\nid: {}\ndata: ", self.next_height);
-        let data = event.block.iter_chunks(event.selected_indexes.as_deref());
-        let terminator = Bytes::from_static(b"\n\n");
         self.next_height = self.next_height + 1;
-        sender.send_chunks([fields.into()].into_iter().chain(data).chain([terminator])).await
+        event.send_block(sender, self.recipient.as_ref(), fields, "\n\n").await
     }
 }

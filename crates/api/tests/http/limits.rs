@@ -17,7 +17,7 @@ use crate::{
 
 const SHORT_TIMEOUT_MS: NonZeroU32 = NonZeroU32::new(100).unwrap();
 
-async fn send_bytes(server: &TestServer, request: &[u8]) -> TcpStream {
+pub async fn send_bytes(server: &TestServer, request: &[u8]) -> TcpStream {
     let mut socket = TcpStream::connect(server.address).await.unwrap();
     socket.write_all(request).await.unwrap();
     socket

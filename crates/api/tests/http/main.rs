@@ -8,6 +8,7 @@ mod events;
 mod evidence;
 mod fake_node;
 mod limits;
+mod memory;
 mod queries;
 mod receipts;
 mod staleness;

@@ -1,0 +1,92 @@
+//! Slow clients within a small memory budget.
+
+use slotfin_api::ApiConfig;
+use slotfin_types::api::{BlockResponse, ErrorCode};
+use tokio::io::AsyncReadExt as _;
+
+use crate::{
+    client::{TestServer, assert_error, wait_until},
+    fake_node::create_payment,
+    limits::send_bytes,
+};
+
+/// For one client in `start_server`.
+const MAX_CONNECTIONS: usize = 60;
+
+/// It has two large chunks, and memory for one old block at a time.
+fn start_server() -> TestServer {
+    let timeout_ms = 600_000.try_into().unwrap();
+    TestServer::with_config(ApiConfig {
+        memory_bytes: 4 << 20,
+        header_timeout_ms: timeout_ms,
+        send_timeout_ms: timeout_ms,
+        ..ApiConfig::default()
+    })
+}
+
+/// The JSON of each block exceeds the socket buffers.
+fn finalize_large_blocks(server: &TestServer, block_count: u64) {
+    let payment = create_payment(1, 0);
+    for _ in 0..block_count {
+        let payments = (0..20_000).map(|amount| slotfin_types::Payment { amount, ..payment });
+        server.node.finalize_block(payments.collect());
+    }
+}
+
+#[tokio::test]
+async fn a_new_connection_replaces_a_stalled_one() {
+    for request in ["GET /health HTTP/1.1\r\nx: ", "GET /v1/events?from_height=1 HTTP/1.1\r\n\r\n"]
+    {
+        let (server, mut sockets) = (start_server(), Vec::new());
+        finalize_large_blocks(&server, 1);
+        for _ in 0..MAX_CONNECTIONS {
+            sockets.push(send_bytes(&server, request.as_bytes()).await);
+        }
+        let expected_line = format!("slotfin_http_connections {MAX_CONNECTIONS}");
+        wait_until(async || server.has_metric_line(&expected_line).await).await;
+    }
+}
+
+#[tokio::test]
+async fn a_working_stream_is_not_replaced() {
+    let (server, mut streams) = (start_server(), Vec::new());
+    for _ in 0..MAX_CONNECTIONS {
+        streams.push(server.get("/v1/events").await.error_for_status().unwrap());
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(1_200)).await;
+    let expected = ["memory.budget_mib (60)"];
+    assert_error(server.get("/health").await, 429, ErrorCode::Overloaded, &expected).await;
+}
+
+#[tokio::test]
+async fn slow_readers_of_old_blocks_stop_no_other_client_and_lose_no_payment() {
+    let (server, mut slow_responses) = (start_server(), Vec::new());
+    finalize_large_blocks(&server, 7);
+    (0..3).for_each(|_| server.node.finalize_block(Vec::new()));
+    for height in 1..=6 {
+        slow_responses.push(server.get(&format!("/v1/blocks/{height}")).await);
+    }
+    let mut stream = server.get("/v1/events?from_height=7").await.error_for_status().unwrap();
+    let mut line_count = 0;
+    // Each of the four events has four lines.
+    while line_count < 16 {
+        let chunk = stream.chunk().await.unwrap().unwrap();
+        line_count += chunk.iter().filter(|byte| **byte == b'\n').count();
+    }
+    for response in slow_responses {
+        let payments = response.json::<BlockResponse>().await.unwrap().payments.unwrap();
+        assert!(payments.iter().map(|payment| payment.amount).eq(0..20_000));
+    }
+}
+
+#[tokio::test]
+async fn a_large_request_head_is_accepted_only_while_the_budget_holds_it() {
+    let (server, mut sockets) = (start_server(), Vec::new());
+    let request = format!("GET /health HTTP/1.1\r\nx: {}\r\n\r\n", "x".repeat(12_000));
+    for is_answered in [true, true, false] {
+        let mut socket = send_bytes(&server, request.as_bytes()).await;
+        assert_eq!(socket.read_u8().await.is_ok(), is_answered);
+        sockets.push(socket);
+    }
+    assert_eq!(server.get("/v1/blocks/0").await.json::<BlockResponse>().await.unwrap().height.0, 0);
+}
