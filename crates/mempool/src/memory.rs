@@ -59,7 +59,7 @@ impl MemoryQuota {
 
     fn get_max_bytes(&self) -> usize {
         let block_bytes = self.max_block_payments.max(MIN_BLOCK_PAYMENTS) * PAYMENT_BYTES;
-        self.configured_bytes.unwrap_or(DEFAULT_BLOCK_COUNT * block_bytes)
+        self.configured_bytes.unwrap_or(usize::MAX).min(DEFAULT_BLOCK_COUNT * block_bytes)
     }
 
     pub fn stored_bytes(&self) -> usize {

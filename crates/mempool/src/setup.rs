@@ -25,7 +25,7 @@ pub trait BatchKeys: Send + Sync {
 /// Local settings. None of them affects the validity of a block.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PoolConfig {
-    /// The memory for stored batches. `None` allows six blocks of `max_block_payments`.
+    /// Lowers the memory for stored batches, which is otherwise six blocks of `max_block_payments`.
     pub max_stored_bytes: Option<usize>,
 }
 

@@ -28,8 +28,6 @@ pub(crate) struct ClassLimits {
     pub send_queue_bytes: usize,
     /// Unprocessed bytes from one peer. Beyond this its connection is not read.
     pub peer_quota_bytes: usize,
-    /// Unprocessed bytes from all peers.
-    pub total_quota_bytes: usize,
 }
 
 impl TrafficClass {
@@ -47,15 +45,14 @@ impl TrafficClass {
     }
 
     pub(crate) fn get_limits(self) -> ClassLimits {
-        let (send_queue_mib, peer_quota_mib, total_quota_mib) = match self {
-            Self::Control => (8, 2, 64),
-            Self::Consensus => (64, 16, 256),
-            Self::Payments | Self::Chain => (32, 16, 128),
+        let (send_queue_mib, peer_quota_mib) = match self {
+            Self::Control => (8, 2),
+            Self::Consensus => (64, 16),
+            Self::Payments | Self::Chain => (32, 16),
         };
         ClassLimits {
             send_queue_bytes: send_queue_mib * MIB,
             peer_quota_bytes: peer_quota_mib * MIB,
-            total_quota_bytes: total_quota_mib * MIB,
         }
     }
 }
@@ -69,7 +66,7 @@ impl<T> PerClass<T> {
         Self(TrafficClass::ALL.map(make_value))
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
+    pub fn iter(&self) -> impl Iterator<Item = &T> + Clone {
         self.0.iter()
     }
 }

@@ -11,13 +11,14 @@ use slotfin_types::{ChainSpec, NodeIdentity, NodeIndex, Outgoing, UnixMs};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
-    class::{PerClass, TrafficClass},
+    class::{CONNECTIONS_PER_PEER, PerClass, TrafficClass},
     error::{ServiceError, SetupError},
     fault::NetworkFaults,
     frame,
     inbox::{Inboxes, Quota, create_inboxes},
     listener::{accept_connections, register_listener},
     relay::sign_packet,
+    send_budget::SendBudget,
     session::SessionTask,
     state::{NetworkState, Peer},
     statistics::NetworkStatistics,
@@ -38,6 +39,8 @@ pub struct NetworkSetup {
     pub peers: Vec<(NodeIdentity, String)>,
     /// The identities outside genesis that may connect. Their indexes follow the genesis nodes'.
     pub observers: Vec<NodeIdentity>,
+    /// The memory for queued packets: half for those to send, half for received ones.
+    pub memory_bytes: usize,
     /// The clock that decides which packets are stale.
     pub read_clock: Box<dyn Fn() -> UnixMs + Send + Sync>,
 }
@@ -97,9 +100,10 @@ impl Network {
             peers: peers.iter().map(|(peer, _)| (peer.node, peer.clone())).collect(),
             node_indexes,
             inboxes: inbox_senders,
-            total_quotas: PerClass::from_fn(|class| {
-                Quota::new(class.get_limits().total_quota_bytes)
+            total_quotas: PerClass::from_fn(|_| {
+                Quota::new(setup.memory_bytes / 2 / CONNECTIONS_PER_PEER)
             }),
+            send_budget: SendBudget::new(setup.memory_bytes / 2),
             read_clock: setup.read_clock,
             supersession_reporters: Default::default(),
             upload_cap: Default::default(),
@@ -131,9 +135,11 @@ impl Network {
             return state.counters.dropped_packets.add_count(recipients.len());
         }
         let class = TrafficClass::from_topic(packet.topic);
+        let packet = state.send_budget.charge_packet(packet, recipients.len());
         let push_packet =
             |node| state.peers.get(node).map_or(1, |peer| peer.queues[class].push_packet(&packet));
         state.counters.dropped_packets.add_count(recipients.iter().map(push_packet).sum());
+        state.enforce_send_budget();
     }
 
     /// Replaces the injected faults.

@@ -18,6 +18,7 @@ mod listener;
 mod liveness;
 mod reader;
 mod relay;
+mod send_budget;
 mod send_queue;
 mod session;
 mod state;

@@ -112,7 +112,7 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
         }
         state.forward_packet(&packet);
         // Acquired last, so that a peer cannot hold the shared quota with an incomplete frame.
-        let total_permit = state.total_quotas[self.class].acquire_bytes(wire_bytes).await;
+        let total_permit = state.total_quotas[self.class].acquire_bytes(body_bytes).await;
         state.inboxes.deliver_packet(Delivery::new(sender, packet, [peer_permit, total_permit]));
         Ok(())
     }

@@ -24,6 +24,7 @@ use crate::{
     error::ConnectionError,
     fault::{Link, UploadCap},
     inbox::{InboxSenders, Quota},
+    send_budget::SendBudget,
     send_queue::SendQueue,
     statistics::Counters,
     tls::TlsEndpoint,
@@ -121,6 +122,7 @@ pub(crate) struct NetworkState {
     pub node_indexes: HashMap<NodeIdentity, NodeIndex>,
     pub inboxes: InboxSenders,
     pub total_quotas: PerClass<Quota>,
+    pub send_budget: SendBudget,
     pub read_clock: Box<dyn Fn() -> UnixMs + Send + Sync>,
     /// The peers whose last verdict on this process was `Superseded`.
     pub supersession_reporters: watch::Sender<Bitfield>,
@@ -144,12 +146,20 @@ impl NetworkState {
         if self.is_relay_disabled.load(Ordering::Relaxed) {
             return;
         }
-        for child in tree.get_children(self.node).iter().filter_map(|node| self.peers.get(node)) {
+        let children = tree.get_children(self.node);
+        let queued = self.send_budget.charge_packet(packet.clone(), children.len());
+        for child in children.iter().filter_map(|node| self.peers.get(node)) {
             let queue = &child.queues[TrafficClass::from_topic(packet.topic)];
             let dropped_count =
-                if queue.has_relay_capacity(packet) { queue.push_packet(packet) } else { 1 };
+                if queue.has_relay_capacity(packet) { queue.push_packet(&queued) } else { 1 };
             self.counters.dropped_packets.add_count(dropped_count);
         }
+        self.enforce_send_budget();
+    }
+
+    pub fn enforce_send_budget(&self) {
+        let queues = self.peers.values().flat_map(|peer| peer.queues.iter());
+        self.counters.dropped_packets.add_count(self.send_budget.trim_queues(queues));
     }
 
     /// Records what `peer` answered to this process's hello.

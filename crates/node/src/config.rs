@@ -46,6 +46,9 @@ pub struct NodeConfig {
     /// Snapshots and pruning.
     #[serde(default)]
     pub chain: slotfin_chain::ChainConfig,
+    /// The memory for buffers.
+    #[serde(default)]
+    pub memory: crate::memory_budget::MemoryConfig,
 }
 
 /// The `[network]` table.

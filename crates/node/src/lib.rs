@@ -13,6 +13,7 @@ mod fatal;
 mod faults;
 mod key_cache;
 mod log_queue;
+mod memory_budget;
 mod paced_sender;
 mod payment_driver;
 mod replica_driver;

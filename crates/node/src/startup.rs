@@ -58,6 +58,8 @@ pub fn run_node(
     let runtime = ThreadCounts::from_available_cores().start_shared_pools()?;
     let spec = Arc::new(read_genesis(&config.genesis_file)?);
     fit_connection_limits(&mut config, spec.membership.node_count())?;
+    config.memory.resolve_budget()?;
+    config.api.memory_bytes = config.memory.divide_budget().http_bytes;
     let secrets = NodeSecrets::read_file(&config.key_file).context("cannot load key_file")?;
     let (context, inboxes, service) = create_context(config, spec, &secrets, interceptor_factory)?;
     let DriverContext { config, spec, .. } = &context;
@@ -112,6 +114,7 @@ fn create_context(
             .map(|peer| (peer.identity, peer.address.clone()))
             .collect(),
         observers: config.network.observers.clone(),
+        memory_bytes: config.memory.divide_budget().network_bytes,
         read_clock: Box::new(move || network_clock.read_ms()),
     })
     .context("invalid [network] table")?;

@@ -89,6 +89,7 @@ impl TestNode {
         let clock_ms = Arc::new(AtomicU64::new(0));
         let clock = clock_ms.clone();
         let (network, inboxes, service) = Network::new(NetworkSetup {
+            memory_bytes: 256 << 20,
             spec: Arc::new(spec.clone()),
             identity_seed: [node as u8; 32],
             boot_id: rand::random(),

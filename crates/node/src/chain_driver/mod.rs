@@ -45,7 +45,9 @@ pub(crate) fn open_chain(
         node: context.node,
         directory,
         seed,
-        pool_config: PoolConfig::default(),
+        pool_config: PoolConfig {
+            max_stored_bytes: Some(context.config.memory.divide_budget().pool_bytes),
+        },
         batch_keys: Arc::new(IdentityBatchKeys(identity_key)),
         verify_payments: create_verifier(context.spec.chain_id),
         verify_certificate,
