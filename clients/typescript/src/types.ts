@@ -128,6 +128,9 @@ export interface Genesis {
   slot_duration_ms?: number;
   prover_profile: string;
   max_block_payments: number;
+  max_accounts?: number;
+  max_new_accounts_per_slot?: number;
+  max_unexpired_ids?: number;
   account_count: number;
   accounts_hash: Hex;
   nodes: { name: string; identity: Hex }[];

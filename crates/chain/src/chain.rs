@@ -372,7 +372,7 @@ impl Chain {
     /// Announces and keeps a block that was just executed.
     fn insert_block(&mut self, executed: ExecutedBlock) {
         if self.is_state_at_tip() {
-            if self.importer.omits_payments(&self.context, &executed) {
+            if self.importer.has_unfair_contents(&self.context, &executed) {
                 self.context.emit_event(ChainEvent::BlockOmitsPayments(executed.root));
             }
             self.context.emit_event(ChainEvent::BlockImported(executed.block.header));
@@ -507,7 +507,7 @@ impl Chain {
 
     fn finalize_state(&mut self, chain: &[ExecutedBlock]) -> Result<(), ChainError> {
         self.importer.finalize_blocks(chain, |snapshot| {
-            self.snapshot_schedule.record_block(&snapshot.get_header());
+            self.snapshot_schedule.record_block(&snapshot);
             self.dispatcher.add_finalized_state(snapshot);
         })
     }

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ChainConfig {
-    /// A snapshot is written after this many finalized blocks.
-    pub snapshot_interval_blocks: NonZeroU64,
-    /// A snapshot is also written after this many finalized payments. The default is half the
-    /// number of genesis accounts and at least 1,000,000, so that snapshots write fewer bytes than
-    /// blocks do.
+    /// A snapshot is written after this many finalized blocks. The default is at least 512, and
+    /// grows with the state, so that snapshots write no more bytes than blocks do.
+    pub snapshot_interval_blocks: Option<NonZeroU64>,
+    /// A snapshot is also written after this many finalized payments. The default is at least
+    /// 1,000,000, and grows likewise.
     pub snapshot_interval_payments: Option<NonZeroU64>,
     /// Deletes finalized blocks that are more than this many below the tip, which bounds disk use.
     /// It is off because the node can then serve neither their receipts and statuses nor a peer's
@@ -27,7 +27,7 @@ pub struct ChainConfig {
 impl Default for ChainConfig {
     fn default() -> Self {
         Self {
-            snapshot_interval_blocks: const { NonZeroU64::new(512).unwrap() },
+            snapshot_interval_blocks: None,
             snapshot_interval_payments: None,
             retained_blocks: None,
             payment_scale: NonZeroU32::MIN,

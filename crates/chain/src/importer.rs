@@ -112,12 +112,14 @@ impl BlockImporter {
         self.ledger.import_prepared_block(&fetched.block, &fetched.prepared_payments, root_check)
     }
 
-    /// Whether a peer's block of the current or the next slot omits payments that it should hold.
-    pub fn omits_payments(&self, context: &Context, executed: &ExecutedBlock) -> bool {
+    /// Whether a peer's block of the current or the next slot omits payments that it should hold,
+    /// or exceeds the state limits.
+    pub fn has_unfair_contents(&self, context: &Context, executed: &ExecutedBlock) -> bool {
         let BlockHeader { slot, proposer, .. } = executed.block.header;
         slot >= context.get_slot()
             && proposer != context.node
-            && self.pool.omits_payments(context.now, &self.ledger, executed)
+            && (self.pool.omits_payments(context.now, &self.ledger, executed)
+                || self.pool.exceeds_state_limits(context.now, &self.ledger, executed))
     }
 
     /// Adds a block that was just executed to the tree.

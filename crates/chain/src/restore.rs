@@ -38,7 +38,7 @@ pub fn open_chain(
 ) -> Result<OpenedChain, ChainError> {
     let (store, stored) = ChainStore::open(&setup.directory)?;
     let (reader, snapshots) = (store.get_reader(), SnapshotStore::open(&setup.directory)?);
-    let mut schedule = SnapshotSchedule::new(&setup.config, &setup.spec);
+    let mut schedule = SnapshotSchedule::new(&setup.config);
     let state = match load_newest_snapshot(&snapshots, &reader, setup.seed)? {
         Some(state) => state,
         None => {
@@ -46,6 +46,7 @@ pub fn open_chain(
             load_genesis_state().map_err(ChainError::GenesisState)?
         }
     };
+    schedule.set_state_size(state.compute_size());
     let (first_height, tip_height) = (state.get_header().height, stored.finalized_header.height);
     let mut ledger = Ledger::new(setup.spec.clone(), state);
     if setup.spec.membership.node_count() == 1 || is_replay_short(&reader, first_height, &schedule)
@@ -130,6 +131,6 @@ fn replay_blocks(ledger: &mut Ledger, reader: &ChainReader, schedule: &mut Snaps
             tracing::warn!(%error, height = %header.height, "cannot replay a stored block");
             return;
         }
-        schedule.record_block(&header);
+        schedule.record_block(&ledger.take_snapshot());
     }
 }

@@ -1,14 +1,22 @@
 //! Decides when a snapshot is due, which bounds the replay after a restart.
 
-use slotfin_types::{BlockHeader, ChainSpec, NodeIndex};
+use std::num::NonZeroU64;
+
+use slotfin_ledger::{Snapshot, StateSize};
+use slotfin_types::{NodeIndex, Payment};
 
 use crate::ChainConfig;
 
+const MIN_DEFAULT_INTERVAL_BLOCKS: u64 = 512;
 const MIN_DEFAULT_INTERVAL_PAYMENTS: u64 = 1_000_000;
+/// The write of a block's file takes at least one page.
+const MIN_BLOCK_BYTES: u64 = 4_096;
 
 pub(crate) struct SnapshotSchedule {
-    interval_blocks: u64,
-    interval_payments: u64,
+    configured_blocks: Option<NonZeroU64>,
+    configured_payments: Option<NonZeroU64>,
+    /// The size of a snapshot of the latest state.
+    snapshot_bytes: u64,
     /// Finalized since the last snapshot.
     block_count: u64,
     payment_count: u64,
@@ -16,17 +24,30 @@ pub(crate) struct SnapshotSchedule {
 }
 
 impl SnapshotSchedule {
-    pub fn new(config: &ChainConfig, spec: &ChainSpec) -> Self {
-        let default_payments = MIN_DEFAULT_INTERVAL_PAYMENTS.max(spec.genesis.account_count / 2);
+    pub fn new(config: &ChainConfig) -> Self {
         Self {
-            interval_blocks: config.snapshot_interval_blocks.get(),
-            interval_payments: config
-                .snapshot_interval_payments
-                .map_or(default_payments, u64::from),
+            configured_blocks: config.snapshot_interval_blocks,
+            configured_payments: config.snapshot_interval_payments,
+            snapshot_bytes: 0,
             block_count: 0,
             payment_count: 0,
             running_count: 0,
         }
+    }
+
+    /// By default, the blocks of an interval are at least as large as a snapshot of this size.
+    pub fn set_state_size(&mut self, size: StateSize) {
+        self.snapshot_bytes = size.to_snapshot_bytes();
+    }
+
+    fn get_interval_blocks(&self) -> u64 {
+        let block_count = self.snapshot_bytes.div_ceil(MIN_BLOCK_BYTES);
+        self.configured_blocks.map_or(block_count.max(MIN_DEFAULT_INTERVAL_BLOCKS), u64::from)
+    }
+
+    fn get_interval_payments(&self) -> u64 {
+        let count = self.snapshot_bytes.div_ceil(Payment::ENCODED_BYTES as u64);
+        self.configured_payments.map_or(count.max(MIN_DEFAULT_INTERVAL_PAYMENTS), u64::from)
     }
 
     /// Shortens the current interval by a fraction that depends on `node`, so that nodes which
@@ -35,18 +56,27 @@ impl SnapshotSchedule {
         // Bit reversal spreads any number of consecutive indexes evenly over 0..1.
         let scale =
             |interval| ((u128::from(interval) * u128::from(node.0.reverse_bits())) >> 32) as u64;
-        self.block_count = scale(self.interval_blocks);
-        self.payment_count = scale(self.interval_payments);
+        self.block_count = scale(self.get_interval_blocks());
+        self.payment_count = scale(self.get_interval_payments());
     }
 
-    pub fn record_block(&mut self, header: &BlockHeader) {
+    /// Counts the last block of `state`.
+    pub fn record_block(&mut self, state: &Snapshot) {
         self.block_count += 1;
-        self.payment_count += u64::from(header.payment_count);
+        self.payment_count += u64::from(state.get_header().payment_count);
+        self.set_state_size(state.compute_size());
     }
 
     /// Whether a run of blocks of this size is at least one interval long.
     pub fn spans_interval(&self, block_count: u64, payment_count: u64) -> bool {
-        block_count >= self.interval_blocks || payment_count >= self.interval_payments
+        block_count >= self.get_interval_blocks() || payment_count >= self.get_interval_payments()
+    }
+
+    /// Whether a state is downloaded faster than a run of blocks of this size. Unlike a replay, a
+    /// download of blocks costs round trips, however small they are.
+    pub fn prefers_state_download(&self, block_count: u64, payment_count: u64) -> bool {
+        block_count >= self.configured_blocks.map_or(MIN_DEFAULT_INTERVAL_BLOCKS, u64::from)
+            || payment_count >= self.get_interval_payments()
     }
 
     pub fn is_due(&self) -> bool {
@@ -60,5 +90,33 @@ impl SnapshotSchedule {
 
     pub fn record_end(&mut self) {
         self.running_count = self.running_count.saturating_sub(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshots_of_a_growing_state_write_no_more_than_the_blocks() {
+        for payment_count in [0, 100, 12_000, 160_000] {
+            let mut schedule = SnapshotSchedule::new(&ChainConfig::default());
+            let (mut block_bytes, mut snapshot_bytes) = (0, 0);
+            for height in 1..=30_000 {
+                let account_count = 2_000_000 + height * payment_count;
+                let size = StateSize { account_count, id_count: height.min(150) * payment_count };
+                schedule.block_count += 1;
+                schedule.payment_count += payment_count;
+                schedule.set_state_size(size);
+                block_bytes += MIN_BLOCK_BYTES.max(payment_count * Payment::ENCODED_BYTES as u64);
+                if schedule.is_due() {
+                    schedule.record_start();
+                    schedule.record_end();
+                    snapshot_bytes += size.to_snapshot_bytes();
+                    assert!(snapshot_bytes <= block_bytes, "{payment_count} at height {height}");
+                }
+            }
+            assert!(snapshot_bytes > 0, "{payment_count}");
+        }
     }
 }

@@ -303,7 +303,7 @@ impl ActiveSync {
             true => headers.filter(|payment_count| *payment_count > 0).count() as u64,
             false => (last.height - tree.get_base_header().height.0).0,
         };
-        if schedule.spans_interval(block_count, payment_count) {
+        if schedule.prefers_state_download(block_count, payment_count) {
             self.start_snapshot(seed);
         }
     }

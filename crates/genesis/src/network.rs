@@ -36,6 +36,12 @@ pub struct NetworkSetup {
     pub genesis_time_ms: UnixMs,
     /// The duration of a slot.
     pub slot_duration_ms: u64,
+    /// The chain parameter, or `None` for its default.
+    pub max_accounts: Option<u64>,
+    /// The chain parameter, or `None` for its default.
+    pub max_new_accounts_per_slot: Option<u64>,
+    /// The chain parameter, or `None` for its default.
+    pub max_unexpired_ids: Option<u64>,
     /// The cost model of proofs.
     pub prover_profile: ProverProfile,
     /// The API port of the first node on each host.
@@ -116,6 +122,9 @@ fn draft_genesis(setup: &NetworkSetup) -> anyhow::Result<Genesis> {
         prover_profile: setup.prover_profile,
         max_block_payments: Genesis::DEFAULT_MAX_BLOCK_PAYMENTS,
         slot_duration_ms: setup.slot_duration_ms,
+        max_accounts: setup.max_accounts,
+        max_new_accounts_per_slot: setup.max_new_accounts_per_slot,
+        max_unexpired_ids: setup.max_unexpired_ids,
         account_count: setup.balances.accounts.len() as u64,
         accounts_hash: Hash::default(),
         nodes,

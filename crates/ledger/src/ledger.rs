@@ -199,6 +199,11 @@ impl Ledger {
         Ok(self.insert_overlay(header, execution, parent))
     }
 
+    /// The number of accounts that the imported block `root` creates.
+    pub fn count_new_accounts(&self, root: &Hash) -> usize {
+        self.overlays.get(root).map_or(0, |overlay| overlay.effects.new_keys.len())
+    }
+
     /// Drops an imported block, and its descendants if it has any.
     pub fn remove_block(&mut self, root: &Hash) {
         self.overlays.remove(root);

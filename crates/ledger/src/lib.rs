@@ -14,7 +14,7 @@ pub use compact_index::{CompactIndex, KeyHash, KeyedHasher, KeyedMap, create_has
 pub use ledger::{BlockError, ExecutedBlock, Ledger, StateRootCheck};
 pub use prepared::{PAYMENTS_PER_LOCK, PreparedPayment, prepare_payments, resolve_accounts};
 pub use snapshot::{Snapshot, SnapshotError, SnapshotLoader};
-pub use state::{AccountsError, FinalizedState, StateReader};
+pub use state::{AccountsError, FinalizedState, StateReader, StateSize};
 
 /// Secret randomness that differs at each start. It keys the hash tables.
 pub type Seed = [u8; 32];

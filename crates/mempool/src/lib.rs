@@ -24,6 +24,7 @@ mod sealer;
 mod selection;
 mod send_window;
 mod setup;
+mod state_limits;
 mod stats;
 mod store;
 mod validity;

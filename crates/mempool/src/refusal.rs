@@ -68,6 +68,20 @@ pub enum Overload {
     Replication,
     #[error("this node has used its share of the payment pool's memory")]
     Memory,
+    #[error("the recipient has no account, and max_accounts ({0}) is reached or nearly reached")]
+    Accounts(u64),
+    #[error(
+        "the recipient has no account, and this sender has used its share of max_accounts ({0})"
+    )]
+    SenderAccounts(u64),
+    #[error(
+        "the recipient has no account, and max_new_accounts_per_slot ({0}) leaves this sender no share"
+    )]
+    AccountRate(u64),
+    #[error("max_unexpired_ids ({0}) is nearly reached; an earlier expiry_slot may be accepted")]
+    Ids(u64),
+    #[error("this sender has used its share of max_unexpired_ids ({0}); earlier expiries use less")]
+    SenderIds(u64),
 }
 
 /// Why this node does not expect a new payment to be finalized soon.

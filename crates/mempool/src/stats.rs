@@ -1,5 +1,7 @@
 //! The pool's metrics.
 
+use slotfin_ledger::StateSize;
+
 /// Totals since the start of the process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PoolCounters {
@@ -7,6 +9,10 @@ pub struct PoolCounters {
     pub admitted_payments: u64,
     /// Submissions refused by the pool.
     pub refused_payments: u64,
+    /// The refused submissions that exceeded a state limit.
+    pub limited_payments: u64,
+    /// Peers' batches that were not confirmed because they exceeded a state limit.
+    pub limited_batches: u64,
     /// Signatures passed to the verifier.
     pub verified_signatures: u64,
     /// Payments of peers' batches that were invalid or already terminal.
@@ -36,6 +42,10 @@ pub struct PoolStats {
     pub send_window: usize,
     /// The adaptive limit on the payments of this node's blocks.
     pub block_limit: usize,
+    /// The size of the finalized state.
+    pub state_size: StateSize,
+    /// `max_accounts` and `max_unexpired_ids`.
+    pub state_limits: StateSize,
     /// Stored batches.
     pub batch_count: usize,
     /// The memory of the stored batches.

@@ -79,7 +79,7 @@ pub enum ChainEvent {
     /// The chain holds and has validated this descendant of the finalized tip. Parents come first.
     BlockImported(BlockHeader),
     /// The proposed block with this root is not full, yet omits payments that were replicated well
-    /// before its slot. Directly precedes its `BlockImported`.
+    /// before its slot, or it exceeds the state limits. Directly precedes its `BlockImported`.
     BlockOmitsPayments(Hash),
     /// The block with this root is invalid, or does not descend from the finalized tip.
     BlockRejected(Hash),

@@ -52,6 +52,15 @@ pub struct Genesis {
     pub prover_profile: ProverProfile,
     /// The largest number of payments in a valid block.
     pub max_block_payments: u32,
+    /// Replaces the default of [`crate::ChainParameters::max_accounts`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_accounts: Option<u64>,
+    /// Replaces the default of [`crate::ChainParameters::max_new_accounts_per_slot`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_new_accounts_per_slot: Option<u64>,
+    /// Replaces the default of [`crate::ChainParameters::max_unexpired_ids`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_unexpired_ids: Option<u64>,
     /// The number of records in the accounts file.
     pub account_count: u64,
     /// SHA-256 of the accounts file: records of a key (32 bytes) and a balance (u64 LE).
@@ -95,6 +104,9 @@ impl Genesis {
             slot_duration_ms: get_default_slot_ms(),
             prover_profile: ProverProfile::Reference,
             max_block_payments: Self::DEFAULT_MAX_BLOCK_PAYMENTS,
+            max_accounts: None,
+            max_new_accounts_per_slot: None,
+            max_unexpired_ids: None,
             account_count: 0,
             accounts_hash: hash_parts(&[]),
             nodes: (0..node_count)
@@ -124,6 +136,12 @@ impl Genesis {
                 Self::FORMAT_VERSION
             ));
         }
+        if let Some(limit) = self.max_accounts.filter(|limit| *limit < self.account_count) {
+            return Err(format!(
+                "max_accounts is {limit}, expected at least account_count, {}",
+                self.account_count
+            ));
+        }
         let set = ValidatorSet::from_genesis(self);
         set.validate().map(|()| set)
     }
@@ -142,12 +160,19 @@ impl Genesis {
             self.validators.len() as u64,
         ];
         let identities: Vec<_> = self.nodes.iter().map(|node| node.identity).collect();
+        let limits = [self.max_accounts, self.max_new_accounts_per_slot, self.max_unexpired_ids];
+        // A genesis without these keys keeps the chain id that it had before they existed.
+        let limits = match limits {
+            [None, None, None] => Vec::new(),
+            _ => limits.map(Option::unwrap_or_default).to_vec(),
+        };
         hash_parts(&[
             b"slotfin/genesis/v1",
             &parameters.as_ssz_bytes(),
             &self.accounts_hash.0,
             &identities.as_ssz_bytes(),
             &self.validators.as_ssz_bytes(),
+            &limits.as_ssz_bytes(),
         ])
     }
 }

@@ -8,21 +8,50 @@ use utoipa::ToSchema;
 
 use crate::{Genesis, GenesisValidator, Hash, NodeIdentity, NodeIndex, hash_parts};
 
+/// An account's index has 32 bits, and a limit may be exceeded slightly.
+const MAX_STATE_LIMIT: u64 = 1 << 31;
+
 define_bytes! {
     /// The Ed25519 public key with which a node's operator approves changes.
     OperatorKey(32)
 }
 
-/// The validity rules that a change can set.
+/// The limits that a change can set. Only `max_block_payments` affects the validity of a block;
+/// the others are enforced before a payment is acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ChainParameters {
     /// The largest number of payments in a valid block.
     pub max_block_payments: u32,
+    /// The largest number of accounts.
+    pub max_accounts: u64,
+    /// The number of accounts that payments may create in a slot.
+    pub max_new_accounts_per_slot: u64,
+    /// The largest number of finalized payments whose `expiry_slot` has not passed.
+    pub max_unexpired_ids: u64,
 }
 
 impl ChainParameters {
     /// The largest value of `max_block_payments`.
     pub const MAX_BLOCK_PAYMENTS: u32 = 1 << 20;
+
+    fn from_genesis(genesis: &Genesis) -> Self {
+        // Full blocks with the clients' expiry of 15 slots use half of the default for ids.
+        let block_size = genesis.max_block_payments.max(Genesis::DEFAULT_MAX_BLOCK_PAYMENTS);
+        let default_accounts =
+            genesis.account_count.saturating_mul(2).clamp(4_000_000, MAX_STATE_LIMIT);
+        Self {
+            max_block_payments: genesis.max_block_payments,
+            max_accounts: genesis.max_accounts.unwrap_or(default_accounts),
+            max_new_accounts_per_slot: genesis.max_new_accounts_per_slot.unwrap_or(32_768),
+            max_unexpired_ids: genesis.max_unexpired_ids.unwrap_or(32 * u64::from(block_size)),
+        }
+    }
+
+    fn check_state_limits(&self) -> Result<(), String> {
+        check_count("max_accounts", self.max_accounts, MAX_STATE_LIMIT)?;
+        check_count("max_new_accounts_per_slot", self.max_new_accounts_per_slot, MAX_STATE_LIMIT)?;
+        check_count("max_unexpired_ids", self.max_unexpired_ids, MAX_STATE_LIMIT)
+    }
 
     /// Sets the parameter `name`. The error names the allowed names or values.
     pub fn set_value(&mut self, name: &str, value: u64) -> Result<(), String> {
@@ -31,9 +60,17 @@ impl ChainParameters {
                 check_count(name, value, Self::MAX_BLOCK_PAYMENTS.into())?;
                 self.max_block_payments = value as u32;
             }
-            _ => return Err(format!("parameter {name:?} is unknown, expected max_block_payments")),
+            "max_accounts" => self.max_accounts = value,
+            "max_new_accounts_per_slot" => self.max_new_accounts_per_slot = value,
+            "max_unexpired_ids" => self.max_unexpired_ids = value,
+            _ => {
+                return Err(format!(
+                    "parameter {name:?} is unknown, expected max_block_payments, max_accounts, \
+                     max_new_accounts_per_slot or max_unexpired_ids"
+                ));
+            }
         }
-        Ok(())
+        self.check_state_limits()
     }
 }
 
@@ -75,7 +112,7 @@ impl ValidatorSet {
         Self {
             nodes: nodes.collect(),
             validators: genesis.validators.clone(),
-            parameters: ChainParameters { max_block_payments: genesis.max_block_payments },
+            parameters: ChainParameters::from_genesis(genesis),
         }
     }
 
@@ -116,6 +153,7 @@ impl ValidatorSet {
             self.parameters.max_block_payments.into(),
             ChainParameters::MAX_BLOCK_PAYMENTS.into(),
         )?;
+        self.parameters.check_state_limits()?;
         let (mut identities, mut operator_keys) = (HashSet::new(), HashSet::new());
         for (node, member) in self.iter_members() {
             if !identities.insert(member.identity) {

@@ -123,11 +123,14 @@ fn hex_accepts_case_and_prefix_and_names_a_bad_value() {
 
 #[test]
 fn every_consensus_parameter_changes_the_chain_id() {
-    let edits: [fn(&mut Genesis); 8] = [
+    let edits: [fn(&mut Genesis); 11] = [
         |_| {},
         |genesis| genesis.genesis_time_ms += 1,
         |genesis| genesis.prover_profile = ProverProfile::LeanVm,
         |genesis| genesis.max_block_payments += 1,
+        |genesis| genesis.max_accounts = Some(1 << 30),
+        |genesis| genesis.max_new_accounts_per_slot = Some(1 << 30),
+        |genesis| genesis.max_unexpired_ids = Some(1 << 30),
         |genesis| genesis.accounts_hash.0[0] ^= 1,
         |genesis| genesis.nodes[0].identity.0[9] ^= 1,
         |genesis| genesis.validators[0].stake += 1,

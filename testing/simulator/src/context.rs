@@ -52,11 +52,15 @@ impl Context {
         let accounts: Vec<_> = (wallets.iter())
             .flat_map(|key| key.0.into_iter().chain(DEVNET_WALLET_BALANCE.to_le_bytes()))
             .collect();
+        let scale_limit = |limit: u64| limit.div_ceil(payment_scale.into());
         let spec = ChainSpec::new(Genesis {
             genesis_time_ms: GENESIS_TIME_MS,
             prover_profile: scenario.network.profile,
             max_block_payments: scenario.network.max_block_payments.div_ceil(payment_scale),
             slot_duration_ms: scenario.network.slot_duration_ms,
+            max_accounts: scenario.network.max_accounts,
+            max_new_accounts_per_slot: scenario.network.max_new_accounts_per_slot.map(scale_limit),
+            max_unexpired_ids: scenario.network.max_unexpired_ids.map(scale_limit),
             account_count: wallets.len() as u64,
             accounts_hash: hash_parts(&[&accounts]),
             ..genesis
@@ -66,7 +70,7 @@ impl Context {
             options: options.clone(),
             spec: Arc::new(spec),
             chain_config: ChainConfig {
-                snapshot_interval_blocks: SNAPSHOT_INTERVAL_BLOCKS,
+                snapshot_interval_blocks: Some(SNAPSHOT_INTERVAL_BLOCKS),
                 payment_scale: payment_scale.try_into()?,
                 ..ChainConfig::default()
             },

@@ -28,6 +28,15 @@ pub struct Args {
     /// Duration of a slot: 2000 to 12000
     #[arg(long, value_name = "MS", default_value_t = Timing::DEFAULT.slot_ms(), value_parser = clap::value_parser!(u64).range(Timing::SLOT_MS_RANGE))]
     slot_duration_ms: u64,
+    /// Limit on accounts [default: twice those in --balances, at least 4000000]
+    #[arg(long, value_name = "N")]
+    max_accounts: Option<u64>,
+    /// Limit on the accounts created in a slot [default: 32768]
+    #[arg(long, value_name = "N")]
+    max_new_accounts_per_slot: Option<u64>,
+    /// Limit on finalized payments that have not reached their expiry [default: 6000000]
+    #[arg(long, value_name = "N")]
+    max_unexpired_ids: Option<u64>,
     /// Cost model of proofs: reference, leanvm or leanmultisig
     #[arg(long, value_name = "NAME", default_value_t)]
     profile: ProverProfile,
@@ -59,6 +68,9 @@ fn write_network(args: &Args) -> anyhow::Result<ExitCode> {
         balances: OpeningBalances::read_file(&args.balances)?,
         genesis_time_ms: args.genesis_time_ms.unwrap_or_else(|| Clock::default().read_ms()),
         slot_duration_ms: args.slot_duration_ms,
+        max_accounts: args.max_accounts,
+        max_new_accounts_per_slot: args.max_new_accounts_per_slot,
+        max_unexpired_ids: args.max_unexpired_ids,
         prover_profile: args.profile,
         api_port: args.api_port,
     };

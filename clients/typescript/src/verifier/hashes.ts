@@ -44,6 +44,8 @@ export function computeChainId(genesis: Genesis): Hex {
     node_count: genesis.nodes.length,
     validator_count: genesis.validators.length,
   };
+  const limitNames = ["max_accounts", "max_new_accounts_per_slot", "max_unexpired_ids"] as const;
+  const hashedLimitNames = limitNames.some((name) => genesis[name]) ? limitNames : [];
   return bytesToHex(
     hashParts([
       utf8ToBytes("slotfin/genesis/v1"),
@@ -51,6 +53,7 @@ export function computeChainId(genesis: Genesis): Hex {
       parseHex("accounts_hash", genesis.accounts_hash, 32),
       ...genesis.nodes.map((node) => parseHex("identity", node.identity, 32)),
       ...genesis.validators.flatMap(encodeValidator),
+      ...hashedLimitNames.map((name) => encodeInteger(name, genesis[name] ?? 0, 8)),
     ]),
   );
 }

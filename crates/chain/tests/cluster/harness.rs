@@ -61,7 +61,7 @@ impl Cluster {
         };
         for index in 0..node_count {
             cluster.nodes[index].config.snapshot_interval_blocks =
-                SNAPSHOT_INTERVAL_BLOCKS.try_into().unwrap();
+                Some(SNAPSHOT_INTERVAL_BLOCKS.try_into().unwrap());
             cluster.restart_node(index);
         }
         cluster

@@ -85,7 +85,7 @@ fn syncs_from_one_honest_peer_among_faulty_ones() {
 #[test]
 fn falls_back_to_blocks_when_the_only_snapshot_holder_stops_midway() {
     let mut cluster = Cluster::new(6, 3);
-    cluster.nodes[0].config.snapshot_interval_blocks = 1_000.try_into().unwrap();
+    cluster.nodes[0].config.snapshot_interval_blocks = Some(1_000.try_into().unwrap());
     cluster.restart_node(0);
     let checkpoint = cluster.finalize_slots(3 * SNAPSHOT_INTERVAL_BLOCKS, 5);
     // A restart drops the recent states that node 0 would serve from memory.
@@ -132,7 +132,7 @@ fn uses_a_snapshot_when_peers_have_pruned_the_missing_blocks() {
     cluster.nodes[1].process = None;
     cluster.finalize_slots(200, 2);
     // With this interval, the distance alone does not start a snapshot sync.
-    cluster.nodes[1].config.snapshot_interval_blocks = 1_000.try_into().unwrap();
+    cluster.nodes[1].config.snapshot_interval_blocks = Some(1_000.try_into().unwrap());
     cluster.restart_node(1);
     let checkpoint = cluster.finalize_slots(1, 2);
     assert!(cluster.nodes[1].has_finalized(checkpoint));

@@ -37,6 +37,11 @@ impl Snapshot {
         self.version.compute_root()
     }
 
+    /// The numbers of accounts and ids.
+    pub fn compute_size(&self) -> crate::StateSize {
+        self.version.compute_size()
+    }
+
     /// The number of chunks, at least 1.
     pub fn get_chunk_count(&self) -> u32 {
         self.list_chunks().len() as u32

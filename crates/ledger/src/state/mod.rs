@@ -5,6 +5,7 @@ mod balance_tree;
 mod genesis;
 mod included_ids;
 mod overlay;
+mod size;
 
 use std::sync::{Arc, OnceLock};
 
@@ -15,6 +16,7 @@ pub(crate) use accounts::{AccountIndex, AccountPage, Accounts, PAGE_ACCOUNTS, RE
 pub use genesis::AccountsError;
 pub(crate) use included_ids::{IdSegment, SEGMENT_IDS};
 pub(crate) use overlay::{BlockEffects, Overlay};
+pub use size::StateSize;
 
 use crate::compact_index::{CompactIndex, KeyHash, KeyedHasher, create_hasher};
 use crate::snapshot::StateSummary;

@@ -7,6 +7,7 @@
 mod blocks;
 mod control;
 mod durability;
+mod limits;
 mod reception;
 mod submission;
 mod timers;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_ledger::{FinalizedState, PAYMENTS_PER_LOCK, StateReader, create_hasher};
+use slotfin_ledger::{FinalizedState, PAYMENTS_PER_LOCK, StateReader, StateSize, create_hasher};
 use slotfin_types::{Bitfield, ChainSpec, Hash, NodeIndex, Payment, PaymentId, SlotClock, UnixMs};
 
 pub use blocks::{Candidates, Resolution};
@@ -34,6 +35,7 @@ use crate::repair::{ProposedBatches, ReportedBatches};
 use crate::replication::ReplicationRule;
 use crate::sealer::Sealer;
 use crate::send_window::SendWindow;
+use crate::state_limits::StateLimiter;
 use crate::store::{Batch, BatchHandle, BatchKey, BatchStore};
 use crate::{BatchKeys, PaymentVerifier, PoolCounters, PoolSetup, PoolStats};
 
@@ -44,6 +46,7 @@ struct PoolParts {
     rng: ChaCha8Rng,
     store: BatchStore,
     admission: AdmissionControl,
+    limiter: StateLimiter,
     block_limit: BlockLimit,
     sealer: Sealer,
     commit: GroupCommit,
@@ -79,6 +82,7 @@ impl PoolParts {
             links: InboundLinks::default(),
             commit: GroupCommit::default(),
             store: BatchStore::new(hasher.clone(), memory),
+            limiter: StateLimiter::new(hasher.clone()),
             admission: AdmissionControl::new(hasher, setup.state.get_finalized_header().slot),
             block_limit: BlockLimit::new(max_block_payments),
             replication: ReplicationRule::new(&spec.membership),
@@ -207,8 +211,15 @@ impl PaymentPool {
 
     /// The pool's size and counters.
     pub fn get_stats(&self) -> PoolStats {
+        let state_size = self.0.state.lock_state().compute_size();
         let pool = self.lock_pool();
+        let parameters = &pool.spec.set.parameters;
         PoolStats {
+            state_size,
+            state_limits: StateSize {
+                account_count: parameters.max_accounts,
+                id_count: parameters.max_unexpired_ids,
+            },
             pending_payments: pool.store.pending_count(),
             waiting_payments: pool.store.waiting_count(),
             unreplicated_payments: pool.window.outstanding_count()

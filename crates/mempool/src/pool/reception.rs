@@ -199,7 +199,14 @@ impl PoolParts {
         if !is_pending.contains(&true) {
             return self.discard_decided_batch(&delivery, payments.len());
         }
-        let Some(owner) = self.choose_owner(&delivery) else { return };
+        let Some(mut owner) = self.choose_owner(&delivery) else { return };
+        if owner != Owner::Proposals
+            && !self.charge_batch(now, state, owner, &payments, &is_pending)
+        {
+            let unconfirmed = Delivery { owner: None, ..delivery };
+            let Some(proposal_owner) = self.choose_owner(&unconfirmed) else { return };
+            owner = proposal_owner;
+        }
         let superseded = self.store.iter_at(position).filter(|other| {
             other.seal.is_some_and(|other_seal| other_seal.id == seal.id)
                 || (other.owner == Owner::UnknownObserver && owner != Owner::Proposals)

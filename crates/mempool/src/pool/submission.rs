@@ -190,6 +190,7 @@ impl PoolParts {
         self.check_capacity(now, client, payment)?;
         check_submission(slot, state, payment)?;
         self.check_expiry_margin(now, id.get_expiry_slot())?;
+        self.charge_submission(now, state, &prepared)?;
         self.admission.record_admission(&payment.sender, client);
         self.counters.admitted_payments += 1;
         self.sealer.append_payment(now, &mut self.store, prepared);

@@ -12,3 +12,4 @@ mod intake;
 #[path = "../../../ledger/tests/it/mutation.rs"]
 mod mutation;
 mod network;
+mod state_limits;

@@ -19,7 +19,11 @@ pub struct TestNetwork {
 
 impl TestNetwork {
     pub fn new(node_count: u32, max_block_payments: u32) -> Self {
-        let chain = TestChain::new(node_count, 1_000, max_block_payments);
+        Self::from_chain(TestChain::new(node_count, 1_000, max_block_payments))
+    }
+
+    pub fn from_chain(chain: TestChain) -> Self {
+        let node_count = chain.spec.membership.node_count() as u32;
         let nodes = (0..node_count).map(|index| chain.start_node(index, 0)).collect();
         Self { chain, nodes, now: 0, isolated_nodes: BTreeSet::new(), full_body_count: 0 }
     }

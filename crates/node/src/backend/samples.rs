@@ -47,7 +47,16 @@ pub(super) fn describe_pool(pool: &PoolStats, undecided_count: u64) -> Vec<Sampl
         ("requested_batches_total", "Batches pulled from peers", counters.requested_batches),
         ("dropped_packets_total", "Unusable packets from peers", counters.dropped_packets),
     ];
-    create_samples("slotfin_pool", &rows)
+    let (size, limits) = (pool.state_size, pool.state_limits);
+    let state_rows = [
+        ("accounts", "Accounts in the finalized state", size.account_count),
+        ("max_accounts", "The chain parameter max_accounts", limits.account_count),
+        ("unexpired_ids", "Payment ids in the finalized state", size.id_count),
+        ("max_unexpired_ids", "The chain parameter max_unexpired_ids", limits.id_count),
+        ("refused_payments_total", "Payments refused for a state limit", counters.limited_payments),
+        ("refused_batches_total", "Peers' batches over a state limit", counters.limited_batches),
+    ];
+    [create_samples("slotfin_pool", &rows), create_samples("slotfin_state", &state_rows)].concat()
 }
 
 pub(super) fn describe_chain(chain: &ChainProgress) -> Vec<Sample> {

@@ -93,6 +93,9 @@ impl DevnetOptions {
             profile: self.profile.unwrap_or(base.profile),
             slot_duration_ms: base.slot_duration_ms,
             max_block_payments: base.max_block_payments,
+            max_accounts: base.max_accounts,
+            max_new_accounts_per_slot: base.max_new_accounts_per_slot,
+            max_unexpired_ids: base.max_unexpired_ids,
             ..NetworkSettings::default()
         };
         network.validate()?;

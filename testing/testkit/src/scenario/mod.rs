@@ -74,6 +74,15 @@ pub struct NetworkSettings {
     pub slot_duration_ms: u64,
     /// The largest number of payments in a block.
     pub max_block_payments: u32,
+    /// The chain parameter, or `None` for its default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_accounts: Option<u64>,
+    /// The chain parameter, or `None` for its default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_new_accounts_per_slot: Option<u64>,
+    /// The chain parameter, or `None` for its default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_unexpired_ids: Option<u64>,
 }
 
 impl Default for NetworkSettings {
@@ -90,6 +99,9 @@ impl Default for NetworkSettings {
             profile: ProverProfile::Reference,
             slot_duration_ms: Timing::DEFAULT.slot_ms(),
             max_block_payments: Genesis::DEFAULT_MAX_BLOCK_PAYMENTS,
+            max_accounts: None,
+            max_new_accounts_per_slot: None,
+            max_unexpired_ids: None,
         }
     }
 }
@@ -164,6 +176,13 @@ impl NetworkSettings {
         check_range("network.site_rtt_ms", self.site_rtt_ms, 0..=10_000)?;
         check_range("network.node_mbit_s", self.node_mbit_s, 1..=1_000_000)?;
         check_range("network.slot_duration_ms", self.slot_duration_ms, Timing::SLOT_MS_RANGE)?;
+        for (key, limit, min_limit) in [
+            ("network.max_accounts", self.max_accounts, self.wallets),
+            ("network.max_new_accounts_per_slot", self.max_new_accounts_per_slot, 1),
+            ("network.max_unexpired_ids", self.max_unexpired_ids, 1),
+        ] {
+            check_range(key, limit.unwrap_or(min_limit), min_limit..=1 << 31)?;
+        }
         check_range("network.max_block_payments", self.max_block_payments, 1..=1 << 20)
     }
 

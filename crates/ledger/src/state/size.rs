@@ -1,0 +1,46 @@
+//! The size of a state, which the chain parameters limit.
+
+use slotfin_types::{AccountKey, PaymentId};
+
+use super::{FinalizedState, RECORD_BYTES, StateVersion};
+use crate::PreparedPayment;
+
+/// The numbers of entries in a state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StateSize {
+    /// The accounts.
+    pub account_count: u64,
+    /// The included ids that have not expired.
+    pub id_count: u64,
+}
+
+impl StateSize {
+    /// The size of a snapshot, without its summary.
+    pub fn to_snapshot_bytes(self) -> u64 {
+        self.account_count * RECORD_BYTES as u64 + self.id_count * size_of::<PaymentId>() as u64
+    }
+}
+
+impl StateVersion {
+    pub fn compute_size(&self) -> StateSize {
+        let id_count = self.id_segments.iter().map(|segment| segment.ids.len() as u64).sum();
+        StateSize { account_count: self.accounts.get_count() as u64, id_count }
+    }
+}
+
+impl FinalizedState {
+    /// Takes time in proportion to the number of id segments.
+    pub fn compute_size(&self) -> StateSize {
+        self.version.compute_size()
+    }
+
+    /// Whether `key` has an account.
+    pub fn has_account(&self, key: &AccountKey) -> bool {
+        self.find_account(key).is_some()
+    }
+
+    /// Whether the recipient of `prepared` has an account.
+    pub fn has_recipient(&self, prepared: &PreparedPayment) -> bool {
+        prepared.recipient.is_some() || self.has_account(&prepared.payment.recipient)
+    }
+}

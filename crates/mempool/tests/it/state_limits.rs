@@ -1,0 +1,127 @@
+//! The limits on accounts, their rate of creation and unexpired ids. Wallets 0 to 999 exist.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use slotfin_ledger::prepare_payments;
+use slotfin_mempool::wire::BatchStream;
+use slotfin_types::{ChainSpec, Genesis, NodeIndex, Payment, Slot};
+
+use crate::fixture::{SLOT_MS, TestChain, create_payment};
+use crate::network::TestNetwork;
+
+fn create_network(set_limit: impl FnOnce(&mut Genesis)) -> TestNetwork {
+    let mut chain = TestChain::new(4, 1_000, 16_384);
+    let mut genesis = chain.spec.genesis.clone();
+    set_limit(&mut genesis);
+    chain.spec = Arc::new(ChainSpec::new(genesis).unwrap());
+    TestNetwork::from_chain(chain)
+}
+
+/// Returns the number of admitted payments. Each refusal must name `limit`.
+fn count_admitted(
+    network: &mut TestNetwork,
+    node: usize,
+    payments: impl IntoIterator<Item = Payment>,
+    limit: &str,
+) -> usize {
+    let results = network.nodes[node].submit_payments(network.now, payments);
+    for refusal in results.iter().filter_map(|result| result.err()) {
+        assert!(refusal.to_string().contains(limit), "{refusal}");
+    }
+    network.advance_clock(network.now + 100);
+    assert_eq!(network.sum_counter(|counters| counters.limited_batches), 0);
+    results.iter().flatten().count()
+}
+
+fn pay_recipients(sender: u64, recipients: Range<u64>) -> Vec<Payment> {
+    recipients.map(|recipient| create_payment(sender, recipient, 1, 0)).collect()
+}
+
+/// Payments to an existing account from `sender_count` senders.
+fn create_expiring(sender_count: u64, references: Range<u64>, expiry_slot: u32) -> Vec<Payment> {
+    let create =
+        |index| Payment { expiry_slot, ..create_payment(index % sender_count, 1, 1, index) };
+    references.map(create).collect()
+}
+
+#[test]
+fn one_sender_cannot_use_the_whole_creation_rate_through_any_nodes() {
+    let network = &mut create_network(|genesis| genesis.max_new_accounts_per_slot = Some(100));
+    let limit = "max_new_accounts_per_slot (100)";
+    assert_eq!(count_admitted(network, 0, pay_recipients(0, 1_000..1_200), limit), 50);
+    assert_eq!(count_admitted(network, 1, pay_recipients(0, 2_000..2_200), limit), 0);
+    assert_eq!(count_admitted(network, 1, pay_recipients(1, 3_000..3_010), limit), 10);
+    // These accounts exist, or a pending payment creates them.
+    assert_eq!(count_admitted(network, 2, pay_recipients(2, 900..1_050), limit), 150);
+    assert_eq!(network.run_slot(3).0.ids.len(), 210);
+    assert_eq!(count_admitted(network, 1, pay_recipients(0, 2_000..2_200), limit), 38);
+}
+
+#[test]
+fn accounts_stop_at_their_limit_and_existing_ones_still_pay() {
+    let network = &mut create_network(|genesis| genesis.max_accounts = Some(1_800));
+    let limit = "max_accounts (1800)";
+    let mut admitted_count = count_admitted(network, 0, pay_recipients(0, 1_000..2_000), limit);
+    assert_eq!(admitted_count, 200, "a busy sender stops at the reserve");
+    for slot in 2..18 {
+        for node in 0..4 {
+            let first_recipient = 1_000 * slot + 250 * node;
+            let payments =
+                (1..250).map(|sender| create_payment(sender, first_recipient + sender, 1, 0));
+            admitted_count += count_admitted(network, node as usize, payments, limit);
+        }
+        network.run_slot(1);
+    }
+    let account_count = network.nodes[2].pool.get_stats().state_size.account_count;
+    assert_eq!((admitted_count, account_count), (800, 1_800));
+    assert_eq!(count_admitted(network, 0, pay_recipients(5, 900..1_300), limit), 300);
+}
+
+#[test]
+fn long_expiries_leave_ids_for_other_senders_and_for_short_expiries() {
+    let network = &mut create_network(|genesis| genesis.max_unexpired_ids = Some(6_000));
+    let limit = "max_unexpired_ids (6000)";
+    assert_eq!(count_admitted(network, 0, create_expiring(1, 0..3_000, 150), limit), 1_501);
+    assert_eq!(count_admitted(network, 1, create_expiring(1_000, 3_000..9_000, 150), limit), 2_499);
+    assert_eq!(count_admitted(network, 2, create_expiring(1_000, 1..41, 15), limit), 40);
+    assert_eq!(network.run_slot(3).0.ids.len(), 4_040);
+    assert_eq!(count_admitted(network, 3, create_expiring(1_000, 1..2, 151), limit), 0);
+    while network.now < 150 * SLOT_MS {
+        network.run_slot(3);
+    }
+    assert_eq!(count_admitted(network, 0, create_expiring(1, 0..1_000, 300), limit), 1_000);
+}
+
+#[test]
+fn a_batch_over_a_limit_is_not_confirmed_and_its_block_is_valid_but_passed_over() {
+    let cases: [(fn(&mut Genesis), _); 3] = [
+        (|genesis| genesis.max_accounts = Some(1_100), pay_recipients(0, 1_000..2_000)),
+        (|genesis| genesis.max_new_accounts_per_slot = Some(100), pay_recipients(0, 1_000..2_000)),
+        (|genesis| genesis.max_unexpired_ids = Some(600), create_expiring(1, 0..1_000, 150)),
+    ];
+    for (set_limit, payments) in cases {
+        for (payments, is_excessive) in [(&payments[..50], false), (&payments[..], true)] {
+            let TestNetwork { chain, mut nodes, .. } = create_network(set_limit);
+            let (node, chain_id) = (&mut nodes[1], chain.spec.chain_id);
+            let batch = BatchStream::new(chain_id, NodeIndex(0), 0)
+                .seal_batch(&chain.get_keys(0), payments.to_vec());
+            let receipts = node.handle_packet(10, NodeIndex(0), &batch.to_packet(Slot(0)));
+            assert_eq!(receipts.is_empty(), is_excessive);
+
+            let (prepared, root) = (
+                prepare_payments(&chain_id, &node.ledger.get_reader(), payments),
+                node.get_tip_root(),
+            );
+            let (block, _) = node
+                .ledger
+                .build_block(Slot(1), NodeIndex(0), root, 1_000, |_| vec![&prepared])
+                .unwrap();
+            assert_eq!(node.pool.exceeds_state_limits(SLOT_MS, &node.ledger, &block), is_excessive);
+            assert_eq!(
+                nodes[2].ledger.import_block(block.block).unwrap().ids.len(),
+                payments.len()
+            );
+        }
+    }
+}
