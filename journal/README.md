@@ -51,6 +51,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [aggregation-audit](aggregation-audit.md): what a Byzantine node could do to aggregation, and a review of the black-box checks and the manual.
 - [relay-authentication](relay-authentication.md): origin signatures on relayed packets, and their cost.
 - [history-checker](history-checker.md): what counts as healthy, and as evidence.
+- [strict-checks](strict-checks.md): exemptions that a short fault cannot abuse, and the check of acknowledged payments.
+- [fault-search](fault-search.md): searching for the faults with the highest lag.
 - [load-generator](load-generator.md): offering and timing 90,000 payments a second.
 - [separate-machines](separate-machines.md): one scenario file on many machines, without a control channel.
 - [fault-runs](fault-runs.md): the fault runs on real processes, and the causes of those that failed.

@@ -6,7 +6,7 @@ The lag promise covers "each healthy node of a connected quorum". The checker mu
 
 The simple option is to check only nodes that say `ready`. Then a node that hangs, or that calls itself `syncing` whenever it lags, passes. So health is computed from the injected fault windows alone, and silence is a violation: a healthy node must give a `ready` status every 3 slots.
 
-A node that returns from a pause or from a minority side is far behind through no fault of its own. It gets the same 4 slots as a network that regains its quorum. A restarted node is checked from its first `ready`, which must come within 10 slots; without that limit, a node that never recovers would pass.
+A node that returns from a pause or from a minority side is far behind through no fault of its own. It first got the same 4 slots as a network that regains its quorum, which [hid stalls](strict-checks.md). A restarted node is checked from its first `ready`, which must come within 10 slots; without that limit, a node that never recovers would pass.
 
 Delay and loss have no natural boundary. Treating every target as unhealthy would leave `target = "all"` unchecked, and treating none so would demand lag 3 from a node that loses every packet. The limits, 200 ms and 5%, are a choice and not a measurement.
 

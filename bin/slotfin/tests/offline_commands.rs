@@ -94,3 +94,15 @@ fn an_operator_verifies_a_node_and_moves_its_watermarks() {
     fs::write(root.path().join("data/blocks/00000000/000000000001.block"), "corrupt").unwrap();
     assert_command("verify-data --json", 1, "000000000001.block");
 }
+
+#[test]
+fn the_output_of_a_search_is_a_scenario_file() {
+    let root = tempfile::tempdir().unwrap();
+    let arguments = "simulate --search --seeds 0..2 --runs-per-seed 3 --nodes 4 --validators 4";
+    let output = support::create_command(root.path(), arguments).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("# 6 runs in"), "{output:?}");
+    std::fs::write(root.path().join("worst.toml"), output.stdout).unwrap();
+    let mut command = support::create_command(root.path(), "simulate worst.toml");
+    let (code, text) = support::run_command(&mut command);
+    assert!(code == Some(0) && text.contains("PASSED: \"search-"), "{text}");
+}

@@ -147,7 +147,14 @@ impl Simulation<'_> {
         let (results, payment_violations) = clients.check_payments(&cluster.hosts);
         let inclusion = check_inclusion(&results, &observer.blocks, &timeline);
         let PaymentSummary { counts: payments, finality: finality_latency_ms, latencies } =
-            summarize_payments(&clients.run, &timeline, &observer.blocks, &results, &inclusion);
+            summarize_payments(
+                &clients.run,
+                &timeline,
+                &observer.blocks,
+                &results,
+                &inclusion,
+                &liveness,
+            );
         let safety_violations = observer.check_safety(&cluster.hosts, &timeline);
         let violations =
             [safety_violations, payment_violations, liveness.violations, inclusion.violations]

@@ -10,7 +10,7 @@ use slotfin_types::{Height, NodeIndex, UnixMs};
 
 use super::History;
 use crate::{
-    check::{Inclusion, PaymentResult},
+    check::{Inclusion, Liveness, PaymentResult},
     history::{BlockSample, PaymentKind, PaymentState, Submission, SubmissionOutcome},
     records::RunDescription,
     report::{Histogram, HonestEntryMeasures, Latencies, PaymentCounts, Percentiles},
@@ -91,11 +91,15 @@ pub(super) struct PaymentMeasures {
 #[derive(Default)]
 struct BlockReports {
     times: BTreeMap<NodeIndex, UnixMs>,
-    /// The nodes that were healthy from the block's first report until their own.
+    /// The nodes whose lag was checked from the block's first report until their own.
     healthy_nodes: Vec<NodeIndex>,
 }
 
-fn index_reports(blocks: &[BlockSample], timeline: &Timeline) -> BTreeMap<Height, BlockReports> {
+fn index_reports(
+    blocks: &[BlockSample],
+    timeline: &Timeline,
+    liveness: &Liveness,
+) -> BTreeMap<Height, BlockReports> {
     let mut index = BTreeMap::<_, BlockReports>::new();
     for block in blocks.iter().filter(|block| timeline.is_honest(block.node)) {
         let times = &mut index.entry(block.height).or_default().times;
@@ -105,7 +109,7 @@ fn index_reports(blocks: &[BlockSample], timeline: &Timeline) -> BTreeMap<Height
     for BlockReports { times, healthy_nodes } in index.values_mut() {
         let first_ms = times.values().copied().min().unwrap_or_default();
         let is_healthy =
-            |node: &NodeIndex| timeline.is_checked_between(*node, first_ms, times[node]);
+            |node: &NodeIndex| liveness.is_checked_between(*node, first_ms, times[node]);
         *healthy_nodes = times.keys().copied().filter(is_healthy).collect();
     }
     index
@@ -198,6 +202,7 @@ pub fn summarize_payments(
     blocks: &[BlockSample],
     results: &[PaymentResult],
     inclusion: &Inclusion,
+    liveness: &Liveness,
 ) -> PaymentSummary {
     let first_fault_ms = timeline.windows.iter().map(|window| window.start_ms).min().unwrap_or(0);
     let pre_fault_end_ms =
@@ -206,7 +211,8 @@ pub fn summarize_payments(
     let [mut admitted, mut acknowledgements, mut after_acknowledgement] =
         <[Histogram; 3]>::default();
     let [mut counts, mut honest_counts] = [PaymentCounts::default(); 2];
-    for payment in iter_measured_payments(run, &index_reports(blocks, timeline), results) {
+    for payment in iter_measured_payments(run, &index_reports(blocks, timeline, liveness), results)
+    {
         let MeasuredPayment { result, is_acknowledged, latency_ms, has_latency, .. } = payment;
         let has_honest_entry =
             !is_acknowledged || result.find_honest_acknowledgement(timeline).is_some();
@@ -250,10 +256,12 @@ pub(super) fn measure_payments(
     history: &History,
     results: &[PaymentResult],
     inclusion: &Inclusion,
+    liveness: &Liveness,
 ) -> PaymentMeasures {
     let History { run, timeline, observations, .. } = history;
-    let summary = summarize_payments(run, timeline, &observations.blocks, results, inclusion);
-    let reports = index_reports(&observations.blocks, timeline);
+    let summary =
+        summarize_payments(run, timeline, &observations.blocks, results, inclusion, liveness);
+    let reports = index_reports(&observations.blocks, timeline, liveness);
     let load_ms = run.scenario.get_duration_ms();
     let run_ms = run.end_ms.saturating_sub(run.start_ms).max(load_ms);
     let period_ms = run_ms.div_ceil(MAX_PERIODS).next_multiple_of(timeline.get_slot_ms());

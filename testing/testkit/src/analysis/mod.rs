@@ -161,10 +161,10 @@ fn build_report(
     let History { run, timeline, statuses, observations, .. } = history;
     let (audit_entries, audit_violations) = audit::check_audit_logs(options, timeline)?;
     let payments = verdict::check_payments(history)?;
-    let inclusion = check_inclusion(&payments.results, &observations.blocks, timeline);
-    let latency = latency::measure_payments(history, &payments.results, &inclusion);
-    let PaymentSummary { counts, finality, latencies } = latency.summary;
     let liveness = check_liveness(statuses, timeline);
+    let inclusion = check_inclusion(&payments.results, &observations.blocks, timeline);
+    let latency = latency::measure_payments(history, &payments.results, &inclusion, &liveness);
+    let PaymentSummary { counts, finality, latencies } = latency.summary;
     let [first_slot, last_slot] =
         [run.start_ms, run.get_load_end_ms() - 1].map(|time_ms| timeline.clock.get_slot(time_ms));
     let slots = summarize_slots(&observations.slots, first_slot..last_slot + 1, timeline);

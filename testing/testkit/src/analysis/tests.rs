@@ -198,14 +198,53 @@ fn latencies_are_reported_before_the_first_fault_and_at_honest_entry_nodes() {
         height: Height(1),
         ..Default::default()
     }];
-    let summary =
-        summarize_payments(&run, &run.build_timeline(), &blocks, &results, &Default::default());
+    let summary = summarize_payments(
+        &run,
+        &run.build_timeline(),
+        &blocks,
+        &results,
+        &Default::default(),
+        &Default::default(),
+    );
     assert_eq!((summary.finality.max, summary.counts.other_expired), (None, 1));
     let (latencies, honest) = (summary.latencies, summary.latencies.honest_entry.unwrap());
     assert_eq!((honest.finality_latency_ms.max, honest.payments.expired), (Some(5_000), 0));
     assert_eq!(latencies.pre_fault_latency_ms.unwrap().max, Some(5_000));
     assert_eq!(latencies.acknowledgement_latency_ms.max, Some(300));
     assert_eq!(latencies.finality_after_acknowledgement_ms.p50, Some(4_700));
+}
+
+#[test]
+fn latency_does_not_end_at_a_restarted_node_before_it_is_ready() {
+    let window = json!({ "kind": "kill", "nodes": [1], "start_ms": 100, "end_ms": 200 });
+    let run = RunDescription {
+        scenario: Scenario { duration_s: 40.0, ..Scenario::default() },
+        fault_windows: vec![serde_json::from_value(window).unwrap()],
+        end_ms: 40_000,
+        ..RunDescription::default()
+    };
+    let results = [PaymentResult {
+        submission: Submission::default(),
+        second_entry_node: None,
+        second_acknowledgement_delay_ms: None,
+        state: PaymentState::Finalized,
+        height: Height(1),
+    }];
+    let blocks = [(1, 9_000), (2, 6_000)].map(|(node, time_ms)| BlockSample {
+        node: NodeIndex(node),
+        time_ms,
+        height: Height(1),
+        ..BlockSample::default()
+    });
+    let timeline = run.build_timeline();
+    for (time_ms, expected_ms) in [(5_000, 9_000), (9_000, 6_000)] {
+        let status =
+            StatusSample { node: NodeIndex(1), time_ms, is_ready: true, ..Default::default() };
+        let liveness = check_liveness(&[status], &timeline);
+        let summary =
+            summarize_payments(&run, &timeline, &blocks, &results, &Default::default(), &liveness);
+        assert_eq!(summary.finality.max, Some(expected_ms));
+    }
 }
 
 #[test]
@@ -248,9 +287,15 @@ fn an_unanswered_half_of_a_double_spend_is_invalid_if_rejected_and_in_no_block()
             state,
             height: Height(height),
         };
-        let counts =
-            summarize_payments(&run, &run.build_timeline(), &[], &[result], &Default::default())
-                .counts;
+        let counts = summarize_payments(
+            &run,
+            &run.build_timeline(),
+            &[],
+            &[result],
+            &Default::default(),
+            &Default::default(),
+        )
+        .counts;
         assert_eq!(counts.offered, expected_offered, "{result:?}");
     }
 }

@@ -39,6 +39,16 @@ pub struct Liveness {
     pub checked_share: CheckedShare,
     /// The limits that were exceeded.
     pub violations: Vec<Violation>,
+    /// For each node, its checked spans without the time from a restart until it was `ready`.
+    node_spans: Vec<Vec<Range<UnixMs>>>,
+}
+
+impl Liveness {
+    /// Whether the lag of `node` was checked from `start_ms` through `end_ms`.
+    pub fn is_checked_between(&self, node: NodeIndex, start_ms: UnixMs, end_ms: UnixMs) -> bool {
+        let mut spans = self.node_spans.get(node.to_usize()).into_iter().flatten();
+        spans.any(|span| span.contains(&start_ms) && span.contains(&end_ms))
+    }
 }
 
 /// Checks `statuses`, which must be in time order for each node.
@@ -128,7 +138,9 @@ impl Checker<'_> {
         let checked: Vec<_> =
             spans.iter().flat_map(|span| select_span(statuses, span)).copied().collect();
         self.check_lag(&format!("node {node}"), &checked);
-        measure_overlap_ms(&spans, &timeline.run_span)
+        let checked_ms = measure_overlap_ms(&spans, &timeline.run_span);
+        self.result.node_spans.push(spans);
+        checked_ms
     }
 
     /// `span` starts at the end of a window without a quorum.
