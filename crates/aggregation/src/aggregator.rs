@@ -70,6 +70,7 @@ impl Aggregator {
         self.drop_stale_rounds();
         match input {
             AggregatorInput::Tick => {}
+            AggregatorInput::EnterEpoch(spec) => self.enter_epoch(spec),
             AggregatorInput::Roster(slot, roster) => self.handle_roster(slot, &roster),
             AggregatorInput::LiveNodes(live_nodes) => {
                 self.context.live_nodes = live_nodes;
@@ -106,6 +107,14 @@ impl Aggregator {
             }
         }
         self.advance_rounds();
+    }
+
+    /// Starts over with the set of `spec`. The prover's running job and measured speed carry over.
+    fn enter_epoch(&mut self, spec: Arc<ChainSpec>) {
+        let next = Self::new(spec.clone(), self.context.node, self.context.config.clone());
+        let Self { context, prover, .. } = std::mem::replace(self, next);
+        (self.context, self.prover) = (context, prover);
+        self.context.spec = spec;
     }
 
     /// The next action for the caller to perform.

@@ -1,8 +1,8 @@
 //! The inputs and outputs of the aggregator.
 
 use slotfin_types::{
-    Bitfield, NodeIndex, Outgoing, Packet, PartialCertificate, PreparedPartial, Roster, Round,
-    Slot, Verified,
+    Bitfield, ChainSpec, NodeIndex, Outgoing, Packet, PartialCertificate, PreparedPartial, Roster,
+    Round, Slot, Verified,
 };
 
 /// CPU work that the driver runs outside the core. Each task gets exactly one result.
@@ -53,6 +53,8 @@ pub struct TaskResult {
 pub enum AggregatorInput {
     /// Time passed.
     Tick,
+    /// The validator set changed. The rounds of the previous epoch are dropped.
+    EnterEpoch(std::sync::Arc<ChainSpec>),
     /// The roster of a proposal for the slot. The node uses the last one before its own votes, or
     /// the previous slot's if there is none.
     Roster(Slot, Roster),

@@ -5,6 +5,8 @@
 
 #[path = "../tests/cluster/batch_keys.rs"]
 mod batch_keys;
+#[path = "../tests/cluster/verifier.rs"]
+mod verifier;
 
 use std::{error::Error, path::Path, sync::Arc, time::Instant};
 
@@ -45,7 +47,7 @@ impl Pair {
         let seed = self.rng.random();
         std::fs::create_dir_all(path)?;
         let setup = ChainSetup {
-            spec: self.spec.clone(),
+            sets: self.spec.clone().into(),
             config: Default::default(),
             node: NodeIndex(index),
             directory: DataDirectory::open(Arc::new(RealDisk::new(path)), &self.spec)?,
@@ -53,7 +55,7 @@ impl Pair {
             pool_config: Default::default(),
             batch_keys: Arc::new(crate::batch_keys::UncheckedBatchKeys),
             verify_payments: Arc::new(|payments| vec![true; payments.len()]),
-            verify_certificate: Arc::new(|_| true),
+            verifier: Arc::new(verifier::PredicateVerifier(|_: &_| true)),
         };
         let load_state = || {
             FinalizedState::from_genesis(&self.spec, &self.accounts[..], seed)
@@ -97,6 +99,7 @@ impl Pair {
                             last_block = Some((header.compute_root(), start.elapsed().as_millis()));
                         }
                         ChainOutput::Event(_) => {}
+                        ChainOutput::SetPeers(_) => {}
                         ChainOutput::Fatal(error) => return Err(error.into()),
                     }
                 }

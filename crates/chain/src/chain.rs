@@ -8,13 +8,15 @@
 //! below the tip after a restart with lost files, and above it after snapshot sync. Until the two
 //! meet again, only finalized blocks are imported and the replica is told nothing.
 
+mod epochs;
+
 use std::sync::Arc;
 
 use slotfin_ledger::{ExecutedBlock, FinalizedState, Ledger, StateRootCheck};
 use slotfin_mempool::PaymentPool;
 use slotfin_storage::{CertifiedCheckpoint, StoredChain};
 use slotfin_types::{
-    Block, BlockHeader, ChainCommand, ChainEvent, Hash, NodeIndex, Packet, Slot, UnixMs,
+    Block, BlockHeader, ChainCommand, ChainEvent, Hash, NodeIndex, Packet, PeerSet, Slot, UnixMs,
 };
 
 use crate::{
@@ -22,11 +24,12 @@ use crate::{
     backfill::Backfill,
     context::Context,
     download::{BodyDownloads, check_header_limits},
+    epoch_sync::EpochSync,
     fetch::Fetches,
     finality::Finality,
     importer::BlockImporter,
     job::{FetchedBlock, Task, TaskOutput},
-    message::Message,
+    message::{EpochStatus, Message},
     proposals::PendingProposals,
     serving::RequestDispatcher,
     snapshot_schedule::SnapshotSchedule,
@@ -47,6 +50,9 @@ pub struct Chain {
     backfill: Backfill,
     bodies: BodyDownloads,
     dispatcher: RequestDispatcher,
+    epoch_sync: EpochSync,
+    /// The peers that the transport was last given.
+    peer_set: Option<PeerSet>,
     retained_blocks: Option<u64>,
     /// The last lock that was requested while the state was not at the tip.
     deferred_lock: Option<CertifiedCheckpoint>,
@@ -67,7 +73,7 @@ impl Chain {
         let finality = Finality::new(&stored);
         pool.set_finalized_checkpoint(finality.get_checkpoint().round.to_slot());
         let mut chain = Self {
-            context: Context::new(setup.spec.clone(), setup.node),
+            context: Context::new(setup.sets.clone(), setup.node),
             view,
             importer: BlockImporter::new(ledger, pool, stored),
             finality,
@@ -80,6 +86,8 @@ impl Chain {
             dispatcher: RequestDispatcher::default(),
             retained_blocks: setup.config.retained_blocks,
             deferred_lock: None,
+            epoch_sync: EpochSync::default(),
+            peer_set: None,
             are_requests_due: false,
             has_failed: false,
         };
@@ -97,10 +105,15 @@ impl Chain {
         }
         (self.context.now, self.are_requests_due) = (now, true);
         self.proposals.mark_all_due();
+        self.update_epoch_state();
         let result = match input {
             ChainInput::Tick | ChainInput::BatchesArrived => Ok(()),
             ChainInput::Command(command) => self.handle_command(command),
             ChainInput::Packet(sender, packet) => self.handle_packet(sender, &packet),
+            ChainInput::Handover(handover) => {
+                self.epoch_sync.handle_handover(&mut self.context, handover);
+                Ok(())
+            }
             ChainInput::JobDone(result) => {
                 result.0.and_then(|output| self.handle_task_output(output))
             }
@@ -130,7 +143,8 @@ impl Chain {
             && self.fetches.is_empty()
             && self.sync.get_target_root().is_none()
             && self.backfill.is_idle()
-            && self.dispatcher.is_idle();
+            && self.dispatcher.is_idle()
+            && self.epoch_sync.is_idle();
         now + self.context.get_timing().chain_tick_ms(is_idle)
     }
 
@@ -166,6 +180,7 @@ impl Chain {
             }
             ChainCommand::Finalize { checkpoint, proof: certificate, holders } => {
                 let finality = CertifiedCheckpoint { checkpoint, certificate };
+                self.cancel_sync_to_earlier_anchor(finality.checkpoint);
                 self.finality.add_target(finality, holders, self.sync.get_target_root())?;
                 self.sync.abandon_if_stalled(&self.bodies);
             }
@@ -173,9 +188,17 @@ impl Chain {
                 let proof = CertifiedCheckpoint { checkpoint, certificate };
                 self.context.start_task(Task::SaveRootProof(proof));
             }
+            ChainCommand::FetchHandover(peer, epoch) => self.epoch_sync.record_claim(
+                self.context.now,
+                peer,
+                EpochStatus { epoch, change: None },
+            ),
             ChainCommand::SetHead(root) => self.importer.pin_head(root),
             ChainCommand::SetReachablePeers(peers) => {
-                self.context.peers.set_reachable_peers(&peers);
+                {
+                    self.epoch_sync.set_reachable_peers(&mut self.context, &peers);
+                    self.context.peers.set_reachable_peers(&peers)
+                };
             }
         }
         Ok(())
@@ -201,6 +224,7 @@ impl Chain {
                 self.fetches.handle_unavailable(sender, &request);
                 self.sync.handle_unavailable(sender, &request);
                 self.backfill.handle_unavailable(sender, &request);
+                self.epoch_sync.handle_unavailable(context.now, sender, &request);
                 self.bodies.handle_unavailable(sender, &request);
             }
             Message::Headers(run) => {
@@ -209,6 +233,10 @@ impl Chain {
                 for (root, reason) in self.fetches.handle_headers(context, tree, sender, &run) {
                     self.reject_block(root, &reason);
                 }
+            }
+            Message::EpochStatus(claim) => self.epoch_sync.record_claim(context.now, sender, claim),
+            Message::EpochUpdate((request, update)) => {
+                self.epoch_sync.handle_update(context, sender, request, update)
             }
             Message::Body(part) => self.bodies.handle_part(context, sender, part),
             Message::Snapshot(chunk) => self.sync.handle_chunk(context, sender, &chunk),
@@ -231,7 +259,19 @@ impl Chain {
                 );
             }
             TaskOutput::LockSaved(lock) => self.context.emit_event(ChainEvent::LockSaved(lock)),
-            TaskOutput::Finalized => self.complete_finalization()?,
+            TaskOutput::Finalized(next_spec) => {
+                if let Some(spec) = next_spec {
+                    self.enter_epoch(spec);
+                }
+                self.complete_finalization()?;
+                self.update_peer_set();
+            }
+            TaskOutput::UpdateVerified { sender, request, kind, next_spec } => {
+                if let Some(spec) = next_spec {
+                    self.adopt_handover(spec, sender)?;
+                }
+                self.epoch_sync.complete_verification(self.context.now, sender, request, kind);
+            }
             TaskOutput::Backfilled => self.backfill.complete_write(),
             TaskOutput::SnapshotWritten => self.snapshot_schedule.record_end(),
             TaskOutput::BodyChecked(root, verdict) => {
@@ -289,6 +329,10 @@ impl Chain {
     }
 
     fn advance_sync(&mut self) -> Result<bool, ChainError> {
+        // The blocks of an epoch whose handover file was lost wait until it is fetched again.
+        if self.finality.get_checkpoint().round.to_epoch() > self.context.spec.epoch {
+            return Ok(false);
+        }
         let tree = self.importer.tree();
         match self.sync.run_step(tree, &mut self.finality, &self.bodies, &self.view)? {
             None => return Ok(false),
@@ -329,6 +373,7 @@ impl Chain {
             windows.push(self.backfill.send_requests(context, bodies));
         }
         bodies.send_requests(context, &windows);
+        self.epoch_sync.send_requests(context);
         self.dispatcher.start_jobs(context, tree, &self.view);
         self.view.set_progress(self.sync.compute_progress(tree));
         true
@@ -362,7 +407,7 @@ impl Chain {
         if self.importer.tree().get_block(&root).is_some() && self.is_state_at_tip() {
             return self.context.emit_event(ChainEvent::BlockImported(header));
         }
-        match check_header_limits(&self.context.spec, &header).and(self.context.check_slot(&header))
+        match check_header_limits(&self.context.sets, &header).and(self.context.check_slot(&header))
         {
             Ok(()) => self.proposals.add_proposal(self.context.now, header, manifest),
             Err(reason) => self.reject_block(root, &reason),

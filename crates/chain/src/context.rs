@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use slotfin_types::{
     BlockHeader, ChainEvent, ChainSpec, MAX_CLOCK_SKEW_MS, NodeIndex, Outgoing, Slot, Timing,
-    Topic, UnixMs,
+    Topic, UnixMs, ValidatorSets,
 };
 
 use crate::{
@@ -15,6 +15,8 @@ use crate::{
 };
 
 pub(crate) struct Context {
+    pub sets: ValidatorSets,
+    /// The latest of `sets`.
     pub spec: Arc<ChainSpec>,
     pub node: NodeIndex,
     pub now: UnixMs,
@@ -23,8 +25,15 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(spec: Arc<ChainSpec>, node: NodeIndex) -> Self {
-        Self { spec, node, now: 0, peers: PeerTable::new(node), outputs: VecDeque::new() }
+    pub fn new(sets: ValidatorSets, node: NodeIndex) -> Self {
+        Self {
+            spec: sets.get_latest(),
+            sets,
+            node,
+            now: 0,
+            peers: PeerTable::new(node),
+            outputs: VecDeque::new(),
+        }
     }
 
     pub fn get_slot(&self) -> Slot {

@@ -154,7 +154,7 @@ impl Fetches {
             self.request_block(context.now, tree, root, vec![header.proposer], false);
         }
         let fetch = self.0.get_mut(&root).filter(|fetch| fetch.chain.next_root == root);
-        fetch.map_or(Ok(()), |fetch| fetch.chain.push_header(&context.spec, header))
+        fetch.map_or(Ok(()), |fetch| fetch.chain.push_header(&context.sets, header))
     }
 
     /// Ends the fetch of `root`, and returns its headers.

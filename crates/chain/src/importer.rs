@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc};
 use slotfin_ledger::{BlockError, ExecutedBlock, FinalizedState, Ledger, Snapshot, StateRootCheck};
 use slotfin_mempool::{Candidates, PaymentPool};
 use slotfin_storage::StoredChain;
-use slotfin_types::{Block, BlockHeader, ChainEvent, Hash, Slot};
+use slotfin_types::{ApprovedChange, Block, BlockHeader, ChainEvent, Hash, Slot};
 
 use crate::{
     ChainError,
@@ -67,6 +67,19 @@ impl BlockImporter {
 
     pub fn take_snapshot(&self) -> Snapshot {
         self.ledger.take_snapshot()
+    }
+
+    /// Passes the current epoch and its `pending` change to the ledger and the pool. Joining nodes
+    /// receive batches from now on, so they hold the payments of their first block.
+    pub fn set_epoch_state(&mut self, context: &Context, pending: Option<&ApprovedChange>) {
+        let spec =
+            pending.map(|pending| Arc::new(context.spec.add_joining_nodes(&pending.next_set)));
+        self.pool.set_spec(spec.unwrap_or_else(|| context.spec.clone()));
+        if let Some(accepted) = pending.filter(|pending| pending.is_accepted) {
+            let time = context.now + context.get_timing().change_inclusion_delay_ms();
+            self.ledger
+                .set_pending_change(accepted.signed.clone(), context.spec.clock.get_slot(time) + 1);
+        }
     }
 
     pub fn pin_head(&mut self, root: Hash) {
@@ -165,7 +178,7 @@ impl BlockImporter {
         let own_roots = self.head_root.iter().chain(&self.lock_root).chain(&self.justified_roots);
         let pinned_roots: Vec<_> = own_roots.copied().chain(pinned_roots).collect();
         let max_payment_count =
-            MAX_FORK_FULL_BLOCKS * context.spec.genesis.max_block_payments as usize;
+            MAX_FORK_FULL_BLOCKS * context.spec.set.parameters.max_block_payments as usize;
         let mut evicted_roots = Vec::new();
         while let Some(root) = self.tree.evict_leaf(&pinned_roots, max_payment_count) {
             self.ledger.remove_block(&root);

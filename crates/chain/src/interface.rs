@@ -6,19 +6,17 @@ use slotfin_ledger::Seed;
 use slotfin_mempool::{BatchKeys, PaymentVerifier, PoolConfig};
 use slotfin_storage::{CertifiedCheckpoint, DataDirectory, StorageError};
 use slotfin_types::{
-    Certificate, ChainCommand, ChainEvent, ChainSpec, Hash, Height, NodeIndex, Outgoing, Packet,
+    ChainCommand, ChainEvent, ChangeVerifier, Handover, Hash, Height, NodeIndex, Outgoing, Packet,
+    PeerSet, ValidatorSets,
 };
 
 use crate::{ChainConfig, Job, JobResult};
 
-/// Returns whether every signature in a certificate is valid. The chain checks the quorum itself.
-pub type CertificateVerifier = Arc<dyn Fn(&Certificate) -> bool + Send + Sync>;
-
 /// Everything that a chain starts from.
 #[derive(Clone)]
 pub struct ChainSetup {
-    /// The chain's parameters.
-    pub spec: Arc<ChainSpec>,
+    /// The known epochs, with the handovers in `directory`. Only the chain appends to them.
+    pub sets: ValidatorSets,
     /// Snapshots and pruning.
     pub config: ChainConfig,
     /// This node. An observer has an index at or above the genesis node count.
@@ -33,8 +31,8 @@ pub struct ChainSetup {
     pub batch_keys: Arc<dyn BatchKeys>,
     /// Checks payment signatures.
     pub verify_payments: PaymentVerifier,
-    /// Checks the finality proofs that peers attach to old blocks.
-    pub verify_certificate: CertificateVerifier,
+    /// Checks the finality proofs and the changes that peers send.
+    pub verifier: Arc<dyn ChangeVerifier>,
 }
 
 /// An event for the chain.
@@ -48,6 +46,8 @@ pub enum ChainInput {
     Packet(NodeIndex, Packet),
     /// The pool stored new batches, for which a proposal may be waiting.
     BatchesArrived,
+    /// An unverified handover proof that the transport received outside a session.
+    Handover(Arc<Handover>),
     /// A job ended.
     JobDone(JobResult),
 }
@@ -61,6 +61,8 @@ pub enum ChainOutput {
     Send(Outgoing),
     /// Runs a job in the worker queue of its class.
     Run(Job),
+    /// Replaces the transport's peers.
+    SetPeers(PeerSet),
     /// Stops the node. It is the last output.
     Fatal(ChainError),
 }

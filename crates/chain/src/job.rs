@@ -5,10 +5,15 @@ use std::{fmt, sync::Arc};
 use slotfin_ledger::{PreparedPayment, Snapshot};
 use slotfin_storage::CertifiedCheckpoint;
 use slotfin_types::{
-    Block, BlockHeader, Checkpoint, Hash, Height, NodeIndex, Packet, Slot, Topic, UnixMs,
+    Block, BlockHeader, ChainSpec, Checkpoint, Hash, Height, NodeIndex, Packet, Slot, Topic, UnixMs,
 };
 
-use crate::{ChainError, download::BodyPurpose, message::Request};
+use crate::{
+    ChainError,
+    download::BodyPurpose,
+    epoch_sync::UpdateKind,
+    message::{EpochStatus, EpochUpdate, Request},
+};
 
 /// Each class has a worker queue of its own, so that none waits for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,6 +60,13 @@ pub(crate) enum Task {
         purpose: BodyPurpose,
     },
     Serve(ServeTask),
+    /// `request` is the status that `update` should raise.
+    VerifyUpdate {
+        sender: Option<NodeIndex>,
+        request: EpochStatus,
+        slot: Slot,
+        update: EpochUpdate,
+    },
 }
 
 /// A downloaded block, with a proof that finalizes it if the peer attached one.
@@ -81,13 +93,27 @@ pub(crate) struct ServeTask {
 #[derive(Debug)]
 pub(crate) enum TaskOutput {
     None,
-    Staged { payment_count: usize, start_time: UnixMs },
+    Staged {
+        payment_count: usize,
+        start_time: UnixMs,
+    },
     LockSaved(Checkpoint),
-    Finalized,
+    /// With the next epoch, if the block ended the current one.
+    Finalized(Option<Arc<ChainSpec>>),
+    UpdateVerified {
+        sender: Option<NodeIndex>,
+        request: EpochStatus,
+        kind: UpdateKind,
+        next_spec: Option<Arc<ChainSpec>>,
+    },
     Backfilled,
     SnapshotWritten,
     BodyChecked(Hash, BodyVerdict),
-    Served { peer: NodeIndex, response: Packet, cost_bytes: u64 },
+    Served {
+        peer: NodeIndex,
+        response: Packet,
+        cost_bytes: u64,
+    },
 }
 
 #[derive(Debug)]
@@ -119,6 +145,7 @@ impl Job {
                 FSYNC_MS + LISTED_BLOCK_MS * blocks.len() as f64
             }
             Task::PruneBelow(_) => FSYNC_MS,
+            Task::VerifyUpdate { .. } => 10.0 * FSYNC_MS,
             Task::DiscardBlock(_) | Task::SaveRootProof(_) | Task::Serve(_) => 1.0,
             Task::WriteSnapshot(snapshot) => 3.0 * f64::from(snapshot.get_chunk_count()),
             Task::CheckBody { fetched, purpose } => {
@@ -135,6 +162,8 @@ impl From<Task> for Job {
             Task::WriteSnapshot(_) => JobClass::Background,
             Task::CheckBody { .. } => JobClass::Verify,
             Task::Serve(_) => JobClass::Serve,
+            Task::VerifyUpdate { update: EpochUpdate::Change(_), .. } => JobClass::Background,
+            Task::VerifyUpdate { .. } => JobClass::Verify,
             _ => JobClass::Store,
         };
         Self { class, task }

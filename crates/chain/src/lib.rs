@@ -12,6 +12,7 @@ mod chain;
 mod config;
 mod context;
 mod download;
+mod epoch_sync;
 mod executor;
 mod fetch;
 mod finality;
@@ -31,8 +32,8 @@ mod view;
 
 pub use chain::Chain;
 pub use config::ChainConfig;
-pub use executor::ChainExecutor;
-pub use interface::{CertificateVerifier, ChainError, ChainInput, ChainOutput, ChainSetup};
+pub use executor::{ChainExecutor, ChangeRefusal, EpochRegistry};
+pub use interface::{ChainError, ChainInput, ChainOutput, ChainSetup};
 pub use job::{Job, JobClass, JobResult, MAX_RUNNING_SERVE_JOBS};
 pub use restore::{OpenedChain, open_chain};
 pub use slotfin_storage::{CertifiedCheckpoint, HistoryError, PaymentLocation, ProofPath};

@@ -1,10 +1,17 @@
 //! The wire format of `Topic::Blocks` and `Topic::Sync`. Both carry the same requests; the topic
 //! selects only the traffic class. A response repeats its request, so neither side keeps sessions.
 
+use std::sync::Arc;
+
 use slotfin_storage::CertifiedCheckpoint;
-use slotfin_types::{BlockHeader, Hash, Height, Outcome, Packet, Payment, Slot, Topic};
+use slotfin_types::{
+    ApprovedChange, Block, BlockHeader, Change, Epoch, Handover, Hash, Height, Outcome, Packet,
+    Payment, SignedChange, Slot, Topic,
+};
 use ssz::Decode as _;
 use ssz_derive::{Decode, Encode};
+
+use crate::epoch_sync::UpdateKind;
 
 const FORMAT_VERSION: u8 = 1;
 /// The largest number of headers in a response (240 KiB).
@@ -45,6 +52,18 @@ impl PartLayout {
             * self.payment_scale as usize
             * Payment::ENCODED_BYTES
     }
+
+    /// The payments, the outcomes and the change in part `index` of `block`.
+    pub fn get_part(
+        self,
+        block: &Block,
+        index: u32,
+    ) -> (&[Payment], &[Outcome], Option<Arc<SignedChange>>) {
+        let (range, count) = (self.compute_part_range(&block.header, index), block.payments.len());
+        let change = block.change.clone().filter(|_| range.contains(&count));
+        let range = range.start.min(count)..range.end.min(count);
+        (&block.payments[range.clone()], &block.outcomes[range], change)
+    }
 }
 
 /// Asks for the header of `root`, then those of its ancestors.
@@ -81,6 +100,56 @@ pub(crate) enum Request {
     Headers(HeadersRequest),
     Body(BodyRequest),
     Snapshot(SnapshotRequest),
+    /// Asks for what follows the sender's status.
+    Epoch(EpochStatus),
+}
+
+/// Of two approved changes, the one with the higher rank is pending.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub(crate) struct ChangeRank {
+    is_accepted: bool,
+    expiry_slot: Slot,
+    pub id: Hash,
+}
+
+impl From<&ApprovedChange> for ChangeRank {
+    fn from(approved: &ApprovedChange) -> Self {
+        Self {
+            is_accepted: approved.is_accepted,
+            expiry_slot: approved.signed.change.expiry_slot,
+            id: approved.id,
+        }
+    }
+}
+
+/// A node's epoch and pending change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub(crate) struct EpochStatus {
+    pub epoch: Epoch,
+    pub change: Option<ChangeRank>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[ssz(enum_behaviour = "union")]
+pub(crate) enum EpochUpdate {
+    Handover(Arc<Handover>),
+    Change(Arc<SignedChange>),
+}
+
+impl EpochUpdate {
+    pub fn get_kind(&self) -> UpdateKind {
+        match self {
+            Self::Handover(_) => UpdateKind::Handover,
+            Self::Change(_) => UpdateKind::Change,
+        }
+    }
+
+    pub fn get_change_mut(&mut self) -> &mut Change {
+        match self {
+            Self::Handover(handover) => &mut Arc::make_mut(handover).change.change,
+            Self::Change(signed) => &mut Arc::make_mut(signed).change,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -95,6 +164,8 @@ pub(crate) struct BodyPart {
     pub request: BodyRequest,
     pub payments: Vec<Payment>,
     pub outcomes: Vec<Outcome>,
+    /// Replaces the last payment in the last part of a terminal block.
+    pub change: Option<Arc<SignedChange>>,
     pub proof: Option<CertifiedCheckpoint>,
 }
 
@@ -114,6 +185,9 @@ pub(crate) enum Message {
     Headers(HeaderRun),
     Body(BodyPart),
     Snapshot(SnapshotChunk),
+    EpochStatus(EpochStatus),
+    /// The answer to `Request::Epoch` with this status.
+    EpochUpdate((EpochStatus, EpochUpdate)),
 }
 
 impl Message {
@@ -125,7 +199,7 @@ impl Message {
     /// The request that this message answers.
     pub fn get_answered_request(&self) -> Option<Request> {
         match self {
-            Self::Request(_) => None,
+            Self::Request(_) | Self::EpochStatus(_) | Self::EpochUpdate(_) => None,
             Self::Unavailable(request) => Some(*request),
             Self::Headers(run) => Some(Request::Headers(run.request)),
             Self::Body(part) => Some(Request::Body(part.request)),
@@ -137,6 +211,9 @@ impl Message {
     pub fn into_packet(self, topic: Topic, slot: Slot) -> Packet {
         let proof_bytes = match &self {
             Self::Body(BodyPart { proof: Some(proof), .. }) => proof.certificate.get_wire_bytes(),
+            Self::EpochUpdate((_, EpochUpdate::Handover(handover))) => {
+                handover.finality_proof.get_wire_bytes()
+            }
             _ => 0,
         };
         let packet = Packet::new(topic, slot, &(FORMAT_VERSION, self));
@@ -179,6 +256,7 @@ mod tests {
                 request: body,
                 payments: vec![Payment { amount: rng.random(), ..Default::default() }; count],
                 outcomes: vec![Outcome::InsufficientFunds; count],
+                change: None,
                 proof: body.includes_proof.then_some(proof),
             }),
             Message::Snapshot(SnapshotChunk {

@@ -11,7 +11,8 @@ use slotfin_storage::{ChainReader, ChainStore, SnapshotStore};
 use slotfin_types::{Hash, Height, RestoredChain};
 
 use crate::{
-    Chain, ChainError, ChainExecutor, ChainSetup, ChainView, snapshot_schedule::SnapshotSchedule,
+    Chain, ChainError, ChainExecutor, ChainSetup, ChainView, EpochRegistry,
+    snapshot_schedule::SnapshotSchedule,
 };
 
 /// A longer replay, in snapshot intervals, is replaced by snapshot sync.
@@ -36,6 +37,12 @@ pub fn open_chain(
     setup: ChainSetup,
     load_genesis_state: impl FnOnce() -> Result<FinalizedState, String>,
 ) -> Result<OpenedChain, ChainError> {
+    let spec = setup.sets.get_latest();
+    let epochs = Arc::new(EpochRegistry::open(
+        &setup.directory,
+        setup.sets.clone(),
+        setup.verifier.clone(),
+    )?);
     let (store, stored) = ChainStore::open(&setup.directory)?;
     let (reader, snapshots) = (store.get_reader(), SnapshotStore::open(&setup.directory)?);
     let mut schedule = SnapshotSchedule::new(&setup.config);
@@ -48,9 +55,8 @@ pub fn open_chain(
     };
     schedule.set_state_size(state.compute_size());
     let (first_height, tip_height) = (state.get_header().height, stored.finalized_header.height);
-    let mut ledger = Ledger::new(setup.spec.clone(), state);
-    if setup.spec.membership.node_count() == 1 || is_replay_short(&reader, first_height, &schedule)
-    {
+    let mut ledger = Ledger::new(setup.sets.clone(), state);
+    if spec.membership.node_count() == 1 || is_replay_short(&reader, first_height, &schedule) {
         replay_blocks(&mut ledger, &reader, &mut schedule);
     }
     let state_height = ledger.get_finalized_header().height;
@@ -59,7 +65,7 @@ pub fn open_chain(
     let pool = PaymentPool::new(PoolSetup {
         config: setup.pool_config,
         keys: setup.batch_keys.clone(),
-        spec: setup.spec.clone(),
+        spec: spec.clone(),
         node: setup.node,
         state: ledger.get_reader(),
         verifier: setup.verify_payments.clone(),
@@ -72,8 +78,9 @@ pub fn open_chain(
         lock_certificate: stored.lock.as_ref().map(|lock| lock.certificate.clone()),
         unfinalized_headers: stored.unfinalized_blocks.iter().map(|block| block.header).collect(),
     };
-    let view = ChainView::new(setup.spec.chain_id, reader, ledger.get_reader());
-    let executor = ChainExecutor::new(&setup, store, snapshots, pool.clone(), ledger.get_reader());
+    let view = ChainView::new(spec.chain_id, reader, ledger.get_reader(), epochs.clone());
+    let executor =
+        ChainExecutor::new(&setup, store, snapshots, pool.clone(), ledger.get_reader(), epochs);
     let chain = Chain::new(&setup, ledger, pool.clone(), view.clone(), schedule, stored);
     Ok(OpenedChain { chain, executor, view, pool, restored })
 }

@@ -65,6 +65,7 @@ impl RequestDispatcher {
                             }
                         };
                     }
+                    Request::Epoch(_) => {}
                     Request::Snapshot(request) => {
                         task.snapshot = self.states.pin_state(now, &request)
                     }

@@ -164,6 +164,10 @@ impl StateSync {
         }
     }
 
+    pub fn cancel_sync(&mut self) {
+        self.active = None;
+    }
+
     /// Peers find a recent root, and have snapshots below it, where an old one may fail. So a sync
     /// that no peer serves is replaced by one to the newest target.
     pub fn abandon_if_stalled(&mut self, bodies: &BodyDownloads) {

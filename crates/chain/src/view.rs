@@ -13,6 +13,8 @@ use slotfin_storage::{ChainReader, HistoryError, PaymentLocation, PaymentLookup,
 use slotfin_types::{AccountKey, Block, BlockHeader, Hash, Height, PaymentId};
 use tokio::sync::watch;
 
+use crate::EpochRegistry;
+
 /// Limits of the finalized blocks that stay in memory. The tip always does.
 const MAX_RECENT_BLOCK_COUNT: usize = 4;
 const MAX_RECENT_PAYMENT_COUNT: usize = 1 << 18;
@@ -85,6 +87,7 @@ struct Shared {
     chain_id: Hash,
     reader: ChainReader,
     state: StateReader,
+    epochs: Arc<EpochRegistry>,
     published: RwLock<Published>,
     tip_sender: watch::Sender<BlockHeader>,
 }
@@ -94,7 +97,12 @@ struct Shared {
 pub struct ChainView(Arc<Shared>);
 
 impl ChainView {
-    pub(crate) fn new(chain_id: Hash, reader: ChainReader, state: StateReader) -> Self {
+    pub(crate) fn new(
+        chain_id: Hash,
+        reader: ChainReader,
+        state: StateReader,
+        epochs: Arc<EpochRegistry>,
+    ) -> Self {
         let tip = reader.get_tip();
         let published = RwLock::new(Published {
             tip,
@@ -103,7 +111,7 @@ impl ChainView {
             progress: ChainProgress::default(),
         });
         let tip_sender = watch::Sender::new(tip);
-        Self(Arc::new(Shared { chain_id, reader, state, published, tip_sender }))
+        Self(Arc::new(Shared { chain_id, epochs, reader, state, published, tip_sender }))
     }
 
     /// The header of the finalized tip, which is durable (R8).
@@ -171,6 +179,11 @@ impl ChainView {
     pub fn find_proof(&self, height: Height) -> Result<ProofPath, HistoryError> {
         self.check_published(height)?;
         self.0.reader.find_proof(height)
+    }
+
+    /// The validator sets and the pending change.
+    pub fn get_epochs(&self) -> &EpochRegistry {
+        &self.0.epochs
     }
 
     /// The progress of sync and backfill.

@@ -1,12 +1,15 @@
-//! Offline verification of receipts. Genesis is the only trusted input.
+//! Offline verification of receipts. Genesis and an optional checkpoint are the only trusted inputs.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use quick_cache::sync::Cache;
-use slotfin_crypto::{KeyError, ValidatorKeys};
+use slotfin_crypto::{EpochKeys, KeyError, ValidatorKeys};
 use slotfin_types::{
-    BlockHeader, Certificate, ChainSpec, Hash, Outcome, PaymentId, Receipt, ReceiptError,
-    hash_parts,
+    BlockHeader, Certificate, ChainSpec, ChangeVerifier, Epoch, Handover, HandoverError, Hash,
+    Outcome, PaymentId, Receipt, ReceiptError, hash_parts,
 };
 use ssz::Encode as _;
 
@@ -22,6 +25,15 @@ pub enum VerificationError {
     /// The finality proof is not signed by the validators that it lists.
     #[error("finality_proof has an invalid signature")]
     InvalidSignature,
+    /// The handover that ends this epoch is invalid.
+    #[error("the handover that ends epoch {0} is invalid: {1}")]
+    InvalidHandover(Epoch, HandoverError),
+    /// The receipt lacks the handover that ends this epoch.
+    #[error("handovers lacks the one that ends epoch {0}")]
+    MissingHandover(Epoch),
+    /// The receipt's epoch and that of the trusted checkpoint.
+    #[error("finality_proof is of epoch {0}, before the trusted checkpoint's epoch {1}")]
+    BeforeCheckpoint(Epoch, Epoch),
     /// The receipt is authentic, and proves that the payment with this id had no effect.
     #[error("payment {0} was declined for insufficient funds, so no money moved")]
     Declined(PaymentId),
@@ -31,8 +43,9 @@ pub enum VerificationError {
 /// and it checks a finality proof only once for all receipts of a block.
 #[derive(Debug)]
 pub struct ReceiptVerifier {
-    spec: ChainSpec,
-    keys: ValidatorKeys,
+    keys: EpochKeys,
+    /// The keys of earlier epochs are not trusted.
+    trusted_epoch: Epoch,
     /// The hashes of proofs with valid signatures.
     valid_proofs: Cache<Hash, ()>,
     proof_check_count: AtomicU64,
@@ -42,7 +55,50 @@ impl ReceiptVerifier {
     /// A verifier for the chain of `spec`.
     pub fn new(spec: ChainSpec) -> Result<Self, KeyError> {
         let (keys, valid_proofs) = (ValidatorKeys::new(&spec)?, Cache::new(MAX_CACHED_PROOFS));
-        Ok(Self { spec, keys, valid_proofs, proof_check_count: AtomicU64::new(0) })
+        let keys = EpochKeys::new(Arc::new(spec).into(), keys);
+        Ok(Self {
+            keys,
+            trusted_epoch: Epoch(0),
+            valid_proofs,
+            proof_check_count: AtomicU64::new(0),
+        })
+    }
+
+    /// Trusts only the epoch that `handovers` lead to from genesis, and later ones. Keys that were
+    /// retired before it can then forge nothing.
+    pub fn with_checkpoint(mut self, handovers: &[Handover]) -> Result<Self, VerificationError> {
+        self.trusted_epoch = Epoch(handovers.len() as u32);
+        self.follow_handovers(handovers, self.trusted_epoch)?;
+        Ok(self)
+    }
+
+    /// The latest epoch whose handover has been verified. A receipt needs only later handovers.
+    pub fn get_known_epoch(&self) -> Epoch {
+        self.keys.get_sets().get_latest().epoch
+    }
+
+    /// Verifies the unknown ones of `handovers` up to `epoch`, and returns its spec.
+    fn follow_handovers(
+        &self,
+        handovers: &[Handover],
+        epoch: Epoch,
+    ) -> Result<Arc<ChainSpec>, VerificationError> {
+        let sets = self.keys.get_sets();
+        loop {
+            let latest = sets.get_latest();
+            if let Some(spec) = sets.get_for_epoch(epoch) {
+                return Ok(spec);
+            }
+            let handover = handovers
+                .iter()
+                .find(|handover| handover.change.change.epoch == latest.epoch)
+                .ok_or(VerificationError::MissingHandover(latest.epoch))?;
+            let next = self
+                .keys
+                .verify_handover(&latest, Arc::new(handover.clone()))
+                .map_err(|error| VerificationError::InvalidHandover(latest.epoch, error))?;
+            sets.append_spec(Arc::new(next));
+        }
     }
 
     /// How often the signatures of a proof were checked, which is the expensive step.
@@ -53,7 +109,7 @@ impl ReceiptVerifier {
     fn check_signatures(&self, proof: &Certificate) -> Result<(), VerificationError> {
         self.valid_proofs.get_or_insert_with(&hash_parts(&[&proof.as_ssz_bytes()]), || {
             self.proof_check_count.fetch_add(1, Relaxed);
-            let is_valid = self.keys.verify_certificate_signatures(proof);
+            let is_valid = self.keys.verify_certificate(proof);
             is_valid.then_some(()).ok_or(VerificationError::InvalidSignature)
         })
     }
@@ -64,7 +120,12 @@ impl ReceiptVerifier {
         &self,
         receipt: &'a Receipt,
     ) -> Result<&'a BlockHeader, VerificationError> {
-        let header = receipt.check_structure(&self.spec)?;
+        let epoch = receipt.finality_proof.get_epoch().unwrap_or(self.trusted_epoch);
+        if epoch < self.trusted_epoch {
+            return Err(VerificationError::BeforeCheckpoint(epoch, self.trusted_epoch));
+        }
+        let header =
+            receipt.check_structure(&*self.follow_handovers(&receipt.handovers, epoch)?)?;
         self.check_signatures(&receipt.finality_proof)?;
         match receipt.outcome {
             Outcome::Paid => Ok(header),

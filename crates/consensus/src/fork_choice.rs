@@ -58,6 +58,11 @@ impl ForkChoice {
         false
     }
 
+    /// Forgets the votes of an epoch that has ended.
+    pub fn clear_votes(&mut self) {
+        self.latest_votes.clear();
+    }
+
     /// Records votes. Of two votes of one validator in one round, the higher target root stands.
     pub fn add_votes(&mut self, partial: &Verified<PartialCertificate>) {
         let mut signers = partial.signers.clone();

@@ -1,6 +1,6 @@
 //! The signing guard (R5), which excludes double votes, surround votes and double proposals.
 
-use slotfin_types::{Round, Slot, Vote, Watermarks};
+use slotfin_types::{Epoch, Round, Slot, Vote, Watermarks};
 
 /// Why a message may not be signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,8 +64,9 @@ impl SigningGuard {
     }
 
     /// Refuses every duty up to and including `slot`, in which a forgotten signature may exist (R7).
-    pub fn skip_through(&mut self, slot: Slot) {
-        self.watermarks.target_round = self.watermarks.target_round.max(slot.to_confirm_round());
+    pub fn skip_through(&mut self, epoch: Epoch, slot: Slot) {
+        self.watermarks.target_round =
+            self.watermarks.target_round.max(epoch.get_confirm_round(slot));
         self.watermarks.proposal_slot = self.watermarks.proposal_slot.max(slot);
     }
 }

@@ -4,6 +4,7 @@
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use slotfin_consensus::*;
+use slotfin_types::Epoch;
 use slotfin_types::*;
 
 /// One validator on each node.
@@ -60,7 +61,7 @@ fn guard_never_approves_a_double_or_surround_vote() {
 #[test]
 fn guard_refuses_every_duty_of_a_skipped_slot() {
     let mut guard = SigningGuard::new(Watermarks::default());
-    guard.skip_through(Slot(5));
+    guard.skip_through(Epoch(0), Slot(5));
     assert_eq!(
         guard.approve_vote(&build_vote(10, 11, ROOT)),
         Err(SigningRefusal::TargetRound(Round(11)))

@@ -23,6 +23,7 @@ pub fn format_audit_line(validators: &[ValidatorIndex], request: &SignRequest) -
         }),
         SignRequest::Proposal(proposal) => json!({
             "kind": "proposal",
+            "epoch": proposal.get_epoch(),
             "validators": validators.get(..1),
             "slot": proposal.header.slot,
             "root": proposal.header.compute_root(),

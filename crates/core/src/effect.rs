@@ -2,7 +2,7 @@
 
 use slotfin_chain::{ChainError, ChainInput, ChainOutput};
 use slotfin_replica::{ReplicaInput, ReplicaOutput};
-use slotfin_types::{Bitfield, Outgoing};
+use slotfin_types::{Bitfield, Outgoing, PeerSet};
 
 use crate::Work;
 
@@ -20,6 +20,8 @@ pub enum Effect {
     SetPoolPeers(Bitfield),
     /// Appends blocking work to [`Work::get_queue`].
     Run(Work),
+    /// Replaces the peers of the transport.
+    SetPeers(PeerSet),
     /// Ends the process.
     Stop(anyhow::Error),
 }
@@ -50,6 +52,7 @@ impl From<ChainOutput> for Effect {
         match output {
             ChainOutput::Event(event) => Self::Replica(ReplicaInput::Chain(event)),
             ChainOutput::Send(outgoing) => Self::Send(outgoing),
+            ChainOutput::SetPeers(peers) => Self::SetPeers(peers),
             ChainOutput::Run(job) => Self::Run(Work::Job(job)),
             ChainOutput::Fatal(ref error @ ChainError::ConflictingFinality { ref proofs, .. }) => {
                 Self::Run(Work::SaveConflict {

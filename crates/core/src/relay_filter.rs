@@ -18,6 +18,7 @@ pub fn compute_relay_digest(chain_id: &Hash, packet: &Packet, tree: &RelayTree) 
         &chain_id.0,
         &[packet.topic as u8],
         &packet.slot.0.to_le_bytes(),
+        &packet.epoch.0.to_le_bytes(),
         &packet.padding_bytes.to_le_bytes(),
         &hash_parts(&[&packet.body]).0,
         &tree.as_ssz_bytes(),

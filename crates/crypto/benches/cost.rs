@@ -6,7 +6,7 @@ mod support;
 
 use std::{hint::black_box, sync::Arc};
 
-use slotfin_crypto::{Prover, StandInProver, ValidatorKeys, get_thread_cpu_time};
+use slotfin_crypto::{EpochKeys, Prover, StandInProver, ValidatorKeys, get_thread_cpu_time};
 use slotfin_types::{JobShape, PartialCertificate, ProverProfile, Verified};
 use support::Network;
 
@@ -32,7 +32,8 @@ fn measure_job(
 
 fn main() {
     let network = Network::new(8, 250);
-    let keys = Arc::new(ValidatorKeys::new(&network.spec).expect("the keys are valid"));
+    let keys = ValidatorKeys::new(&network.spec).expect("the keys are valid");
+    let keys = Arc::new(EpochKeys::new(Arc::new(network.spec.clone()).into(), keys));
     let prover = StandInProver::new(keys.clone(), ProverProfile::Reference);
     let votes: Vec<_> = (0..8).map(|node| network.sign_votes(node)).collect();
 

@@ -8,8 +8,10 @@ mod bisection;
 mod bls;
 mod cpu_time;
 mod ed25519;
+mod epoch_keys;
 mod identity_key;
 mod key_file;
+mod key_ring;
 mod merge;
 mod prover;
 mod secrets;
@@ -21,8 +23,10 @@ pub use ed25519::{
     DEVNET_WALLET_BALANCE, InvalidAccount, SignatureBackend, WalletKey, check_account,
     compute_devnet_balance, verify_payment, verify_payments,
 };
+pub use epoch_keys::EpochKeys;
 pub use identity_key::{IdentityKey, verify_identity_signature};
 pub use key_file::KeyFileError;
+pub use key_ring::KeyRing;
 pub use prover::StandInProver;
 pub use secrets::{NodeSecrets, is_devnet_identity};
 pub use slotfin_types::Prover;

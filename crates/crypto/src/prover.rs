@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use slotfin_types::{JobShape, PartialCertificate, Prover, ProverProfile, Verified};
 
-use crate::{ValidatorKeys, cpu_time::run_at_cost, merge::merge_partials};
+use crate::{EpochKeys, cpu_time::run_at_cost, merge::merge_partials};
 
 /// Sums BLS signatures, then burns thread CPU time up to the profile's cost (R10).
 #[derive(Clone, Debug)]
 pub struct StandInProver {
-    keys: Arc<ValidatorKeys>,
+    keys: Arc<EpochKeys>,
     profile: ProverProfile,
 }
 
 impl StandInProver {
     /// A prover for the chain of `keys`, whose genesis names `profile`.
-    pub fn new(keys: Arc<ValidatorKeys>, profile: ProverProfile) -> Self {
+    pub fn new(keys: Arc<EpochKeys>, profile: ProverProfile) -> Self {
         Self { keys, profile }
     }
 

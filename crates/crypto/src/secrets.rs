@@ -108,6 +108,10 @@ impl NodeSecrets {
         NodeIdentity(derive_public_key(&self.identity_seed))
     }
 
+    pub(crate) fn derive_public_keys(&self) -> Vec<BlsPublicKey> {
+        self.validator_keys.par_iter().map(|key| BlsPublicKey(key.sk_to_pk().compress())).collect()
+    }
+
     /// Each validator's public key and proof of possession, for genesis.
     pub fn compute_public_keys(&self) -> Vec<(BlsPublicKey, BlsSignature)> {
         let entries = self.validator_keys.par_iter().map(|secret_key| {
@@ -129,7 +133,7 @@ impl NodeSecrets {
         }
         let mismatch = self.validator_keys.par_iter().zip(validators).position_first(
             |(secret_key, validator)| {
-                let expected = spec.genesis.validators[validator.to_usize()].public_key;
+                let expected = spec.set.validators[validator.to_usize()].public_key;
                 secret_key.sk_to_pk().compress() != expected.0
             },
         );

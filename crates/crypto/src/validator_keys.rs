@@ -4,13 +4,13 @@
 use blst::{MultiPoint, min_sig::PublicKey};
 use rayon::prelude::*;
 use slotfin_types::{
-    BlsPublicKey, BlsSignature, Certificate, ChainSpec, Hash, PartialCertificate, Proof,
+    BlsPublicKey, BlsSignature, Certificate, ChainSpec, Epoch, Hash, PartialCertificate, Proof,
     Signatures, SignedProposal, ValidatorIndex, Verified,
 };
 
 use crate::{bisection::find_valid_items, bls};
 
-const POSSESSION_BATCH_SIZE: usize = 64;
+pub(crate) const POSSESSION_BATCH_SIZE: usize = 64;
 /// Enough to isolate one invalid vote in the largest partial, and three among 256. Honest nodes send
 /// verified votes only, so the limit only bounds the work that a faulty sender causes.
 const MAX_CHECKS_PER_PARTIAL: usize = 48;
@@ -26,10 +26,11 @@ pub enum KeyError {
     InvalidProofOfPossession(usize, BlsSignature),
 }
 
-/// The public keys of one chain, by validator index.
+/// The public keys of one epoch, by validator index.
 #[derive(Debug)]
 pub struct ValidatorKeys {
     chain_id: Hash,
+    epoch: Epoch,
     keys: Vec<PublicKey>,
     proposal_signers: Vec<Option<ValidatorIndex>>,
 }
@@ -38,7 +39,7 @@ impl ValidatorKeys {
     /// Decodes all keys and checks their proofs of possession, on all cores.
     pub fn new(spec: &ChainSpec) -> Result<Self, KeyError> {
         let table = Self::from_trusted_genesis(spec)?;
-        let validators = &spec.genesis.validators;
+        let validators = &spec.set.validators;
         let proofs: Vec<_> = validators.iter().map(|entry| entry.proof_of_possession).collect();
         let batches = proofs.par_chunks(POSSESSION_BATCH_SIZE);
         let validity: Vec<bool> = batches
@@ -58,7 +59,7 @@ impl ValidatorKeys {
     /// Decodes all keys of a genesis that [`ValidatorKeys::new`] has accepted before. Without
     /// proofs of possession, one crafted key could sign for all validators.
     pub fn from_trusted_genesis(spec: &ChainSpec) -> Result<Self, KeyError> {
-        let keys = spec.genesis.validators.par_iter().enumerate().map(|(index, validator)| {
+        let keys = spec.set.validators.par_iter().enumerate().map(|(index, validator)| {
             PublicKey::key_validate(&validator.public_key.0)
                 .map_err(|_| KeyError::InvalidPublicKey(index, validator.public_key))
         });
@@ -74,18 +75,31 @@ impl ValidatorKeys {
     /// or pairings. `None` unless `cache` has the chain id and exactly the keys of `spec`.
     pub fn from_cache(spec: &ChainSpec, cache: &[u8]) -> Option<Self> {
         let (records, _) = cache.strip_prefix(&spec.chain_id.0)?.as_chunks::<192>();
-        let keys = spec.genesis.validators.par_iter().enumerate().map(|(index, validator)| {
+        let keys = spec.set.validators.par_iter().enumerate().map(|(index, validator)| {
             let key = PublicKey::deserialize(records.get(index)?).ok()?;
             (key.compress() == validator.public_key.0).then_some(key)
         });
         Some(Self::from_keys(spec, keys.collect::<Option<_>>()?))
     }
 
-    fn from_keys(spec: &ChainSpec, keys: Vec<PublicKey>) -> Self {
+    pub(crate) fn get_epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub(crate) fn get_points(&self) -> &[PublicKey] {
+        &self.keys
+    }
+
+    pub(crate) fn from_keys(spec: &ChainSpec, keys: Vec<PublicKey>) -> Self {
         let membership = &spec.membership;
         let signers =
             membership.iter_nodes().map(|node| membership.get_validators(node).first().copied());
-        Self { chain_id: spec.chain_id, keys, proposal_signers: signers.collect() }
+        Self {
+            chain_id: spec.chain_id,
+            epoch: spec.epoch,
+            keys,
+            proposal_signers: signers.collect(),
+        }
     }
 
     /// Checks the signature of the proposer's first validator.
@@ -105,7 +119,9 @@ impl ValidatorKeys {
         &self,
         partial: PartialCertificate,
     ) -> Option<Verified<PartialCertificate>> {
-        if !partial.is_well_formed(self.keys.len()) {
+        if !partial.is_well_formed(self.keys.len())
+            || partial.vote.target.round.to_epoch() != self.epoch
+        {
             return None;
         }
         let valid_partial = match &partial.signatures {

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use blst::min_sig::Signature;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use slotfin_crypto::{KeyError, Prover, StandInProver, ValidatorKeys, get_thread_cpu_time};
+use slotfin_crypto::{
+    EpochKeys, KeyError, Prover, StandInProver, ValidatorKeys, get_thread_cpu_time,
+};
 use slotfin_types::{
     BlockHeader, BlsSignature, Certificate, ChainSpec, NodeIndex, PartialCertificate, Proof,
     Proposal, ProverProfile, Roster, Round, Signatures, Verified,
@@ -15,7 +17,11 @@ use slotfin_types::{
 use support::{Network, VOTE};
 
 fn create_prover(network: &Network, profile: ProverProfile) -> StandInProver {
-    StandInProver::new(Arc::new(ValidatorKeys::new(&network.spec).unwrap()), profile)
+    let keys = ValidatorKeys::new(&network.spec).unwrap();
+    StandInProver::new(
+        Arc::new(EpochKeys::new(Arc::new(network.spec.clone()).into(), keys)),
+        profile,
+    )
 }
 
 fn prove_nodes(

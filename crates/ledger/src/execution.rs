@@ -7,7 +7,9 @@
 
 use std::sync::Arc;
 
-use slotfin_types::{AccountKey, Hash, Outcome, Payment, PaymentId, Slot, merkle};
+use slotfin_types::{
+    AccountKey, Change, Hash, Outcome, Payment, PaymentId, SignedChange, Slot, merkle,
+};
 
 use crate::compact_index::{CompactIndex, KeyHash, KeyedMap};
 use crate::prepared::PreparedPayment;
@@ -47,6 +49,7 @@ impl ParentState<'_> {
 pub(crate) struct Execution {
     pub payments: Vec<Payment>,
     pub outcomes: Vec<Outcome>,
+    pub change: Option<Arc<SignedChange>>,
     pub payments_root: Hash,
     pub effects: BlockEffects,
     /// For each group of candidates, whether the block holds any of them.
@@ -59,6 +62,7 @@ pub(crate) fn execute_candidates(
     slot: Slot,
     groups: &[&[PreparedPayment]],
     max_count: usize,
+    change: Option<Arc<SignedChange>>,
 ) -> Execution {
     let selection = select_payments(parent, slot, groups, max_count);
     let mut balances = WorkingSet::new(parent, selection.payments.len());
@@ -68,8 +72,11 @@ pub(crate) fn execute_candidates(
             Outcome::Paid => prepared.paid_leaf,
             Outcome::InsufficientFunds => prepared.payment.compute_leaf(*outcome),
         });
+    let change_leaf =
+        change.as_ref().map(|signed| Change::compute_leaf(&signed.change.compute_id()));
     Execution {
-        payments_root: merkle::compute_root(leaves.collect()),
+        payments_root: merkle::compute_root(leaves.chain(change_leaf).collect()),
+        change,
         payments: selection.payments.iter().map(|prepared| prepared.payment).collect(),
         outcomes,
         effects: BlockEffects {

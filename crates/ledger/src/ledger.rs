@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use slotfin_types::{
-    Block, BlockHeader, ChainSpec, Hash, MAX_EXPIRY_SLOTS, NodeIndex, PaymentId, Slot,
+    Block, BlockHeader, ChainSpec, Hash, MAX_EXPIRY_SLOTS, NodeIndex, PaymentId, SignedChange,
+    Slot, ValidatorSets,
 };
 
 use crate::execution::{Execution, ParentState, execute_candidates};
 use crate::prepared::{PreparedPayment, prepare_payments};
 use crate::snapshot::Snapshot;
-use crate::state::{FinalizedState, Overlay, StateReader, StateVersion};
+use crate::state::{EpochCommitment, FinalizedState, Overlay, StateReader, StateVersion};
 
 const MAX_UNFINALIZED_NONEMPTY_BLOCKS: usize = 3;
 
@@ -31,6 +32,9 @@ pub enum BlockError {
     /// The ledger does not hold the block's parent.
     #[error("parent_root is neither the finalized tip nor an imported block")]
     UnknownParent,
+    /// The parent is a terminal block that is not known to be finalized.
+    #[error("parent_root ends its epoch, and no handover proof for it is known")]
+    UnknownEpoch,
     /// The supplied payments are wrong. The block itself may be valid.
     #[error("the payments do not match payment_count and payments_root")]
     BodyMismatch,
@@ -49,9 +53,17 @@ pub enum StateRootCheck {
     Deferred,
 }
 
+/// The state on which a block executes, with the block's epoch.
+struct Parent {
+    version: Arc<StateVersion>,
+    spec: Arc<ChainSpec>,
+}
+
 /// The finalized state, and an overlay for each imported descendant of the finalized tip.
 pub struct Ledger {
-    spec: Arc<ChainSpec>,
+    sets: ValidatorSets,
+    /// An accepted change, and the first slot in which this node's own block holds it.
+    pending_change: Option<(Arc<SignedChange>, Slot)>,
     finalized: StateReader,
     finalized_root: Hash,
     overlays: BTreeMap<Hash, Overlay>,
@@ -59,9 +71,15 @@ pub struct Ledger {
 
 impl Ledger {
     /// A ledger without unfinalized blocks.
-    pub fn new(spec: Arc<ChainSpec>, state: FinalizedState) -> Self {
+    pub fn new(sets: impl Into<ValidatorSets>, state: FinalizedState) -> Self {
         let finalized_root = state.get_header().compute_root();
-        Self { spec, finalized: StateReader::new(state), finalized_root, overlays: BTreeMap::new() }
+        Self {
+            sets: sets.into(),
+            pending_change: None,
+            finalized: StateReader::new(state),
+            finalized_root,
+            overlays: BTreeMap::new(),
+        }
     }
 
     /// Replaces the finalized state with a later one, and drops all unfinalized blocks.
@@ -70,6 +88,12 @@ impl Ledger {
         self.finalized_root = state.get_header().compute_root();
         let previous_state = std::mem::replace(&mut *self.finalized.lock_state_mut(), state);
         drop(previous_state);
+    }
+
+    /// Sets the verified, accepted change with which proposed blocks are rebuilt. This node's own
+    /// blocks hold it from `first_slot` on.
+    pub fn set_pending_change(&mut self, signed: Arc<SignedChange>, first_slot: Slot) {
+        self.pending_change = Some((signed, first_slot));
     }
 
     /// A reader that follows the finalized tip.
@@ -103,28 +127,35 @@ impl Ledger {
         max_count: usize,
         select_groups: impl FnOnce(&dyn Fn(&PreparedPayment) -> bool) -> Vec<&'a [PreparedPayment]>,
     ) -> Result<(ExecutedBlock, Vec<bool>), BlockError> {
-        let parent = self.get_version(&parent_root)?;
+        let version = self.get_version(&parent_root)?;
         let header = BlockHeader {
             slot,
-            height: parent.header.height + 1,
+            height: version.header.height + 1,
             parent_root,
             proposer,
-            parent_state_root: parent.compute_root(),
+            parent_state_root: version.compute_root(),
             ..BlockHeader::default()
         };
-        self.check_header(&header, StateRootCheck::Immediate)?;
-        let max_count = max_count.min(self.spec.genesis.max_block_payments as usize);
+        let parent = self.check_header(&header, StateRootCheck::Immediate)?;
+        let change = (self.pending_change.clone())
+            .filter(|(signed, first_slot)| {
+                *first_slot <= slot && check_change(signed, slot, &parent).is_ok()
+            })
+            .map(|(signed, _)| signed);
+        let change_count = u32::from(change.is_some());
+        let max_count =
+            max_count.min((parent.spec.set.parameters.max_block_payments - change_count) as usize);
         let has_backlog = self.has_unfinalized_backlog(&parent_root);
-        let mut execution = self.with_parent_state(&header, &parent, |state| {
+        let mut execution = self.with_parent_state(&header, &parent.version, |state| {
             let groups = match has_backlog {
                 true => Vec::new(),
                 false => select_groups(&|prepared| state.is_includable(slot, prepared)),
             };
-            execute_candidates(state, slot, &groups, max_count)
+            execute_candidates(state, slot, &groups, max_count, change)
         });
         let used_groups = std::mem::take(&mut execution.used_groups);
         let header = BlockHeader {
-            payment_count: execution.payments.len() as u32,
+            payment_count: execution.payments.len() as u32 + change_count,
             payments_root: execution.payments_root,
             ..header
         };
@@ -163,7 +194,13 @@ impl Ledger {
         groups: &[&[PreparedPayment]],
     ) -> Result<ExecutedBlock, BlockError> {
         let parent = self.check_header(header, StateRootCheck::Immediate)?;
-        let execution = self.execute_body(header, &parent, groups);
+        let mut execution = self.execute_body(header, &parent, groups, None);
+        if !is_committed(header, &execution)
+            && let Some((signed, _)) = &self.pending_change
+            && check_change(signed, header.slot, &parent).is_ok()
+        {
+            execution = self.execute_body(header, &parent, groups, Some(signed.clone()));
+        }
         if !is_committed(header, &execution) {
             return Err(BlockError::BodyMismatch);
         }
@@ -172,8 +209,10 @@ impl Ledger {
 
     /// Imports a block from its full body. The caller has checked the signatures with
     /// `PaymentPool::has_valid_signatures`, or holds a finality proof that covers the block.
+    /// It has also verified the block's change, if there is one.
     pub fn import_block(&mut self, block: Arc<Block>) -> Result<ExecutedBlock, BlockError> {
-        let payments = prepare_payments(&self.spec.chain_id, &self.finalized, &block.payments);
+        let payments =
+            prepare_payments(&self.sets.get_latest().chain_id, &self.finalized, &block.payments);
         self.import_prepared_block(&block, &payments, StateRootCheck::Immediate)
     }
 
@@ -186,16 +225,20 @@ impl Ledger {
     ) -> Result<ExecutedBlock, BlockError> {
         let header = block.header;
         let parent = self.check_header(&header, root_check)?;
-        if block.payments.len() != header.payment_count as usize {
+        if block.payments.len() + usize::from(block.change.is_some())
+            != header.payment_count as usize
+        {
             return Err(BlockError::BodyMismatch);
         }
-        let execution = self.execute_body(&header, &parent, &[payments]);
+
+        let execution = self.execute_body(&header, &parent, &[payments], block.change.clone());
         if !is_committed(&header, &execution) || execution.outcomes != block.outcomes {
             return Err(match block.has_committed_body() {
                 true => BlockError::Invalid(describe_violation(block, &execution)),
                 false => BlockError::BodyMismatch,
             });
         }
+        block.change.iter().try_for_each(|signed| check_change(signed, header.slot, &parent))?;
         Ok(self.insert_overlay(header, execution, parent))
     }
 
@@ -245,15 +288,25 @@ impl Ledger {
         Ok(overlay.get_version().clone())
     }
 
-    /// Checks the rules that need no body. Returns the parent's state.
+    /// The spec of the children of the block `root`, whose state is `version`.
+    fn get_child_spec(&self, root: &Hash, version: &StateVersion) -> Option<Arc<ChainSpec>> {
+        let epoch = version.get_epoch();
+        let is_terminal = self.overlays.get(root).is_some_and(|overlay| overlay.is_terminal);
+        (self.sets.get_for_epoch(epoch + 1).filter(|next| next.anchor.root == *root))
+            .or_else(|| self.sets.get_for_epoch(epoch).filter(|_| !is_terminal))
+    }
+
+    /// Checks the rules that need no body.
     fn check_header(
         &self,
         header: &BlockHeader,
         root_check: StateRootCheck,
-    ) -> Result<Arc<StateVersion>, BlockError> {
+    ) -> Result<Parent, BlockError> {
         let parent = self.get_version(&header.parent_root)?;
+        let spec =
+            self.get_child_spec(&header.parent_root, &parent).ok_or(BlockError::UnknownEpoch)?;
         let BlockHeader { slot, height, payment_count, parent_state_root, .. } = *header;
-        let max_count = self.spec.genesis.max_block_payments;
+        let max_count = spec.set.parameters.max_block_payments;
         Err(BlockError::Invalid(if slot <= parent.header.slot {
             format!("slot is {slot}, expected more than the parent's {}", parent.header.slot)
         } else if height != parent.header.height + 1 {
@@ -265,7 +318,7 @@ impl Ledger {
         {
             format!("parent_state_root is {parent_state_root}, expected {}", parent.compute_root())
         } else {
-            return Ok(parent);
+            return Ok(Parent { version: parent, spec });
         }))
     }
 
@@ -291,11 +344,13 @@ impl Ledger {
     fn execute_body(
         &self,
         header: &BlockHeader,
-        parent: &StateVersion,
+        parent: &Parent,
         groups: &[&[PreparedPayment]],
+        change: Option<Arc<SignedChange>>,
     ) -> Execution {
-        self.with_parent_state(header, parent, |state| {
-            execute_candidates(state, header.slot, groups, header.payment_count as usize)
+        let max_count = header.payment_count.saturating_sub(change.is_some().into());
+        self.with_parent_state(header, &parent.version, |state| {
+            execute_candidates(state, header.slot, groups, max_count as usize, change)
         })
     }
 
@@ -303,17 +358,31 @@ impl Ledger {
         &mut self,
         header: BlockHeader,
         execution: Execution,
-        parent: Arc<StateVersion>,
+        Parent { version, spec }: Parent,
     ) -> ExecutedBlock {
-        let Execution { payments, outcomes, effects, .. } = execution;
+        let Execution { payments, outcomes, change, effects, .. } = execution;
         let (root, ids) = (header.compute_root(), effects.ids.clone());
-        self.overlays.entry(root).or_insert_with(|| Overlay::new(header, effects, parent));
-        ExecutedBlock { root, block: Arc::new(Block { header, payments, outcomes }), ids }
+        let block = Arc::new(Block { header, payments, outcomes, change });
+        let commitment = match spec.epoch == version.get_epoch() {
+            true => version.commitment,
+            false => Some(EpochCommitment { epoch: spec.epoch, set_hash: spec.set.compute_hash() }),
+        };
+        self.overlays
+            .entry(root)
+            .or_insert_with(|| Overlay::new(&block, commitment, effects, version));
+        ExecutedBlock { root, block, ids }
     }
 }
 
+/// Checks that a block of `slot` on `parent` may hold the verified change `signed`.
+fn check_change(signed: &SignedChange, slot: Slot, parent: &Parent) -> Result<(), BlockError> {
+    (signed.change.check_current(parent.spec.epoch, slot))
+        .map_err(|error| BlockError::Invalid(error.to_string()))
+}
+
 fn is_committed(header: &BlockHeader, execution: &Execution) -> bool {
-    execution.payments.len() == header.payment_count as usize
+    execution.payments.len() + usize::from(execution.change.is_some())
+        == header.payment_count as usize
         && execution.payments_root == header.payments_root
 }
 

@@ -27,11 +27,16 @@ pub(crate) fn get_remaining_slot_ms(spec: &ChainSpec, now: UnixMs) -> u64 {
     spec.clock.get_slot_start(spec.clock.get_slot(now) + 1).saturating_sub(now)
 }
 
+fn get_origin(spec: &ChainSpec, node: NodeIndex) -> NodeIndex {
+    if node.to_usize() < spec.membership.node_count() { node } else { OBSERVER_ORIGIN }
+}
+
 pub(crate) struct Sealer {
     spec: Arc<ChainSpec>,
     keys: Arc<dyn BatchKeys>,
     node: NodeIndex,
     stream: BatchStream,
+    stream_number: u32,
     /// Only the last one still accepts payments.
     open_batches: Vec<BatchHandle>,
     open_payment_count: usize,
@@ -48,10 +53,9 @@ impl Sealer {
         node: NodeIndex,
         stream_number: u32,
     ) -> Self {
-        let is_member = node.to_usize() < spec.membership.node_count();
-        let origin = if is_member { node } else { OBSERVER_ORIGIN };
         Self {
-            stream: BatchStream::new(spec.chain_id, origin, stream_number),
+            stream: BatchStream::new(spec.chain_id, get_origin(&spec, node), stream_number),
+            stream_number,
             spec,
             keys,
             node,
@@ -64,6 +68,11 @@ impl Sealer {
     }
 
     pub fn set_spec(&mut self, spec: Arc<ChainSpec>) {
+        let origin = get_origin(&spec, self.node);
+        if origin != get_origin(&self.spec, self.node) {
+            self.stream_number = self.stream_number.wrapping_add(1);
+            self.stream = BatchStream::new(spec.chain_id, origin, self.stream_number);
+        }
         self.spec = spec;
     }
 

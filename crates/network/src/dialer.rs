@@ -37,9 +37,8 @@ impl Dialer {
         Self { state, peer, backoff: MIN_BACKOFF, next_attempt: Instant::now(), failure_count: 0 }
     }
 
-    /// Retries until a connection is established. Never returns if the peer has no address.
+    /// Retries until a connection is established. Waits while the peer has no address.
     pub async fn dial_peer(&mut self, purpose: Purpose) -> Connection {
-        let Some(address) = self.peer.address.clone() else { return std::future::pending().await };
         if self.next_attempt.elapsed() > MAX_BACKOFF {
             self.backoff = MIN_BACKOFF;
         }
@@ -47,6 +46,7 @@ impl Dialer {
             sleep_until(self.next_attempt).await;
             self.next_attempt = Instant::now() + self.backoff.mul_f64(rand::random_range(0.5..1.0));
             self.backoff = (2 * self.backoff).min(MAX_BACKOFF);
+            let Some(address) = self.peer.address.lock().clone() else { continue };
             // Boxed, so that the handshake's state is not part of the long-lived task.
             match Box::pin(self.attempt_connection(&address, purpose)).await {
                 Ok(connection) => return connection,
@@ -70,11 +70,12 @@ impl Dialer {
         let socket = run_with_timeout(CONNECT_TIMEOUT, "the TCP connection", connect).await?;
         run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", async {
             let start = Instant::now();
-            let stream = self.state.tls.connect_stream(socket).await?;
-            if tls::get_peer_identity(&stream) != Some(self.peer.identity) {
-                return Err(ConnectionError::UnexpectedIdentity);
-            }
-            exchange_hellos(&self.state, &self.peer, stream, Some(purpose), start).await
+            let table = self.state.get_table();
+            let stream = table.tls.connect_stream(socket).await?;
+            let peer = (tls::get_peer_identity(&stream)
+                .and_then(|identity| table.find_peer(identity)))
+            .filter(|peer| Arc::ptr_eq(peer, &self.peer));
+            exchange_hellos(&self.state, table.epoch, peer, stream, Some(purpose), start).await
         })
         .await
     }

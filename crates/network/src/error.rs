@@ -1,15 +1,12 @@
 //! Why the transport cannot start, and why a connection ended.
 
-use slotfin_types::{Hash, NodeIdentity};
+use slotfin_types::{Epoch, Hash, NodeIdentity};
 
 use crate::frame::FrameError;
 
 /// A [`crate::NetworkSetup`] from which no transport can start.
 #[derive(Debug, thiserror::Error)]
 pub enum SetupError {
-    /// An address belongs to no genesis node.
-    #[error("peers[{0}].identity {1} is not a node in genesis")]
-    UnknownPeer(usize, NodeIdentity),
     /// An observer's identity is already in use.
     #[error("observers[{0}] {1} is a node in genesis or repeats an earlier observer")]
     DuplicateObserver(usize, NodeIdentity),
@@ -51,8 +48,12 @@ pub(crate) enum ConnectionError {
     Resolution(std::io::Error),
     #[error("timeout while waiting for {0}")]
     Timeout(&'static str),
-    #[error("the peer's identity is not the expected one")]
+    #[error("the peer's identity is not the expected one, or not that of a member")]
     UnexpectedIdentity,
+    #[error("the peer does not admit this node's identity in its epoch {0}")]
+    NotAdmitted(Epoch),
+    #[error("the set of peers changed")]
+    Removed,
     #[error("the peer's handshake message is malformed")]
     MalformedHandshake,
     #[error("the peer's wire version is {found}, expected {expected}")]

@@ -3,12 +3,13 @@
 
 use bytes::{Buf as _, BufMut as _};
 use slotfin_types::{
-    Genesis, NodeIndex, PROOF_BYTES, Packet, RAW_VOTE_BYTES, RelayTree, Slot, Topic,
+    Epoch, Genesis, NodeIndex, PROOF_BYTES, Packet, RAW_VOTE_BYTES, RelayTree, Slot, Topic,
 };
 use ssz::{Decode as _, Encode as _};
 
-/// Kind (u8), slot (u64), then the sizes of the relay tree, body and padding (u32), little-endian.
-pub(crate) const HEADER_BYTES: usize = 21;
+/// Kind (u8), slot (u64), epoch (u32), then the sizes of the relay tree, body and padding (u32),
+/// little-endian.
+pub(crate) const HEADER_BYTES: usize = 25;
 
 const SIGNATURE_BYTES: usize = 64;
 const MAX_RELAY_BYTES: usize = 64 + Genesis::MAX_NODES / 8 + SIGNATURE_BYTES;
@@ -53,7 +54,7 @@ pub(crate) enum FrameError {
     UnknownKind(u8),
     #[error("the {part} of a {topic:?} packet has {size} bytes, expected at most {limit}")]
     TooLarge { topic: Topic, part: &'static str, size: usize, limit: usize },
-    #[error("the relay tree is malformed or names a node outside genesis")]
+    #[error("the relay tree is malformed or names an impossible node index")]
     InvalidRelayTree,
     #[error("the sender is not this node's parent in the relay tree")]
     WrongRelayParent,
@@ -103,6 +104,7 @@ pub(crate) fn check_packet(packet: &Packet) -> Result<(), FrameError> {
 pub(crate) fn encode_prefix(packet: &Packet, buffer: &mut Vec<u8>) {
     buffer.put_u8(packet.topic as u8);
     buffer.put_u64_le(packet.slot.0);
+    buffer.put_u32_le(packet.epoch.0);
     buffer.put_u32_le(count_relay_bytes(packet) as u32);
     buffer.put_u32_le(packet.body.len() as u32);
     buffer.put_u32_le(packet.padding_bytes);
@@ -126,15 +128,16 @@ pub(crate) fn decode_header(bytes: &[u8; HEADER_BYTES]) -> Result<Header, FrameE
         return Ok(Header::Signal(signal));
     }
     let topic = *TOPICS.get(usize::from(kind)).ok_or(FrameError::UnknownKind(kind))?;
-    let slot = Slot(fields.get_u64_le());
+    let (slot, epoch) = (Slot(fields.get_u64_le()), Epoch(fields.get_u32_le()));
     let (relay_bytes, body_bytes) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
     let padding_bytes = fields.get_u32_le();
-    let packet = Packet { topic, slot, body: Default::default(), padding_bytes, relay: None };
+    let packet =
+        Packet { topic, slot, epoch, body: Default::default(), padding_bytes, relay: None };
     check_sizes(&packet, relay_bytes, body_bytes)?;
     Ok(Header::Packet { packet, relay_bytes, body_bytes })
 }
 
-/// Decodes a tree over the `node_count` genesis nodes, followed by its origin's signature.
+/// Decodes a tree over indexes below `node_count`, followed by its origin's signature.
 pub(crate) fn decode_relay_tree(bytes: &[u8], node_count: usize) -> Result<RelayTree, FrameError> {
     let (tree_bytes, signature) = bytes.split_last_chunk().ok_or(FrameError::InvalidRelayTree)?;
     RelayTree::from_ssz_bytes(tree_bytes)
@@ -172,6 +175,7 @@ mod tests {
         Packet {
             topic,
             slot: Slot(random.random()),
+            epoch: Epoch(random.random()),
             body: (0..random.random_range(0..50)).map(|_| random.random::<u8>()).collect(),
             padding_bytes: if topic == Topic::Partials {
                 random.random_range(0..1 << 20)

@@ -5,73 +5,46 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use aws_lc_rs::signature::Ed25519KeyPair;
 use slotfin_core::{Boot, is_supersession_proven};
-use slotfin_types::{ChainSpec, NodeIdentity, NodeIndex, Outgoing, UnixMs};
-use tokio::{task::JoinSet, time::Instant};
+use slotfin_types::{Height, NodeIdentity, NodeIndex, Outgoing, PeerSet, UnixMs, ValidatorSets};
+use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use crate::{
     class::{CONNECTIONS_PER_PEER, PerClass, TrafficClass},
     error::{ServiceError, SetupError},
     fault::NetworkFaults,
     frame,
+    handovers::HandoverExchange,
     inbox::{Inboxes, Quota, create_inboxes},
     listener::{accept_connections, register_listener},
+    peer_table::{AddedPeer, PeerSettings, PeerTable},
     relay::sign_packet,
     send_budget::SendBudget,
     session::SessionTask,
-    state::{NetworkState, Peer},
+    state::NetworkState,
     statistics::NetworkStatistics,
-    tls::{TlsEndpoint, derive_identity},
 };
 
 /// Everything that a transport starts from.
 pub struct NetworkSetup {
-    /// The chain's parameters.
-    pub spec: Arc<ChainSpec>,
-    /// The Ed25519 seed of this node's identity. An identity outside genesis makes an observer.
-    pub identity_seed: [u8; 32],
+    /// The known epochs.
+    pub sets: ValidatorSets,
+    /// This node, or [`NodeIndex::OBSERVER`].
+    pub node: NodeIndex,
+    /// The Ed25519 seeds of this node's identities, at least one. Each epoch selects its own.
+    pub identity_seeds: Vec<[u8; 32]>,
     /// A random number that is new for each start of the process.
     pub boot_id: u64,
     /// When the process started. Of two processes with one identity, the later one survives.
     pub start_time_ms: UnixMs,
-    /// The `host:port` of each genesis node that this node dials.
+    /// The `host:port` of each node that this node dials, by an identity of any epoch.
     pub peers: Vec<(NodeIdentity, String)>,
-    /// The identities outside genesis that may connect. Their indexes follow the genesis nodes'.
+    /// The further identities that may connect. Their indexes follow those of the peer set.
     pub observers: Vec<NodeIdentity>,
     /// The memory for queued packets: half for those to send, half for received ones.
     pub memory_bytes: usize,
     /// The clock that decides which packets are stale.
     pub read_clock: Box<dyn Fn() -> UnixMs + Send + Sync>,
-}
-
-impl NetworkSetup {
-    /// Returns the index of `identity`, and those of all nodes that it may connect to.
-    fn assign_indexes(
-        &self,
-        identity: NodeIdentity,
-    ) -> Result<(NodeIndex, HashMap<NodeIdentity, NodeIndex>), SetupError> {
-        let identities = self.spec.genesis.nodes.iter().map(|node| node.identity);
-        let mut indexes: HashMap<_, _> = identities.zip((0..).map(NodeIndex)).collect();
-        if let Some(index) =
-            self.peers.iter().position(|(peer, _)| *peer != identity && !indexes.contains_key(peer))
-        {
-            return Err(SetupError::UnknownPeer(index, self.peers[index].0));
-        }
-        let Some(&node) = indexes.get(&identity) else {
-            if self.peers.is_empty() {
-                return Err(SetupError::ObserverWithoutPeers(identity));
-            }
-            return Ok((NodeIndex(indexes.len() as u32), indexes));
-        };
-        for (index, observer) in self.observers.iter().enumerate() {
-            if indexes.insert(*observer, NodeIndex(indexes.len() as u32)).is_some() {
-                return Err(SetupError::DuplicateObserver(index, *observer));
-            }
-        }
-        indexes.remove(&identity);
-        Ok((node, indexes))
-    }
 }
 
 /// The sending side of the transport. Clones share one transport.
@@ -83,22 +56,31 @@ pub struct Network {
 impl Network {
     /// Creates a transport. It opens no socket before [`NetworkService::serve_peers`] runs.
     pub fn new(setup: NetworkSetup) -> Result<(Self, Inboxes, NetworkService), SetupError> {
-        let (node, node_indexes) = setup.assign_indexes(derive_identity(&setup.identity_seed)?)?;
-        let mut addresses: HashMap<_, _> = setup.peers.into_iter().collect();
-        let peers: Vec<_> = node_indexes
-            .iter()
-            .map(|(identity, node)| Peer::new(*node, *identity, addresses.remove(identity)))
-            .collect();
-        let (inbox_senders, inboxes) = create_inboxes();
+        let NetworkSetup { sets, node, identity_seeds, peers: addresses, observers, .. } = setup;
+        let peer_set = PeerSet::new(&sets, None, Height(0));
+        let settings = PeerSettings {
+            peer_set,
+            identity_seeds,
+            addresses,
+            observers,
+            faults: NetworkFaults::default(),
+        };
+        settings.validate(&sets, node)?;
+        let (table, first_peers) = PeerTable::new(&sets, node, &settings, None)?;
+        let (peer_sender, added_peers) = mpsc::unbounded_channel();
+        first_peers.into_iter().for_each(|added| _ = peer_sender.send(added));
+        let (handovers, handover_inbox) = HandoverExchange::new();
+        let (inbox_senders, inboxes) = create_inboxes(handover_inbox);
         let state = Arc::new(NetworkState {
-            spec: setup.spec,
+            spec: sets.get_latest(),
+            sets,
             node,
             start: Instant::now(),
             boot: Boot { start_time_ms: setup.start_time_ms, boot_id: setup.boot_id },
-            tls: TlsEndpoint::new(&setup.identity_seed, node_indexes.keys().copied().collect())?,
-            identity_key: Ed25519KeyPair::from_seed_unchecked(&setup.identity_seed)?,
-            peers: peers.iter().map(|(peer, _)| (peer.node, peer.clone())).collect(),
-            node_indexes,
+            settings: settings.into(),
+            table: Arc::new(table).into(),
+            added_peers: peer_sender,
+            handovers,
             inboxes: inbox_senders,
             total_quotas: PerClass::from_fn(|_| {
                 Quota::new(setup.memory_bytes / 2 / CONNECTIONS_PER_PEER)
@@ -110,26 +92,39 @@ impl Network {
             is_relay_disabled: Default::default(),
             counters: Default::default(),
         });
-        let sessions = peers
-            .into_iter()
-            .map(|(peer, accepted_connections)| SessionTask {
-                state: state.clone(),
-                peer,
-                accepted_connections,
-            })
-            .collect();
-        Ok((Self { state: state.clone() }, inboxes, NetworkService { state, sessions }))
+        Ok((Self { state: state.clone() }, inboxes, NetworkService { state, added_peers }))
     }
 
-    /// This node's index. An observer's is the number of genesis nodes.
+    /// This node's index.
     pub fn get_node_index(&self) -> NodeIndex {
         self.state.node
+    }
+
+    /// Admits the nodes of `peer_set`, and ends the sessions of those that it no longer has.
+    pub fn set_peer_set(&self, peer_set: PeerSet) -> Result<(), SetupError> {
+        self.state.update_table(|settings| settings.peer_set = peer_set)
+    }
+
+    /// Replaces [`NetworkSetup::peers`] and [`NetworkSetup::observers`].
+    pub fn set_configured_peers(
+        &self,
+        peers: Vec<(NodeIdentity, String)>,
+        observers: Vec<NodeIdentity>,
+    ) -> Result<(), SetupError> {
+        self.state
+            .update_table(|settings| (settings.addresses, settings.observers) = (peers, observers))
+    }
+
+    /// Replaces [`NetworkSetup::identity_seeds`].
+    pub fn set_identity_seeds(&self, identity_seeds: Vec<[u8; 32]>) -> Result<(), SetupError> {
+        self.state.update_table(|settings| settings.identity_seeds = identity_seeds)
     }
 
     /// Queues a packet for each connected recipient. Never blocks; delivery is best effort.
     pub fn send(&self, outgoing: Outgoing) {
         let (state, Outgoing { recipients, mut packet }) = (&self.state, outgoing);
-        sign_packet(&state.identity_key, &state.spec.chain_id, &mut packet);
+        let table = state.get_table();
+        sign_packet(&table.identity_key, &state.spec.chain_id, &mut packet);
         if let Err(error) = frame::check_packet(&packet) {
             tracing::error!(%error, "dropped an outgoing packet");
             return state.counters.dropped_packets.add_count(recipients.len());
@@ -137,7 +132,7 @@ impl Network {
         let class = TrafficClass::from_topic(packet.topic);
         let packet = state.send_budget.charge_packet(packet, recipients.len());
         let push_packet =
-            |node| state.peers.get(node).map_or(1, |peer| peer.queues[class].push_packet(&packet));
+            |node| table.peers.get(node).map_or(1, |peer| peer.queues[class].push_packet(&packet));
         state.counters.dropped_packets.add_count(recipients.iter().map(push_packet).sum());
         state.enforce_send_budget();
     }
@@ -145,7 +140,9 @@ impl Network {
     /// Replaces the injected faults.
     pub fn set_faults(&self, faults: &NetworkFaults) {
         let links: HashMap<_, _> = faults.links.iter().map(|link| (link.peer, *link)).collect();
-        for (node, peer) in &self.state.peers {
+        let mut settings = self.state.settings.lock();
+        settings.faults = faults.clone();
+        for (node, peer) in &self.state.get_table().peers {
             peer.link.set_fault(links.get(node).copied());
         }
         self.state.upload_cap.set_rate(faults.upload_mbit_s);
@@ -154,7 +151,7 @@ impl Network {
 
     /// The current counters.
     pub fn get_statistics(&self) -> NetworkStatistics {
-        let NetworkState { counters, peers, .. } = &*self.state;
+        let (counters, peers) = (&self.state.counters, &self.state.get_table().peers);
         let queues = peers.values().flat_map(|peer| peer.queues.iter());
         NetworkStatistics {
             sent_bytes: counters.sent_bytes.get_total(),
@@ -171,7 +168,7 @@ impl Network {
 /// The tasks of a [`Network`].
 pub struct NetworkService {
     state: Arc<NetworkState>,
-    sessions: Vec<SessionTask>,
+    added_peers: mpsc::UnboundedReceiver<AddedPeer>,
 }
 
 impl NetworkService {
@@ -182,16 +179,25 @@ impl NetworkService {
             Ok(listener) => listener,
             Err(error) => return ServiceError::Listener(error),
         };
-        let Self { state, sessions } = self;
-        let mut tasks: JoinSet<()> =
-            sessions.into_iter().map(SessionTask::maintain_sessions).collect();
+        let Self { state, mut added_peers } = self;
+        let mut tasks = JoinSet::new();
         tasks.spawn(accept_connections(state.clone(), listener));
         let mut reporters = state.supersession_reporters.subscribe();
-        let is_proven =
-            |reporters: &_| is_supersession_proven(&state.spec.membership, state.node, reporters);
-        tokio::select! {
-            Ok(reporters) = reporters.wait_for(is_proven) => ServiceError::Superseded(reporters.iter().collect()),
-            _ = tasks.join_next() => ServiceError::TaskFailed,
+        let is_proven = |reporters: &_| {
+            is_supersession_proven(&state.sets.get_latest().membership, state.node, reporters)
+        };
+        loop {
+            tokio::select! {
+                Ok(reporters) = reporters.wait_for(is_proven) => {
+                    return ServiceError::Superseded(reporters.iter().collect());
+                }
+                Some(added) = added_peers.recv() => {
+                    tasks.spawn(SessionTask::run_for_peer(state.clone(), added));
+                }
+                Some(result) = tasks.join_next() => if result.is_err() {
+                    return ServiceError::TaskFailed;
+                },
+            }
         }
     }
 }

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use slotfin_core::{Boot, Verdict};
-use slotfin_types::Hash;
+use slotfin_types::{Epoch, Hash};
 use ssz::{Decode, Encode};
 use ssz_derive::{Decode, Encode};
 use tokio::{
@@ -17,7 +17,7 @@ use crate::{
     connection::{Connection, ConnectionInfo},
     error::ConnectionError,
     state::{NetworkState, Peer},
-    tls::TlsStream,
+    tls::{TlsStream, get_peer_identity},
 };
 
 /// Covers the handshake, the frames and the encodings of all packet bodies.
@@ -39,12 +39,18 @@ struct Hello {
     boot: Boot,
     /// Ignored in the listener's hello.
     purpose: Purpose,
+    epoch: Epoch,
+    /// Whether the sender gives the receiver's identity a session.
+    is_admitted: bool,
 }
 
 /// Completes a connection whose TLS handshake began at `start`. Only a dialer passes `purpose`.
+/// `peer` is `None` if the other side's identity gets no session in `epoch`. If either side refuses
+/// the other, the one in the later epoch passes a handover proof instead.
 pub(crate) async fn exchange_hellos(
     state: &Arc<NetworkState>,
-    peer: &Arc<Peer>,
+    epoch: Epoch,
+    peer: Option<&Arc<Peer>>,
     mut stream: TlsStream,
     purpose: Option<Purpose>,
     start: Instant,
@@ -54,14 +60,28 @@ pub(crate) async fn exchange_hellos(
         chain_id: state.spec.chain_id,
         boot: state.boot,
         purpose: purpose.unwrap_or(Purpose { class: TrafficClass::Control, session_id: 0 }),
+        epoch,
+        is_admitted: peer.is_some(),
     };
     write_message(&mut stream, peer, (WIRE_VERSION, local_hello)).await?;
     let hello = read_hello(&mut stream, state.spec.chain_id).await?;
+    let Some(peer) = peer.filter(|_| hello.is_admitted) else {
+        let handover = state.sets.list_handovers(hello.epoch, epoch).into_iter().next();
+        if let Some((handover, identity)) = handover.zip(get_peer_identity(&stream)) {
+            state.handovers.send_handover(&mut stream, identity, &handover).await?;
+        } else if hello.epoch > epoch {
+            state.handovers.receive_handover(&mut stream).await?;
+        }
+        return Err(match peer {
+            Some(_) => ConnectionError::NotAdmitted(hello.epoch),
+            None => ConnectionError::UnexpectedIdentity,
+        });
+    };
 
     let [handshake_start, now] = [start, Instant::now()].map(|time| time - state.start);
     let verdict =
         peer.boots.lock().admit_boot(hello.boot, handshake_start, now, peer.is_connected());
-    write_message(&mut stream, peer, verdict).await?;
+    write_message(&mut stream, Some(peer), verdict).await?;
     let peer_verdict = read_message(&mut stream).await?;
     state.record_verdict(peer.node, peer_verdict);
     match (verdict, peer_verdict) {
@@ -82,10 +102,12 @@ pub(crate) async fn exchange_hellos(
 
 async fn write_message(
     stream: &mut TlsStream,
-    peer: &Peer,
+    peer: Option<&Arc<Peer>>,
     message: impl Encode,
 ) -> std::io::Result<()> {
-    peer.link.delay_handshake(1).await;
+    if let Some(peer) = peer {
+        peer.link.delay_handshake(1).await;
+    }
     stream.write_all(&message.as_ssz_bytes()).await?;
     stream.flush().await
 }
@@ -127,6 +149,8 @@ mod tests {
                 chain_id: Hash(random.random()),
                 boot: Boot { start_time_ms: random.random(), boot_id: random.random() },
                 purpose: Purpose { class: TrafficClass::Chain, session_id: random.random() },
+                epoch: Epoch(random.random()),
+                is_admitted: random.random(),
             };
             let mut bytes = (WIRE_VERSION, hello).as_ssz_bytes();
             assert_eq!(read_hello(&mut &bytes[..], hello.chain_id).await.unwrap(), hello);
@@ -136,7 +160,7 @@ mod tests {
             match (index, read_hello(&mut &bytes[..], hello.chain_id).await) {
                 (0..4, Err(ConnectionError::WireVersion { .. }))
                 | (4..36, Err(ConnectionError::ChainId { .. }))
-                | (52, Err(ConnectionError::MalformedHandshake)) => {}
+                | (52 | 65, Err(ConnectionError::MalformedHandshake)) => {}
                 (36.., Ok(decoded)) => assert_eq!((WIRE_VERSION, decoded).as_ssz_bytes(), bytes),
                 unexpected => panic!("{unexpected:?}"),
             }

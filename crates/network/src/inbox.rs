@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
-use slotfin_types::{NodeIndex, Packet, Topic};
+use slotfin_types::{Handover, NodeIndex, Packet, Topic};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Charged for each packet, which bounds the number of small ones.
@@ -56,6 +56,8 @@ pub struct Inboxes {
     pub blocks: Receiver<Delivery>,
     /// Topic `Sync`.
     pub sync: Receiver<Delivery>,
+    /// Unverified handover proofs from nodes without a session.
+    pub handovers: Receiver<Arc<Handover>>,
 }
 
 /// The sending ends of [`Inboxes`]. What is sent to a dropped receiver is discarded.
@@ -68,7 +70,7 @@ pub(crate) struct InboxSenders {
     sync: Sender<Delivery>,
 }
 
-pub(crate) fn create_inboxes() -> (InboxSenders, Inboxes) {
+pub(crate) fn create_inboxes(handovers: Receiver<Arc<Handover>>) -> (InboxSenders, Inboxes) {
     let control = unbounded();
     let [consensus, payments, payment_control, blocks, sync] = std::array::from_fn(|_| unbounded());
     (
@@ -87,6 +89,7 @@ pub(crate) fn create_inboxes() -> (InboxSenders, Inboxes) {
             payment_control: payment_control.1,
             blocks: blocks.1,
             sync: sync.1,
+            handovers,
         },
     )
 }

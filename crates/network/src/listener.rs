@@ -37,7 +37,6 @@ pub(crate) fn register_listener(listener: std::net::TcpListener) -> std::io::Res
 }
 
 pub(crate) async fn accept_connections(state: Arc<NetworkState>, listener: TcpListener) {
-    let max_handshakes = SPARE_HANDSHAKES + CONNECTIONS_PER_PEER * state.peers.len();
     let (mut tasks, mut handshakes) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
     loop {
         let (socket, address) = match listener.accept().await {
@@ -50,6 +49,8 @@ pub(crate) async fn accept_connections(state: Arc<NetworkState>, listener: TcpLi
         };
         while tasks.try_join_next().is_some() {}
         handshakes.retain(|handshake| !handshake.is_finished());
+        let max_handshakes =
+            SPARE_HANDSHAKES + CONNECTIONS_PER_PEER * state.get_table().peers.len();
         if handshakes.len() >= max_handshakes
             && let Some(oldest) = handshakes.pop_front()
         {
@@ -74,17 +75,19 @@ async fn authenticate_socket(
     socket: TcpStream,
 ) -> Result<(), ConnectionError> {
     let start = Instant::now();
-    let stream = state.tls.accept_stream(socket).await?;
-    let peer = tls::get_peer_identity(&stream)
-        .and_then(|identity| state.find_peer(identity))
-        .ok_or(ConnectionError::UnexpectedIdentity)?;
+    let table = state.get_table();
+    let stream = table.tls.accept_stream(socket).await?;
+    let Some(peer) = tls::get_peer_identity(&stream).and_then(|identity| table.find_peer(identity))
+    else {
+        return exchange_hellos(state, table.epoch, None, stream, None, start).await.map(drop);
+    };
     if peer.link.is_blocked() {
         // Across a real partition this attempt would not have passed TCP's handshake.
         peer.link.wait_until_unblocked().await;
         return Ok(());
     }
     peer.link.delay_handshake(TRANSPORT_HANDSHAKE_FLIGHTS).await;
-    match exchange_hellos(state, peer, stream, None, start).await {
+    match exchange_hellos(state, table.epoch, Some(peer), stream, None, start).await {
         Ok(connection) => drop(peer.accepted_connections.send(connection).await),
         Err(error) => peer.log_handshake_failure(&error),
     }

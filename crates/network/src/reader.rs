@@ -5,7 +5,7 @@ use std::{
     convert::Infallible, future::poll_fn, io, mem::MaybeUninit, pin::Pin, sync::Arc, time::Duration,
 };
 
-use slotfin_types::{Packet, RelayTree};
+use slotfin_types::{Genesis, Packet, RelayTree};
 use tokio::{
     io::{AsyncRead, AsyncReadExt as _, ReadBuf},
     time::{Instant, sleep_until},
@@ -72,8 +72,8 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
 
     async fn read_relay_tree(&mut self, relay_bytes: usize) -> Result<RelayTree, ConnectionError> {
         let bytes = self.read_bytes(relay_bytes).await?;
-        let node_count = self.state.spec.membership.node_count();
-        let tree = frame::decode_relay_tree(&bytes, node_count)?;
+        // The sender may know of nodes that join before this node does.
+        let tree = frame::decode_relay_tree(&bytes, Genesis::MAX_NODES)?;
         if tree.get_parent(self.state.node) != Some(self.peer.node) {
             return Err(FrameError::WrongRelayParent.into());
         }
@@ -84,7 +84,8 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
     fn authenticate_packet(&self, packet: &Packet) -> Result<bool, FrameError> {
         let Some(tree) = &packet.relay else { return Ok(true) };
         let state = self.state;
-        let origin = state.peers.get(&tree.origin).ok_or(FrameError::InvalidRelayTree)?;
+        let table = state.get_table();
+        let Some(origin) = table.peers.get(&tree.origin) else { return Ok(false) };
         let mut filter = origin.relay_filters[self.class].lock();
         relay::admit_packet(
             &mut filter,

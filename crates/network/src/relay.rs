@@ -73,9 +73,10 @@ mod tests {
     #[test]
     fn the_signature_covers_the_key_the_chain_and_every_field() {
         let valid = make_packet(SEED, CHAIN_ID, 5, 0);
-        let mutations: [fn(&mut Packet); 8] = [
+        let mutations: [fn(&mut Packet); 9] = [
             |packet| packet.topic = Topic::Blocks,
             |packet| packet.slot = Slot(6),
+            |packet| packet.epoch.0 = 1,
             |packet| packet.padding_bytes = 1,
             |packet| packet.body = vec![1; 8].into(),
             |packet| get_tree(packet).fanout = 3,

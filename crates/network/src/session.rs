@@ -16,6 +16,7 @@ use crate::{
     error::ConnectionError,
     handshake::Purpose,
     inbox::ControlEvent,
+    peer_table::AddedPeer,
     state::{NetworkState, Peer},
 };
 
@@ -33,13 +34,27 @@ pub(crate) struct SessionTask {
 }
 
 impl SessionTask {
-    pub async fn maintain_sessions(mut self) {
+    /// Returns once the peer is removed.
+    pub async fn run_for_peer(state: Arc<NetworkState>, added: AddedPeer) {
+        let AddedPeer { peer, accepted_connections, predecessor } = added;
+        if let Some(predecessor) = predecessor {
+            predecessor.accepted_connections.closed().await;
+        }
+        Self { state, peer, accepted_connections }.maintain_sessions().await;
+    }
+
+    async fn maintain_sessions(mut self) {
         let mut dialer = self.create_dialer();
         let (node, mut replacement) = (self.peer.node, None);
-        loop {
+        let peer = self.peer.clone();
+        while !*peer.is_removed.borrow() {
             let control = match replacement.take() {
                 Some(control) => control,
-                None => self.establish_control(&mut dialer).await,
+                None => tokio::select! {
+                    biased;
+                    () = peer.wait_until_removed() => return,
+                    control = self.establish_control(&mut dialer) => control,
+                },
             };
             if !self.peer.boots.lock().is_current(control.info.peer_boot) {
                 continue;
@@ -67,7 +82,7 @@ impl SessionTask {
         Dialer::new(self.state.clone(), self.peer.clone())
     }
 
-    /// Both sides agree on this, because an observer's index is above all genesis nodes' on both.
+    /// Both sides agree on this, because an observer's index is above all members' on both.
     fn is_preferred_dialer(&self) -> bool {
         self.state.node > self.peer.node
     }
@@ -113,6 +128,7 @@ impl SessionTask {
         loop {
             let connection = tokio::select! {
                 error = &mut transfer => return (error, None),
+                () = self.peer.wait_until_removed() => return (ConnectionError::Removed, None),
                 Some(connection) = self.accepted_connections.recv() => connection,
             };
             let Purpose { class, session_id } = connection.info.purpose;

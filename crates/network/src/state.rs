@@ -1,7 +1,6 @@
 //! What the handle and all connection tasks share: the table of peers and the node-wide limits.
 
 use std::{
-    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -9,10 +8,11 @@ use std::{
     time::Duration,
 };
 
-use aws_lc_rs::signature::Ed25519KeyPair;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use slotfin_core::{Boot, BootRegistry, RelayFilter, Verdict};
-use slotfin_types::{Bitfield, ChainSpec, NodeIdentity, NodeIndex, Packet, Slot, UnixMs};
+use slotfin_types::{
+    Bitfield, ChainSpec, NodeIdentity, NodeIndex, Packet, Slot, UnixMs, ValidatorSets,
+};
 use tokio::{
     sync::{mpsc, watch},
     time::Instant,
@@ -21,13 +21,14 @@ use tokio::{
 use crate::{
     class::{CONNECTIONS_PER_PEER, PerClass, TrafficClass},
     connection::Connection,
-    error::ConnectionError,
+    error::{ConnectionError, SetupError},
     fault::{Link, UploadCap},
+    handovers::HandoverExchange,
     inbox::{InboxSenders, Quota},
+    peer_table::{AddedPeer, PeerSettings, PeerTable},
     send_budget::SendBudget,
     send_queue::SendQueue,
     statistics::Counters,
-    tls::TlsEndpoint,
 };
 
 /// The shortest time between two warnings about one peer.
@@ -37,7 +38,9 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 pub(crate) struct Peer {
     pub node: NodeIndex,
     pub identity: NodeIdentity,
-    pub address: Option<String>,
+    pub address: Mutex<Option<String>>,
+    /// Whether a later table lacks this peer, which ends its session task.
+    pub is_removed: watch::Sender<bool>,
     pub queues: PerClass<SendQueue>,
     pub quotas: PerClass<Quota>,
     /// The relayed packets whose origin is this peer.
@@ -51,16 +54,13 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub fn new(
-        node: NodeIndex,
-        identity: NodeIdentity,
-        address: Option<String>,
-    ) -> (Arc<Self>, mpsc::Receiver<Connection>) {
+    pub fn new(node: NodeIndex, identity: NodeIdentity) -> (Arc<Self>, mpsc::Receiver<Connection>) {
         let (accepted_connections, receiver) = mpsc::channel(CONNECTIONS_PER_PEER);
         let peer = Self {
             node,
             identity,
-            address,
+            address: Mutex::default(),
+            is_removed: watch::Sender::default(),
             queues: PerClass::from_fn(|class| SendQueue::new(class.get_limits().send_queue_bytes)),
             quotas: PerClass::from_fn(|class| Quota::new(class.get_limits().peer_quota_bytes)),
             relay_filters: PerClass::default(),
@@ -71,6 +71,10 @@ impl Peer {
             last_warning: Mutex::default(),
         };
         (Arc::new(peer), receiver)
+    }
+
+    pub async fn wait_until_removed(&self) {
+        self.is_removed.subscribe().wait_for(|is_removed| *is_removed).await.ok();
     }
 
     pub fn is_connected(&self) -> bool {
@@ -99,7 +103,7 @@ impl Peer {
     }
 
     pub fn log_handshake_failure(&self, error: &ConnectionError) {
-        let (peer, address) = (self.node, self.address.as_deref());
+        let (peer, address) = (self.node, self.address.lock().clone());
         if error.needs_operator() && self.admit_warning() {
             tracing::warn!(%peer, address, %error, "cannot connect to peer");
         } else {
@@ -109,17 +113,18 @@ impl Peer {
 }
 
 pub(crate) struct NetworkState {
+    /// Of any epoch, for the chain id and the clock.
     pub spec: Arc<ChainSpec>,
+    pub sets: ValidatorSets,
     pub node: NodeIndex,
     pub boot: Boot,
     /// Time 0 of the boot registries.
     pub start: Instant,
-    pub tls: TlsEndpoint,
-    /// Signs this node's packets that have a relay tree.
-    pub identity_key: Ed25519KeyPair,
-    /// All genesis nodes and allow-listed observers, except this node.
-    pub peers: HashMap<NodeIndex, Arc<Peer>>,
-    pub node_indexes: HashMap<NodeIdentity, NodeIndex>,
+    /// Its lock orders the replacements of `table`.
+    pub settings: Mutex<PeerSettings>,
+    pub table: RwLock<Arc<PeerTable>>,
+    pub added_peers: mpsc::UnboundedSender<AddedPeer>,
+    pub handovers: HandoverExchange,
     pub inboxes: InboxSenders,
     pub total_quotas: PerClass<Quota>,
     pub send_budget: SendBudget,
@@ -136,8 +141,29 @@ impl NetworkState {
         self.spec.clock.get_slot((self.read_clock)())
     }
 
-    pub fn find_peer(&self, identity: NodeIdentity) -> Option<&Arc<Peer>> {
-        self.peers.get(self.node_indexes.get(&identity)?)
+    pub fn get_table(&self) -> Arc<PeerTable> {
+        self.table.read().clone()
+    }
+
+    /// Applies `edit_settings`, and starts and ends the sessions that this affects. After an error,
+    /// nothing has changed.
+    pub fn update_table(
+        &self,
+        edit_settings: impl FnOnce(&mut PeerSettings),
+    ) -> Result<(), SetupError> {
+        let mut settings = self.settings.lock();
+        let (mut edited, previous) = (settings.clone(), self.get_table());
+        edit_settings(&mut edited);
+        edited.validate(&self.sets, self.node)?;
+        let (table, added_peers) = PeerTable::new(&self.sets, self.node, &edited, Some(&previous))?;
+        for (identity, peer) in &previous.peers_by_identity {
+            if !table.peers_by_identity.get(identity).is_some_and(|kept| Arc::ptr_eq(kept, peer)) {
+                peer.is_removed.send_replace(true);
+            }
+        }
+        (*settings, *self.table.write()) = (edited, Arc::new(table));
+        added_peers.into_iter().for_each(|added| _ = self.added_peers.send(added));
+        Ok(())
     }
 
     /// Queues a received packet for this node's children in its relay tree, if it has one.
@@ -146,9 +172,10 @@ impl NetworkState {
         if self.is_relay_disabled.load(Ordering::Relaxed) {
             return;
         }
+        let table = self.get_table();
         let children = tree.get_children(self.node);
         let queued = self.send_budget.charge_packet(packet.clone(), children.len());
-        for child in children.iter().filter_map(|node| self.peers.get(node)) {
+        for child in children.iter().filter_map(|node| table.peers.get(node)) {
             let queue = &child.queues[TrafficClass::from_topic(packet.topic)];
             let dropped_count =
                 if queue.has_relay_capacity(packet) { queue.push_packet(&queued) } else { 1 };
@@ -158,7 +185,8 @@ impl NetworkState {
     }
 
     pub fn enforce_send_budget(&self) {
-        let queues = self.peers.values().flat_map(|peer| peer.queues.iter());
+        let table = self.get_table();
+        let queues = table.peers.values().flat_map(|peer| peer.queues.iter());
         self.counters.dropped_packets.add_count(self.send_budget.trim_queues(queues));
     }
 

@@ -28,6 +28,10 @@ pub struct NodeConfig {
     pub accounts_file: PathBuf,
     /// The node's secret keys, readable by the owner only.
     pub key_file: PathBuf,
+    /// The keys that replace those of `key_file` in a rotation. The node uses whichever an epoch names.
+    pub next_key_file: Option<PathBuf>,
+    /// A trusted checkpoint: the handovers from genesis to an epoch, as a JSON array.
+    pub checkpoint_file: Option<PathBuf>,
     /// The directory of blocks, snapshots and signing watermarks.
     pub data_dir: PathBuf,
     /// The file to which a line is appended before each release of signatures.
@@ -117,7 +121,13 @@ impl NodeConfig {
             &mut self.key_file,
             &mut self.data_dir,
         ];
-        for path in required.into_iter().chain(&mut self.audit_log).chain(&mut self.fault_file) {
+        let optional = [
+            &mut self.next_key_file,
+            &mut self.checkpoint_file,
+            &mut self.audit_log,
+            &mut self.fault_file,
+        ];
+        for path in required.into_iter().chain(optional.into_iter().flatten()) {
             *path = base_directory.join(&path);
         }
     }

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use slotfin_crypto::KeyRing;
 use slotfin_network::Network;
-use slotfin_types::{ChainSpec, NodeIndex};
+use slotfin_types::{ChainSpec, NodeIndex, ValidatorSets};
 use tokio::sync::watch;
 
 use crate::{Clock, Executor, FaultSettings, NodeConfig};
@@ -11,9 +12,13 @@ use crate::{Clock, Executor, FaultSettings, NodeConfig};
 /// The parameters and shared services of one node.
 #[derive(Clone)]
 pub struct DriverContext {
-    /// The chain's parameters.
+    /// The chain in epoch 0.
     pub spec: Arc<ChainSpec>,
-    /// This node. An observer's index is the number of genesis nodes.
+    /// The chain in each epoch through the current one.
+    pub sets: ValidatorSets,
+    /// The secret keys.
+    pub keys: Arc<KeyRing>,
+    /// This node. An observer has [`NodeIndex::OBSERVER`].
     pub node: NodeIndex,
     /// A random number that is new for each start of the process.
     pub boot_id: u64,

@@ -8,7 +8,7 @@ use slotfin_chain::ChainInput;
 use slotfin_core::{Effect, Interceptor, Work, WorkerQueue};
 use slotfin_network::Delivery;
 use slotfin_replica::ReplicaInput;
-use slotfin_types::{Bitfield, Outgoing};
+use slotfin_types::{Bitfield, Outgoing, PeerSet};
 
 use crate::{Clock, exit_with_error, paced_sender::PacedSender};
 
@@ -22,6 +22,7 @@ pub struct Executor {
     clock: Clock,
     interceptor: Option<Arc<dyn Interceptor>>,
     sender: PacedSender,
+    set_peers: PeerSetter,
     /// The replica never blocks, and takes these inputs before any packet.
     replica_inputs: Channel<ReplicaInput>,
     chain_inputs: Channel<ChainInput>,
@@ -30,16 +31,20 @@ pub struct Executor {
     worker_queues: [Channel<Work>; WorkerQueue::ALL.len()],
 }
 
+type PeerSetter = Box<dyn Fn(PeerSet) -> anyhow::Result<()> + Send + Sync>;
+
 impl Executor {
     pub(crate) fn new(
         clock: Clock,
         interceptor: Option<Arc<dyn Interceptor>>,
         sender: PacedSender,
+        set_peers: PeerSetter,
     ) -> Self {
         Self {
             clock,
             interceptor,
             sender,
+            set_peers,
             replica_inputs: unbounded(),
             chain_inputs: bounded(MAX_QUEUED_CHAIN_INPUTS),
             pool_peers: unbounded(),
@@ -106,6 +111,7 @@ impl Executor {
                     sender.send(work)?;
                 }
             }
+            Effect::SetPeers(peer_set) => (self.set_peers)(peer_set)?,
             Effect::Stop(error) => return Err(error),
         }
         Ok(())

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use slotfin_core::Interceptor;
 use slotfin_crypto::is_devnet_identity;
 use slotfin_network::{LinkFault, Network, NetworkFaults};
-use slotfin_types::NodeIdentity;
+use slotfin_types::{NodeIdentity, NodeIndex};
 use tokio::sync::watch;
 
 use crate::{Clock, config::MAX_OBSERVERS, spawn_core_thread};
@@ -118,8 +118,8 @@ pub(crate) fn watch_fault_file(
     interceptor: Option<Arc<dyn Interceptor>>,
 ) -> anyhow::Result<watch::Receiver<FaultSettings>> {
     let Some(path) = path else { return Ok(watch::channel(FaultSettings::default()).1) };
-    // An observer's key may be derived from any index after the genesis nodes.
-    let mut indexes = (0..MAX_OBSERVERS as u32).map(|offset| network.get_node_index() + offset);
+    // The key of an observer, and a rotated key, may be derived from any index.
+    let mut indexes = (0..NodeIndex::OBSERVER.0 + MAX_OBSERVERS as u32).map(NodeIndex);
     ensure!(
         indexes.any(|node| is_devnet_identity(node, &identity)),
         "fault_file is set, but identity {identity} is not a devnet key: faults cannot be injected \

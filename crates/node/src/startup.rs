@@ -13,9 +13,9 @@ use slotfin_api::ApiServer;
 use slotfin_core::{
     EvidenceStore, FinalityConflict, InterceptorFactory, ReplicaCore, Signer, Workers,
 };
-use slotfin_crypto::{IdentityKey, NodeSecrets, StandInProver};
+use slotfin_crypto::{EpochKeys, NodeSecrets, StandInProver};
 use slotfin_network::{Inboxes, Network, NetworkService, NetworkSetup, ServiceError};
-use slotfin_replica::ReplicaSetup;
+use slotfin_replica::{ReplicaSetup, SignRequest};
 use slotfin_storage::{DataDirectory, RealDisk};
 use slotfin_types::{ChainSpec, text::decode_text};
 use tokio::signal::unix::{SignalKind, signal};
@@ -27,6 +27,7 @@ use crate::{
     descriptors::fit_connection_limits,
     faults::watch_fault_file,
     key_cache::load_validator_keys,
+    membership::{LocalNode, restart_if_renumbered},
     paced_sender::PacedSender,
     payment_driver,
     replica_driver::{Publisher, start_replica},
@@ -57,20 +58,21 @@ pub fn run_node(
     let start = Instant::now();
     let runtime = ThreadCounts::from_available_cores().start_shared_pools()?;
     let spec = Arc::new(read_genesis(&config.genesis_file)?);
-    fit_connection_limits(&mut config, spec.membership.node_count())?;
+
     config.memory.resolve_budget()?;
     config.api.memory_bytes = config.memory.divide_budget().http_bytes;
     let secrets = NodeSecrets::read_file(&config.key_file).context("cannot load key_file")?;
-    let (context, inboxes, service) = create_context(config, spec, &secrets, interceptor_factory)?;
-    let DriverContext { config, spec, .. } = &context;
-
     let disk = Arc::new(RealDisk::new(&config.data_dir));
-    let directory = DataDirectory::open(disk, spec).context("cannot open data_dir")?;
-    directory.bind_to_node(spec.set.find_node(&secrets.get_identity()))?;
+    let directory = DataDirectory::open(disk, &spec).context("cannot open data_dir")?;
+    let local = LocalNode::load(&config, &spec, &secrets, &directory)?;
+    fit_connection_limits(&mut config, local.sets.get_latest().membership.node_count())?;
+    let (context, inboxes, service) =
+        create_context(config, spec, local, &secrets, interceptor_factory)?;
+    let config = &context.config;
     FinalityConflict::check_directory(&directory)?;
     let peer_listener = bind_listener("network.listen", config.network.listen)?;
     let api_listener = bind_listener("api.listen", config.api.listen)?;
-    let api_server = start_drivers(&context, secrets, &directory, inboxes, api_listener)?;
+    let api_server = start_drivers(&context, &directory, inboxes, api_listener)?;
     tracing::info!(
         network = %peer_listener.local_addr()?,
         api = %config.api.listen,
@@ -97,14 +99,16 @@ fn bind_listener(key: &str, address: SocketAddr) -> anyhow::Result<TcpListener> 
 fn create_context(
     config: NodeConfig,
     spec: Arc<ChainSpec>,
+    LocalNode { sets, keys, node }: LocalNode,
     secrets: &NodeSecrets,
     interceptor_factory: Option<InterceptorFactory>,
 ) -> anyhow::Result<(DriverContext, Inboxes, NetworkService)> {
     let (clock, boot_id, identity) = (Clock::default(), rand::random(), secrets.get_identity());
     let network_clock = clock.clone();
     let (network, inboxes, service) = Network::new(NetworkSetup {
-        spec: spec.clone(),
-        identity_seed: *secrets.get_identity_seed(),
+        sets: sets.clone(),
+        node,
+        identity_seeds: keys.list_secrets().iter().map(|held| *held.get_identity_seed()).collect(),
         boot_id,
         start_time_ms: clock.read_ms(),
         peers: config
@@ -118,22 +122,16 @@ fn create_context(
         read_clock: Box::new(move || network_clock.read_ms()),
     })
     .context("invalid [network] table")?;
-    let node = network.get_node_index();
-    let is_observer = node.to_usize() >= spec.membership.node_count();
-    secrets.check_validators(&spec, node).map_err(anyhow::Error::msg).with_context(|| {
-        let role = if is_observer { "not in genesis".into() } else { format!("node {node}") };
-        format!(
-            "key_file {} (identity {identity}, {role}) does not match genesis",
-            config.key_file.display()
-        )
-    })?;
+    let latest = sets.get_latest();
+    let is_observer = latest.set.get_member(node).is_none();
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
         chain_id = %spec.chain_id,
         %node,
         %identity,
         is_observer,
-        validators = spec.membership.get_validators(node).len(),
+        epoch = %latest.epoch,
+        validators = latest.membership.get_validators(node).len(),
         "starting"
     );
     if config.network.listen.ip().is_loopback()
@@ -151,24 +149,27 @@ fn create_context(
     )?;
     let sender =
         PacedSender::start_thread(network.clone(), config.protocol.aggregation.link_mbit_s.get());
-    let executor = Arc::new(Executor::new(clock.clone(), interceptor, sender));
+    let (transport, own_keys) = (network.clone(), keys.clone());
+    let set_peers = Box::new(move |peer_set| {
+        restart_if_renumbered(&own_keys, node, &peer_set)?;
+        Ok(transport.set_peer_set(peer_set)?)
+    });
+    let executor = Arc::new(Executor::new(clock.clone(), interceptor, sender, set_peers));
     let config = Arc::new(config);
     Ok((
-        DriverContext { spec, node, boot_id, config, network, executor, clock, faults },
+        DriverContext { sets, keys, spec, node, boot_id, config, network, executor, clock, faults },
         inboxes,
         service,
     ))
 }
 
-fn open_signer(
-    context: &DriverContext,
-    secrets: NodeSecrets,
-    directory: &DataDirectory,
-) -> anyhow::Result<Signer> {
-    let (spec, node) = (context.spec.clone(), context.node);
-    let keys = Arc::new(BlsSigningKeys::new(spec.clone(), node, secrets)?);
+fn open_signer(context: &DriverContext, directory: &DataDirectory) -> anyhow::Result<Signer> {
+    let (sets, node) = (context.sets.clone(), context.node);
+    let keys = Arc::new(BlsSigningKeys::new(context.clone())?);
     let mut audit_log = context.config.audit_log.as_deref().map(AuditLog::open).transpose()?;
-    let record_audit_entry = move |request: &_| {
+    let record_audit_entry = move |request: &SignRequest| {
+        let spec =
+            sets.get_for_epoch(request.get_epoch()).context("the signed epoch is unknown")?;
         let validators = spec.membership.get_validators(node);
         audit_log.as_mut().map_or(Ok(()), |log| log.append_line(validators, request))
     };
@@ -178,27 +179,25 @@ fn open_signer(
 /// Loads the node's state, and starts the chain, the payment pool, the replica and the API.
 fn start_drivers(
     context: &DriverContext,
-    secrets: NodeSecrets,
     directory: &DataDirectory,
     inboxes: Inboxes,
     api_listener: TcpListener,
 ) -> anyhow::Result<ApiServer> {
-    let Inboxes { control, consensus, payments, payment_control, blocks, sync } = inboxes;
-    let identity_key = IdentityKey::from_seed(secrets.get_identity_seed());
-    let signer = open_signer(context, secrets, directory)?;
+    let Inboxes { control, consensus, payments, payment_control, blocks, sync, handovers } =
+        inboxes;
+
+    let signer = open_signer(context, directory)?;
     let (evidence, evidence_file) = EvidenceStore::open(directory)?;
     // The API starts before the slow steps, so that `/v1/status` is answered during them.
     let ((publisher, replica), loaded) =
         (Publisher::open(directory, &evidence)?, Arc::new(OnceLock::new()));
     let api_server = backend::start_api(context, api_listener, replica, loaded.clone())?;
-    let keys = Arc::new(load_validator_keys(&context.spec, directory)?);
+    let keys = load_validator_keys(&context.sets.get_latest(), directory)?;
+    let keys = Arc::new(EpochKeys::new(context.sets.clone(), keys));
 
     tracing::info!("loading the chain");
-    let chain_keys = keys.clone();
-    let verify_certificate =
-        Arc::new(move |proof: &_| chain_keys.verify_certificate_signatures(proof));
-    let (chain, restored) =
-        chain_driver::open_chain(context, directory.clone(), identity_key, verify_certificate)?;
+
+    let (chain, restored) = chain_driver::open_chain(context, directory.clone(), keys.clone())?;
     let payment_handle = payment_driver::start_payment_driver(
         context,
         directory,
@@ -208,7 +207,7 @@ fn start_drivers(
         chain.get_batch_notifier(),
     )?;
     let replica_setup = ReplicaSetup {
-        spec: context.spec.clone(),
+        spec: context.sets.get_latest(),
         config: context.config.protocol.clone(),
         node: context.node,
         boot_id: context.boot_id,
@@ -225,7 +224,7 @@ fn start_drivers(
         directory: directory.clone(),
     };
     start_workers(context, workers);
-    let chain_view = chain.start(blocks, sync);
+    let chain_view = chain.start(blocks, sync, handovers);
     start_scrub(chain_view.get_reader().clone());
     loaded.get_or_init(|| backend::LoadedState::new(context, chain_view, payment_handle));
     let interceptor = context.executor.get_interceptor();

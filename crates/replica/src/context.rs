@@ -33,6 +33,10 @@ impl Context {
         &self.spec
     }
 
+    pub fn set_spec(&mut self, spec: Arc<ChainSpec>) {
+        self.spec = spec;
+    }
+
     /// The validator set of the current rounds. The replica reads it nowhere else.
     pub fn membership(&self) -> &Membership {
         &self.spec.membership
@@ -58,7 +62,7 @@ impl Context {
 
     /// The vote round of `slot`. The replica converts slots to rounds nowhere else.
     pub fn get_vote_round(&self, slot: Slot) -> Round {
-        slot.to_vote_round()
+        self.spec.epoch.get_vote_round(slot)
     }
 
     pub fn get_confirm_round(&self, slot: Slot) -> Round {
@@ -127,7 +131,11 @@ impl Context {
         is_due
     }
 
-    pub fn push_output(&mut self, output: ReplicaOutput) {
+    /// Queues `output`. A packet gets the current epoch.
+    pub fn push_output(&mut self, mut output: ReplicaOutput) {
+        if let ReplicaOutput::Send(outgoing) = &mut output {
+            outgoing.packet.epoch = self.spec.epoch;
+        }
         self.outputs.push_back(output);
     }
 

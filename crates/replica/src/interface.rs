@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use slotfin_aggregation::{AggregationConfig, Task, TaskResult};
 use slotfin_consensus::Reputation;
 use slotfin_types::{
-    ChainCommand, ChainEvent, ChainSpec, NodeIndex, Outgoing, Packet, PartialCertificate,
+    ChainCommand, ChainEvent, ChainSpec, Epoch, NodeIndex, Outgoing, Packet, PartialCertificate,
     PreparedPartial, Proposal, RestoredChain, SignedProposal, Verified, Vote, Watermarks,
 };
 
@@ -62,6 +62,16 @@ pub enum SignRequest {
     Vote(Vote),
     /// The node's first validator signs. Answered by `ProposalSigned`.
     Proposal(Box<Proposal>),
+}
+
+impl SignRequest {
+    /// The epoch whose validators sign.
+    pub fn get_epoch(&self) -> Epoch {
+        match self {
+            Self::Vote(vote) => vote.target.round.to_epoch(),
+            Self::Proposal(proposal) => proposal.get_epoch(),
+        }
+    }
 }
 
 /// An event for the replica.

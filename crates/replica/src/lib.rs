@@ -9,6 +9,7 @@ mod certificate_server;
 mod certificate_sync;
 mod context;
 mod dissemination;
+mod early_packets;
 mod evidence;
 mod failure_detector;
 mod interface;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use slotfin_consensus::ForkChoice;
 use slotfin_types::{
-    BlockHeader, Certificate, ChainCommand, Checkpoint, Hash, RestoredChain, Round, UnixMs,
+    BlockHeader, Certificate, ChainCommand, Checkpoint, Hash, RestoredChain, Round, UnixMs, Vote,
 };
 
 use crate::{context::Context, message::Progress};
@@ -47,12 +47,20 @@ impl LockTracker {
                 checkpoint: certificate.as_deref().and_then(get_checkpoint).unwrap_or(genesis),
                 certificate: certificate.clone(),
             };
-        let finalized =
-            certify(&restored.finality_proof, &|proof| proof.get_finalized(context.membership()));
-        let saved_lock = certify(&restored.lock_certificate, &|certificate| {
-            certificate.get_justified(context.membership()).ok()
+        // The stored certificates were verified, and may be of an earlier epoch.
+        let finalized = certify(&restored.finality_proof, &|proof| {
+            proof
+                .pieces
+                .iter()
+                .map(|partial| partial.vote)
+                .find(Vote::is_finalizing)
+                .map(|vote| vote.source)
         });
-        Self {
+        let saved_lock = certify(&restored.lock_certificate, &|certificate| {
+            let target = certificate.pieces.first()?.vote.target;
+            Some(Checkpoint { round: target.round.to_vote_round(), ..target })
+        });
+        let mut tracker = Self {
             lock: std::cmp::max_by_key(saved_lock, finalized.clone(), |certified| {
                 certified.checkpoint.round
             }),
@@ -62,7 +70,23 @@ impl LockTracker {
             previous_lock_round: Round(0),
             locked_at: 0,
             pending_locks: BTreeMap::new(),
-        }
+        };
+        tracker.enter_epoch(context);
+        tracker
+    }
+
+    /// Drops the checkpoints of earlier epochs. The anchor becomes the lock once its block is the
+    /// durable tip.
+    pub fn enter_epoch(&mut self, context: &Context) {
+        self.pending_locks.clear();
+        self.finalizing = self.finalizing.max(context.spec().anchor);
+        self.lock_anchor(context);
+    }
+
+    fn lock_anchor(&mut self, context: &Context) -> bool {
+        let checkpoint = context.spec().anchor;
+        self.finalized.checkpoint.root == checkpoint.root
+            && self.raise_lock(context, Certified { checkpoint, certificate: None })
     }
 
     pub fn lock(&self) -> &Certified {
@@ -200,7 +224,7 @@ impl LockTracker {
     ) -> bool {
         (self.finalized, self.finalized_header) = (finalized.clone(), header);
         // A finality proof also shows that its checkpoint was justified (R4).
-        self.raise_lock(context, finalized)
+        self.raise_lock(context, finalized) | self.lock_anchor(context)
     }
 
     fn raise_lock(&mut self, context: &Context, lock: Certified) -> bool {

@@ -50,6 +50,21 @@ impl Readiness {
         }
     }
 
+    /// A process repeats R7 in each epoch that it enters until it has been ready: an earlier process
+    /// may have signed there. One that was ready started before the epoch began.
+    pub fn enter_epoch(&mut self, spec: &ChainSpec, node: NodeIndex) {
+        let had_validators = self.has_validators;
+        self.has_validators = !spec.membership.get_validators(node).is_empty();
+        if !self.is_ready {
+            self.recovery = self.has_validators.then(|| Recovery::new(&spec.membership, node));
+            (self.progress, self.finalized_slot) = (RecoveryProgress::AwaitingQuorum, Slot(0));
+        } else if !had_validators {
+            self.first_duty_slot = Slot(0);
+        }
+        // R9 needs a connected quorum of the new set.
+        self.median_offset_ms = None;
+    }
+
     fn get_clock_blocker(&self) -> Option<SigningBlocker> {
         match self.median_offset_ms {
             None => Some(SigningBlocker::NoQuorumConnected),
@@ -167,11 +182,12 @@ impl Readiness {
         let Some(recovery) = &self.recovery else { return };
         let own_report = DiskReport { lock_round, data_loss: self.data_loss };
         let genesis_age_ms = now.saturating_sub(spec.clock.genesis_time_ms);
-        let is_genesis_recent = genesis_age_ms < spec.clock.timing.max_new_network_age_ms();
+        let is_genesis_recent =
+            spec.handover.is_none() && genesis_age_ms < spec.clock.timing.max_new_network_age_ms();
         self.progress = recovery.compute_progress(&spec.membership, own_report, is_genesis_recent);
         if self.progress >= RecoveryProgress::Complete {
             self.recovery = None;
-            guard.skip_through(Recovery::get_last_unsafe_slot(&spec.clock, now));
+            guard.skip_through(spec.epoch, Recovery::get_last_unsafe_slot(&spec.clock, now));
             self.first_duty_slot = guard.get_watermarks().target_round.to_slot() + 1;
         }
         // Otherwise a power loss between the first lock and the first finality needs an operator.

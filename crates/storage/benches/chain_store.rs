@@ -69,6 +69,7 @@ impl Workload {
         let payments =
             (0..self.payment_count).map(|index| self.make_payment(header.height.0 as u32, index));
         let mut block = Block {
+            change: None,
             header,
             payments: payments.collect(),
             outcomes: vec![Outcome::Paid; self.payment_count as usize],

@@ -20,6 +20,7 @@ use crate::{
     data_directory::{check_owner, format_marker_name, require_marker},
     disk::open_if_present,
     double_buffer::{DoubleBuffer, read_newest_value},
+    epochs::EPOCHS_DIRECTORY,
     error::tolerate_data_loss,
     intake::{self, INTAKE_DIRECTORY},
     node_record::NodeRecord,
@@ -52,7 +53,7 @@ fn try_capture(source: &dyn Disk) -> Result<Option<Capture>> {
     for name in source.list_directory("")?.iter().filter_map(|name| name.strip_suffix(".0")) {
         capture.values.extend(read_newest_value(source, name)?.map(|value| (name.into(), value)));
     }
-    for directory in [STAGED_DIRECTORY, SNAPSHOT_DIRECTORY, INTAKE_DIRECTORY] {
+    for directory in [STAGED_DIRECTORY, SNAPSHOT_DIRECTORY, INTAKE_DIRECTORY, EPOCHS_DIRECTORY] {
         for name in source.list_directory(directory)? {
             let path = format!("{directory}/{name}");
             let file = open_if_present(source, &path)?.filter(|_| !name.ends_with(".partial"));
@@ -95,7 +96,7 @@ fn copy_file(
 fn copy_block(block: &BlockFile, destination: &dyn Disk, path: &str) -> Result<()> {
     let proof = tolerate_data_loss(block.read_proof())?.flatten();
     let proof_record = proof.as_ref().map(record::encode_value).unwrap_or_default();
-    let length = block.summary.get_run_layout().get_end_offset();
+    let length = block.summary.get_proof_offset();
     copy_file(&*block.file, length, &proof_record, destination, path)
 }
 
@@ -108,10 +109,14 @@ fn copy_open_files(
     for (path, file) in files {
         if path.starts_with(SNAPSHOT_DIRECTORY) {
             copy_file(&*file, file.get_length()?, &[], destination, &path)?;
+        } else if path.starts_with(EPOCHS_DIRECTORY) {
+            destination.create_directory(EPOCHS_DIRECTORY)?;
+            copy_file(&*file, file.get_length()?, &[], destination, &path)?;
+            destination.sync_directory(EPOCHS_DIRECTORY)?;
         } else if path.starts_with(INTAKE_DIRECTORY) {
             copy_file(&*file, intake::measure_valid_bytes(&*file)?, &[], destination, &path)?;
         } else if let Some(block) = tolerate_data_loss(BlockFile::from_file(file))?
-            && block.file.get_length()? >= block.summary.get_run_layout().get_end_offset()
+            && block.file.get_length()? >= block.summary.get_proof_offset()
         {
             staged_blocks.insert(block.summary.header.compute_root(), block);
         }

@@ -62,7 +62,7 @@ pub(crate) fn require_marker(disk: &dyn Disk, chain_id: Hash) -> Result<()> {
 }
 
 /// The owner to record for `node`. Fails if another one is recorded, except that an observer may
-/// become a node that was not in genesis.
+/// become a node that was not in genesis, or any node once a change may have rotated its key.
 pub(crate) fn check_owner(
     disk: &dyn Disk,
     genesis_node_count: usize,
@@ -70,7 +70,9 @@ pub(crate) fn check_owner(
     node: Option<NodeIndex>,
 ) -> Result<NodeIndex> {
     let expected = node.unwrap_or(OBSERVER);
-    let has_joined = recorded == Some(OBSERVER) && expected.to_usize() >= genesis_node_count;
+    let has_joined = recorded == Some(OBSERVER)
+        && (expected.to_usize() >= genesis_node_count
+            || !disk.list_directory(crate::epochs::EPOCHS_DIRECTORY)?.is_empty());
     let Some(found) = recorded.filter(|found| *found != expected && !has_joined) else {
         return Ok(expected);
     };

@@ -10,6 +10,7 @@ mod conflict;
 mod data_directory;
 mod disk;
 mod double_buffer;
+mod epochs;
 mod error;
 mod intake;
 pub mod interchange;
@@ -27,6 +28,7 @@ pub use chain::{
 };
 pub use data_directory::DataDirectory;
 pub use disk::{Disk, DiskFile, DiskLock, FileId, MemoryDisk, OpenMode, RealDisk};
+pub use epochs::EpochStore;
 pub use error::{Result, StorageError};
 pub use intake::{IntakeLog, IntakeRecord};
 pub use node_record::has_recorded_files;

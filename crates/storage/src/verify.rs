@@ -185,7 +185,7 @@ impl Verifier<'_> {
             return Ok(());
         }
         self.report.block_count += 1;
-        self.report.payment_count += u64::from(block.header.payment_count);
+        self.report.payment_count += block.payments.len() as u64;
         let expected = block_file::encode_block_file(block, &self.directory.chain_id)?;
         let stored = self.record_data_loss(file.file.read_at(0, expected.len()))?;
         if stored.is_some_and(|stored| stored != expected) {

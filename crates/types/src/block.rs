@@ -1,13 +1,15 @@
 //! Blocks and proposals.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use ssz::Encode as _;
 use ssz_derive::{Decode, Encode};
 use utoipa::ToSchema;
 
 use crate::{
-    BlsSignature, Checkpoint, Epoch, Hash, Height, NodeIndex, Outcome, Payment, Roster, Slot,
-    hash_parts, merkle,
+    BlsSignature, Change, Checkpoint, Epoch, Hash, Height, NodeIndex, Outcome, Payment, Roster,
+    SignedChange, Slot, hash_parts, merkle,
 };
 
 /// What a block root commits to.
@@ -23,7 +25,7 @@ pub struct BlockHeader {
     pub parent_root: Hash,
     /// The node that built the block.
     pub proposer: NodeIndex,
-    /// The number of leaves under `payments_root`.
+    /// The number of leaves under `payments_root`: the payments, and the change of a terminal block.
     pub payment_count: u32,
     /// The Merkle root of this block's payments with their outcomes.
     pub payments_root: Hash,
@@ -47,6 +49,9 @@ pub struct Block {
     pub payments: Vec<Payment>,
     /// One outcome for each payment.
     pub outcomes: Vec<Outcome>,
+    /// Makes this the terminal block of its epoch. It is stored and sent apart from the encoding.
+    #[ssz(skip_serializing, skip_deserializing)]
+    pub change: Option<Arc<SignedChange>>,
 }
 
 impl Block {
@@ -56,12 +61,19 @@ impl Block {
             .iter()
             .zip(&self.outcomes)
             .map(|(payment, outcome)| payment.compute_leaf(*outcome))
+            .chain(self.compute_change_leaf())
             .collect()
+    }
+
+    /// The leaf that follows those of the payments in a terminal block.
+    pub fn compute_change_leaf(&self) -> Option<Hash> {
+        self.change.as_ref().map(|signed| Change::compute_leaf(&signed.change.compute_id()))
     }
 
     /// Whether the body is the one that the header commits to.
     pub fn has_committed_body(&self) -> bool {
-        self.payments.len() == self.header.payment_count as usize
+        self.payments.len() + usize::from(self.change.is_some())
+            == self.header.payment_count as usize
             && self.outcomes.len() == self.payments.len()
             && merkle::compute_root(self.compute_leaves()) == self.header.payments_root
     }

@@ -7,7 +7,7 @@ use ssz_derive::{Decode, Encode};
 use utoipa::ToSchema;
 
 use crate::{
-    Bitfield, BlsSignature, Checkpoint, JobShape, Membership, PROOF_BYTES, ProverProfile,
+    Bitfield, BlsSignature, Checkpoint, Epoch, JobShape, Membership, PROOF_BYTES, ProverProfile,
     RAW_VOTE_BYTES, Stake, ValidatorIndex, Vote,
 };
 
@@ -181,6 +181,11 @@ pub struct Certificate {
 }
 
 impl Certificate {
+    /// The epoch whose validators signed; `None` without partials.
+    pub fn get_epoch(&self) -> Option<Epoch> {
+        Some(self.pieces.first()?.vote.target.round.to_epoch())
+    }
+
     /// The vote-round checkpoint that the certificate justifies (R3). A certificate for
     /// `(B, 2s + 1)` counts as one for `(B, 2s)`.
     pub fn get_justified(&self, membership: &Membership) -> Result<Checkpoint, CertificateError> {

@@ -3,7 +3,10 @@
 
 use std::sync::Arc;
 
-use crate::{Bitfield, BlockHeader, Certificate, Checkpoint, DataLoss, Hash, NodeIndex, Slot};
+use crate::{
+    Bitfield, BlockHeader, Certificate, ChainSpec, Checkpoint, DataLoss, Epoch, Hash, NodeIndex,
+    Slot,
+};
 
 /// A request of the replica. Every certificate in it has been verified.
 #[derive(Clone, Debug)]
@@ -60,6 +63,8 @@ pub enum ChainCommand {
         /// Finalizes `checkpoint`.
         proof: Arc<Certificate>,
     },
+    /// The peer is in this later epoch, so it holds the handover proofs that lead there.
+    FetchHandover(NodeIndex, Epoch),
     /// The fork choice changed. The head, the lock and their ancestors are never evicted.
     SetHead(Hash),
     /// The set of peers that answer probes changed. It includes observers, and not this node.
@@ -85,6 +90,9 @@ pub enum ChainEvent {
     BlockRejected(Hash),
     /// The imported block with this root, which had no children, was dropped by the cap on forks.
     BlockEvicted(Hash),
+    /// The handover proof that starts this epoch is fsynced. It precedes `Finalized` for the
+    /// terminal block, and `BlockImported` for that block's children.
+    EpochStarted(Arc<ChainSpec>),
     /// The answer to `SaveLock`, after fsync.
     LockSaved(Checkpoint),
     /// The block and the finality proof are fsynced (R8), and queries see them.

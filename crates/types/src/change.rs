@@ -178,14 +178,23 @@ impl Change {
         hash_parts(&[b"slotfin/change-acceptance/v1", &change_id.0])
     }
 
+    /// Checks that the change ends `epoch`, and has not expired in `slot`.
+    pub fn check_current(&self, epoch: Epoch, slot: Slot) -> Result<(), ChangeError> {
+        if self.epoch != epoch {
+            return Err(ChangeError::WrongEpoch(self.epoch, epoch));
+        }
+        match slot <= self.expiry_slot {
+            true => Ok(()),
+            false => Err(ChangeError::Expired(self.expiry_slot, slot)),
+        }
+    }
+
     /// The set that follows that of `spec`.
     pub fn compute_next_set(&self, spec: &ChainSpec) -> Result<ValidatorSet, ChangeError> {
         if self.chain_id != spec.chain_id {
             return Err(ChangeError::WrongChain(self.chain_id, spec.chain_id));
         }
-        if self.epoch != spec.epoch {
-            return Err(ChangeError::WrongEpoch(self.epoch, spec.epoch));
-        }
+        self.check_current(spec.epoch, Slot(0))?;
         self.check_form().and_then(|()| self.apply_to(&spec.set)).map_err(ChangeError::Invalid)
     }
 

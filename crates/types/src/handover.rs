@@ -1,6 +1,9 @@
 //! Handover proofs, and the validator sets of all epochs that follow from them.
 
-use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
+use std::{
+    collections::HashMap,
+    sync::{Arc, PoisonError, RwLock, RwLockReadGuard},
+};
 
 use serde::{Deserialize, Serialize};
 use ssz_derive::{Decode, Encode};
@@ -8,7 +11,7 @@ use utoipa::ToSchema;
 
 use crate::{
     BlockHeader, Certificate, ChainSpec, Change, ChangeError, Checkpoint, Epoch, Hash, Height,
-    Membership, Round, SignedChange, merkle,
+    Membership, NodeIdentity, NodeIndex, Round, SignedChange, Slot, ValidatorSet, merkle,
 };
 
 /// The evidence that an epoch has ended: its validators finalized a block that holds a change.
@@ -70,6 +73,21 @@ impl ChainSpec {
         })
     }
 
+    /// This epoch with the nodes that `next_set` adds, as members without stake.
+    pub fn add_joining_nodes(&self, next_set: &ValidatorSet) -> Self {
+        let mut spec = self.clone();
+        spec.set.nodes.extend(next_set.nodes.iter().skip(self.set.nodes.len()).cloned());
+        spec.membership = Membership::new(&spec.set);
+        spec
+    }
+
+    /// The slot of a lock's `round`. The anchor has the slot of the previous epoch's last vote.
+    pub fn get_lock_slot(&self, round: Round) -> Slot {
+        let handover = self.handover.as_ref().filter(|_| round == self.anchor.round);
+        let partial = handover.and_then(|handover| handover.finality_proof.pieces.first());
+        partial.map_or(round.to_slot(), |partial| partial.vote.get_slot())
+    }
+
     /// The header of the anchor's block: genesis, or the previous epoch's terminal block.
     pub fn get_anchor_header(&self) -> &BlockHeader {
         self.handover.as_ref().map_or(&self.genesis_header, |handover| &handover.header)
@@ -80,13 +98,15 @@ impl ChainSpec {
 #[derive(Clone, Debug)]
 pub struct ValidatorSets(Arc<RwLock<Vec<Arc<ChainSpec>>>>);
 
-impl ValidatorSets {
+impl From<Arc<ChainSpec>> for ValidatorSets {
     /// Starts with `genesis_spec`, the spec of epoch 0.
-    pub fn new(genesis_spec: Arc<ChainSpec>) -> Self {
+    fn from(genesis_spec: Arc<ChainSpec>) -> Self {
         assert_eq!(genesis_spec.epoch, Epoch(0), "genesis_spec is not the spec of epoch 0");
         Self(Arc::new(RwLock::new(vec![genesis_spec])))
     }
+}
 
+impl ValidatorSets {
     fn lock_specs(&self) -> RwLockReadGuard<'_, Vec<Arc<ChainSpec>>> {
         self.0.read().unwrap_or_else(PoisonError::into_inner)
     }
@@ -118,6 +138,16 @@ impl ValidatorSets {
         let specs = self.lock_specs();
         let later = specs.iter().filter(|spec| first < spec.epoch && spec.epoch <= last);
         later.filter_map(|spec| spec.handover.clone()).collect()
+    }
+
+    /// The latest index of each identity that any epoch has had.
+    pub fn map_identities(&self) -> HashMap<NodeIdentity, NodeIndex> {
+        let specs = self.lock_specs();
+        specs
+            .iter()
+            .flat_map(|spec| spec.set.iter_members())
+            .map(|(node, member)| (member.identity, node))
+            .collect()
     }
 
     /// Appends `spec`, whose handover is verified, if its epoch follows the latest one. Returns

@@ -13,6 +13,7 @@ mod block;
 mod certificate;
 mod chain_port;
 mod change;
+mod change_verifier;
 mod clock;
 mod data_loss;
 mod genesis;
@@ -22,6 +23,7 @@ mod membership;
 pub mod merkle;
 mod packet;
 mod payment;
+mod peer_set;
 mod prepared;
 mod profile;
 mod prover;
@@ -48,6 +50,7 @@ pub use change::{
     Change, ChangeError, ChangeSignature, Name, NodeSignature, NodeUpdate, ParameterUpdate,
     SignedChange, ValidatorEntry,
 };
+pub use change_verifier::{ApprovedChange, ChangeVerifier, Parallelism};
 pub use clock::{
     INTERVAL_MS, Interval, MAX_CLOCK_SKEW_MS, MERGE_DEADLINE_MS, Pacing, SLOT_MS, SlotClock, UnixMs,
 };
@@ -60,6 +63,7 @@ pub use packet::{Outgoing, Packet, Topic};
 pub use payment::{
     MAX_EXPIRY_SLOTS, Outcome, PAYMENT_NAMESPACE, Payment, PaymentId, PaymentSignature, Reference,
 };
+pub use peer_set::PeerSet;
 pub use prepared::PreparedPartial;
 pub use profile::{JobShape, PROOF_BYTES, ProverProfile, RAW_VOTE_BYTES};
 pub use prover::Prover;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{Bitfield, NodeIndex, Regions, RelayTree, Slot};
+use crate::{Bitfield, Epoch, NodeIndex, Regions, RelayTree, Slot};
 
 /// Selects the core that decodes a packet, and the queue that carries it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,6 +34,8 @@ pub struct Packet {
     pub topic: Topic,
     /// The slot that the message belongs to; otherwise the sender's current slot.
     pub slot: Slot,
+    /// The sender's epoch in the topics of the replica; otherwise 0.
+    pub epoch: Epoch,
     /// The encoded message, at most [`Packet::MAX_BODY_BYTES`].
     pub body: Bytes,
     /// Zero bytes that follow the body on the wire, so that votes and proofs have their real sizes.
@@ -48,7 +50,14 @@ impl Packet {
 
     /// A packet without padding that is not relayed.
     pub fn new(topic: Topic, slot: Slot, message: &impl ssz::Encode) -> Self {
-        Self { topic, slot, body: message.as_ssz_bytes().into(), padding_bytes: 0, relay: None }
+        Self {
+            topic,
+            slot,
+            epoch: Epoch(0),
+            body: message.as_ssz_bytes().into(),
+            padding_bytes: 0,
+            relay: None,
+        }
     }
 
     /// Pads the packet to `wire_bytes`.

@@ -83,6 +83,9 @@ impl Round {
 }
 
 impl NodeIndex {
+    /// The index that an observer gives itself. No member can have it.
+    pub const OBSERVER: Self = Self(crate::Genesis::MAX_NODES as u32);
+
     /// The index as a subscript.
     pub fn to_usize(self) -> usize {
         self.0 as usize

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Block, BlockHeader, Certificate, ChainSpec, Hash, Outcome, Payment, PaymentId, merkle,
+    Block, BlockHeader, Certificate, ChainSpec, Handover, Hash, Outcome, Payment, PaymentId, merkle,
 };
 
 /// A payment with its outcome, its inclusion proof and a finality proof.
@@ -29,6 +29,10 @@ pub struct Receipt {
     pub headers: Vec<BlockHeader>,
     /// Finalizes the block of the last header.
     pub finality_proof: Certificate,
+    /// The handovers that lead to the epoch of `finality_proof`.
+    /// Those that a verifier knows may be left out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<Handover>,
 }
 
 /// Why a receipt proves nothing.
@@ -83,12 +87,13 @@ impl Receipt {
             merkle_branch: merkle::build_branch(block.compute_leaves(), payment_index as usize),
             headers,
             finality_proof,
+            handovers: Vec::new(),
         })
     }
 
     /// Checks everything except the signatures in `finality_proof`, and returns the header of the
     /// payment's block. A receipt shows that money moved only if this passes, those signatures
-    /// verify, and `outcome` is [`Outcome::Paid`].
+    /// verify, and `outcome` is [`Outcome::Paid`]. `spec` is that of the proof's epoch.
     pub fn check_structure(&self, spec: &ChainSpec) -> Result<&BlockHeader, ReceiptError> {
         if self.version != Self::VERSION {
             return Err(ReceiptError::UnsupportedVersion(self.version));
@@ -117,7 +122,11 @@ impl Receipt {
             }
             last_root = descendant.compute_root();
         }
-        match self.finality_proof.get_finalized(&spec.membership) {
+        match self
+            .finality_proof
+            .get_finalized(&spec.membership)
+            .filter(|checkpoint| checkpoint.round.to_epoch() == spec.epoch)
+        {
             Some(checkpoint) if checkpoint.root == last_root => Ok(header),
             Some(checkpoint) => Err(ReceiptError::WrongBlock(checkpoint.root, last_root)),
             None => Err(ReceiptError::NotFinalizing),

@@ -9,7 +9,7 @@ use serde::{
     de::value::{Error, StrDeserializer},
 };
 use slotfin_core::{Effect, Interceptor};
-use slotfin_types::{ChainSpec, NodeIndex, Packet, UnixMs};
+use slotfin_types::{NodeIndex, Packet, UnixMs, ValidatorSets};
 
 use crate::{
     Misbehavior,
@@ -18,14 +18,20 @@ use crate::{
 
 /// The interceptor of a node that can turn Byzantine. Until then, it changes nothing.
 pub struct Adversary {
-    node: FaultyNode,
+    sets: ValidatorSets,
+    index: NodeIndex,
+    keys: Arc<dyn AdversaryKeys>,
     active: Mutex<Option<(Misbehavior, Box<dyn Behavior>)>>,
 }
 
 impl Adversary {
     /// `keys` are those of node `index`.
-    pub fn new(spec: Arc<ChainSpec>, index: NodeIndex, keys: Arc<dyn AdversaryKeys>) -> Self {
-        Self { node: FaultyNode { spec, index, keys }, active: Mutex::default() }
+    pub fn new(
+        sets: impl Into<ValidatorSets>,
+        index: NodeIndex,
+        keys: Arc<dyn AdversaryKeys>,
+    ) -> Self {
+        Self { sets: sets.into(), index, keys, active: Mutex::default() }
     }
 
     /// Starts or ends a behavior. One that is already active keeps its state.
@@ -39,10 +45,16 @@ impl Adversary {
 
 impl Interceptor for Adversary {
     fn rewrite_effect(&self, now: UnixMs, effect: Effect) -> Vec<Effect> {
-        match &mut *self.active.lock() {
-            Some((_, behavior)) => behavior.rewrite_effect(&self.node, now, effect),
-            None => vec![effect],
+        let Some((_, behavior)) = &mut *self.active.lock() else { return vec![effect] };
+        let node =
+            FaultyNode { spec: self.sets.get_latest(), index: self.index, keys: self.keys.clone() };
+        let mut effects = behavior.rewrite_effect(&node, now, effect);
+        for effect in &mut effects {
+            if let Effect::Send(outgoing) = effect {
+                outgoing.packet.epoch = node.spec.epoch;
+            }
         }
+        effects
     }
 
     fn admit_packet(&self, now: UnixMs, peer: NodeIndex, packet: &Packet) -> bool {

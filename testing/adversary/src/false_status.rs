@@ -23,7 +23,9 @@ impl Behavior for FalseStatus {
             && let ControlMessage::Status(status) | ControlMessage::Answer(Answer { status, .. }) =
                 &mut message
         {
-            let round = (packet.slot + packet.slot.0 % 2 * IMPLAUSIBLE_LEAD_SLOTS).to_vote_round();
+            let round = packet
+                .epoch
+                .get_vote_round(packet.slot + packet.slot.0 % 2 * IMPLAUSIBLE_LEAD_SLOTS);
             (status.progress.lock_round, status.progress.finalized_round) = (round, round);
             *packet = Packet::new(packet.topic, packet.slot, &message);
         }

@@ -60,6 +60,7 @@ impl FlatAggregator {
                 self.handle_own_votes(&votes)
             }
             AggregatorInput::Packet(_, packet) => self.handle_packet(&packet),
+            AggregatorInput::EnterEpoch(spec) => self.spec = spec,
             AggregatorInput::TaskDone(TaskResult { task_id: LANE_TASK_ID, partial }) => {
                 self.handle_finished_job(now, partial)
             }

@@ -44,7 +44,9 @@ impl Aggregation for SwitchingAggregator {
     fn handle_input(&mut self, now: UnixMs, input: AggregatorInput) {
         let is_baseline_only = match &input {
             AggregatorInput::Tick => self.is_tree_suspended(now),
-            AggregatorInput::LiveNodes(_) | AggregatorInput::PreparedProof(..) => false,
+            AggregatorInput::LiveNodes(_)
+            | AggregatorInput::EnterEpoch(_)
+            | AggregatorInput::PreparedProof(..) => false,
             AggregatorInput::PreparedVotes(votes) => {
                 self.baseline_slots.contains(&votes.get_vote().get_slot())
             }

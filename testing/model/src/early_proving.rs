@@ -7,7 +7,7 @@
 //! [`EarlyChallengeModel`]: crate::EarlyChallengeModel
 
 use slotfin_consensus::SigningGuard;
-use slotfin_types::{Checkpoint, Hash, Round, Slot, Vote, Watermarks};
+use slotfin_types::{Checkpoint, Epoch, Hash, Round, Slot, Vote, Watermarks};
 use stateright::{Model, Property};
 
 use crate::{PROGRESS, SAFETY};
@@ -157,7 +157,7 @@ impl EarlyProvingModel {
     fn restart_node(&self, node: &mut Node, slot: Slot) {
         self.discard_preparation(node);
         node.guard = SigningGuard::new(node.saved_watermarks);
-        node.guard.skip_through(slot);
+        node.guard.skip_through(Epoch(0), slot);
     }
 }
 

@@ -8,6 +8,7 @@
 
 mod early_challenge;
 mod early_proving;
+mod handover;
 mod lock_transfer;
 mod recovery;
 mod voting;
@@ -16,6 +17,7 @@ use std::{fmt::Debug, hash::Hash};
 
 pub use early_challenge::EarlyChallengeModel;
 pub use early_proving::{EarlyProvingAblation, EarlyProvingFailure, EarlyProvingModel};
+pub use handover::{HandoverDraft, HandoverInvariant, HandoverModel};
 pub use lock_transfer::{LockTransferAblation, LockTransferModel};
 pub use recovery::{DiskFaults, RecoveryAblation, RecoveryModel};
 use slotfin_types::{ChainSpec, Genesis, Membership, NodeIndex};

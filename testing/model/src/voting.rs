@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use slotfin_consensus::SigningGuard;
-use slotfin_types::{Checkpoint, Hash, Membership, Round, Slot, Stake, Vote, Watermarks};
+use slotfin_types::{Checkpoint, Epoch, Hash, Membership, Round, Slot, Stake, Vote, Watermarks};
 use stateright::{Model, Property};
 
 use crate::{PROGRESS, SAFETY, build_membership};
@@ -182,7 +182,7 @@ impl Model for VotingModel {
                 let last_vote_slot = node.guard.get_watermarks().target_round.to_slot();
                 (node.lock, node.guard) = (lock, SigningGuard::new(Watermarks::default()));
                 if self.ablation != Some(VotingAblation::NoSkippedSlots) {
-                    node.guard.skip_through(last_vote_slot);
+                    node.guard.skip_through(Epoch(0), last_vote_slot);
                 }
             }
             Action::EndRound => self.end_round(&mut state),

@@ -1,17 +1,16 @@
 //! Checksums in place of signatures. They cost nanoseconds, and they are sound against the cores,
 //! which cannot call this module: a changed message or a claimed non-signer fails verification.
 
-use std::sync::Arc;
-
 use slotfin_adversary::AdversaryKeys;
 use slotfin_core::SigningKeys;
 use slotfin_crypto::WalletKey;
 use slotfin_mempool::BatchKeys;
 use slotfin_testkit::history::PaymentKind;
 use slotfin_types::{
-    Bitfield, BlsSignature, Certificate, ChainSpec, Hash, JobShape, NodeIdentity, NodeIndex,
+    Bitfield, BlsSignature, Certificate, ChainSpec, Change, ChangeError, ChangeSignature,
+    ChangeVerifier, Hash, JobShape, NodeIdentity, NodeIndex, NodeSignature, Parallelism,
     PartialCertificate, Payment, PaymentSignature, Proof, Proposal, Prover, Signatures,
-    SignedProposal, Verified, Vote,
+    SignedChange, SignedProposal, ValidatorSet, ValidatorSets, Verified, Vote,
 };
 
 /// Part of every payment signature.
@@ -19,7 +18,8 @@ const PAYMENT_MARKER: &[u8; 8] = b"#payment";
 
 /// The keys and the prover of one node. Their cost passes in virtual time.
 pub(crate) struct ChecksumKeys {
-    pub spec: Arc<ChainSpec>,
+    pub chain_id: Hash,
+    pub sets: ValidatorSets,
     pub node: NodeIndex,
 }
 
@@ -29,7 +29,8 @@ fn compute_batch_signature(origin: &NodeIdentity, signing_root: &Hash) -> [u8; 6
 
 impl BatchKeys for ChecksumKeys {
     fn sign_batch(&self, signing_root: &Hash) -> [u8; 64] {
-        let identity = self.spec.set.get_member(self.node).map(|member| member.identity);
+        let identity =
+            self.sets.get_latest().set.get_member(self.node).map(|member| member.identity);
         compute_batch_signature(&identity.unwrap_or_default(), signing_root)
     }
 
@@ -51,17 +52,48 @@ impl AdversaryKeys for ChecksumKeys {
 
 impl SigningKeys for ChecksumKeys {
     fn sign_votes(&self, vote: Vote) -> Verified<PartialCertificate> {
-        sign_votes(&self.spec, self.node, vote)
+        let spec =
+            self.sets.get_for_round(vote.target.round).expect("a node votes in known epochs only");
+        sign_votes(&spec, self.node, vote)
     }
 
     fn sign_proposal(&self, proposal: Proposal) -> Option<Verified<SignedProposal>> {
-        Some(sign_proposal(&self.spec.chain_id, self.node, proposal))
+        Some(sign_proposal(&self.chain_id, self.node, proposal))
     }
+}
+
+impl ChangeVerifier for ChecksumKeys {
+    fn verify_certificate(&self, certificate: &Certificate) -> bool {
+        verify_certificate(&self.chain_id, certificate)
+    }
+
+    fn verify_change_signatures(
+        &self,
+        signed: &SignedChange,
+        _current: &ValidatorSet,
+        _next: &ValidatorSet,
+        _parallelism: Parallelism,
+    ) -> Result<(), ChangeError> {
+        let id = signed.change.compute_id();
+        let is_valid = |entries: &[NodeSignature], digest| {
+            entries.iter().all(|entry| *entry == sign_change(entry.node, digest))
+        };
+        (is_valid(&signed.approvals, Change::compute_approval_digest(&id))
+            && is_valid(&signed.acceptances, Change::compute_acceptance_digest(&id)))
+        .then_some(())
+        .ok_or_else(|| ChangeError::Invalid("a signature of the change is invalid".into()))
+    }
+}
+
+/// The approval or the acceptance of `node` for `digest`.
+pub(crate) fn sign_change(node: NodeIndex, digest: Hash) -> NodeSignature {
+    let checksum = mix_bits(compute_checksum(&digest.0) ^ u64::from(node.0));
+    NodeSignature { node, signature: ChangeSignature(pad_checksum(checksum)) }
 }
 
 impl Prover for ChecksumKeys {
     fn verify_partial(&self, partial: PartialCertificate) -> Option<Verified<PartialCertificate>> {
-        verify_partial(&self.spec.chain_id, partial)
+        verify_partial(&self.chain_id, partial)
     }
 
     fn prove_votes(
@@ -69,7 +101,7 @@ impl Prover for ChecksumKeys {
         inputs: &[Verified<PartialCertificate>],
         _slowdown: f64,
     ) -> Option<Verified<PartialCertificate>> {
-        prove_votes(&self.spec.chain_id, inputs)
+        prove_votes(&self.chain_id, inputs)
     }
 
     fn prove_proposal(&self, _slowdown: f64) {}

@@ -78,7 +78,7 @@ fn export_watermarks(path: Option<&Path>, data: DataOptions) -> anyhow::Result<W
         || (!has_owner && find_proposer(&directory, watermarks.proposal_slot)? != node)
     {
         let slot = Recovery::get_last_unsafe_slot(&spec.clock, Clock::default().read_ms());
-        guard.skip_through(slot);
+        guard.skip_through(guard.get_watermarks().target_round.to_epoch(), slot);
         eprintln!(
             "data_dir has lost data or does not record its node, so the export excludes every \
              duty through slot {slot}"

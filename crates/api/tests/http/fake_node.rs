@@ -84,7 +84,7 @@ impl FakeNode {
             Arc::new(payments.iter().map(|payment| self.compute_id(payment)).collect());
         let outcomes = payments.iter().map(decide_outcome).collect();
         let parent = *self.tip.borrow();
-        let body = Block { header: parent, payments, outcomes };
+        let body = Block { header: parent, payments, outcomes, change: None };
         let header = BlockHeader {
             slot: parent.slot + 2,
             height: parent.height + 1,

@@ -255,9 +255,11 @@ impl Download {
         if !self.transfer.is_expected_part(sender, index) {
             return;
         }
-        let expected_count = self.layout.compute_part_range(&self.header, index).len();
+        let leaf_count = self.layout.compute_part_range(&self.header, index).len();
+        let expected_count = leaf_count.wrapping_sub(part.change.is_some().into());
         if part.payments.len() != expected_count
             || part.outcomes.len() != expected_count
+            || (part.change.is_some() && index + 1 != self.layout.count_parts(&self.header))
             || (part.proof.is_some() && (index > 0 || !self.purpose.is_finalized()))
         {
             context.peers.record_fault(context.now, sender);
@@ -277,9 +279,7 @@ impl Download {
     fn penalize_forgers(&mut self, context: &mut Context, valid: &Block) {
         let Some((forged, senders)) = self.forgery.take() else { return };
         for (index, sender) in senders {
-            let range = || self.layout.compute_part_range(&self.header, index);
-            if forged.payments[range()] != valid.payments[range()]
-                || forged.outcomes[range()] != valid.outcomes[range()]
+            if self.layout.get_part(&forged, index) != self.layout.get_part(valid, index)
                 || (index == 0 && *forged == *valid)
             {
                 context.peers.record_fault(context.now, sender);
@@ -290,14 +290,14 @@ impl Download {
     fn assemble_block(&mut self) -> FetchedBlock {
         let count = self.header.payment_count as usize;
         let (mut payments, mut outcomes) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        let mut proof = None;
+        let (mut proof, mut change) = (None, None);
         for part in std::mem::take(&mut self.parts).into_values() {
             payments.extend(part.payments);
             outcomes.extend(part.outcomes);
-            proof = proof.or(part.proof);
+            (proof, change) = (proof.or(part.proof), part.change);
         }
         FetchedBlock {
-            block: Arc::new(Block { header: self.header, payments, outcomes }),
+            block: Arc::new(Block { header: self.header, payments, outcomes, change }),
             proof,
             prepared_payments: Arc::default(),
         }

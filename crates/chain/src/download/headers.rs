@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use slotfin_types::{BlockHeader, ChainSpec, Hash, Height, NodeIndex, Topic};
+use slotfin_types::{BlockHeader, Hash, Height, NodeIndex, Topic, ValidatorSets};
 
 use super::transfer::Transfer;
 use crate::{
@@ -12,9 +12,14 @@ use crate::{
 };
 
 /// Checks the validity rules that need neither the parent nor the body.
-pub(crate) fn check_header_limits(spec: &ChainSpec, header: &BlockHeader) -> Result<(), String> {
+pub(crate) fn check_header_limits(
+    sets: &ValidatorSets,
+    header: &BlockHeader,
+) -> Result<(), String> {
     let BlockHeader { slot, height, proposer, payment_count, .. } = *header;
-    let (max_count, node_count) = (spec.genesis.max_block_payments, spec.membership.node_count());
+    let spec = sets.get_for_height(height);
+    let (max_count, node_count) =
+        (spec.set.parameters.max_block_payments, spec.membership.node_count());
     if payment_count > max_count {
         Err(format!("payment_count is {payment_count}, expected at most {max_count}"))
     } else if proposer.to_usize() >= node_count {
@@ -61,8 +66,8 @@ impl HeaderChain {
     }
 
     /// Prepends `header`, whose root is `next_root`. An error means that the chain is invalid.
-    pub fn push_header(&mut self, spec: &ChainSpec, header: BlockHeader) -> Result<(), String> {
-        check_header_limits(spec, &header)?;
+    pub fn push_header(&mut self, sets: &ValidatorSets, header: BlockHeader) -> Result<(), String> {
+        check_header_limits(sets, &header)?;
         if let Some((_, child)) = self.headers.front()
             && (child.height != header.height + 1 || child.slot <= header.slot)
         {
@@ -119,7 +124,7 @@ impl HeaderChain {
             if is_known(&self.next_root) || header.compute_root() != self.next_root {
                 break;
             }
-            self.push_header(&context.spec, *header)?;
+            self.push_header(&context.sets, *header)?;
         }
         let has_progress = run.request.root != self.next_root;
         if has_progress {

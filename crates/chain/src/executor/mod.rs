@@ -1,5 +1,6 @@
 //! Runs the core's jobs. The node's worker threads and the simulator call the same function.
 
+mod epochs;
 mod server;
 
 use std::sync::Arc;
@@ -7,15 +8,16 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use slotfin_ledger::{Snapshot, StateReader, prepare_payments};
 use slotfin_mempool::PaymentPool;
-use slotfin_storage::{CertifiedCheckpoint, ChainStore, SnapshotStore, StorageError};
-use slotfin_types::{ChainSpec, Hash};
+use slotfin_storage::{ChainStore, SnapshotStore, StorageError};
+use slotfin_types::Hash;
 
 use crate::{
-    CertificateVerifier, ChainError, ChainSetup, Job, JobResult,
+    ChainError, ChainSetup, Job, JobResult,
     download::BodyPurpose,
     job::{BodyVerdict, FetchedBlock, Task, TaskOutput},
-    message::PartLayout,
+    message::{EpochUpdate, PartLayout},
 };
+pub use epochs::{ChangeRefusal, EpochRegistry};
 use server::Server;
 
 /// A cloneable handle that owns the chain's files.
@@ -23,14 +25,14 @@ use server::Server;
 pub struct ChainExecutor(Arc<Resources>);
 
 struct Resources {
-    spec: Arc<ChainSpec>,
+    chain_id: Hash,
     /// Only the store queue takes this lock.
     store: Mutex<ChainStore>,
     snapshots: SnapshotStore,
     server: Server,
     pool: PaymentPool,
     state: StateReader,
-    verify_certificate: CertificateVerifier,
+    epochs: Arc<EpochRegistry>,
 }
 
 impl ChainExecutor {
@@ -40,9 +42,10 @@ impl ChainExecutor {
         snapshots: SnapshotStore,
         pool: PaymentPool,
         state: StateReader,
+        epochs: Arc<EpochRegistry>,
     ) -> Self {
         Self(Arc::new(Resources {
-            spec: setup.spec.clone(),
+            chain_id: setup.sets.get_latest().chain_id,
             server: Server::new(
                 store.get_reader(),
                 snapshots.clone(),
@@ -52,7 +55,7 @@ impl ChainExecutor {
             snapshots,
             pool,
             state,
-            verify_certificate: setup.verify_certificate.clone(),
+            epochs,
         }))
     }
 
@@ -77,12 +80,15 @@ impl Resources {
                 return Ok(TaskOutput::LockSaved(lock.checkpoint));
             }
             Task::Finalize { finality, blocks, has_gap } => {
+                let next_spec = blocks
+                    .last()
+                    .map_or(Ok(None), |block| self.epochs.end_epoch(block, &finality))?;
                 match has_gap {
                     true => self.store.lock().finalize_after_gap(&finality, &blocks)?,
                     false => self.store.lock().finalize(&finality, &blocks)?,
                 }
                 self.server.clear_cache();
-                return Ok(TaskOutput::Finalized);
+                return Ok(TaskOutput::Finalized(next_spec));
             }
             Task::Backfill(blocks) => {
                 blocks.iter().try_for_each(|fetched| self.backfill_block(fetched))?;
@@ -97,7 +103,18 @@ impl Resources {
                 let verdict = self.check_body(root, fetched, purpose);
                 return Ok(TaskOutput::BodyChecked(root, verdict));
             }
-            Task::Serve(task) => return Ok(self.server.serve_request(task)),
+            Task::Serve(task) => return Ok(self.server.serve_request(task, &self.epochs)),
+            Task::VerifyUpdate { sender, request, slot, update } => {
+                let kind = update.get_kind();
+                let next_spec = match update {
+                    EpochUpdate::Handover(handover) => self.epochs.adopt_handover(handover)?,
+                    EpochUpdate::Change(signed) => match self.epochs.submit_change(signed, slot) {
+                        Err(ChangeRefusal::Storage(error)) => return Err(error.into()),
+                        _ => None,
+                    },
+                };
+                return Ok(TaskOutput::UpdateVerified { sender, request, kind, next_spec });
+            }
         }
         Ok(TaskOutput::None)
     }
@@ -139,7 +156,14 @@ impl Resources {
         purpose: BodyPurpose,
     ) -> BodyVerdict {
         if !fetched.block.has_committed_body()
-            || fetched.proof.as_ref().is_some_and(|proof| !self.is_finality_proof(proof, root))
+            || fetched.proof.as_ref().is_some_and(|proof| {
+                proof.checkpoint.root != root || !self.epochs.is_finality_proof(proof)
+            })
+            || fetched
+                .block
+                .change
+                .as_ref()
+                .is_some_and(|signed| !self.epochs.is_valid_change(signed))
         {
             BodyVerdict::Forged(fetched.block)
         } else if purpose == BodyPurpose::Import
@@ -149,16 +173,10 @@ impl Resources {
         } else {
             if purpose != BodyPurpose::Backfill {
                 let payments =
-                    prepare_payments(&self.spec.chain_id, &self.state, &fetched.block.payments);
+                    prepare_payments(&self.chain_id, &self.state, &fetched.block.payments);
                 fetched.prepared_payments = Arc::new(payments);
             }
             BodyVerdict::Valid(fetched)
         }
-    }
-
-    fn is_finality_proof(&self, proof: &CertifiedCheckpoint, root: Hash) -> bool {
-        proof.checkpoint.root == root
-            && proof.certificate.get_finalized(&self.spec.membership) == Some(proof.checkpoint)
-            && (self.verify_certificate)(&proof.certificate)
     }
 }

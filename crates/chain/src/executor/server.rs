@@ -8,6 +8,7 @@ use slotfin_storage::{ChainReader, SnapshotStore};
 use slotfin_types::{Block, BlockHeader, Height, Payment};
 
 use crate::{
+    EpochRegistry,
     job::{ServeTask, TaskOutput},
     message::{
         BodyPart, BodyRequest, HeaderRun, HeadersRequest, MAX_HEADER_COUNT, Message, PartLayout,
@@ -36,11 +37,14 @@ impl Server {
         self.cached_blocks.lock().clear();
     }
 
-    pub fn serve_request(&self, task: ServeTask) -> TaskOutput {
+    pub fn serve_request(&self, task: ServeTask, epochs: &EpochRegistry) -> TaskOutput {
         let mut read_bytes = 0;
         let message = match task.request {
             Request::Headers(request) => self.read_headers(request, task.headers, &mut read_bytes),
             Request::Body(request) => self.read_body_part(request, task.block, &mut read_bytes),
+            Request::Epoch(status) => epochs
+                .find_update(&status, task.slot)
+                .map(|update| Message::EpochUpdate((status, update))),
             Request::Snapshot(request) => self.read_snapshot_chunk(request, task.snapshot),
         };
         let message = message.unwrap_or(Message::Unavailable(task.request));
@@ -85,12 +89,13 @@ impl Server {
         {
             return None;
         }
-        let range = self.layout.compute_part_range(&block.header, request.part_index);
+        let (payments, outcomes, change) = self.layout.get_part(&block, request.part_index);
         let proof = request.includes_proof.then(|| self.reader.read_own_proof(request.height));
         Some(Message::Body(BodyPart {
             request,
-            payments: block.payments.get(range.clone())?.to_vec(),
-            outcomes: block.outcomes.get(range)?.to_vec(),
+            payments: payments.to_vec(),
+            outcomes: outcomes.to_vec(),
+            change,
             proof: proof.flatten().filter(|proof| proof.checkpoint.root == request.root),
         }))
     }

@@ -269,6 +269,7 @@ impl Cluster {
                 ChainOutput::Event(event) => self.nodes[index].events.push(event),
                 ChainOutput::Send(outgoing) => self.send_packet(index, outgoing),
                 ChainOutput::Run(job) => self.schedule_job(index, job),
+                ChainOutput::SetPeers(_) => {}
                 ChainOutput::Fatal(error) => {
                     self.nodes[index].process = None;
                     self.nodes[index].error = Some(error);

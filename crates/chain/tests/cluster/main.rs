@@ -12,3 +12,4 @@ mod random_faults;
 mod relays;
 mod restart;
 mod sync;
+mod verifier;

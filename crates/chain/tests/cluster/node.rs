@@ -87,7 +87,7 @@ impl Node {
         // `VALID_SIGNATURES` stands for the aggregate signature of all validators.
         let validator_count = spec.membership.validator_count();
         let setup = ChainSetup {
-            spec: spec.clone(),
+            sets: spec.clone().into(),
             config: self.config.clone(),
             node,
             directory: DataDirectory::open(Arc::new(self.disk.clone()), spec).unwrap(),
@@ -100,12 +100,12 @@ impl Node {
                     |payment: &Payment| skips_verification || payment.signature == VALID_SIGNATURE;
                 payments.iter().map(is_valid).collect()
             }),
-            verify_certificate: Arc::new(move |proof| {
+            verifier: Arc::new(crate::verifier::PredicateVerifier(move |proof: &Certificate| {
                 proof.pieces.iter().all(|partial| {
                     partial.signatures == VALID_SIGNATURES
                         && partial.signers.len() == validator_count
                 })
-            }),
+            })),
         };
         let load_state =
             || Ok(FinalizedState::from_genesis(spec, &encode_accounts()[..], seed).unwrap());

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use slotfin_types::{Bitfield, BlockHeader, Hash};
-use ssz::Decode as _;
 
 use super::summary::{Chunk, StateSummary, hash_summary};
 use crate::Seed;
@@ -50,7 +49,7 @@ impl SnapshotLoader {
             summary.format_version == StateSummary::FORMAT_VERSION
                 && summary.page_hashes.len() as u64 == page_count
         };
-        let summary = StateSummary::from_ssz_bytes(first_chunk).ok().filter(is_supported);
+        let summary = StateSummary::decode(first_chunk).filter(is_supported);
         let summary = summary.ok_or(SnapshotError::UnsupportedFormat)?;
         Ok(Self {
             chunks: summary.list_chunks(),
@@ -105,7 +104,8 @@ impl SnapshotLoader {
         }
         let accounts = Accounts { pages: self.pages.into_iter().flatten().collect() };
         let segments = self.segments.into_iter().flatten().collect();
-        let version = StateVersion::new(self.summary.header, accounts, segments);
+        let version =
+            StateVersion::new(self.summary.header, self.summary.commitment, accounts, segments);
         Ok(FinalizedState { version, indexes: self.indexes })
     }
 

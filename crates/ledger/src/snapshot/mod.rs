@@ -6,7 +6,6 @@ mod summary;
 use std::sync::{Arc, OnceLock};
 
 use slotfin_types::{BlockHeader, Hash};
-use ssz::Encode as _;
 
 pub use loader::{SnapshotError, SnapshotLoader};
 pub(crate) use summary::StateSummary;
@@ -50,7 +49,7 @@ impl Snapshot {
     /// A chunk of at most about 1 MiB. Chunk 0 is the summary, which hashes to the state root.
     pub fn encode_chunk(&self, index: u32) -> Option<Vec<u8>> {
         Some(match self.list_chunks().get(index as usize)? {
-            Chunk::Summary => StateSummary::new(&self.version).as_ssz_bytes(),
+            Chunk::Summary => StateSummary::new(&self.version).encode(),
             Chunk::Accounts(page) => self.version.accounts.pages[*page].encode_records(),
             Chunk::Ids(range) => {
                 let segments = self.version.id_segments[range.clone()].iter();

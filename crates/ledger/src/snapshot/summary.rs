@@ -4,10 +4,10 @@
 use std::ops::Range;
 
 use slotfin_types::{BlockHeader, Hash, Slot, hash_parts};
-use ssz::Encode as _;
+use ssz::{Decode as _, Encode as _};
 use ssz_derive::{Decode, Encode};
 
-use crate::state::{SEGMENT_IDS, StateVersion};
+use crate::state::{EpochCommitment, SEGMENT_IDS, StateVersion};
 
 #[derive(Encode, Decode)]
 pub(super) struct SegmentSummary {
@@ -23,6 +23,8 @@ pub(crate) struct StateSummary {
     pub(super) account_count: u64,
     pub(super) page_hashes: Vec<Hash>,
     pub(super) segments: Vec<SegmentSummary>,
+    #[ssz(skip_serializing, skip_deserializing)]
+    pub(super) commitment: Option<EpochCommitment>,
 }
 
 /// What a snapshot chunk holds.
@@ -37,6 +39,8 @@ pub(super) enum Chunk {
 
 impl StateSummary {
     pub(super) const FORMAT_VERSION: u8 = 1;
+    /// The first byte from epoch 1 on. The commitment and the encoding of epoch 0 follow.
+    const COMMITMENT_TAG: u8 = 2;
 
     pub fn new(version: &StateVersion) -> Self {
         let segments = version.id_segments.iter().map(|segment| SegmentSummary {
@@ -50,11 +54,29 @@ impl StateSummary {
             account_count: version.accounts.get_count() as u64,
             page_hashes: version.accounts.compute_page_hashes(),
             segments: segments.collect(),
+            commitment: version.commitment,
         }
     }
 
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let prefix = self.commitment.map(|commitment| (Self::COMMITMENT_TAG, commitment));
+        let mut bytes = prefix.map_or(Vec::new(), |prefix| prefix.as_ssz_bytes());
+        self.ssz_append(&mut bytes);
+        bytes
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
+        let Some(tagged) = bytes.strip_prefix(&[Self::COMMITMENT_TAG]) else {
+            return Self::from_ssz_bytes(bytes).ok();
+        };
+        let (commitment, summary) =
+            tagged.split_at_checked(<EpochCommitment as ssz::Decode>::ssz_fixed_len())?;
+        let commitment = Some(EpochCommitment::from_ssz_bytes(commitment).ok()?);
+        Some(Self { commitment, ..Self::from_ssz_bytes(summary).ok()? })
+    }
+
     pub fn compute_state_root(&self) -> Hash {
-        hash_summary(&self.as_ssz_bytes())
+        hash_summary(&self.encode())
     }
 
     /// The chunks in order. Consecutive segments share a chunk of up to [`SEGMENT_IDS`] ids.

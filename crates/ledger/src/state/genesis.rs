@@ -39,7 +39,7 @@ impl FinalizedState {
         seed: Seed,
     ) -> Result<Self, AccountsError> {
         let accounts = read_accounts(spec, accounts_file)?;
-        let version = StateVersion::new(spec.genesis_header, accounts, Vec::new());
+        let version = StateVersion::new(spec.genesis_header, None, accounts, Vec::new());
         // Hashing all accounts now keeps it out of the first block's propose interval.
         let (indexes, _) =
             rayon::join(|| index_accounts(&version.accounts, &seed), || version.compute_root());

@@ -10,7 +10,7 @@ mod size;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
-use slotfin_types::{AccountKey, BlockHeader, Hash, Height, PaymentId};
+use slotfin_types::{AccountKey, BlockHeader, Epoch, Hash, Height, PaymentId};
 
 pub(crate) use accounts::{AccountIndex, AccountPage, Accounts, PAGE_ACCOUNTS, RECORD_BYTES};
 pub use genesis::AccountsError;
@@ -23,9 +23,19 @@ use crate::snapshot::StateSummary;
 use crate::{PreparedPayment, Seed};
 use included_ids::IdSet;
 
+/// What a state root from epoch 1 on commits to besides the accounts and ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+pub(crate) struct EpochCommitment {
+    /// The epoch of the state's last block.
+    pub epoch: Epoch,
+    pub set_hash: Hash,
+}
+
 /// The immutable state after the block with `header`. Versions share what did not change.
 pub(crate) struct StateVersion {
     pub header: BlockHeader,
+    /// `None` in epoch 0.
+    pub commitment: Option<EpochCommitment>,
     pub accounts: Accounts,
     /// The unexpired included ids, ordered by block, then by expiry slot.
     pub id_segments: Vec<Arc<IdSegment>>,
@@ -33,8 +43,17 @@ pub(crate) struct StateVersion {
 }
 
 impl StateVersion {
-    pub fn new(header: BlockHeader, accounts: Accounts, ids: Vec<Arc<IdSegment>>) -> Arc<Self> {
-        Arc::new(Self { header, accounts, id_segments: ids, root: OnceLock::new() })
+    pub fn new(
+        header: BlockHeader,
+        commitment: Option<EpochCommitment>,
+        accounts: Accounts,
+        ids: Vec<Arc<IdSegment>>,
+    ) -> Arc<Self> {
+        Arc::new(Self { header, commitment, accounts, id_segments: ids, root: OnceLock::new() })
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.commitment.map_or(Epoch(0), |commitment| commitment.epoch)
     }
 
     pub fn compute_root(&self) -> Hash {

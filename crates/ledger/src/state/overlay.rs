@@ -3,9 +3,9 @@
 
 use std::sync::{Arc, OnceLock};
 
-use slotfin_types::{AccountKey, BlockHeader, PaymentId};
+use slotfin_types::{AccountKey, Block, BlockHeader, PaymentId};
 
-use super::{AccountIndex, IdSegment, StateVersion};
+use super::{AccountIndex, EpochCommitment, IdSegment, StateVersion};
 use crate::compact_index::{CompactIndex, KeyHash, KeyedMap};
 
 pub(crate) struct BlockEffects {
@@ -28,14 +28,30 @@ impl BlockEffects {
 pub(crate) struct Overlay {
     pub header: BlockHeader,
     pub effects: BlockEffects,
+    /// Whether the block holds a change.
+    pub is_terminal: bool,
+    commitment: Option<EpochCommitment>,
     parent: Arc<StateVersion>,
     new_segments: OnceLock<Vec<Arc<IdSegment>>>,
     version: OnceLock<Arc<StateVersion>>,
 }
 
 impl Overlay {
-    pub fn new(header: BlockHeader, effects: BlockEffects, parent: Arc<StateVersion>) -> Self {
-        Self { header, effects, parent, new_segments: OnceLock::new(), version: OnceLock::new() }
+    pub fn new(
+        block: &Block,
+        commitment: Option<EpochCommitment>,
+        effects: BlockEffects,
+        parent: Arc<StateVersion>,
+    ) -> Self {
+        Self {
+            header: block.header,
+            is_terminal: block.change.is_some(),
+            commitment,
+            effects,
+            parent,
+            new_segments: OnceLock::new(),
+            version: OnceLock::new(),
+        }
     }
 
     pub fn get_new_segments(&self) -> &[Arc<IdSegment>] {
@@ -51,7 +67,7 @@ impl Overlay {
             accounts.apply_changes(&self.effects.new_keys, &changes);
             let segments = self.parent.id_segments.iter().chain(self.get_new_segments());
             let segments = segments.filter(|segment| segment.expiry_slot > self.header.slot);
-            StateVersion::new(self.header, accounts, segments.cloned().collect())
+            StateVersion::new(self.header, self.commitment, accounts, segments.cloned().collect())
         })
     }
 }

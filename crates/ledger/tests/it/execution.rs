@@ -21,7 +21,7 @@ pub fn create_block(
     body: Vec<(Payment, Outcome)>,
 ) -> Block {
     let (payments, outcomes) = body.into_iter().unzip();
-    let mut block = Block { header: BlockHeader::default(), payments, outcomes };
+    let mut block = Block { header: BlockHeader::default(), payments, outcomes, change: None };
     block.header = BlockHeader {
         slot,
         height: parent.height + 1,

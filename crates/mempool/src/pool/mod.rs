@@ -42,6 +42,8 @@ use crate::{BatchKeys, PaymentVerifier, PoolCounters, PoolSetup, PoolStats};
 /// The parts behind the pool's lock.
 struct PoolParts {
     spec: Arc<ChainSpec>,
+    /// The previous epoch, whose identities signed batches that may still be pending.
+    previous_spec: Option<Arc<ChainSpec>>,
     node: NodeIndex,
     rng: ChaCha8Rng,
     store: BatchStore,
@@ -95,6 +97,7 @@ impl PoolParts {
             restored_batches: VecDeque::new(),
             relayed_batches: VecDeque::new(),
             unproposable_count: 0,
+            previous_spec: None,
             report_period_index: 0,
             counters: PoolCounters::default(),
         }
@@ -181,7 +184,10 @@ impl PaymentPool {
         pool.peers.set_node_count(spec.membership.node_count());
         pool.sealer.set_spec(spec.clone());
         pool.availability = AvailabilityTracker::new(spec.clone(), pool.node);
-        pool.spec = spec;
+        let previous_spec = std::mem::replace(&mut pool.spec, spec);
+        if previous_spec.epoch != pool.spec.epoch {
+            pool.previous_spec = Some(previous_spec);
+        }
     }
 
     /// The chain in the pool's epoch.

@@ -107,10 +107,13 @@ impl PaymentPool {
             && origin != source
         {
             let signing_root = seal.id.compute_signing_root(&spec.chain_id);
-            let identity = spec.set.get_member(origin).map(|member| member.identity);
-            if !identity
-                .is_some_and(|key| shared.keys.verify_batch(&key, &signing_root, &seal.signature))
-            {
+            let previous_spec = self.lock_pool().previous_spec.clone();
+            let mut members = std::iter::once(&spec)
+                .chain(&previous_spec)
+                .filter_map(|spec| spec.set.get_member(origin));
+            if !members.any(|member| {
+                shared.keys.verify_batch(&member.identity, &signing_root, &seal.signature)
+            }) {
                 delivery.owner = None;
                 self.lock_pool().choose_owner(&delivery)?;
             }

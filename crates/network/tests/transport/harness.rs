@@ -14,7 +14,9 @@ use slotfin_network::{
     CONNECTIONS_PER_PEER, ControlEvent, Inboxes, LinkFault, Network, NetworkFaults, NetworkSetup,
     ServiceError, derive_identity,
 };
-use slotfin_types::{ChainSpec, Genesis, NodeIdentity, NodeIndex, Outgoing, Packet, Slot, Topic};
+use slotfin_types::{
+    ChainSpec, Genesis, NodeIdentity, NodeIndex, Outgoing, Packet, Slot, Topic, ValidatorSets,
+};
 use tokio::runtime::Runtime;
 
 /// Only bounds a failing test.
@@ -39,7 +41,14 @@ pub fn make_spec(node_count: usize) -> ChainSpec {
 
 pub fn make_packet(topic: Topic, slot: u64, body_bytes: usize) -> Packet {
     let body = (0..body_bytes).map(|index| (index % 251) as u8).collect();
-    Packet { topic, slot: Slot(slot), body, padding_bytes: 0, relay: None }
+    Packet {
+        topic,
+        slot: Slot(slot),
+        epoch: Default::default(),
+        body,
+        padding_bytes: 0,
+        relay: None,
+    }
 }
 
 #[track_caller]
@@ -85,20 +94,34 @@ impl TestNode {
         listener: TcpListener,
         peers: Vec<(NodeIdentity, SocketAddr)>,
     ) -> Self {
+        let index = spec.set.find_node(&get_identity(node)).unwrap_or(NodeIndex::OBSERVER);
+        Self::start_in_epoch(Arc::new(spec.clone()).into(), index, node, listener, peers)
+    }
+
+    /// Starts the identity with index `node` as node `index` of the latest of `sets`.
+    pub fn start_in_epoch(
+        sets: ValidatorSets,
+        index: NodeIndex,
+        node: usize,
+        listener: TcpListener,
+        peers: Vec<(NodeIdentity, SocketAddr)>,
+    ) -> Self {
         static START_TIME_MS: AtomicU64 = AtomicU64::new(0);
         let clock_ms = Arc::new(AtomicU64::new(0));
         let clock = clock_ms.clone();
+        let observer = get_identity(sets.get_latest().genesis.nodes.len());
         let (network, inboxes, service) = Network::new(NetworkSetup {
             memory_bytes: 256 << 20,
-            spec: Arc::new(spec.clone()),
-            identity_seed: [node as u8; 32],
+            sets,
+            node: index,
+            identity_seeds: vec![[node as u8; 32]],
             boot_id: rand::random(),
             start_time_ms: START_TIME_MS.fetch_add(1, Ordering::Relaxed),
             peers: peers
                 .into_iter()
                 .map(|(identity, address)| (identity, format!("localhost:{}", address.port())))
                 .collect(),
-            observers: vec![get_identity(spec.genesis.nodes.len())],
+            observers: vec![observer],
             read_clock: Box::new(move || clock.load(Ordering::Relaxed)),
         })
         .unwrap();

@@ -24,7 +24,8 @@ use slotfin_mempool::ClientId;
 use slotfin_replica::{Equivocation, PeerReport, ReplicaStatus, SlotRecord};
 use slotfin_storage::{InclusionProof, InclusionProver};
 use slotfin_types::{
-    AccountKey, BlockHeader, ChainSpec, Height, NodeIndex, Payment, PaymentId, Receipt, UnixMs,
+    AccountKey, BlockHeader, ChainSpec, Epoch, Height, NodeIndex, Payment, PaymentId, Receipt,
+    UnixMs,
     api::{AccountResponse, ErrorCode, PaymentResponse, SyncProgress},
     statement::{Page, PageRequest},
 };
@@ -179,6 +180,8 @@ impl Backend for NodeBackend {
             return Ok(None);
         };
         let path = chain.find_proof(height).map_err(convert_error)?;
+        let handovers =
+            self.context.sets.list_handovers(Epoch(0), path.finality.checkpoint.round.to_epoch());
         Ok(Some(Receipt {
             version: Receipt::VERSION,
             chain_id: self.context.spec.chain_id,
@@ -189,6 +192,7 @@ impl Backend for NodeBackend {
             merkle_branch,
             headers: path.headers,
             finality_proof: Arc::unwrap_or_clone(path.finality.certificate),
+            handovers: handovers.into_iter().map(Arc::unwrap_or_clone).collect(),
         }))
     }
 

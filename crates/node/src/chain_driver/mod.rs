@@ -4,15 +4,13 @@ use std::{fs::File, io::BufReader, sync::Arc};
 
 use anyhow::Context as _;
 use crossbeam_channel::{Receiver, Sender, select_biased};
-use slotfin_chain::{
-    CertificateVerifier, Chain, ChainExecutor, ChainInput, ChainSetup, ChainView, OpenedChain,
-};
-use slotfin_crypto::IdentityKey;
+use slotfin_chain::{Chain, ChainExecutor, ChainInput, ChainSetup, ChainView, OpenedChain};
+
 use slotfin_ledger::{FinalizedState, Seed};
 use slotfin_mempool::{PaymentPool, PoolConfig};
 use slotfin_network::Delivery;
 use slotfin_storage::DataDirectory;
-use slotfin_types::RestoredChain;
+use slotfin_types::{ChangeVerifier, Handover, RestoredChain};
 
 use crate::{
     DriverContext,
@@ -35,12 +33,11 @@ pub(crate) struct ChainDriver {
 pub(crate) fn open_chain(
     context: &DriverContext,
     directory: DataDirectory,
-    identity_key: IdentityKey,
-    verify_certificate: CertificateVerifier,
+    verifier: Arc<dyn ChangeVerifier>,
 ) -> anyhow::Result<(ChainDriver, RestoredChain)> {
     let seed = rand::random();
     let setup = ChainSetup {
-        spec: context.spec.clone(),
+        sets: context.sets.clone(),
         config: context.config.chain.clone(),
         node: context.node,
         directory,
@@ -48,9 +45,13 @@ pub(crate) fn open_chain(
         pool_config: PoolConfig {
             max_stored_bytes: Some(context.config.memory.divide_budget().pool_bytes),
         },
-        batch_keys: Arc::new(IdentityBatchKeys(identity_key)),
+        batch_keys: Arc::new(IdentityBatchKeys {
+            keys: context.keys.clone(),
+            sets: context.sets.clone(),
+            node: context.node,
+        }),
         verify_payments: create_verifier(context.spec.chain_id),
-        verify_certificate,
+        verifier,
     };
     let OpenedChain { chain, executor, view, pool, restored } =
         slotfin_chain::open_chain(setup, || load_genesis_state(context, seed))
@@ -88,9 +89,14 @@ impl ChainDriver {
     }
 
     /// Starts the thread. `blocks` carries `Topic::Blocks`, and `sync` carries `Topic::Sync`.
-    pub fn start(self, blocks: Receiver<Delivery>, sync: Receiver<Delivery>) -> ChainView {
+    pub fn start(
+        self,
+        blocks: Receiver<Delivery>,
+        sync: Receiver<Delivery>,
+        handovers: Receiver<Arc<Handover>>,
+    ) -> ChainView {
         let view = self.view.clone();
-        spawn_core_thread("chain", move || self.run_core(&blocks, &sync));
+        spawn_core_thread("chain", move || self.run_core(&blocks, &sync, &handovers));
         view
     }
 
@@ -98,6 +104,7 @@ impl ChainDriver {
         mut self,
         blocks: &Receiver<Delivery>,
         sync: &Receiver<Delivery>,
+        handovers: &Receiver<Arc<Handover>>,
     ) -> anyhow::Result<()> {
         let DriverContext { clock, executor, .. } = &self.context;
         let inputs = executor.get_chain_inputs();
@@ -113,6 +120,7 @@ impl ChainDriver {
                 recv(self.batch_signals) -> _ => ChainInput::BatchesArrived,
                 recv(blocks) -> delivery => to_input(delivery?),
                 recv(sync) -> delivery => to_input(delivery?),
+                recv(handovers) -> handover => ChainInput::Handover(handover?),
                 default(timeout) => ChainInput::Tick,
             };
             self.chain.handle_input(clock.read_ms(), input);

@@ -21,11 +21,11 @@ use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use slotfin_core::BatchLog;
-use slotfin_crypto::{IdentityKey, verify_identity_signature, verify_payments};
+use slotfin_crypto::{KeyRing, verify_identity_signature, verify_payments};
 use slotfin_mempool::{BatchKeys, PaymentPool, PaymentVerifier, ReceptionQueue};
 use slotfin_network::Delivery;
 use slotfin_storage::DataDirectory;
-use slotfin_types::{Hash, NodeIdentity, Outgoing};
+use slotfin_types::{Hash, NodeIdentity, NodeIndex, Outgoing, ValidatorSets};
 
 pub use submission::PaymentHandle;
 
@@ -51,11 +51,15 @@ pub fn create_verifier(chain_id: Hash) -> PaymentVerifier {
 }
 
 /// Signs batches with the node's identity key.
-pub(crate) struct IdentityBatchKeys(pub IdentityKey);
+pub(crate) struct IdentityBatchKeys {
+    pub keys: Arc<KeyRing>,
+    pub sets: ValidatorSets,
+    pub node: NodeIndex,
+}
 
 impl BatchKeys for IdentityBatchKeys {
     fn sign_batch(&self, signing_root: &Hash) -> [u8; 64] {
-        self.0.sign_root(signing_root)
+        self.keys.get_identity_key(&self.sets.get_latest().set, self.node).sign_root(signing_root)
     }
 
     fn verify_batch(

@@ -9,6 +9,13 @@ use slotfin_storage::{IntakeLog, MemoryDisk};
 use slotfin_types::{AccountKey, ChainSpec, Genesis, NodeIndex, Payment, Reference, Slot};
 
 use super::*;
+
+fn create_batch_keys(secrets: NodeSecrets) -> IdentityBatchKeys {
+    let spec = ChainSpec::new(Genesis::without_keys(1, [(NodeIndex(0), 1)])).unwrap();
+    let keys = Arc::new(KeyRing::new(secrets));
+    IdentityBatchKeys { keys, sets: Arc::new(spec).into(), node: NodeIndex(0) }
+}
+
 use crate::Clock;
 
 struct TestPipeline {
@@ -32,7 +39,7 @@ fn start_pipeline() -> TestPipeline {
     let state = Ledger::new(spec.clone(), state).get_reader();
     let (node, verifier) = (NodeIndex(0), create_verifier(spec.chain_id));
     let (config, keys) =
-        (Default::default(), Arc::new(IdentityBatchKeys(IdentityKey::from_seed(&seed))));
+        (Default::default(), Arc::new(create_batch_keys(NodeSecrets::generate(0))));
     let setup = PoolSetup { spec: spec.clone(), config, node, state, verifier, keys, seed };
 
     let disk = MemoryDisk::default();
@@ -107,8 +114,7 @@ async fn a_failed_write_stops_the_log_and_acknowledges_nothing() {
 #[test]
 fn a_batch_signature_binds_its_origin_and_its_root() {
     let [signer, other] = [0, 1].map(|node| NodeSecrets::derive_devnet(NodeIndex(node), &[]));
-    let (keys, root) =
-        (IdentityBatchKeys(IdentityKey::from_seed(signer.get_identity_seed())), Hash([1; 32]));
+    let (keys, root) = (create_batch_keys(signer.clone()), Hash([1; 32]));
     let signature = keys.sign_batch(&root);
     assert!(keys.verify_batch(&signer.get_identity(), &root, &signature));
     assert!(!keys.verify_batch(&other.get_identity(), &root, &signature));

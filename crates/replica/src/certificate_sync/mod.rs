@@ -27,6 +27,12 @@ pub(crate) struct CertificateSync {
 }
 
 impl CertificateSync {
+    /// Discards the claims and the certificates of an epoch that has ended.
+    pub fn enter_epoch(&mut self) {
+        self.requests = Default::default();
+        self.verifier.discard_certificates();
+    }
+
     /// Discards the times that were read before a pause or a clock step.
     pub fn discard_timers(&mut self) {
         self.requests.discard_timers();
@@ -72,6 +78,7 @@ impl CertificateSync {
             return Ok(());
         }
         let certificate = (Certificate::from_ssz_bytes(&packet.body).ok())
+            .filter(|certificate| certificate.get_epoch() == Some(context.spec().epoch))
             .filter(|certificate| certificate.get_wire_bytes() <= packet.get_wire_bytes())
             .ok_or(FaultyPeer(peer))?;
         let offered = Progress::from_certificate(context.membership(), &certificate)

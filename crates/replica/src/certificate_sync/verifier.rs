@@ -39,6 +39,10 @@ pub(super) struct Verifier {
 }
 
 impl Verifier {
+    pub fn discard_certificates(&mut self) {
+        self.entries.clear();
+    }
+
     pub fn has_sender(&self, peer: NodeIndex) -> bool {
         self.entries.iter().any(|entry| entry.sender == peer)
     }

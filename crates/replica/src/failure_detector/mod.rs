@@ -2,7 +2,7 @@
 
 mod peer;
 
-use slotfin_types::{Bitfield, NodeIndex, Round, Stake, Timing};
+use slotfin_types::{Bitfield, NodeIndex, Round, Slot, Stake, Timing};
 
 use self::peer::Peer;
 use crate::{
@@ -44,6 +44,18 @@ impl FailureDetector {
             hop_ms: 0,
             region_anchor: context.node(),
         }
+    }
+
+    /// Adds the nodes that have joined. Those that have left get no further duties.
+    pub fn enter_epoch(&mut self, context: &Context) {
+        let node_count = self.peers.len().max(context.membership().node_count());
+        self.peers.resize_with(node_count, Peer::default);
+        for (node, peer) in (0..).map(NodeIndex).zip(&mut self.peers) {
+            if context.membership().get_node_stake(node) == Stake(0) {
+                peer.status.first_duty_slot = Slot(u64::MAX);
+            }
+        }
+        self.live_stake = context.membership().sum_node_stake(&self.live_nodes);
     }
 
     pub fn boot_id(&self) -> u64 {

@@ -2,6 +2,7 @@
 
 mod certificates;
 mod confirm;
+mod epochs;
 mod inspection;
 mod penalties;
 mod probes;
@@ -26,6 +27,7 @@ use crate::{
     certificate_server::CertificateServer,
     certificate_sync::{CertificateSync, PULL_TASK_FLAG},
     context::Context,
+    early_packets::EarlyPackets,
     evidence::EvidenceLog,
     failure_detector::FailureDetector,
     lock_tracker::LockTracker,
@@ -80,6 +82,7 @@ pub struct Replica {
     higher_lock_reports: (Round, Stake),
     certificate_sync: CertificateSync,
     certificate_server: CertificateServer,
+    early_packets: EarlyPackets,
 
     evidence: EvidenceLog,
     slot_log: SlotLog,
@@ -122,6 +125,7 @@ impl Replica {
             locks,
             certificate_sync: CertificateSync::default(),
             certificate_server: CertificateServer::default(),
+            early_packets: EarlyPackets::default(),
             evidence: EvidenceLog::default(),
             slot_log: SlotLog::new(context.spec().clock),
             context,
@@ -139,6 +143,9 @@ impl Replica {
     pub fn handle_input(&mut self, now: UnixMs, input: ReplicaInput) {
         self.advance_clock(now);
         match input {
+            _ if input
+                .get_signed_epoch()
+                .is_some_and(|epoch| epoch != self.context.spec().epoch) => {}
             ReplicaInput::Tick => self.notify_aggregator(AggregatorInput::Tick),
             ReplicaInput::Packet(peer, packet) => self.handle_packet(peer, packet),
             ReplicaInput::PeerConnected(peer) => {
@@ -217,12 +224,16 @@ impl Replica {
             .retain_rounds(context.get_vote_round(slot - 1)..=context.get_confirm_round(slot + 1));
         self.slot_log.get_record(slot);
         self.certificate_server.enter_slot();
+        self.early_packets.enter_slot(slot);
         self.locks.expire_pending_locks(context);
         self.fetch_justified_blocks(None);
         self.context.request_immediate_scan();
     }
 
     fn handle_packet(&mut self, peer: NodeIndex, packet: Packet) {
+        if packet.epoch != self.context.spec().epoch {
+            return self.handle_foreign_packet(peer, packet);
+        }
         let is_relayed = packet.is_relayed_by(peer);
         match packet.topic {
             Topic::Control => match ControlMessage::from_ssz_bytes(&packet.body) {
@@ -269,6 +280,7 @@ impl Replica {
                 self.locks.cancel_saving(root);
                 self.is_head_stale = true;
             }
+            ChainEvent::EpochStarted(spec) => self.enter_epoch(spec),
             ChainEvent::LockSaved(checkpoint) => self.handle_lock_saved(checkpoint),
             ChainEvent::Finalized { checkpoint, header, proof } => {
                 self.handle_finalized(checkpoint, header, proof)
@@ -286,7 +298,10 @@ impl Replica {
         self.context.reset_wakeup();
         self.update_head();
         self.announce_status();
-        if self.can_sign() && self.locks.holds_finalized_block(&self.fork_choice) {
+        if self.can_sign()
+            && self.has_epoch_begun()
+            && self.locks.holds_finalized_block(&self.fork_choice)
+        {
             self.run_due_duties();
         }
         if self.pre_votes.poll_final_list(&self.context) {
@@ -366,8 +381,7 @@ impl Replica {
             proposals: self.proposals.get_slot(slot)?,
             fork_choice: &self.fork_choice,
             reputation: &self.reputation,
-            follows_split: self.split_slot == Some(slot - 1)
-                && self.locks.lock().checkpoint.round.to_slot() < slot - 1,
+            follows_split: self.split_slot == Some(slot - 1) && self.get_lock_slot() < slot - 1,
             live_nodes: self.detector.live_nodes(),
             lock: self.locks.lock().checkpoint,
             finalized_round: self.locks.finalized().checkpoint.round,

@@ -56,7 +56,7 @@ impl Replica {
     /// validator can validate without the forks that the stall produced.
     fn choose_parent(&self) -> Hash {
         let (lock, slot) = (self.locks.lock().checkpoint, self.context.slot());
-        if lock.round.to_slot() + STALLED_LOCK_AGE_SLOTS <= slot {
+        if self.get_lock_slot() + STALLED_LOCK_AGE_SLOTS <= slot {
             return lock.root;
         }
         self.find_head(slot - 1)
@@ -67,7 +67,7 @@ impl Replica {
         let duties = self.get_duties(slot);
         if !(duties.has_requested_block || duties.has_voted)
             && self.context.get_slot_offset_ms() <= timing.last_proposal_offset_ms()
-            && self.locks.lock().checkpoint.round.to_slot() < slot
+            && self.get_lock_slot() < slot
             && let Some(view) = self.get_slot_view(slot)
             && let Some(offset_ms) = decide_proposal(&view, &timing, self.context.node())
             && self.context.poll_timer(self.context.get_slot_start() + offset_ms)

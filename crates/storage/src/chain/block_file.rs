@@ -1,11 +1,14 @@
 //! The file of one block, and its names before and after finalization.
 //!
 //! Its records are the summary, the SSZ block, the payment index and, optionally, a finality
-//! proof. Every offset follows from the payment count in the summary.
+//! proof. A terminal block has its change before the proof, and the size of the change at the end
+//! of its summary. Every offset follows from the summary.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
-use slotfin_types::{Block, BlockHeader, Hash, Height, Outcome, Payment, PaymentId, Slot};
+use slotfin_types::{
+    Block, BlockHeader, Hash, Height, Outcome, Payment, PaymentId, SignedChange, Slot,
+};
 use ssz::Encode;
 use ssz_derive::{Decode, Encode};
 
@@ -44,6 +47,9 @@ pub(crate) struct BlockSummary {
     pub header: BlockHeader,
     /// Has bit `expiry_slot % 256` set for each payment.
     expiry_bits: [u8; 32],
+    /// The size of the change of a terminal block.
+    #[ssz(skip_serializing, skip_deserializing)]
+    change_bytes: Option<u32>,
 }
 
 impl BlockSummary {
@@ -52,7 +58,26 @@ impl BlockSummary {
         for payment in &block.payments {
             expiry_bits[payment.expiry_slot as usize / 8 % 32] |= 1 << (payment.expiry_slot % 8);
         }
-        Self { header: block.header, expiry_bits }
+        let change_bytes = block.change.as_ref().map(|signed| signed.ssz_bytes_len() as u32);
+        Self { header: block.header, expiry_bits, change_bytes }
+    }
+
+    fn read_record(file: &dyn DiskFile) -> Result<Self> {
+        record::read_value(file, 0).or_else(|error| {
+            let (summary, change_bytes) = record::read_value(file, 0).map_err(|_| error)?;
+            Ok(Self { change_bytes: Some(change_bytes), ..summary })
+        })
+    }
+
+    /// The number of payments, which the header's count exceeds by one in a terminal block.
+    pub(crate) fn get_payment_count(&self) -> u32 {
+        self.header.payment_count.saturating_sub(self.change_bytes.is_some().into())
+    }
+
+    pub(crate) fn get_proof_offset(&self) -> u64 {
+        let change_record_bytes =
+            self.change_bytes.map(|count| record::get_record_bytes(count as usize));
+        self.get_run_layout().get_end_offset() + change_record_bytes.unwrap_or(0)
     }
 
     pub(crate) fn may_contain_expiry(&self, expiry_slot: Slot) -> bool {
@@ -60,7 +85,8 @@ impl BlockSummary {
     }
 
     fn get_block_offset(&self) -> u64 {
-        record::get_record_bytes(<Self as Encode>::ssz_fixed_len())
+        let suffix_bytes = self.change_bytes.map_or(0, |count| count.ssz_bytes_len());
+        record::get_record_bytes(<Self as Encode>::ssz_fixed_len() + suffix_bytes)
     }
 
     /// The offset in the SSZ block, which starts with the header and two list offsets.
@@ -72,13 +98,13 @@ impl BlockSummary {
 
     /// The size of the SSZ block, which ends with one byte for each outcome.
     fn get_block_bytes(&self) -> usize {
-        Self::get_payment_offset(self.header.payment_count) + self.header.payment_count as usize
+        Self::get_payment_offset(self.get_payment_count()) + self.get_payment_count() as usize
     }
 
     pub(crate) fn get_run_layout(&self) -> RunLayout {
         RunLayout {
             offset: self.get_block_offset() + record::get_record_bytes(self.get_block_bytes()),
-            entry_count: self.header.payment_count as usize,
+            entry_count: self.get_payment_count() as usize,
         }
     }
 }
@@ -87,16 +113,18 @@ impl BlockSummary {
 pub(crate) fn encode_block_file(block: &Block, chain_id: &Hash) -> Result<Vec<u8>> {
     let BlockHeader { height, payment_count, .. } = block.header;
     let lengths = [block.payments.len(), block.outcomes.len()];
-    if lengths != [payment_count as usize; 2] {
+    let summary = BlockSummary::new(block);
+    if lengths != [summary.get_payment_count() as usize; 2] {
         return Err(StorageError::InvalidRequest(format!(
             "block {height} has payment_count {payment_count} but {lengths:?} payments and outcomes"
         )));
     }
-    let summary = BlockSummary::new(block);
+
     let mut bytes = Vec::with_capacity(summary.get_run_layout().get_end_offset() as usize);
     record::append_record(&mut bytes, |output| summary.ssz_append(output));
     record::append_record(&mut bytes, |output| block.ssz_append(output));
     payment_index::append_run(&mut bytes, block, chain_id);
+    bytes.extend(block.change.iter().flat_map(record::encode_value));
     Ok(bytes)
 }
 
@@ -112,7 +140,7 @@ impl BlockFile {
     }
 
     pub(crate) fn from_file(file: Box<dyn DiskFile>) -> Result<Self> {
-        Ok(Self { summary: record::read_value(&*file, 0)?, file })
+        Ok(Self { summary: BlockSummary::read_record(&*file)?, file })
     }
 
     pub(crate) fn open_finalized(disk: &dyn Disk, height: Height, mode: OpenMode) -> Result<Self> {
@@ -132,7 +160,15 @@ impl BlockFile {
 
     pub(crate) fn read_block(&self) -> Result<Block> {
         let bytes = self.read_block_bytes()?;
-        record::decode_payload(&*self.file, self.summary.get_block_offset(), &bytes)
+        let block = record::decode_payload(&*self.file, self.summary.get_block_offset(), &bytes)?;
+        Ok(Block { change: self.read_change()?, ..block })
+    }
+
+    pub(crate) fn read_change(&self) -> Result<Option<Arc<SignedChange>>> {
+        let change_offset = self.summary.get_run_layout().get_end_offset();
+        let change =
+            self.summary.change_bytes.map(|_| record::read_value(&*self.file, change_offset));
+        change.transpose()
     }
 
     /// The payments at `indexes`. No checksum covers a part of a block, so the caller verifies them.
@@ -145,7 +181,7 @@ impl BlockFile {
 
     /// The outcomes at `indexes`, which the caller verifies.
     pub(crate) fn read_outcomes(&self, indexes: Range<u32>) -> Result<Vec<Outcome>> {
-        let first_offset = BlockSummary::get_payment_offset(self.summary.header.payment_count);
+        let first_offset = BlockSummary::get_payment_offset(self.summary.get_payment_count());
         self.read_block_part(first_offset + indexes.start as usize, indexes.len())
     }
 
@@ -179,7 +215,7 @@ impl BlockFile {
     }
 
     pub(crate) fn read_proof(&self) -> Result<Option<CertifiedCheckpoint>> {
-        let offset = self.summary.get_run_layout().get_end_offset();
+        let offset = self.summary.get_proof_offset();
         let has_proof = self.file.get_length()? > offset;
         has_proof.then(|| record::read_value(&*self.file, offset)).transpose()
     }
@@ -187,7 +223,7 @@ impl BlockFile {
     /// Adds or replaces the proof. No fsync follows: a descendant's proof also proves this block,
     /// and that of the tip is durable in the commit record.
     pub(crate) fn write_proof(&self, proof: &CertifiedCheckpoint) -> Result<()> {
-        let offset = self.summary.get_run_layout().get_end_offset();
+        let offset = self.summary.get_proof_offset();
         let bytes = record::encode_value(proof);
         self.file.write_at(offset, &bytes)?;
         self.file.set_length(offset + bytes.len() as u64)

@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use quick_cache::{Weighter, sync::Cache};
 use slotfin_types::{
-    Hash, Height, Outcome, Payment, PaymentId,
+    Change, Hash, Height, Outcome, Payment, PaymentId,
     merkle::{self, MerkleTree},
 };
 
@@ -95,12 +95,15 @@ struct Chunk {
 
 fn read_chunk(file: &BlockFile, chunk_index: u32) -> Result<Chunk> {
     let start = chunk_index * CHUNK_PAYMENT_COUNT;
-    let indexes = start..file.summary.header.payment_count.min(start + CHUNK_PAYMENT_COUNT);
+    let indexes = start..file.summary.get_payment_count().min(start + CHUNK_PAYMENT_COUNT);
+    let is_last_chunk = indexes.len() < CHUNK_PAYMENT_COUNT as usize;
+    let change = if is_last_chunk { file.read_change()? } else { None };
     let (payments, outcomes) = (file.read_payments(indexes.clone())?, file.read_outcomes(indexes)?);
     let leaves = payments
         .iter()
         .zip(&outcomes)
         .map(|(payment, outcome)| payment.compute_leaf(*outcome))
+        .chain(change.map(|signed| Change::compute_leaf(&signed.change.compute_id())))
         .collect();
     Ok(Chunk { payments, outcomes, leaves })
 }

@@ -5,6 +5,7 @@
 //! network does not.
 
 mod aggregation;
+mod epochs;
 mod mempool;
 mod replica;
 mod sync;

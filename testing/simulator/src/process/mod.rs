@@ -19,7 +19,7 @@ use slotfin_core::{Effect, Interceptor, RelayFilter, ReplicaCore, Work, WorkerQu
 use slotfin_mempool::{Answer, PaymentPool};
 use slotfin_replica::ReplicaInput;
 use slotfin_testkit::{conditions::NodeConditions, history::AuditEntry};
-use slotfin_types::{NodeIndex, Outgoing, Packet, Topic, UnixMs};
+use slotfin_types::{NodeIndex, Outgoing, Packet, PeerSet, Topic, UnixMs};
 
 use crate::{context::Context, event_queue::EventQueue, network::TransportEvent};
 use cpu::WorkerPool;
@@ -62,6 +62,8 @@ pub(crate) struct Process {
     /// Whether the chain had an input since its outputs were drained. Polling it is not free.
     has_chain_input: bool,
     pub view: ChainView,
+    /// Whom the transport admits; `None` before the chain's first input.
+    pub peer_set: Option<Arc<PeerSet>>,
     pub pool: PaymentPool,
     audit_entries: Receiver<AuditEntry>,
     payments: PaymentPath,
@@ -218,6 +220,7 @@ impl Process {
             }
             Effect::Chain(input) => self.pass_chain_input(input),
             Effect::Run(work) => self.start_work(work)?,
+            Effect::SetPeers(peer_set) => self.peer_set = Some(Arc::new(peer_set)),
             Effect::Stop(error) => return Err(error),
         }
         Ok(())

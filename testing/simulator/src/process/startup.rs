@@ -16,10 +16,10 @@ use slotfin_core::{
     AuditSink, EvidenceStore, ReplicaCore, Signer, WorkerQueue, Workers, format_audit_line,
 };
 use slotfin_ledger::FinalizedState;
-use slotfin_replica::ReplicaSetup;
-use slotfin_storage::{DataDirectory, MemoryDisk};
+use slotfin_replica::{ReplicaSetup, SignRequest};
+use slotfin_storage::{DataDirectory, EpochStore, MemoryDisk};
 use slotfin_testkit::{conditions::NodeConditions, history::AuditEntry};
-use slotfin_types::{ChainSpec, NodeIndex};
+use slotfin_types::{NodeIndex, ValidatorSets};
 
 use super::{PaymentPath, Process, ProcessTime, cpu::WorkerPool};
 use crate::{
@@ -28,11 +28,13 @@ use crate::{
     signatures::{self, ChecksumKeys},
 };
 
-fn create_audit_sink(spec: &ChainSpec, node: NodeIndex) -> (AuditSink, Receiver<AuditEntry>) {
-    // All validators of a node sign the same votes, so the first stands for them.
-    let validator = spec.membership.get_validators(node).first().copied();
+fn create_audit_sink(sets: ValidatorSets, node: NodeIndex) -> (AuditSink, Receiver<AuditEntry>) {
     let (sender, entries) = mpsc::channel();
-    let record_entry = move |request: &_| {
+    let record_entry = move |request: &SignRequest| {
+        // All validators of a node sign the same votes, so the first stands for them.
+        let validator = sets
+            .get_for_epoch(request.get_epoch())
+            .and_then(|spec| spec.membership.get_validators(node).first().copied());
         let entry = serde_json::from_str(&format_audit_line(validator.as_slice(), request))?;
         tracing::debug!("signed {entry:?}");
         Ok(sender.send(entry)?)
@@ -53,13 +55,15 @@ impl Process {
         let (spec, mut rng) = (&context.spec, ChaCha8Rng::seed_from_u64(seed));
         let directory = DataDirectory::open(Arc::new(disk.clone()), spec)?;
         directory.bind_to_node(Some(node))?;
-        let keys = Arc::new(ChecksumKeys { spec: spec.clone(), node });
-        let (audit_sink, audit_entries) = create_audit_sink(spec, node);
+        let sets = ValidatorSets::from(spec.clone());
+        EpochStore::new(&directory).load_handovers(&sets)?;
+        let keys = Arc::new(ChecksumKeys { chain_id: spec.chain_id, sets: sets.clone(), node });
+        let (audit_sink, audit_entries) = create_audit_sink(sets.clone(), node);
         let signer = Signer::open(&directory, keys.clone(), audit_sink)?;
         let (evidence, evidence_file) = EvidenceStore::open(&directory)?;
         let (chain_id, chain_seed) = (spec.chain_id, rng.random());
         let chain_setup = ChainSetup {
-            spec: spec.clone(),
+            sets: sets.clone(),
             config: context.chain_config.clone(),
             node,
             directory: directory.clone(),
@@ -67,9 +71,7 @@ impl Process {
             pool_config: Default::default(),
             batch_keys: keys.clone(),
             verify_payments: Arc::new(signatures::verify_payments),
-            verify_certificate: Arc::new(move |proof| {
-                signatures::verify_certificate(&chain_id, proof)
-            }),
+            verifier: keys.clone(),
         };
         let OpenedChain { chain, executor, view, pool, restored } =
             open_chain(chain_setup, || {
@@ -78,7 +80,7 @@ impl Process {
             })?;
         let payments = PaymentPath::open(time.clock_ms, &directory, &pool)?;
         let replica_setup = ReplicaSetup {
-            spec: spec.clone(),
+            spec: sets.get_latest(),
             config: context.options.protocol.clone(),
             node,
             boot_id: rng.random(),
@@ -90,7 +92,7 @@ impl Process {
             context.options.interceptor_factory.as_ref().map(|factory| factory.0(spec, node));
         let replica =
             ReplicaCore::new(replica_setup, evidence, interceptor.as_deref(), time.clock_ms);
-        let adversary = Adversary::new(spec.clone(), node, keys.clone());
+        let adversary = Adversary::new(sets, node, keys.clone());
         adversary.set_misbehavior(conditions.misbehavior);
         Ok(Self {
             workers: Workers {
@@ -118,6 +120,7 @@ impl Process {
             replica,
             chain,
             has_chain_input: true,
+            peer_set: None,
             view,
             pool,
             audit_entries,

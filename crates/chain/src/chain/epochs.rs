@@ -1,0 +1,81 @@
+//! Applies handovers and the pending change to the other parts of the chain.
+
+use std::sync::Arc;
+
+use slotfin_storage::CertifiedCheckpoint;
+use slotfin_types::{ChainEvent, ChainSpec, Checkpoint, NodeIndex, PeerSet};
+
+use super::Chain;
+use crate::{ChainError, ChainOutput};
+
+impl Chain {
+    /// Follows a new epoch, and a pending change that was saved or has expired.
+    pub(super) fn update_epoch_state(&mut self) {
+        let pending = self.view.get_epochs().get_pending_change(self.context.get_slot());
+        if self.epoch_sync.update_status(&mut self.context, pending.clone()) {
+            self.importer.set_epoch_state(&self.context, pending.as_deref());
+            self.update_peer_set();
+        } else if self.peer_set.is_none() {
+            self.update_peer_set();
+        }
+    }
+
+    pub(super) fn update_peer_set(&mut self) {
+        let pending = self.epoch_sync.get_pending_change().map(Arc::as_ref);
+        let peer_set = PeerSet::new(&self.context.sets, pending, self.finality.get_tip_height());
+        if self.peer_set.as_ref() != Some(&peer_set) {
+            self.peer_set = Some(peer_set.clone());
+            self.context.outputs.push_back(ChainOutput::SetPeers(peer_set));
+        }
+    }
+
+    /// Enters the epoch of `spec`, whose handover is durable, unless the chain is in it already.
+    pub(super) fn enter_epoch(&mut self, spec: Arc<ChainSpec>) {
+        if self.context.sets.append_spec(spec.clone()) {
+            tracing::info!(
+                epoch = %spec.epoch,
+                nodes = spec.set.iter_members().count(),
+                validators = spec.set.validators.len(),
+                is_member = spec.set.get_member(self.context.node).is_some(),
+                "entered a new epoch"
+            );
+            self.context.spec = spec.clone();
+            self.update_epoch_state();
+            self.context.emit_event(ChainEvent::EpochStarted(spec));
+        }
+    }
+
+    /// Enters the epoch of a handover that `sender` served, and finalizes its terminal block.
+    pub(super) fn adopt_handover(
+        &mut self,
+        spec: Arc<ChainSpec>,
+        sender: Option<NodeIndex>,
+    ) -> Result<(), ChainError> {
+        let proof = (spec.handover.as_ref().filter(|_| spec.epoch == self.context.spec.epoch + 1))
+            .map(|handover| Arc::new(handover.finality_proof.clone()));
+        let checkpoint =
+            proof.as_ref().and_then(|proof| proof.get_finalized(&self.context.spec.membership));
+        let Some((checkpoint, certificate)) = checkpoint.zip(proof) else { return Ok(()) };
+        self.enter_epoch(spec);
+        self.cancel_sync_to_earlier_anchor(checkpoint);
+        let finality = CertifiedCheckpoint { checkpoint, certificate };
+        self.finality.add_target(
+            finality,
+            sender.into_iter().collect(),
+            self.sync.get_target_root(),
+        )
+    }
+
+    /// A terminal block may be so old that no peer finds it by its root, or has a snapshot below
+    /// it. So a sync to one yields to the later `target` at once.
+    pub(super) fn cancel_sync_to_earlier_anchor(&mut self, target: Checkpoint) {
+        let Some(root) = self.sync.get_target_root().filter(|root| *root != target.root) else {
+            return;
+        };
+        let first_epoch = self.finality.get_checkpoint().round.to_epoch();
+        let handovers = self.context.sets.list_handovers(first_epoch, target.round.to_epoch());
+        if handovers.iter().any(|handover| handover.header.compute_root() == root) {
+            self.sync.cancel_sync();
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Verifies, saves and serves changes and handover proofs, off the core's thread.
+
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use slotfin_storage::{CertifiedCheckpoint, DataDirectory, EpochStore, StorageError};
+use slotfin_types::{
+    ApprovedChange, Block, ChainSpec, Change, ChangeError, ChangeVerifier, Handover, Hash,
+    Parallelism, SignedChange, Slot, ValidatorSets, merkle,
+};
+
+use crate::message::{ChangeRank, EpochStatus, EpochUpdate};
+
+/// How far ahead a pending change may expire. A replacement must expire later, so it needs room.
+const MAX_CHANGE_LIFETIME_MS: u64 = 30 * 24 * 3_600_000;
+
+/// Why a change did not become the pending one.
+#[derive(Debug, thiserror::Error)]
+pub enum ChangeRefusal {
+    /// The change is invalid.
+    #[error(transparent)]
+    Invalid(#[from] ChangeError),
+    /// The change's `expiry_slot` and the largest allowed one.
+    #[error("expiry_slot is {0}, expected at most {1}, which is 30 days ahead")]
+    ExpiryTooLate(Slot, Slot),
+    /// The id of the pending change.
+    #[error("change {0} is pending; only an accepted change or a later expiry_slot replaces it")]
+    Superseded(Hash),
+    /// The change is not durable. The node must stop.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// A node's validator sets and its pending change. Methods that verify or save block.
+pub struct EpochRegistry {
+    sets: ValidatorSets,
+    verifier: Arc<dyn ChangeVerifier>,
+    store: Mutex<EpochStore>,
+    /// Changes only under the lock of `store`.
+    saved_change: RwLock<Option<Arc<ApprovedChange>>>,
+}
+
+impl EpochRegistry {
+    /// Verifies the pending change in `directory`. `sets` hold the stored handovers.
+    pub(crate) fn open(
+        directory: &DataDirectory,
+        sets: ValidatorSets,
+        verifier: Arc<dyn ChangeVerifier>,
+    ) -> Result<Self, StorageError> {
+        let store = EpochStore::new(directory);
+        let saved_change = store.read_pending_change()?.and_then(|signed| {
+            let verified =
+                verifier.verify_change(&sets.get_latest(), Arc::new(signed), Parallelism::AllCores);
+            verified.ok().map(Arc::new)
+        });
+        Ok(Self { sets, verifier, store: Mutex::new(store), saved_change: saved_change.into() })
+    }
+
+    /// The sets of all epochs through the current one.
+    pub fn get_sets(&self) -> &ValidatorSets {
+        &self.sets
+    }
+
+    /// The approved change that may end the current epoch in `slot`.
+    pub fn get_pending_change(&self, slot: Slot) -> Option<Arc<ApprovedChange>> {
+        let saved_change = self.saved_change.read().clone()?;
+        saved_change.signed.change.check_current(self.sets.get_latest().epoch, slot).ok()?;
+        Some(saved_change)
+    }
+
+    /// Verifies `signed` in `slot`, and durably makes it the pending change, which the chain then
+    /// announces. Returns the pending change, also if it has the same id and is kept.
+    pub fn submit_change(
+        &self,
+        signed: Arc<SignedChange>,
+        slot: Slot,
+    ) -> Result<Arc<ApprovedChange>, ChangeRefusal> {
+        let spec = self.sets.get_latest();
+        signed.change.check_current(spec.epoch, slot)?;
+        let max_expiry_slot = slot + MAX_CHANGE_LIFETIME_MS / spec.clock.timing.slot_ms();
+        if signed.change.expiry_slot > max_expiry_slot {
+            return Err(ChangeRefusal::ExpiryTooLate(signed.change.expiry_slot, max_expiry_slot));
+        }
+        let approved = self.verifier.verify_change(&spec, signed, Parallelism::CallingThread)?;
+        let mut store = self.store.lock();
+        approved.signed.change.check_current(self.sets.get_latest().epoch, slot)?;
+        let rank = ChangeRank::from(&approved);
+        match self.get_pending_change(slot).filter(|pending| ChangeRank::from(&**pending) >= rank) {
+            Some(pending) if pending.id == approved.id => Ok(pending),
+            Some(pending) => Err(ChangeRefusal::Superseded(pending.id)),
+            None => {
+                store.save_pending_change(&approved.signed)?;
+                Ok(self.saved_change.write().insert(Arc::new(approved)).clone())
+            }
+        }
+    }
+
+    /// Verifies and saves a peer's `handover`, and returns the spec of the epoch that it starts.
+    pub(crate) fn adopt_handover(
+        &self,
+        handover: Arc<Handover>,
+    ) -> Result<Option<Arc<ChainSpec>>, StorageError> {
+        match self.verifier.verify_handover(&self.sets.get_latest(), handover.clone()) {
+            Ok(next) => self.store.lock().save_handover(&handover).map(|()| Some(Arc::new(next))),
+            Err(error) => {
+                tracing::debug!(%error, "refused a handover proof");
+                Ok(None)
+            }
+        }
+    }
+
+    /// If `block`, which `finality` finalizes, ends the current epoch: saves the handover proof,
+    /// and returns the spec of the next epoch.
+    pub(crate) fn end_epoch(
+        &self,
+        block: &Block,
+        finality: &CertifiedCheckpoint,
+    ) -> Result<Option<Arc<ChainSpec>>, crate::ChainError> {
+        let spec = self.sets.get_latest();
+        let Some(signed) =
+            block.change.as_deref().filter(|signed| signed.change.epoch == spec.epoch)
+        else {
+            return Ok(None);
+        };
+        let handover = Arc::new(Handover {
+            change: signed.clone(),
+            merkle_branch: merkle::build_branch(block.compute_leaves(), block.payments.len()),
+            header: block.header,
+            finality_proof: (*finality.certificate).clone(),
+        });
+        let next = spec.apply_handover(handover.clone()).map_err(|error| {
+            let (root, reason) = (finality.checkpoint.root, error.to_string());
+            crate::ChainError::InvalidFinalizedBlock { root, reason }
+        })?;
+        self.store.lock().save_handover(&handover)?;
+        Ok(Some(Arc::new(next)))
+    }
+
+    /// Whether a block of the epoch that `signed` names may hold it, expiry aside.
+    pub(crate) fn is_valid_change(&self, signed: &Arc<SignedChange>) -> bool {
+        self.sets.get_for_epoch(signed.change.epoch).is_some_and(|spec| {
+            let verified =
+                self.verifier.verify_change(&spec, signed.clone(), Parallelism::AllCores);
+            verified.is_ok_and(|approved| approved.is_accepted)
+        })
+    }
+
+    /// Whether the validators of the epoch of `proof` finalized its checkpoint.
+    pub(crate) fn is_finality_proof(&self, proof: &CertifiedCheckpoint) -> bool {
+        self.sets.get_for_round(proof.checkpoint.round).is_some_and(|spec| {
+            proof.certificate.get_finalized(&spec.membership) == Some(proof.checkpoint)
+                && self.verifier.verify_certificate(&proof.certificate)
+        })
+    }
+
+    /// What a peer with `status` lacks next. The change is left empty if the peer holds it.
+    pub(crate) fn find_update(&self, status: &EpochStatus, slot: Slot) -> Option<EpochUpdate> {
+        let mut update = match self.sets.list_handovers(status.epoch, status.epoch + 1).pop() {
+            Some(handover) => EpochUpdate::Handover(handover),
+            None => EpochUpdate::Change(self.get_pending_change(slot)?.signed.clone()),
+        };
+        let change = update.get_change_mut();
+        if status.change.is_some_and(|held| held.id == change.compute_id()) {
+            *change = Change::default();
+        }
+        Some(update)
+    }
+}

@@ -1,0 +1,359 @@
+//! One handover from nodes 0 to 3 to nodes 2 to 5, with rival terminal blocks, and either
+//! unbounded disk losses or one Byzantine node that is in both sets.
+//!
+//! A quorum's votes, R6 and R7 are each one atomic step; the other models have their messages. Any
+//! certificate may reach any node at any time, so stale nodes keep voting in an epoch that has ended.
+
+use stateright::{Model, Property};
+
+use crate::{PROGRESS, SAFETY};
+
+const NODE_COUNT: usize = 6;
+const SETS: [[usize; 4]; 2] = [[0, 1, 2, 3], [2, 3, 4, 5]];
+const QUORUM: usize = 3;
+const BYZANTINE_NODE: usize = 3;
+
+/// A simpler design that the model refutes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HandoverDraft {
+    /// A process completes R7 once, even in an epoch that has ended.
+    SingleRecovery,
+    /// A node leaves once a quorum of the new set reports the new epoch.
+    LeavingOnReports,
+    /// R6 does not apply to the anchor.
+    UnwitnessedAnchor,
+    /// A process skips R7 in the new epoch if the handover's slot is after the process's start.
+    RecoveryByClock,
+    /// A node that has left keeps its keys, on a disk that nobody maintains.
+    RetainedKeys,
+}
+
+/// What must hold in every state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HandoverInvariant {
+    /// All finalized blocks are on one chain.
+    NoFork,
+    /// No node of both sets may sign from a source below one that it has signed from in epoch 1.
+    NoSurroundVote,
+    /// The remaining honest nodes hold what they need to finalize again.
+    NoHalt,
+}
+
+/// `Ordinary` and `RivalTerminal` are children of genesis, and `Terminal` is a child of `Ordinary`.
+/// `Left` and `Right` are children of the finalized terminal block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Block {
+    #[default]
+    Genesis,
+    Ordinary,
+    Terminal,
+    RivalTerminal,
+    Left,
+    Right,
+}
+
+impl Block {
+    fn is_terminal(self) -> bool {
+        matches!(self, Self::Terminal | Self::RivalTerminal)
+    }
+
+    fn descends_from(self, ancestor: Self) -> bool {
+        match (self, ancestor) {
+            (_, Self::Genesis) | (Self::Terminal, Self::Ordinary) => true,
+            (Self::Left | Self::Right, _) if ancestor < Self::Left => true,
+            _ => self == ancestor,
+        }
+    }
+}
+
+/// An anchor has slot 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Checkpoint {
+    epoch: u8,
+    slot: u8,
+    block: Block,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Node {
+    /// 1 once the node holds the handover proof. Its lock follows when it holds the block.
+    epoch: u8,
+    lock: Checkpoint,
+    /// The epoch of the watermarks on disk.
+    watermark_epoch: u8,
+    is_recovering: bool,
+    /// The slot in which the process started, until it is ready.
+    start_slot: Option<u8>,
+    has_left: bool,
+    /// Whether the node counts against the fault bound. The node cannot read this field or the next.
+    is_faulty: bool,
+    /// The highest source that the node has ever signed from in epoch 1.
+    signed_source_slot: u8,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    nodes: [Node; NODE_COUNT],
+    /// The justified checkpoints in slot order, and whether each is finalized.
+    certificates: Vec<(Checkpoint, bool)>,
+}
+
+impl State {
+    fn iter_finalized(&self) -> impl Iterator<Item = Checkpoint> {
+        self.certificates.iter().filter(|entry| entry.1).map(|entry| entry.0)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// The epoch's set, except `absent_node`, votes for `target` in a new slot.
+    Justify {
+        target: Checkpoint,
+        absent_node: usize,
+    },
+    /// The same in the confirm round of the last slot.
+    Finalize {
+        absent_node: usize,
+    },
+    /// One node votes without a quorum.
+    VoteAlone(usize),
+    SaveLock(usize, Checkpoint),
+    /// The node receives the finality proof of a checkpoint of epoch 0.
+    SaveFinalityProof(usize, Checkpoint),
+    CompleteRecovery(usize),
+    LoseDisk {
+        node: usize,
+        keeps_watermarks: bool,
+    },
+    Leave(usize),
+}
+
+/// The bounds and the design of one exploration.
+#[derive(Clone, Debug)]
+pub struct HandoverModel {
+    /// The number of slots with a certificate.
+    pub slot_count: usize,
+    /// Whether the one fault of each set is a Byzantine node, instead of disk losses.
+    pub has_byzantine_node: bool,
+    /// Replaces one rule.
+    pub draft: Option<HandoverDraft>,
+    /// The checked invariant.
+    pub invariant: HandoverInvariant,
+}
+
+impl HandoverModel {
+    fn is_byzantine(&self, index: usize) -> bool {
+        self.has_byzantine_node && index == BYZANTINE_NODE
+    }
+
+    fn iter_honest<'a>(&self, state: &'a State) -> impl Iterator<Item = (usize, &'a Node)> {
+        let nodes = state.nodes.iter().enumerate();
+        nodes.filter(|(index, node)| !node.has_left && !self.is_byzantine(*index))
+    }
+
+    /// Whether a quorum is in `epoch` and satisfies `predicate`. A Byzantine node claims anything.
+    fn has_quorum(&self, state: &State, epoch: u8, predicate: impl Fn(&Node) -> bool) -> bool {
+        let is_counted = |index: &&usize| {
+            let node = &state.nodes[**index];
+            self.is_byzantine(**index) || (!node.has_left && node.epoch == epoch && predicate(node))
+        };
+        SETS[usize::from(epoch)].iter().filter(is_counted).count() >= QUORUM
+    }
+
+    fn can_sign(&self, state: &State, index: usize) -> bool {
+        let node @ Node { epoch, lock, .. } = state.nodes[index];
+        let needs_witness =
+            lock.slot > 0 || (epoch == 1 && self.draft != Some(HandoverDraft::UnwitnessedAnchor));
+        SETS[usize::from(epoch)].contains(&index)
+            && !(node.has_left || node.is_recovering)
+            && lock.epoch == epoch
+            && node.watermark_epoch <= epoch
+            && (!needs_witness || self.has_quorum(state, epoch, |peer| peer.lock >= lock))
+    }
+
+    /// Signs a vote from the node's lock. `None` if the rules forbid it.
+    fn sign_vote(&self, state: &mut State, index: usize, target: Checkpoint) -> Option<()> {
+        let lock = state.nodes[index].lock;
+        let is_allowed = lock.epoch == target.epoch && target.block.descends_from(lock.block);
+        (is_allowed && self.can_sign(state, index)).then(|| {
+            let node = &mut state.nodes[index];
+            // Only what the invariant depends on is recorded, which keeps the state space small.
+            match self.invariant {
+                _ if lock.epoch == 0 || !SETS[0].contains(&index) => {}
+                HandoverInvariant::NoFork => {}
+                HandoverInvariant::NoSurroundVote => node.signed_source_slot = lock.slot,
+                HandoverInvariant::NoHalt => node.watermark_epoch = 1,
+            }
+        })
+    }
+
+    fn iter_voters(&self, epoch: u8, absent_node: usize) -> impl Iterator<Item = usize> {
+        let members = SETS[usize::from(epoch)].into_iter();
+        members.filter(move |index| *index != absent_node && !self.is_byzantine(*index))
+    }
+
+    fn is_handover_held(&self, state: &State) -> bool {
+        self.iter_honest(state).any(|(_, node)| node.epoch == 1)
+    }
+
+    fn check_invariant(&self, state: &State) -> bool {
+        let mut honest_nodes = self.iter_honest(state);
+        match self.invariant {
+            HandoverInvariant::NoFork => state.iter_finalized().all(|first| {
+                state.iter_finalized().all(|second| {
+                    first.block.descends_from(second.block)
+                        || second.block.descends_from(first.block)
+                })
+            }),
+            HandoverInvariant::NoSurroundVote => honest_nodes.all(|(index, node)| {
+                node.epoch == 0
+                    || node.lock.slot >= node.signed_source_slot
+                    || !self.can_sign(state, index)
+            }),
+            HandoverInvariant::NoHalt if self.is_handover_held(state) => {
+                honest_nodes.any(|(_, node)| node.lock.block >= Block::Terminal)
+            }
+            HandoverInvariant::NoHalt => {
+                let can_vote = |(index, node): &(usize, &Node)| {
+                    SETS[0].contains(index) && node.watermark_epoch == 0
+                };
+                honest_nodes.filter(can_vote).count() >= QUORUM
+            }
+        }
+    }
+
+    fn list_node_actions(&self, state: &State, index: usize, actions: &mut Vec<Action>) {
+        let node = &state.nodes[index];
+        let terminal = state.iter_finalized().find(|finalized| finalized.block.is_terminal());
+        let anchor = terminal.map(|terminal| Checkpoint { epoch: 1, slot: 0, ..terminal });
+        let locks = (state.certificates.iter().map(|entry| entry.0).chain(anchor))
+            .filter(|lock| lock.epoch == node.epoch && *lock > node.lock);
+        actions.extend(locks.map(|lock| Action::SaveLock(index, lock)));
+        let proofs = state.iter_finalized().filter(|finalized| finalized.epoch + node.epoch == 0);
+        actions.extend(proofs.map(|finalized| Action::SaveFinalityProof(index, finalized)));
+        actions.push(Action::VoteAlone(index));
+        if node.is_recovering && self.has_quorum(state, node.epoch, |peer| peer.lock <= node.lock) {
+            actions.push(Action::CompleteRecovery(index));
+        }
+        let mut peers = SETS.iter().filter(|set| set.contains(&index)).flatten();
+        if !self.has_byzantine_node
+            && peers.all(|peer| *peer == index || !state.nodes[*peer].is_faulty)
+        {
+            actions.extend(
+                [false, true]
+                    .map(|keeps_watermarks| Action::LoseDisk { node: index, keeps_watermarks }),
+            );
+        }
+        let may_leave = match self.draft {
+            Some(HandoverDraft::LeavingOnReports) => self.has_quorum(state, 1, |_| true),
+            _ => state.iter_finalized().any(|finalized| finalized.epoch == 1),
+        };
+        if may_leave && !SETS[1].contains(&index) {
+            actions.push(Action::Leave(index));
+        }
+    }
+}
+
+impl Model for HandoverModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        use Block::*;
+        let slot = state.certificates.len() as u8 + 1;
+        if state.certificates.len() < self.slot_count {
+            for (epoch, block) in
+                [(0, Ordinary), (0, Terminal), (0, RivalTerminal), (1, Left), (1, Right)]
+            {
+                let target = Checkpoint { epoch, slot, block };
+                actions.extend(
+                    SETS[usize::from(epoch)]
+                        .map(|absent_node| Action::Justify { target, absent_node }),
+                );
+            }
+        }
+        if let Some((last, false)) = state.certificates.last() {
+            actions.extend(
+                SETS[usize::from(last.epoch)].map(|absent_node| Action::Finalize { absent_node }),
+            );
+        }
+        self.iter_honest(state)
+            .for_each(|(index, _)| self.list_node_actions(state, index, actions));
+    }
+
+    fn next_state(&self, previous: &State, action: Action) -> Option<State> {
+        let mut state = previous.clone();
+        let start_slot = Some(state.certificates.len() as u8);
+        match action {
+            Action::Justify { target, absent_node } => {
+                let mut voters = self.iter_voters(target.epoch, absent_node);
+                voters.try_for_each(|index| self.sign_vote(&mut state, index, target))?;
+                state.certificates.push((target, false));
+            }
+            Action::Finalize { absent_node } => {
+                let (target, _) = state.certificates.pop()?;
+                for index in self.iter_voters(target.epoch, absent_node) {
+                    state.nodes[index].lock = target;
+                }
+                let mut voters = self.iter_voters(target.epoch, absent_node);
+                voters.try_for_each(|index| self.sign_vote(&mut state, index, target))?;
+                state.certificates.push((target, true));
+            }
+            Action::VoteAlone(index) => {
+                self.sign_vote(&mut state, index, previous.nodes[index].lock)?
+            }
+            Action::SaveLock(index, lock) => state.nodes[index].lock = lock,
+            Action::SaveFinalityProof(index, finalized) => {
+                let (node, is_terminal) = (&mut state.nodes[index], finalized.block.is_terminal());
+                if !node.is_recovering
+                    && node.start_slot < Some(finalized.slot)
+                    && (!is_terminal || self.draft == Some(HandoverDraft::RecoveryByClock))
+                {
+                    (node.start_slot, node.is_faulty) = (None, false);
+                }
+                match is_terminal {
+                    true => {
+                        (node.epoch, node.is_recovering) = (1, node.start_slot.take().is_some())
+                    }
+                    false => node.lock = node.lock.max(finalized),
+                }
+            }
+            Action::CompleteRecovery(index) => {
+                let is_last = self.draft == Some(HandoverDraft::SingleRecovery);
+                let node = &mut state.nodes[index];
+                node.is_recovering = false;
+                node.start_slot.take_if(|_| is_last);
+                node.is_faulty &= node.epoch == 0 && self.is_handover_held(previous) && !is_last;
+            }
+            Action::LoseDisk { node: index, keeps_watermarks } => {
+                let Node { signed_source_slot, watermark_epoch, .. } = state.nodes[index];
+                state.nodes[index] = Node {
+                    watermark_epoch: if keeps_watermarks { watermark_epoch } else { 0 },
+                    is_recovering: SETS[0].contains(&index),
+                    is_faulty: true,
+                    start_slot,
+                    signed_source_slot,
+                    ..Node::default()
+                };
+            }
+            Action::Leave(index) if self.draft == Some(HandoverDraft::RetainedKeys) => {
+                state.nodes[index] = Node { is_recovering: true, start_slot, ..Node::default() };
+            }
+            Action::Leave(index) => state.nodes[index] = Node { has_left: true, ..Node::default() },
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAFETY, Self::check_invariant),
+            Property::sometimes(PROGRESS, |_, state: &State| {
+                state.iter_finalized().any(|finalized| finalized.epoch == 1)
+            }),
+        ]
+    }
+}
