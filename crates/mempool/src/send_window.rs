@@ -85,15 +85,12 @@ impl<K: Ord> SendWindow<K> {
         self.outstanding_count += payment_count;
     }
 
-    /// Releases the batch and all earlier ones. Links deliver in order, so those are no longer
-    /// queued: they were lost or refused, and repair takes over.
+    /// Releases the batch, and adapts the window to its delay.
     pub fn record_confirmation(&mut self, now: UnixMs, key: &K) {
-        let Some(&SentBatch { send_time, payment_count }) = self.outstanding.get(key) else {
+        let Some(SentBatch { send_time, payment_count }) = self.outstanding.remove(key) else {
             return;
         };
-        while let Some(entry) = self.outstanding.first_entry().filter(|entry| entry.key() <= key) {
-            self.outstanding_count -= entry.remove().payment_count;
-        }
+        self.outstanding_count -= payment_count;
         let delay_ms = now.abs_diff(send_time);
         self.record_delay(now, delay_ms);
         let limit_ms = self.get_delay_limit_ms();
