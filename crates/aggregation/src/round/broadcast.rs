@@ -16,7 +16,7 @@ use super::{
     tally::{Demand, Tally},
 };
 use crate::{
-    TaskResult,
+    Plan, TaskResult,
     context::Context,
     message::{Announcement, Message, PartialId},
     plan::Position,
@@ -142,26 +142,30 @@ impl Broadcasts {
         }
     }
 
-    /// Whether the top proofs that arrived, and those that live nodes still owe, are a quorum, and
-    /// the latter are not overdue. The first proof bounds the wait of a node that voted late.
-    pub fn is_tree_on_schedule(&self, context: &mut Context, schedule: &Schedule) -> bool {
-        let plan = schedule.plan();
-        let first_end_ms = plan.iter_tops().map(|top| top.end_ms as u64).min().unwrap_or(0);
-        let inferred_vote_time =
-            self.first_proof_time.map(|time| time.saturating_sub(first_end_ms));
-        let Some(vote_time) = schedule.vote_time().into_iter().chain(inferred_vote_time).min()
-        else {
-            return false;
-        };
+    /// Whether the top proofs that arrived, and those that live nodes still owe, are a quorum.
+    pub fn can_tree_reach_quorum(&self, context: &Context, plan: &Plan) -> bool {
         let get_stake = |top: &Position| match self.proved_stakes.get(&top.node) {
             Some(stake) => top.stake.min(*stake),
             None if context.is_live(top.node) => top.stake,
             None => Stake(0),
         };
         context.spec.membership.is_quorum(plan.iter_tops().map(get_stake).sum())
-            && !context.poll_deadline(
-                vote_time + plan.certificate_ms as u64 + Timing::fallback_step_ms(plan.hop_ms),
-            )
+    }
+
+    /// The smallest depth to count while the tree is awaited: leaves once it is later than planned,
+    /// and raw votes once it counts as failed. The first proof bounds the wait of a late voter.
+    pub fn poll_min_depth(&self, context: &mut Context, schedule: &Schedule) -> Option<u8> {
+        let plan = schedule.plan();
+        let first_end_ms = plan.iter_tops().map(|top| top.end_ms as u64).min().unwrap_or(0);
+        let inferred_vote_time =
+            self.first_proof_time.map(|time| time.saturating_sub(first_end_ms));
+        let vote_time = schedule.vote_time().into_iter().chain(inferred_vote_time).min()?;
+        let (planned_ms, hop_ms) = (plan.certificate_ms as u64, plan.hop_ms);
+        if !context.poll_deadline(vote_time + planned_ms + Timing::fallback_step_ms(hop_ms)) {
+            return plan.get_certificate_depth();
+        }
+        (!context.poll_deadline(vote_time + Timing::tree_timeout_ms(planned_ms, hop_ms)))
+            .then_some(0)
     }
 
     pub fn handle_announcement(

@@ -257,14 +257,18 @@ impl RoundState {
     fn compute_demand(&self, context: &mut Context, is_past_cutoff: bool) -> Demand {
         let plan = self.schedule.plan();
         let min_eager_depth = plan.get_certificate_depth().filter(|_| !is_past_cutoff);
-        Demand {
-            is_quorum_needed: !self.schedule.is_certified() || self.is_building_root(context),
-            min_eager_depth,
-            // A confirm round has no root to build, so it takes the first quorum in any form.
-            is_tree_on_schedule: !self.schedule.round().is_confirm()
-                && self.broadcasts.tally().has_candidate_below(min_eager_depth)
-                && self.broadcasts.is_tree_on_schedule(context, &self.schedule),
-        }
+        // A confirm round has no root to build, so it takes the first quorum in any form.
+        let awaits_tree = !self.schedule.round().is_confirm()
+            && !self.schedule.is_certified()
+            && self.broadcasts.tally().has_candidate_below(min_eager_depth)
+            && self.broadcasts.can_tree_reach_quorum(context, plan);
+        let min_depth = if awaits_tree {
+            self.broadcasts.poll_min_depth(context, &self.schedule)
+        } else {
+            None
+        };
+        let is_quorum_needed = !self.schedule.is_certified() || self.is_building_root(context);
+        Demand { is_quorum_needed, min_eager_depth, min_depth }
     }
 
     /// Moves verified inputs to their positions. An input whose plan stays unknown is broadcast.

@@ -58,8 +58,9 @@ pub(super) struct Demand {
     pub is_quorum_needed: bool,
     /// Less merged partials wait until they complete a quorum, since better ones should follow.
     pub min_eager_depth: Option<u8>,
-    /// Whether they wait even then, because the planned proofs can still give a quorum in time.
-    pub is_tree_on_schedule: bool,
+    /// Partials below this depth wait even then, and even if they show a double vote, because the
+    /// planned proofs can still give a quorum.
+    pub min_depth: Option<u8>,
 }
 
 #[derive(Default)]
@@ -215,9 +216,9 @@ impl Tally {
         // With several messages, a certificate need not finalize, and partials may show equivocation.
         (demand.is_quorum_needed || self.messages.len() > 1)
             && !expected.is_quorum(membership)
+            && partial.get_depth() >= demand.min_depth
             && (partial.get_depth() >= demand.min_eager_depth
-                || !demand.is_tree_on_schedule
-                    && self.claimed[&partial.vote.target].is_quorum(membership)
+                || self.claimed[&partial.vote.target].is_quorum(membership)
                 || self.has_double_vote(partial))
             && !partial.signers.is_subset(&expected.signers)
     }

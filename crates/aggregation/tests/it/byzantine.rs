@@ -211,15 +211,40 @@ fn one_invalid_partial_blocks_its_origin_on_every_relay() {
 }
 
 #[test]
-fn unrequested_raw_votes_do_not_displace_a_tree_that_is_on_schedule() {
-    let mut cluster = make_cluster(4_096, 16);
-    for sender in 11..16 {
-        let packet = encode_broadcast(&sign_votes(&cluster.spec, sender, make_vote(ROUND, 0)));
-        for recipient in (0..16).filter(|recipient| *recipient != sender) {
-            send_packet(&mut cluster, 4_100, sender, recipient, packet.clone());
+fn unrequested_raw_votes_do_not_displace_a_tree_before_its_cutoff_time() {
+    for slowdown in [1.0, 1.45] {
+        let mut cluster = make_cluster(4_096, 16);
+        cluster.nodes.iter_mut().for_each(|node| node.faults.prover_slowdown = Some(slowdown));
+        for sender in 11..16 {
+            let packet = encode_broadcast(&sign_votes(&cluster.spec, sender, make_vote(ROUND, 0)));
+            for recipient in (0..16).filter(|recipient| *recipient != sender) {
+                send_packet(&mut cluster, 4_100, sender, recipient, packet.clone());
+            }
         }
+        cluster.run_until(2, 0);
+        assert_eq!(cluster.get_worst_quorum(ROUND).min_depth, Some(1));
+        assert_eq!(cluster.sum_counter(|counters| counters.counted.raw_votes), 0);
+    }
+}
+
+#[test]
+fn the_check_for_double_votes_counts_no_raw_votes_into_the_certificate() {
+    let mut cluster = make_cluster(4_096, 16);
+    // The votes are in all top proofs, so the first of those makes both messages suspect.
+    for fork in [0, 1] {
+        let packet = encode_broadcast(&PartialCertificate {
+            vote: make_vote(ROUND, fork),
+            signers: (0..4_096).filter(|index| [0, 3, 6, 9, 12].contains(&(index % 16))).collect(),
+            signatures: Signatures::Raw(vec![BlsSignature::default(); 1_280]),
+        });
+        (1..16)
+            .for_each(|recipient| send_packet(&mut cluster, 4_100, 0, recipient, packet.clone()));
+    }
+    for merger in list_mergers(&cluster).split_off(2) {
+        cluster.nodes[merger].faults.prover_slowdown = Some(1.3);
     }
     cluster.run_until(2, 0);
     assert_eq!(cluster.get_worst_quorum(ROUND).min_depth, Some(1));
-    assert_eq!(cluster.sum_counter(|counters| counters.counted.raw_votes), 0);
+    let conflicting_target = make_vote(ROUND, 1).target;
+    assert!(cluster.nodes[1..].iter().all(|node| node.counted.contains_key(&conflicting_target)));
 }
