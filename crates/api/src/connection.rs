@@ -107,13 +107,15 @@ async fn serve_connection(
         &state.limits.buffer_quota,
     ));
     writer.set_timeout(Some(to_duration(state.config.send_timeout_ms)));
-    let service = service_fn(|request| async {
+    let service = service_fn(|request| {
         activity.record_head();
-        let handler = |request| handle_request(&state, &router, &permit, request);
-        let response = apply_cors(&state.config.cors_origins, request, handler).await;
-        state.metrics.count_response(response.extensions().get::<ErrorCode>().copied());
-        activity.record_response();
-        Ok::<_, Infallible>(response)
+        async {
+            let handler = |request| handle_request(&state, &router, &permit, request);
+            let response = apply_cors(&state.config.cors_origins, request, handler).await;
+            state.metrics.count_response(response.extensions().get::<ErrorCode>().copied());
+            activity.record_response();
+            Ok::<_, Infallible>(response)
+        }
     });
     let mut connection = http1::Builder::new()
         .timer(TokioTimer::new())

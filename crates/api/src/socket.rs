@@ -45,6 +45,11 @@ impl Activity {
         progress.write_stall_start.or(progress.read_stall_start)
     }
 
+    fn is_reading_large_head(&self) -> bool {
+        let progress = self.progress.lock();
+        !progress.is_in_handler && progress.head_bytes >= MAX_READ_BYTES
+    }
+
     pub(crate) fn record_head(&self) {
         self.progress.lock().is_in_handler = true;
     }
@@ -83,9 +88,7 @@ impl AsyncRead for MonitoredSocket<'_> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        if self.buffer_permit.is_none()
-            && self.activity.progress.lock().head_bytes >= MAX_READ_BYTES
-        {
+        if self.buffer_permit.is_none() && self.activity.is_reading_large_head() {
             let permit = self.buffer_quota.try_acquire_many(2 * MAX_HEAD_BYTES as u32);
             self.buffer_permit = Some(permit.map_err(|_| io::ErrorKind::OutOfMemory)?);
         }

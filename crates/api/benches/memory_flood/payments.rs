@@ -1,12 +1,13 @@
 //! The two open-loop loads. Both send their batches to the nodes in turn.
 
 use std::{
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use rand::Rng as _;
-use serde::{Deserialize, de::IgnoredAny};
+use serde::Deserialize;
 use slotfin_crypto::WalletKey;
 use slotfin_types::{AccountKey, Hash, MAX_EXPIRY_SLOTS, Payment, Reference};
 
@@ -26,13 +27,18 @@ pub struct Totals {
     flood_offered: usize,
     flood_acknowledged: usize,
     ordinary_batches: usize,
-    /// Attempts in which an ordinary batch was not acknowledged whole.
-    ordinary_retries: usize,
+    /// Attempts in which an ordinary batch was not acknowledged whole, by cause.
+    ordinary_retries: BTreeMap<String, usize>,
 }
 
 #[derive(Deserialize)]
 struct BatchEntry {
-    error: Option<IgnoredAny>,
+    error: Option<EntryError>,
+}
+
+#[derive(Deserialize)]
+struct EntryError {
+    message: String,
 }
 
 /// One scheduled batch.
@@ -60,11 +66,16 @@ async fn schedule_batches<F: Future<Output = ()> + Send + 'static>(
     }
 }
 
-/// Returns the number of acknowledged payments.
-async fn submit_batch(run: &Run, node_index: usize, payments: &[Payment]) -> anyhow::Result<usize> {
+/// Returns the refusals.
+async fn submit_batch(
+    run: &Run,
+    node_index: usize,
+    payments: &[Payment],
+) -> reqwest::Result<Vec<EntryError>> {
     let url = format!("{}/v1/payments/batch", run.nodes[node_index % run.nodes.len()].api_url);
-    let entries: Vec<BatchEntry> = run.client.post(url).json(payments).send().await?.json().await?;
-    Ok(entries.iter().filter(|entry| entry.error.is_none()).count())
+    let entries: Vec<BatchEntry> =
+        run.client.post(url).json(payments).send().await?.error_for_status()?.json().await?;
+    Ok(entries.into_iter().filter_map(|entry| entry.error).collect())
 }
 
 pub async fn send_flood(run: Arc<Run>) -> anyhow::Result<()> {
@@ -80,7 +91,9 @@ pub async fn send_flood(run: Arc<Run>) -> anyhow::Result<()> {
         };
         let Ok(payments) = tokio::task::spawn_blocking(sign_batch).await else { return };
         run.payments.lock().flood_offered += batch_size;
-        let count = submit_batch(&run, tick.index, &payments).await.unwrap_or(0);
+        let count = submit_batch(&run, tick.index, &payments)
+            .await
+            .map_or(0, |errors| batch_size - errors.len());
         run.payments.lock().flood_acknowledged += count;
     };
     schedule_batches(run, period, send_batch).await
@@ -101,13 +114,15 @@ pub async fn send_ordinary_payments(run: Arc<Run>) -> anyhow::Result<()> {
         run.merchant.lock().send_times.insert(payments[0].compute_id(&tick.chain_id), tick.time);
         run.payments.lock().ordinary_batches += 1;
         for node_index in tick.index..tick.index + run.nodes.len() {
-            if submit_batch(&run, node_index, &payments)
+            let cause = match submit_batch(&run, node_index, &payments)
                 .await
-                .is_ok_and(|count| count == batch_size)
+                .map(|mut errors| errors.pop())
             {
-                break;
-            }
-            run.payments.lock().ordinary_retries += 1;
+                Ok(None) => break,
+                Ok(Some(error)) => error.message,
+                Err(error) => error.without_url().to_string(),
+            };
+            *run.payments.lock().ordinary_retries.entry(cause).or_default() += 1;
         }
     };
     schedule_batches(run, period, send_batch).await

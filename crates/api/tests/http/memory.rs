@@ -88,5 +88,7 @@ async fn a_large_request_head_is_accepted_only_while_the_budget_holds_it() {
         assert_eq!(socket.read_u8().await.is_ok(), is_answered);
         sockets.push(socket);
     }
+    let large_body = serde_json::to_vec(&vec![create_payment(1, 0); 100]).unwrap();
+    assert_eq!(server.post("/v1/payments/batch", large_body).await.status(), 200);
     assert_eq!(server.get("/v1/blocks/0").await.json::<BlockResponse>().await.unwrap().height.0, 0);
 }
