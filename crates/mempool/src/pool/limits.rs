@@ -1,7 +1,7 @@
 //! Applies the state limits to submissions, to peers' batches and to proposed blocks.
 
 use slotfin_ledger::{ExecutedBlock, FinalizedState, Ledger, PreparedPayment};
-use slotfin_types::UnixMs;
+use slotfin_types::{Payment, PaymentId, UnixMs};
 
 use super::{PaymentPool, PoolParts};
 use crate::Overload;
@@ -42,17 +42,45 @@ impl PoolParts {
         }
     }
 
-    /// Checks a client's payment against the limits, and charges it if it passes.
-    pub(super) fn charge_submission(
+    fn check_limits(
         &mut self,
         now: UnixMs,
         state: &FinalizedState,
         prepared: &PreparedPayment,
     ) -> Result<(), Overload> {
         let context = self.prepare_limit_check(now, state, Owner::Node(self.node));
-        (self.limiter.check_submission(&context, prepared))
-            .inspect_err(|_| self.counters.limited_payments += 1)?;
-        self.limiter.record_payment(state, context.origin.owner, prepared);
+        self.limiter.check_submission(&context, prepared).inspect_err(|_| {
+            self.counters.limited_payments += 1;
+            self.limited_slot = Some(self.spec.clock.get_slot(now));
+        })
+    }
+
+    /// Checks a client's payment before its signature, but only in a slot that had a refusal: the
+    /// check repeats a hash and an account look-up under the pool's lock.
+    pub(super) fn precheck_limits(
+        &mut self,
+        now: UnixMs,
+        state: &FinalizedState,
+        payment: &Payment,
+        id: PaymentId,
+    ) -> Result<(), Overload> {
+        match self.limited_slot == Some(self.spec.clock.get_slot(now))
+            && !self.store.is_pending(&id)
+        {
+            true => self.check_limits(now, state, &PreparedPayment::new(*payment, id)),
+            false => Ok(()),
+        }
+    }
+
+    /// Checks a client's verified payment, and charges it if it passes.
+    pub(super) fn charge_submission(
+        &mut self,
+        now: UnixMs,
+        state: &FinalizedState,
+        prepared: &PreparedPayment,
+    ) -> Result<(), Overload> {
+        self.check_limits(now, state, prepared)?;
+        self.limiter.record_payment(state, Owner::Node(self.node), prepared);
         Ok(())
     }
 

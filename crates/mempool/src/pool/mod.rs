@@ -19,7 +19,9 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_ledger::{FinalizedState, PAYMENTS_PER_LOCK, StateReader, StateSize, create_hasher};
-use slotfin_types::{Bitfield, ChainSpec, Hash, NodeIndex, Payment, PaymentId, SlotClock, UnixMs};
+use slotfin_types::{
+    Bitfield, ChainSpec, Hash, NodeIndex, Payment, PaymentId, Slot, SlotClock, UnixMs,
+};
 
 pub use blocks::{Candidates, Resolution};
 pub use durability::LogWrite;
@@ -49,6 +51,8 @@ struct PoolParts {
     store: BatchStore,
     admission: AdmissionControl,
     limiter: StateLimiter,
+    /// The last slot in which a state limit refused a submission.
+    limited_slot: Option<Slot>,
     block_limit: BlockLimit,
     sealer: Sealer,
     commit: GroupCommit,
@@ -85,6 +89,7 @@ impl PoolParts {
             commit: GroupCommit::default(),
             store: BatchStore::new(hasher.clone(), memory),
             limiter: StateLimiter::new(hasher.clone()),
+            limited_slot: None,
             admission: AdmissionControl::new(hasher, setup.state.get_finalized_header().slot),
             block_limit: BlockLimit::new(max_block_payments),
             replication: ReplicationRule::new(&spec.membership),

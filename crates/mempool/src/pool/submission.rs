@@ -28,6 +28,7 @@ impl PaymentPool {
             let check_entry =
                 |((client, payment), id): (&(ClientId, Payment), &PaymentId)| match pool
                     .check_capacity(now, *client, payment)
+                    .and_then(|()| Ok(pool.precheck_limits(now, state, payment, *id)?))
                 {
                     Ok(()) => Ok(Admission { id: *id, is_included: false }),
                     Err(refusal) => pool.find_known_id(state, id).ok_or(refusal),
