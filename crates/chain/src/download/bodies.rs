@@ -33,16 +33,6 @@ impl BodyPurpose {
     fn is_finalized(self) -> bool {
         self != Self::Import
     }
-
-    /// The number of peers over which one body is striped. Each peer reads a whole finalized block
-    /// from its disk to serve a part of it.
-    fn get_stripe_width(self) -> usize {
-        match self {
-            Self::Import => 8,
-            Self::Sync => 3,
-            Self::Backfill => 1,
-        }
-    }
 }
 
 /// Whether a finalized block is downloaded with its own finality proof. A proof is 230 KiB or more,
@@ -237,12 +227,7 @@ impl Download {
             layout,
             header,
             purpose,
-            transfer: Transfer::new(
-                holders,
-                layout.count_parts(&header),
-                part_bytes,
-                purpose.get_stripe_width(),
-            ),
+            transfer: Transfer::new(holders, layout.count_parts(&header), part_bytes),
             parts: BTreeMap::new(),
             senders: BTreeMap::new(),
             forgery: None,

@@ -125,7 +125,7 @@ impl SnapshotDownload {
         let loader = SnapshotLoader::new(child.parent_state_root, &chunk.bytes, self.seed).ok()?;
         let chunk_count = loader.get_chunk_count();
         tracing::info!(%sender, height = %chunk.height, chunk_count, "downloading a snapshot");
-        self.transfer = Transfer::new(vec![sender], chunk_count, CHUNK_BYTES, usize::MAX);
+        self.transfer = Transfer::new(vec![sender], chunk_count, CHUNK_BYTES);
         self.attempt = Some(Attempt { loader, peer: sender });
         Some(())
     }

@@ -31,8 +31,6 @@ pub(super) struct Transfer {
     holders: Vec<NodeIndex>,
     part_count: u32,
     part_bytes: u64,
-    /// The number of peers over which the parts are striped.
-    stripe_width: usize,
     received_parts: Bitfield,
     /// For missing parts, oldest first.
     requests: Vec<PartRequest>,
@@ -47,17 +45,11 @@ pub(super) struct Transfer {
 }
 
 impl Transfer {
-    pub fn new(
-        holders: Vec<NodeIndex>,
-        part_count: u32,
-        part_bytes: usize,
-        stripe_width: usize,
-    ) -> Self {
+    pub fn new(holders: Vec<NodeIndex>, part_count: u32, part_bytes: usize) -> Self {
         Self {
             holders,
             part_count,
             part_bytes: MIN_PART_BYTES.max(part_bytes as u64),
-            stripe_width,
             received_parts: Bitfield::default(),
             requests: Vec::new(),
             asked_peers: Vec::new(),
@@ -71,7 +63,7 @@ impl Transfer {
 
     /// A transfer of one small part.
     pub fn with_one_part(holders: Vec<NodeIndex>) -> Self {
-        Self::new(holders, 1, 0, 1)
+        Self::new(holders, 1, 0)
     }
 
     /// Adds nodes that probably hold the data, best first.
@@ -114,7 +106,6 @@ impl Transfer {
     /// one peer, so that a liar cannot add a wrong part to those of an honest peer.
     pub fn reject_parts(&mut self) {
         (self.is_single_sender, self.has_progress_in_pass) = (true, false);
-        self.stripe_width = 1;
         self.discard_parts();
     }
 
@@ -148,12 +139,11 @@ impl Transfer {
         let candidates = self.list_candidates_of_pass(context, topic);
         let mut requested_parts = self.received_parts.clone();
         self.requests.iter().for_each(|request| _ = requested_parts.insert(request.index as usize));
-        let stripe = &candidates[..candidates.len().min(self.stripe_width)];
         for index in (0..self.part_count).filter(|index| !requested_parts.contains(*index as usize))
         {
             let peers = &context.peers;
             let available =
-                stripe.iter().filter(|peer| peers.has_capacity(**peer, topic, self.part_bytes));
+                candidates.iter().filter(|peer| peers.has_capacity(**peer, topic, self.part_bytes));
             let Some(&peer) = available.min_by_key(|peer| peers.count_queued_bytes(**peer, topic))
             else {
                 break;
@@ -281,6 +271,9 @@ impl Transfer {
         candidates.sort_by_cached_key(|peer| {
             (!self.asked_peers.contains(peer), peers.count_queued_bytes(*peer, topic))
         });
+        if self.is_single_sender {
+            candidates.truncate(1);
+        }
         candidates
     }
 }

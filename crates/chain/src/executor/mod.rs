@@ -87,7 +87,6 @@ impl Resources {
                     true => self.store.lock().finalize_after_gap(&finality, &blocks)?,
                     false => self.store.lock().finalize(&finality, &blocks)?,
                 }
-                self.server.clear_cache();
                 return Ok(TaskOutput::Finalized(next_spec));
             }
             Task::Backfill(blocks) => {

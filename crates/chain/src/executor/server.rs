@@ -1,11 +1,10 @@
 //! Reads and encodes the answers to peers' requests, off the core's thread.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
 use slotfin_ledger::Snapshot;
 use slotfin_storage::{ChainReader, SnapshotStore};
-use slotfin_types::{Block, BlockHeader, Height, Payment};
+use slotfin_types::{Block, BlockHeader, Height};
 
 use crate::{
     EpochRegistry,
@@ -18,23 +17,16 @@ use crate::{
 
 /// What a job, and each header read from disk, count toward a peer's byte quota.
 const OPERATION_COST_BYTES: usize = 4_096;
-const CACHED_BLOCK_COUNT: usize = 4;
 
 pub(super) struct Server {
     reader: ChainReader,
     snapshots: SnapshotStore,
     layout: PartLayout,
-    /// The last blocks read from disk, so that a block is read once for all of its parts.
-    cached_blocks: Mutex<VecDeque<Arc<Block>>>,
 }
 
 impl Server {
     pub fn new(reader: ChainReader, snapshots: SnapshotStore, layout: PartLayout) -> Self {
-        Self { reader, snapshots, layout, cached_blocks: Mutex::default() }
-    }
-
-    pub fn clear_cache(&self) {
-        self.cached_blocks.lock().clear();
+        Self { reader, snapshots, layout }
     }
 
     pub fn serve_request(&self, task: ServeTask, epochs: &EpochRegistry) -> TaskOutput {
@@ -83,36 +75,33 @@ impl Server {
         held_block: Option<Arc<Block>>,
         read_bytes: &mut usize,
     ) -> Option<Message> {
-        let block = held_block.or_else(|| self.read_block(request.height, read_bytes))?;
-        if block.header.compute_root() != request.root
-            || request.part_index >= self.layout.count_parts(&block.header)
-        {
+        let BodyRequest { root, height, part_index, includes_proof } = request;
+        let header = match &held_block {
+            Some(block) => block.header,
+            None => self.reader.read_header(height).ok()?,
+        };
+        if header.compute_root() != root || part_index >= self.layout.count_parts(&header) {
             return None;
         }
-        let (payments, outcomes, change) = self.layout.get_part(&block, request.part_index);
-        let proof = request.includes_proof.then(|| self.reader.read_own_proof(request.height));
-        Some(Message::Body(BodyPart {
-            request,
-            payments: payments.to_vec(),
-            outcomes: outcomes.to_vec(),
-            change,
-            proof: proof.flatten().filter(|proof| proof.checkpoint.root == request.root),
-        }))
-    }
-
-    fn read_block(&self, height: Height, read_bytes: &mut usize) -> Option<Arc<Block>> {
-        let is_match = |block: &&Arc<Block>| block.header.height == height;
-        if let Some(block) = self.cached_blocks.lock().iter().find(is_match) {
-            return Some(block.clone());
-        }
-        let block = Arc::new(self.reader.read_block(height).ok()?);
-        *read_bytes += block.payments.len() * Payment::ENCODED_BYTES;
-        if self.layout.count_parts(&block.header) > 1 {
-            let mut cached_blocks = self.cached_blocks.lock();
-            cached_blocks.push_front(block.clone());
-            cached_blocks.truncate(CACHED_BLOCK_COUNT);
-        }
-        Some(block)
+        let (payments, outcomes, change) = match held_block {
+            Some(block) => {
+                let (payments, outcomes, change) = self.layout.get_part(&block, part_index);
+                (payments.to_vec(), outcomes.to_vec(), change)
+            }
+            None => {
+                // The requester verifies the body. The checksum is for this node, which repairs a
+                // corrupt block instead of serving it for ever.
+                if part_index == 0 {
+                    *read_bytes += self.reader.read_block_bytes(height).ok()?.len();
+                }
+                let indexes = self.layout.compute_part_range(&header, part_index);
+                let part = self.reader.read_unverified_part(height, indexes).ok()?;
+                (part.payments, part.outcomes, part.change)
+            }
+        };
+        let proof = includes_proof.then(|| self.reader.read_own_proof(height));
+        let proof = proof.flatten().filter(|proof| proof.checkpoint.root == root);
+        Some(Message::Body(BodyPart { request, payments, outcomes, change, proof }))
     }
 
     fn read_snapshot_chunk(

@@ -112,6 +112,29 @@ impl ChainReader {
         })
     }
 
+    /// The finalized block at `height` with only the leaves at `indexes`, which the caller verifies.
+    /// The change of a terminal block is its last leaf.
+    pub fn read_unverified_part(
+        &self,
+        height: Height,
+        indexes: std::ops::Range<usize>,
+    ) -> Result<Block, HistoryError> {
+        if height == Height(0) {
+            return self.read_block(height);
+        }
+        self.read_file(height, |file| {
+            let payment_count = file.summary.get_payment_count() as usize;
+            let [start, end] =
+                [indexes.start, indexes.end].map(|index| index.min(payment_count) as u32);
+            Ok(Block {
+                header: file.summary.header,
+                payments: file.read_payments(start..end)?,
+                outcomes: file.read_outcomes(start..end)?,
+                change: if indexes.contains(&payment_count) { file.read_change()? } else { None },
+            })
+        })
+    }
+
     /// The proof that finalizes a checkpoint of the block at `height` itself, if one is stored.
     pub fn read_own_proof(&self, height: Height) -> Option<CertifiedCheckpoint> {
         let history = &self.get_view().history;
