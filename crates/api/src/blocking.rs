@@ -84,6 +84,18 @@ impl FairQueue {
         Ok((client_queue.acquire_units(1).await?, client_queue))
     }
 
+    /// Runs `read`, which must not wait for the disk, on the calling thread in the turn of `client`.
+    pub(crate) async fn run_inline<T>(
+        &self,
+        client: IpAddr,
+        read: impl FnOnce() -> ApiResult<T>,
+    ) -> ApiResult<T> {
+        let _permit = self.admit_client(client).await?;
+        // Moves the client's backlog from the run queue, which all clients share, to its own queue.
+        tokio::task::yield_now().await;
+        read()
+    }
+
     fn get_client_queue(&self, client: IpAddr) -> Arc<ReadQueue> {
         let mut queues = self.client_queues.lock();
         // Removes idle clients before the map would grow.

@@ -27,6 +27,8 @@ use crate::{
 
 const MAX_CONCURRENT_LOOKUPS: usize = 8;
 const MAX_CONCURRENT_RECEIPTS: usize = 8;
+/// For each client. With fewer, the workers idle while permits pass between them.
+const MAX_CONCURRENT_INLINE_RECEIPTS: usize = 128;
 /// Each of these hashes a whole block.
 const MAX_CONCURRENT_UNCACHED_RECEIPTS: usize = 2;
 const MAX_CONCURRENT_STATEMENTS: usize = 4;
@@ -41,6 +43,7 @@ pub(crate) struct ApiState {
     pub(crate) is_stopping: watch::Sender<bool>,
     pub(crate) blocks: BlockCache,
     pub(crate) receipts: FairQueue,
+    pub(crate) inline_receipts: FairQueue,
     pub(crate) uncached_receipts: FairQueue,
     pub(crate) statements: FairQueue,
     pub(crate) scrapes: ReadQueue,
@@ -60,6 +63,7 @@ impl ApiState {
             is_stopping: watch::Sender::new(false),
             blocks: BlockCache::new(backend.clone(), MemoryLimits::new(config.memory_bytes)),
             receipts: FairQueue::new("receipts", MAX_CONCURRENT_RECEIPTS),
+            inline_receipts: FairQueue::new("receipts", MAX_CONCURRENT_INLINE_RECEIPTS),
             uncached_receipts: FairQueue::new(
                 "receipts of old blocks",
                 MAX_CONCURRENT_UNCACHED_RECEIPTS,

@@ -55,6 +55,12 @@ impl ReceiptClient {
             .await?)
     }
 
+    async fn read_node_cpu_seconds(&self) -> anyhow::Result<f64> {
+        let text = self.http.get(format!("{}/metrics", self.url)).send().await?.text().await?;
+        let value = text.lines().find_map(|line| line.strip_prefix("process_cpu_seconds_total "));
+        Ok(value.context("no CPU metric")?.parse()?)
+    }
+
     async fn check_receipt(self, scheduled_time: Instant) -> anyhow::Result<Duration> {
         let id = *self.newest_ids.borrow().choose(&mut rand::rng()).context("no payments")?;
         let receipt: Receipt = self.get_json(&format!("/v1/payments/{id}/receipt")).await?;
@@ -73,7 +79,9 @@ impl ReceiptClient {
             })
             .take_while(|time| std::future::ready(*time < start + PHASE_DURATION))
             .map(async |time| {
-                sleep_until(time).await;
+                if time > Instant::now() {
+                    sleep_until(time).await;
+                }
                 tokio::spawn(self.clone().check_receipt(time)).await?
             })
             .buffer_unordered(CONNECTION_COUNT)
@@ -95,7 +103,9 @@ impl ReceiptClient {
             .map(|record| record["finalized_ms"].to_string())
             .collect();
         let payment_count = self.newest_ids.borrow().len();
-        println!("  last block: {payment_count} payments; finalized_ms: {}", times.join(", "));
+        let cpu_seconds = self.read_node_cpu_seconds().await?;
+        println!("  node CPU so far: {cpu_seconds} s; last block: {payment_count} payments");
+        println!("  finalized_ms of the last slots: {}", times.join(", "));
         Ok(())
     }
 }

@@ -9,6 +9,10 @@ use slotfin_types::{
     api::{BatchItem, ErrorCode, ErrorResponse, PaymentResponse},
 };
 use tokio::time::{Instant, timeout_at};
+use utoipa::{
+    PartialSchema, ToSchema,
+    openapi::{ObjectBuilder, RefOr, Schema, Type},
+};
 
 use super::{
     DataRouteErrors,
@@ -22,6 +26,21 @@ use crate::{
 };
 
 const MAX_WAIT_MS: u64 = 120_000;
+
+/// The schema of `wait_ms`. It has no `format`, because a value above `int64` is valid too.
+struct WaitMs;
+
+impl PartialSchema for WaitMs {
+    fn schema() -> RefOr<Schema> {
+        ObjectBuilder::new()
+            .schema_type(Type::Integer)
+            .minimum(Some(0))
+            .maximum(Some(u64::MAX))
+            .into()
+    }
+}
+
+impl ToSchema for WaitMs {}
 
 /// Repeats `read_answer` after each new block, until its answer is final (`Break`) or the query's
 /// `wait_ms` has passed.
@@ -53,7 +72,7 @@ fn classify_answer<T>(is_final: bool, answer: T) -> ControlFlow<T, T> {
 #[utoipa::path(get, path = "/v1/payments/{id}", tag = "payments",
     params(
         ("id" = PaymentId, Path),
-        ("wait_ms" = Option<u64>, Query, maximum = 18446744073709551615u64,
+        ("wait_ms" = inline(Option<WaitMs>), Query,
             description = "Waits this long for a terminal status. Values over 120000 mean 120000."),
     ),
     responses((status = 200, description = "The status.", body = PaymentResponse), DataRouteErrors)
@@ -73,7 +92,7 @@ pub(super) async fn get_payment(
 
 /// The statuses of up to 1,000 payments.
 #[utoipa::path(post, path = "/v1/payments/statuses", tag = "payments", request_body = Vec<PaymentId>,
-    params(("wait_ms" = Option<u64>, Query, maximum = 18446744073709551615u64,
+    params(("wait_ms" = inline(Option<WaitMs>), Query,
         description = "Waits this long for any one of them to be terminal or an error. Values over \
                        120000 mean 120000.")),
     responses(
@@ -109,7 +128,7 @@ pub(super) async fn get_payments(
 #[utoipa::path(get, path = "/v1/payments/{id}/receipt", tag = "payments",
     params(
         ("id" = PaymentId, Path),
-        ("wait_ms" = Option<u64>, Query, maximum = 18446744073709551615u64,
+        ("wait_ms" = inline(Option<WaitMs>), Query,
             description = "Waits this long for a terminal status, which another node may have \
                            reported first. Values over 120000 mean 120000."),
     ),
@@ -132,10 +151,14 @@ pub(super) async fn get_receipt(
         ApiError::new(ErrorCode::NotFound, message)
     };
     let (height, backend) = (payment.height.ok_or_else(create_error)?, state.backend.clone());
-    // Readers of old history never delay the receipts of new blocks.
-    let is_quick =
-        backend.are_receipts_cached(height) || state.get_tip().height < height + LIVE_BLOCK_COUNT;
-    let queue = if is_quick { &state.receipts } else { &state.uncached_receipts };
-    let receipt = queue.run_read(client, move || backend.read_receipt(&id, height)).await?;
+    let (is_new, is_cached) =
+        (state.get_tip().height < height + LIVE_BLOCK_COUNT, backend.are_receipts_cached(height));
+    let read_receipt = move || backend.read_receipt(&id, height);
+    let receipt = match (is_new, is_cached) {
+        // The block is in the page cache, and a change of threads would cost more than the receipt.
+        (true, true) => state.inline_receipts.run_inline(client, read_receipt).await,
+        (false, false) => state.uncached_receipts.run_read(client, read_receipt).await,
+        _ => state.receipts.run_read(client, read_receipt).await,
+    }?;
     receipt.map(Json).ok_or_else(create_error)
 }

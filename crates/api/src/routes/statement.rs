@@ -29,14 +29,10 @@ const MAX_LIMIT: usize = 1_000;
 #[utoipa::path(get, path = "/v1/accounts/{key}/payments", tag = "chain",
     params(
         ("key" = AccountKey, Path),
-        ("from_height" = Option<u64>, Query, maximum = 18446744073709551615u64,
-            description = "The lowest height."),
-        ("before_height" = Option<u64>, Query, maximum = 18446744073709551615u64,
-            description = "The lowest height to exclude."),
-        ("from_time_ms" = Option<u64>, Query, maximum = 18446744073709551615u64,
-            description = "The earliest `time_ms`."),
-        ("before_time_ms" = Option<u64>, Query, maximum = 18446744073709551615u64,
-            description = "The earliest `time_ms` to exclude."),
+        ("from_height" = Option<u64>, Query, description = "The lowest height."),
+        ("before_height" = Option<u64>, Query, description = "The lowest height to exclude."),
+        ("from_time_ms" = Option<u64>, Query, description = "The earliest `time_ms`."),
+        ("before_time_ms" = Option<u64>, Query, description = "The earliest `time_ms` to exclude."),
         ("order" = inline(Option<Order>), Query, description = "The default is `asc`."),
         ("limit" = Option<u32>, Query, minimum = 1, maximum = 1000,
             description = "The size of a page. The default is 100."),
@@ -92,6 +88,16 @@ pub(super) async fn get_statement(
     state.statements.run_read(client, read_page).await
 }
 
+fn parse_bound(query: &QueryParameters, name: &str) -> ApiResult<Option<u64>> {
+    let convert = |value: i64| {
+        let refuse = |_| {
+            ApiError::new(ErrorCode::Malformed, format!("{name} is {value}, expected at least 0"))
+        };
+        value.try_into().map_err(refuse)
+    };
+    query.parse_value(name)?.map(convert).transpose()
+}
+
 /// The positions that all bounds of `query` allow. They end above the tip if later blocks may match.
 fn resolve_positions(
     backend: &dyn Backend,
@@ -99,13 +105,13 @@ fn resolve_positions(
     order: Order,
     tip_height: Height,
 ) -> ApiResult<Range<Position>> {
-    let mut start = Height(query.parse_value("from_height")?.unwrap_or(0).max(1));
-    let mut end = Height(query.parse_value("before_height")?.unwrap_or(u64::MAX));
-    if let Some(time_ms) = query.parse_value("from_time_ms")? {
+    let mut start = Height(parse_bound(query, "from_height")?.unwrap_or(0).max(1));
+    let mut end = Height(parse_bound(query, "before_height")?.unwrap_or(u64::MAX));
+    if let Some(time_ms) = parse_bound(query, "from_time_ms")? {
         start = start
             .max(find_first_height_at(backend, time_ms, tip_height)?.unwrap_or(tip_height + 1));
     }
-    if let Some(time_ms) = query.parse_value("before_time_ms")? {
+    if let Some(time_ms) = parse_bound(query, "before_time_ms")? {
         end = end.min(find_first_height_at(backend, time_ms, tip_height)?.unwrap_or(end));
     }
     let (start, end) = (Position::from(start), Position::from(end));
