@@ -221,8 +221,10 @@ mod tests {
 
     #[test]
     fn a_direct_frame_has_the_documented_bytes() {
-        let packet = Packet::new(Topic::Partials, Slot(7), &9u8).pad_to(4);
-        let expected = [2, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 3, 0, 0, 0, 9];
+        let packet =
+            Packet { epoch: Epoch(5), ..Packet::new(Topic::Partials, Slot(7), &9u8).pad_to(4) };
+        let expected =
+            [2, 7, 0, 0, 0, 0, 0, 0, 0, 5, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 3, 0, 0, 0, 9];
         assert_eq!(encode_frame(&packet), expected);
     }
 
@@ -253,7 +255,7 @@ mod tests {
     #[test]
     fn an_oversized_body_is_refused_by_its_header() {
         let mut header = [0; HEADER_BYTES];
-        header[13..17].copy_from_slice(&u32::MAX.to_le_bytes());
+        header[17..21].copy_from_slice(&u32::MAX.to_le_bytes());
         assert!(matches!(decode_header(&header), Err(FrameError::TooLarge { part: "body", .. })));
     }
 }

@@ -76,6 +76,12 @@ impl LocalNode {
 
         let node = member.or(joiner).or(former_member).unwrap_or(NodeIndex::OBSERVER);
         if node == NodeIndex::OBSERVER && secrets.check_validators(&latest, node).is_err() {
+            let own_address = config.network.listen.to_string();
+            anyhow::ensure!(
+                config.network.peers.iter().any(|peer| peer.address != own_address),
+                "identity {} of key_file is not in genesis, and network.peers has no other node that could admit it",
+                identities[0]
+            );
             tracing::warn!(identity = %identities[0], "key_file has validator keys, but its identity is in no known validator set; the node is an observer until a change admits it");
         } else {
             directory.bind_to_node(member.or(former_member.filter(|_| joiner.is_none())))?;

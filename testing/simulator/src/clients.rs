@@ -3,7 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use rand::{Rng as _, SeedableRng as _, seq::IndexedRandom as _};
+use rand::{
+    Rng as _, SeedableRng as _,
+    seq::{IndexedRandom as _, IteratorRandom as _},
+};
 use rand_chacha::ChaCha8Rng;
 use slotfin_core::queries::read_payment;
 use slotfin_mempool::{Answer, Undecided};
@@ -39,6 +42,8 @@ pub(crate) struct Clients<'a> {
     /// The requests without an answer, each after its deadline.
     open_requests: BTreeMap<RequestId, (UnixMs, Attempt)>,
     request_count: u64,
+    /// Of the latest epoch.
+    node_count: u32,
     submissions: Vec<Submission>,
     answers: Vec<PaymentAnswer>,
     balances: Vec<BalanceSample>,
@@ -83,6 +88,7 @@ impl<'a> Clients<'a> {
             attempts: EventQueue::default(),
             open_requests: BTreeMap::new(),
             request_count: 0,
+            node_count: 0,
             submissions: Vec::new(),
             answers: Vec::new(),
             balances: Vec::new(),
@@ -108,6 +114,7 @@ impl<'a> Clients<'a> {
 
     /// Handles the answers and the timeouts, and sends the attempts that are due.
     pub fn submit_due_payments(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        self.node_count = cluster.spec.membership.node_count() as u32;
         let now = cluster.now;
         for (request, answer) in std::mem::take(&mut cluster.answers) {
             if let Some((_, attempt)) = self.open_requests.remove(&request) {
@@ -121,7 +128,13 @@ impl<'a> Clients<'a> {
             self.handle_result(now, attempt, AttemptResult::NoAnswer);
         }
         while let Some((_, attempts)) = self.attempts.pop_due_events(now) {
-            for attempt in attempts {
+            for mut attempt in attempts {
+                // The clients of a node that has left move to the remaining ones.
+                if cluster.spec.set.get_member(attempt.submission.entry_node).is_none()
+                    && let Some((member, _)) = cluster.spec.set.iter_members().choose(&mut self.rng)
+                {
+                    attempt.submission.entry_node = member;
+                }
                 let node = attempt.submission.entry_node;
                 self.request_count += 1;
                 if cluster.hosts[node.to_usize()]
@@ -142,8 +155,7 @@ impl<'a> Clients<'a> {
         let Some(retry_ms) = attempt.handle_result(result, now, &self.run) else {
             return self.submissions.push(attempt.submission);
         };
-        let (node, node_count) =
-            (attempt.submission.entry_node, self.context.scenario.network.nodes as u32);
+        let (node, node_count) = (attempt.submission.entry_node, self.node_count);
         let offset = self.rng.random_range(1..node_count.max(2));
         attempt.submission.entry_node = NodeIndex((node.0 + offset) % node_count);
         self.attempts.push_event(retry_ms, attempt);

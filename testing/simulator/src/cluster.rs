@@ -3,20 +3,24 @@
 //! No packet arrives in the millisecond in which it was sent. The hosts of one millisecond are
 //! therefore independent, and running them in parallel does not change the outcome.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use slotfin_mempool::Answer;
-use slotfin_testkit::conditions::{Conditions, FaultWindow};
-use slotfin_types::{Bitfield, NodeIndex, UnixMs};
+use slotfin_testkit::{
+    conditions::{Conditions, FaultWindow},
+    scenario::FaultKind,
+    timeline::{EpochSpan, Timeline},
+};
+use slotfin_types::{Bitfield, ChainSpec, NodeIndex, UnixMs};
 
 use crate::{
     context::{Context, GENESIS_TIME_MS},
     event_queue::EventQueue,
     host::Host,
-    network::Network,
+    network::{Network, TransportEvent},
     process::RequestId,
 };
 
@@ -27,6 +31,12 @@ pub(crate) struct Cluster {
     pub now: UnixMs,
     pub hosts: Vec<Host>,
     pub network: Network,
+    /// The latest epoch that any node has entered.
+    pub spec: Arc<ChainSpec>,
+    /// One entry for each epoch through that of `spec`.
+    pub epochs: Vec<EpochSpan>,
+    /// The nodes that have not been started yet, or have left.
+    absent_nodes: BTreeSet<NodeIndex>,
     /// The faults that have started.
     pub fault_windows: Vec<FaultWindow>,
     /// The first hops of the latest broadcast over a relay tree.
@@ -42,16 +52,21 @@ impl Cluster {
     /// Hosts that all start at genesis.
     pub fn new(context: &Arc<Context>) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(context.scenario.seed);
-        let nodes = context.spec.membership.iter_nodes();
+        let node_count = context.scenario.get_total_node_count();
+        let nodes = (0..node_count as u32).map(NodeIndex);
+        let node_stakes = context.scenario.list_epoch_stakes().swap_remove(0);
         let mut cluster = Self {
             now: GENESIS_TIME_MS,
+            spec: context.spec.clone(),
+            epochs: vec![EpochSpan { span: 0..UnixMs::MAX, node_stakes }],
+            absent_nodes: nodes.clone().skip(context.scenario.network.nodes).collect(),
             hosts: nodes.map(|node| Host::new(context.clone(), node, rng.random())).collect(),
             network: Network::new(context.clone(), rng.random()),
             fault_windows: Vec::new(),
             latest_relays: Vec::new(),
             answers: Vec::new(),
             timers: EventQueue::default(),
-            wakeups: vec![None; context.scenario.network.nodes],
+            wakeups: vec![None; node_count],
         };
         cluster.apply_faults();
         cluster
@@ -59,12 +74,47 @@ impl Cluster {
 
     /// Applies the windows that are active now. Due at the start and the end of each window.
     pub fn apply_faults(&mut self) {
-        let conditions = Conditions::new(&self.fault_windows, self.now);
+        let (mut windows, nodes) =
+            (self.fault_windows.clone(), self.absent_nodes.iter().copied().collect());
+        windows.push(FaultWindow {
+            start_ms: 0,
+            end_ms: UnixMs::MAX,
+            nodes,
+            kind: FaultKind::Kill {},
+        });
+        let conditions = Conditions::new(&windows, self.now);
         self.network.apply_conditions(self.now, &conditions);
         for host in &mut self.hosts {
             host.set_conditions(self.now, conditions.get_node(host.node));
         }
         (0..self.hosts.len() as u32).for_each(|index| self.wake_host(NodeIndex(index)));
+    }
+
+    /// Stops `nodes` for good, or starts them for the first time.
+    pub fn set_absent(&mut self, nodes: &[NodeIndex], is_absent: bool) {
+        let previous_count = self.absent_nodes.len();
+        match is_absent {
+            true => self.absent_nodes.extend(nodes),
+            false => self.absent_nodes.retain(|node| !nodes.contains(node)),
+        }
+        if self.absent_nodes.len() != previous_count {
+            self.apply_faults();
+        }
+    }
+
+    /// The hosts that have been started and have not left.
+    pub fn iter_present_hosts(&self) -> impl Iterator<Item = &Host> {
+        self.hosts.iter().filter(|host| !self.absent_nodes.contains(&host.node))
+    }
+
+    /// The timeline of the faults and the epochs in `run_span`.
+    pub fn build_timeline(&self, run_span: std::ops::Range<UnixMs>) -> Timeline {
+        Timeline::from_epochs(
+            self.spec.clock,
+            run_span,
+            self.epochs.clone(),
+            self.fault_windows.clone(),
+        )
     }
 
     pub fn wake_host(&mut self, node: NodeIndex) {
@@ -96,6 +146,24 @@ impl Cluster {
             .collect();
         let conditions = Conditions::new(&self.fault_windows, self.now);
         self.network.deliver_due_events(self.now, &conditions, |node, event| {
+            let event = match event {
+                TransportEvent::Handover(peer, _) => {
+                    let get_sets = |node: NodeIndex| {
+                        Some(
+                            self.hosts[node.to_usize()]
+                                .get_running_process()?
+                                .view
+                                .get_epochs()
+                                .get_sets(),
+                        )
+                    };
+                    let next_spec = get_sets(node)
+                        .zip(get_sets(peer))
+                        .and_then(|(own, later)| later.get_for_epoch(own.get_latest().epoch + 1));
+                    TransportEvent::Handover(peer, next_spec.and_then(|spec| spec.handover.clone()))
+                }
+                event => event,
+            };
             self.hosts[node.to_usize()].inbox.push(event);
             active.insert(node.to_usize());
         });
@@ -118,6 +186,9 @@ impl Cluster {
                 && let Some(time_ms) = wakeup
             {
                 self.timers.push_event(time_ms, host.node);
+            }
+            if let Some(peer_set) = host.effects.peer_set.take() {
+                self.network.set_peer_set(now, host.node, peer_set);
             }
             self.answers.append(&mut host.effects.answers);
             for outgoing in host.effects.packets.drain(..) {

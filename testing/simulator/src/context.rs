@@ -25,7 +25,7 @@ pub(crate) struct Context {
     pub options: Options,
     pub spec: Arc<ChainSpec>,
     pub chain_config: ChainConfig,
-    pub node_stakes: Vec<u64>,
+
     /// The number of scenario payments that one simulated payment stands for.
     pub payment_scale: u32,
     /// In ascending order.
@@ -41,7 +41,7 @@ impl Context {
         let mut scenario = scenario.clone();
         scenario.network.wallets = scenario.network.wallets.min(MAX_WALLETS);
         scenario.load_steps.iter_mut().for_each(|step| step.tps = step.tps.div_ceil(payment_scale));
-        let Fleet { validators, node_stakes } = Fleet::new(&scenario.network, scenario.seed);
+        let Fleet { validators, .. } = Fleet::new(&scenario.network, scenario.seed);
         let mut genesis = Genesis::without_keys(scenario.network.nodes, validators);
         // The seed reaches the chain id through this key, and so varies the proposer ranking.
         genesis.nodes[0].identity.0 = hash_parts(&[&scenario.seed.to_le_bytes()]).0;
@@ -74,7 +74,7 @@ impl Context {
                 payment_scale: payment_scale.try_into()?,
                 ..ChainConfig::default()
             },
-            node_stakes,
+
             payment_scale,
             wallets,
             accounts,

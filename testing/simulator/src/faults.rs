@@ -125,12 +125,13 @@ impl<'a> FaultInjector<'a> {
 impl FaultStart<'_> {
     /// The nodes that the fault's `target` names.
     pub fn resolve_target(&self) -> Result<Vec<NodeIndex>, ScenarioError> {
-        let Context { scenario, node_stakes, .. } = self.context;
+        let scenario = &self.context.scenario;
+        let node_stakes = &self.cluster.epochs[self.cluster.spec.epoch.0 as usize].node_stakes;
         scenario.resolve_target(self.fault_index, node_stakes, |duty| self.list_duty_holders(duty))
     }
 
     pub fn list_duty_holders(&self, duty: Duty) -> Vec<NodeIndex> {
-        let (spec, cluster) = (&self.context.spec, self.cluster);
+        let (spec, cluster) = (&self.cluster.spec, self.cluster);
         match duty {
             Duty::Proposer => (1..=cluster.hosts.len() as u64)
                 .map(|offset| rank_proposers(spec, spec.clock.get_slot(cluster.now) + offset)[0])

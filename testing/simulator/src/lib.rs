@@ -4,6 +4,7 @@
 //! are models. Scenarios, history checks and the report are those of `slotfin-testkit`. Read
 //! [`simulate_scenario`] first.
 
+mod changes;
 mod clients;
 mod cluster;
 mod context;
@@ -15,6 +16,7 @@ mod observer;
 mod options;
 mod process;
 mod random;
+mod random_changes;
 mod recovery_tests;
 mod report;
 mod search;

@@ -51,7 +51,7 @@ impl Options {
         let rates = scenario.load_steps.iter().map(|step| step.tps);
         let peak_tps =
             rates.chain(floods.map(|_| FLOOD_BLOCKS_PER_SLOT * full_block_tps)).fold(1, u32::max);
-        let total_tps = u64::from(peak_tps) * scenario.network.nodes as u64;
+        let total_tps = u64::from(peak_tps) * scenario.get_total_node_count() as u64;
         self.payment_scale.map_or(total_tps.div_ceil(MAX_TOTAL_TPS) as u32, u32::from)
     }
 }
@@ -67,6 +67,8 @@ pub struct Overrides {
     pub profile: Option<ProverProfile>,
     /// `duration_s`. Faults that would start later are removed.
     pub duration_s: Option<f64>,
+    /// Whether drawn and searched scenarios change the validator set.
+    pub has_changes: bool,
 }
 
 impl Overrides {
@@ -82,6 +84,7 @@ impl Overrides {
         self.apply_to_network(&mut scenario.network);
         scenario.duration_s = self.duration_s.unwrap_or(scenario.duration_s);
         scenario.faults.retain(|fault| fault.at_s <= scenario.duration_s);
+        scenario.changes.retain(|change| change.at_s <= scenario.duration_s);
         scenario.validate().map(|()| scenario)
     }
 }

@@ -10,7 +10,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use slotfin_adversary::Misbehavior;
 use slotfin_testkit::{
-    fleet::{Distribution, Fleet},
+    fleet::Distribution,
     scenario::{
         Duty, Fault, FaultKind, Impairment, LoadStep, NetworkSettings, Scenario, Selection, Target,
         TrafficSettings,
@@ -18,7 +18,7 @@ use slotfin_testkit::{
 };
 use slotfin_types::{MAX_CLOCK_SKEW_MS, NodeIndex};
 
-use crate::Overrides;
+use crate::{Overrides, random_changes::draw_changes};
 
 const BEHAVIORS: &[Misbehavior] = &[
     Misbehavior::Equivocate,
@@ -34,6 +34,9 @@ const BEHAVIORS: &[Misbehavior] = &[
 const DURATION_S: f64 = 100.0;
 /// Later faults would leave too little time to observe their effect.
 const LAST_FAULT_START_S: f64 = 60.0;
+const LAST_CHANGE_START_S: f64 = 45.0;
+/// From the start of a change without faults to the first finality of its epoch.
+pub(crate) const CHANGE_DURATION_S: f64 = 24.0;
 /// Long enough for one set of nodes to recover before the next set loses its disks.
 const DISK_LOSS_INTERVAL_S: f64 = 24.0;
 
@@ -101,27 +104,30 @@ fn draw_rare_settings(seed: u64, network: &mut NetworkSettings, load_steps: &mut
 
 struct FaultGenerator {
     rng: ChaCha8Rng,
-    node_stakes: Vec<u64>,
+    /// The stake of each node in each epoch.
+    epoch_stakes: Vec<Vec<u64>>,
 }
 
 impl FaultGenerator {
     /// A maximal random set of nodes with less than a third of stake, or exactly a third if
-    /// `may_equal_third`. It may be empty.
+    /// `may_equal_third`. This holds in every epoch. It may be empty.
     fn draw_minority(&mut self, may_equal_third: bool) -> Vec<NodeIndex> {
-        let total_stake: u64 = self.node_stakes.iter().sum();
-        let mut spare_stake = (total_stake - u64::from(!may_equal_third)) / 3;
+        let total_stakes = self.epoch_stakes.iter().map(|stakes| stakes.iter().sum::<u64>());
+        let mut spare_stakes: Vec<_> =
+            total_stakes.map(|total| (total - u64::from(!may_equal_third)) / 3).collect();
         let mut nodes = self.list_nodes();
         nodes.shuffle(&mut self.rng);
         nodes.retain(|node| {
-            let remainder = spare_stake.checked_sub(self.node_stakes[node.to_usize()]);
-            spare_stake = remainder.unwrap_or(spare_stake);
-            remainder.is_some()
+            let remainders: Option<_> = (spare_stakes.iter().zip(&self.epoch_stakes))
+                .map(|(spare, stakes)| spare.checked_sub(stakes[node.to_usize()]))
+                .collect();
+            remainders.map(|remainders| spare_stakes = remainders).is_some()
         });
         nodes
     }
 
     fn list_nodes(&self) -> Vec<NodeIndex> {
-        (0..self.node_stakes.len() as u32).map(NodeIndex).collect()
+        (0..self.epoch_stakes[0].len() as u32).map(NodeIndex).collect()
     }
 
     /// All of `nodes` or a random subset; `None` if there are none.
@@ -136,8 +142,10 @@ impl FaultGenerator {
 
     fn draw_unrestricted_target(&mut self) -> Option<Target> {
         const SHARE: f64 = 0.33;
-        let max_stake = self.node_stakes.iter().sum::<u64>() as f64 * SHARE;
-        let has_small_node = self.node_stakes.iter().any(|stake| (*stake as f64) < max_stake);
+        let has_small_node = self.epoch_stakes.iter().all(|stakes| {
+            let max_stake = stakes.iter().sum::<u64>() as f64 * SHARE;
+            stakes.iter().any(|stake| *stake > 0 && (*stake as f64) < max_stake)
+        });
         if !has_small_node || self.rng.random_bool(0.4) {
             return self.draw_subset(&self.list_nodes(), 0.1);
         }
@@ -186,6 +194,21 @@ impl FaultGenerator {
                 kind: draw_disk_loss(&mut self.rng),
             })
         });
+        faults.collect()
+    }
+
+    /// Kills all nodes at some step of a few of the changes that start at `times_s`.
+    fn draw_kills_of_all(&mut self, times_s: &[f64]) -> Vec<Fault> {
+        let rng = &mut self.rng;
+        let faults =
+            times_s.iter().filter(|_| rng.random_bool(0.15)).collect::<Vec<_>>().into_iter().map(
+                |at_s| Fault {
+                    at_s: at_s.round() + draw_seconds(rng, CHANGE_DURATION_S),
+                    duration_s: draw_seconds(rng, 4.0),
+                    target: Target::All,
+                    kind: FaultKind::Kill {},
+                },
+            );
         faults.collect()
     }
 
@@ -246,18 +269,29 @@ pub fn draw_scenario(
     }
     overrides.apply_to_network(&mut network);
     network.validate()?;
-    let mut generator = FaultGenerator { rng, node_stakes: Fleet::new(&network, seed).node_stakes };
+    let change_count = if overrides.has_changes { rng.random_range(1..=3) } else { 0 };
+    let mut times_s: Vec<_> = (0..change_count)
+        .map(|_| {
+            draw_seconds(
+                &mut rng,
+                LAST_CHANGE_START_S.min(overrides.duration_s.unwrap_or(DURATION_S)),
+            )
+        })
+        .collect();
+    times_s.sort_by(f64::total_cmp);
+    let changes = draw_changes(&mut rng, &network, &times_s);
+    let scenario =
+        Scenario { seed, duration_s: DURATION_S, network, changes, ..Scenario::default() };
+    scenario.validate()?;
+    let mut generator = FaultGenerator { rng, epoch_stakes: scenario.list_epoch_stakes() };
     let mut faults = if generator.rng.random_bool(0.08) {
         generator.draw_sequential_disk_losses()
     } else {
-        generator.draw_overlapping_faults()
+        [generator.draw_overlapping_faults(), generator.draw_kills_of_all(&times_s)].concat()
     };
     faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
     overrides.apply_to_scenario(Scenario {
         name: format!("random-{seed}"),
-        seed,
-        duration_s: DURATION_S,
-        network,
         traffic: TrafficSettings {
             sender_skew: 0.8,
             entry_skew: 0.7,
@@ -268,5 +302,6 @@ pub fn draw_scenario(
         },
         load_steps,
         faults,
+        ..scenario
     })
 }

@@ -8,12 +8,13 @@ use slotfin_testkit::{
     check::{check_inclusion, check_liveness},
     report::{NodeUsage, Report, summarize_slots},
     scenario::Scenario,
-    timeline::{MAX_RECOVERY_SLOTS, Timeline},
+    timeline::MAX_RECOVERY_SLOTS,
 };
 use slotfin_types::UnixMs;
 
 use crate::{
     Options, SimulationReport,
+    changes::ChangeDriver,
     clients::Clients,
     cluster::Cluster,
     context::Context,
@@ -24,7 +25,7 @@ use crate::{
     report::TrafficCounters,
 };
 
-const SAMPLE_PERIOD_MS: u64 = 200;
+pub(crate) const SAMPLE_PERIOD_MS: u64 = 200;
 const MAX_STARTUP_SLOTS: u64 = 12;
 /// Long enough to check the recovery from a fault that ends with the load.
 const MIN_DRAIN_SLOTS: u64 = MAX_RECOVERY_SLOTS + 1;
@@ -57,6 +58,7 @@ pub(crate) fn run_simulation(
         start_ms: cluster.now,
         injector: FaultInjector::new(&context, cluster.now, resolve_target),
         clients: Clients::new(&context, cluster.now)?,
+        changes: ChangeDriver::new(&context, cluster.now)?,
         observer: Observer::new(context.spec.clock, &mut cluster),
         cluster,
     };
@@ -71,7 +73,7 @@ pub(crate) fn run_simulation(
 }
 
 fn find_unready_host(cluster: &Cluster) -> Option<&Host> {
-    cluster.hosts.iter().find(|host| host.get_ready_process().is_none())
+    cluster.iter_present_hosts().find(|host| host.get_ready_process().is_none())
 }
 
 /// Runs to the start of the first slot after every node is ready.
@@ -96,6 +98,7 @@ struct Simulation<'a> {
     cluster: Cluster,
     injector: FaultInjector<'a>,
     clients: Clients<'a>,
+    changes: ChangeDriver<'a>,
     observer: Observer,
 }
 
@@ -111,6 +114,7 @@ impl Simulation<'_> {
                 self.injector.run_due_steps(&mut self.cluster)?;
                 self.clients.submit_due_payments(&mut self.cluster)?;
             }
+            self.changes.run_step(&mut self.cluster)?;
             self.observer.sample_nodes(&mut self.cluster)?;
             self.clients.send_random_queries(&self.cluster.hosts);
         }
@@ -122,8 +126,16 @@ impl Simulation<'_> {
             process.pool.get_stats().pending_payments == 0
                 && process.view.get_progress().missing_block_count == 0
         };
-        self.clients.is_finished(&self.cluster.hosts[0])
-            && self.cluster.hosts.iter().all(|host| host.get_ready_process().is_some_and(is_idle))
+        self.changes.check_completion(&self.cluster).is_none()
+            && self
+                .cluster
+                .iter_present_hosts()
+                .next()
+                .is_some_and(|host| self.clients.is_finished(host))
+            && self
+                .cluster
+                .iter_present_hosts()
+                .all(|host| host.get_ready_process().is_some_and(is_idle))
     }
 
     fn compute_usage(&self) -> NodeUsage {
@@ -140,9 +152,9 @@ impl Simulation<'_> {
 
     fn build_report(self, load_slots: u64) -> SimulationReport {
         let node = self.compute_usage();
-        let Self { context, start_ms, cluster, mut clients, observer, .. } = self;
-        let (clock, windows) = (context.spec.clock, cluster.fault_windows.clone());
-        let timeline = Timeline::new(clock, start_ms..cluster.now, &context.node_stakes, windows);
+        let Self { context, start_ms, cluster, mut clients, observer, changes, .. } = self;
+        let clock = context.spec.clock;
+        let timeline = cluster.build_timeline(start_ms..cluster.now);
         let liveness = check_liveness(&observer.statuses, &timeline);
         let (results, payment_violations) = clients.check_payments(&cluster.hosts);
         let inclusion = check_inclusion(&results, &observer.blocks, &timeline);
@@ -155,7 +167,8 @@ impl Simulation<'_> {
                 &inclusion,
                 &liveness,
             );
-        let safety_violations = observer.check_safety(&cluster.hosts, &timeline);
+        let mut safety_violations = observer.check_safety(&cluster.hosts, &timeline);
+        safety_violations.extend(changes.check_completion(&cluster));
         let violations =
             [safety_violations, payment_violations, liveness.violations, inclusion.violations]
                 .concat();

@@ -34,8 +34,12 @@ fn simulate_outage(kind: &str, outage_slots: u64) -> SimulationReport {
 
 #[test]
 fn one_seed_gives_one_report() {
-    let large_fleet =
-        Overrides { nodes: Some(80), validators: Some(80), duration_s: Some(8.0), profile: None };
+    let large_fleet = Overrides {
+        nodes: Some(80),
+        validators: Some(80),
+        duration_s: Some(8.0),
+        ..Overrides::default()
+    };
     let cases = (0..6).map(|seed| (seed, Overrides::default())).chain([(6, large_fleet)]);
     let reports: Vec<_> = Vec::from_iter(cases)
         .into_par_iter()

@@ -3,7 +3,8 @@
 
 use serde::{Deserialize, Serialize};
 use slotfin_types::{
-    AccountKey, Hash, Height, NodeIndex, PaymentId, Reference, Round, Slot, UnixMs, ValidatorIndex,
+    AccountKey, Epoch, Hash, Height, NodeIndex, PaymentId, Reference, Round, Slot, UnixMs,
+    ValidatorIndex,
 };
 use ssz_derive::{Decode, Encode};
 
@@ -110,6 +111,9 @@ pub enum AuditEntry {
     },
     /// A proposal.
     Proposal {
+        /// The epoch whose set numbers the signer.
+        #[serde(default)]
+        epoch: Epoch,
         /// Its signer.
         validators: Vec<ValidatorIndex>,
         /// The block's slot.

@@ -53,6 +53,16 @@ impl Presence {
     }
 }
 
+/// The time for which the network needs a quorum of one validator set: from the first node's entry
+/// into its epoch to the first finality of the next.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct EpochSpan {
+    /// The time.
+    pub span: Range<UnixMs>,
+    /// The stake of each node of the run.
+    pub node_stakes: Vec<u64>,
+}
+
 /// The health of each node over a run.
 #[derive(Clone, Debug)]
 pub struct Timeline {
@@ -62,7 +72,7 @@ pub struct Timeline {
     pub run_span: Range<UnixMs>,
     /// The faults.
     pub windows: Vec<FaultWindow>,
-    node_stakes: Vec<u64>,
+    epochs: Vec<EpochSpan>,
     nodes: Vec<Presence>,
     network: Presence,
     outages: Spans,
@@ -79,18 +89,24 @@ fn is_healthy(node: &NodeConditions, timing: Timing) -> bool {
         && node.impairment.loss_percent <= MAX_HEALTHY_LOSS_PERCENT
 }
 
-/// The members of the connected quorum, in ascending order.
-fn find_quorum(conditions: &Conditions, node_stakes: &[u64], timing: Timing) -> Option<Vec<usize>> {
+/// The connected, healthy nodes that hold a quorum of each of `epochs`, in ascending order.
+fn find_quorum(
+    conditions: &Conditions,
+    epochs: &[&EpochSpan],
+    timing: Timing,
+) -> Option<Vec<usize>> {
     let mut sides = BTreeMap::<_, Vec<usize>>::new();
-    for node in (0..node_stakes.len() as u32).map(NodeIndex) {
+    for node in (0..epochs.first()?.node_stakes.len() as u32).map(NodeIndex) {
         if is_healthy(&conditions.get_node(node), timing) {
             sides.entry(conditions.get_side(node)).or_default().push(node.to_usize());
         }
     }
-    let total_stake: u128 = node_stakes.iter().map(|&stake| u128::from(stake)).sum();
     sides.into_values().find(|side| {
-        let stake: u128 = side.iter().map(|&index| u128::from(node_stakes[index])).sum();
-        3 * stake >= 2 * total_stake
+        epochs.iter().all(|EpochSpan { node_stakes, .. }| {
+            let total_stake: u128 = node_stakes.iter().map(|&stake| u128::from(stake)).sum();
+            let stake: u128 = side.iter().map(|&index| u128::from(node_stakes[index])).sum();
+            3 * stake >= 2 * total_stake
+        })
     })
 }
 
@@ -116,17 +132,31 @@ impl Timeline {
         node_stakes: &[u64],
         windows: Vec<FaultWindow>,
     ) -> Self {
+        let epoch = EpochSpan { span: 0..UnixMs::MAX, node_stakes: node_stakes.to_vec() };
+        Self::from_epochs(clock, run_span, vec![epoch], windows)
+    }
+
+    /// [`Timeline::new`] for a run with changes. A node is checked only while it has stake.
+    pub fn from_epochs(
+        clock: SlotClock,
+        run_span: Range<UnixMs>,
+        epochs: Vec<EpochSpan>,
+        windows: Vec<FaultWindow>,
+    ) -> Self {
         let boundaries: BTreeSet<_> = windows
             .iter()
             .flat_map(|window| [window.start_ms, window.end_ms])
+            .chain(epochs.iter().flat_map(|epoch| [epoch.span.start, epoch.span.end]))
             .filter(|time_ms| run_span.contains(time_ms))
             .chain([run_span.start, run_span.end])
             .collect();
-        let mut nodes = vec![Presence::default(); node_stakes.len()];
+        let mut nodes = vec![Presence::default(); epochs[0].node_stakes.len()];
         let (mut network, mut outages) = (Presence::default(), Vec::new());
         for (&start_ms, &end_ms) in boundaries.iter().zip(boundaries.iter().skip(1)) {
             let conditions = Conditions::new(&windows, start_ms);
-            let Some(members) = find_quorum(&conditions, node_stakes, clock.timing) else {
+            let active_epochs: Vec<_> =
+                epochs.iter().filter(|epoch| epoch.span.contains(&start_ms)).collect();
+            let Some(members) = find_quorum(&conditions, &active_epochs, clock.timing) else {
                 append_span(&mut outages, start_ms..end_ms);
                 for presence in nodes.iter_mut().chain([&mut network]) {
                     presence.extend_exemption(u64::MAX, clock.timing);
@@ -136,20 +166,16 @@ impl Timeline {
             network.add_quorum_span(start_ms..end_ms);
             for (index, presence) in nodes.iter_mut().enumerate() {
                 match members.binary_search(&index) {
+                    Ok(_) if active_epochs.iter().all(|epoch| epoch.node_stakes[index] == 0) => {
+                        presence.exemption_ms =
+                            presence.exemption_ms.saturating_sub(end_ms - start_ms)
+                    }
                     Ok(_) => presence.add_quorum_span(start_ms..end_ms),
                     Err(_) => presence.extend_exemption(end_ms - start_ms, clock.timing),
                 }
             }
         }
-        Self {
-            clock,
-            run_span,
-            windows,
-            node_stakes: node_stakes.to_vec(),
-            nodes,
-            network,
-            outages,
-        }
+        Self { clock, run_span, windows, epochs, nodes, network, outages }
     }
 
     /// The seconds from time 0 to `time_ms`.
@@ -167,10 +193,13 @@ impl Timeline {
         (0..self.nodes.len() as u32).map(NodeIndex)
     }
 
-    /// Whether the distinct `nodes` hold more than a third of stake.
+    /// Whether the distinct `nodes` hold more than a third of stake in some epoch.
     pub fn exceeds_one_third(&self, nodes: impl Iterator<Item = NodeIndex>) -> bool {
-        let stake: u64 = nodes.map(|node| self.node_stakes[node.to_usize()]).sum();
-        stake > self.node_stakes.iter().sum::<u64>() / 3
+        let nodes: Vec<_> = nodes.collect();
+        self.epochs.iter().any(|EpochSpan { node_stakes, .. }| {
+            let stake: u64 = nodes.iter().map(|node| node_stakes[node.to_usize()]).sum();
+            stake > node_stakes.iter().sum::<u64>() / 3
+        })
     }
 
     /// The windows without a quorum.
@@ -199,6 +228,14 @@ impl Timeline {
     /// Whether `node` is a healthy member of a connected quorum at `time_ms`.
     pub fn is_in_quorum(&self, node: NodeIndex, time_ms: UnixMs) -> bool {
         find_span(self.get_quorum_spans(node), time_ms).is_some()
+    }
+
+    /// Whether `node` has a fault at the end of the run, or is still exempt after one.
+    pub fn is_exempt_at_end(&self, node: NodeIndex) -> bool {
+        let last_ms = self.run_span.end - 1;
+        self.nodes[node.to_usize()].exemption_ms > 0
+            || (self.is_in_quorum(node, last_ms)
+                && !self.is_checked_between(node, last_ms, last_ms))
     }
 
     /// Whether one checked span of `node` contains both times.

@@ -246,6 +246,7 @@ fn create_vote(validators: &[u32], source: u64, target: u64, head: u64) -> Audit
 #[test]
 fn conflicting_signatures_of_one_validator_fail() {
     let create_proposal = |slot, root| AuditEntry::Proposal {
+        epoch: Default::default(),
         validators: vec![ValidatorIndex(1)],
         slot: Slot(slot),
         root: create_root(root),

@@ -105,7 +105,9 @@ fn an_observer_connects_despite_idle_sockets_and_no_unlisted_or_foreign_node_doe
     let observer = TestNode::start_node(&spec, 2, [&node]);
     node.assert_events(&["Connected(NodeIndex(2))"]);
     observer.assert_events(&["Connected(NodeIndex(0))"]);
-    assert_delivery(&node, &observer);
+    let packet = make_packet(Topic::Blocks, 5, 1_000);
+    node.send_packet(2, &packet);
+    assert_eq!(observer.receive_packet(Topic::Blocks), packet);
     assert_delivery(&observer, &node);
     std::thread::sleep(std::time::Duration::from_millis(300));
     assert!(node.inboxes.control.is_empty());

@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use slotfin_core::BroadcastPacer;
 use slotfin_network::{LinkFault, TrafficClass, sample_delay_ms};
 use slotfin_testkit::{conditions::Conditions, scenario::Impairment};
-use slotfin_types::{NodeIndex, Outgoing, Packet, Slot, UnixMs};
+use slotfin_types::{Handover, NodeIndex, Outgoing, Packet, PeerSet, Slot, UnixMs};
 
 use crate::{context::Context, event_queue::EventQueue, report::TrafficCounters};
 use sessions::{STALL_TIMEOUT_MS, Sessions};
@@ -34,6 +34,8 @@ pub(crate) enum TransportEvent {
     Packet(NodeIndex, Arc<Packet>),
     Connected(NodeIndex),
     Disconnected(NodeIndex),
+    /// A handshake with this node of a later epoch failed. The cluster adds the proof that it passes.
+    Handover(NodeIndex, Option<Arc<Handover>>),
 }
 
 struct Transmission {
@@ -63,7 +65,7 @@ pub(crate) struct Network {
 
 impl Network {
     pub fn new(context: Arc<Context>, seed: u64) -> Self {
-        let node_count = context.scenario.network.nodes;
+        let node_count = context.scenario.get_total_node_count();
         let node_mbit_s = context.scenario.network.node_mbit_s;
         let link_mbit_s = context.options.protocol.aggregation.link_mbit_s.get();
         Self {
@@ -94,6 +96,10 @@ impl Network {
         .into_iter()
         .flatten()
         .min()
+    }
+
+    pub fn set_peer_set(&mut self, now: UnixMs, node: NodeIndex, peer_set: PeerSet) {
+        self.sessions.set_peer_set(now, node, peer_set);
     }
 
     /// Starts the timeouts and reconnections that follow from new `conditions`.

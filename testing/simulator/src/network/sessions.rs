@@ -7,10 +7,10 @@ use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_core::Verdict;
 use slotfin_testkit::conditions::Conditions;
-use slotfin_types::{NodeIndex, UnixMs};
+use slotfin_types::{Epoch, Height, NodeIdentity, NodeIndex, PeerSet, UnixMs};
 
 use super::{MIN_DELAY_MS, TransportEvent, boots::Boots};
-use crate::{context::Context, event_queue::EventQueue};
+use crate::{changes::derive_identity, context::Context, event_queue::EventQueue};
 
 pub(super) const STALL_TIMEOUT_MS: Range<u64> = 2_000..6_000;
 const RECONNECT_BACKOFF_MS: Range<u64> = 0..1_000;
@@ -48,6 +48,8 @@ pub(super) struct Sessions {
     sessions: Vec<Session>,
     transitions: EventQueue<Transition>,
     boots: Boots,
+    /// Whom each node admits.
+    peer_sets: Vec<Arc<PeerSet>>,
 }
 
 fn compute_pair_index(left: NodeIndex, right: NodeIndex) -> usize {
@@ -57,8 +59,10 @@ fn compute_pair_index(left: NodeIndex, right: NodeIndex) -> usize {
 
 impl Sessions {
     pub fn new(context: Arc<Context>, seed: u64) -> Self {
-        let node_count = context.scenario.network.nodes;
+        let node_count = context.scenario.get_total_node_count();
+        let peer_set = Arc::new(PeerSet::new(&context.spec.clone().into(), None, Height(0)));
         Self {
+            peer_sets: vec![peer_set; node_count],
             context,
             rng: ChaCha8Rng::seed_from_u64(seed),
             sessions: vec![Session::default(); node_count * (node_count + 1) / 2],
@@ -77,7 +81,7 @@ impl Sessions {
     }
 
     pub fn apply_conditions(&mut self, now: UnixMs, conditions: &Conditions) {
-        let nodes = self.context.spec.membership.iter_nodes();
+        let nodes = (0..self.peer_sets.len() as u32).map(NodeIndex);
         let states: Vec<_> = nodes.map(|node| (node, conditions.get_node(node))).collect();
         for (left, left_state) in &states {
             self.boots.apply_conditions(now, *left, left_state);
@@ -85,6 +89,49 @@ impl Sessions {
                 let is_down = left_state.is_down || right_state.is_down;
                 let is_paused = left_state.is_paused || right_state.is_paused;
                 self.update_session(now, conditions, [*left, *right], is_down, is_paused);
+            }
+        }
+    }
+
+    /// The identities that the two nodes present, if each admits the other's.
+    fn get_admitted_identities(&self, [left, right]: [NodeIndex; 2]) -> Option<[NodeIdentity; 2]> {
+        let get_identity = |node: NodeIndex, peer: NodeIndex| {
+            let presented = self.peer_sets[node.to_usize()]
+                .get_identity(node)
+                .unwrap_or_else(|| derive_identity(node, Epoch(0)));
+            self.peer_sets[peer.to_usize()]
+                .get_identity(node)
+                .filter(|identity| *identity == presented)
+        };
+        Some([get_identity(left, right)?, get_identity(right, left)?])
+    }
+
+    /// Closes each session of `node` whose identities change, and starts a new handshake.
+    pub fn set_peer_set(&mut self, now: UnixMs, node: NodeIndex, peer_set: PeerSet) {
+        if *self.peer_sets[node.to_usize()] == peer_set {
+            return;
+        }
+        let pairs = (0..self.peer_sets.len() as u32)
+            .map(|peer| [node, NodeIndex(peer)])
+            .filter(|pair| pair[1] != node);
+        let previous: Vec<_> =
+            pairs.map(|nodes| (nodes, self.get_admitted_identities(nodes))).collect();
+        self.peer_sets[node.to_usize()] = Arc::new(peer_set);
+        for (nodes, identities) in previous {
+            if identities.is_some() && identities == self.get_admitted_identities(nodes) {
+                continue;
+            }
+            let session = &mut self.sessions[compute_pair_index(nodes[0], nodes[1])];
+            let mut delay_ms = HANDSHAKE_ROUND_TRIPS * u64::from(session.round_trip_ms);
+            match session.state {
+                SessionState::Open => session.state = SessionState::HalfOpen,
+                SessionState::HalfOpen => {}
+                SessionState::Closed => delay_ms += self.rng.random_range(RECONNECT_BACKOFF_MS),
+            }
+            if session.is_usable {
+                session.version = session.version.wrapping_add(1);
+                self.transitions
+                    .push_event(now + delay_ms, Transition { nodes, version: session.version });
             }
         }
     }
@@ -143,6 +190,7 @@ impl Sessions {
     ) {
         let Some((_, transitions)) = self.transitions.pop_due_events(now) else { return };
         for Transition { nodes: [left, right], version } in transitions {
+            let is_admitted = self.get_admitted_identities([left, right]).is_some();
             let session = &mut self.sessions[compute_pair_index(left, right)];
             if session.version != version {
                 continue;
@@ -150,8 +198,9 @@ impl Sessions {
             let directions = [(left, right), (right, left)];
             let is_connected = session.state != SessionState::Closed;
             let admit_peer = |(node, peer)| self.boots.admit_peer(now, node, peer, is_connected);
-            let is_accepted =
-                session.is_usable && directions.map(admit_peer) == [Verdict::Accepted; 2];
+            let is_accepted = session.is_usable
+                && is_admitted
+                && directions.map(admit_peer) == [Verdict::Accepted; 2];
             if session.is_usable && !is_accepted {
                 // The handshake is repeated after the session of the previous process has timed out.
                 let retry_time = now + self.rng.random_range(STALL_TIMEOUT_MS);
@@ -159,6 +208,11 @@ impl Sessions {
                     .push_event(retry_time, Transition { nodes: [left, right], version });
             }
             for (node, peer) in directions {
+                let [epoch, peer_epoch] =
+                    [node, peer].map(|index| self.peer_sets[index.to_usize()].epoch);
+                if session.is_usable && !is_admitted && epoch < peer_epoch {
+                    deliver_event(node, TransportEvent::Handover(peer, None));
+                }
                 if session.state != SessionState::Closed {
                     deliver_event(node, TransportEvent::Disconnected(peer));
                 }

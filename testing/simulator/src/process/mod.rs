@@ -39,6 +39,7 @@ pub(crate) struct ProcessTime {
 #[derive(Default)]
 pub(crate) struct Effects {
     pub packets: Vec<Outgoing>,
+    pub peer_set: Option<PeerSet>,
     pub audit_entries: Vec<AuditEntry>,
     pub answers: Vec<(RequestId, Answer)>,
     pub busy_ms: f64,
@@ -62,8 +63,7 @@ pub(crate) struct Process {
     /// Whether the chain had an input since its outputs were drained. Polling it is not free.
     has_chain_input: bool,
     pub view: ChainView,
-    /// Whom the transport admits; `None` before the chain's first input.
-    pub peer_set: Option<Arc<PeerSet>>,
+
     pub pool: PaymentPool,
     audit_entries: Receiver<AuditEntry>,
     payments: PaymentPath,
@@ -141,6 +141,11 @@ impl Process {
         let input = match event {
             TransportEvent::Packet(peer, packet) => {
                 return self.handle_packet(peer, &packet, effects);
+            }
+            TransportEvent::Handover(_, handover) => {
+                return handover
+                    .into_iter()
+                    .for_each(|handover| self.pass_chain_input(ChainInput::Handover(handover)));
             }
             TransportEvent::Connected(peer) => ReplicaInput::PeerConnected(peer),
             TransportEvent::Disconnected(peer) => ReplicaInput::PeerDisconnected(peer),
@@ -220,7 +225,7 @@ impl Process {
             }
             Effect::Chain(input) => self.pass_chain_input(input),
             Effect::Run(work) => self.start_work(work)?,
-            Effect::SetPeers(peer_set) => self.peer_set = Some(Arc::new(peer_set)),
+            Effect::SetPeers(peer_set) => effects.peer_set = Some(peer_set),
             Effect::Stop(error) => return Err(error),
         }
         Ok(())

@@ -120,7 +120,7 @@ impl Process {
             replica,
             chain,
             has_chain_input: true,
-            peer_set: None,
+
             view,
             pool,
             audit_entries,

@@ -29,7 +29,14 @@ impl Process {
         let profile = self.context.spec.genesis.prover_profile;
         let estimate_job_ms =
             |shape| profile.estimate_job_ms(shape) * self.conditions.prover_slowdown;
-        let validator_count = self.context.spec.membership.get_validators(self.node).len();
+        let validator_count = self
+            .view
+            .get_epochs()
+            .get_sets()
+            .get_latest()
+            .membership
+            .get_validators(self.node)
+            .len();
         let signing_ms = SIGNATURE_MS
             * validator_count.div_ceil(self.context.options.verifier_cores.get()) as f64;
         match work {

@@ -11,7 +11,10 @@ use slotfin_testkit::{
 };
 
 use super::{SearchRun, selection::Selector};
-use crate::{Options, Overrides, random::choose_item, simulation::run_simulation};
+use crate::{
+    Options, Overrides, random::choose_item, random_changes::draw_changes,
+    simulation::run_simulation,
+};
 
 /// No schedule has an outage, so a run needs no time for a recovery.
 const MIN_DRAIN_SLOTS: u64 = 1;
@@ -57,7 +60,10 @@ impl Candidate {
             site_rtt_ms: choose_item(rng, &[0, 20, 80, 120, 200, 300, 300]),
             ..NetworkSettings::default()
         };
+        // A change that starts at once has its handover in the middle of the run.
+        let changes = draw_changes(rng, &network, overrides.has_changes.then_some(0.0).as_slice());
         let scenario = overrides.apply_to_scenario(Scenario {
+            changes,
             name: format!("search-{seed}"),
             seed,
             duration_s: if rng.random_bool(0.9) { 28.0 } else { 60.0 },

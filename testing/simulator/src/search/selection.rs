@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use slotfin_consensus::rank_proposers;
-use slotfin_testkit::{scenario::Duty, timeline::Timeline};
+use slotfin_testkit::scenario::Duty;
 use slotfin_types::NodeIndex;
 
 use crate::faults::FaultStart;
@@ -36,8 +36,8 @@ pub(super) struct Selector {
 
 impl Role {
     fn list_nodes(self, start: &FaultStart) -> Vec<NodeIndex> {
-        let (spec, cluster) = (&start.context.spec, start.cluster);
-        let mut nodes: Vec<_> = cluster.hosts.iter().map(|host| host.node).collect();
+        let (spec, cluster) = (&start.cluster.spec, start.cluster);
+        let mut nodes: Vec<_> = cluster.iter_present_hosts().map(|host| host.node).collect();
         match self {
             Self::Proposer => {
                 let slot = spec.clock.get_slot(cluster.now + spec.clock.timing.interval_ms());
@@ -63,14 +63,13 @@ impl Role {
 /// For each node, whether it is exempt from the lag check: it has a fault, has returned from one
 /// only recently, or is not `ready` after a restart.
 fn find_faulty_nodes(start: &FaultStart) -> Vec<bool> {
-    let FaultStart { context, cluster, run_start_ms, .. } = *start;
-    let (now, windows) = (cluster.now, cluster.fault_windows.clone());
-    let timeline =
-        Timeline::new(context.spec.clock, run_start_ms..now + 1, &context.node_stakes, windows);
+    let FaultStart { cluster, run_start_ms, .. } = *start;
+    let now = cluster.now;
+    let timeline = cluster.build_timeline(run_start_ms..now + 1);
     let flags = cluster.hosts.iter().map(|host| {
         let has_restarted =
             timeline.iter_node_windows(host.node).any(|window| window.kind.is_restart());
-        !timeline.is_checked_between(host.node, now, now)
+        timeline.is_exempt_at_end(host.node)
             || (has_restarted && host.get_ready_process().is_none())
     });
     flags.collect()
@@ -80,17 +79,21 @@ impl Selector {
     /// Omits each node that would raise the faulty stake to a third. The faulty stake grows only
     /// when a fault starts, so it stays below a third at every moment.
     pub fn select_nodes(self, start: &FaultStart) -> Vec<NodeIndex> {
-        let stakes = &start.context.node_stakes;
+        // A fault may last into any later epoch, and the bound holds for earlier sets too.
+        let epoch_stakes = start.context.scenario.list_epoch_stakes();
         let mut is_faulty = find_faulty_nodes(start);
         let mut nodes = Vec::new();
         for node in
             self.role.list_nodes(start).into_iter().skip(self.first_rank).take(self.node_count)
         {
-            let faulty_stake: u64 = (stakes.iter().enumerate())
-                .filter(|(index, _)| is_faulty[*index] || *index == node.to_usize())
-                .map(|(_, stake)| stake)
-                .sum();
-            if 3 * faulty_stake < stakes.iter().sum() && !nodes.contains(&node) {
+            let is_minority = epoch_stakes.iter().all(|stakes| {
+                let faulty_stake: u64 = (stakes.iter().enumerate())
+                    .filter(|(index, _)| is_faulty[*index] || *index == node.to_usize())
+                    .map(|(_, stake)| stake)
+                    .sum();
+                3 * faulty_stake < stakes.iter().sum()
+            });
+            if is_minority && !nodes.contains(&node) {
                 is_faulty[node.to_usize()] = true;
                 nodes.push(node);
             }

@@ -9,13 +9,23 @@ use crate::history::AuditEntry;
 pub fn check_signatures(entries: &[AuditEntry]) -> Vec<Violation> {
     let mut entry_indexes = BTreeMap::<_, Vec<u32>>::new();
     for (index, entry) in (0..).zip(entries) {
-        let (AuditEntry::Vote { validators, .. } | AuditEntry::Proposal { validators, .. }) = entry;
-        validators.iter().for_each(|item| entry_indexes.entry(*item).or_default().push(index));
+        // Each epoch numbers its validators anew, and messages conflict only within one.
+        let (epoch, validators) = match entry {
+            AuditEntry::Vote { validators, target_round, .. } => {
+                (target_round.to_epoch(), validators)
+            }
+            AuditEntry::Proposal { validators, epoch, .. } => (*epoch, validators),
+        };
+        validators
+            .iter()
+            .for_each(|item| entry_indexes.entry((epoch, *item)).or_default().push(index));
     }
     let mut violations = ViolationList::new(Check::Signatures);
     // The validators of one node usually share all their entries, which are then checked once.
     let mut checked_lists = HashSet::new();
-    for (validator, indexes) in entry_indexes.iter().filter(|item| checked_lists.insert(item.1)) {
+    for ((_, validator), indexes) in
+        entry_indexes.iter().filter(|item| checked_lists.insert(item.1))
+    {
         for conflict in find_conflicts(indexes.iter().map(|&index| &entries[index as usize])) {
             violations.push(format!("validator {validator} signed {conflict}"));
         }

@@ -160,7 +160,7 @@ impl Fault {
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<(), ScenarioError> {
         check_range("at_s", self.at_s, 0.0..=scenario.duration_s)?;
         check_range("duration_s", self.duration_s, 0.0..=MAX_DURATION_S)?;
-        self.target.validate(&scenario.network)?;
+        self.target.validate(scenario)?;
         self.kind.validate()
     }
 }

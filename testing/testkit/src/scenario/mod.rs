@@ -1,5 +1,6 @@
 //! The scenario file: a network, its load and its faults. Real and simulated runs share it.
 
+mod change;
 mod fault;
 mod target;
 
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use slotfin_types::{Genesis, ProverProfile, Timing, text::decode_text};
 
 use crate::fleet::Distribution;
+pub use change::{PlannedChange, ScenarioChange};
 pub use fault::{Fault, FaultKind, Impairment};
 pub use target::{Duty, Selection, Target};
 
@@ -46,6 +48,9 @@ pub struct Scenario {
     /// The faults, which may overlap.
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    /// The changes of the validator set, in ascending `at_s`.
+    #[serde(default, rename = "change", skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<ScenarioChange>,
 }
 
 /// The `[network]` table. Its default is the customer's size.
@@ -232,6 +237,7 @@ impl Scenario {
         check_range("duration_s", self.duration_s, 1.0..=MAX_DURATION_S)?;
         self.network.validate()?;
         self.traffic.validate()?;
+        self.plan_changes()?;
         let mut previous_s = 0.0;
         for (index, step) in self.load_steps.iter().enumerate() {
             check_range(&format!("load[{index}].at_s"), step.at_s, previous_s..=MAX_DURATION_S)?;

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use slotfin_types::NodeIndex;
 
-use super::{NetworkSettings, Scenario, ScenarioError, check_range};
+use super::{Scenario, ScenarioError, check_range};
 
 /// The nodes that a fault affects.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -120,13 +120,13 @@ impl From<Target> for String {
 }
 
 impl Target {
-    pub(super) fn validate(&self, network: &NetworkSettings) -> Result<(), ScenarioError> {
+    pub(super) fn validate(&self, scenario: &Scenario) -> Result<(), ScenarioError> {
         match self {
             Self::All => Ok(()),
             Self::Nodes(nodes) => nodes.iter().try_for_each(|node| {
-                check_range("target node", node.to_usize(), 0..=network.nodes - 1)
+                check_range("target node", node.to_usize(), 0..=scenario.get_total_node_count() - 1)
             }),
-            Self::Site(site) => check_range("target site", *site, 0..=network.sites - 1),
+            Self::Site(site) => check_range("target site", *site, 0..=scenario.network.sites - 1),
             Self::Share(_, share) => check_range("target share", *share, 0.0..=1.0),
         }
     }
@@ -139,6 +139,7 @@ fn select_share(candidates: Vec<NodeIndex>, node_stakes: &[u64], share: f64) -> 
     let (mut nodes, mut selected_stake) = (Vec::new(), 0);
     for node in candidates {
         if let Some(stake) = unselected.get_mut(node.to_usize()).and_then(Option::take)
+            && stake > 0
             && (selected_stake + stake) as f64 / total_stake <= share
         {
             selected_stake += stake;

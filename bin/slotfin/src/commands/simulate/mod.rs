@@ -53,6 +53,9 @@ pub struct Args {
     /// Replace the number of nodes
     #[arg(long)]
     nodes: Option<usize>,
+    /// Give each random or searched scenario changes of the validator set
+    #[arg(long, conflicts_with = "file")]
+    changes: bool,
     /// Replace the number of validators
     #[arg(long)]
     validators: Option<usize>,
@@ -84,7 +87,7 @@ fn parse_seed_range(text: &str) -> Result<Range<u64>, &'static str> {
 /// Exits with 1 if a promise was broken.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { nodes, validators, profile, duration_s, payment_scale, verifier_cores, .. } = args;
-    let overrides = Overrides { nodes, validators, profile, duration_s };
+    let overrides = Overrides { nodes, validators, profile, duration_s, has_changes: args.changes };
     let protocol = toml::from_str(&args.protocol.join("\n")).context("invalid --protocol")?;
     let options = Options { interceptor_factory: None, protocol, payment_scale, verifier_cores };
     let has_passed = match (&args.file, args.seed) {

@@ -1,0 +1,205 @@
+//! Acts as the operators of a scenario's changes: submits each, starts the joining nodes, collects
+//! the acceptances, and stops the nodes that have left.
+
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use slotfin_chain::ChangeRefusal;
+use slotfin_testkit::{
+    check::{Check, Violation},
+    scenario::{PlannedChange, convert_to_ms},
+    timeline::EpochSpan,
+};
+use slotfin_types::{
+    BlsPublicKey, ChainSpec, Change, Epoch, Name, NodeIdentity, NodeIndex, NodeUpdate, OperatorKey,
+    SignedChange, UnixMs, ValidatorEntry, hash_parts,
+};
+
+use crate::{cluster::Cluster, context::Context, host::Host, signatures::sign_change};
+
+/// Longer than any simulation, and than any injected clock skew.
+const CHANGE_LIFETIME_SLOTS: u64 = 100_000;
+/// A node that has left is stopped this long after the next epoch's first finality at the latest.
+const MAX_LEAVING_SLOTS: u64 = 8;
+
+/// The identity of `node` from its rotation into `rotation_epoch`. A joining node has that of epoch 0.
+pub(crate) fn derive_identity(node: NodeIndex, rotation_epoch: Epoch) -> NodeIdentity {
+    NodeIdentity(
+        hash_parts(&[&node.0.to_le_bytes(), &rotation_epoch.0.to_le_bytes(), b"identity"]).0,
+    )
+}
+
+fn build_update(
+    node: NodeIndex,
+    rotation_epoch: Epoch,
+    stakes: impl Iterator<Item = u64>,
+) -> NodeUpdate {
+    let identity = derive_identity(node, rotation_epoch);
+    let validators = stakes.zip(0u32..).map(|(stake, index)| {
+        let mut public_key = BlsPublicKey::default();
+        public_key.0[..32].copy_from_slice(&identity.0);
+        public_key.0[32..36].copy_from_slice(&index.to_le_bytes());
+        ValidatorEntry { public_key, proof_of_possession: Default::default(), stake }
+    });
+    NodeUpdate {
+        node,
+        name: Name(format!("node-{node}")),
+        identity,
+        operator_key: OperatorKey(identity.0),
+        validators: validators.collect(),
+    }
+}
+
+/// The change that ends the epoch of `spec`, with the approvals of all members.
+fn build_change(spec: &ChainSpec, planned: &PlannedChange, now: UnixMs) -> SignedChange {
+    let membership = &spec.membership;
+    let rotated = planned.rotated_nodes.iter().map(|node| {
+        let stakes = membership
+            .get_validators(*node)
+            .iter()
+            .map(|index| membership.get_validator_stake(*index).0);
+        build_update(*node, spec.epoch + 1, stakes)
+    });
+    let stakes = std::iter::repeat_n(planned.validator_stake, planned.validators_per_node);
+    let added =
+        planned.added_nodes.iter().map(|node| build_update(*node, Epoch(0), stakes.clone()));
+    let change = Change {
+        chain_id: spec.chain_id,
+        epoch: spec.epoch,
+        expiry_slot: spec.clock.get_slot(now) + CHANGE_LIFETIME_SLOTS,
+        removed_nodes: planned.removed_nodes.clone(),
+        nodes: rotated.chain(added).collect(),
+        parameters: Vec::new(),
+    };
+    let digest = Change::compute_approval_digest(&change.compute_id());
+    let approvals = spec.set.iter_members().map(|(node, _)| sign_change(node, digest)).collect();
+    SignedChange { change, approvals, acceptances: Vec::new() }
+}
+
+fn has_finalized_in(host: &Host, epoch: Epoch) -> bool {
+    host.get_running_process()
+        .is_some_and(|process| process.replica.get_status().finalized.round.to_epoch() >= epoch)
+}
+
+pub(crate) struct ChangeDriver<'a> {
+    context: &'a Context,
+    /// Time 0 of the scenario.
+    start_ms: UnixMs,
+    planned_changes: Vec<PlannedChange>,
+    /// The change that ends the latest epoch.
+    signed: Option<Arc<SignedChange>>,
+    submission_count: usize,
+}
+
+impl<'a> ChangeDriver<'a> {
+    pub fn new(context: &'a Context, start_ms: UnixMs) -> anyhow::Result<Self> {
+        Ok(Self {
+            context,
+            start_ms,
+            planned_changes: context.scenario.plan_changes()?,
+            signed: None,
+            submission_count: 0,
+        })
+    }
+
+    /// The number of changes whose epoch has finalized a checkpoint.
+    pub fn count_completed(&self, cluster: &Cluster) -> usize {
+        cluster.epochs.iter().filter(|epoch| epoch.span.end <= cluster.now).count()
+    }
+
+    pub fn check_completion(&self, cluster: &Cluster) -> Option<Violation> {
+        let index = self.count_completed(cluster);
+        (index < self.planned_changes.len())
+            .then(|| Violation::new(Check::Run, format!("change[{index}] did not take effect")))
+    }
+
+    pub fn run_step(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        if self.planned_changes.is_empty() {
+            return Ok(());
+        }
+        self.observe_epochs(cluster);
+        self.stop_leaving_nodes(cluster);
+        let index = self.count_completed(cluster);
+        let is_due = (self.context.scenario.changes.get(index))
+            .is_some_and(|change| cluster.now >= self.start_ms + convert_to_ms(change.at_s));
+        if !is_due || index != cluster.spec.epoch.0 as usize {
+            return Ok(());
+        }
+        let planned = &self.planned_changes[index];
+        let signed = self.signed.get_or_insert_with(|| {
+            tracing::warn!(?planned, "change {index} starts");
+            cluster.set_absent(&planned.added_nodes, false);
+            Arc::new(build_change(&cluster.spec, planned, cluster.now))
+        });
+        let is_ready =
+            |node: &NodeIndex| cluster.hosts[node.to_usize()].get_ready_process().is_some();
+        if signed.acceptances.is_empty() && planned.added_nodes.iter().all(is_ready) {
+            let (next_set, signed) =
+                (signed.change.compute_next_set(&cluster.spec)?, Arc::make_mut(signed));
+            let digest = Change::compute_acceptance_digest(&signed.change.compute_id());
+            let ready_nodes = next_set.iter_members().map(|(node, _)| node).filter(is_ready);
+            signed.acceptances = ready_nodes.map(|node| sign_change(node, digest)).collect();
+            if signed.check_accepting_stake(&next_set).is_err() {
+                signed.acceptances.clear();
+            }
+        }
+        let signed = signed.clone();
+        self.submit_change(cluster, signed)
+            .with_context(|| format!("cannot submit change[{index}]"))
+    }
+
+    /// Submits to another node in each slot, because any one may be faulty.
+    fn submit_change(
+        &mut self,
+        cluster: &mut Cluster,
+        signed: Arc<SignedChange>,
+    ) -> Result<(), ChangeRefusal> {
+        let clock = cluster.spec.clock;
+        let offset_ms = cluster.now - clock.get_slot_start(clock.get_slot(cluster.now));
+        if offset_ms != crate::simulation::SAMPLE_PERIOD_MS {
+            return Ok(());
+        }
+        let ready_hosts: Vec<_> = (cluster.hosts.iter())
+            .filter_map(|host| Some((host, host.get_ready_process()?.view.get_epochs())))
+            .filter(|(_, epochs)| epochs.get_sets().get_latest().epoch == signed.change.epoch)
+            .collect();
+        self.submission_count += 1;
+        if let Some((host, epochs)) = ready_hosts.iter().cycle().nth(self.submission_count) {
+            epochs.submit_change(signed, clock.get_slot(host.read_clock(cluster.now)))?;
+            cluster.wake_host(host.node);
+        }
+        Ok(())
+    }
+
+    fn observe_epochs(&mut self, cluster: &mut Cluster) {
+        let mut processes = cluster.hosts.iter().filter_map(Host::get_running_process);
+        if let Some(spec) = processes.find_map(|process| {
+            process.view.get_epochs().get_sets().get_for_epoch(cluster.spec.epoch + 1)
+        }) {
+            let node_stakes =
+                self.planned_changes[cluster.spec.epoch.0 as usize].node_stakes.clone();
+            cluster.epochs.push(EpochSpan { span: cluster.now..UnixMs::MAX, node_stakes });
+            (cluster.spec, self.signed) = (spec, None);
+        }
+        if let [.., previous, _] = &mut cluster.epochs[..]
+            && cluster.hosts.iter().any(|host| has_finalized_in(host, cluster.spec.epoch))
+        {
+            previous.span.end = previous.span.end.min(cluster.now);
+        }
+    }
+
+    fn stop_leaving_nodes(&self, cluster: &mut Cluster) {
+        let timeout_ms = MAX_LEAVING_SLOTS * cluster.spec.clock.timing.slot_ms();
+        for (index, planned) in
+            self.planned_changes[..self.count_completed(cluster)].iter().enumerate()
+        {
+            let is_overdue = cluster.now >= cluster.epochs[index].span.end + timeout_ms;
+            let mut nodes = planned.removed_nodes.clone();
+            nodes.retain(|node| {
+                is_overdue
+                    || has_finalized_in(&cluster.hosts[node.to_usize()], Epoch(index as u32 + 1))
+            });
+            cluster.set_absent(&nodes, true);
+        }
+    }
+}
