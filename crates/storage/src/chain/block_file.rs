@@ -121,7 +121,10 @@ pub(crate) fn encode_block_file(block: &Block, chain_id: &Hash) -> Result<Vec<u8
     }
 
     let mut bytes = Vec::with_capacity(summary.get_run_layout().get_end_offset() as usize);
-    record::append_record(&mut bytes, |output| summary.ssz_append(output));
+    record::append_record(&mut bytes, |output| {
+        summary.ssz_append(output);
+        output.extend(summary.change_bytes.iter().flat_map(|count| count.to_le_bytes()));
+    });
     record::append_record(&mut bytes, |output| block.ssz_append(output));
     payment_index::append_run(&mut bytes, block, chain_id);
     bytes.extend(block.change.iter().flat_map(record::encode_value));
