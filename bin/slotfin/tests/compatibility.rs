@@ -4,39 +4,17 @@
 
 mod support;
 
-use std::{
-    fs::{self, File, Permissions},
-    os::unix::fs::PermissionsExt as _,
-    path::Path,
-    process::Command,
-};
+use std::fs::{self, File};
 
-use serde_json::{Value, json};
+use serde_json::json;
 use slotfin_crypto::NodeSecrets;
 use slotfin_testkit::reserve_ports;
-use support::{ChildGuard, assert_output, create_command, fetch_json, read_json, wait_until};
+use support::{
+    ChildGuard, assert_output, copy_fixture, create_command, fetch_json, read_json,
+    run_json_command, wait_until,
+};
 
 const CHAIN_ID: &str = "4c4ecb94b0a14eb2117fda51041276b68fd4f7775575ed06b6161132c83db3ac";
-
-/// Git does not store the mode that key files need.
-fn copy_fixture() -> tempfile::TempDir {
-    let directory = tempfile::tempdir().unwrap();
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-1/.");
-    let status = Command::new("cp").arg("-R").args([&source, directory.path()]).status();
-    assert!(status.unwrap().success());
-    for name in ["north.key", "south.key", "shop.key", "payer.wallet", "payee.wallet"] {
-        let path = directory.path().join(format!("{name}.json"));
-        fs::set_permissions(path, Permissions::from_mode(0o600)).unwrap();
-    }
-    directory
-}
-
-#[track_caller]
-fn run_json_command(directory: &Path, arguments: &str) -> Value {
-    let output = create_command(directory, arguments).arg("--json").output().unwrap();
-    assert!(output.status.success(), "{arguments}: {output:?}");
-    serde_json::from_slice(&output.stdout).unwrap()
-}
 
 #[test]
 fn offline_commands_read_every_version_1_file() {

@@ -6,8 +6,8 @@ use futures_util::future::BoxFuture;
 use slotfin_aggregation::AggregationReport;
 use slotfin_replica::{Equivocation, PeerReport, ReplicaStatus, SlotRecord};
 use slotfin_types::{
-    AccountKey, Block, BlockHeader, ChainSpec, Height, NodeIndex, Payment, PaymentId, Receipt,
-    UnixMs,
+    AccountKey, ApprovedChange, Block, BlockHeader, ChainSpec, Height, NodeIndex, Payment,
+    PaymentId, Receipt, SignedChange, UnixMs, ValidatorSet, ValidatorSets,
     api::{AccountResponse, PaymentResponse, SyncProgress},
     statement::{Page, PageRequest},
 };
@@ -36,8 +36,10 @@ pub struct FinalizedBlock {
 /// A node, as its API sees it. Methods named `read_*` may wait for the disk, and are called from
 /// blocking threads; all others return within microseconds.
 pub trait Backend: Send + Sync + 'static {
-    /// The chain's parameters.
+    /// The chain in epoch 0, for its id and its clock.
     fn get_spec(&self) -> &ChainSpec;
+    /// The validator set of each epoch.
+    fn get_sets(&self) -> &ValidatorSets;
     /// The node's own index.
     fn get_node_index(&self) -> NodeIndex;
     /// The node's clock.
@@ -65,7 +67,7 @@ pub trait Backend: Send + Sync + 'static {
     fn read_payment(&self, id: &PaymentId) -> ApiResult<PaymentResponse>;
     /// Whether a receipt from the block at `height` needs no pass over that block.
     fn are_receipts_cached(&self, height: Height) -> bool;
-    /// The receipt of a payment; `None` unless the finalized block at `height` holds it.
+    /// A payment's receipt without `handovers`; `None` unless the block at `height` holds it.
     fn read_receipt(&self, id: &PaymentId, height: Height) -> ApiResult<Option<Receipt>>;
     /// A page of an account's payments.
     fn read_statement_page(&self, request: &PageRequest) -> ApiResult<Page>;
@@ -75,6 +77,13 @@ pub trait Backend: Send + Sync + 'static {
     fn read_header(&self, height: Height) -> ApiResult<BlockHeader>;
     /// A finalized block.
     fn read_block(&self, height: Height) -> ApiResult<FinalizedBlock>;
+
+    /// The approved change that may end the current epoch.
+    fn get_pending_change(&self) -> Option<Arc<ApprovedChange>>;
+    /// Verifies and saves `signed`, and returns the pending change. It may block for seconds.
+    fn submit_change(&self, signed: SignedChange) -> ApiResult<Arc<ApprovedChange>>;
+    /// Whether the node has all keys that `set` assigns to its index.
+    fn holds_keys(&self, set: &ValidatorSet) -> bool;
 
     /// The timings of recent slots, oldest first.
     fn get_slot_records(&self) -> Vec<SlotRecord>;

@@ -14,15 +14,15 @@ use crate::{ApiResult, FinalizedBlock, blocking::run_blocking};
 /// Exceeds the longest JSON of a payment, with the end of a block and of an event.
 const MAX_PAYMENT_JSON_BYTES: usize = 448;
 
-/// The response for `header`, without the list of payments.
-pub(crate) fn describe_header(header: &BlockHeader) -> BlockResponse {
+/// The response for `header`, without the list of payments. The header counts a change as a payment.
+pub(crate) fn describe_header(header: &BlockHeader, has_change: bool) -> BlockResponse {
     BlockResponse {
         height: header.height,
         slot: header.slot,
         root: header.compute_root(),
         parent_root: header.parent_root,
         proposer: header.proposer,
-        payment_count: header.payment_count,
+        payment_count: header.payment_count - u32::from(has_change),
         payments: None,
     }
 }
@@ -45,8 +45,9 @@ pub(crate) struct BlockJson {
 impl BlockJson {
     /// `memory_permit` is released when the last reader drops the block.
     pub(crate) fn new(source: FinalizedBlock, memory_permit: Option<OwnedSemaphorePermit>) -> Self {
-        let mut prefix = serde_json::to_string(&describe_header(&source.block.header))
-            .expect("a block response has only string keys");
+        let response = describe_header(&source.block.header, source.block.change.is_some());
+        let mut prefix =
+            serde_json::to_string(&response).expect("a block response has only string keys");
         prefix.pop();
         prefix.push_str(r#","payments":["#);
         Self {

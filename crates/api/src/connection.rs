@@ -156,7 +156,7 @@ async fn handle_request(
 ) -> Response {
     let (mut parts, body) = request.into_parts();
     // The body is read before any other refusal, so that the connection stays usable after one.
-    let body = match state.limits.read_body(permit, Body::new(body)).await {
+    let body = match state.limits.read_body(permit, parts.uri.path(), Body::new(body)).await {
         Ok(body) => body,
         Err(error) => {
             return ([(CONNECTION, HeaderValue::from_static("close"))], error).into_response();

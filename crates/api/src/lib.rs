@@ -15,6 +15,7 @@ mod connection;
 mod connection_table;
 mod cors;
 mod error;
+mod handover_json;
 mod latency;
 mod limits;
 mod memory;

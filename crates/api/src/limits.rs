@@ -19,6 +19,8 @@ use crate::{
 
 /// The largest body of a batch. 1,000 payments take about 400 KB.
 const MAX_BODY_BYTES: usize = 1 << 20;
+/// The largest body of a change, which fits the JSON of the largest valid one.
+const MAX_CHANGE_BODY_BYTES: usize = 16 << 20;
 /// The largest body of a single payment. Bodies up to this size are bounded by the connection
 /// limit alone, so that batches cannot crowd them out.
 pub(crate) const MAX_PAYMENT_BODY_BYTES: usize = 8 << 10;
@@ -82,15 +84,17 @@ impl Limits {
     pub(crate) async fn read_body<'a>(
         &'a self,
         connection: &'a ConnectionPermit,
+        path: &str,
         body: Body,
     ) -> ApiResult<BufferedBody<'a>> {
         if body.is_end_stream() {
             return Ok(BufferedBody::default());
         }
         let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-        check_body_size(declared_bytes, MAX_BODY_BYTES)?;
+        let max_bytes = if path == "/v1/changes" { MAX_CHANGE_BODY_BYTES } else { MAX_BODY_BYTES };
+        check_body_size(declared_bytes, max_bytes)?;
         let timeout_ms = self.config.body_timeout_ms;
-        let buffered = self.buffer_chunks(connection, body, declared_bytes);
+        let buffered = self.buffer_chunks(connection, body, declared_bytes, max_bytes);
         tokio::time::timeout(to_duration(timeout_ms), buffered).await.map_err(|_| {
             let message = format!("body did not arrive within api.body_timeout_ms ({timeout_ms})");
             ApiError::new(ErrorCode::RequestTimeout, message)
@@ -102,6 +106,7 @@ impl Limits {
         connection: &'a ConnectionPermit,
         body: Body,
         declared_bytes: usize,
+        max_bytes: usize,
     ) -> ApiResult<BufferedBody<'a>> {
         let (mut chunks, mut bytes, mut permit) = (body.into_data_stream(), Vec::new(), None);
         while let Some(chunk) = chunks.next().await {
@@ -109,11 +114,10 @@ impl Limits {
                 ApiError::new(ErrorCode::Malformed, format!("body is incomplete: {cause}"))
             })?;
             let byte_count = bytes.len() + chunk.len();
-            check_body_size(byte_count, MAX_BODY_BYTES)?;
+            check_body_size(byte_count, max_bytes)?;
             if byte_count > MAX_PAYMENT_BODY_BYTES && permit.is_none() {
                 // A chunked body declares no length.
-                let reserved_bytes =
-                    if declared_bytes == 0 { MAX_BODY_BYTES } else { declared_bytes };
+                let reserved_bytes = if declared_bytes == 0 { max_bytes } else { declared_bytes };
                 permit = Some([
                     reserve_body_bytes(&connection.body_quota, "this client", reserved_bytes)?,
                     reserve_body_bytes(&self.body_bytes, "all clients", reserved_bytes)?,
@@ -156,7 +160,7 @@ mod tests {
             [1, 1, 2].map(|host| limits.admit_connection([127, 0, 0, host].into()).unwrap());
         let mut bodies = Vec::new();
         for (connection, expected_count) in connections.iter().zip([48, 48, 64]) {
-            while let Ok(body) = limits.read_body(connection, bytes.clone().into()).await {
+            while let Ok(body) = limits.read_body(connection, "/", bytes.clone().into()).await {
                 bodies.push(body);
             }
             assert_eq!(bodies.len(), expected_count);

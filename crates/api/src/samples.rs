@@ -25,7 +25,8 @@ fn to_seconds(milliseconds: u64) -> f64 {
 
 fn collect_node_samples(state: &ApiState, status: &StatusResponse) -> Vec<Sample> {
     let backend = &state.backend;
-    let validators = backend.get_spec().membership.get_validators(backend.get_node_index());
+    let spec = backend.get_sets().get_latest();
+    let validators = spec.membership.get_validators(backend.get_node_index());
     let peer_count = backend.get_peer_reports().iter().filter(|peer| peer.is_reachable).count();
     let stream_count =
         state.config.max_event_streams as usize - state.stream_permits.available_permits();
@@ -40,6 +41,7 @@ fn collect_node_samples(state: &ApiState, status: &StatusResponse) -> Vec<Sample
         Sample::new("lean_validators_count", "Validators on this node", validators.len() as u64),
         Sample::new("lean_connected_peers", "Peers that answer probes", peer_count as u64)
             .with_label("client", "slotfin"),
+        Sample::new("slotfin_epoch", "Changes of the validator set", spec.epoch.0.into()),
         Sample::new("slotfin_ready", "1 if sync_state is ready", status.is_ready().into()),
         Sample::new("slotfin_signing_blocked", "1 if signing is blocked", blocker.is_some().into())
             .with_label("reason", blocker.unwrap_or("none")),

@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use slotfin_types::{
-    AccountKey, Hash, PaymentId, Receipt, Slot, Timing,
+    AccountKey, Epoch, Hash, PaymentId, Receipt, Slot, Timing,
     api::{AccountResponse, PaymentResponse, StatusResponse},
 };
 use tokio::time::{Instant, sleep};
@@ -132,10 +132,23 @@ impl Client {
     /// stall timeout in all. It proves nothing until
     /// [`ReceiptVerifier::verify_paid`](crate::ReceiptVerifier::verify_paid) accepts it.
     pub async fn fetch_receipt(&self, id: PaymentId) -> Result<Receipt, ClientError> {
+        self.fetch_receipt_from_epoch(id, Epoch(0)).await
+    }
+
+    /// Like [`Client::fetch_receipt`], without the handovers that lead to `known_epoch`; see
+    /// [`ReceiptVerifier::get_known_epoch`](crate::ReceiptVerifier::get_known_epoch).
+    pub async fn fetch_receipt_from_epoch(
+        &self,
+        id: PaymentId,
+        known_epoch: Epoch,
+    ) -> Result<Receipt, ClientError> {
+        let path = &match known_epoch {
+            Epoch(0) => format!("/v1/payments/{id}/receipt"),
+            _ => format!("/v1/payments/{id}/receipt?from_epoch={known_epoch}"),
+        };
         self.try_nodes(|Node { endpoint, .. }| async move {
             let wait = self.get_stall_timeout() / self.nodes.len() as u32;
-            let receipt: Receipt =
-                endpoint.get_json(&format!("/v1/payments/{id}/receipt"), wait).await?;
+            let receipt: Receipt = endpoint.get_json(path, wait).await?;
             if receipt.id != id {
                 let cause = format!("the receipt has id {}, expected {id}", receipt.id);
                 return Err(endpoint.create_error(cause));

@@ -28,6 +28,11 @@ impl Endpoint {
         Self { secret_url: url.into(), http, request_timeout }
     }
 
+    /// The same node with a request timeout of at least `min_timeout`.
+    pub(crate) fn extend_timeout(&self, min_timeout: Duration) -> Self {
+        Self { request_timeout: self.request_timeout.max(min_timeout), ..self.clone() }
+    }
+
     pub(crate) fn create_error(&self, cause: impl ToString) -> ClientError {
         ClientError::NoResponse { node: self.to_string(), cause: cause.to_string() }
     }

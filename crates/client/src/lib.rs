@@ -30,6 +30,7 @@ mod payments;
 mod receipts;
 mod statement;
 mod url;
+mod validators;
 
 pub use client::{Client, ClientOptions};
 pub use error::{ClientError, SubmitError};

@@ -11,5 +11,5 @@ mod table;
 pub use accounts::write_accounts;
 pub use balances::OpeningBalances;
 pub use network::{NetworkSetup, StakedNode, create_network};
-pub use public_file::{PublicNode, check_name};
+pub use public_file::{PublicNode, check_name, divide_stake};
 pub use table::{TableFormat, TableRow, describe_line};

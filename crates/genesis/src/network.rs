@@ -102,18 +102,15 @@ fn check_distinct_nodes(nodes: &[StakedNode]) -> anyhow::Result<()> {
 fn draft_genesis(setup: &NetworkSetup) -> anyhow::Result<Genesis> {
     let (mut nodes, mut validators) = (Vec::new(), Vec::new());
     for (node_index, StakedNode { node, stake }) in (0..).zip(&setup.nodes) {
-        let validator_count = node.validators.len() as u64;
-        ensure!(
-            *stake >= validator_count,
-            "the stake of node {} is {stake}, expected at least 1 for each of its {validator_count} validators",
-            node.name
-        );
+        let stakes = crate::divide_stake(&node.name, *stake, node.validators.len())?;
         nodes.push(GenesisNode { name: node.name.clone(), identity: node.identity });
-        validators.extend((0..).zip(&node.validators).map(|(index, validator)| GenesisValidator {
-            public_key: validator.public_key,
-            proof_of_possession: validator.proof_of_possession,
-            stake: stake / validator_count + u64::from(index < stake % validator_count),
-            node: NodeIndex(node_index),
+        validators.extend(stakes.zip(&node.validators).map(|(stake, validator)| {
+            GenesisValidator {
+                public_key: validator.public_key,
+                proof_of_possession: validator.proof_of_possession,
+                stake,
+                node: NodeIndex(node_index),
+            }
         }));
     }
     Ok(Genesis {

@@ -1,4 +1,4 @@
-//! The public file of a node: all that its operator shares before genesis.
+//! The public file of a node: all that its operator shares to join a network.
 
 use std::{fs::File, io::Write as _, path::Path};
 
@@ -6,7 +6,8 @@ use anyhow::{Context as _, ensure};
 use serde::{Deserialize, Serialize};
 use slotfin_crypto::NodeSecrets;
 use slotfin_types::{
-    BlsPublicKey, BlsSignature, NodeIdentity,
+    BlsPublicKey, BlsSignature, Name, NodeIdentity, NodeIndex, NodeUpdate, OperatorKey,
+    ValidatorEntry,
     text::{decode_text, split_address},
 };
 
@@ -41,6 +42,20 @@ pub fn check_name(name: &str) -> anyhow::Result<()> {
          starting with a letter or a digit"
     );
     Ok(())
+}
+
+/// Divides the `stake` of the node `name` evenly among its validators.
+pub fn divide_stake(
+    name: &str,
+    stake: u64,
+    validator_count: usize,
+) -> anyhow::Result<impl Iterator<Item = u64> + use<>> {
+    let count = validator_count as u64;
+    ensure!(
+        stake >= count,
+        "the stake of node {name} is {stake}, expected at least 1 for each of its {count} validators"
+    );
+    Ok((0..count).map(move |index| stake / count + u64::from(index < stake % count)))
 }
 
 /// Creates `path` with `text`. Fails if it exists.
@@ -80,6 +95,23 @@ impl PublicNode {
     /// Creates a public file. Fails if `path` exists.
     pub fn write_file(&self, path: &Path) -> anyhow::Result<()> {
         create_file(path, &(serde_json::to_string_pretty(self)? + "\n"))
+    }
+
+    /// The entry of a change that gives these keys to `node`, with `stake` in total. Its operator
+    /// key is the identity key.
+    pub fn to_update(&self, node: NodeIndex, stake: u64) -> anyhow::Result<NodeUpdate> {
+        let stakes = divide_stake(&self.name, stake, self.validators.len())?;
+        let validators = self.validators.iter().zip(stakes).map(|(validator, stake)| {
+            let &PublicValidator { public_key, proof_of_possession } = validator;
+            ValidatorEntry { public_key, proof_of_possession, stake }
+        });
+        Ok(NodeUpdate {
+            node,
+            name: Name(self.name.clone()),
+            identity: self.identity,
+            operator_key: OperatorKey(self.identity.0),
+            validators: validators.collect(),
+        })
     }
 
     pub(crate) fn split_address(&self) -> anyhow::Result<(&str, u16)> {

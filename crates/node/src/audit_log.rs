@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::Context as _;
+use parking_lot::Mutex;
 use slotfin_core::format_audit_line;
 use slotfin_replica::SignRequest;
 use slotfin_types::ValidatorIndex;
@@ -19,23 +20,32 @@ const MAX_LINE_BYTES: u64 = 1 << 20;
 
 pub(crate) struct AuditLog {
     path: PathBuf,
-    file: File,
+    file: Mutex<File>,
 }
 
 impl AuditLog {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let file =
             open_file(path).with_context(|| format!("cannot open audit_log {}", path.display()))?;
-        Ok(Self { path: path.into(), file })
+        Ok(Self { path: path.into(), file: file.into() })
+    }
+
+    /// Continues in the file that `path` names now. On failure it keeps the open file.
+    pub fn reopen_file(&self) -> anyhow::Result<()> {
+        // Without the lock, a line that is being written would be truncated as torn.
+        let mut file = self.file.lock();
+        *file = Self::open(&self.path)?.file.into_inner();
+        Ok(())
     }
 
     /// Records that `validators`, or for a proposal the first of them, sign `request`.
     pub fn append_line(
-        &mut self,
+        &self,
         validators: &[ValidatorIndex],
         request: &SignRequest,
     ) -> anyhow::Result<()> {
         self.file
+            .lock()
             .write_all(format_audit_line(validators, request).as_bytes())
             .with_context(|| format!("cannot write audit_log {}", self.path.display()))
     }

@@ -134,6 +134,10 @@ impl NodeConfig {
 }
 
 impl NetworkConfig {
+    pub(crate) fn list_addresses(&self) -> Vec<(NodeIdentity, String)> {
+        self.peers.iter().map(|peer| (peer.identity, peer.address.clone())).collect()
+    }
+
     fn validate_lists(&self) -> anyhow::Result<()> {
         let mut identities = HashSet::new();
         for (index, PeerConfig { identity, address }) in self.peers.iter().enumerate() {

@@ -30,6 +30,7 @@ use crate::{
     membership::{LocalNode, restart_if_renumbered},
     paced_sender::PacedSender,
     payment_driver,
+    reload::{ConfigLoader, Reloader},
     replica_driver::{Publisher, start_replica},
     scrub::start_scrub,
     signing_keys::BlsSigningKeys,
@@ -50,13 +51,16 @@ pub enum StopReason {
 }
 
 /// Runs a node. The process must exit when this returns, because the node's threads never end.
-/// Only a test harness passes an `interceptor_factory`.
+/// SIGHUP calls `load_config`. Only a test harness passes an `interceptor_factory`.
 pub fn run_node(
     mut config: NodeConfig,
+    load_config: ConfigLoader,
     interceptor_factory: Option<InterceptorFactory>,
 ) -> anyhow::Result<StopReason> {
-    let start = Instant::now();
+    let (start, initial_config) = (Instant::now(), config.clone());
     let runtime = ThreadCounts::from_available_cores().start_shared_pools()?;
+    // From here on, SIGHUP does not end the process. It is handled once the node has started.
+    let hangup = runtime.block_on(async { signal(SignalKind::hangup()) })?;
     let spec = Arc::new(read_genesis(&config.genesis_file)?);
 
     config.memory.resolve_budget()?;
@@ -72,7 +76,10 @@ pub fn run_node(
     FinalityConflict::check_directory(&directory)?;
     let peer_listener = bind_listener("network.listen", config.network.listen)?;
     let api_listener = bind_listener("api.listen", config.api.listen)?;
-    let api_server = start_drivers(&context, &directory, inboxes, api_listener)?;
+    let audit_log = config.audit_log.as_deref().map(AuditLog::open).transpose()?.map(Arc::new);
+    let api_server = start_drivers(&context, &directory, inboxes, api_listener, audit_log.clone())?;
+    let reloader = Reloader { context: context.clone(), audit_log, initial_config, load_config };
+    runtime.spawn(reloader.handle_signals(hangup));
     tracing::info!(
         network = %peer_listener.local_addr()?,
         api = %config.api.listen,
@@ -111,12 +118,7 @@ fn create_context(
         identity_seeds: keys.list_secrets().iter().map(|held| *held.get_identity_seed()).collect(),
         boot_id,
         start_time_ms: clock.read_ms(),
-        peers: config
-            .network
-            .peers
-            .iter()
-            .map(|peer| (peer.identity, peer.address.clone()))
-            .collect(),
+        peers: config.network.list_addresses(),
         observers: config.network.observers.clone(),
         memory_bytes: config.memory.divide_budget().network_bytes,
         read_clock: Box::new(move || network_clock.read_ms()),
@@ -163,15 +165,18 @@ fn create_context(
     ))
 }
 
-fn open_signer(context: &DriverContext, directory: &DataDirectory) -> anyhow::Result<Signer> {
+fn open_signer(
+    context: &DriverContext,
+    directory: &DataDirectory,
+    audit_log: Option<Arc<AuditLog>>,
+) -> anyhow::Result<Signer> {
     let (sets, node) = (context.sets.clone(), context.node);
     let keys = Arc::new(BlsSigningKeys::new(context.clone())?);
-    let mut audit_log = context.config.audit_log.as_deref().map(AuditLog::open).transpose()?;
     let record_audit_entry = move |request: &SignRequest| {
         let spec =
             sets.get_for_epoch(request.get_epoch()).context("the signed epoch is unknown")?;
         let validators = spec.membership.get_validators(node);
-        audit_log.as_mut().map_or(Ok(()), |log| log.append_line(validators, request))
+        audit_log.as_ref().map_or(Ok(()), |log| log.append_line(validators, request))
     };
     Ok(Signer::open(directory, keys, Box::new(record_audit_entry))?)
 }
@@ -182,11 +187,12 @@ fn start_drivers(
     directory: &DataDirectory,
     inboxes: Inboxes,
     api_listener: TcpListener,
+    audit_log: Option<Arc<AuditLog>>,
 ) -> anyhow::Result<ApiServer> {
     let Inboxes { control, consensus, payments, payment_control, blocks, sync, handovers } =
         inboxes;
 
-    let signer = open_signer(context, directory)?;
+    let signer = open_signer(context, directory, audit_log)?;
     let (evidence, evidence_file) = EvidenceStore::open(directory)?;
     // The API starts before the slow steps, so that `/v1/status` is answered during them.
     let ((publisher, replica), loaded) =

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use slotfin_types::{Epoch, Handover, SignedChange, ValidatorSets};
 use ssz::{Decode, Encode};
 
-use crate::{DataDirectory, OpenMode, Result, StorageError, error::tolerate_data_loss, record};
+use crate::{
+    DataDirectory, Disk, OpenMode, Result, StorageError, error::tolerate_data_loss, record,
+};
 
 pub(crate) const EPOCHS_DIRECTORY: &str = "epochs";
 const PENDING_CHANGE_PATH: &str = "epochs/pending.change";
@@ -17,12 +19,17 @@ fn format_handover_path(epoch: Epoch) -> String {
 }
 
 /// The files of `epochs/`.
-pub struct EpochStore(DataDirectory);
+pub struct EpochStore(Arc<dyn Disk>);
 
 impl EpochStore {
     /// Reads and writes in `directory`.
     pub fn new(directory: &DataDirectory) -> Self {
-        Self(directory.clone())
+        Self(directory.disk.clone())
+    }
+
+    /// Reads the data directory on `disk` without its lock, so its node may be running.
+    pub fn from_disk(disk: Arc<dyn Disk>) -> Self {
+        Self(disk)
     }
 
     /// Extends `sets` by the stored handovers. A corrupt one ends the list, and is fetched again.
@@ -31,7 +38,7 @@ impl EpochStore {
         for epoch in (0..).map(Epoch) {
             let path = format_handover_path(epoch);
             let describe =
-                |reason| StorageError::from_corruption(self.0.disk.resolve_path(&path), reason);
+                |reason| StorageError::from_corruption(self.0.resolve_path(&path), reason);
             match (self.read_value::<Handover>(&path)?, sets.get_for_epoch(epoch + 1)) {
                 (None, None) => break,
                 (Some(stored), Some(trusted)) if stored.header != *trusted.get_anchor_header() => {
@@ -63,18 +70,18 @@ impl EpochStore {
     }
 
     fn read_value<T: Decode>(&self, path: &str) -> Result<Option<T>> {
-        match self.0.disk.open_file(path, OpenMode::Read) {
+        match self.0.open_file(path, OpenMode::Read) {
             Err(error) if error.is_not_found() => Ok(None),
             file => {
                 // A process that was killed after its rename left an entry that is not durable.
-                self.0.disk.sync_directory(EPOCHS_DIRECTORY)?;
+                self.0.sync_directory(EPOCHS_DIRECTORY)?;
                 tolerate_data_loss(record::read_value(&*file?, 0))
             }
         }
     }
 
     fn write_value(&self, path: &str, value: &impl Encode) -> Result<()> {
-        let (disk, temporary_path) = (&self.0.disk, format!("{path}.partial"));
+        let (disk, temporary_path) = (&self.0, format!("{path}.partial"));
         disk.create_directory(EPOCHS_DIRECTORY)?;
         let file = disk.open_file(&temporary_path, OpenMode::Create)?;
         file.write_at(0, &record::encode_value(value))?;

@@ -14,6 +14,7 @@ use crate::{
     },
     disk::open_if_present,
     double_buffer,
+    epochs::EPOCHS_DIRECTORY,
     intake::{self, INTAKE_DIRECTORY},
     node_record::{NODE_RECORD_NAME, NodeRecord},
     record,
@@ -78,6 +79,7 @@ pub fn verify_directory(
     verifier.verify_staged_blocks()?;
     verifier.verify_snapshots()?;
     verifier.verify_intake_log()?;
+    verifier.verify_epoch_files()?;
     Ok(verifier.report)
 }
 
@@ -222,6 +224,16 @@ impl Verifier<'_> {
             if self.record_data_loss(result)?.is_some() {
                 self.report.snapshot_heights.push(height);
             }
+        }
+        Ok(())
+    }
+
+    fn verify_epoch_files(&mut self) -> Result<()> {
+        let disk = &self.directory.disk;
+        let names = disk.list_directory(EPOCHS_DIRECTORY)?;
+        for name in names.iter().filter(|name| !name.ends_with(".partial")) {
+            let file = disk.open_file(&format!("{EPOCHS_DIRECTORY}/{name}"), OpenMode::Read)?;
+            self.record_data_loss(record::read_value::<Vec<u8>>(&*file, 0))?;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    AccountKey, Hash, Height, NodeIndex, Outcome, PaymentId, ProverProfile, Reference, Slot,
+    AccountKey, Epoch, Hash, Height, NodeIndex, Outcome, PaymentId, ProverProfile, Reference, Slot,
     text::decimal,
 };
 
@@ -157,6 +157,8 @@ pub enum ErrorCode {
     Expired,
     /// 422: `expiry_slot` is more than 150 slots ahead.
     ExpiryTooFar,
+    /// 422: a change of the validator set is invalid, outdated, or outranked by the pending one.
+    InvalidChange,
     /// 429: a queue, connection, stream or rate limit is reached.
     Overloaded,
     /// 503: the node is not ready, or has not yet fetched the history that the answer needs.
@@ -175,7 +177,9 @@ impl ErrorCode {
             Self::RequestTimeout => 408,
             Self::Pruned => 410,
             Self::TooLarge => 413,
-            Self::InsufficientFunds | Self::Expired | Self::ExpiryTooFar => 422,
+            Self::InsufficientFunds | Self::Expired | Self::ExpiryTooFar | Self::InvalidChange => {
+                422
+            }
             Self::Overloaded => 429,
             Self::Syncing | Self::NoFinality => 503,
         }
@@ -299,6 +303,10 @@ pub struct JustifiedStatus {
 /// The highest finalized checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FinalizedStatus {
+    /// The epoch whose validators finalized it.
+    #[serde(default)]
+    #[schema(required)]
+    pub epoch: Epoch,
     /// The slot whose votes justified it.
     pub checkpoint_slot: Slot,
     /// The slot of its block, which may be earlier.
@@ -329,9 +337,13 @@ pub struct StatusResponse {
     pub genesis_time_ms: u64,
     /// The duration of a slot.
     pub slot_duration_ms: u64,
-    /// The number of validators in genesis.
+    /// The current epoch: the number of changes of the validator set.
+    #[serde(default)]
+    #[schema(required)]
+    pub epoch: Epoch,
+    /// The number of validators in that epoch.
     pub validator_count: usize,
-    /// The number of nodes in genesis.
+    /// The number of nodes in that epoch.
     pub node_count: usize,
     /// The cost model of proofs.
     #[schema(value_type = String)]
@@ -359,7 +371,7 @@ pub struct StatusResponse {
     pub justified: JustifiedStatus,
     /// The highest finalized checkpoint.
     pub finalized: FinalizedStatus,
-    /// The node's index in genesis; null for an observer.
+    /// The node's index; null unless it is a member in the current epoch.
     pub node_index: Option<NodeIndex>,
     /// Null while the node signs, otherwise `no_validators`, `recovering`, `data_loss`,
     /// `no_quorum_connected` or `clock_skew`.

@@ -128,6 +128,11 @@ impl ValidatorSets {
         specs[count.saturating_sub(1)].clone()
     }
 
+    /// Whether the finalized block at `height` holds a change.
+    pub fn is_terminal_height(&self, height: Height) -> bool {
+        self.lock_specs().iter().skip(1).any(|spec| spec.get_anchor_header().height == height)
+    }
+
     /// The spec of the latest known epoch.
     pub fn get_latest(&self) -> Arc<ChainSpec> {
         self.get_for_height(Height(u64::MAX))

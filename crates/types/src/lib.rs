@@ -33,6 +33,7 @@ mod region;
 mod relay;
 mod request_scheduler;
 mod roster;
+pub mod set_summary;
 pub mod statement;
 pub mod text;
 mod timing;

@@ -11,7 +11,7 @@ use slotfin_storage::{RealDisk, copy_directory};
 use slotfin_types::ChainSpec;
 
 use super::{
-    data_options::{DataOptions, find_node_index},
+    data_options::{DataOptions, find_node_index, load_sets},
     output::Output,
     verify_data::{create_progress_printer, create_proof_verifier},
 };
@@ -61,12 +61,13 @@ fn copy_and_report(
     spec: &ChainSpec,
     output: &Output,
 ) -> anyhow::Result<ExitCode> {
+    let sets = load_sets(config, spec, source)?;
     let report = copy_directory(
         &RealDisk::new(source),
         Arc::new(RealDisk::new(destination)),
         spec,
-        find_node_index(config, spec)?,
-        &create_proof_verifier(spec)?,
+        find_node_index(config, &sets)?,
+        &create_proof_verifier(sets, source)?,
         &mut create_progress_printer("read"),
     )?;
     let text = format!(

@@ -1,11 +1,15 @@
 //! The options by which the offline commands find a node's files.
 
-use std::path::PathBuf;
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::Context as _;
 use slotfin_crypto::NodeSecrets;
-use slotfin_node::{NodeConfig, read_genesis};
-use slotfin_types::{ChainSpec, NodeIndex};
+use slotfin_node::{NodeConfig, read_checkpoint, read_genesis};
+use slotfin_storage::{EpochStore, RealDisk};
+use slotfin_types::{ChainSpec, NodeIndex, ValidatorSets};
 
 /// Overrides work as in `slotfin node`, so that both use the same data directory.
 #[derive(clap::Args)]
@@ -36,8 +40,32 @@ impl DataOptions {
     }
 }
 
-/// The index of the node whose keys are in `key_file`; `None` for an observer.
-pub fn find_node_index(config: &NodeConfig, spec: &ChainSpec) -> anyhow::Result<Option<NodeIndex>> {
+/// The validator sets that genesis, `checkpoint_file` and the handovers in `data_directory` give.
+pub fn load_sets(
+    config: &NodeConfig,
+    spec: &ChainSpec,
+    data_directory: &Path,
+) -> anyhow::Result<ValidatorSets> {
+    let spec = Arc::new(spec.clone());
+    let sets = match &config.checkpoint_file {
+        Some(path) => read_checkpoint(spec, path)
+            .with_context(|| format!("cannot load checkpoint_file {}", path.display()))?,
+        None => spec.into(),
+    };
+    EpochStore::from_disk(Arc::new(RealDisk::new(data_directory))).load_handovers(&sets)?;
+    Ok(sets)
+}
+
+/// The index that any of `sets` gives to `key_file` or `next_key_file`; `None` for an observer.
+pub fn find_node_index(
+    config: &NodeConfig,
+    sets: &ValidatorSets,
+) -> anyhow::Result<Option<NodeIndex>> {
     let secrets = NodeSecrets::read_file(&config.key_file).context("cannot load key_file")?;
-    Ok(spec.set.find_node(&secrets.get_identity()))
+    let next_secrets = (config.next_key_file.as_deref().map(NodeSecrets::read_file).transpose())
+        .context("cannot load next_key_file")?;
+    let (indexes, held_secrets) =
+        (sets.map_identities(), [secrets].into_iter().chain(next_secrets));
+    // A node that has left and joined again has a higher index than before.
+    Ok(held_secrets.filter_map(|secrets| indexes.get(&secrets.get_identity()).copied()).max())
 }

@@ -1,4 +1,4 @@
-//! `slotfin keygen`: generates the keys of a node, an observer or a wallet.
+//! `slotfin keygen`: generates the keys of a node, an observer, an operator or a wallet.
 
 use std::{path::PathBuf, process::ExitCode};
 
@@ -25,6 +25,8 @@ enum KeyKind {
     Node(NodeArgs),
     /// Write NAME.key.json for a node without validators, and print its identity
     Observer(Destination),
+    /// Write NAME.operator.json, which approves changes and can stay offline, and print its key
+    Operator(Destination),
     /// Write NAME.wallet.json, and print its account and address
     Wallet(Destination),
 }
@@ -72,6 +74,7 @@ pub fn run(Args { kind, output }: Args) -> anyhow::Result<ExitCode> {
     output.report_error(match kind {
         KeyKind::Node(args) => generate_node(&args, output),
         KeyKind::Observer(destination) => generate_observer(&destination, output),
+        KeyKind::Operator(destination) => generate_operator(&destination, output),
         KeyKind::Wallet(destination) => generate_wallet(&destination, output),
     })
 }
@@ -98,6 +101,16 @@ fn generate_observer(destination: &Destination, output: Output) -> anyhow::Resul
     output.print_result(
         &json!({ "identity": identity, "key_file": key_file }),
         &format!("identity     {identity}\nsecret file  {key_file}"),
+    )
+}
+
+fn generate_operator(destination: &Destination, output: Output) -> anyhow::Result<ExitCode> {
+    let (secrets, path) = (NodeSecrets::generate(0), destination.prepare_path("operator.json")?);
+    secrets.write_file(&path)?;
+    let (operator_key, key_file) = (secrets.get_identity(), path.to_string_lossy());
+    output.print_result(
+        &json!({ "operator_key": operator_key, "key_file": key_file }),
+        &format!("operator key  {operator_key}\nsecret file   {key_file}"),
     )
 }
 

@@ -3,6 +3,7 @@
 mod accept_checkpoint;
 mod backup;
 mod balance;
+mod change;
 mod check;
 mod client_options;
 mod data_options;
@@ -20,6 +21,7 @@ mod scenario;
 mod simulate;
 mod statement;
 mod status;
+mod trust_options;
 mod verify_data;
 mod watermarks;
 
@@ -46,6 +48,8 @@ pub enum Command {
     Genesis(genesis::Args),
     /// Run one node
     Node(node::Args),
+    /// Add or remove nodes, move stake, replace keys or set parameters on a running network
+    Change(change::Args),
     /// Run a scenario file, or random scenarios, in virtual time
     Simulate(simulate::Args),
     /// Show the proof tree of a network, its timing, and how many provers it needs
@@ -91,6 +95,7 @@ impl Command {
             Self::Keygen(args) => keygen::run(args),
             Self::Genesis(args) => genesis::run(args),
             Self::Node(args) => node::run(args),
+            Self::Change(args) => change::run(args),
             Self::Simulate(args) => simulate::run(args),
             Self::Plan(args) => plan::run(args),
             Self::Scenario(args) => scenario::run(args),

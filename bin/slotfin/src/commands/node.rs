@@ -8,7 +8,7 @@ use slotfin_node::{LogQueue, NodeConfig, StopReason, get_exit_code, run_node};
 const SUPERSEDED_EXIT_CODE: u8 = 3;
 
 /// A flag overrides its environment variable, which overrides the file.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Args {
     /// The TOML configuration file
     #[arg(long, env = "SLOTFIN_CONFIG", value_name = "FILE")]
@@ -36,8 +36,7 @@ pub struct Args {
     api_listen: Option<SocketAddr>,
 }
 
-/// Runs the node until SIGTERM or SIGINT.
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+fn load_config(args: Args) -> anyhow::Result<NodeConfig> {
     let mut config = NodeConfig::read_file(&args.config)?;
     config.genesis_file = args.genesis_file.unwrap_or(config.genesis_file);
     config.accounts_file = args.accounts_file.unwrap_or(config.accounts_file);
@@ -46,9 +45,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     config.audit_log = args.audit_log.or(config.audit_log);
     config.network.listen = args.network_listen.unwrap_or(config.network.listen);
     config.api.listen = args.api_listen.unwrap_or(config.api.listen);
+    Ok(config)
+}
+
+/// Runs the node until SIGTERM or SIGINT.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let config = load_config(args.clone())?;
     // A node refuses a fault file unless its keys are the public ones of a devnet.
     let adversary = config.fault_file.is_some().then(slotfin_adversary::create_devnet_factory);
-    let result = run_node(config, adversary);
+    let result = run_node(config, Box::new(move || load_config(args.clone())), adversary);
     let is_log_written = LogQueue::get_global().wait_until_written();
     match result {
         Ok(StopReason::Signal) => Ok(ExitCode::SUCCESS),

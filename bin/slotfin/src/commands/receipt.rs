@@ -1,18 +1,16 @@
 //! `slotfin receipt`: fetches a receipt from a node, or verifies one offline.
 
-use std::{
-    fmt::Display,
-    path::{Path, PathBuf},
-    process::ExitCode,
-};
+use std::{fmt::Display, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context as _, bail};
 use serde_json::json;
-use slotfin_client::ReceiptVerifier;
-use slotfin_node::read_genesis;
-use slotfin_types::{AccountKey, Payment, PaymentId, Receipt, Reference, text::decode_text};
+use slotfin_types::{AccountKey, Payment, PaymentId, Receipt, Reference};
 
-use super::{client_options::NodeOptions, output::Output};
+use super::{
+    client_options::NodeOptions,
+    output::Output,
+    trust_options::{TrustOptions, read_json},
+};
 
 /// The arguments of `slotfin receipt`.
 #[derive(clap::Args)]
@@ -46,9 +44,8 @@ struct FetchArgs {
 struct VerifyArgs {
     /// The receipt
     file: PathBuf,
-    /// The chain's genesis.json, from a source that you trust
-    #[arg(long, value_name = "FILE")]
-    genesis: PathBuf,
+    #[command(flatten)]
+    trust: TrustOptions,
     /// Require this recipient
     #[arg(long = "to", value_name = "ACCOUNT")]
     recipient: Option<AccountKey>,
@@ -79,10 +76,6 @@ fn fetch_receipt(args: &FetchArgs, output: Output) -> anyhow::Result<ExitCode> {
     })
 }
 
-fn read_receipt(path: &Path) -> anyhow::Result<Receipt> {
-    Ok(serde_json::from_str(&decode_text(&std::fs::read(path)?))?)
-}
-
 fn check_field<T: PartialEq + Display>(
     name: &str,
     actual: T,
@@ -98,9 +91,9 @@ fn check_field<T: PartialEq + Display>(
 
 fn verify_receipt(args: &VerifyArgs, output: Output) -> anyhow::Result<ExitCode> {
     let file = args.file.display();
-    let receipt =
-        read_receipt(&args.file).with_context(|| format!("cannot load the receipt {file}"))?;
-    let verifier = ReceiptVerifier::new(read_genesis(&args.genesis)?).context("invalid genesis")?;
+    let receipt: Receipt =
+        read_json(&args.file).with_context(|| format!("cannot load the receipt {file}"))?;
+    let verifier = args.trust.create_receipt_verifier()?;
     let header =
         verifier.verify_paid(&receipt).with_context(|| format!("{file} is no proof of payment"))?;
     let Payment { sender, recipient, amount, reference, .. } = receipt.payment;

@@ -2,18 +2,19 @@
 
 use std::{
     io::{self, Write as _},
+    path::Path,
     process::ExitCode,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use slotfin_crypto::ValidatorKeys;
+use slotfin_crypto::{EpochKeys, ValidatorKeys};
 use slotfin_storage::{
-    CertifiedCheckpoint, DataDirectory, RealDisk, VerificationReport, verify_directory,
+    CertifiedCheckpoint, DataDirectory, EpochStore, RealDisk, VerificationReport, verify_directory,
 };
-use slotfin_types::{ChainSpec, Height};
+use slotfin_types::{ChangeVerifier as _, Height, ValidatorSets};
 
-use super::data_options::DataOptions;
+use super::data_options::{DataOptions, load_sets};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -30,8 +31,9 @@ pub struct Args {
 /// Verifies the directory and prints the report.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (config, spec) = args.data.load_config()?;
-    let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(config.data_dir)), &spec)?;
-    let is_proof_valid = create_proof_verifier(&spec)?;
+    let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(&config.data_dir)), &spec)?;
+    let sets = load_sets(&config, &spec, &config.data_dir)?;
+    let is_proof_valid = create_proof_verifier(sets, &config.data_dir)?;
     let report =
         verify_directory(&directory, &is_proof_valid, &mut create_progress_printer("verified"))?;
     if args.json {
@@ -42,14 +44,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(if report.defect_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// Returns a function that checks the quorum and the signatures of a stored finality proof.
+/// Returns a function that checks a finality proof in `data_directory` against the set of its epoch.
 pub fn create_proof_verifier(
-    spec: &ChainSpec,
+    sets: ValidatorSets,
+    data_directory: &Path,
 ) -> anyhow::Result<impl Fn(&CertifiedCheckpoint) -> bool> {
-    let keys = ValidatorKeys::from_trusted_genesis(spec)?;
+    let keys =
+        EpochKeys::new(sets.clone(), ValidatorKeys::from_trusted_genesis(&sets.get_latest())?);
+    let store = EpochStore::from_disk(Arc::new(RealDisk::new(data_directory)));
     Ok(move |proof: &CertifiedCheckpoint| {
-        proof.certificate.get_finalized(&spec.membership) == Some(proof.checkpoint)
-            && keys.verify_certificate_signatures(&proof.certificate)
+        let find_spec = || sets.get_for_round(proof.checkpoint.round);
+        // A running node may have entered an epoch since `sets` were loaded.
+        let spec =
+            find_spec().or_else(|| store.load_handovers(&sets).ok().and_then(|()| find_spec()));
+        spec.and_then(|spec| proof.certificate.get_finalized(&spec.membership))
+            == Some(proof.checkpoint)
+            && keys.verify_certificate(&proof.certificate)
     })
 }
 

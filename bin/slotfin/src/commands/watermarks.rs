@@ -11,17 +11,18 @@ use std::{
 
 use anyhow::Context as _;
 use slotfin_consensus::{Recovery, SigningGuard};
-use slotfin_crypto::NodeSecrets;
-use slotfin_node::{Clock, NodeConfig};
+use slotfin_node::Clock;
 use slotfin_storage::{ChainStore, DataDirectory, RealDisk, WatermarkFile, interchange};
 use slotfin_types::{
-    BlsPublicKey, ChainSpec, DataLoss, Height, NodeIndex, Slot, Watermarks, text::decode_text,
+    BlsPublicKey, DataLoss, Epoch, Height, NodeIndex, Slot, ValidatorSets, Watermarks,
+    text::decode_text,
 };
 
-use super::data_options::{DataOptions, find_node_index};
+use super::data_options::{DataOptions, find_node_index, load_sets};
 
 /// One hour. Watermarks cannot be lowered, so one far ahead of the clock would disable signing.
 const MAX_SLOTS_AHEAD: u64 = 900;
+const CHECKPOINT_HINT: &str = "set checkpoint_file to a copy of a node's /v1/handovers";
 const MAX_SEARCHED_BLOCKS: usize = 10_000;
 
 /// The epoch fields of the format hold rounds.
@@ -65,9 +66,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn export_watermarks(path: Option<&Path>, data: DataOptions) -> anyhow::Result<Watermarks> {
     let (config, spec) = data.load_config()?;
-    let public_keys = find_public_keys(&config, &spec)?;
+    let sets = load_sets(&config, &spec, &config.data_dir)?;
+    let node = find_node_index(&config, &sets)?;
+    let public_keys = find_public_keys(&sets, node)?;
     let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(&config.data_dir)), &spec)?;
-    let node = find_node_index(&config, &spec)?;
     let has_owner = directory.check_node(node)?;
     let watermarks = WatermarkFile::open(&directory)?.get_watermarks();
     let mut guard = SigningGuard::new(watermarks);
@@ -78,7 +80,7 @@ fn export_watermarks(path: Option<&Path>, data: DataOptions) -> anyhow::Result<W
         || (!has_owner && find_proposer(&directory, watermarks.proposal_slot)? != node)
     {
         let slot = Recovery::get_last_unsafe_slot(&spec.clock, Clock::default().read_ms());
-        guard.skip_through(guard.get_watermarks().target_round.to_epoch(), slot);
+        guard.skip_through(watermarks.target_round.to_epoch().max(sets.get_latest().epoch), slot);
         eprintln!(
             "data_dir has lost data or does not record its node, so the export excludes every \
              duty through slot {slot}"
@@ -106,14 +108,23 @@ fn find_proposer(directory: &DataDirectory, slot: Slot) -> anyhow::Result<Option
 
 fn import_watermarks(path: &Path, data: DataOptions) -> anyhow::Result<Watermarks> {
     let (config, spec) = data.load_config()?;
-    let public_keys = find_public_keys(&config, &spec)?;
+    let sets = load_sets(&config, &spec, &config.data_dir)?;
+    let node = find_node_index(&config, &sets)?;
+    let public_keys = find_public_keys(&sets, node)?;
     let imported = interchange::decode_watermarks(
         spec.chain_id,
         &public_keys,
         &decode_text(&fs::read(path)?),
     )?;
     let Watermarks { source_round, target_round, proposal_slot } = imported.watermarks;
-    let highest_slot = source_round.max(target_round).to_slot().max(proposal_slot);
+    let (highest_round, known_epoch) = (source_round.max(target_round), sets.get_latest().epoch);
+    anyhow::ensure!(
+        highest_round.to_epoch() <= known_epoch,
+        "it has a signature of epoch {}, but the latest known epoch is {known_epoch}; check the \
+         file, or {CHECKPOINT_HINT}",
+        highest_round.to_epoch()
+    );
+    let highest_slot = highest_round.to_slot().max(proposal_slot);
     let current_slot = spec.clock.get_slot(Clock::default().read_ms());
     anyhow::ensure!(
         highest_slot <= current_slot + MAX_SLOTS_AHEAD,
@@ -125,22 +136,25 @@ fn import_watermarks(path: &Path, data: DataOptions) -> anyhow::Result<Watermark
         eprintln!("warning: the file has records for {found} of this node's {expected} validators");
     }
     let directory = DataDirectory::open(Arc::new(RealDisk::new(&config.data_dir)), &spec)?;
-    directory.bind_to_node(find_node_index(&config, &spec)?)?;
+    directory.bind_to_node(node)?;
     let mut file = WatermarkFile::open(&directory)?;
     file.save(imported.watermarks)?;
     Ok(file.get_watermarks())
 }
 
-/// The keys of the validators that genesis assigns to the identity in `key_file`.
+/// The keys of the validators of `node` in its last epoch.
 fn find_public_keys(
-    config: &NodeConfig,
-    spec: &ChainSpec,
+    sets: &ValidatorSets,
+    node: Option<NodeIndex>,
 ) -> anyhow::Result<BTreeSet<BlsPublicKey>> {
-    let identity = NodeSecrets::read_file(&config.key_file)?.get_identity();
-    let Some(index) = spec.genesis.nodes.iter().position(|node| node.identity == identity) else {
-        anyhow::bail!("genesis assigns no validators to identity {identity} of key_file");
-    };
-    let validators = spec.genesis.validators.iter();
-    let hosted = validators.filter(|validator| validator.node.to_usize() == index);
-    Ok(hosted.map(|validator| validator.public_key).collect())
+    let epochs = (0..=sets.get_latest().epoch.0).rev().map(Epoch);
+    let mut key_sets = epochs.filter_map(|epoch| sets.get_for_epoch(epoch)).map(|spec| {
+        let hosted = spec.set.validators.iter().filter(|validator| Some(validator.node) == node);
+        hosted.map(|validator| validator.public_key).collect::<BTreeSet<_>>()
+    });
+    key_sets.find(|keys| !keys.is_empty()).with_context(|| {
+        format!(
+            "key_file has validators in no known epoch; if a change added it, {CHECKPOINT_HINT}"
+        )
+    })
 }

@@ -1,6 +1,8 @@
 //! Follows `docs/operations.md` with the real binary and fresh keys.
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
+mod changes;
+mod fixture_network;
 mod merchant;
 mod network;
 mod setup;

@@ -3,6 +3,8 @@
 #![allow(clippy::unwrap_used, reason = "a failed setup step fails the test")]
 
 use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt as _,
     path::Path,
     process::{Child, Command},
     time::{Duration, Instant},
@@ -80,4 +82,24 @@ pub fn fetch_json(url: &str, body: Option<Value>) -> Option<Value> {
 
 pub fn read_json(path: impl AsRef<Path>) -> Value {
     serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+}
+
+/// A copy of the files of the first release. Git does not store the mode that key files need.
+pub fn copy_fixture() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-1/.");
+    let status = Command::new("cp").arg("-R").args([&source, directory.path()]).status();
+    assert!(status.unwrap().success());
+    for name in ["north.key", "south.key", "shop.key", "payer.wallet", "payee.wallet"] {
+        let path = directory.path().join(format!("{name}.json"));
+        fs::set_permissions(path, Permissions::from_mode(0o600)).unwrap();
+    }
+    directory
+}
+
+#[track_caller]
+pub fn run_json_command(directory: &Path, arguments: &str) -> Value {
+    let output = create_command(directory, arguments).arg("--json").output().unwrap();
+    assert!(output.status.success(), "{arguments}: {output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
 }

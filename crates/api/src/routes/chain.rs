@@ -62,7 +62,8 @@ pub(super) async fn get_block(
     }
     if has_payments == Some(false) {
         let header = state.blocks.read_header(Height(height)).await?;
-        return Ok(Json(describe_header(&header)).into_response());
+        let has_change = state.backend.get_sets().is_terminal_height(header.height);
+        return Ok(Json(describe_header(&header, has_change)).into_response());
     }
     let reader = BlockReader::open(state.clone(), client, Height(height)).await?;
     let body = spawn_body(&state, |sender| async move {

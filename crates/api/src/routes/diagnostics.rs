@@ -23,7 +23,7 @@ pub(super) struct SlotsResponse {
 struct Peer {
     #[serde(flatten)]
     report: PeerReport,
-    /// The peer's name in genesis; null for an observer.
+    /// The peer's name; null unless it is a member in the current epoch.
     name: Option<String>,
     /// The stake of the peer's validators, in decimal.
     #[serde(with = "decimal")]
@@ -81,9 +81,9 @@ pub(super) async fn get_slots(State(state): State<SharedState>) -> Json<SlotsRes
 #[utoipa::path(get, path = "/v1/peers", tag = "node",
     responses((status = 200, description = "The peers.", body = PeersResponse)))]
 pub(super) async fn get_peers(State(state): State<SharedState>) -> Json<PeersResponse> {
-    let spec = state.backend.get_spec();
+    let spec = state.backend.get_sets().get_latest();
     let describe_peer = |report: PeerReport| Peer {
-        name: spec.genesis.nodes.get(report.node.to_usize()).map(|node| node.name.clone()),
+        name: spec.set.get_member(report.node).map(|member| member.name.clone()),
         stake: spec.membership.get_node_stake(report.node).0,
         report,
     };

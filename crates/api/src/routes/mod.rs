@@ -9,6 +9,7 @@ mod payments;
 mod statement;
 mod status;
 mod submission;
+mod validators;
 
 use std::sync::LazyLock;
 
@@ -68,6 +69,9 @@ fn build_documented_routes() -> OpenApiRouter<SharedState> {
         .routes(routes!(statement::get_statement))
         .routes(routes!(chain::get_block))
         .routes(routes!(events::stream_events))
+        .routes(routes!(validators::get_validators))
+        .routes(routes!(validators::get_handovers))
+        .routes(routes!(validators::submit_change))
         .routes(routes!(status::get_status))
         .routes(routes!(status::get_health))
         .routes(routes!(status::get_liveness))

@@ -2,7 +2,11 @@
 
 use std::{net::IpAddr, ops::ControlFlow, time::Duration};
 
-use axum::{Extension, Json, extract::State};
+use axum::{
+    Extension, Json,
+    extract::State,
+    response::{IntoResponse as _, Response},
+};
 use bytes::Bytes;
 use slotfin_types::{
     PaymentId, Receipt,
@@ -131,6 +135,9 @@ pub(super) async fn get_payments(
         ("wait_ms" = inline(Option<WaitMs>), Query,
             description = "Waits this long for a terminal status, which another node may have \
                            reported first. Values over 120000 mean 120000."),
+        ("from_epoch" = Option<u32>, Query,
+            description = "Leaves out the handovers that lead to this epoch, for a verifier that \
+                           knows them."),
     ),
     responses(
         (status = 200, description = "The receipt.", body = Receipt),
@@ -143,7 +150,8 @@ pub(super) async fn get_receipt(
     Extension(client): Extension<IpAddr>,
     PathSegment(id): PathSegment<PaymentId>,
     query: QueryParameters,
-) -> ApiResult<Json<Receipt>> {
+) -> ApiResult<Response> {
+    let first_epoch = super::validators::parse_first_epoch(&query)?;
     let Json(payment) =
         get_payment(State(state.clone()), Extension(client), PathSegment(id), query).await?;
     let create_error = || {
@@ -160,5 +168,13 @@ pub(super) async fn get_receipt(
         (false, false) => state.uncached_receipts.run_read(client, read_receipt).await,
         _ => state.receipts.run_read(client, read_receipt).await,
     }?;
-    receipt.map(Json).ok_or_else(create_error)
+    let receipt = receipt.ok_or_else(create_error)?;
+    let Some(epoch) = receipt.finality_proof.get_epoch().filter(|epoch| *epoch > first_epoch)
+    else {
+        return Ok(Json(receipt).into_response());
+    };
+    let mut prefix = serde_json::to_vec(&receipt).expect("a receipt has only string keys");
+    prefix.pop();
+    prefix.extend_from_slice(br#","handovers":"#);
+    state.handovers.build_response(prefix, [first_epoch, epoch], "}").await
 }

@@ -56,14 +56,14 @@ pub(super) async fn get_liveness() -> Json<HealthResponse> {
 
 pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
     let (status, backend) = (*state.status.borrow(), &state.backend);
-    let (spec, time_ms) = (backend.get_spec(), backend.get_time_ms());
-    let node_count = spec.membership.node_count();
+    let (spec, time_ms) = (backend.get_sets().get_latest(), backend.get_time_ms());
     StatusResponse {
         chain_id: spec.chain_id,
         genesis_time_ms: spec.clock.genesis_time_ms,
         slot_duration_ms: spec.clock.timing.slot_ms(),
+        epoch: spec.epoch,
         validator_count: spec.membership.validator_count(),
-        node_count,
+        node_count: spec.set.iter_members().count(),
         prover_profile: spec.genesis.prover_profile,
         time_ms,
         current_slot: spec.clock.get_slot(time_ms),
@@ -77,16 +77,18 @@ pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
             root: status.head.compute_root(),
         },
         justified: JustifiedStatus {
-            checkpoint_slot: status.justified.round.to_slot(),
+            checkpoint_slot: spec.get_lock_slot(status.justified.round),
             root: status.justified.root,
         },
         finalized: FinalizedStatus {
+            epoch: status.finalized.round.to_epoch(),
             checkpoint_slot: status.finalized.round.to_slot(),
             slot: status.finalized_header.slot,
             height: status.finalized_header.height,
             root: status.finalized.root,
         },
-        node_index: Some(backend.get_node_index()).filter(|node| node.to_usize() < node_count),
+        node_index: Some(backend.get_node_index())
+            .filter(|node| spec.set.get_member(*node).is_some()),
         signing_blocker: status.signing_blocker.map(get_variant_name),
         data_loss: status.data_loss.map(get_variant_name),
         live_stake: status.live_stake.0,

@@ -30,6 +30,7 @@ pub struct FakeState {
 
 pub struct FakeNode {
     pub spec: ChainSpec,
+    sets: ValidatorSets,
     pub state: Mutex<FakeState>,
     pub status: watch::Sender<ReplicaStatus>,
     tip: watch::Sender<BlockHeader>,
@@ -71,7 +72,13 @@ impl FakeNode {
             clock_offset_ms: 0,
         });
         let state = Mutex::new(FakeState { blocks: vec![genesis], ..FakeState::default() });
-        Self { spec, state, status, tip: watch::Sender::new(header) }
+        Self {
+            sets: Arc::new(spec.clone()).into(),
+            spec,
+            state,
+            status,
+            tip: watch::Sender::new(header),
+        }
     }
 
     /// Finalizes a block, in which each payment whose amount is a multiple of 7 is declined.
@@ -124,6 +131,22 @@ impl FakeNode {
 }
 
 impl Backend for FakeNode {
+    fn get_sets(&self) -> &ValidatorSets {
+        &self.sets
+    }
+
+    fn get_pending_change(&self) -> Option<Arc<ApprovedChange>> {
+        None
+    }
+
+    fn submit_change(&self, _: SignedChange) -> ApiResult<Arc<ApprovedChange>> {
+        Err(create_error(ErrorCode::InvalidChange))
+    }
+
+    fn holds_keys(&self, _: &ValidatorSet) -> bool {
+        false
+    }
+
     fn get_spec(&self) -> &ChainSpec {
         &self.spec
     }

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use slotfin_api::ApiError;
+use slotfin_chain::ChangeRefusal;
 use slotfin_mempool::Refusal;
 use slotfin_storage::HistoryError;
 use slotfin_types::api::ErrorCode;
@@ -18,6 +19,14 @@ pub(super) fn convert_refusal(refusal: Refusal) -> ApiError {
         Refusal::NoFinality(_) => ErrorCode::NoFinality,
     };
     ApiError::new(code, refusal.to_string())
+}
+
+/// Ends the process if the change could not be saved.
+pub(super) fn convert_change_refusal(refusal: ChangeRefusal) -> ApiError {
+    match refusal {
+        ChangeRefusal::Storage(error) => crate::exit_with_error(error.into()),
+        refusal => ApiError::new(ErrorCode::InvalidChange, refusal.to_string()),
+    }
 }
 
 /// `field` and `value` are the parameter of the query that failed.

@@ -24,14 +24,14 @@ use slotfin_mempool::ClientId;
 use slotfin_replica::{Equivocation, PeerReport, ReplicaStatus, SlotRecord};
 use slotfin_storage::{InclusionProof, InclusionProver};
 use slotfin_types::{
-    AccountKey, BlockHeader, ChainSpec, Epoch, Height, NodeIndex, Payment, PaymentId, Receipt,
-    UnixMs,
+    AccountKey, ApprovedChange, BlockHeader, ChainSpec, Height, NodeIndex, Payment, PaymentId,
+    Receipt, SignedChange, Slot, UnixMs, ValidatorSet, ValidatorSets,
     api::{AccountResponse, ErrorCode, PaymentResponse, SyncProgress},
     statement::{Page, PageRequest},
 };
 use tokio::sync::watch;
 
-use self::errors::{convert_history_error, convert_refusal};
+use self::errors::{convert_change_refusal, convert_history_error, convert_refusal};
 use crate::{
     DriverContext, ReplicaHandle, cpu_budget::run_with_cpu_budget, exit_with_error,
     payment_driver::PaymentHandle, threads::LowPriority,
@@ -97,6 +97,10 @@ struct NodeBackend {
 }
 
 impl NodeBackend {
+    fn get_current_slot(&self) -> Slot {
+        self.context.spec.clock.get_slot(self.context.clock.read_ms())
+    }
+
     fn get_loaded(&self) -> ApiResult<&LoadedState> {
         let refuse = || ApiError::new(ErrorCode::Syncing, "the node is loading its state".into());
         self.loaded.get().ok_or_else(refuse)
@@ -106,6 +110,10 @@ impl NodeBackend {
 impl Backend for NodeBackend {
     fn get_spec(&self) -> &ChainSpec {
         &self.context.spec
+    }
+
+    fn get_sets(&self) -> &ValidatorSets {
+        &self.context.sets
     }
 
     fn get_node_index(&self) -> NodeIndex {
@@ -180,8 +188,6 @@ impl Backend for NodeBackend {
             return Ok(None);
         };
         let path = chain.find_proof(height).map_err(convert_error)?;
-        let handovers =
-            self.context.sets.list_handovers(Epoch(0), path.finality.checkpoint.round.to_epoch());
         Ok(Some(Receipt {
             version: Receipt::VERSION,
             chain_id: self.context.spec.chain_id,
@@ -192,7 +198,7 @@ impl Backend for NodeBackend {
             merkle_branch,
             headers: path.headers,
             finality_proof: Arc::unwrap_or_clone(path.finality.certificate),
-            handovers: handovers.into_iter().map(Arc::unwrap_or_clone).collect(),
+            handovers: Vec::new(),
         }))
     }
 
@@ -230,6 +236,21 @@ impl Backend for NodeBackend {
             .read_block(height)
             .map_err(|error| convert_history_error(error, "height", height))?;
         Ok(FinalizedBlock { block, payment_ids })
+    }
+
+    fn get_pending_change(&self) -> Option<Arc<ApprovedChange>> {
+        self.loaded.get()?.chain.get_epochs().get_pending_change(self.get_current_slot())
+    }
+
+    fn submit_change(&self, signed: SignedChange) -> ApiResult<Arc<ApprovedChange>> {
+        let epochs = self.get_loaded()?.chain.get_epochs();
+        epochs
+            .submit_change(Arc::new(signed), self.get_current_slot())
+            .map_err(convert_change_refusal)
+    }
+
+    fn holds_keys(&self, set: &ValidatorSet) -> bool {
+        self.context.keys.holds_keys(set, self.context.node)
     }
 
     fn get_slot_records(&self) -> Vec<SlotRecord> {

@@ -74,5 +74,8 @@ pub fn run_node(config_path: &Path) -> anyhow::Result<()> {
         .with_context(|| format!("cannot read {}", schedule_path.display()))?;
     let schedule: Option<BaselineSchedule> = serde_json::from_slice(&schedule_json)?;
     let config = NodeConfig::read_file(config_path)?;
-    slotfin_node::run_node(config, schedule.map(BaselineSchedule::into_factory)).map(drop)
+    let fixed_config = config.clone();
+    let load_config = Box::new(move || Ok(fixed_config.clone()));
+    slotfin_node::run_node(config, load_config, schedule.map(BaselineSchedule::into_factory))
+        .map(drop)
 }

@@ -1,0 +1,110 @@
+//! Reads and writes a change file, and verifies it against the set of the epoch that it ends.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::Context as _;
+use slotfin_client::Client;
+use slotfin_crypto::{EpochKeys, ValidatorKeys};
+use slotfin_types::{
+    ChainSpec, ChangeError, ChangeVerifier as _, NodeSignature, Parallelism, SignedChange,
+    ValidatorSet,
+};
+
+use crate::commands::{
+    client_options::NodeOptions,
+    trust_options::{TrustOptions, read_json},
+};
+
+/// A change file and the sources of its epoch's validator set.
+#[derive(clap::Args)]
+pub struct FileOptions {
+    /// The change file
+    pub file: PathBuf,
+    #[command(flatten)]
+    trust: TrustOptions,
+    #[command(flatten)]
+    pub nodes: NodeOptions,
+}
+
+/// A well-formed change whose signatures and proofs of possession are valid. It may lack a quorum.
+pub struct VerifiedChange {
+    pub signed: SignedChange,
+    /// The epoch that the change ends.
+    pub spec: Arc<ChainSpec>,
+    pub next_set: ValidatorSet,
+}
+
+impl VerifiedChange {
+    pub fn new(signed: SignedChange, keys: &EpochKeys) -> Result<Self, ChangeError> {
+        let sets = keys.get_sets();
+        let spec = sets.get_for_epoch(signed.change.epoch).unwrap_or_else(|| sets.get_latest());
+        let next_set = signed.change.compute_next_set(&spec)?;
+        for result in
+            [signed.check_approving_stake(&spec.set), signed.check_accepting_stake(&next_set)]
+        {
+            if let Err(error @ ChangeError::Invalid(_)) = result {
+                return Err(error);
+            }
+        }
+        keys.verify_change_signatures(&signed, &spec.set, &next_set, Parallelism::AllCores)?;
+        Ok(Self { signed, spec, next_set })
+    }
+}
+
+impl FileOptions {
+    /// Asks `client` only if the trusted files do not reach the change's epoch.
+    pub async fn load_change(&self, client: &Client) -> anyhow::Result<VerifiedChange> {
+        let (signed, keys) = (read_change(&self.file)?, load_keys(&self.trust)?);
+        let epoch = signed.change.epoch;
+        if keys.get_sets().get_latest().epoch < epoch {
+            follow_handovers(&keys, client).await.with_context(|| {
+                format!("the validator set of epoch {epoch} needs --node or, offline, --checkpoint")
+            })?;
+        }
+        VerifiedChange::new(signed, &keys)
+            .with_context(|| format!("{} is invalid", self.file.display()))
+    }
+}
+
+/// The keys of the trusted epochs.
+pub fn load_keys(trust: &TrustOptions) -> anyhow::Result<EpochKeys> {
+    let sets = trust.load_sets()?;
+    let keys = ValidatorKeys::from_trusted_genesis(&sets.get_latest())?;
+    Ok(EpochKeys::new(sets, keys))
+}
+
+/// Extends the sets of `keys` by a node's later handovers, which it verifies.
+pub async fn follow_handovers(keys: &EpochKeys, client: &Client) -> anyhow::Result<()> {
+    let sets = keys.get_sets();
+    for handover in client.fetch_handovers(sets.get_latest().epoch).await? {
+        let spec = sets.get_latest();
+        let next = (keys.verify_handover(&spec, Arc::new(handover)))
+            .with_context(|| format!("the node's handover of epoch {} is invalid", spec.epoch))?;
+        sets.append_spec(Arc::new(next));
+    }
+    Ok(())
+}
+
+/// Adds `signature` to `signatures`, which stay in ascending node order with one for each node.
+pub fn insert_signature(signatures: &mut Vec<NodeSignature>, signature: NodeSignature) {
+    if let Err(index) = signatures.binary_search_by_key(&signature.node, |entry| entry.node) {
+        signatures.insert(index, signature);
+    }
+}
+
+pub fn read_change(path: &Path) -> anyhow::Result<SignedChange> {
+    read_json(path).with_context(|| format!("cannot load the change file {}", path.display()))
+}
+
+/// Replaces the file atomically, so that a failure loses no signature.
+pub fn write_change(path: &Path, signed: &SignedChange) -> anyhow::Result<()> {
+    let mut temporary_path = path.as_os_str().to_owned();
+    temporary_path.push(".partial");
+    std::fs::write(&temporary_path, serde_json::to_string_pretty(signed)? + "\n")
+        .and_then(|()| std::fs::File::open(&temporary_path)?.sync_all())
+        .and_then(|()| std::fs::rename(&temporary_path, path))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,57 @@
+//! Encodes each handover once. One can have megabytes, and all responses share those bytes.
+
+use std::{convert::Infallible, sync::Arc};
+
+use axum::{
+    body::Body,
+    http::header::{CONTENT_LENGTH, CONTENT_TYPE},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use slotfin_types::{Epoch, ValidatorSets};
+use tokio::sync::Mutex;
+
+use crate::{ApiResult, blocking::run_blocking};
+
+pub(crate) struct HandoverJson {
+    sets: ValidatorSets,
+    /// By the epoch that the handover ends.
+    encodings: Arc<Mutex<Vec<Bytes>>>,
+}
+
+impl HandoverJson {
+    pub(crate) fn new(sets: ValidatorSets) -> Self {
+        Self { sets, encodings: Arc::default() }
+    }
+
+    /// A response of `prefix`, the array of the handovers from epoch `first` to the known epoch
+    /// `last`, and `suffix`.
+    pub(crate) async fn build_response(
+        &self,
+        prefix: Vec<u8>,
+        [first, last]: [Epoch; 2],
+        suffix: &'static str,
+    ) -> ApiResult<Response> {
+        let mut encodings = self.encodings.clone().lock_owned().await;
+        let missing = self.sets.list_handovers(Epoch(encodings.len() as u32), last);
+        if !missing.is_empty() {
+            // The thread holds the lock, so its result is kept even if the client disconnects.
+            encodings = run_blocking(move || {
+                for handover in missing {
+                    let json = serde_json::to_vec(&*handover).expect("all keys are strings");
+                    encodings.push(json.into());
+                }
+                encodings
+            })
+            .await?;
+        }
+        let selected = encodings.iter().take(last.0 as usize).skip(first.0 as usize);
+        let items = selected.flat_map(|json| [Bytes::from(","), json.clone()]).skip(1);
+        let mut chunks = vec![Bytes::from(prefix), "[".into()];
+        chunks.extend(items.chain(["]".into(), suffix.into()]));
+        let length = [(CONTENT_LENGTH, chunks.iter().map(Bytes::len).sum::<usize>())];
+        let stream = futures_util::stream::iter(chunks.into_iter().map(Ok::<_, Infallible>));
+        Ok(([(CONTENT_TYPE, "application/json")], length, Body::from_stream(stream))
+            .into_response())
+    }
+}

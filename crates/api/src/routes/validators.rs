@@ -1,0 +1,89 @@
+//! The validator set, its history, and the submission of a change.
+
+use std::net::IpAddr;
+
+use axum::{Extension, Json, extract::State, response::Response};
+use bytes::Bytes;
+use slotfin_types::{
+    ApprovedChange, Epoch, Handover, SignedChange,
+    api::ErrorResponse,
+    set_summary::{PendingChange, SetSummary, ValidatorsResponse},
+};
+
+use super::{DataRouteErrors, submission::parse_body};
+use crate::{ApiResult, Backend, parameters::QueryParameters, state::SharedState};
+
+fn describe_change(backend: &dyn Backend, approved: &ApprovedChange) -> PendingChange {
+    let ApprovedChange { signed, id, next_set, is_accepted, .. } = approved;
+    PendingChange {
+        id: *id,
+        expiry_slot: signed.change.expiry_slot,
+        is_accepted: *is_accepted,
+        next_node_index: backend.holds_keys(next_set).then(|| backend.get_node_index()),
+        next_set: SetSummary::new(signed.change.epoch + 1, next_set),
+    }
+}
+
+pub(super) fn parse_first_epoch(query: &QueryParameters) -> ApiResult<Epoch> {
+    Ok(Epoch(query.parse_value("from_epoch")?.unwrap_or(0)))
+}
+
+/// The current validator set and its pending change, as far as this node knows them.
+///
+/// It is answered while the node is not ready, too.
+#[utoipa::path(get, path = "/v1/validators", tag = "validators",
+    responses((status = 200, description = "The set.", body = ValidatorsResponse)))]
+pub(super) async fn get_validators(State(state): State<SharedState>) -> Json<ValidatorsResponse> {
+    let (backend, pending) = (&*state.backend, state.backend.get_pending_change());
+    let spec = backend.get_sets().get_latest();
+    let pending = pending.filter(|approved| approved.signed.change.epoch == spec.epoch);
+    Json(ValidatorsResponse {
+        current_set: SetSummary::new(spec.epoch, &spec.set),
+        pending_change: pending.map(|approved| describe_change(backend, &approved)),
+    })
+}
+
+/// The proof of each change that has taken effect, oldest first.
+///
+/// Without `from_epoch`, the body is a checkpoint file. It is answered while the node is not
+/// ready, too.
+#[utoipa::path(get, path = "/v1/handovers", tag = "validators",
+    params(("from_epoch" = Option<u32>, Query,
+        description = "Leaves out the handovers that lead to this epoch.")),
+    responses(
+        (status = 200, description = "The handovers.", body = Vec<Handover>),
+        DataRouteErrors,
+    )
+)]
+pub(super) async fn get_handovers(
+    State(state): State<SharedState>,
+    query: QueryParameters,
+) -> ApiResult<Response> {
+    let epochs = [parse_first_epoch(&query)?, state.backend.get_sets().get_latest().epoch];
+    state.handovers.build_response(Vec::new(), epochs, "").await
+}
+
+/// Submits a change that operators with two thirds of stake have approved.
+///
+/// It admits the joining nodes as observers. Submitted with enough acceptances, it takes effect.
+#[utoipa::path(post, path = "/v1/changes", tag = "validators", request_body = SignedChange,
+    responses(
+        (status = 200, description = "The change is pending.", body = PendingChange),
+        (status = 413, description = "`too_large`: over 16 MiB.", body = ErrorResponse),
+        (status = 422, description = "`invalid_change`.", body = ErrorResponse),
+        DataRouteErrors,
+    )
+)]
+pub(super) async fn submit_change(
+    State(state): State<SharedState>,
+    Extension(client): Extension<IpAddr>,
+    body: Bytes,
+) -> ApiResult<Json<PendingChange>> {
+    state.check_ready()?;
+    let backend = state.backend.clone();
+    let submit = move || {
+        let approved = backend.submit_change(parse_body(&body, "a signed change")?)?;
+        Ok(Json(describe_change(&*backend, &approved)))
+    };
+    state.change_submissions.run_read(client, submit).await
+}
