@@ -82,6 +82,22 @@ describe("dashboard", () => {
     assert.equal((await devnet.fetchJson(`/${receiptPath}`)).id, payment.id);
   });
 
+  test("shows the validator set, and a pending change with names as text", async () => {
+    await waitForText("#validator-summary", /epoch 0: .* on 4 nodes\. No change is pending/);
+    await waitForText("#validators tr", /node-3.*25\.0%/);
+    const { current_set } = await devnet.fetchJson("/v1/validators");
+    const [first, ...others] = current_set.nodes;
+    const nodes = [...others, { ...first, node: 4, name: "<b>east</b>" }];
+    const next_set = { ...current_set, epoch: 1, nodes };
+    const pending_change = { id: "ab".repeat(32), expiry_slot: 99, is_accepted: false, next_set };
+    await page.route("**/v1/validators", (route) =>
+      route.fulfill({ json: { current_set, pending_change } }),
+    );
+    await waitForText("#validator-summary", "Change ababababab awaits acceptances");
+    await waitForText("#validators tr", /node-0.*leaves/);
+    await waitForText("#validators tr", "<b>east</b>joins: 25.0%");
+  });
+
   test("fits a narrow screen", async () => {
     await page.setViewportSize({ width: 390, height: 800 });
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);

@@ -79,13 +79,15 @@ export class Client {
 
   /**
    * The receipt of a finalized or declined payment, for `verifyReceipt`. Nodes that have yet to
-   * finalize it get the stall timeout in all.
+   * finalize it get the stall timeout in all. With a verifier's `knownEpoch`, the receipt leaves out
+   * the handovers that this verifier has.
    */
-  async fetchReceipt(id: Hex, signal?: AbortSignal): Promise<Receipt> {
+  async fetchReceipt(id: Hex, signal?: AbortSignal, knownEpoch = 0): Promise<Receipt> {
     const expectedId = normalizeKey("id", id);
     return this.#pool.tryNodes(async (node) => {
       const waitMs = this.#pool.stallTimeoutMs / this.#pool.nodes.length;
-      const receipt = await node.fetchJson<Receipt>(`/v1/payments/${expectedId}/receipt`, {
+      const query = knownEpoch > 0 ? `?from_epoch=${knownEpoch}` : "";
+      const receipt = await node.fetchJson<Receipt>(`/v1/payments/${expectedId}/receipt${query}`, {
         waitMs,
         signal,
       });

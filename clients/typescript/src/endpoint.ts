@@ -73,7 +73,7 @@ export class Endpoint {
 
   async fetchJson<T>(path: string, { signal, body, waitMs = 0 }: JsonRequest): Promise<T> {
     const init = body ? { method: "POST", body: JSON.stringify(body) } : {};
-    const query = waitMs > 0 ? `?wait_ms=${Math.ceil(waitMs)}` : "";
+    const query = waitMs > 0 ? `${path.includes("?") ? "&" : "?"}wait_ms=${Math.ceil(waitMs)}` : "";
     const deadline = new Deadline(signal, this.#requestTimeoutMs + Math.ceil(waitMs));
     try {
       const response = await this.sendRequest(path + query, { ...init, signal: deadline.signal });

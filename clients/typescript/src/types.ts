@@ -137,6 +137,35 @@ export interface Genesis {
   validators: Validator[];
 }
 
+/** The difference between the validator sets of `epoch` and of the next epoch. */
+export interface Change {
+  chain_id: Hex;
+  epoch: number;
+  expiry_slot: number;
+  removed_nodes: number[];
+  nodes: {
+    node: number;
+    name: string;
+    identity: Hex;
+    operator_key: Hex;
+    validators: Omit<Validator, "node">[];
+  }[];
+  parameters: { name: string; value: Decimal }[];
+}
+
+export interface NodeSignature {
+  node: number;
+  signature: Hex;
+}
+
+/** The proof that an epoch's validators finalized a change. */
+export interface Handover {
+  change: { change: Change; approvals: NodeSignature[]; acceptances: NodeSignature[] };
+  merkle_branch: Hex[];
+  header: BlockHeader;
+  finality_proof: Certificate;
+}
+
 /** It proves nothing until `verifyReceipt` accepts it. */
 export interface Receipt extends SignedPayment {
   version: number;
@@ -146,4 +175,6 @@ export interface Receipt extends SignedPayment {
   merkle_branch: Hex[];
   headers: BlockHeader[];
   finality_proof: Certificate;
+  /** The handovers that lead to the epoch of `finality_proof`; absent in epoch 0. */
+  handovers?: Handover[];
 }

@@ -1,33 +1,17 @@
 // The native verifier, on a receipt that the Rust code wrote and on proofs of other shapes.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { type PartialCertificate, type Receipt, ReceiptVerifier, type Vote } from "../src/index.js";
 import { hashVote, verifyFinalityProof } from "../src/verifier/finality-proof.js";
 import { ValidatorSet } from "../src/verifier/validator-set.js";
-
-const FIXTURES = new URL("../../../../bin/slotfin/tests/fixtures/version-1/", import.meta.url);
-const readFixture = (name: string) => JSON.parse(readFileSync(new URL(name, FIXTURES), "utf8"));
-
-/** Yields `value` with one of its numbers or hex strings changed, for each of them. */
-function* listMutations(value: unknown, path = ""): Generator<[string, unknown]> {
-  if (typeof value === "number") yield [path, value + 1];
-  else if (typeof value === "string")
-    yield [path, value.slice(0, -1) + (value.endsWith("1") ? "2" : "1")];
-  else {
-    for (const [key, child] of Object.entries(value as object)) {
-      for (const [childPath, mutation] of listMutations(child, `${path}/${key}`))
-        yield [childPath, Object.assign(structuredClone(value as object), { [key]: mutation })];
-    }
-  }
-}
+import { listMutations, readFixture } from "./fixtures.js";
 
 test("a receipt verifies with one check of its proof, and no changed copy does", async () => {
   const [verifier, receipt] = [
-    new ReceiptVerifier(readFixture("genesis.json")),
-    readFixture("receipt.json"),
+    new ReceiptVerifier(readFixture("version-1/genesis.json")),
+    readFixture("version-1/receipt.json"),
   ];
   const results = await Promise.all([1, 2, 3].map(() => verifier.verifyPaid(receipt)));
   assert.deepEqual(

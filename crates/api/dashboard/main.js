@@ -8,6 +8,7 @@ import { MetricsWindow } from "./metrics.js";
 import { renderPeers } from "./peers.js";
 import { renderTiles } from "./tiles.js";
 import { renderTimeline } from "./timeline.js";
+import { pollValidators } from "./validators.js";
 
 const POLL_PERIOD_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
@@ -66,4 +67,4 @@ async function refreshPage() {
 }
 
 attachLookupForm();
-await refreshPage();
+await Promise.all([refreshPage(), pollValidators()]);

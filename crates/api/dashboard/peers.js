@@ -13,7 +13,7 @@ function describePeer(peer) {
     name: peer.name ?? `observer ${peer.node}`,
     stake: peer.stake,
     tooltip:
-      `Node ${peer.node}: finalized slot ${Math.floor(peer.finalized_round / 2)}, ` +
+      `Node ${peer.node}: finalized slot ${Math.floor((peer.finalized_round % 2 ** 32) / 2)}, ` +
       `clock offset ${peer.clock_offset_ms} ms, proving time ${peer.job_time_percent}% of the model`,
   };
   if (!peer.is_reachable) return { ...entry, severity: "critical", state: "unreachable" };

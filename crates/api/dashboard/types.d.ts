@@ -67,6 +67,30 @@ interface AggregationReport {
   recent_jobs: (ProvingJob & { slot: number; class: string })[];
 }
 
+interface Member {
+  node: number;
+  name: string;
+  identity: string;
+  operator_key: string;
+  validator_count: number;
+  stake: string;
+}
+
+interface SetSummary {
+  epoch: number;
+  validator_count: number;
+  total_stake: string;
+  parameters: Record<string, number>;
+  nodes: Member[];
+}
+
+interface PendingChange {
+  id: string;
+  expiry_slot: number;
+  is_accepted: boolean;
+  next_set: SetSummary;
+}
+
 interface Snapshot {
   status: NodeStatus;
   slots: SlotRecord[];

@@ -9,7 +9,7 @@ use slotfin_types::{Epoch, Slot};
 
 use crate::{
     fixture_network::FixtureNetwork,
-    support::{ChildGuard, wait_for_value, wait_until},
+    support::{wait_for_value, wait_until},
 };
 
 const GENESIS: &str = "--genesis genesis.json";

@@ -12,6 +12,10 @@ const SIGNATURE_DOMAIN = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const ROUNDS_PER_EPOCH = 2n ** 32n;
 const bls = bls12_381.shortSignatures;
 
+export function getRoundEpoch(round: number): number {
+  return Number(parseInteger("round", round) / ROUNDS_PER_EPOCH);
+}
+
 /** Whether the target is the source's confirm round, or the next vote round. */
 function isFinalizing({ source, target }: Vote): boolean {
   const [sourceRound, targetRound] = [

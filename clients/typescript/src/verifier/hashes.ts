@@ -17,6 +17,11 @@ export function hashParts(parts: Uint8Array[]): Uint8Array {
   return parts.reduce((hasher, part) => hasher.update(part), sha256.create()).digest();
 }
 
+export function checkHash(name: string, actual: Hex, expected: Hex): void {
+  if (normalizeKey(name, actual) !== expected)
+    throw new Error(`${name} is ${actual}, expected ${expected}`);
+}
+
 function getVariantIndex(name: string, value: string, variants: string[]): number {
   if (variants.includes(value)) return variants.indexOf(value);
   throw new RangeError(`${name} is ${JSON.stringify(value)}, expected ${variants.join(" or ")}`);

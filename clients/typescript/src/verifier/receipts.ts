@@ -1,4 +1,4 @@
-// Offline verification of receipts. Genesis is the only trusted input.
+// Offline verification of receipts. Genesis and an optional checkpoint are the only trusted inputs.
 
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { readTextFile } from "#platform";
@@ -11,19 +11,21 @@ import type {
   Certificate,
   Checkpoint,
   Genesis,
+  Handover,
   Hex,
   PaymentBody,
   Receipt,
 } from "../types.js";
-import { verifyFinalityProof } from "./finality-proof.js";
+import { getRoundEpoch, verifyFinalityProof } from "./finality-proof.js";
+import { createGenesisSet, type EpochSet, verifyHandover } from "./handovers.js";
 import {
+  checkHash,
   computeBlockRoot,
   computeChainId,
   computePaymentLeaf,
   hashParts,
   verifyBranch,
 } from "./hashes.js";
-import { ValidatorSet } from "./validator-set.js";
 
 /** More than the blocks of a day. */
 const MAX_CACHED_PROOFS = 50_000;
@@ -36,11 +38,6 @@ export interface VerifiedPayment extends Omit<PaymentBody, "expiry_slot"> {
   slot: number;
 }
 
-function checkHash(name: string, actual: Hex, expected: Hex): void {
-  if (normalizeKey(name, actual) !== expected)
-    throw new Error(`${name} is ${actual}, expected ${expected}`);
-}
-
 /**
  * Verifies the receipts of one chain. Reuse it: it decodes each validator's key once, and checks a
  * finality proof once for all receipts of a block.
@@ -49,14 +46,28 @@ export class ReceiptVerifier {
   readonly chainId: Hex;
   /** How often a finality proof was checked, which is the expensive step. */
   proofCheckCount = 0;
-  readonly #validators: ValidatorSet;
+  /** By epoch. */
+  readonly #sets: EpochSet[];
+  readonly #checkpoint: Handover[];
+  /** Settles when no handover is being verified, so that concurrent receipts verify one once. */
+  #handoverQueue: Promise<unknown> = Promise.resolve();
   /** By the hash of the proof, oldest first. */
   readonly #checkedProofs = new Map<Hex, Promise<Checkpoint>>();
 
-  /** `genesis` is the parsed `genesis.json` of the running network, from a source that you trust. */
-  constructor(genesis: Genesis) {
+  /**
+   * `genesis` is the parsed `genesis.json`, and `checkpoint` a copy of `GET /v1/handovers`, both
+   * from a source that you trust. Receipts of an epoch before the checkpoint's are refused, so keys
+   * that were retired before it can forge nothing.
+   */
+  constructor(genesis: Genesis, checkpoint: Handover[] = []) {
     this.chainId = computeChainId(genesis);
-    this.#validators = new ValidatorSet(genesis.validators);
+    this.#sets = [createGenesisSet(genesis)];
+    this.#checkpoint = [...structuredClone(checkpoint)];
+  }
+
+  /** The latest epoch whose handovers the verifier has. A receipt needs only later ones. */
+  get knownEpoch(): number {
+    return Math.max(this.#sets.length - 1, this.#checkpoint.length);
   }
 
   /**
@@ -109,17 +120,45 @@ export class ReceiptVerifier {
       checkHash(`headers[${index + 1}].parent_root`, descendant.parent_root, lastRoot);
       lastRoot = computeBlockRoot(descendant);
     }
-    const checkpoint = await this.#checkProofOnce(receipt.finality_proof);
-    checkHash("the block of finality_proof", checkpoint.root, lastRoot);
+    const epoch = getRoundEpoch(receipt.finality_proof.pieces[0]?.vote.target.round ?? 0);
+    if (epoch < this.#checkpoint.length)
+      throw new Error(
+        `finality_proof is of epoch ${epoch}, before the trusted checkpoint's epoch ${this.#checkpoint.length}`,
+      );
+    const set = this.#sets[epoch] ?? (await this.#followHandovers(receipt.handovers ?? [], epoch));
+    const { round, root } = await this.#checkProofOnce(receipt.finality_proof, set);
+    if (getRoundEpoch(round) !== epoch) throw new Error("finality_proof has votes of two epochs");
+    checkHash("the block of finality_proof", root, lastRoot);
     return header;
   }
 
-  #checkProofOnce(proof: Certificate): Promise<Checkpoint> {
+  /** Verifies the unknown ones of `handovers` up to `epoch`, and returns its set. */
+  #followHandovers(handovers: Handover[], epoch: number): Promise<EpochSet> {
+    const result = this.#handoverQueue.then(async () => {
+      // The loop also visits the sets that it appends.
+      for (const set of this.#sets) {
+        if (set.epoch === epoch) return set;
+        const handover = [...this.#checkpoint, ...handovers].find(
+          ({ change }) => change.change.epoch === set.epoch,
+        );
+        if (!handover || this.#sets[set.epoch + 1]) continue;
+        const next = await verifyHandover(handover, set, this.chainId).catch((error) => {
+          throw new Error(`the handover that ends epoch ${set.epoch} is invalid: ${error.message}`);
+        });
+        this.#sets.push(next);
+      }
+      throw new Error(`handovers lacks the one that ends epoch ${this.#sets.length - 1}`);
+    });
+    this.#handoverQueue = Promise.allSettled([result]);
+    return result;
+  }
+
+  #checkProofOnce(proof: Certificate, { validators }: EpochSet): Promise<Checkpoint> {
     const key = bytesToHex(hashParts([utf8ToBytes(JSON.stringify(proof))]));
     let checkpoint = this.#checkedProofs.get(key);
     if (!checkpoint) {
       this.proofCheckCount += 1;
-      checkpoint = verifyFinalityProof(proof, this.chainId, this.#validators);
+      checkpoint = verifyFinalityProof(proof, this.chainId, validators);
       const [oldestKey] = this.#checkedProofs.keys();
       if (oldestKey && this.#checkedProofs.size >= MAX_CACHED_PROOFS)
         this.#checkedProofs.delete(oldestKey);

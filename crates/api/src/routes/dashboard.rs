@@ -20,6 +20,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     ("/dashboard/peers.js", SCRIPT, include_str!("../../dashboard/peers.js")),
     ("/dashboard/tiles.js", SCRIPT, include_str!("../../dashboard/tiles.js")),
     ("/dashboard/timeline.js", SCRIPT, include_str!("../../dashboard/timeline.js")),
+    ("/dashboard/validators.js", SCRIPT, include_str!("../../dashboard/validators.js")),
 ];
 
 pub(super) fn build_router() -> Router<SharedState> {

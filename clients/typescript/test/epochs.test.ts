@@ -1,0 +1,80 @@
+// The native verifier, on the receipts of a chain that took two changes.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type Certificate, type Handover, type Receipt, ReceiptVerifier } from "../src/index.js";
+import { hashVote } from "../src/verifier/finality-proof.js";
+import { computeBlockRoot } from "../src/verifier/hashes.js";
+import { listMutations, readFixture } from "./fixtures.js";
+
+const genesis = readFixture("version-1/genesis.json");
+const checkpoint: [Handover] = readFixture("epochs/checkpoint.json");
+const receipts: [Receipt, Receipt, Receipt] = [
+  readFixture("version-1/receipt.json"),
+  readFixture("epochs/receipt-1.json"),
+  readFixture("epochs/receipt-2.json"),
+];
+
+test("receipts of every epoch verify from genesis, in any order and concurrently", async () => {
+  const verifier = new ReceiptVerifier(genesis);
+  const results = await Promise.all(
+    [...receipts].reverse().map((receipt) => verifier.verifyPaid(receipt)),
+  );
+  assert.deepEqual(
+    results.map(({ amount }) => amount),
+    ["7", "7", "4000"],
+  );
+  assert.equal(verifier.knownEpoch, 2);
+  await verifier.verifyPaid({ ...receipts[2], handovers: [] });
+});
+
+test("a checkpoint replaces its handovers and excludes earlier epochs", async () => {
+  const shortReceipt = { ...receipts[2], handovers: receipts[2].handovers?.slice(1) ?? [] };
+  await assert.rejects(new ReceiptVerifier(genesis).verifyPaid(shortReceipt), /that ends epoch 0/);
+  const verifier = new ReceiptVerifier(genesis, checkpoint);
+  await verifier.verifyPaid(shortReceipt);
+  await assert.rejects(verifier.verifyPaid(receipts[0]), /before the trusted checkpoint/);
+});
+
+test("no changed copy of a handover verifies, or affects a later receipt", async () => {
+  const verifier = new ReceiptVerifier(genesis);
+  for (const [path, handovers] of listMutations(checkpoint)) {
+    // A proof's depth is not signed.
+    if (path.endsWith("/depth")) continue;
+    const receipt = { ...receipts[1], handovers: handovers as Handover[] };
+    await assert.rejects(verifier.verifyPaid(receipt), { code: "invalid_receipt" }, path);
+  }
+  await verifier.verifyPaid(receipts[1]);
+});
+
+/** A proof by `north` (validators 0 to 2) and `east` (5 and 6) with the numbering of epoch 1. */
+function signAsNewSet(root: string, round: number): Certificate {
+  const vote = { source: { round, root }, target: { round: round + 1, root } };
+  const raw = ["version-1/north.key.json", "epochs/east.key.json"]
+    .flatMap((name): string[] => readFixture(name).validator_keys)
+    .map((key) =>
+      hashVote(receipts[0].chain_id, vote)
+        .multiply(BigInt(`0x${key}`))
+        .toHex(),
+    );
+  return { pieces: [{ vote, signers: "67".padEnd(16, "0"), evidence: { raw } }] };
+}
+
+test("descendant headers do not let a new set certify itself", async () => {
+  const [handover] = checkpoint;
+  const [header = handover.header] = receipts[1].headers;
+  const terminal = { ...handover.header, parent_root: computeBlockRoot(header) };
+  const descendant = { ...header, parent_root: computeBlockRoot(terminal) };
+  const finality_proof = signAsNewSet(computeBlockRoot(descendant), 2 ** 32 + 8);
+  const receipt = { ...receipts[1], headers: [header, terminal, descendant], finality_proof };
+  const terminalProofs = [6, 2 ** 32 + 6].map((round) =>
+    signAsNewSet(computeBlockRoot(terminal), round),
+  );
+  const verifier = new ReceiptVerifier(genesis);
+  for (const proof of [finality_proof, handover.finality_proof, ...terminalProofs]) {
+    const handovers = [{ ...handover, header: terminal, finality_proof: proof }];
+    await assert.rejects(verifier.verifyPaid({ ...receipt, handovers }), /ends epoch 0 is invalid/);
+  }
+  // The same signatures count once the old set has really handed over.
+  await verifier.verifyPaid(receipt);
+});
