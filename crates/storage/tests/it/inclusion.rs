@@ -34,6 +34,33 @@ fn each_branch_equals_that_of_the_whole_tree() {
 }
 
 #[test]
+fn a_terminal_block_is_stored_with_its_change_as_the_last_leaf() {
+    let (disk, chain_id) = (MemoryDisk::default(), make_spec().chain_id);
+    let (mut store, _) = open_store(&disk);
+    let (reader, prover) = (store.get_reader(), InclusionProver::new(store.get_reader()));
+    for payment_count in [0, 1, 32, 33] {
+        let mut block = Block::clone(&make_child(
+            &mut make_random(payment_count.into()),
+            &reader.get_tip(),
+            1,
+            payment_count,
+        ));
+        block.change = Some(Default::default());
+        let tree = merkle::MerkleTree::new(block.compute_leaves());
+        (block.header.payment_count, block.header.payments_root) =
+            (payment_count + 1, tree.get_root());
+        let blocks = [block.clone().into()];
+        finalize_each(&mut store, &blocks);
+        assert_blocks_served(&reader, &blocks);
+        for (index, payment) in block.payments.iter().enumerate() {
+            let proof = prover.prove_inclusion(&payment.compute_id(&chain_id), block.header.height);
+            assert_eq!(proof.unwrap().unwrap().merkle_branch, tree.get_branch(index));
+        }
+    }
+    assert_eq!(verify_disk(&disk).defects, [""; 0]);
+}
+
+#[test]
 fn a_cached_block_is_read_only_in_part_and_a_corrupt_part_is_reported() {
     let (disk, spec) = (MemoryDisk::default(), make_spec());
     let (mut store, _) = open_store(&disk);
