@@ -159,15 +159,24 @@ impl Replica {
     }
 
     pub(super) fn record_claim(&mut self, peer: NodeIndex, claim: Progress) {
-        let claimed_slot = claim.lock_round.to_slot();
-        let is_counting =
-            claimed_slot >= self.context.slot() && self.get_duties(claimed_slot).has_voted;
+        let (slot, verified) = (self.context.slot(), self.locks.get_verified_progress());
+        // A validator that is not behind gets the current slot's partials without a request.
+        let is_counting = self.can_sign()
+            && claim.lock_round.to_slot() >= slot
+            && verified.lock_round.to_slot() + 1 >= slot;
         let delay_ms = if is_counting { self.context.timing().pull_delay_ms() } else { 0 };
-        let verified = self.locks.get_verified_progress();
         self.certificate_sync.record_claim(&mut self.context, peer, claim, verified, delay_ms);
     }
 
+    /// A node that is downloading a recently finalized block pulls nothing: certificates have
+    /// priority over blocks on its peers' uplinks, so further ones would only delay it.
     pub(super) fn send_due_pulls(&mut self) {
+        let target_slot = self.locks.get_verified_progress().finalized_round.to_slot();
+        if target_slot + 1 >= self.context.slot()
+            && !self.locks.holds_finalized_block(&self.fork_choice)
+        {
+            return;
+        }
         self.certificate_sync.send_due_pulls(
             &mut self.context,
             self.locks.get_verified_progress(),

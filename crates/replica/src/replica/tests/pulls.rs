@@ -111,6 +111,17 @@ fn peers_are_asked_one_at_a_time_after_pulls_that_needed_no_answer() {
 }
 
 #[test]
+fn a_node_that_downloads_a_recently_finalized_block_pulls_nothing() {
+    let mut harness = Harness::new(1);
+    let [source, target] =
+        [2, 3].map(|round| Checkpoint { round: Round(round), root: Hash([7; 32]) });
+    harness.count_raw_votes(Vote { source, target });
+    harness.claim_lock(4);
+    assert_eq!(harness.answer_pulls(SLOT_MS + 900, None), 0);
+    assert_eq!(harness.answer_pulls(200, None), 1);
+}
+
+#[test]
 fn a_finality_proof_that_is_also_the_lock_certificate_is_sent_once() {
     let mut harness = Harness::new(1);
     harness.certify_round(2, 4);
