@@ -69,6 +69,15 @@ fn promises_hold_with_a_byzantine_node() {
     run_scenario("byzantine", check_inclusion).unwrap();
 }
 
+#[test]
+fn promises_hold_through_changes_of_the_validator_set() {
+    let check_report = |report: &Value, text: &str| {
+        assert_eq!(report["changes"].as_array().map(Vec::len), Some(2), "{text}");
+        check_inclusion(report, text)
+    };
+    run_scenario("changes", check_report).unwrap();
+}
+
 /// The starved load generator sends some payments just before their expiry, so not all are included.
 #[cfg(target_os = "linux")]
 #[test]

@@ -26,8 +26,8 @@ fault = [
     { at_s = 10, duration_s = 1, kind = "rollback", rollback_s = 6, target = "nodes:3" },
 ]
 "#;
-/// Three hosts and four nodes.
-const PORT_COUNT: usize = 3 + 2 * 4;
+/// Three hosts and up to five nodes.
+const PORT_COUNT: usize = 3 + 2 * 5;
 /// Nodes need up to four slots to become ready.
 const START_DELAY_MS: u128 = 30_000;
 /// One network at a time fits on two cores.
@@ -104,6 +104,20 @@ fn hosts_inject_the_faults_and_the_client_applies_every_check() {
     });
     assert_eq!(start_counts, [1, 0, 2]);
     assert_output(run.directory.path(), "check out", 0, "wrote report.json");
+}
+
+#[test]
+fn hosts_start_rotate_and_stop_the_nodes_of_a_change() {
+    let _guard = SERIAL_RUN.lock();
+    let change = "{ at_s = 0, add_nodes = 1, remove = 'nodes:0', rotate_keys = 'nodes:2' }";
+    let run = Run::new(&format!("duration_s = 20\nchange = [{change}]"), START_DELAY_MS);
+    let _hosts = [0, 1, 2].map(|index| run.start_host(index, ""));
+    run.assert_client_output(0, "epoch 1 began");
+    let path = run.directory.path().join("out/scenario-network/audit/node-4.jsonl");
+    assert!(std::fs::read_to_string(path).unwrap().contains("vote"));
+    let url = format!("http://127.0.0.1:{}/v1/status", run.ports[3].port);
+    wait_until(|| fetch_json(&url, None).is_none());
+    assert_eq!(run.fetch_resource(0, "/v1/results")["exit_messages"], json!([]));
 }
 
 #[test]

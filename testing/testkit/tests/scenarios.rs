@@ -43,9 +43,15 @@ fn every_committed_scenario_is_valid_and_has_nonempty_targets() {
     assert!(paths.len() >= 9);
     for path in paths {
         let scenario = Scenario::from_file(&path).unwrap();
-        let stakes = Fleet::new(&scenario.network, scenario.seed).node_stakes;
+        let epoch_stakes = scenario.list_epoch_stakes();
         for index in 0..scenario.faults.len() {
-            scenario.resolve_target(index, &stakes, |_| Vec::new()).unwrap();
+            scenario
+                .resolve_target(
+                    index,
+                    &epoch_stakes[scenario.get_target_epoch(index).0 as usize],
+                    |_| Vec::new(),
+                )
+                .unwrap();
         }
         assert_eq!(Scenario::from_toml(&toml::to_string(&scenario).unwrap()), Ok(scenario));
     }

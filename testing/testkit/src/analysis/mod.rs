@@ -1,6 +1,7 @@
 //! `slotfin check`: reads a run's records, applies the six checks, and writes the reports.
 
 mod audit;
+mod changes;
 mod chart;
 mod html;
 mod latency;
@@ -61,6 +62,7 @@ pub struct RunReport {
     longest_job_ms: Option<u64>,
     longest_modelled_job_ms: Option<u64>,
     faults: Vec<recovery::FaultReport>,
+    changes: Vec<changes::ChangeReport>,
     drift: usage::DriftReport,
     disk_growth: Option<usage::DiskGrowth>,
     checked: CheckedCounts,
@@ -84,6 +86,16 @@ impl fmt::Display for RunReport {
         }
         if let Some(delay_ms @ MIN_REPORTED_SEND_DELAY_MS..) = self.clients.send_delay_ms.p99 {
             writeln!(formatter, "the load generator lacked CPU: it was {delay_ms} ms late at p99")?;
+        }
+        for change in &self.changes {
+            writeln!(
+                formatter,
+                "epoch {} began at {:.1} s: {} slots without a block, at most {} ms between finalized blocks",
+                change.epoch,
+                change.handover_s,
+                change.slots_without_block,
+                change.max_finality_interval_ms
+            )?;
         }
         self.summary.fmt(formatter)
     }
@@ -214,6 +226,7 @@ fn build_report(
             .map(|job| job.longest_modelled_job_ms)
             .max(),
         faults: recovery::measure_faults(history),
+        changes: changes::measure_changes(history),
         drift: usage::measure_drift(history, &latency),
         disk_growth: usage::measure_disk_growth(run),
         checked,

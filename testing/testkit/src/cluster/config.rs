@@ -2,6 +2,7 @@
 
 use std::{
     net::{IpAddr, SocketAddr},
+    path::Path,
     str::FromStr,
 };
 
@@ -85,9 +86,15 @@ fn format_config(
     index: usize,
     overrides: &[Override],
 ) -> anyhow::Result<String> {
-    let peers = spec.genesis.nodes.iter().zip(addresses).map(|(node, peer)| {
+    let peers = addresses.iter().zip(0..).map(|(peer, index)| {
+        let derive_identity = || NodeSecrets::derive_devnet(NodeIndex(index), &[]).get_identity();
+        let identity = spec
+            .genesis
+            .nodes
+            .get(index as usize)
+            .map_or_else(derive_identity, |node| node.identity);
         let address = format!("{}:{}", peer.host, peer.peer_port);
-        serde_json::json!({ "identity": node.identity, "address": address })
+        serde_json::json!({ "identity": identity, "address": address })
     });
     let NodeAddresses { listen_ip, peer_port, api_port, .. } = addresses[index];
     let mut config = Value::try_from(serde_json::json!({
@@ -109,6 +116,15 @@ fn format_config(
     Ok(toml::to_string(&config)?)
 }
 
+/// Replaces the file atomically, because its node may be starting.
+pub(crate) fn replace_key_file(path: &Path, secrets: &NodeSecrets) -> anyhow::Result<()> {
+    let temporary_path = path.with_extension("partial");
+    let describe_failure = || format!("cannot replace {}", path.display());
+    ignore_not_found(std::fs::remove_file(&temporary_path)).with_context(describe_failure)?;
+    secrets.write_file(&temporary_path)?;
+    std::fs::rename(temporary_path, path).with_context(describe_failure)
+}
+
 /// Writes all that node `index` needs besides genesis and the accounts. Both files are derived,
 /// so existing ones are replaced.
 pub(crate) fn write_node_files(
@@ -122,10 +138,8 @@ pub(crate) fn write_node_files(
         create_directory(&layout.resolve_path(name))?;
     }
     let node = NodeIndex(index as u32);
-    let key_path = layout.resolve_path(Layout::get_key_file(index));
-    ignore_not_found(std::fs::remove_file(&key_path))
-        .with_context(|| format!("cannot replace {}", key_path.display()))?;
-    NodeSecrets::derive_devnet(node, spec.membership.get_validators(node)).write_file(&key_path)?;
+    let secrets = NodeSecrets::derive_devnet(node, spec.membership.get_validators(node));
+    replace_key_file(&layout.resolve_path(Layout::get_key_file(index)), &secrets)?;
     let config = format_config(spec, addresses, index, overrides)?;
     let header = "# Generated at each launch. Change a value with --set table.key=value.\n";
     replace_file(&layout.resolve_path(Layout::get_config_file(index)), &format!("{header}{config}"))

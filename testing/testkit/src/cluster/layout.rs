@@ -50,6 +50,10 @@ impl Layout {
         format!("keys/node-{index}.key.json")
     }
 
+    pub(crate) fn get_next_key_file(index: usize) -> String {
+        format!("keys/node-{index}.next.key.json")
+    }
+
     pub(crate) fn get_data_directory(index: usize) -> String {
         format!("{}/node-{index}", Self::DATA_DIRECTORY)
     }

@@ -68,10 +68,10 @@ impl<'a> Cluster<'a> {
     pub(crate) fn new(
         layout: &'a Layout,
         spec: &ChainSpec,
+        node_count: usize,
         first_api_port: Option<u16>,
         overrides: &[Override],
     ) -> anyhow::Result<Self> {
-        let node_count = spec.membership.node_count();
         let api_ports = reserve_ports(first_api_port, node_count)?;
         let peer_ports = reserve_ports(None, node_count)?;
         let addresses = api_ports.iter().zip(&peer_ports).map(|(api, peer)| NodeAddresses {
@@ -120,6 +120,11 @@ impl<'a> Cluster<'a> {
 
     pub(crate) fn get_pid(&self, index: usize) -> Option<u32> {
         self.processes.get(&index)?.child.as_ref().map(Child::id)
+    }
+
+    /// Sends SIGHUP to node `index`, unless it is down.
+    pub(crate) fn reload_node(&self, index: usize) -> std::io::Result<()> {
+        self.processes[&index].send_signal(Signal::HUP)
     }
 
     /// The argv that starts node `index` from any working directory.

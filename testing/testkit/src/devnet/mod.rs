@@ -127,7 +127,13 @@ pub fn run_devnet(options: &DevnetOptions) -> anyhow::Result<()> {
     ignore_not_found(std::fs::remove_file(layout.resolve_path(MANIFEST_FILE)))?;
     let spec = open_genesis(&layout, &settings, options.genesis_time_ms)?;
     let first_api_port = Some(options.api_port).filter(|&port| port > 0);
-    let mut cluster = Cluster::new(&layout, &spec, first_api_port, &options.list_overrides())?;
+    let mut cluster = Cluster::new(
+        &layout,
+        &spec,
+        spec.membership.node_count(),
+        first_api_port,
+        &options.list_overrides(),
+    )?;
     let scenario = Scenario {
         seed: settings.seed,
         duration_s: options.duration_s.unwrap_or(f64::INFINITY),
@@ -145,7 +151,7 @@ pub fn run_devnet(options: &DevnetOptions) -> anyhow::Result<()> {
             urls[0],
             layout.get_root().display()
         )?;
-        let nodes = NodeSet::start(&urls, Recorder::default())?;
+        let nodes = NodeSet::start(&urls, urls.len(), Recorder::default())?;
         tokio::select! {
             result = send_load(&nodes, &spec, scenario) => result,
             result = print_slot_lines(&nodes, &spec) => result,

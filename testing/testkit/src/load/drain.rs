@@ -40,7 +40,10 @@ pub(super) async fn drain_payments(session: &Session) {
     });
     sleep_until(recovery_ends.fold(load_end_ms + MIN_DRAIN_SLOTS * slot_ms, u64::max)).await;
     let restart_deadline_ms = load_end_ms + (MAX_RESTART_SLOTS + 1) * slot_ms;
-    wait_until(restart_deadline_ms, || session.nodes.are_all_ready()).await;
+    wait_until(restart_deadline_ms, || {
+        session.nodes.are_all_ready() && session.changes.lock().len() == run.scenario.changes.len()
+    })
+    .await;
     let expiry_deadline_ms = load_end_ms + (EXPIRY_SLOTS + 2 * MAX_RECOVERY_SLOTS) * slot_ms;
     let is_drained =
         || session.queue.is_finished() && session.tracker.lock().count_undecided() == 0;

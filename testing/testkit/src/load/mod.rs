@@ -1,6 +1,7 @@
 //! `slotfin load`: sends a scenario's traffic to running nodes, and records what they answer.
 
 mod attempt;
+mod changes;
 mod diagnostics;
 mod drain;
 mod nodes;
@@ -21,8 +22,9 @@ use slotfin_types::{NodeIndex, UnixMs, api::AccountResponse};
 pub use crate::records::RunDescription;
 use crate::{
     analysis::remove_reports,
+    cluster::EpochPlan,
     fleet::Fleet,
-    records::{FORMAT_VERSION, RECORDS_DIRECTORY, Recorder},
+    records::{ChangeTimes, FORMAT_VERSION, RECORDS_DIRECTORY, Recorder},
     runtime::{read_clock_ms, run_until_signal, sleep_until},
     scenario::Scenario,
 };
@@ -44,7 +46,8 @@ const FOLLOWED_RANKS: [u64; 4] = [10, 20, 100, 1_000];
 /// The arguments of [`run_load`].
 #[derive(Clone, Debug)]
 pub struct LoadOptions {
-    /// The traffic, and the network that the nodes were prepared from. Its faults are not injected.
+    /// The traffic, and the network that the nodes were prepared from. Its faults and
+    /// changes are ignored.
     pub scenario: Scenario,
     /// The API of each node, in genesis order.
     pub node_urls: Vec<String>,
@@ -68,8 +71,10 @@ pub fn run_load(options: LoadOptions) -> anyhow::Result<()> {
     let records_directory = options.output_directory.join(RECORDS_DIRECTORY);
     remove_reports(&options.output_directory)?;
     let run = run_until_signal(async {
-        let nodes = NodeSet::start(&options.node_urls, Recorder::create(&records_directory)?)?;
+        let nodes =
+            NodeSet::start(&options.node_urls, node_count, Recorder::create(&records_directory)?)?;
         let LoadOptions { scenario, capacity_tps, start_time_ms, .. } = options;
+        let scenario = Scenario { changes: Vec::new(), ..scenario };
         let run = prepare_run(&nodes, scenario, capacity_tps, start_time_ms).await?;
         record_run(nodes, run, None).await
     })?;
@@ -92,6 +97,8 @@ struct Session {
     queue: sender::SendQueue,
     tracker: Mutex<tracker::Tracker>,
     query_targets: Mutex<queries::QueryTargets>,
+    /// The changes that have taken effect.
+    changes: Mutex<Vec<ChangeTimes>>,
 }
 
 impl Session {
@@ -105,6 +112,7 @@ impl Session {
             queue: sender::SendQueue::default(),
             tracker: Mutex::default(),
             query_targets: Mutex::default(),
+            changes: Mutex::default(),
         });
         sender::start_sending(&session).context("cannot start the signing threads")?;
         Ok(session)
@@ -113,7 +121,18 @@ impl Session {
     /// A random one of `ready_nodes` other than `node`, or else the node after `node`.
     fn choose_other_node(&self, node: NodeIndex, ready_nodes: &[NodeIndex]) -> NodeIndex {
         let other = ready_nodes.choose_multiple(&mut rand::rng(), 2).find(|&&other| other != node);
-        other.copied().unwrap_or(NodeIndex((node.0 + 1) % self.run.scenario.network.nodes as u32))
+        other.copied().unwrap_or_else(|| {
+            let entry_nodes = self.nodes.get_entry_nodes();
+            entry_nodes.iter().copied().find(|&other| other > node).unwrap_or(entry_nodes[0])
+        })
+    }
+
+    /// Starts to record the blocks and the diagnostics of `node`.
+    fn observe_node(&self, node: NodeIndex) {
+        let first_slot = self.run.get_clock().get_slot(self.run.start_ms);
+        EventFollower::start(&self.nodes, node, None);
+        tokio::spawn(diagnostics::sample_usage(self.nodes.clone(), node));
+        tokio::spawn(diagnostics::sample_slots(self.nodes.clone(), node, first_slot));
     }
 }
 
@@ -189,12 +208,10 @@ pub(crate) async fn record_run(
     let first_slot = run.get_clock().get_slot(run.start_ms);
     eprintln!("every node is ready; time 0 is {} ms, in slot {first_slot}", run.start_ms);
     let session = Session::start(nodes.clone(), run.clone())?;
-    for node in nodes.iter_nodes() {
-        EventFollower::start(&nodes, node, None);
-        tokio::spawn(diagnostics::sample_usage(nodes.clone(), node));
-        tokio::spawn(diagnostics::sample_slots(nodes.clone(), node, first_slot));
-    }
-    for (node, rank) in nodes.iter_nodes().zip(FOLLOWED_RANKS) {
+    let genesis_nodes = nodes.get_entry_nodes();
+    genesis_nodes.iter().for_each(|&node| session.observe_node(node));
+    tokio::spawn(changes::execute_changes(session.clone(), EpochPlan::new(&run.scenario)?));
+    for (&node, rank) in genesis_nodes.iter().zip(FOLLOWED_RANKS) {
         EventFollower::start(&nodes, node, Some(session.workload.get_account(rank)));
     }
     tokio::spawn(streams::list_blocks(session.clone()));
@@ -206,6 +223,7 @@ pub(crate) async fn record_run(
         None => drain::drain_payments(&session).await,
     }
     run.end_ms = read_clock_ms();
+    run.changes = changes::collect_times(&session);
     drain::read_final_state(&session).await;
     run.failed_attempts = session.queue.count_failed_attempts();
     run.failed_attempts_by_second = session.queue.failure_counts_by_second.lock().clone();
@@ -225,7 +243,7 @@ async fn print_progress(session: Arc<Session>) {
              {} of {} nodes ready",
             elapsed_ms as f64 / 1e3,
             nodes.list_ready_nodes().len(),
-            nodes.iter_nodes().len()
+            nodes.get_entry_nodes().len()
         );
     }
 }

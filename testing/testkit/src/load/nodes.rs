@@ -54,6 +54,8 @@ pub(crate) struct NodeSet {
     /// Its connections belong to the sender's runtime.
     submission_client: reqwest::Client,
     urls: Vec<String>,
+    /// The nodes that clients use now, in ascending order. It is never empty.
+    entry_nodes: Mutex<Arc<[NodeIndex]>>,
     /// `None` if the last request failed.
     statuses: Vec<Mutex<Option<Arc<StatusResponse>>>>,
 }
@@ -87,13 +89,19 @@ pub(crate) fn create_client() -> reqwest::Result<reqwest::Client> {
 }
 
 impl NodeSet {
-    /// Starts to sample and record the status of each node. `urls` are in genesis order.
-    pub(crate) fn start(urls: &[String], recorder: Recorder) -> anyhow::Result<Arc<Self>> {
+    /// Starts to sample and record the status of each node. `urls` are in index order, and the
+    /// first `genesis_count` of them are the entry nodes.
+    pub(crate) fn start(
+        urls: &[String],
+        genesis_count: usize,
+        recorder: Recorder,
+    ) -> anyhow::Result<Arc<Self>> {
         let nodes = Arc::new(Self {
             recorder,
             client: create_client()?,
             submission_client: create_client()?,
             urls: urls.iter().map(|url| normalize_url(url)).collect::<Result<_, _>>()?,
+            entry_nodes: Mutex::new((0..genesis_count as u32).map(NodeIndex).collect()),
             statuses: urls.iter().map(|_| Mutex::default()).collect(),
         });
         for node in nodes.iter_nodes() {
@@ -127,6 +135,14 @@ impl NodeSet {
         (0..self.urls.len() as u32).map(NodeIndex)
     }
 
+    pub(super) fn get_entry_nodes(&self) -> Arc<[NodeIndex]> {
+        self.entry_nodes.lock().clone()
+    }
+
+    pub(super) fn set_entry_nodes(&self, nodes: Arc<[NodeIndex]>) {
+        *self.entry_nodes.lock() = nodes;
+    }
+
     pub(crate) fn get_status(&self, node: NodeIndex) -> Option<Arc<StatusResponse>> {
         self.statuses[node.to_usize()].lock().clone()
     }
@@ -136,12 +152,17 @@ impl NodeSet {
         self.get_status(node).filter(|status| status.is_ready()).map(|item| item.finalized.height)
     }
 
+    /// The entry nodes that are ready.
     pub(crate) fn list_ready_nodes(&self) -> Vec<NodeIndex> {
-        self.iter_nodes().filter(|&node| self.get_ready_height(node).is_some()).collect()
+        self.get_entry_nodes()
+            .iter()
+            .copied()
+            .filter(|&node| self.get_ready_height(node).is_some())
+            .collect()
     }
 
     pub(super) fn are_all_ready(&self) -> bool {
-        self.list_ready_nodes().len() == self.urls.len()
+        self.list_ready_nodes().len() == self.get_entry_nodes().len()
     }
 
     /// Waits until every node is ready, and prints which ones are not.
@@ -149,7 +170,8 @@ impl NodeSet {
         let deadline_ms = read_clock_ms() + timeout_ms;
         let get_report_time = || deadline_ms.min(read_clock_ms() + PROGRESS_INTERVAL_MS);
         while !wait_until(get_report_time(), || self.are_all_ready()).await {
-            let states = self.iter_nodes().filter_map(|node| match self.get_status(node) {
+            let entry_nodes = self.get_entry_nodes();
+            let states = entry_nodes.iter().filter_map(|&node| match self.get_status(node) {
                 Some(status) if status.is_ready() => None,
                 Some(status) => Some(format!("{node} ({:?})", status.sync_state)),
                 None => Some(format!(

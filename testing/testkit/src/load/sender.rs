@@ -132,7 +132,7 @@ async fn dispatch_ticks(session: Arc<Session>) {
             let later_attempts = attempts.split_off(&tick);
             std::mem::replace(&mut *attempts, later_attempts)
         };
-        let mut ready_nodes = None;
+        let (entry_nodes, mut ready_nodes) = (session.nodes.get_entry_nodes(), None);
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for mut attempt in due_attempts.into_values().flatten() {
             let node = &mut attempt.submission.entry_node;
@@ -140,6 +140,13 @@ async fn dispatch_ticks(session: Arc<Session>) {
                 let ready_nodes =
                     ready_nodes.get_or_insert_with(|| session.nodes.list_ready_nodes());
                 *node = session.choose_other_node(*node, ready_nodes);
+            } else {
+                // The workload drew a rank among the nodes of genesis. Each rank has an equal part
+                // of the entry nodes, within which the payment's id selects.
+                let id = attempt.submission.id.0;
+                let offset = usize::from(u16::from_le_bytes([id[28], id[29]])) % entry_nodes.len();
+                let position = node.to_usize() * entry_nodes.len() + offset;
+                *node = entry_nodes[position / session.run.scenario.network.nodes];
             }
             let node = *node;
             let batch = batches.entry(node).or_default();

@@ -16,13 +16,12 @@ use crate::{
     check::Violation,
     conditions::FaultWindow,
     files::{read_json, write_json},
-    fleet::Fleet,
     history::{
         BalanceSample, BlockSample, ChainPayment, PaymentAnswer, SlotSample, StatusSample,
         Submission,
     },
     scenario::Scenario,
-    timeline::Timeline,
+    timeline::{EpochSpan, Timeline},
 };
 pub(crate) use reader::{Observations, iter_records, read_records};
 pub(crate) use writer::Recorder;
@@ -119,6 +118,19 @@ pub(crate) struct LongestJob {
     pub(crate) longest_modelled_job_ms: u64,
 }
 
+/// When the load generator saw each step of a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChangeTimes {
+    /// The submission with approvals.
+    pub(crate) approved_ms: UnixMs,
+    /// The submission with acceptances.
+    pub(crate) accepted_ms: UnixMs,
+    /// The first status in the next epoch.
+    pub(crate) handover_ms: UnixMs,
+    /// The first status with a finalized checkpoint of that epoch.
+    pub(crate) finality_ms: UnixMs,
+}
+
 /// The bytes in each node's data directory, at time 0 and after each quarter of the load.
 pub(crate) type DiskSizes = [Vec<u64>; 5];
 
@@ -141,6 +153,9 @@ pub struct RunDescription {
     #[serde(default)]
     pub(crate) failed_attempts_by_second: BTreeMap<u64, u64>,
     pub(crate) fault_windows: Vec<FaultWindow>,
+    /// The scenario's changes that took effect.
+    #[serde(default)]
+    pub(crate) changes: Vec<ChangeTimes>,
     /// The exits of nodes that no fault caused, and the results that a host did not deliver.
     pub(crate) exit_messages: Vec<String>,
     /// The growth of the median data directory, if a scenario command started the nodes.
@@ -184,7 +199,7 @@ impl RunDescription {
     /// Replaces the fault windows with those of a JSON file that an outside injector wrote.
     pub(crate) fn read_fault_windows(&mut self, path: &Path) -> anyhow::Result<()> {
         self.fault_windows = read_json(path)?;
-        let node_count = self.scenario.network.nodes;
+        let node_count = self.scenario.get_total_node_count();
         for (index, window) in self.fault_windows.iter().enumerate() {
             let FaultWindow { start_ms, end_ms, nodes, .. } = window;
             ensure!(
@@ -221,8 +236,17 @@ impl RunDescription {
     }
 
     pub(crate) fn build_timeline(&self) -> Timeline {
-        let node_stakes = Fleet::new(&self.scenario.network, self.scenario.seed).node_stakes;
+        let starts = [0].into_iter().chain(self.changes.iter().map(|times| times.handover_ms));
+        let ends = self.changes.iter().map(|times| times.finality_ms).chain([UnixMs::MAX]);
+        let epochs = (starts.zip(ends).zip(self.scenario.list_epoch_stakes())).map(
+            |((start_ms, end_ms), node_stakes)| EpochSpan { span: start_ms..end_ms, node_stakes },
+        );
         let run_span = self.start_ms..self.end_ms;
-        Timeline::new(self.get_clock(), run_span, &node_stakes, self.fault_windows.clone())
+        Timeline::from_epochs(
+            self.get_clock(),
+            run_span,
+            epochs.collect(),
+            self.fault_windows.clone(),
+        )
     }
 }

@@ -41,7 +41,7 @@ const COLLECTION_MS: u64 = 10_000;
 pub fn run_client(options: &RunOptions, group: &HostGroup) -> anyhow::Result<RunReport> {
     let RunOptions { scenario, output_directory, .. } = options;
     validate_scenario(scenario)?;
-    group.validate(scenario.network.nodes)?;
+    group.validate(scenario.get_total_node_count())?;
     let layout = create_layout(output_directory)?;
     remove_reports(output_directory)?;
     let settings = ChainSettings { seed: scenario.seed, network: scenario.network.clone() };
@@ -57,17 +57,17 @@ async fn execute_run(
 ) -> anyhow::Result<RunDescription> {
     let (scenario, start_ms) = (&options.scenario, group.start_time_ms);
     let client = create_client()?;
-    let host_indexes = 0..group.hosts.len().min(scenario.network.nodes);
+    let host_indexes = 0..group.hosts.len().min(scenario.get_total_node_count());
     let hosts = Vec::from_iter(host_indexes.map(|index| Host { client: &client, group, index }));
     eprintln!("waiting for {} hosts", hosts.len());
     // Nodes are sampled only after this, so no answer of an earlier run's node is recorded.
     let plans = try_join_all(hosts.iter().map(Host::wait_for_plan)).await?;
     let plan = find_common_plan(&plans, scenario)?;
 
-    let addresses = group.list_addresses(scenario.network.nodes, None)?;
+    let addresses = group.list_addresses(scenario.get_total_node_count(), None)?;
     let urls: Vec<_> = addresses.iter().map(NodeAddresses::get_api_url).collect();
     let recorder = Recorder::create(&options.output_directory.join(RECORDS_DIRECTORY))?;
-    let nodes = NodeSet::start(&urls, recorder)?;
+    let nodes = NodeSet::start(&urls, scenario.network.nodes, recorder)?;
     let readiness = nodes.wait_until_ready(start_ms.saturating_sub(read_clock_ms())).await;
     readiness.context("not every node was ready at time 0; choose a later --start-time-ms")?;
     eprintln!("{:.1} s remain until time 0", start_ms.saturating_sub(read_clock_ms()) as f64 / 1e3);
@@ -208,7 +208,8 @@ impl Host<'_> {
         plan: &RunPlan,
         layout: &Layout,
     ) -> anyhow::Result<(InjectionRecord, Vec<String>)> {
-        for index in self.group.iter_node_indexes(self.index, plan.scenario.network.nodes) {
+        for index in self.group.iter_node_indexes(self.index, plan.scenario.get_total_node_count())
+        {
             let log = self.fetch_resource(&get_audit_path(index)).await?.bytes().await?;
             let path = layout.resolve_path(Layout::get_audit_file(index));
             let result = tokio::fs::write(&path, log).await;

@@ -9,7 +9,7 @@ use slotfin_consensus::rank_proposers;
 use slotfin_types::{ChainSpec, NodeIndex, Regions, Roster, UnixMs};
 
 use crate::{
-    cluster::Override,
+    cluster::{EpochPlan, Override},
     conditions::{Conditions, FaultWindow},
     load::{NodeSet, REQUEST_TIMEOUT},
     runtime::read_clock_ms,
@@ -34,7 +34,14 @@ struct Position {
     node: NodeIndex,
 }
 
-pub(super) fn list_node_stakes(spec: &ChainSpec) -> Vec<u64> {
+/// The stake that `spec` gives to each of the scenario's nodes.
+pub(super) fn list_target_stakes(scenario: &Scenario, spec: &ChainSpec) -> Vec<u64> {
+    let mut stakes = list_node_stakes(spec);
+    stakes.resize(scenario.get_total_node_count(), 0);
+    stakes
+}
+
+fn list_node_stakes(spec: &ChainSpec) -> Vec<u64> {
     spec.membership.iter_nodes().map(|node| spec.membership.get_node_stake(node).0).collect()
 }
 
@@ -108,7 +115,7 @@ pub(super) fn plan_fault_windows(
     overrides: &[Override],
     run_start_ms: UnixMs,
 ) -> anyhow::Result<Vec<FaultWindow>> {
-    let mut planner = Planner::new(spec.clone(), read_aggregation_config(overrides)?);
+    let (epochs, config) = (EpochPlan::new(scenario)?, read_aggregation_config(overrides)?);
     let windows = scenario.faults.iter().map(|fault| {
         let span_ms = fault.get_span_ms(scenario);
         let (start_ms, end_ms) = (run_start_ms + span_ms.start, run_start_ms + span_ms.end);
@@ -119,17 +126,19 @@ pub(super) fn plan_fault_windows(
     indexes.sort_by_key(|&index| windows[index].start_ms);
     for index in indexes {
         let time_ms = windows[index].start_ms;
+        let spec = &Arc::new(epochs.build_duty_spec(spec, scenario.get_target_epoch(index)));
         let list_holders = |duty| match duty {
             Duty::Proposer => list_next_proposers(spec, time_ms),
             Duty::Aggregator => {
                 let conditions = Conditions::new(&windows, time_ms);
                 let roster = predict_roster(spec, &scenario.network, &conditions);
+                let mut planner = Planner::new(spec.clone(), config.clone());
                 let positions = planner.get_plans(&roster).vote.to_report().positions;
                 positions.iter().rev().map(|position| position.node).collect()
             }
         };
         windows[index].nodes =
-            scenario.resolve_target(index, &list_node_stakes(spec), list_holders)?;
+            scenario.resolve_target(index, &list_target_stakes(scenario, spec), list_holders)?;
     }
     Ok(windows)
 }

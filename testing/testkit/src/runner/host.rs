@@ -61,7 +61,7 @@ pub struct HostOptions {
 pub fn run_host(options: &HostOptions) -> anyhow::Result<()> {
     let &HostOptions { ref scenario, ref group, ref overrides, host_index, listen_ip, .. } =
         options;
-    let (node_count, host_count) = (scenario.network.nodes, group.hosts.len());
+    let (node_count, host_count) = (scenario.get_total_node_count(), group.hosts.len());
     validate_scenario(scenario)?;
     group.validate(node_count)?;
     ensure!(
@@ -69,7 +69,7 @@ pub fn run_host(options: &HostOptions) -> anyhow::Result<()> {
         "--host-index is {host_index}, expected less than {host_count}"
     );
     if host_index >= node_count {
-        eprintln!("host {host_index} is unused, because network.nodes is {node_count}");
+        eprintln!("host {host_index} is unused, because the scenario has {node_count} nodes");
         return Ok(());
     }
     // It stays bound until the nodes have stopped, which excludes a second run on these ports.
@@ -139,6 +139,7 @@ async fn execute_plan(
     let exits = injector.watch_exits(|message| results.lock().exit_messages.push(message));
     tokio::select! {
         never = exits => match never {},
+        Err(error) = injector.follow_changes(start_ms) => Err(error),
         result = work => result,
     }
 }
@@ -151,7 +152,7 @@ fn create_router(
     results: Arc<Mutex<HostResults>>,
 ) -> Router {
     let mut router = Router::new();
-    for index in plan.group.iter_node_indexes(host_index, plan.scenario.network.nodes) {
+    for index in plan.group.iter_node_indexes(host_index, plan.scenario.get_total_node_count()) {
         let path = layout.resolve_path(Layout::get_audit_file(index));
         let read_log = async move || {
             tokio::fs::read(path).await.map_err(|error| (StatusCode::NOT_FOUND, error.to_string()))

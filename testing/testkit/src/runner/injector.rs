@@ -3,25 +3,25 @@
 //! A fault only opens and closes its window. Processes and fault files are then set from all open
 //! windows together, so faults may overlap in any way.
 
-use std::{cell::RefCell, convert::Infallible, path::Path, sync::Arc};
+use std::{cell::RefCell, collections::BTreeSet, convert::Infallible, path::Path, sync::Arc};
 
 use futures_util::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use slotfin_types::{ChainSpec, NodeIndex, UnixMs};
+use slotfin_types::{ChainSpec, Epoch, NodeIndex, UnixMs};
 
 use super::{
     disk_loss::restore_directory,
-    duties::{list_duty_holders, list_node_stakes},
+    duties::{list_duty_holders, list_target_stakes},
 };
 use crate::{
-    cluster::{Cluster, Layout, ProcessState},
+    cluster::{Cluster, EpochPlan, Layout, ProcessState},
     conditions::{Conditions, FaultWindow, LinkConditions},
     files::{copy_directory, measure_directory_bytes, remove_directory, write_json},
     load::NodeSet,
     records::DiskSizes,
     runtime::{create_interval, read_clock_ms, sleep_until},
-    scenario::{FaultKind, NetworkSettings, Scenario, Selection, Target, convert_to_ms},
+    scenario::{FaultKind, Scenario, Selection, Target, convert_to_ms},
 };
 
 const EXIT_POLL_INTERVAL_MS: u64 = 100;
@@ -45,11 +45,14 @@ pub(super) struct InjectionRecord {
 /// Applies the faults to the nodes of this machine.
 pub(super) struct Injector<'a> {
     targets: TargetSource<'a>,
-    local_nodes: Vec<NodeIndex>,
-    scenario: &'a Scenario,
+    pub(super) local_nodes: Vec<NodeIndex>,
+    pub(super) scenario: &'a Scenario,
     spec: &'a ChainSpec,
-    layout: &'a Layout,
-    cluster: RefCell<Cluster<'a>>,
+    pub(super) layout: &'a Layout,
+    pub(super) cluster: RefCell<Cluster<'a>>,
+    pub(super) epochs: EpochPlan,
+    /// The nodes that have joined and have not left. The others are down.
+    present_nodes: RefCell<BTreeSet<NodeIndex>>,
     windows: RefCell<Vec<FaultWindow>>,
     /// Serializes the faults that copy or replace data directories.
     disk_lock: tokio::sync::Mutex<()>,
@@ -57,12 +60,13 @@ pub(super) struct Injector<'a> {
 
 fn build_fault_settings(
     conditions: &Conditions,
-    network: &NetworkSettings,
+    scenario: &Scenario,
     node: NodeIndex,
 ) -> serde_json::Value {
-    let peers = (0..network.nodes as u32).map(NodeIndex).filter(|&peer| peer != node);
+    let peers =
+        (0..scenario.get_total_node_count() as u32).map(NodeIndex).filter(|&peer| peer != node);
     let links = peers.filter_map(|peer| {
-        let link = conditions.get_link(network, node, peer);
+        let link = conditions.get_link(&scenario.network, node, peer);
         (link != LinkConditions::default()).then(|| {
             json!({
                 "peer": peer,
@@ -76,7 +80,7 @@ fn build_fault_settings(
     let state = conditions.get_node(node);
     json!({
         "links": links.collect::<Vec<_>>(),
-        "upload_mbit_s": network.node_mbit_s,
+        "upload_mbit_s": scenario.network.node_mbit_s,
         "clock_skew_ms": state.clock_skew_ms,
         "prover_slowdown": state.prover_slowdown,
         "misbehavior": state.misbehavior,
@@ -91,7 +95,10 @@ impl<'a> Injector<'a> {
         spec: &'a ChainSpec,
         targets: TargetSource<'a>,
     ) -> anyhow::Result<Self> {
+        let epochs = EpochPlan::new(scenario)?;
         let injector = Self {
+            present_nodes: RefCell::new(epochs.get_members(Epoch(0)).keys().copied().collect()),
+            epochs,
             targets,
             local_nodes: cluster.list_local_nodes(),
             scenario,
@@ -110,15 +117,25 @@ impl<'a> Injector<'a> {
         let conditions = Conditions::new(&windows, time_ms);
         for &node in &self.local_nodes {
             let path = self.layout.resolve_path(Layout::get_fault_file(node.to_usize()));
-            write_json(&path, &build_fault_settings(&conditions, &self.scenario.network, node))?;
+            write_json(&path, &build_fault_settings(&conditions, self.scenario, node))?;
         }
         self.cluster.borrow_mut().set_states(|index| {
+            let is_present = self.present_nodes.borrow().contains(&NodeIndex(index as u32));
             match conditions.get_node(NodeIndex(index as u32)) {
-                node if node.is_down => ProcessState::Down,
+                node if node.is_down || !is_present => ProcessState::Down,
                 node if node.is_paused => ProcessState::Paused,
                 _ => ProcessState::Running,
             }
         })
+    }
+
+    /// Starts a joining `node`, or stops a leaving one.
+    pub(super) fn set_presence(&self, node: NodeIndex, is_present: bool) -> anyhow::Result<()> {
+        match is_present {
+            true => self.present_nodes.borrow_mut().insert(node),
+            false => self.present_nodes.borrow_mut().remove(&node),
+        };
+        self.apply_conditions(read_clock_ms())
     }
 
     pub(super) fn take_exit_messages(&self) -> Vec<String> {
@@ -221,15 +238,19 @@ impl<'a> Injector<'a> {
             TargetSource::Observed(nodes) => nodes,
             TargetSource::Planned(windows) => return Ok(windows[fault_index].nodes.clone()),
         };
+        let spec =
+            self.epochs.build_duty_spec(self.spec, self.scenario.get_target_epoch(fault_index));
         let duty_holders = match self.scenario.faults[fault_index].target {
             Target::Share(Selection::NextDuty(duty), _) => {
-                list_duty_holders(duty, self.spec, nodes).await
+                list_duty_holders(duty, &spec, nodes).await
             }
             _ => Vec::new(),
         };
-        Ok(self
-            .scenario
-            .resolve_target(fault_index, &list_node_stakes(self.spec), |_| duty_holders)?)
+        Ok(self.scenario.resolve_target(
+            fault_index,
+            &list_target_stakes(self.scenario, &spec),
+            |_| duty_holders,
+        )?)
     }
 
     /// Calls `operation` with the data directory and the backup directory of each local node

@@ -9,6 +9,7 @@ mod duties;
 mod host;
 mod host_interface;
 mod injector;
+mod membership;
 
 use std::{
     path::{Path, PathBuf},
@@ -21,7 +22,6 @@ use crate::{
     analysis::{AuditLogs, CheckOptions, RunReport, check_run, remove_reports},
     cluster::{ChainSettings, Cluster, Layout, Override, open_genesis},
     files::remove_directory,
-    fleet::Fleet,
     load::{NodeSet, prepare_run, record_run},
     records::{RECORDS_DIRECTORY, Recorder, RunDescription},
     runtime::run_until_signal,
@@ -58,13 +58,18 @@ pub fn run_scenario(options: &RunOptions) -> anyhow::Result<RunReport> {
     remove_reports(output_directory)?;
     let settings = ChainSettings { seed: scenario.seed, network: scenario.network.clone() };
     let spec = open_genesis(&layout, &settings, None)?;
-    let cluster = Cluster::new(&layout, &spec, None, &options.overrides)?;
+    let cluster =
+        Cluster::new(&layout, &spec, scenario.get_total_node_count(), None, &options.overrides)?;
 
     let records_directory = output_directory.join(RECORDS_DIRECTORY);
     let run = run_until_signal(async {
         let urls = cluster.list_api_urls();
-        eprintln!("starting {} nodes; the dashboard of node 0 is at {}/", urls.len(), urls[0]);
-        let nodes = NodeSet::start(&urls, Recorder::create(&records_directory)?)?;
+        eprintln!(
+            "starting {} nodes; the dashboard of node 0 is at {}/",
+            scenario.network.nodes, urls[0]
+        );
+        let nodes =
+            NodeSet::start(&urls, scenario.network.nodes, Recorder::create(&records_directory)?)?;
         let injector =
             Injector::start(cluster, scenario, &spec, TargetSource::Observed(nodes.clone()))?;
         execute_run(&injector, &nodes, options).await
@@ -84,9 +89,10 @@ fn remove_data_directories(layout: &Layout) -> anyhow::Result<()> {
 fn validate_scenario(scenario: &Scenario) -> anyhow::Result<()> {
     scenario.validate()?;
     // Whether a target is empty does not depend on the duties, so it is known before the run.
-    let node_stakes = Fleet::new(&scenario.network, scenario.seed).node_stakes;
+    let epoch_stakes = scenario.list_epoch_stakes();
     for index in 0..scenario.faults.len() {
-        scenario.resolve_target(index, &node_stakes, |_| Vec::new())?;
+        let node_stakes = &epoch_stakes[scenario.get_target_epoch(index).0 as usize];
+        scenario.resolve_target(index, node_stakes, |_| Vec::new())?;
     }
     Ok(())
 }
@@ -131,12 +137,14 @@ async fn execute_run(
         run = prepare_run(nodes, scenario.clone(), options.capacity_tps, None) => run?,
         message = injector.wait_for_exit() => return Err(anyhow!(message)),
     };
-    let faults = injector.inject_faults(run.start_ms);
+    let (faults, changes) =
+        (injector.inject_faults(run.start_ms), injector.follow_changes(run.start_ms));
     let work = futures_util::future::try_join(record_run(nodes.clone(), run, None), faults);
     let mut exit_messages = Vec::new();
     let (run, record) = tokio::select! {
         biased;
         never = injector.watch_exits(|message| exit_messages.push(message)) => match never {},
+        Err(error) = changes => return Err(error),
         result = work => result?,
     };
     exit_messages.extend(injector.take_exit_messages());

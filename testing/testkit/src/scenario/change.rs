@@ -1,7 +1,7 @@
 //! The `[[change]]` table, and the validator sets that a scenario's changes lead to.
 
 use serde::{Deserialize, Serialize};
-use slotfin_types::{Genesis, NodeIndex};
+use slotfin_types::{Epoch, Genesis, NodeIndex};
 
 use super::{Scenario, ScenarioError, Target, check_range};
 use crate::fleet::Fleet;
@@ -61,6 +61,12 @@ impl Scenario {
             .into_iter()
             .chain(changes.into_iter().map(|change| change.node_stakes))
             .collect()
+    }
+
+    /// The epoch after all changes that start before `faults[fault_index]`.
+    pub fn get_target_epoch(&self, fault_index: usize) -> Epoch {
+        let fault_s = self.faults[fault_index].at_s;
+        Epoch(self.changes.partition_point(|change| change.at_s < fault_s) as u32)
     }
 
     /// Validates and resolves `changes`.

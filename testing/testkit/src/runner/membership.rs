@@ -1,0 +1,91 @@
+//! A machine's part of a scenario's changes: starts its joining nodes, replaces rotated keys, and
+//! stops its leaving nodes. It acts on the clock and on each node's own status, as an operator does.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use slotfin_types::{Epoch, NodeIndex, UnixMs, api::StatusResponse};
+
+use super::injector::Injector;
+use crate::{
+    cluster::{Layout, replace_key_file},
+    files::{read_text, replace_file},
+    load::{REQUEST_TIMEOUT, create_client},
+    runtime::{create_interval, sleep_until},
+    scenario::convert_to_ms,
+};
+
+const POLL_INTERVAL_MS: u64 = 200;
+/// A node that may stop runs this much longer, so that its clients' requests can end.
+const LEAVING_SLOTS: u64 = 2;
+
+/// Returns once the node at `url` answers, and has finalized a checkpoint of `epoch` or later.
+async fn wait_for_finality(client: &reqwest::Client, url: &str, epoch: Epoch) {
+    let fetch_epoch = async || {
+        let response = client.get(format!("{url}/v1/status")).timeout(REQUEST_TIMEOUT).send().await;
+        Some(response.ok()?.json::<StatusResponse>().await.ok()?.finalized.epoch)
+    };
+    let mut interval = create_interval(POLL_INTERVAL_MS);
+    while fetch_epoch().await < Some(epoch) {
+        interval.tick().await;
+    }
+}
+
+impl Injector<'_> {
+    /// Takes the local nodes through every change, with time 0 at `start_ms`. It does not return
+    /// while a change or a node is stalled.
+    pub(super) async fn follow_changes(&self, start_ms: UnixMs) -> anyhow::Result<()> {
+        let (client, urls) = (create_client()?, self.cluster.borrow().list_api_urls());
+        let tasks = (self.local_nodes.iter())
+            .map(|&node| self.manage_node(node, &client, &urls[node.to_usize()], start_ms));
+        try_join_all(tasks).await.map(drop)
+    }
+
+    async fn manage_node(
+        &self,
+        node: NodeIndex,
+        client: &reqwest::Client,
+        url: &str,
+        start_ms: UnixMs,
+    ) -> anyhow::Result<()> {
+        let index = node.to_usize();
+        let key_path = self.layout.resolve_path(Layout::get_key_file(index));
+        for (epoch, change) in (0..).map(Epoch).zip(&self.scenario.changes) {
+            sleep_until(start_ms + convert_to_ms(change.at_s)).await;
+            match [epoch, epoch + 1].map(|epoch| self.epochs.get_members(epoch).get(&node)) {
+                [None, Some(keys)] => {
+                    replace_key_file(&key_path, &keys.derive_secrets())?;
+                    self.set_presence(node, true)?;
+                }
+                [Some(old_keys), Some(keys)] if old_keys != keys => {
+                    let secrets = keys.derive_secrets();
+                    replace_key_file(
+                        &self.layout.resolve_path(Layout::get_next_key_file(index)),
+                        &secrets,
+                    )?;
+                    self.configure_next_key_file(index)?;
+                    // A process that answers has installed its signal handler.
+                    wait_for_finality(client, url, Epoch(0)).await;
+                    self.cluster.borrow().reload_node(index)?;
+                    wait_for_finality(client, url, epoch + 1).await;
+                    replace_key_file(&key_path, &secrets)?;
+                }
+                [Some(_), None] => {
+                    wait_for_finality(client, url, epoch + 1).await;
+                    let leaving_ms = LEAVING_SLOTS * self.scenario.network.slot_duration_ms;
+                    tokio::time::sleep(Duration::from_millis(leaving_ms)).await;
+                    self.set_presence(node, false)?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn configure_next_key_file(&self, index: usize) -> anyhow::Result<()> {
+        let path = self.layout.resolve_path(Layout::get_config_file(index));
+        let mut config: toml::Table = read_text(&path)?.parse()?;
+        config.insert("next_key_file".into(), Layout::get_next_key_file(index).into());
+        replace_file(&path, &config.to_string())
+    }
+}
