@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use slotfin_types::{Interval, Pacing, Round, Timing, UnixMs};
 
+use super::shedding::has_raw_fallback;
 use crate::{Plan, context::Context};
 
 pub(crate) struct Schedule {
@@ -53,13 +54,16 @@ impl Schedule {
         self.certified_time.get_or_insert(now);
     }
 
-    /// The time by which this round's jobs must end. A confirm round yields the prover to the next
-    /// slot's proposal if that is reserved, and otherwise to the next slot's votes (R12).
+    /// The time by which this round's jobs must end (R12). A vote round that raw votes can replace
+    /// ends with the merge interval. Any other round yields the prover to the next slot's proposal
+    /// if that is reserved, and otherwise to the next slot's votes.
     pub fn get_job_deadline(&self, context: &Context, is_next_slot_reserved: bool) -> UnixMs {
-        if self.round.is_confirm() && !is_next_slot_reserved {
-            self.get_end_time(context) + self.plan.get_signing_delay_ms()
-        } else {
+        if !self.round.is_confirm() && has_raw_fallback(context) {
             self.get_end_time(context)
+        } else if is_next_slot_reserved {
+            self.get_slot_end(context)
+        } else {
+            self.get_slot_end(context) + self.plan.get_signing_delay_ms()
         }
     }
 
@@ -75,15 +79,11 @@ impl Schedule {
 
     /// The time at which the tree counts as failed if the round has no certificate (R11).
     pub fn get_cutoff_time(&self, context: &Context) -> UnixMs {
-        // A tree that is planned to end after its interval is still faster than its fallbacks.
-        let planned_time = context.spec.clock.get_slot_start(self.round.to_slot())
-            + self.plan.get_signing_delay_ms()
-            + self.plan.certificate_ms as u64;
-        let end_time = match self.get_end_time(context) {
-            end_time if end_time < planned_time && self.plan.get_partial_count() > 0 => {
-                planned_time + self.plan.get_input_timeout_ms()
-            }
-            end_time => end_time,
+        // Without raw votes, a late tree is still faster than its fallbacks.
+        let end_time = if has_raw_fallback(context) {
+            self.get_end_time(context)
+        } else {
+            self.get_slot_end(context)
         };
         let timeout_ms = Timing::tree_timeout_ms(self.plan.certificate_ms as u64, self.plan.hop_ms);
         match self.vote_time {

@@ -11,12 +11,16 @@ pub(crate) const MAX_RAW_FALLBACK_VOTES: usize = 8_192;
 /// The rate of a slow link, 200 Mbit/s.
 pub(super) const SLOW_LINK_BYTES_PER_MS: usize = 25_000;
 
+pub(super) fn has_raw_fallback(context: &Context) -> bool {
+    context.spec.membership.validator_count() <= MAX_RAW_FALLBACK_VOTES
+}
+
 /// Whether this is a confirm round that is too large for raw votes, and starts too late for its
 /// tree. The next vote round then finalizes the block.
 pub(super) fn is_round_shed(context: &Context, schedule: &Schedule) -> bool {
     let plan = schedule.plan();
     schedule.round().is_confirm()
-        && context.spec.membership.validator_count() > MAX_RAW_FALLBACK_VOTES
+        && !has_raw_fallback(context)
         && !plan.positions.is_empty()
         && (plan.is_shed
             || context.now + plan.get_last_job_end_ms() as u64
@@ -50,8 +54,6 @@ pub(super) fn is_partial_shed(
         is_late && (!is_planned || partial.get_depth().is_none()) || is_expired(context, partial)
     } else {
         let transfer_ms = (download_bytes / context.config.get_link_bytes_per_ms()) as u64;
-        !is_planned
-            && validator_count > MAX_RAW_FALLBACK_VOTES
-            && context.now + transfer_ms > slot_end
+        !is_planned && !has_raw_fallback(context) && context.now + transfer_ms > slot_end
     }
 }

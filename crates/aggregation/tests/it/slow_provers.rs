@@ -101,3 +101,11 @@ fn a_large_confirm_round_that_cannot_end_in_the_slot_costs_nothing() {
         assert_eq!(aggregator.poll_output().is_none(), is_shed);
     }
 }
+
+#[test]
+fn a_late_vote_round_that_is_too_large_for_raw_votes_still_runs_its_tree() {
+    let mut cluster = Cluster::new(make_even_spec(16_384, 64), &AggregationConfig::default());
+    cluster.nodes.iter_mut().for_each(|node| node.faults.vote_delay_ms = 2_300);
+    cluster.run_until(2, 500);
+    assert_eq!(cluster.get_worst_quorum(Slot(1).to_vote_round()).min_depth, Some(1));
+}
