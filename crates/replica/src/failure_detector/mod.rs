@@ -22,6 +22,8 @@ pub(crate) struct FailureDetector {
     next_nonce: u64,
     /// Probes below this nonce were sent before the last pause or clock step.
     first_fresh_nonce: u64,
+    /// The last slot in which a timeout made this node probe all peers.
+    sweep_slot: Option<Slot>,
     // The results of the last scan.
     reachable_peers: Bitfield,
     live_nodes: Bitfield,
@@ -38,6 +40,7 @@ impl FailureDetector {
             peers: vec![Peer::default(); context.membership().node_count()],
             next_nonce: 0,
             first_fresh_nonce: 0,
+            sweep_slot: None,
             reachable_peers: Bitfield::default(),
             live_nodes: Bitfield::default(),
             live_stake: Stake(0),
@@ -241,10 +244,16 @@ impl FailureDetector {
 
     /// Expires unanswered probes, and returns whether the set of reachable peers changed.
     pub fn update_reachability(&mut self, context: &Context) -> bool {
-        for peer in &mut self.peers {
+        let mut has_timeout = false;
+        for peer in self.peers.iter_mut().filter(|peer| peer.is_reachable) {
             let timeout_ms = context.timing().probe_timeout_ms(peer.round_trip_ms);
-            peer.is_reachable &= (peer.unanswered_since)
+            peer.is_reachable = (peer.unanswered_since)
                 .is_none_or(|since| context.now().abs_diff(since) <= timeout_ms);
+            has_timeout |= !peer.is_reachable;
+        }
+        // Peers fail together, and the slow probes of a large network need seconds to find them all.
+        if has_timeout && self.sweep_slot.replace(context.slot()) != Some(context.slot()) {
+            self.peers.iter_mut().for_each(|peer| peer.probed_at = None);
         }
         self.hop_ms = self.estimate_hop_ms();
         let first_in_region = self.iter_peers().find(|(_, peer)| peer.is_in_region);
@@ -312,5 +321,30 @@ impl FailureDetector {
         round_trips
             .get(round_trips.len() / 2)
             .map_or(0, |median| median.min(&Timing::MAX_LIVE_ROUND_TRIP_MS) / 2)
+    }
+}
+
+#[cfg(test)]
+mod sweep_tests {
+    use std::sync::Arc;
+
+    use slotfin_types::{ChainSpec, Genesis};
+
+    use super::*;
+
+    #[test]
+    fn one_timeout_reveals_all_silent_peers_of_a_large_network() {
+        let genesis = Genesis::without_keys(1_000, (0..1_000).map(|index| (NodeIndex(index), 1)));
+        let mut context = Context::new(Arc::new(ChainSpec::new(genesis).unwrap()), NodeIndex(0), 0);
+        let mut detector = FailureDetector::new(&context, 1);
+        for peer in &mut detector.peers[1..] {
+            (peer.is_reachable, peer.probed_at) = (true, Some(0));
+        }
+        for now in (0..=1_200).step_by(100) {
+            context.set_time(now);
+            detector.update_reachability(&context);
+            detector.send_due_probes(&mut context, &[1].into_iter().collect());
+        }
+        assert!(detector.reachable_peers().is_empty());
     }
 }
