@@ -17,6 +17,10 @@ One entry for each design decision: the problem, the options with their figures,
 - [aggregation-cost](aggregation-cost.md): how proving cost scales with votes, fan-in and depth.
 - [aggregation-planner](aggregation-planner.md): the planner's objective, and who builds the root.
 - [aggregation-alternatives](aggregation-alternatives.md): certificate sizes, backups and tree shapes, compared.
+- [early-proving](early-proving.md): proving leaves before their release, and what each overlap gains.
+- [regions](regions.md): measuring regions, and keeping merges and relays inside them.
+- [million-validators](million-validators.md): the planner's cost, and what limits 262,144 and 1,048,576 validators.
+- [raw-vote-preemption](raw-vote-preemption.md): why equivocators made a working tree look broken.
 - [aggregation-fallbacks](aggregation-fallbacks.md): four ways in which a fallback made a slot worse.
 - [slot-critical-path](slot-critical-path.md): the time of a slot outside proving: signing, broadcasts and verification.
 - [load-failure-baselines](load-failure-baselines.md): reproducing the three load failures with flat aggregators.
