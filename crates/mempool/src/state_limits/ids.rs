@@ -26,7 +26,7 @@ pub(super) fn check_submission(
     // Half of what peers confirm, because they count a batch later than its origin does.
     let is_within_share =
         || usage.get_origin_usage(origin.owner) < origin.apply_share(ids.limit / 2);
-    if !has_capacity_for(ids, lifetime_slots) || (ids.is_in_reserve() && !is_within_share()) {
+    if !has_capacity_for(ids, lifetime_slots) || (ids.is_nearly_full() && !is_within_share()) {
         Err(Overload::Ids(ids.limit))
     } else if ids.count > ids.limit / UNLIMITED_DIVISOR
         && usage.get_sender_usage(sender) >= ids.get_free_count()
@@ -44,6 +44,6 @@ pub(super) fn admits_batch(
     lifetime_slots: u64,
 ) -> bool {
     has_capacity_for(ids, lifetime_slots)
-        && (!ids.is_in_reserve()
+        && (!ids.is_nearly_full()
             || usage.get_origin_usage(origin.owner) < origin.apply_share(ids.limit))
 }

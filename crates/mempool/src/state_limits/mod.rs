@@ -48,6 +48,11 @@ impl Occupancy {
         self.limit / RESERVE_DIVISOR
     }
 
+    /// Whether half of the reserve is used, which payments with the longest expiry cannot cause.
+    fn is_nearly_full(self) -> bool {
+        self.get_free_count() <= self.get_reserve() / 2
+    }
+
     fn is_in_reserve(self) -> bool {
         self.get_free_count() <= self.get_reserve()
     }
@@ -219,7 +224,7 @@ impl StateLimiter {
             .map(|occupancy| occupancy.add_tolerance(BLOCK_TOLERANCE_DIVISOR));
         let lifetimes = block_ids.iter().map(|id| self.get_lifetime_slots(id));
         let admits_ids = !ids.is_in_reserve()
-            || (lifetimes.clone().sum::<u64>() <= ids.limit / 2
+            || ((!ids.is_nearly_full() || lifetimes.clone().sum::<u64>() <= ids.limit / 2)
                 && lifetimes.max().is_none_or(|slots| ids::has_capacity_for(ids, slots)));
         admits_ids
             && (new_account_count == 0 || accounts.count <= accounts.limit)
