@@ -99,7 +99,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of RLIMIT_NOFILE."
 
-      # The threshold suits 2 million wallets. Memory grows with the number of wallets.
+      # Busy senders and long expiries are refused from two thirds of a limit.
+      - alert: SlotfinAccountsNearLimit
+        expr: slotfin_state_accounts / slotfin_state_max_accounts > 0.6
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of max_accounts."
+
+      - alert: SlotfinUnexpiredIdsNearLimit
+        expr: slotfin_state_unexpired_ids / slotfin_state_max_unexpired_ids > 0.6
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of max_unexpired_ids."
+
+      - alert: SlotfinStateLimitRefusals
+        expr: rate(slotfin_state_refused_payments_total[1m]) + rate(slotfin_state_refused_batches_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses payments or batches for a state limit."
+
+      # The threshold suits 2 million wallets. docs/memory.md has the formula.
       - alert: SlotfinMemoryHigh
         expr: process_resident_memory_bytes{job="slotfin"} > 4 * 2 ^ 30
         for: 10m

@@ -30,6 +30,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [payment-pool](payment-pool.md): named batches, sealing and admission.
 - [overload-control](overload-control.md): the adaptive block limit, thread priorities, and measured capacity.
 - [payment-signatures](payment-signatures.md): Ed25519 without AVX-512 IFMA, and pacing admission when CPU is short.
+- [memory-bounds](memory-bounds.md): state limits as admission rules, and one budget for buffers.
 - [ledger-state](ledger-state.md): a persistent balance tree with lazy hashes.
 - [fork-import](fork-import.md): importing blocks and long forks.
 - [chain-sync](chain-sync.md): sync, snapshots and repair.

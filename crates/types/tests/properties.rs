@@ -143,3 +143,22 @@ fn every_consensus_parameter_changes_the_chain_id() {
     });
     assert_eq!(BTreeSet::from(chain_ids).len(), edits.len());
 }
+
+/// The TypeScript client's tests expect the same chain id.
+#[test]
+fn state_limits_are_hashed_validated_and_settable() {
+    let text = include_str!("../../../bin/slotfin/tests/fixtures/version-1/genesis.json");
+    let genesis = ChainSpec::from_json(text).unwrap().genesis;
+    let genesis = Genesis { max_accounts: Some(5_000), max_unexpired_ids: Some(7_000), ..genesis };
+    let spec = ChainSpec::new(genesis.clone()).unwrap();
+    assert_eq!(
+        spec.chain_id.to_string(),
+        "9a603365a338001dfd8cf86f6328b8a777468cc62c5297f1da4fd4fb6ae6885a"
+    );
+    let error = ChainSpec::new(Genesis { max_accounts: Some(0), ..genesis }).unwrap_err();
+    assert!(error.to_string().contains("max_accounts is 0"));
+    let mut parameters = spec.set.parameters;
+    parameters.set_value("max_new_accounts_per_slot", 9).unwrap();
+    assert_eq!((parameters.max_accounts, parameters.max_new_accounts_per_slot), (5_000, 9));
+    assert!(parameters.set_value("max_unexpired_ids", 0).is_err());
+}

@@ -34,7 +34,7 @@ pub struct Args {
     /// Limit on the accounts created in a slot [default: 32768]
     #[arg(long, value_name = "N")]
     max_new_accounts_per_slot: Option<u64>,
-    /// Limit on finalized payments that have not reached their expiry [default: 6000000]
+    /// Limit on finalized payments that have not reached their expiry [default: 8388608]
     #[arg(long, value_name = "N")]
     max_unexpired_ids: Option<u64>,
     /// Cost model of proofs: reference, leanvm or leanmultisig

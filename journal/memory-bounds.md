@@ -1,0 +1,75 @@
+# Memory bounds
+
+The first release had no bound on its state, and its buffer limits were counts that multiplied badly.
+
+| Case, on eacad40 | Result |
+|---|---|
+| One wallet pays new accounts at 40,000 tx/s with the longest expiry | over 1 GiB within 3 minutes; under that cap, a crash loop and 49 slots without finality |
+| Snapshots in that run | 5 times the blocks' bytes |
+| 8,000 streams that stop reading | 6.3 GiB |
+| 12,000 unfinished request heads | 974 MiB |
+| Six slow readers of old blocks | another client's stream cannot resume |
+
+[docs/memory.md](../docs/memory.md) has the rules and the current figures. Options marked *reasoned*
+were rejected without being built.
+
+## State limits are not validity rules
+
+| Option | Verdict |
+|---|---|
+| A block over a limit is invalid | *Reasoned.* Nodes admit concurrently, so the last accounts are promised more than once, and an acknowledged payment then never fits. Old histories would need an activation height. |
+| Execution declines the payment | *Reasoned.* Exact, but a third outcome breaks released receipt verifiers, the client learns it seconds after its 202, and the id still takes memory. |
+| Fixed shares by stake for each node | *Reasoned.* Exact among honest nodes, but one of 1,000 nodes would get 32 accounts a slot, and a payroll needs 10,000. |
+| Admission rules, checked again with tolerance at confirmation and at the pre-vote | Chosen. Every node sees every batch within a round trip, so each can account for the whole network. History and chain id are untouched. |
+
+The cost is that the bound is soft: a block over the limit is finalized if no backup proposes, and a
+faulty origin can use the whole creation rate by itself.
+
+Fairness uses one rule: a sender may hold no more than it leaves free. It needs no count of senders,
+and a lone payroll still gets half of the rate. Senders are counted in a count-min sketch of 16 KiB,
+because an exact map would itself grow with a flood. An id is charged by its lifetime, since that is
+what it occupies. The default for ids was first 6 million; full blocks with the clients' expiry of 15
+slots hold 4.2 million, which would have entered the reserve, so it is now 32 full blocks.
+
+**A wrong guess.** Origins were first held to their stake share in the whole reserve. In the
+simulated `byzantine-flood.toml`, a third of stake fills the ids up to the reserve with the longest
+expiry, and the busiest honest entry node then hit its share:
+
+| Shares by stake apply | Honest p99, limit 2,000,000 | Limit 8,388,608 |
+|---|--:|--:|
+| above two thirds | 23,031 ms | 5,261 ms |
+| above five sixths, which long expiries cannot reach | 5,262 ms | 5,261 ms |
+
+Over 800 s, five lifetimes of the flood's ids, the second rule also gives 5,261 ms.
+
+## Snapshots
+
+Both default intervals now come from the current state's bytes. The interval of 512 blocks had the
+same fault as the one in payments: an idle chain with 2 million accounts wrote 80 MB for every 2 MB of
+blocks. It now waits 19,532 blocks, which a restart replays. The choice between downloading blocks and
+a state keeps 512, because there a block costs round trips and not bytes.
+
+## Network queues
+
+The limits for each peer summed to 136 MiB, or 133 GiB for 1,000 peers. Dividing a budget by the
+number of peers (*reasoned*) leaves 43 KiB each, less than one batch, although a broadcast's body exists once.
+So a packet is charged once until its last queue drops it, and the longest queues are trimmed. In
+the unit test, 999 stalled peers stay within 16 MiB while the reading peer loses nothing.
+
+A frame that is still arriving is outside the budget. Charging it first would let a few peers hold the
+shared quota with unfinished frames.
+
+## HTTP
+
+- A stalled stream held six queued chunks of 90 KB and more in `hyper`, 800 KB in all. A chunk now
+  owns its permit until the socket accepts it. Without free permits a response continues in 8 KiB chunks
+  that are part of the connection's charge, so nobody waits for a stalled client.
+- The kernel's send buffer, up to 4 MiB a socket, is invisible in the resident size but counts in a
+  cgroup. With `TCP_NOTSENT_LOWAT`, 1,560 stalled streams held 76 MB.
+- `hyper` needs about 24 KiB for any connection, so 20,000 do not fit 1 GiB in any design that keeps
+  it. Refusing new connections would give the server to whoever stalls first; they replace stalled ones.
+- Slow readers held their blocks for the 30 s of the send timeout. Disconnecting them (*reasoned*)
+  starves a client on a slow link forever. They now release the block and load it again.
+- **A bug that only the benchmark found:** the first 8 KiB of a batch request were counted as a large
+  head. Under the flood, 2% of ordinary batches got a 400. No functional test had sent a body while
+  that quota was empty; one does now.
