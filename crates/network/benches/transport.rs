@@ -1,57 +1,20 @@
-//! Measures the transport over loopback on Linux: memory and idle CPU with 250 peers, throughput,
-//! round trips, the accuracy of the upload cap, and the time from a heal to the first packet.
+//! Measures the transport over loopback on Linux: throughput, round trips, the accuracy of the
+//! upload cap, and the time from a heal to the first packet.
 
 #![allow(clippy::unwrap_used, reason = "a failed step fails the benchmark")]
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/transport/harness.rs"]
 mod harness;
+#[allow(dead_code, reason = "the other benchmark uses the rest")]
+mod usage;
 
-use std::{
-    thread::sleep,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-use harness::{TestNode, make_packet, make_spec, start_mesh, wait_until};
-use slotfin_network::{CONNECTIONS_PER_PEER, LinkFault, NetworkFaults};
+use harness::{make_packet, start_mesh, wait_until};
+use slotfin_network::{LinkFault, NetworkFaults};
 use slotfin_types::{NodeIndex, Outgoing, PROOF_BYTES, Packet, Topic};
-
-fn read_process_field(file_name: &str, index: usize) -> f64 {
-    let text = std::fs::read_to_string(format!("/proc/self/{file_name}")).unwrap();
-    text.split(' ').nth(index).unwrap().parse().unwrap()
-}
-
-fn read_resident_kib() -> f64 {
-    4.0 * read_process_field("statm", 1)
-}
-
-fn read_cpu_seconds() -> f64 {
-    (read_process_field("stat", 13) + read_process_field("stat", 14)) / 100.0
-}
-
-/// Both ends of each connection are in this process, so the totals are halved.
-fn measure_many_peers() {
-    const PEER_COUNT: usize = 250;
-    let spec = make_spec(PEER_COUNT + 1);
-    let peers: Vec<_> = (0..PEER_COUNT).map(|node| TestNode::start_node(&spec, node, [])).collect();
-    sleep(Duration::from_secs(1));
-    let (resident_kib, start) = (read_resident_kib(), Instant::now());
-    let node = TestNode::start_node(&spec, PEER_COUNT, &peers);
-    let connection_count = (CONNECTIONS_PER_PEER * PEER_COUNT) as u64;
-    wait_until(|| node.network.get_statistics().connections_opened >= connection_count);
-    println!("connect to {PEER_COUNT} peers: {:.0?}", start.elapsed());
-    for (index, peer) in (0..).zip(&peers) {
-        for topic in [Topic::Partials, Topic::Payments, Topic::Sync] {
-            node.send_packet(index, &make_packet(topic, 0, PROOF_BYTES));
-            peer.receive_packet(topic);
-        }
-    }
-    let kib_per_peer = (read_resident_kib() - resident_kib) / 2.0 / PEER_COUNT as f64;
-    let cpu_seconds = read_cpu_seconds();
-    sleep(Duration::from_secs(8));
-    let idle_cores = (read_cpu_seconds() - cpu_seconds) / 2.0 / 8.0;
-    println!("memory: {kib_per_peer:.0} KiB for each peer; idle: {idle_cores:.4} cores");
-}
+use usage::read_cpu_seconds;
 
 fn measure_throughput(name: &str, packet: &Packet, batch_size: usize, upload_mbit_s: Option<f64>) {
     let nodes = start_mesh(2);
@@ -130,8 +93,6 @@ fn measure_heal(delay_ms: u64, outage: Duration) {
 }
 
 fn main() {
-    rlimit::increase_nofile_limit(u64::MAX).unwrap();
-    measure_many_peers();
     let proof = make_packet(Topic::Partials, 0, 700).pad_to(PROOF_BYTES);
     measure_throughput("proofs", &proof, 64, None);
     measure_throughput("proofs under a cap of 1,000 Mbit/s", &proof, 64, Some(1_000.0));

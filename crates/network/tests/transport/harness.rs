@@ -22,8 +22,12 @@ use tokio::runtime::Runtime;
 /// Only bounds a failing test.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
+fn derive_seed(node: usize) -> [u8; 32] {
+    std::array::from_fn(|index| (node as u16).to_le_bytes()[index % 2])
+}
+
 pub fn get_identity(node: usize) -> NodeIdentity {
-    derive_identity(&[node as u8; 32]).unwrap()
+    derive_identity(&derive_seed(node)).unwrap()
 }
 
 pub fn bind_listener() -> TcpListener {
@@ -114,7 +118,7 @@ impl TestNode {
             memory_bytes: 256 << 20,
             sets,
             node: index,
-            identity_seeds: vec![[node as u8; 32]],
+            identity_seeds: vec![derive_seed(node)],
             boot_id: rand::random(),
             start_time_ms: START_TIME_MS.fetch_add(1, Ordering::Relaxed),
             peers: peers
