@@ -47,7 +47,7 @@ impl Connection {
     /// Transfers packets until the connection fails.
     pub async fn transfer_packets(mut self) -> ConnectionError {
         let (state, peer, class) = (&*self.state, &*self.peer, self.info.purpose.class);
-        let liveness = Liveness::new(class, self.info.round_trip);
+        let liveness = Liveness::new(class, state.get_table().timeouts, self.info.round_trip);
         let (input, output) = tokio::io::split(&mut self.stream);
         let reader = Reader { input, state, peer, class, liveness: &liveness };
         let Err(error): Result<Infallible, _> = tokio::select! {

@@ -11,7 +11,7 @@ use crate::{
     connection::Connection,
     error::{ConnectionError, run_with_timeout},
     fault::TRANSPORT_HANDSHAKE_FLIGHTS,
-    handshake::{HANDSHAKE_TIMEOUT, Purpose, exchange_hellos},
+    handshake::{Purpose, exchange_hellos},
     state::{NetworkState, Peer},
     tls,
 };
@@ -62,16 +62,18 @@ impl Dialer {
         purpose: Purpose,
     ) -> Result<Connection, ConnectionError> {
         self.peer.link.delay_handshake(TRANSPORT_HANDSHAKE_FLIGHTS).await;
-        let resolved = tokio::net::lookup_host(address).await;
-        let mut addresses: Vec<_> = resolved.map_err(ConnectionError::Resolution)?.collect();
+        let resolved = self.peer.address_cache.resolve_address(address).await;
+        let mut addresses = resolved.map_err(ConnectionError::Resolution)?;
         let first_index = self.failure_count % addresses.len().max(1);
         addresses.rotate_left(first_index);
         let connect = TcpStream::connect(addresses.as_slice());
         let socket = run_with_timeout(CONNECT_TIMEOUT, "the TCP connection", connect).await?;
-        run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", async {
+        let table = self.state.get_table();
+        run_with_timeout(table.timeouts.get_handshake_timeout(), "the handshake", async {
             let start = Instant::now();
-            let table = self.state.get_table();
-            let stream = table.tls.connect_stream(socket).await?;
+            let tls = table.tls.clone();
+            let handshake = async move { tls.connect_stream(socket).await };
+            let stream = self.state.handshake_thread.run_handshake(handshake).await?;
             let peer = (tls::get_peer_identity(&stream)
                 .and_then(|identity| table.find_peer(identity)))
             .filter(|peer| Arc::ptr_eq(peer, &self.peer));

@@ -19,6 +19,9 @@ pub enum SetupError {
     /// The signature library refused the identity key.
     #[error("cannot load the identity key: {0}")]
     IdentityKey(#[from] aws_lc_rs::error::KeyRejected),
+    /// The operating system refused a thread.
+    #[error("cannot start the handshake thread: {0}")]
+    Thread(std::io::Error),
 }
 
 /// Why the transport stopped.

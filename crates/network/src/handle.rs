@@ -15,6 +15,7 @@ use crate::{
     fault::NetworkFaults,
     frame,
     handovers::HandoverExchange,
+    handshake_thread::HandshakeThread,
     inbox::{Inboxes, Quota, create_inboxes},
     listener::{accept_connections, register_listener},
     peer_table::{AddedPeer, PeerSettings, PeerTable},
@@ -81,6 +82,7 @@ impl Network {
             table: Arc::new(table).into(),
             added_peers: peer_sender,
             handovers,
+            handshake_thread: HandshakeThread::new().map_err(SetupError::Thread)?,
             inboxes: inbox_senders,
             total_quotas: PerClass::from_fn(|_| {
                 Quota::new(setup.memory_bytes / 2 / CONNECTIONS_PER_PEER)

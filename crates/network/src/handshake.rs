@@ -1,7 +1,7 @@
 //! The exchange that follows TLS. Each side sends its wire version and a hello, then its verdict
 //! on the other's hello.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use slotfin_core::{Boot, Verdict};
 use slotfin_types::{Epoch, Hash};
@@ -22,8 +22,6 @@ use crate::{
 
 /// Covers the handshake, the frames and the encodings of all packet bodies.
 const WIRE_VERSION: u32 = 2;
-/// Covers TLS and the exchange of hellos and verdicts.
-pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a connection is for. The dialer chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -5,6 +5,7 @@
 //! boot id guard (R9) of `slotfin-core`. It never decodes
 //! a packet's body, and leaves retries to the protocol cores. Read [`Network`] first.
 
+mod address_cache;
 mod class;
 mod connection;
 mod dialer;
@@ -14,6 +15,7 @@ mod frame;
 mod handle;
 mod handovers;
 mod handshake;
+mod handshake_thread;
 mod inbox;
 mod listener;
 mod liveness;
@@ -23,8 +25,10 @@ mod relay;
 mod send_budget;
 mod send_queue;
 mod session;
+mod socket;
 mod state;
 mod statistics;
+mod timeouts;
 mod tls;
 mod writer;
 

@@ -12,7 +12,7 @@ use crate::{
     class::CONNECTIONS_PER_PEER,
     error::{ConnectionError, run_with_timeout},
     fault::TRANSPORT_HANDSHAKE_FLIGHTS,
-    handshake::{HANDSHAKE_TIMEOUT, exchange_hellos},
+    handshake::exchange_hellos,
     state::NetworkState,
     tls,
 };
@@ -60,10 +60,9 @@ pub(crate) async fn accept_connections(state: Arc<NetworkState>, listener: TcpLi
         }
         let state = state.clone();
         handshakes.push_back(tasks.spawn(async move {
+            let timeout = state.get_table().timeouts.get_handshake_timeout();
             let handshake = authenticate_socket(&state, socket);
-            if let Err(error) =
-                run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", handshake).await
-            {
+            if let Err(error) = run_with_timeout(timeout, "the handshake", handshake).await {
                 tracing::debug!(%address, %error, "refused a connection");
             }
         }));
@@ -76,7 +75,9 @@ async fn authenticate_socket(
 ) -> Result<(), ConnectionError> {
     let start = Instant::now();
     let table = state.get_table();
-    let stream = table.tls.accept_stream(socket).await?;
+    let tls = table.tls.clone();
+    let handshake = async move { tls.accept_stream(socket).await };
+    let stream = state.handshake_thread.run_handshake(handshake).await?;
     let Some(peer) = tls::get_peer_identity(&stream).and_then(|identity| table.find_peer(identity))
     else {
         return exchange_hellos(state, table.epoch, None, stream, None, start).await.map(drop);

@@ -11,13 +11,12 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use crate::{class::TrafficClass, frame::Signal};
+use crate::{
+    class::TrafficClass,
+    frame::Signal,
+    timeouts::{MAX_STALL_TIMEOUT, Timeouts},
+};
 
-/// How long an acknowledgement waits for a packet that makes it unnecessary.
-const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(400);
-/// The stall timeout is this plus twice the handshake's round trip.
-const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// Lets the reader run first when this process itself was paused.
 const STALL_RECHECK_DELAY: Duration = Duration::from_millis(100);
 const CONTROL_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(4);
@@ -40,12 +39,13 @@ struct Timestamps {
 pub(crate) struct Liveness {
     timestamps: Mutex<Timestamps>,
     acknowledgement_needed: Notify,
+    acknowledgement_delay: Duration,
     stall_timeout: Duration,
     keepalive_interval: Duration,
 }
 
 impl Liveness {
-    pub fn new(class: TrafficClass, round_trip: Duration) -> Self {
+    pub fn new(class: TrafficClass, timeouts: Timeouts, round_trip: Duration) -> Self {
         Self {
             timestamps: Mutex::new(Timestamps {
                 unanswered_since: None,
@@ -53,10 +53,12 @@ impl Liveness {
                 last_send: Instant::now(),
             }),
             acknowledgement_needed: Notify::new(),
-            stall_timeout: (MIN_STALL_TIMEOUT + 2 * round_trip).min(MAX_STALL_TIMEOUT),
+            acknowledgement_delay: timeouts.get_acknowledgement_delay(),
+            stall_timeout: timeouts.get_stall_timeout(round_trip),
             keepalive_interval: match class {
                 TrafficClass::Control => CONTROL_KEEPALIVE_INTERVAL,
-                _ => DATA_KEEPALIVE_INTERVAL,
+                // Connections that opened together must not send their keepalives together.
+                _ => DATA_KEEPALIVE_INTERVAL.mul_f64(rand::random_range(0.7..1.0)),
             },
         }
     }
@@ -93,7 +95,7 @@ impl Liveness {
     fn get_next_signal(&self) -> (Instant, Signal) {
         let timestamps = self.timestamps.lock();
         match timestamps.unacknowledged_since {
-            Some(since) => (since + ACKNOWLEDGEMENT_DELAY, Signal::Acknowledgement),
+            Some(since) => (since + self.acknowledgement_delay, Signal::Acknowledgement),
             None => (timestamps.last_send + self.keepalive_interval, Signal::Keepalive),
         }
     }

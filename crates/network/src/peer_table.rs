@@ -15,6 +15,7 @@ use crate::{
     error::SetupError,
     fault::NetworkFaults,
     state::Peer,
+    timeouts::Timeouts,
     tls::{TlsEndpoint, derive_identity},
 };
 
@@ -41,6 +42,7 @@ pub(crate) struct PeerTable {
     pub epoch: Epoch,
     pub identity: NodeIdentity,
     pub tls: TlsEndpoint,
+    pub timeouts: Timeouts,
     /// Signs this node's packets that have a relay tree.
     pub identity_key: Ed25519KeyPair,
     /// The nodes that get a session: those of the peer set and the configured observers.
@@ -100,6 +102,7 @@ impl PeerTable {
             epoch: settings.peer_set.epoch,
             identity: derive_identity(seed)?,
             tls: TlsEndpoint::new(seed, known_indexes.keys().copied().collect())?,
+            timeouts: Timeouts { node_count: indexes.len() as u32 },
             identity_key: Ed25519KeyPair::from_seed_unchecked(seed)?,
             peers: HashMap::new(),
             peers_by_identity: HashMap::new(),

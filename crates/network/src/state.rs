@@ -19,11 +19,13 @@ use tokio::{
 };
 
 use crate::{
+    address_cache::AddressCache,
     class::{CONNECTIONS_PER_PEER, PerClass, TrafficClass},
     connection::Connection,
     error::{ConnectionError, SetupError},
     fault::{Link, UploadCap},
     handovers::HandoverExchange,
+    handshake_thread::HandshakeThread,
     inbox::{InboxSenders, Quota},
     peer_table::{AddedPeer, PeerSettings, PeerTable},
     send_budget::SendBudget,
@@ -39,6 +41,7 @@ pub(crate) struct Peer {
     pub node: NodeIndex,
     pub identity: NodeIdentity,
     pub address: Mutex<Option<String>>,
+    pub address_cache: AddressCache,
     /// Whether a later table lacks this peer, which ends its session task.
     pub is_removed: watch::Sender<bool>,
     pub queues: PerClass<SendQueue>,
@@ -60,6 +63,7 @@ impl Peer {
             node,
             identity,
             address: Mutex::default(),
+            address_cache: AddressCache::default(),
             is_removed: watch::Sender::default(),
             queues: PerClass::from_fn(|class| SendQueue::new(class.get_limits().send_queue_bytes)),
             quotas: PerClass::from_fn(|class| Quota::new(class.get_limits().peer_quota_bytes)),
@@ -125,6 +129,7 @@ pub(crate) struct NetworkState {
     pub table: RwLock<Arc<PeerTable>>,
     pub added_peers: mpsc::UnboundedSender<AddedPeer>,
     pub handovers: HandoverExchange,
+    pub handshake_thread: HandshakeThread,
     pub inboxes: InboxSenders,
     pub total_quotas: PerClass<Quota>,
     pub send_budget: SendBudget,

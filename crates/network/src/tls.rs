@@ -23,6 +23,8 @@ use slotfin_types::NodeIdentity;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::socket::configure_socket;
+
 pub(crate) type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 
 /// The DER bytes before the seed in an Ed25519 PKCS #8 document (RFC 8410, section 7).
@@ -52,6 +54,7 @@ pub(crate) fn get_peer_identity(stream: &TlsStream) -> Option<NodeIdentity> {
 }
 
 /// Both roles of the TLS handshake.
+#[derive(Clone)]
 pub(crate) struct TlsEndpoint {
     acceptor: TlsAcceptor,
     connector: TlsConnector,
@@ -79,12 +82,12 @@ impl TlsEndpoint {
     }
 
     pub async fn accept_stream(&self, socket: TcpStream) -> std::io::Result<TlsStream> {
-        socket.set_nodelay(true)?;
+        configure_socket(&socket)?;
         Ok(self.acceptor.accept(socket).await?.into())
     }
 
     pub async fn connect_stream(&self, socket: TcpStream) -> std::io::Result<TlsStream> {
-        socket.set_nodelay(true)?;
+        configure_socket(&socket)?;
         let server_name = ServerName::from(socket.peer_addr()?.ip());
         Ok(self.connector.connect(server_name, socket).await?.into())
     }
