@@ -51,7 +51,7 @@ fn build_update(
 }
 
 /// The change that ends the epoch of `spec`, with the approvals of all members.
-fn build_change(spec: &ChainSpec, planned: &PlannedChange, now: UnixMs) -> SignedChange {
+pub(crate) fn build_change(spec: &ChainSpec, planned: &PlannedChange, now: UnixMs) -> SignedChange {
     let membership = &spec.membership;
     let rotated = planned.rotated_nodes.iter().map(|node| {
         let stakes = membership
@@ -195,10 +195,7 @@ impl<'a> ChangeDriver<'a> {
         {
             let is_overdue = cluster.now >= cluster.epochs[index].span.end + timeout_ms;
             let mut nodes = planned.removed_nodes.clone();
-            nodes.retain(|node| {
-                is_overdue
-                    || has_finalized_in(&cluster.hosts[node.to_usize()], Epoch(index as u32 + 1))
-            });
+            nodes.retain(|node| is_overdue || cluster.hosts[node.to_usize()].may_leave());
             cluster.set_absent(&nodes, true);
         }
     }

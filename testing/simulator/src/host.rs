@@ -89,6 +89,18 @@ impl Host {
             .filter(|process| process.replica.get_status().sync_state == SyncState::Ready)
     }
 
+    /// Whether the node has finalized a checkpoint of an epoch from which it was removed.
+    pub fn may_leave(&self) -> bool {
+        self.get_running_process().is_some_and(|process| {
+            let spec = process
+                .view
+                .get_epochs()
+                .get_sets()
+                .get_for_round(process.replica.get_status().finalized.round);
+            spec.is_some_and(|spec| spec.set.nodes.get(self.node.to_usize()) == Some(&None))
+        })
+    }
+
     pub fn set_conditions(&mut self, now: UnixMs, conditions: NodeConditions) {
         if self.conditions.is_paused {
             self.paused_duration_ms += now - self.conditions_time_ms;

@@ -6,7 +6,7 @@ use slotfin_testkit::{
     history::{BlockSample, SlotSample, StatusSample},
     timeline::Timeline,
 };
-use slotfin_types::{SlotClock, UnixMs};
+use slotfin_types::{Slot, SlotClock, UnixMs};
 
 use crate::{
     cluster::Cluster,
@@ -50,8 +50,14 @@ impl Observer {
             self.blocks.append(&mut host.new_blocks);
             let Some(process) = host.get_running_process() else { continue };
             self.sample_status(cluster.now, host, process);
+            let slot = self.clock.get_slot(cluster.now);
             if is_slot_start {
-                self.sample_slot_record(cluster.now, host, process)?;
+                self.sample_slot_record(slot - SLOT_RECORD_DELAY_SLOTS, host, process)?;
+            }
+            if host.may_leave() {
+                for age in 1..SLOT_RECORD_DELAY_SLOTS {
+                    self.sample_slot_record(slot - age, host, process)?;
+                }
             }
         }
         if is_slot_start {
@@ -77,11 +83,10 @@ impl Observer {
 
     fn sample_slot_record(
         &mut self,
-        now: UnixMs,
+        slot: Slot,
         host: &Host,
         process: &Process,
     ) -> serde_json::Result<()> {
-        let slot = self.clock.get_slot(now) - SLOT_RECORD_DELAY_SLOTS;
         for record in process.replica.get_slot_records().iter().filter(|item| item.slot == slot) {
             let sample = serde_json::from_value(serde_json::to_value(record)?)?;
             self.slots.push(SlotSample { node: host.node, ..sample });

@@ -7,11 +7,13 @@ use slotfin_replica::{ReplicaStatus, SigningBlocker, SyncState};
 use slotfin_storage::MemoryDisk;
 use slotfin_testkit::{
     conditions::FaultWindow,
-    scenario::{FaultKind, Scenario},
+    scenario::{FaultKind, PlannedChange, Scenario},
 };
-use slotfin_types::NodeIndex;
+use slotfin_types::{Change, NodeIndex};
 
-use crate::{Options, cluster::Cluster, context::Context};
+use crate::{
+    Options, changes::build_change, cluster::Cluster, context::Context, signatures::sign_change,
+};
 
 const RESTART_DELAY_MS: u64 = 100;
 
@@ -121,4 +123,43 @@ fn any_number_of_detected_rollbacks_waits_for_the_intact_nodes() {
     assert_eq!(get_status(cluster, 2).signing_blocker, Some(SigningBlocker::DataLoss));
     assert_eq!(get_status(cluster, 0).finalized, finalized);
     assert_all_nodes_rejoin(cluster);
+}
+
+#[test]
+fn a_split_between_two_changes_ends_in_one_epoch() {
+    let mut cluster = start_ready_cluster(4);
+    let partition_ms = 20_000;
+    let nodes = vec![NodeIndex(0), NodeIndex(1)];
+    let (start_ms, kind) = (cluster.now, FaultKind::Partition { one_way: false });
+    cluster.fault_windows.push(FaultWindow {
+        start_ms,
+        end_ms: start_ms + partition_ms,
+        nodes,
+        kind,
+    });
+    cluster.apply_faults();
+    for node in [0, 2] {
+        let planned =
+            PlannedChange { rotated_nodes: vec![NodeIndex(node)], ..PlannedChange::default() };
+        let mut signed = build_change(&cluster.spec, &planned, cluster.now);
+        let digest = Change::compute_acceptance_digest(&signed.change.compute_id());
+        signed.acceptances = (0..4).map(|index| sign_change(NodeIndex(index), digest)).collect();
+        let process = cluster.hosts[node as usize].get_running_process().unwrap();
+        process
+            .view
+            .get_epochs()
+            .submit_change(Arc::new(signed), cluster.spec.clock.get_slot(start_ms))
+            .unwrap();
+    }
+    cluster.run_until(start_ms + partition_ms);
+    let [left, right] = [0, 2].map(|node| get_status(&cluster, node).head);
+    assert!(
+        left != right && [left.payment_count, right.payment_count] == [1, 1],
+        "expected rival terminal blocks"
+    );
+    cluster.apply_faults();
+    cluster.run_until(cluster.now + 16_000);
+    let finalized = get_status(&cluster, 0).finalized;
+    assert_eq!(finalized.round.to_epoch().0, 1);
+    assert!((1..4).all(|node| get_status(&cluster, node).finalized == finalized));
 }

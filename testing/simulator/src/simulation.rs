@@ -114,8 +114,9 @@ impl Simulation<'_> {
                 self.injector.run_due_steps(&mut self.cluster)?;
                 self.clients.submit_due_payments(&mut self.cluster)?;
             }
-            self.changes.run_step(&mut self.cluster)?;
+
             self.observer.sample_nodes(&mut self.cluster)?;
+            self.changes.run_step(&mut self.cluster)?;
             self.clients.send_random_queries(&self.cluster.hosts);
         }
         Ok(())

@@ -1,8 +1,11 @@
 //! Tests of the ledger through its public interface.
 #![allow(clippy::unwrap_used, reason = "a failed step must fail the test")]
 
+mod epochs;
 mod execution;
 mod fixture;
 mod genesis;
+#[path = "../../../storage/tests/it/handovers.rs"]
+mod handovers;
 mod mutation;
 mod snapshots;

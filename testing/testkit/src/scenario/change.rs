@@ -27,7 +27,7 @@ pub struct ScenarioChange {
 }
 
 /// A [`ScenarioChange`] with its nodes resolved. Each list is in ascending order.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PlannedChange {
     /// The joining nodes.
     pub added_nodes: Vec<NodeIndex>,

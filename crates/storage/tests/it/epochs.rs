@@ -1,0 +1,65 @@
+//! Terminal blocks and handover files.
+
+use std::sync::Arc;
+
+use slotfin_storage::*;
+use slotfin_types::*;
+
+use crate::{fixtures::*, handovers::*};
+
+#[test]
+fn a_terminal_block_keeps_its_change_its_proof_and_its_receipts() {
+    let (disk, spec) = (MemoryDisk::default(), make_spec());
+    for payment_count in [0, 1, 31, 32, 33, 64] {
+        let (mut store, stored) = open_store(&disk);
+        let block = make_child(
+            &mut make_random(payment_count as u64),
+            &stored.finalized_header,
+            1,
+            payment_count,
+        );
+        let blocks = [append_change(&block, sign_change(&spec, Change::default()))];
+        finalize_each(&mut store, &blocks);
+        drop(store);
+        let (reader, height) = (open_store(&disk).0.get_reader(), block.header.height);
+        assert_blocks_served(&reader, &blocks);
+        assert_eq!(reader.read_own_proof(height), Some(certify_block(&blocks[0], 2)));
+        let prover = InclusionProver::new(reader);
+        for (index, payment) in block.payments.iter().enumerate() {
+            let proof = prover.prove_inclusion(&payment.compute_id(&spec.chain_id), height);
+            assert_eq!(
+                proof.unwrap().unwrap().merkle_branch,
+                merkle::build_branch(blocks[0].compute_leaves(), index)
+            );
+        }
+    }
+}
+
+#[test]
+fn handovers_load_up_to_a_corrupt_one_and_never_against_a_checkpoint() {
+    let (disk, genesis) = (MemoryDisk::default(), Arc::new(make_spec()));
+    let hand_over = |spec: &ChainSpec, expiry_slot| {
+        let signed = sign_change(spec, Change { expiry_slot, ..Change::default() });
+        end_epoch(
+            spec,
+            &append_change(
+                &make_child(&mut make_random(1), spec.get_anchor_header(), 1, 0),
+                signed,
+            ),
+        )
+    };
+    let (mut store, mut spec) = (EpochStore::new(&open_directory(&disk).unwrap()), genesis.clone());
+    for _ in 0..3 {
+        spec = hand_over(&spec, Slot(9));
+        store.save_handover(spec.handover.as_ref().unwrap()).unwrap();
+    }
+    let load_epoch =
+        |sets: ValidatorSets| store.load_handovers(&sets).map(|()| sets.get_latest().epoch);
+    assert_eq!(load_epoch(genesis.clone().into()).unwrap(), Epoch(3));
+    let file = disk.open_file("epochs/000000000001.handover", OpenMode::Update).unwrap();
+    file.write_at(20, &[0xff; 4]).unwrap();
+    assert_eq!(load_epoch(genesis.clone().into()).unwrap(), Epoch(1));
+    let checkpoint = ValidatorSets::from(genesis.clone());
+    checkpoint.append_spec(hand_over(&genesis, Slot(8)));
+    assert!(load_epoch(checkpoint).unwrap_err().to_string().contains("trusted checkpoint"));
+}

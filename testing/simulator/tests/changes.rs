@@ -1,0 +1,68 @@
+//! Changes of the validator set. A run passes only if each change takes effect, and if every node
+//! that returns from a fault is ready in time.
+
+use rayon::prelude::*;
+use slotfin_simulator::{Options, Overrides, draw_scenario, simulate_scenario};
+use slotfin_testkit::{report::Report, scenario::Scenario};
+
+const REPLACEMENT: &str =
+    "{ at_s = 0, add_nodes = 2, remove = 'nodes:0,1', rotate_keys = 'nodes:2' }";
+
+fn assert_passes(scenario: &Scenario) -> Report {
+    let report = simulate_scenario(scenario, &Options::default()).unwrap().summary;
+    assert!(report.passed, "{scenario:?}: {:?}", report.violations);
+    report
+}
+
+fn simulate_changes(duration_s: u32, changes: &str, faults: &str) -> Report {
+    let text = format!(
+        "name = 'changes'\nseed = 1\nduration_s = {duration_s}\nload = [{{ tps = 10 }}]\n\
+         network = {{ nodes = 4, validators = 64, wallets = 100 }}\n\
+         change = [{changes}]\nfault = [{faults}]"
+    );
+    assert_passes(&Scenario::from_toml(&text).unwrap())
+}
+
+#[test]
+fn replacing_every_node_costs_no_slot_and_no_payment() {
+    let report = simulate_changes(40, "{ at_s = 4, add_nodes = 7, remove = 'all' }", "");
+    assert_eq!(report.payments.finalized, 400);
+    assert_eq!(report.slots.finalized_in_slot, 10);
+}
+
+#[test]
+fn a_node_rejoins_unaided_after_three_epochs_that_rotated_every_key() {
+    let changes = "{ at_s = 8, add_nodes = 2 }, { at_s = 8, rotate_keys = 'all' }, \
+                   { at_s = 8, add_nodes = 1, remove = 'nodes:0,1' }";
+    ["'pause'", "'kill'", "'wipe'"].into_par_iter().for_each(|kind| {
+        let fault = format!("{{ at_s = 4, duration_s = 76, target = 'nodes:3', kind = {kind} }}");
+        simulate_changes(128, changes, &fault);
+    });
+}
+
+#[test]
+fn a_rollback_into_an_earlier_epoch_is_repaired() {
+    let fault =
+        "{ at_s = 40, duration_s = 1, target = 'nodes:2', kind = 'rollback', rollback_s = 39 }";
+    simulate_changes(88, REPLACEMENT, fault);
+}
+
+#[test]
+fn a_change_survives_a_kill_of_all_nodes_at_each_step() {
+    let times_ms = (0..6).flat_map(|slot| {
+        [10, 250, 400, 500, 600, 700, 2_000].map(|offset_ms| slot * 4_000 + offset_ms)
+    });
+    Vec::from_iter(times_ms).into_par_iter().for_each(|time_ms| {
+        let at_s = f64::from(time_ms) / 1e3;
+        let fault = format!("{{ at_s = {at_s}, duration_s = 1, target = 'all', kind = 'kill' }}");
+        simulate_changes(28, REPLACEMENT, &fault);
+    });
+}
+
+#[test]
+fn random_changes_under_random_faults_keep_every_promise() {
+    let overrides = Overrides { has_changes: true, ..Overrides::default() };
+    (0..16).into_par_iter().for_each(|seed| {
+        assert_passes(&draw_scenario(seed, &overrides).unwrap());
+    });
+}
