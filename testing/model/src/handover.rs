@@ -74,7 +74,7 @@ pub struct Checkpoint {
     block: Block,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Node {
     /// 1 once the node holds the handover proof. Its lock follows when it holds the block.
     epoch: u8,
@@ -135,7 +135,9 @@ pub struct HandoverModel {
     pub slot_count: usize,
     /// Whether the one fault of each set is a Byzantine node, instead of disk losses.
     pub has_byzantine_node: bool,
-    /// Replaces one rule.
+    /// Whether epoch 0 has blocks besides `Terminal`.
+pub has_rival_blocks: bool,
+/// Replaces one rule.
     pub draft: Option<HandoverDraft>,
     /// The checked invariant.
     pub invariant: HandoverInvariant,
@@ -227,7 +229,7 @@ impl HandoverModel {
         let terminal = state.iter_finalized().find(|finalized| finalized.block.is_terminal());
         let anchor = terminal.map(|terminal| Checkpoint { epoch: 1, slot: 0, ..terminal });
         let locks = (state.certificates.iter().map(|entry| entry.0).chain(anchor))
-            .filter(|lock| lock.epoch == node.epoch && *lock > node.lock);
+            .filter(|lock| lock.epoch == node.epoch && *lock > node.lock).filter(|lock| lock.slot == 0 || SETS[usize::from(lock.epoch)].contains(&index));
         actions.extend(locks.map(|lock| Action::SaveLock(index, lock)));
         let proofs = state.iter_finalized().filter(|finalized| finalized.epoch + node.epoch == 0);
         actions.extend(proofs.map(|finalized| Action::SaveFinalityProof(index, finalized)));
@@ -266,8 +268,7 @@ impl Model for HandoverModel {
         use Block::*;
         let slot = state.certificates.len() as u8 + 1;
         if state.certificates.len() < self.slot_count {
-            for (epoch, block) in
-                [(0, Ordinary), (0, Terminal), (0, RivalTerminal), (1, Left), (1, Right)]
+            for (epoch, block) in [(0, Ordinary), (0, RivalTerminal), (0, Terminal), (1, Left), (1, Right)].into_iter().skip(if self.has_rival_blocks { 0 } else { 2 })
             {
                 let target = Checkpoint { epoch, slot, block };
                 actions.extend(
@@ -319,7 +320,7 @@ impl Model for HandoverModel {
                     true => {
                         (node.epoch, node.is_recovering) = (1, node.start_slot.take().is_some())
                     }
-                    false => node.lock = node.lock.max(finalized),
+                    false if SETS[0].contains(&index) => node.lock = node.lock.max(finalized), false => {}
                 }
             }
             Action::CompleteRecovery(index) => {
@@ -345,7 +346,9 @@ impl Model for HandoverModel {
             }
             Action::Leave(index) => state.nodes[index] = Node { has_left: true, ..Node::default() },
         }
-        Some(state)
+// The two nodes of each role are interchangeable, so an index in a trace is a position in this order.
+for (index, pair) in state.nodes.chunks_mut(2).enumerate() { if !self.is_byzantine(2 * index + 1) { pair.sort_unstable(); } }
+Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

@@ -1,0 +1,49 @@
+//! The handover holds at small bounds, and each simpler draft breaks an invariant.
+
+use slotfin_model::{HandoverDraft::*, HandoverInvariant::*, *};
+
+fn assert_violation(draft: HandoverDraft, invariant: HandoverInvariant, slot_count: usize) {
+    let model =
+        HandoverModel { slot_count, has_byzantine_node: false, has_rival_blocks: draft == RetainedKeys, draft: Some(draft), invariant };
+    assert!(check_model(model).counterexample.is_some());
+}
+
+#[test]
+fn a_handover_neither_forks_nor_halts() {
+    for (slot_count, has_byzantine_node, has_rival_blocks) in [(3, true, true), (2, false, true), (3, false, false)] {
+        for invariant in [NoFork, NoSurroundVote, NoHalt] {
+            let verdict = check_model(HandoverModel {
+                slot_count,
+                has_byzantine_node, has_rival_blocks, draft: None,
+                invariant,
+            });
+            println!("{verdict:?}");
+            assert_eq!((verdict.counterexample, verdict.has_progress), (None, true));
+        }
+    }
+}
+
+#[test]
+fn one_recovery_in_an_ended_epoch_forks() {
+    assert_violation(SingleRecovery, NoFork, 3);
+}
+
+#[test]
+fn leaving_once_a_quorum_reports_the_new_epoch_halts() {
+    assert_violation(LeavingOnReports, NoHalt, 1);
+}
+
+#[test]
+fn an_anchor_without_a_witness_halts() {
+    assert_violation(UnwitnessedAnchor, NoHalt, 2);
+}
+
+#[test]
+fn skipping_recovery_by_the_clock_allows_a_surround_vote() {
+    assert_violation(RecoveryByClock, NoSurroundVote, 3);
+}
+
+#[test]
+fn retained_keys_revive_the_first_epoch() {
+    assert_violation(RetainedKeys, NoFork, 3);
+}
