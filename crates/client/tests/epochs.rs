@@ -1,4 +1,5 @@
 //! Changes, handovers and the receipts of later epochs, with real keys.
+#![cfg(test)]
 
 use std::sync::Arc;
 

@@ -56,10 +56,9 @@ impl KeyRing {
             .map(|entry| entry.secrets.clone())
     }
 
-    /// The key of the identity that `set` assigns to `node`, or else the default one.
-    pub fn get_identity_key(&self, set: &ValidatorSet, node: NodeIndex) -> Arc<IdentityKey> {
-        let (entries, identity) =
-            (self.0.read(), set.get_member(node).map(|member| member.identity));
+    /// The key of `identity`, or else the default one.
+    pub fn get_identity_key(&self, identity: Option<NodeIdentity>) -> Arc<IdentityKey> {
+        let entries = self.0.read();
         let entry = entries.iter().find(|entry| Some(entry.identity) == identity);
         entry.unwrap_or(&entries[0]).identity_key.clone()
     }

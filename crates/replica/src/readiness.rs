@@ -180,6 +180,10 @@ impl Readiness {
         guard: &mut SigningGuard,
     ) {
         let Some(recovery) = &self.recovery else { return };
+        // Otherwise nodes that all lack the terminal block could recover from each other.
+        if lock_round < spec.anchor.round {
+            return;
+        }
         let own_report = DiskReport { lock_round, data_loss: self.data_loss };
         let genesis_age_ms = now.saturating_sub(spec.clock.genesis_time_ms);
         let is_genesis_recent =

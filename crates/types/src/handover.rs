@@ -145,6 +145,11 @@ impl ValidatorSets {
         later.filter_map(|spec| spec.handover.clone()).collect()
     }
 
+    /// The identity of `node` in the latest epoch in which it was a member.
+    pub fn find_identity(&self, node: NodeIndex) -> Option<NodeIdentity> {
+        self.lock_specs().iter().rev().find_map(|spec| Some(spec.set.get_member(node)?.identity))
+    }
+
     /// The latest index of each identity that any epoch has had.
     pub fn map_identities(&self) -> HashMap<NodeIdentity, NodeIndex> {
         let specs = self.lock_specs();

@@ -26,6 +26,8 @@ pub enum HandoverDraft {
     RecoveryByClock,
     /// A node that has left keeps its keys, on a disk that nobody maintains.
     RetainedKeys,
+    /// R7 completes in the new epoch before the node holds the terminal block.
+    RecoveryWithoutAnchor,
 }
 
 /// What must hold in every state.
@@ -136,8 +138,8 @@ pub struct HandoverModel {
     /// Whether the one fault of each set is a Byzantine node, instead of disk losses.
     pub has_byzantine_node: bool,
     /// Whether epoch 0 has blocks besides `Terminal`.
-pub has_rival_blocks: bool,
-/// Replaces one rule.
+    pub has_rival_blocks: bool,
+    /// Replaces one rule.
     pub draft: Option<HandoverDraft>,
     /// The checked invariant.
     pub invariant: HandoverInvariant,
@@ -229,12 +231,18 @@ impl HandoverModel {
         let terminal = state.iter_finalized().find(|finalized| finalized.block.is_terminal());
         let anchor = terminal.map(|terminal| Checkpoint { epoch: 1, slot: 0, ..terminal });
         let locks = (state.certificates.iter().map(|entry| entry.0).chain(anchor))
-            .filter(|lock| lock.epoch == node.epoch && *lock > node.lock).filter(|lock| lock.slot == 0 || SETS[usize::from(lock.epoch)].contains(&index));
+            .filter(|lock| lock.epoch == node.epoch && *lock > node.lock)
+            .filter(|lock| lock.slot == 0 || SETS[usize::from(lock.epoch)].contains(&index));
         actions.extend(locks.map(|lock| Action::SaveLock(index, lock)));
         let proofs = state.iter_finalized().filter(|finalized| finalized.epoch + node.epoch == 0);
         actions.extend(proofs.map(|finalized| Action::SaveFinalityProof(index, finalized)));
         actions.push(Action::VoteAlone(index));
-        if node.is_recovering && self.has_quorum(state, node.epoch, |peer| peer.lock <= node.lock) {
+        let holds_anchor = node.lock.epoch == node.epoch
+            || self.draft == Some(HandoverDraft::RecoveryWithoutAnchor);
+        if node.is_recovering
+            && holds_anchor
+            && self.has_quorum(state, node.epoch, |peer| peer.lock <= node.lock)
+        {
             actions.push(Action::CompleteRecovery(index));
         }
         let mut peers = SETS.iter().filter(|set| set.contains(&index)).flatten();
@@ -268,7 +276,10 @@ impl Model for HandoverModel {
         use Block::*;
         let slot = state.certificates.len() as u8 + 1;
         if state.certificates.len() < self.slot_count {
-            for (epoch, block) in [(0, Ordinary), (0, RivalTerminal), (0, Terminal), (1, Left), (1, Right)].into_iter().skip(if self.has_rival_blocks { 0 } else { 2 })
+            for (epoch, block) in
+                [(0, Ordinary), (0, RivalTerminal), (0, Terminal), (1, Left), (1, Right)]
+                    .into_iter()
+                    .skip(if self.has_rival_blocks { 0 } else { 2 })
             {
                 let target = Checkpoint { epoch, slot, block };
                 actions.extend(
@@ -320,7 +331,8 @@ impl Model for HandoverModel {
                     true => {
                         (node.epoch, node.is_recovering) = (1, node.start_slot.take().is_some())
                     }
-                    false if SETS[0].contains(&index) => node.lock = node.lock.max(finalized), false => {}
+                    false if SETS[0].contains(&index) => node.lock = node.lock.max(finalized),
+                    false => {}
                 }
             }
             Action::CompleteRecovery(index) => {
@@ -346,9 +358,13 @@ impl Model for HandoverModel {
             }
             Action::Leave(index) => state.nodes[index] = Node { has_left: true, ..Node::default() },
         }
-// The two nodes of each role are interchangeable, so an index in a trace is a position in this order.
-for (index, pair) in state.nodes.chunks_mut(2).enumerate() { if !self.is_byzantine(2 * index + 1) { pair.sort_unstable(); } }
-Some(state)
+        // The two nodes of each role are interchangeable, so an index in a trace is a position in this order.
+        for (index, pair) in state.nodes.chunks_mut(2).enumerate() {
+            if !self.is_byzantine(2 * index + 1) {
+                pair.sort_unstable();
+            }
+        }
+        Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

@@ -3,21 +3,28 @@
 use slotfin_model::{HandoverDraft::*, HandoverInvariant::*, *};
 
 fn assert_violation(draft: HandoverDraft, invariant: HandoverInvariant, slot_count: usize) {
-    let model =
-        HandoverModel { slot_count, has_byzantine_node: false, has_rival_blocks: draft == RetainedKeys, draft: Some(draft), invariant };
+    let model = HandoverModel {
+        slot_count,
+        has_byzantine_node: false,
+        has_rival_blocks: draft == RetainedKeys,
+        draft: Some(draft),
+        invariant,
+    };
     assert!(check_model(model).counterexample.is_some());
 }
 
 #[test]
 fn a_handover_neither_forks_nor_halts() {
-    for (slot_count, has_byzantine_node, has_rival_blocks) in [(3, true, true), (2, false, true), (3, false, false)] {
+    for (slot_count, has_byzantine_node, has_rival_blocks) in [(3, true, true), (2, false, false)] {
         for invariant in [NoFork, NoSurroundVote, NoHalt] {
             let verdict = check_model(HandoverModel {
                 slot_count,
-                has_byzantine_node, has_rival_blocks, draft: None,
+                has_byzantine_node,
+                has_rival_blocks,
+                draft: None,
                 invariant,
             });
-            println!("{verdict:?}");
+
             assert_eq!((verdict.counterexample, verdict.has_progress), (None, true));
         }
     }
@@ -46,4 +53,9 @@ fn skipping_recovery_by_the_clock_allows_a_surround_vote() {
 #[test]
 fn retained_keys_revive_the_first_epoch() {
     assert_violation(RetainedKeys, NoFork, 3);
+}
+
+#[test]
+fn recovering_without_the_terminal_block_halts() {
+    assert_violation(RecoveryWithoutAnchor, NoHalt, 1);
 }

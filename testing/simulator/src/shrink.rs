@@ -41,6 +41,9 @@ fn list_reductions(scenario: &Scenario) -> Vec<Scenario> {
     };
     let mut reductions: Vec<_> =
         (0..scenario.faults.len()).map(|index| replace_fault(index, None)).collect();
+    if let Some((_, earlier)) = scenario.changes.split_last() {
+        reductions.push(Scenario { changes: earlier.to_vec(), ..scenario.clone() });
+    }
     let slot_s = scenario.network.slot_duration_ms as f64 / 1e3;
     reductions.push(Scenario { duration_s: scenario.duration_s - slot_s, ..scenario.clone() });
     for (index, fault) in scenario.faults.iter().enumerate() {

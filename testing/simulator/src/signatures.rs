@@ -8,7 +8,7 @@ use slotfin_mempool::BatchKeys;
 use slotfin_testkit::history::PaymentKind;
 use slotfin_types::{
     Bitfield, BlsSignature, Certificate, ChainSpec, Change, ChangeError, ChangeSignature,
-    ChangeVerifier, Hash, JobShape, NodeIdentity, NodeIndex, NodeSignature, Parallelism,
+    ChangeVerifier, Epoch, Hash, JobShape, NodeIdentity, NodeIndex, NodeSignature, Parallelism,
     PartialCertificate, Payment, PaymentSignature, Proof, Proposal, Prover, Signatures,
     SignedChange, SignedProposal, ValidatorSet, ValidatorSets, Verified, Vote,
 };
@@ -29,9 +29,11 @@ fn compute_batch_signature(origin: &NodeIdentity, signing_root: &Hash) -> [u8; 6
 
 impl BatchKeys for ChecksumKeys {
     fn sign_batch(&self, signing_root: &Hash) -> [u8; 64] {
-        let identity =
-            self.sets.get_latest().set.get_member(self.node).map(|member| member.identity);
-        compute_batch_signature(&identity.unwrap_or_default(), signing_root)
+        let identity = self
+            .sets
+            .find_identity(self.node)
+            .unwrap_or_else(|| crate::changes::derive_identity(self.node, Epoch(0)));
+        compute_batch_signature(&identity, signing_root)
     }
 
     fn verify_batch(

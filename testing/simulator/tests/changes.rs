@@ -1,4 +1,5 @@
 //! Changes of the validator set. A run passes only if each change takes effect, and if every node
+#![cfg(test)]
 //! that returns from a fault is ready in time.
 
 use rayon::prelude::*;

@@ -59,7 +59,7 @@ pub(crate) struct IdentityBatchKeys {
 
 impl BatchKeys for IdentityBatchKeys {
     fn sign_batch(&self, signing_root: &Hash) -> [u8; 64] {
-        self.keys.get_identity_key(&self.sets.get_latest().set, self.node).sign_root(signing_root)
+        self.keys.get_identity_key(self.sets.find_identity(self.node)).sign_root(signing_root)
     }
 
     fn verify_batch(
