@@ -19,7 +19,7 @@ const FULL_THRESHOLD_BLOCKS: f64 = 1.5;
 const UNFINALIZED_ALLOWANCE_BLOCKS: f64 = 1.5;
 /// The part of each block that is shared by stake. A node within its share of it refuses nobody for
 /// the backlog, because the next block takes its payments whatever the others send.
-const RESERVED_BLOCKS: f64 = 0.5;
+pub(crate) const RESERVED_BLOCKS: f64 = 0.5;
 /// A sender is busy with this fraction of a block in recent admissions.
 const BUSY_SENDER_DIVISOR: usize = 4_096;
 const MIN_BUSY_SENDER_COUNT: usize = 4;

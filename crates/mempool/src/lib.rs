@@ -15,6 +15,7 @@ mod inbound_links;
 mod intake;
 mod memory;
 mod peers;
+mod penalties;
 mod pool;
 mod reception_queue;
 mod refusal;

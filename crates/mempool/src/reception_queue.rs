@@ -8,8 +8,10 @@ use crate::sealer::EFFICIENT_BATCH_PAYMENTS;
 
 /// A group takes no further packet once it has this size.
 const MAX_GROUP_BYTES: usize = 512 * Payment::ENCODED_BYTES;
-/// Origins seal at multiples of the reception period, and a group is due this much later.
-const GROUP_PHASE_MS: u64 = 6;
+/// Origins seal at the same times, so the batches of one site arrive within about this time.
+const GROUP_DELAY_MS: u64 = 3;
+/// The shortest time between two groups of small batches.
+const MIN_GROUP_PERIOD_MS: u64 = 10;
 /// Before and after a slot's start, a block waits for batches, so no packet waits for others.
 const URGENT_BEFORE_SLOT_MS: u64 = 100;
 const URGENT_AFTER_SLOT_MS: u64 = 400;
@@ -32,13 +34,23 @@ pub struct ReceptionQueue<T> {
     virtual_time: usize,
     queued_bytes: usize,
     due_time: Option<UnixMs>,
+    /// When the previous group was taken.
+    group_time: UnixMs,
 }
 
 impl<T> ReceptionQueue<T> {
     /// An empty queue.
     pub fn new(clock: SlotClock) -> Self {
         let (queues, schedule) = Default::default();
-        Self { clock, queues, schedule, virtual_time: 0, queued_bytes: 0, due_time: None }
+        Self {
+            clock,
+            queues,
+            schedule,
+            virtual_time: 0,
+            queued_bytes: 0,
+            due_time: None,
+            group_time: 0,
+        }
     }
 
     /// Queues `item`, which holds a packet of `byte_count` bytes for which `source` is accountable
@@ -66,10 +78,11 @@ impl<T> ReceptionQueue<T> {
     fn get_delay_ms(&self, now: UnixMs) -> u64 {
         let (timing, slot) = (self.clock.timing, self.clock.get_slot(now));
         let offset_ms = now.saturating_sub(self.clock.get_slot_start(slot));
-        let period_ms = timing.reception_period_ms();
         match (URGENT_AFTER_SLOT_MS..timing.slot_ms() - URGENT_BEFORE_SLOT_MS).contains(&offset_ms)
         {
-            true => (period_ms + GROUP_PHASE_MS - now % period_ms) % period_ms,
+            true => MIN_GROUP_PERIOD_MS
+                .saturating_sub(now.abs_diff(self.group_time))
+                .max(GROUP_DELAY_MS),
             false => 0,
         }
     }
@@ -78,7 +91,7 @@ impl<T> ReceptionQueue<T> {
     pub fn get_timeout_ms(&self, now: UnixMs) -> Option<u64> {
         let timeout_ms = self.due_time?.saturating_sub(now);
         // A longer timeout means that the clock has stepped back.
-        Some(if timeout_ms > self.clock.timing.reception_period_ms() { 0 } else { timeout_ms })
+        Some(if timeout_ms > MIN_GROUP_PERIOD_MS { 0 } else { timeout_ms })
     }
 
     /// The next group for [`crate::PaymentPool::handle_batch_packets`], if one is due.
@@ -96,6 +109,7 @@ impl<T> ReceptionQueue<T> {
             group_bytes += byte_count;
             group.push(item);
         }
+        self.group_time = now;
         self.queued_bytes -= group_bytes;
         self.due_time.take_if(|_| self.schedule.is_empty());
         Some(group)
@@ -124,9 +138,9 @@ mod tests {
     }
 
     #[test]
-    fn small_batches_wait_for_the_group_phase_except_near_a_slot_start() {
+    fn small_batches_wait_for_others_except_near_a_slot_start() {
         let mut queue = ReceptionQueue::new(create_spec().clock);
-        for (now, expected_ms) in [(1_001, 5), (1_007, 24), (3_951, 0), (4_101, 0)] {
+        for (now, expected_ms) in [(1_001, 3), (1_006, 8), (3_951, 0), (4_101, 0)] {
             (1..3).for_each(|source| queue.push_item(now, NodeIndex(source), 300, source));
             assert_eq!(queue.get_timeout_ms(now), Some(expected_ms));
             assert_eq!(queue.poll_group(now + expected_ms), Some(vec![1, 2]));

@@ -40,6 +40,8 @@ pub struct PoolStats {
     pub unreplicated_payments: usize,
     /// The limit on `unreplicated_payments`.
     pub send_window: usize,
+    /// The origins that are restricted to their reserved share of each block.
+    pub penalized_origins: usize,
     /// The adaptive limit on the payments of this node's blocks.
     pub block_limit: usize,
     /// The size of the finalized state.

@@ -52,12 +52,13 @@ impl CpuBudget {
 /// Raising a thread's priority needs a privilege, so the steps over the budget run on a temporary
 /// thread, while the calling thread waits.
 pub(crate) fn run_with_cpu_budget<T: Send>(
+    low_priority: LowPriority,
     mut run_step: impl FnMut() -> ControlFlow<T> + Send,
 ) -> anyhow::Result<T> {
     let mut budget = CpuBudget::default();
     loop {
         let flow = if budget.is_exceeded {
-            LowPriority::Intake.run_on_new_thread(|| budget.run_until_change(&mut run_step))?
+            low_priority.run_on_new_thread(|| budget.run_until_change(&mut run_step))?
         } else {
             budget.run_until_change(&mut run_step)
         };

@@ -4,7 +4,7 @@
 //! without the payments that the block may not hold, so duplicates and expired payments need no
 //! encoding.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::MutexGuard;
 use rand::{Rng as _, SeedableRng as _};
@@ -123,17 +123,16 @@ impl PaymentPool {
         }
         let cutoff_time =
             clock.get_slot_start(header.slot).saturating_sub(clock.timing.inclusion_margin_ms());
+        let pool = self.lock_pool();
         let is_expected = |batch: &&Batch| {
             matches!(batch.status.availability, Availability::Quorum(time) if time <= cutoff_time)
+                && !pool.penalties.is_faulty(batch.owner)
                 && !batch.status.has_unknown_sender
         };
         let expected = Vec::from_iter(
-            self.lock_pool()
-                .store
-                .iter_retained()
-                .filter(is_expected)
-                .map(|batch| batch.payments.clone()),
+            pool.store.iter_retained().filter(is_expected).map(|batch| batch.payments.clone()),
         );
+        drop(pool);
         ledger
             .omits_any_payment(&executed.root, expected.iter().flat_map(|payments| payments.iter()))
     }
@@ -187,20 +186,28 @@ impl PoolParts {
     ///
     /// Voters must fetch what they lack before they vote. A batch that is not yet reported widely is
     /// therefore omitted if an earlier one of its origin never spread, or if it is this node's own
-    /// and may still be in the send queue.
+    /// and may still be in the send queue. A replicated one may be acknowledged, so it is kept.
     fn list_candidates(&mut self, now: UnixMs) -> Vec<Candidate<SealedBatch>> {
         self.retry_unresolved_ranges(now);
         let mut batches = Vec::from_iter(self.store.iter_retained());
         batches.retain(|batch| !batch.status.has_unknown_sender);
         batches.sort_by_cached_key(|batch| batch.handle);
+        let mut owner_counts = BTreeMap::new();
+        batches.retain(|batch| {
+            !self.penalties.is_faulty(batch.owner) || {
+                let count = owner_counts.entry(batch.owner).or_insert(0);
+                std::mem::replace(count, *count + batch.pending_count)
+                    < self.get_reserved_count(batch.owner)
+            }
+        });
         let stalled = batches.iter().filter(|batch| {
             batch.status.availability == Availability::Stalled && batch.proposed_slot.is_none()
         });
         let stalled_owners = BTreeSet::from_iter(stalled.map(|batch| batch.owner));
         Vec::from_iter(batches.into_iter().filter_map(|batch| {
             let is_widely_held = self.availability.is_widely_held(now, &batch.status);
-            let is_suspect = stalled_owners.contains(&batch.owner)
-                || (self.is_own(batch) && !self.is_batch_replicated(batch));
+            let is_suspect = !self.is_batch_replicated(batch)
+                && (self.is_own(batch) || stalled_owners.contains(&batch.owner));
             let (owner, payment_count) = (batch.owner, batch.payments.len());
             (is_widely_held || !is_suspect).then_some(Candidate {
                 batch: batch.share_contents()?,
@@ -272,5 +279,12 @@ impl PoolParts {
         for key in Vec::from_iter(funded.map(|batch| batch.handle.key)) {
             self.store.get_status_mut(key).has_unknown_sender = false;
         }
+        // It cannot have finalized a block of a slot that began after the batch arrived.
+        self.finalized_slot = slot;
+        let slot_start = self.spec.clock.get_slot_start(slot);
+        let unfunded = self.store.iter_retained().filter(|Batch { status, .. }| {
+            status.has_unknown_sender && status.arrival_time < slot_start
+        });
+        self.penalties.set_faulty_owners(slot, unfunded.map(|batch| batch.owner).collect());
     }
 }

@@ -26,13 +26,14 @@ use slotfin_types::{
 pub use blocks::{Candidates, Resolution};
 pub use durability::LogWrite;
 
-use crate::admission::AdmissionControl;
+use crate::admission::{AdmissionControl, RESERVED_BLOCKS};
 use crate::availability::AvailabilityTracker;
 use crate::block_limit::BlockLimit;
 use crate::group_commit::GroupCommit;
 use crate::inbound_links::InboundLinks;
 use crate::memory::{MemoryQuota, Owner};
 use crate::peers::{PeerQuotas, ReachablePeers, is_direct_network};
+use crate::penalties::OriginPenalties;
 use crate::repair::{ProposedBatches, ReportedBatches};
 use crate::replication::ReplicationRule;
 use crate::sealer::Sealer;
@@ -64,12 +65,15 @@ struct PoolParts {
     peers: ReachablePeers,
     links: InboundLinks,
     quotas: PeerQuotas,
+    penalties: OriginPenalties,
     /// Payments from the intake log, which are broadcast once the node has caught up.
     restored_batches: VecDeque<BatchHandle>,
     /// This node's relayed batches, oldest first, until their one retransmission is due.
     relayed_batches: VecDeque<(UnixMs, BatchHandle)>,
     /// The waiting payments that this node would not propose.
     unproposable_count: usize,
+    /// The slot of the last block that left the pool. Penalties are timed by it, not by the clock.
+    finalized_slot: Slot,
     report_period_index: u64,
     counters: PoolCounters,
 }
@@ -85,6 +89,7 @@ impl PoolParts {
             node: *node,
             sealer: Sealer::new(spec.clone(), keys.clone(), *node, rng.random()),
             rng,
+            penalties: OriginPenalties::default(),
             links: InboundLinks::default(),
             commit: GroupCommit::default(),
             store: BatchStore::new(hasher.clone(), memory),
@@ -103,6 +108,7 @@ impl PoolParts {
             relayed_batches: VecDeque::new(),
             unproposable_count: 0,
             previous_spec: None,
+            finalized_slot: Slot(0),
             report_period_index: 0,
             counters: PoolCounters::default(),
         }
@@ -118,6 +124,21 @@ impl PoolParts {
 
     fn has_memory_for(&self, owner: Owner) -> bool {
         self.store.memory().has_capacity(&self.spec.membership, owner)
+            && !(self.is_penalized(owner) && self.exceeds_reserved_share(owner))
+    }
+
+    fn is_penalized(&self, owner: Owner) -> bool {
+        self.penalties.is_penalized(self.finalized_slot, owner)
+    }
+
+    /// The number of payments that each block of this node reserves for `owner`.
+    fn get_reserved_count(&self, owner: Owner) -> usize {
+        let block_limit = self.block_limit.get_payment_count() as f64;
+        (owner.get_share(&self.spec.membership) * RESERVED_BLOCKS * block_limit).ceil() as usize
+    }
+
+    fn exceeds_reserved_share(&self, owner: Owner) -> bool {
+        self.store.get_waiting_count(owner) >= self.get_reserved_count(owner)
     }
 
     fn is_batch_replicated(&self, batch: &Batch) -> bool {
@@ -235,6 +256,7 @@ impl PaymentPool {
             waiting_payments: pool.store.waiting_count(),
             unreplicated_payments: pool.window.outstanding_count()
                 + pool.sealer.open_payment_count(),
+            penalized_origins: pool.penalties.count_origins(pool.finalized_slot),
             send_window: pool.window.size(),
             block_limit: pool.block_limit.get_payment_count(),
             batch_count: pool.store.batch_count(),

@@ -5,6 +5,7 @@ use slotfin_types::{Height, NodeIndex, Packet, Slot, UnixMs};
 
 use super::{PaymentPool, PoolParts};
 use crate::memory::Owner;
+use crate::penalties::MAX_ADMITTED_BLOCKS;
 use crate::sealer::compute_batch_capacity;
 use crate::store::BatchHandle;
 use crate::validity::is_admissible_by_peer;
@@ -87,6 +88,9 @@ impl PaymentPool {
         let BatchMessage { seal, payments } =
             is_recent_packet(slot, packet).then(|| decode_message(packet))??;
         let mut pool = self.lock_pool();
+        if seal.header.position.origin == source {
+            pool.check_origin_admission(slot, source, payments.len());
+        }
         if packet.relay.is_none() {
             pool.links.record_batch(now, source, seal.header.position);
         }
@@ -143,6 +147,21 @@ impl PoolParts {
     pub(super) fn is_position_vacant(&self, position: Position) -> bool {
         self.store.iter_at(position).all(|batch| batch.owner == Owner::Proposals)
             && !self.store.is_retired(position)
+    }
+
+    /// Counts a batch that `origin` should have refused for the backlog. Only a node that has
+    /// finalized the current slot knows the backlog.
+    fn check_origin_admission(&mut self, slot: Slot, origin: NodeIndex, payment_count: usize) {
+        let (owner, block_size) =
+            (Owner::Node(origin), self.spec.set.parameters.max_block_payments as usize);
+        if slot > Slot(0)
+            && self.finalized_slot == slot
+            && self.store.waiting_count().saturating_sub(self.unproposable_count)
+                >= MAX_ADMITTED_BLOCKS * block_size
+            && self.exceeds_reserved_share(owner)
+        {
+            self.penalties.record_excess(slot, owner, payment_count, block_size);
+        }
     }
 
     /// `None` if the batch would not be stored even if it is authentic and valid.

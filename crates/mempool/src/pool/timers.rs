@@ -116,9 +116,12 @@ impl PoolParts {
         let keys = Vec::from_iter(waiting.map(|batch| batch.handle.key));
         self.unproposable_count = 0;
         for key in keys {
-            let Batch { status, pending_count, .. } = &self.store[key];
+            let Batch { status, pending_count, owner, .. } = &self.store[key];
             let availability = self.availability.assess_batch(now, status);
-            if status.has_unknown_sender || availability == Availability::Stalled {
+            if status.has_unknown_sender
+                || availability == Availability::Stalled
+                || self.penalties.is_faulty(*owner)
+            {
                 self.unproposable_count += pending_count;
             }
             self.store.get_status_mut(key).availability = availability;

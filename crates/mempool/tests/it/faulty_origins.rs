@@ -146,3 +146,28 @@ fn payments_of_senders_without_an_account_are_neither_repaired_nor_proposed() {
     assert_eq!((&**network.run_slot(1).0.ids, network.count_holders(&id)), (&[funding_id][..], 2));
     assert_eq!(*network.run_slot(3).0.ids, [id], "the origin may have been one block ahead");
 }
+
+#[test]
+fn an_origin_that_ignores_admission_is_restricted_to_its_share() {
+    for (flood_batch_count, is_funded, is_penalty_expected) in
+        [(4, true, false), (4, false, true), (12, true, true)]
+    {
+        let mut network = TestNetwork::new(4, 1_000);
+        let mut block_sizes = Vec::new();
+        for slot in 0..5 {
+            let payment = create_payment(if is_funded { 0 } else { 5_000 }, 1, 5, slot.into());
+            send_batch(&network, 1..4, &seal_batch(&network.chain, 0, 1_000 + slot, [payment]));
+            for index in (100 * slot..).take(flood_batch_count) {
+                send_batch(
+                    &network,
+                    1..4,
+                    &seal_batch(&network.chain, 0, index, create_flood(index)),
+                );
+            }
+            block_sizes.push(network.run_slot(1).0.ids.len());
+        }
+        let penalized_count = network.nodes[1].pool.get_stats().penalized_origins;
+        assert_eq!(penalized_count, usize::from(is_penalty_expected));
+        assert_eq!(block_sizes[4] <= 251, is_penalty_expected, "{block_sizes:?}");
+    }
+}

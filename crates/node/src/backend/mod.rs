@@ -42,7 +42,8 @@ const RECENT_EXPIRY_SLOTS: u64 = 100;
 
 const THREAD_HOOKS: ThreadHooks = ThreadHooks {
     run_worker: |run_step| {
-        run_with_cpu_budget(run_step).unwrap_or_else(|error| exit_with_error(error))
+        run_with_cpu_budget(LowPriority::Intake, run_step)
+            .unwrap_or_else(|error| exit_with_error(error))
     },
     prepare_blocking_thread: || {
         LowPriority::Intake.apply_to_thread().unwrap_or_else(|error| exit_with_error(error))

@@ -36,6 +36,7 @@ pub(super) fn describe_pool(pool: &PoolStats, undecided_count: u64) -> Vec<Sampl
         ),
         ("send_window", "Limit on the unreplicated payments", pool.send_window as u64),
         ("undecided_payments_total", "Payments answered with 504", undecided_count),
+        ("penalized_origins", "Peers restricted for flooding", pool.penalized_origins as u64),
         ("block_limit", "Adaptive limit on the payments of a block", pool.block_limit as u64),
         ("stored_bytes", "Memory of the stored batches", pool.stored_bytes as u64),
         ("admitted_payments_total", "New payments from clients", counters.admitted_payments),

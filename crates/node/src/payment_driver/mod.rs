@@ -104,13 +104,12 @@ pub fn start_payment_driver(
     for index in 0..core_count.min(MAX_WORKER_COUNT) {
         let (handle, receiver) = (handle.clone(), receiver.clone());
         spawn_core_thread(&format!("submissions-{index}"), move || {
-            run_with_cpu_budget(|| {
+            run_with_cpu_budget(LowPriority::Intake, || {
                 handle.run_next_micro_batch();
                 std::ops::ControlFlow::Continue(())
             })
         });
-        LowPriority::Reception
-            .spawn_thread(&format!("batches-{index}"), move || receiver.run_groups());
+        spawn_core_thread(&format!("batches-{index}"), move || receiver.run_groups());
     }
 
     let (timer_context, timer_handle) = (context.clone(), handle.clone());

@@ -1,5 +1,6 @@
 //! The threads that verify peers' batches.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,11 +11,7 @@ use slotfin_mempool::ReceptionQueue;
 use slotfin_network::Delivery;
 
 use super::PaymentHandle;
-use crate::DriverContext;
-
-/// While a group is not due, the channel is drained in this period. Waiting on the channel would
-/// cost a wakeup for each packet.
-const DRAIN_PERIOD_MS: u64 = 8;
+use crate::{DriverContext, cpu_budget::run_with_cpu_budget, threads::LowPriority};
 
 #[derive(Clone)]
 pub(super) struct ReceptionWorker {
@@ -27,20 +24,27 @@ pub(super) struct ReceptionWorker {
 }
 
 impl ReceptionWorker {
+    /// Peers' acknowledgements wait for this work, so its priority is low only while it is heavy.
     pub fn run_groups(&self) -> anyhow::Result<()> {
+        run_with_cpu_budget(LowPriority::Reception, || match self.run_next_group() {
+            Ok(()) => ControlFlow::Continue(()),
+            failure => ControlFlow::Break(failure),
+        })?
+    }
+
+    fn run_next_group(&self) -> anyhow::Result<()> {
         let DriverContext { clock, executor, .. } = &self.context;
-        loop {
-            let (group, is_congested) = self.wait_for_group()?;
-            let (start, start_cpu_time) = (Instant::now(), get_thread_cpu_time());
-            let admitted = group.iter().filter(|delivery| executor.admit_delivery(delivery));
-            let packets = admitted.map(|delivery| (delivery.sender, &delivery.packet));
-            self.handle.get_pool().handle_batch_packets(clock.read_ms(), packets);
-            let wait_time = start.elapsed().saturating_sub(get_thread_cpu_time() - start_cpu_time);
-            self.handle.notify_log();
-            // A full channel already holds a signal.
-            let _ = self.batch_notifier.try_send(());
-            self.handle.record_reception(wait_time, is_congested);
-        }
+        let (group, is_congested) = self.wait_for_group()?;
+        let (start, start_cpu_time) = (Instant::now(), get_thread_cpu_time());
+        let admitted = group.iter().filter(|delivery| executor.admit_delivery(delivery));
+        let packets = admitted.map(|delivery| (delivery.sender, &delivery.packet));
+        self.handle.get_pool().handle_batch_packets(clock.read_ms(), packets);
+        let wait_time = start.elapsed().saturating_sub(get_thread_cpu_time() - start_cpu_time);
+        self.handle.notify_log();
+        // A full channel already holds a signal.
+        let _ = self.batch_notifier.try_send(());
+        self.handle.record_reception(wait_time, is_congested);
+        Ok(())
     }
 
     /// Returns the next group, and whether the rest of the queue is congested.
@@ -63,9 +67,8 @@ impl ReceptionWorker {
                 return Ok((group, queue.is_congested(now, &spec.membership)));
             }
             match queue.get_timeout_ms(now) {
-                Some(timeout_ms) => {
-                    std::thread::sleep(Duration::from_millis(timeout_ms.min(DRAIN_PERIOD_MS)))
-                }
+                // Waiting on the channel would cost a wakeup for each packet.
+                Some(timeout_ms) => std::thread::sleep(Duration::from_millis(timeout_ms)),
                 None => received = Some(self.deliveries.recv()?),
             }
         }

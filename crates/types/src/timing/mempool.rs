@@ -11,12 +11,7 @@ impl Timing {
     /// The longest time for which a batch collects payments. It grows with `node_count`, which
     /// bounds the number of batches that a node receives.
     pub fn batch_period_ms(self, node_count: usize) -> u64 {
-        self.reception_period_ms() * (node_count as u64).div_ceil(16).min(16)
-    }
-
-    /// The period in which a node verifies peers' small batches together.
-    pub const fn reception_period_ms(self) -> u64 {
-        25
+        25 * (node_count as u64).div_ceil(16).min(16)
     }
 
     /// The period of a node's reports of the batches that it holds.
