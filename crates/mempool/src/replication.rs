@@ -93,9 +93,12 @@ impl ReplicationRule {
         }
     }
 
+    /// One node alone is not enough, unless it is a quorum: its disk or its uplink may fail.
     pub fn is_replicated(&self, holders: &Holders) -> bool {
-        3 * u128::from(holders.stake.0) > self.total_stake
-            || holders.sample_point_count >= SAMPLE_THRESHOLD
+        let tripled_stake = 3 * u128::from(holders.stake.0);
+        tripled_stake >= 2 * self.total_stake
+            || (tripled_stake > self.total_stake && holders.nodes.len() >= 2)
+            || (holders.sample_point_count >= SAMPLE_THRESHOLD && holders.nodes.len() >= 2)
     }
 }
 
@@ -129,7 +132,8 @@ mod tests {
         let rule = create_rule(&[2, 1, 1, 5]);
         assert!(!rule.is_replicated(&collect_receipts(&rule, 0, &[0, 1, 1, 4])));
         assert!(rule.is_replicated(&collect_receipts(&rule, 0, &[0, 1, 2])));
-        assert!(rule.is_replicated(&collect_receipts(&rule, 0, &[3])));
+        assert!(!rule.is_replicated(&collect_receipts(&rule, 0, &[3])));
+        assert!(rule.is_replicated(&collect_receipts(&rule, 0, &[1, 3])));
     }
 
     #[test]

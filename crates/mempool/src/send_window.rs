@@ -70,9 +70,13 @@ impl<K: Ord> SendWindow<K> {
 
     /// The number of further payments that may be sent at `now`.
     pub fn get_capacity(&self, now: UnixMs) -> usize {
-        let is_late = |batch: &SentBatch| now.abs_diff(batch.send_time) > self.get_delay_limit_ms();
-        let is_stalled = self.outstanding.values().next().is_some_and(is_late);
+        let is_stalled = self.is_stalled(now, self.get_delay_limit_ms());
         (if is_stalled { self.min_size } else { self.size }).saturating_sub(self.outstanding_count)
+    }
+
+    /// Whether a batch has been outstanding for more than `age_ms`.
+    pub fn is_stalled(&self, now: UnixMs, age_ms: u64) -> bool {
+        self.outstanding.values().next().is_some_and(|batch| now.abs_diff(batch.send_time) > age_ms)
     }
 
     /// Whether a confirmation was late within the last `period_ms`.

@@ -186,7 +186,8 @@ impl PoolParts {
     ///
     /// Voters must fetch what they lack before they vote. A batch that is not yet reported widely is
     /// therefore omitted if an earlier one of its origin never spread, or if it is this node's own
-    /// and may still be in the send queue. A replicated one may be acknowledged, so it is kept.
+    /// and may still be in the send queue. A replicated one may be acknowledged, so it is kept,
+    /// unless this node cannot deliver even its own batches and so could not serve the voters.
     fn list_candidates(&mut self, now: UnixMs) -> Vec<Candidate<SealedBatch>> {
         self.retry_unresolved_ranges(now);
         let mut batches = Vec::from_iter(self.store.iter_retained());
@@ -203,13 +204,15 @@ impl PoolParts {
         let stalled = batches.iter().filter(|batch| {
             batch.status.availability == Availability::Stalled && batch.proposed_slot.is_none()
         });
+        let is_uplink_stalled =
+            self.window.is_stalled(now, self.spec.clock.timing.replication_timeout_ms());
         let stalled_owners = BTreeSet::from_iter(stalled.map(|batch| batch.owner));
         Vec::from_iter(batches.into_iter().filter_map(|batch| {
             let is_widely_held = self.availability.is_widely_held(now, &batch.status);
             let is_suspect = !self.is_batch_replicated(batch)
                 && (self.is_own(batch) || stalled_owners.contains(&batch.owner));
             let (owner, payment_count) = (batch.owner, batch.payments.len());
-            (is_widely_held || !is_suspect).then_some(Candidate {
+            (is_widely_held || !(is_suspect || is_uplink_stalled)).then_some(Candidate {
                 batch: batch.share_contents()?,
                 owner,
                 payment_count,
