@@ -26,6 +26,10 @@ impl Holders {
         self.nodes.contains(node.to_usize())
     }
 
+    pub fn node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
     pub fn stake(&self) -> Stake {
         self.stake
     }
@@ -97,8 +101,8 @@ impl ReplicationRule {
     pub fn is_replicated(&self, holders: &Holders) -> bool {
         let tripled_stake = 3 * u128::from(holders.stake.0);
         tripled_stake >= 2 * self.total_stake
-            || (tripled_stake > self.total_stake && holders.nodes.len() >= 2)
-            || (holders.sample_point_count >= SAMPLE_THRESHOLD && holders.nodes.len() >= 2)
+            || (tripled_stake > self.total_stake && holders.node_count() >= 2)
+            || (holders.sample_point_count >= SAMPLE_THRESHOLD && holders.node_count() >= 2)
     }
 }
 

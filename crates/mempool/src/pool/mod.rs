@@ -162,7 +162,13 @@ impl PoolParts {
             true => membership.is_quorum(holders.stake()),
             false => self.replication.is_replicated(holders),
         };
-        if is_own && is_confirmed {
+        // A node that is a quorum by itself must still not outrun its uplink.
+        if is_own
+            && is_confirmed
+            && (holder != self.node
+                || holders.node_count() >= 2
+                || membership.sum_node_stake(self.peers.as_bitfield()).0 == 0)
+        {
             self.window.record_confirmation(now, &handle);
         }
     }
