@@ -53,6 +53,8 @@ pub struct Chain {
     epoch_sync: EpochSync,
     /// The peers that the transport was last given.
     peer_set: Option<PeerSet>,
+    /// The slot of the last checkpoint that this process finalized.
+    last_finalized_slot: Option<Slot>,
     retained_blocks: Option<u64>,
     /// The last lock that was requested while the state was not at the tip.
     deferred_lock: Option<CertifiedCheckpoint>,
@@ -88,6 +90,7 @@ impl Chain {
             deferred_lock: None,
             epoch_sync: EpochSync::default(),
             peer_set: None,
+            last_finalized_slot: None,
             are_requests_due: false,
             has_failed: false,
         };
@@ -392,6 +395,10 @@ impl Chain {
         if !self.is_state_at_tip() {
             return;
         }
+        // Nodes that are still recovering would have to recover again in the next epoch (R19).
+        if self.last_finalized_slot.is_none_or(|finalized_slot| finalized_slot + 2 < slot) {
+            self.importer.defer_change(slot);
+        }
         match self.importer.build_block(&self.context, slot, parent_root) {
             Ok((executed, manifest)) => {
                 let header = executed.block.header;
@@ -537,6 +544,7 @@ impl Chain {
         result?;
         let header = self.importer.tree().get_base_header();
         self.importer.pool().set_finalized_checkpoint(checkpoint.round.to_slot());
+        self.last_finalized_slot = Some(checkpoint.round.to_slot());
         self.context.emit_event(ChainEvent::Finalized { checkpoint, header, proof });
         if had_gap {
             for executed in self.importer.tree().list_blocks() {

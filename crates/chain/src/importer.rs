@@ -82,6 +82,10 @@ impl BlockImporter {
         }
     }
 
+    pub fn defer_change(&mut self, slot: Slot) {
+        self.ledger.defer_change(slot);
+    }
+
     pub fn pin_head(&mut self, root: Hash) {
         self.head_root = Some(root);
     }

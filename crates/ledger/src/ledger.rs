@@ -96,6 +96,13 @@ impl Ledger {
         self.pending_change = Some((signed, first_slot));
     }
 
+    /// Keeps the pending change out of this node's own blocks through `slot`.
+    pub fn defer_change(&mut self, slot: Slot) {
+        if let Some((_, first_slot)) = &mut self.pending_change {
+            *first_slot = slot + 1;
+        }
+    }
+
     /// A reader that follows the finalized tip.
     pub fn get_reader(&self) -> StateReader {
         self.finalized.clone()

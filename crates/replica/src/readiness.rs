@@ -50,7 +50,7 @@ impl Readiness {
         }
     }
 
-    /// A process repeats R7 in each epoch that it enters until it has been ready: an earlier process
+    /// R19: a process repeats R7 in each epoch that it enters until it has been ready: an earlier process
     /// may have signed there. One that was ready started before the epoch began.
     pub fn enter_epoch(&mut self, spec: &ChainSpec, node: NodeIndex) {
         let had_validators = self.has_validators;

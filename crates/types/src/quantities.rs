@@ -32,7 +32,7 @@ define_quantity! {
 }
 
 impl Slot {
-    /// Round `2s` of epoch 0.
+    /// Round `2s` of epoch 0, for tests and models. A node uses [`Epoch::get_vote_round`].
     pub fn to_vote_round(self) -> Round {
         Epoch(0).get_vote_round(self)
     }
