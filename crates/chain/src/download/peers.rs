@@ -31,6 +31,9 @@ struct Window {
     expired_requests: Vec<OpenRequest>,
     limit_bytes: u64,
     latency_ms: u64,
+    /// When the last answer arrived, and when its request was sent.
+    answer_time: u64,
+    answered_send_time: u64,
 }
 
 static NEW_WINDOW: Window = Window::new();
@@ -42,7 +45,17 @@ impl Window {
             expired_requests: Vec::new(),
             limit_bytes: INITIAL_WINDOW_BYTES,
             latency_ms: INITIAL_LATENCY_MS,
+            answer_time: 0,
+            answered_send_time: 0,
         }
+    }
+
+    /// A request does not time out while the peer is delivering earlier ones: it is queued, and a
+    /// repetition would only add to the queue.
+    fn has_timed_out(&self, now: u64, timing: Timing, send_time: u64, queued_bytes: u64) -> bool {
+        let is_queued = self.answered_send_time <= send_time;
+        let start_time = if is_queued { send_time.max(self.answer_time) } else { send_time };
+        now - start_time >= timing.download_timeout_ms(queued_bytes, self.latency_ms)
     }
 }
 
@@ -96,6 +109,7 @@ impl PeerTable {
         let open = take_request(&mut window.open_requests)
             .or_else(|| take_request(&mut window.expired_requests));
         let Some(OpenRequest { byte_count, send_time, .. }) = open else { return };
+        (window.answer_time, window.answered_send_time) = (now, send_time);
         window.latency_ms = now.abs_diff(send_time);
         window.limit_bytes = match window.latency_ms <= timing.download_target_latency_ms() {
             true => MAX_WINDOW_BYTES.min(window.limit_bytes + byte_count),
@@ -106,13 +120,11 @@ impl PeerTable {
     pub fn expire_requests(&mut self, now: UnixMs, timing: Timing) {
         let now = self.advance_clock(now, timing);
         for window in self.windows.values_mut() {
-            let has_expired = |open: &mut OpenRequest| {
-                now.abs_diff(open.send_time)
-                    >= timing.download_timeout_ms(open.queued_bytes, window.latency_ms)
-            };
-            for open in window.open_requests.extract_if(.., has_expired) {
+            while let Some(index) = window.open_requests.iter().position(|open| {
+                window.has_timed_out(now, timing, open.send_time, open.queued_bytes)
+            }) {
                 window.limit_bytes /= 2;
-                window.expired_requests.push(open);
+                window.expired_requests.push(window.open_requests.remove(index));
             }
             window
                 .expired_requests
@@ -152,6 +164,16 @@ impl PeerTable {
     pub(super) fn has_capacity(&self, peer: NodeIndex, topic: Topic, byte_count: u64) -> bool {
         let queued_bytes = self.count_queued_bytes(peer, topic);
         queued_bytes == 0 || queued_bytes + byte_count <= self.get_window(peer).limit_bytes
+    }
+
+    pub(super) fn has_timed_out(
+        &self,
+        timing: Timing,
+        peer: NodeIndex,
+        send_time: u64,
+        queued_bytes: u64,
+    ) -> bool {
+        self.get_window(peer).has_timed_out(self.clock_ms, timing, send_time, queued_bytes)
     }
 
     /// The latency of the last request to `peer`.

@@ -195,10 +195,12 @@ impl Transfer {
 
     fn expire_requests(&mut self, context: &mut Context) {
         while let Some(&PartRequest { peer, .. }) = self.requests.iter().find(|request| {
-            let latency_ms = context.peers.get_latency_ms(request.peer);
-            let timeout_ms =
-                context.get_timing().download_timeout_ms(request.queued_bytes, latency_ms);
-            request.get_age_ms(context) >= timeout_ms
+            context.peers.has_timed_out(
+                context.get_timing(),
+                request.peer,
+                request.send_time,
+                request.queued_bytes,
+            )
         }) {
             tracing::debug!(%peer, "a sync request timed out");
             context.peers.record_fault(context.now, peer);
