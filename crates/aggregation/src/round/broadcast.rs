@@ -33,6 +33,9 @@ const MAX_PULLS_PER_PARTIAL: usize = 32;
 /// The size of all answers to the pulls of one round. Nodes that are catching up would otherwise
 /// each pull all raw votes of a large host, and leave it no upload for the blocks that they need.
 const MAX_PULLED_BYTES: usize = 8 << 20;
+/// A relayed partial is sent again if more than one in this many of its recipients turn out to be
+/// dead. Pulls repair smaller losses.
+const REBROADCAST_DIVISOR: usize = 8;
 /// The hops that a pull timeout allows for a relay tree.
 const RELAY_HOP_COUNT: u64 = 3;
 
@@ -83,6 +86,8 @@ fn address_broadcast(
 pub(super) struct Broadcasts {
     /// The partials that this node announced, by digest, each with the nodes that pulled it.
     sent: BTreeMap<Hash, (Packet, Bitfield)>,
+    /// The partials that this node sent over relays, each with the nodes that were live then.
+    relayed: Vec<(Verified<PartialCertificate>, Bitfield)>,
     sent_bytes: usize,
     pulled_bytes: usize,
     /// The peers that broadcast a partial. Where a relay can lose it, its announcement counts too.
@@ -237,8 +242,27 @@ impl Broadcasts {
             digest,
             hop_count * schedule.plan().hop_ms,
         );
+        if is_relayed {
+            self.relayed.push((partial.clone(), context.live_nodes.clone()));
+        }
         self.record_proof(context, schedule, context.node, &partial);
         self.tally.count_partial(context, partial);
+    }
+
+    /// Sends the partials whose relay trees had many dead nodes again, while the slot lasts.
+    pub fn replace_dead_relays(&mut self, context: &mut Context, schedule: &Schedule) {
+        let membership = &context.spec.membership;
+        if context.now >= schedule.get_slot_end(context)
+            || !membership.is_quorum(membership.sum_node_stake(&context.live_nodes))
+        {
+            return;
+        }
+        let is_broken = |(_, members): &mut (_, Bitfield)| {
+            members.difference(&context.live_nodes).len() * REBROADCAST_DIVISOR > members.len()
+        };
+        for (partial, _) in self.relayed.extract_if(.., is_broken).collect::<Vec<_>>() {
+            self.broadcast_partial(context, schedule, partial);
+        }
     }
 
     /// Broadcasts `partial` if it has a signer that no broadcast partial contains.

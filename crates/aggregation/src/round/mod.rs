@@ -131,6 +131,7 @@ impl RoundState {
     }
 
     pub fn handle_liveness_change(&mut self, context: &mut Context) {
+        self.broadcasts.replace_dead_relays(context, &self.schedule);
         self.submissions.replace_dead_recipients(context, &self.broadcasts);
         self.submissions.release_needed_reserve(context, &self.schedule, &mut self.broadcasts);
     }

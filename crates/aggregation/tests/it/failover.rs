@@ -144,3 +144,14 @@ fn random_fleets_justify_whenever_a_quorum_votes() {
         }
     }
 }
+
+#[test]
+fn proofs_are_sent_again_when_more_relays_die_than_pulls_can_replace() {
+    let mut cluster = make_cluster(4_096, 256);
+    cluster.run_until(1, 1_000);
+    let mergers = list_mergers(&cluster);
+    let victims: Vec<_> = (0..256).step_by(4).filter(|index| !mergers.contains(index)).collect();
+    cluster.kill_nodes(&victims, 600);
+    cluster.run_until(2, 0);
+    assert!(cluster.get_worst_quorum(Slot(1).to_vote_round()).time_ms <= 2_000);
+}
