@@ -32,7 +32,13 @@ with shorter slots did not reproduce this, because their trees are shallower.
   cannot end by 3,200 ms and is shed. Large vote rounds may now prove until the slot's end. With
   that change alone, the next slot is justified at 3.6 s, and the one after it at 3.1 s.
 - Most peers are probed only every 6 s at this size, so relay trees and the next roster still held
-  unreachable nodes. The first timeout of a slot now makes a node probe all peers.
+  unreachable nodes. The first timeout of a slot now makes a node probe all peers. With
+  this, the slot of the cut itself is justified, at 3.43 s.
+- An origin serves 32 pulls, which cannot replace a third of a relay tree. It now sends the proof
+  again when over an eighth of the tree is dead. This gains only 20 ms here. With 4,096 validators,
+  the cut falls just before the broadcasts, and that slot's block is final at 3.27 s instead of 5.51 s.
+
+These three figures come from traces of single short runs, which were stopped before their verdicts.
 
 | One real process, on a busy AMD EPYC | |
 |---|--:|
