@@ -16,7 +16,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     node_api::get_peers(node)?;
     node_api::get_aggregation(node)?;
 
-    let payment = *payments_api::get_receipt(node, id, Some(1_000))?.payment;
+    let payment = *payments_api::get_receipt(node, id, Some(1_000), None)?.payment;
     assert_eq!(payment.amount, "5");
     let response = payments_api::submit_payment(node, payment.clone())?;
     assert_eq!(response.status, PaymentStatus::Finalized);

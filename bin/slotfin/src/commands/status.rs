@@ -62,6 +62,7 @@ fn format_node_status(status: &StatusResponse) -> String {
                 .map_or("yes".into(), |blocker| format!("no: {blocker}")),
         ),
         ("data loss", status.data_loss.clone().unwrap_or("no".into())),
+        ("epoch", format!("{}, finalized in {}", status.epoch, finalized.epoch)),
         ("slot", status.current_slot.to_string()),
         ("head", format!("height {}, slot {}", status.head.height, status.head.slot)),
         (

@@ -9,7 +9,7 @@ use slotfin_types::{Epoch, Slot};
 
 use crate::{
     fixture_network::FixtureNetwork,
-    support::{wait_for_value, wait_until},
+    support::{ChildGuard, wait_for_value, wait_until},
 };
 
 const GENESIS: &str = "--genesis genesis.json";
@@ -114,6 +114,14 @@ fn check_first_epoch(network: &FixtureNetwork) {
     assert_eq!(block["payment_count"], header["payment_count"]);
 }
 
+/// Starts a process at the peer address of `south`, which `east` dials.
+fn start_clone(network: &FixtureNetwork, key_file: &str) -> ChildGuard {
+    network.start_node("clone", |config| {
+        config["key_file"] = json!(key_file);
+        config["network"]["listen"] = json!(network.get_addresses("south")[1]);
+    })
+}
+
 /// `south` is stopped, so only the process with its old key could give node 1 a session.
 fn check_that_a_rotated_key_gets_no_session(network: &FixtureNetwork) {
     let fetch_status = |name| network.fetch_route(name, "/v1/status");
@@ -123,10 +131,7 @@ fn check_that_a_rotated_key_gets_no_session(network: &FixtureNetwork) {
         peers.find(|peer| peer["node"] == 1).unwrap()["is_reachable"] == true
     };
     wait_until(|| !is_reachable());
-    let _clone = network.start_node("clone", |config| {
-        config["key_file"] = json!("south.key.json");
-        config["network"]["listen"] = json!(network.get_addresses("south")[1]);
-    });
+    let _clone = start_clone(network, "south.key.json");
     let first_slot = wait_for_value(|| fetch_status("clone")["current_slot"].as_u64());
     wait_until(|| {
         let status = fetch_status("clone");
@@ -135,6 +140,12 @@ fn check_that_a_rotated_key_gets_no_session(network: &FixtureNetwork) {
         status["current_slot"].as_u64() > Some(first_slot + 1)
     });
     assert_eq!(fs::read(network.get_directory().join("clone.jsonl")).unwrap(), b"");
+}
+
+/// The directory of the old key, which has no block, is started with only the new key.
+fn check_that_a_new_key_rejoins(network: &FixtureNetwork) {
+    let _clone = start_clone(network, "south-2.key.json");
+    wait_for_value(|| find_first_vote_slot(network, "clone", Epoch(1)));
 }
 
 /// Removes `south`, whose key counts as lost. `north` approves without a node.
@@ -230,6 +241,7 @@ fn a_version_1_chain_takes_two_changes_without_a_restart() {
 
     drop(south);
     check_that_a_rotated_key_gets_no_session(network);
+    check_that_a_new_key_rejoins(network);
     remove_lost_node(network);
     pay_and_save_receipt(network, "receipt-2.json");
     network.expect_success("backup backup --config east.toml");
