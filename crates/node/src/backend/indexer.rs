@@ -16,7 +16,7 @@ pub(super) fn start_indexer(
     context: &DriverContext,
     reader: ChainReader,
 ) -> Option<Arc<AccountIndex>> {
-    let is_observer = context.spec.membership.get_validators(context.node).is_empty();
+    let is_observer = context.node == slotfin_types::NodeIndex::OBSERVER;
     if !context.config.api.account_index.unwrap_or(is_observer) {
         return None;
     }
