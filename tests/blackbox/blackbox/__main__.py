@@ -13,10 +13,11 @@ from pathlib import Path
 import msgspec
 
 from .analysis import Analysis
+from .devnet import Settings
 from .history import load_history, save_history
 from .processes import MAX_NODE_COUNT
 from .report import build_report, format_verdict
-from .runner import Settings, record_history
+from .runner import record_history
 
 MINIMUM_VALUES = {"runs": 1, "duration_s": 20, "nodes": 4, "wallets": 1000, "tps": 1}
 
@@ -31,7 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--runs", type=int, default=1, help="number of consecutive runs")
     parser.add_argument("--seed", type=int, help="seed of the first run; random if absent")
     parser.add_argument("--duration-s", type=int, default=240, help="duration of the load")
-    parser.add_argument("--nodes", type=int, default=16, help="number of nodes")
+    parser.add_argument("--nodes", type=int, default=16, help="number of nodes at genesis")
     parser.add_argument("--validators", type=int, default=4096, help="number of validators")
     parser.add_argument("--wallets", type=int, default=2_000_000, help="number of funded wallets")
     parser.add_argument("--tps", type=int, default=3000, help="payments a second; bursts triple it")

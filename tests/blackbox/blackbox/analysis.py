@@ -46,7 +46,7 @@ class Analysis:
     def __init__(self, history: History) -> None:
         self.history = history
         self.run = history.run
-        self.nodes = range(len(self.run.node_stakes))
+        self.nodes = range(len(self.run.api_ports))
         self.submissions = {submission.id: submission for submission in history.submissions}
         self.chain: dict[int, Block] = {}
         """The first complete block that any node served for each height."""
@@ -61,8 +61,8 @@ class Analysis:
         for sample in history.samples:
             self.samples[sample.node].append(sample)
         end_ms = max((sample.answered_ms for sample in history.samples), default=self.run.end_ms)
-        span = Interval(self.run.start_ms, end_ms)
-        self.segments = build_segments(self.run.node_stakes, history.faults, span)
+        span = Interval(self.run.start_ms, max(end_ms, self.run.start_ms + 1))
+        self.segments = build_segments(self.run, history.faults, span)
         self._height_reports = [self._index_height_reports(node) for node in self.nodes]
 
     def _index_height_reports(self, node: int) -> tuple[list[int], list[int]]:
@@ -95,6 +95,15 @@ class Analysis:
             and fault.start_ms <= span.end_ms
             and span.start_ms <= fault.end_ms
         ]
+
+    def find_epoch_start_ms(self, epoch: int) -> int:
+        """Return when a node first reported finality in `epoch`, or else the end of the run."""
+        times = (
+            sample.answered_ms
+            for sample in self.history.samples
+            if sample.status and sample.status.finalized.epoch >= epoch
+        )
+        return min(times, default=self.segments[-1].end_ms)
 
     def format_time(self, time_ms: int) -> str:
         return f"{(time_ms - self.run.start_ms) / 1000:.2f} s (slot {self.run.get_slot(time_ms)})"

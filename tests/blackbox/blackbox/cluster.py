@@ -10,11 +10,22 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from .history import History
-from .processes import kill_process, start_process
-from .records import DISK_LOSS_KINDS, RESTART_KINDS, Fault, get_time_ms
+from .processes import CommandError, kill_process, read_peak_rss_bytes, run_command, start_process
+from .records import (
+    DISK_LOSS_KINDS,
+    NEVER_MS,
+    RESTART_KINDS,
+    DataSummary,
+    Fault,
+    Restore,
+    get_time_ms,
+)
+
+UPLOAD_MBIT_S = 1000
 
 
 async def sleep_until(time_ms: int) -> None:
@@ -41,9 +52,11 @@ def overwrite_directory(source: Path, destination: Path) -> None:
 
 
 def is_link_blocked(fault: Fault, sender: int, receiver: int) -> bool:
-    if fault.kind == "one_way_partition":
+    if fault.kind in ("one_way_partition", "one_way_cut"):
         return sender in fault.nodes and receiver not in fault.nodes
-    return fault.kind == "partition" and (sender in fault.nodes) != (receiver in fault.nodes)
+    return fault.kind in ("partition", "cut") and (sender in fault.nodes) != (
+        receiver in fault.nodes
+    )
 
 
 class Cluster:
@@ -54,10 +67,29 @@ class Cluster:
         self.nodes = range(len(history.run.api_ports))
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.active_faults: list[Fault] = []
+        self.absences: dict[int, Fault] = {}
         self.disk_locks = [asyncio.Lock() for _ in self.nodes]
         self.replacement_times_ms = [0 for _ in self.nodes]
         # For a replaced disk: the log's size then, and whether the next start must detect the loss.
         self.expected_detections: dict[int, tuple[int, bool]] = {}
+        for node in set(self.nodes) - set(history.run.validator_sets[0].list_members()):
+            self.remove_node(node)
+
+    def list_present_nodes(self) -> list[int]:
+        return [node for node in self.nodes if node not in self.absences]
+
+    def remove_node(self, node: int) -> None:
+        """Keep `node` stopped until `add_node`."""
+        absence = self.absences[node] = Fault("absence", [node], get_time_ms(), NEVER_MS)
+        self.history.faults.append(absence)
+        self.active_faults.append(absence)
+        self._kill_node(node)
+
+    def add_node(self, node: int) -> None:
+        absence = self.absences.pop(node)
+        self.active_faults.remove(absence)
+        self.apply_faults()
+        absence.end_ms = get_time_ms()
 
     def apply_faults(self) -> None:
         """Bring every link and process into the state that `active_faults` requires."""
@@ -79,45 +111,89 @@ class Cluster:
     async def inject_fault(self, planned: Fault) -> None:
         """Run `planned`, and record it with the times at which it took effect."""
         backup_directory = self.directory / "data" / f"backup-{planned.start_ms}"
-        if planned.kind == "rollback":
+        backup_directories = {node: backup_directory / str(node) for node in planned.nodes}
+        backup_times_ms = [0] * len(planned.nodes)
+        if planned.backup_age_ms:
             await sleep_until(planned.start_ms - planned.backup_age_ms)
-            for node in planned.nodes:
-                async with self.disk_locks[node]:
-                    paths = (self._get_data_directory(node), backup_directory / str(node))
-                    await asyncio.to_thread(copy_live_directory, *paths)
+            backup_times_ms = await asyncio.gather(
+                *(self._back_up_disk(*item, planned) for item in backup_directories.items())
+            )
         await sleep_until(planned.start_ms)
         start_ms = get_time_ms()
         self.active_faults.append(planned)
         if planned.kind in RESTART_KINDS:
             # Signal all targets before waiting for any, so that they die together.
             for node in self.processes.keys() & planned.nodes:
+                self._record_memory(node)
                 self.processes[node].kill()
         self.apply_faults()
         if planned.kind in DISK_LOSS_KINDS:
-            for node in planned.nodes:
-                await self._replace_disk(node, backup_directory / str(node), planned)
+            async with asyncio.TaskGroup() as tasks:
+                for node, backup_ms in zip(planned.nodes, backup_times_ms, strict=True):
+                    tasks.create_task(
+                        self._replace_disk(node, backup_directories[node], backup_ms, planned)
+                    )
         await sleep_until(planned.end_ms)
         self.active_faults.remove(planned)
         self.apply_faults()
         self.history.faults.append(replace(planned, start_ms=start_ms, end_ms=get_time_ms()))
 
-    async def _replace_disk(self, node: int, replacement: Path, fault: Fault) -> None:
-        """An absent `replacement` gives an empty data directory."""
+    async def _back_up_disk(self, node: int, backup_directory: Path, fault: Fault) -> int:
+        """Return the start time of the backup. A node that has not yet started has no data."""
         data_directory = self._get_data_directory(node)
-        is_detected = fault.kind == "wipe" or fault.detected
         async with self.disk_locks[node]:
-            self.expected_detections[node] = (self._get_log_file(node).stat().st_size, is_detected)
+            start_ms = get_time_ms()
+            if fault.kind == "rollback":
+                await asyncio.to_thread(copy_live_directory, data_directory, backup_directory)
+            elif (data_directory / "node-record").exists():
+                backup_directory.parent.mkdir(exist_ok=True)
+                await self._run_node_command(node, "backup", backup_directory)
+            return start_ms
+
+    async def _run_node_command(self, node: int, *arguments: str | Path) -> bytes | None:
+        """Return the output, or None after recording the command's failure."""
+        flags = (f"--config={self.directory}/node-{node}.toml", "--json")
+        try:
+            return await run_command(self.binary, *arguments, *flags)
+        except CommandError as error:
+            self.history.errors.append(f"node {node}: {error}")
+            return None
+
+    async def _restore_backup(self, node: int, backup_directory: Path, backup_ms: int) -> None:
+        await self._run_node_command(node, "restore", backup_directory)
+        if output := await self._run_node_command(node, "verify-data"):
+            summary = msgspec.json.decode(output, type=DataSummary)
+            self.history.restores.append(Restore(node, backup_ms, summary))
+
+    async def _replace_disk(self, node: int, backup: Path, backup_ms: int, fault: Fault) -> None:
+        """An absent `backup` gives an empty data directory."""
+        data_directory = self._get_data_directory(node)
+        is_detected = fault.kind != "rollback" or fault.detected
+        async with self.disk_locks[node]:
+            # A backup has the flag already, unless it is a plain copy from a node that was ready.
+            was_ready = any(
+                sample.node == node and sample.is_ready()
+                for sample in self.history.samples
+                if self.replacement_times_ms[node] < sample.sent_ms
+                and sample.answered_ms < backup_ms
+            )
+            self.expected_detections.pop(node, None)
+            if fault.kind == "wipe" or (fault.kind == "rollback" and was_ready):
+                log_size = self._get_log_file(node).stat().st_size
+                self.expected_detections[node] = (log_size, is_detected)
             if is_detected:
                 await asyncio.to_thread(shutil.rmtree, data_directory)
-                replacement.mkdir(parents=True, exist_ok=True)
-                replacement.rename(data_directory)
-                self.replacement_times_ms[node] = get_time_ms()
-                return
-            await asyncio.to_thread(overwrite_directory, replacement, data_directory)
-            # A backup of an earlier or still empty directory does not record the present inodes.
-            is_earlier = fault.start_ms - fault.backup_age_ms <= self.replacement_times_ms[node]
-            if is_earlier or not (replacement / "node-record").exists():
-                del self.expected_detections[node]
+                data_directory.mkdir()
+            if fault.kind == "rollback":
+                await asyncio.to_thread(overwrite_directory, backup, data_directory)
+            elif backup.exists():
+                await self._restore_backup(node, backup, backup_ms)
+            self.replacement_times_ms[node] = get_time_ms()
+
+    def _record_memory(self, node: int) -> None:
+        if process := self.processes.get(node):
+            peaks = self.history.peak_rss_bytes
+            peaks[node] = max(peaks.get(node, 0), read_peak_rss_bytes(process))
 
     def _check_detection(self, node: int) -> None:
         """Check the `data_loss` flag of the first completed start on a replaced disk."""
@@ -144,6 +220,7 @@ class Cluster:
         self.processes[node] = start_process(command, self._get_log_file(node))
 
     def _kill_node(self, node: int) -> None:
+        self._record_memory(node)
         if process := self.processes.pop(node, None):
             kill_process(process)
             self._check_detection(node)
@@ -156,6 +233,13 @@ class Cluster:
             for peer in self.nodes
             if any(is_link_blocked(fault, node, peer) for fault in self.active_faults)
         ]
+        faults = [fault for fault in self.active_faults if node in fault.nodes]
+        upload_limits = [fault.upload_mbit_s for fault in faults if fault.upload_mbit_s]
+        rules = {
+            "links": links,
+            "upload_mbit_s": min(upload_limits, default=UPLOAD_MBIT_S),
+            "misbehavior": next((fault.misbehavior for fault in faults if fault.misbehavior), None),
+        }
         temporary_file = self.directory / "faults" / f"node-{node}.tmp"
-        temporary_file.write_text(json.dumps({"links": links, "upload_mbit_s": 1000}))
+        temporary_file.write_text(json.dumps(rules))
         temporary_file.rename(temporary_file.with_suffix(".json"))

@@ -3,6 +3,7 @@
 import asyncio
 import re
 from contextlib import closing
+from pathlib import Path
 from random import Random
 
 import msgspec
@@ -10,7 +11,8 @@ import msgspec
 from .client import ANSWER_DECODER, PATH_TEMPLATES, fetch_body, open_session
 from .history import History
 from .payments import derive_wallet
-from .records import Delivery, Query, Receipt, Route, get_time_ms
+from .processes import CommandError, run_command
+from .records import Delivery, Handover, Query, Receipt, Route, Verification, get_time_ms
 
 PIPELINE_DEPTH = 256
 COMMON_PAYMENT_COUNT = 2000
@@ -19,6 +21,7 @@ ACCOUNT_SAMPLE_SIZE = 50_000
 RECEIPT_SAMPLE_SIZE = 10
 RETRYABLE_HTTP_STATUSES = (429, 503)
 TIMEOUT_S = 300
+VERIFIER_COUNT = 4
 CONTENT_LENGTH = re.compile(rb"content-length: (\d+)", re.IGNORECASE)
 
 
@@ -82,7 +85,28 @@ async def read_node(
         history.errors.append(f"the final read of node {node} failed: {error!r}")
 
 
-def select_keys(history: History) -> list[dict[Route, list[str]]]:
+async def read_handovers(history: History, nodes: list[int]) -> None:
+    async with open_session(TIMEOUT_S) as session:
+        for node in nodes:
+            response = await fetch_body(session, history.run.get_url(node, "/v1/handovers"))
+            if response and response[0] == 200:
+                history.handovers[node] = msgspec.json.decode(response[1], type=list[Handover])
+            else:
+                history.errors.append(f"/v1/handovers of node {node} gave {response}")
+
+
+def list_boundary_ids(history: History) -> list[str]:
+    """Return the first and the last payment of each terminal block and of its two neighbors."""
+    heights = {
+        height + offset for height in history.index_terminal_headers() for offset in (-1, 0, 1)
+    }
+    blocks = [block for block in history.blocks_by_digest.values() if block.height in heights]
+    return sorted(
+        {entry.id for block in blocks for entry in block.payments[:1] + block.payments[-1:]}
+    )
+
+
+def select_keys(history: History, node_count: int) -> list[dict[Route, list[str]]]:
     """Return the keys for each node.
 
     Each payment is read from at least one node. Acknowledged payments that moved no money, a
@@ -102,18 +126,43 @@ def select_keys(history: History) -> list[dict[Route, list[str]]]:
     ]
     accounts = sorted({account for entry in sample for account in (entry.sender, entry.recipient)})
     hot_accounts = [derive_wallet(index).account for index in range(HOT_ACCOUNT_COUNT)]
-    node_count = len(history.run.api_ports)
+    receipt_ids = sample_ids[:RECEIPT_SAMPLE_SIZE] + declined_ids[:RECEIPT_SAMPLE_SIZE]
+    receipt_ids += list_boundary_ids(history)
     return [
         {
             "payment": all_ids[node::node_count] + unpaid_ids + sample_ids,
             "account": accounts[node::node_count] + hot_accounts,
-            "receipt": sample_ids[:RECEIPT_SAMPLE_SIZE] + declined_ids[:RECEIPT_SAMPLE_SIZE],
+            "receipt": receipt_ids,
         }
         for node in range(node_count)
     ]
 
 
-async def read_final_state(history: History, tip_height: int) -> None:
+async def read_final_state(history: History, nodes: list[int], tip_height: int) -> None:
+    await read_handovers(history, nodes)
     async with asyncio.TaskGroup() as tasks:
-        for node, keys_by_route in enumerate(select_keys(history)):
+        for node, keys_by_route in zip(nodes, select_keys(history, len(nodes)), strict=True):
             tasks.create_task(read_node(history, node, tip_height, keys_by_route))
+
+
+async def verify_receipts(history: History, binary: Path, directory: Path) -> None:
+    """Verify each receipt of the final read from genesis, as one of the nodes serves it."""
+    queries = [query for query in history.queries if query.is_final and query.route == "receipt"]
+    Random(f"receipts/{history.run.seed}").shuffle(queries)
+    semaphore = asyncio.Semaphore(VERIFIER_COUNT)
+
+    async def verify_receipt(payment_id: str, node: int) -> None:
+        receipt_file = directory / f"receipt-{payment_id}.json"
+        fetch_flags = (f"--node={history.run.get_url(node, '')}", f"--out={receipt_file}")
+        genesis_flag = f"--genesis={directory / 'genesis.json'}"
+        verification = Verification(payment_id, None)
+        history.verifications.append(verification)
+        async with semaphore:
+            try:
+                await run_command(binary, "receipt", "fetch", payment_id, *fetch_flags)
+                await run_command(binary, "receipt", "verify", receipt_file, genesis_flag)
+            except CommandError as error:
+                verification.error = str(error)
+
+    nodes_by_id = {query.key: query.node for query in queries}
+    await asyncio.gather(*(verify_receipt(*item) for item in nodes_by_id.items()))

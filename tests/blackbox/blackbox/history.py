@@ -11,11 +11,15 @@ from .records import (
     Block,
     Delivery,
     Fault,
+    Handover,
+    Header,
     Query,
     Receipt,
+    Restore,
     Run,
     Sample,
     Submission,
+    Verification,
 )
 
 
@@ -28,6 +32,12 @@ class History(msgspec.Struct):
     deliveries: list[Delivery] = msgspec.field(default_factory=list)
     blocks_by_digest: dict[str, Block] = msgspec.field(default_factory=dict)
     receipts: list[Receipt] = msgspec.field(default_factory=list)
+    verifications: list[Verification] = msgspec.field(default_factory=list)
+    handovers: dict[int, list[Handover]] = msgspec.field(default_factory=dict)
+    """Each node's `/v1/handovers` at the end."""
+    restores: list[Restore] = msgspec.field(default_factory=list)
+    peak_rss_bytes: dict[int, int] = msgspec.field(default_factory=dict)
+    """The maximum over all processes of each node."""
     audit_entries: list[AuditVote | AuditProposal] = msgspec.field(default_factory=list)
     errors: list[str] = msgspec.field(default_factory=list)
     """Exits of nodes, timeouts of the run's phases, and answers outside the API."""
@@ -39,6 +49,11 @@ class History(msgspec.Struct):
         if digest not in self.blocks_by_digest:
             self.blocks_by_digest[digest] = msgspec.json.decode(body, type=Block)
         return digest
+
+    def index_terminal_headers(self) -> dict[int, Header]:
+        """Return the header of each epoch's terminal block by its height."""
+        headers = (item.header for items in self.handovers.values() for item in items)
+        return {header.height: header for header in headers}
 
     def read_audit_logs(self, audit_directory: Path) -> None:
         decoder = msgspec.json.Decoder(AuditVote | AuditProposal)

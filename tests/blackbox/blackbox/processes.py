@@ -1,22 +1,54 @@
 """Child processes that cannot outlive the run, and ports that concurrent runs do not share."""
 
+import asyncio
+import re
 import socket
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+PARENT_DEATH_PREFIX = ["setpriv", "--pdeathsig", "KILL"]
 PORT_BLOCK_SIZE = 256
-MAX_NODE_COUNT = PORT_BLOCK_SIZE // 2
+MAX_NODE_COUNT = PORT_BLOCK_SIZE // 2 - 1
 # Below the ephemeral range, so no outgoing connection takes the port of a stopped node.
 PORT_BLOCKS = range(10_240, 16_128, PORT_BLOCK_SIZE)
+
+
+class CommandError(Exception):
+    """A command exited with a code other than 0."""
+
+
+async def run_command(*command: str | Path) -> bytes:
+    """Return the standard output of `command`. Cancellation kills it."""
+    process = await asyncio.create_subprocess_exec(
+        *PARENT_DEATH_PREFIX, *command, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+    )
+    try:
+        output, errors = await process.communicate()
+    finally:
+        if process.returncode is None:
+            process.kill()
+    if process.returncode != 0:
+        arguments = " ".join(map(str, command[1:4]))
+        message = (errors + output).decode().strip()
+        raise CommandError(f"{arguments} exited with code {process.returncode}: {message}")
+    return output
+
+
+def read_peak_rss_bytes(process: subprocess.Popen[bytes]) -> int:
+    """Return 0 if `process` has exited."""
+    if process.poll() is not None:
+        return 0
+    match = re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{process.pid}/status").read_text())
+    return int(match[1]) * 1024 if match else 0
 
 
 def start_process(command: list[str], log_file: Path) -> subprocess.Popen[bytes]:
     """Start `command`. The kernel kills it when this process dies, even by SIGKILL."""
     with log_file.open("ab") as log:
         return subprocess.Popen(
-            ["setpriv", "--pdeathsig", "KILL", *command],
+            [*PARENT_DEATH_PREFIX, *command],
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,

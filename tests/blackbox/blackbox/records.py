@@ -1,6 +1,7 @@
 """The records that a run writes and the checks read. Times are Unix milliseconds."""
 
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -8,6 +9,11 @@ import msgspec
 from msgspec import Struct
 
 SLOT_MS = 4000
+MEMORY_BUDGET_MIB = 341
+"""The default budget of a machine with 1 GiB."""
+EPOCH_SHIFT = 32
+"""A round has its epoch in the bits above these."""
+NEVER_MS = 2**62
 NO_ANSWER = "no_answer"
 """A timeout or a broken connection: the request may have had an effect."""
 UNDECIDED = "undecided"
@@ -15,12 +21,49 @@ UNDECIDED = "undecided"
 NOT_CONNECTED = "not_connected"
 """The connection was refused: the request had no effect."""
 TERMINAL_STATUSES = frozenset({"finalized", "declined", "expired"})
-RESTART_KINDS = frozenset({"kill", "wipe", "rollback"})
-DISK_LOSS_KINDS = frozenset({"wipe", "rollback"})
+DISK_LOSS_KINDS = frozenset({"wipe", "rollback", "restore"})
+RESTART_KINDS = DISK_LOSS_KINDS | {"kill", "absence"}
 
-FaultKind = Literal["kill", "pause", "wipe", "rollback", "partition", "one_way_partition"]
+FaultKind = Literal[
+    "kill",
+    "pause",
+    "wipe",
+    "rollback",
+    "restore",
+    "partition",
+    "one_way_partition",
+    "cut",
+    "one_way_cut",
+    "slow_uplink",
+    "byzantine",
+    "absence",
+]
+"""A cut is a partition of under a second. A node is absent before it joins and after it leaves."""
 Route = Literal["payment", "account", "block", "receipt", "events"]
 RecordT = TypeVar("RecordT")
+
+
+def has_quorum(stakes: list[int], indexes: Iterable[int]) -> bool:
+    return 3 * sum(stakes[index] for index in indexes) >= 2 * sum(stakes)
+
+
+class ValidatorSet(Struct):
+    """The set of one epoch. It took effect between `submitted_ms` and `finalized_ms`."""
+
+    node_stakes: list[int]
+    validator_stakes: list[int]
+    validator_nodes: list[int]
+    submitted_ms: int = 0
+    finalized_ms: int | None = 0
+
+    def list_members(self) -> list[int]:
+        return [node for node, stake in enumerate(self.node_stakes) if stake]
+
+    def has_quorum(self, nodes: Iterable[int]) -> bool:
+        return has_quorum(self.node_stakes, nodes)
+
+    def exceeds_third(self, nodes: Iterable[int]) -> bool:
+        return 3 * sum(self.node_stakes[node] for node in nodes) > sum(self.node_stakes)
 
 
 class Run(Struct):
@@ -30,13 +73,21 @@ class Run(Struct):
     chain_id: str
     genesis_time_ms: int
     api_ports: list[int]
-    node_stakes: list[int]
-    validator_stakes: list[int]
-    validator_nodes: list[int]
+    validator_sets: list[ValidatorSet]
+    """The set of each epoch, appended when its accepted change is first submitted."""
     wallet_count: int
     tps: int
     start_ms: int
     end_ms: int
+
+    def find_active_sets(self, time_ms: int) -> list[ValidatorSet]:
+        """Return the set in effect at `time_ms`, or both sets during a handover."""
+        end_times = [item.finalized_ms for item in self.validator_sets[1:]]
+        return [
+            item
+            for item, end_ms in zip(self.validator_sets, [*end_times, None], strict=True)
+            if item.submitted_ms <= time_ms < (end_ms or NEVER_MS)
+        ]
 
     def get_slot(self, time_ms: int) -> int:
         return (time_ms - self.genesis_time_ms) // SLOT_MS
@@ -62,6 +113,24 @@ class Fault(Struct):
     backup_age_ms: int = 0
     detected: bool = False
     """A rollback puts new files in place instead of overwriting the existing ones."""
+    upload_mbit_s: int | None = None
+    misbehavior: str | None = None
+
+
+class DataSummary(Struct):
+    """The checked fields of `slotfin verify-data --json`."""
+
+    finalized_height: int
+    finalized_root: str
+    data_loss: str | None
+
+
+class Restore(Struct):
+    """`data` describes the directory that was restored from a backup begun at `backup_ms`."""
+
+    node: int
+    backup_ms: int
+    data: DataSummary
 
 
 class Payment(Struct, gc=False):
@@ -101,12 +170,16 @@ class Tip(Struct, gc=False):
     height: int = 0
     root: str = ""
     checkpoint_slot: int = 0
+    epoch: int = 0
 
 
 class NodeStatus(Struct, gc=False):
     sync_state: str
     head: Tip
     finalized: Tip
+    epoch: int
+    validator_count: int
+    total_stake: str
 
 
 class Sample(Struct, gc=False):
@@ -210,6 +283,11 @@ class FinalityProof(Struct):
     pieces: list[Piece]
 
 
+class Handover(Struct):
+    header: Header
+    finality_proof: FinalityProof
+
+
 class Receipt(Struct):
     version: int
     chain_id: str
@@ -220,6 +298,14 @@ class Receipt(Struct):
     merkle_branch: list[str]
     headers: list[Header]
     finality_proof: FinalityProof
+    handovers: list[Handover] = msgspec.field(default_factory=list)
+
+
+class Verification(Struct):
+    """The result of `slotfin receipt verify` from genesis; `error` is None for exit code 0."""
+
+    id: str
+    error: str | None
 
 
 class AuditVote(Struct, tag_field="kind", tag="vote"):
@@ -231,11 +317,16 @@ class AuditVote(Struct, tag_field="kind", tag="vote"):
     target_round: int
     target_root: str
 
+    @property
+    def epoch(self) -> int:
+        return self.target_round >> EPOCH_SHIFT
+
 
 class AuditProposal(Struct, tag_field="kind", tag="proposal"):
     validators: list[int]
     slot: int
     root: str
+    epoch: int = 0
 
 
 def get_time_ms() -> int:

@@ -16,7 +16,7 @@ from .checks.liveness import (
     measure_recoveries,
 )
 from .checks.submissions import find_overdue_payments
-from .records import SLOT_MS
+from .records import SLOT_MS, Fault
 from .timeline import Interval, find_checked_intervals, find_quorum, measure_overlap_ms
 from .workload import ORDINARY_KINDS
 
@@ -34,6 +34,7 @@ class Report(Struct):
     checked: dict[str, int]
     fault_counts: dict[str, int]
     faults: list[str]
+    changes: list[str]
     stake_shares: list[float]
 
 
@@ -48,7 +49,7 @@ def measure_latencies_s(analysis: Analysis) -> list[float]:
             arrivals[delivery.height].setdefault(delivery.node, delivery.received_ms)
     finality_times = {}
     for height, times in arrivals.items():
-        quorum = find_quorum(analysis.run.node_stakes, analysis.history.faults, min(times.values()))
+        quorum = find_quorum(analysis.run, analysis.history.faults, min(times.values()))
         finality_times[height] = median_low(times[node] for node in times.keys() & quorum or times)
     latencies = []
     for submission in analysis.history.submissions:
@@ -85,6 +86,7 @@ def compute_measures(analysis: Analysis) -> dict[str, float | None]:
         "node_checked_share": round(fmean(node_shares), 3),
         "no_quorum_s": sum(outages_ms) / 1000,
         "max_recovery_slots": round(max(recoveries), 2) if recoveries else None,
+        "max_rss_mib": max(analysis.history.peak_rss_bytes.values(), default=0) // 2**20,
         "mean_load_average": round(fmean(load_averages), 1),
         "max_load_average": round(max(load_averages), 1),
     }
@@ -103,11 +105,28 @@ def count_payments(analysis: Analysis) -> dict[str, int]:
     return dict(counts)
 
 
+def describe_fault(analysis: Analysis, fault: Fault) -> str:
+    detail = fault.misbehavior or (fault.upload_mbit_s and f"{fault.upload_mbit_s} Mbit/s")
+    label = f"{fault.kind} ({detail})" if detail else fault.kind
+    end_time = analysis.format_time(min(fault.end_ms, analysis.segments[-1].end_ms))
+    return (
+        f"{label} of nodes {fault.nodes} from {analysis.format_time(fault.start_ms)} to {end_time}"
+    )
+
+
 def build_report(analysis: Analysis) -> Report:
-    history, stakes = analysis.history, analysis.run.node_stakes
+    history, stakes = analysis.history, analysis.run.validator_sets[0].node_stakes
     violations = find_violations(analysis)
     attempts = (attempt for submission in history.submissions for attempt in submission.attempts)
-    unavailable_count = sum(query.http_status == 503 for query in history.queries)
+    error_codes = Counter(
+        query.answer.error.code for query in history.queries if query.answer.error
+    )
+    optional_evidence = {
+        "reads_with_503": sum(query.http_status == 503 for query in history.queries),
+        "stale_refusals": error_codes["no_finality"],
+        "restores": len(history.restores),
+        "changes": len(history.run.validator_sets) - 1,
+    }
     return Report(
         seed=history.run.seed,
         violation_counts={name: len(messages) for name, messages in violations.items()},
@@ -117,12 +136,16 @@ def build_report(analysis: Analysis) -> Report:
         failed_attempts=dict(
             Counter(attempt.outcome for attempt in attempts if not attempt.is_acknowledged)
         ),
-        checked=count_evidence(analysis) | {"reads_with_503": unavailable_count},
+        checked=count_evidence(analysis) | optional_evidence,
         fault_counts=dict(Counter(str(fault.kind) for fault in history.faults)),
         faults=[
-            f"{fault.kind} of nodes {fault.nodes} from {analysis.format_time(fault.start_ms)} "
-            f"to {analysis.format_time(fault.end_ms)}"
+            describe_fault(analysis, fault)
             for fault in sorted(history.faults, key=lambda fault: fault.start_ms)
+        ],
+        changes=[
+            f"nodes {item.list_members()}, submitted at {analysis.format_time(item.submitted_ms)}, "
+            f"with finality at {analysis.format_time(analysis.find_epoch_start_ms(epoch))}"
+            for epoch, item in enumerate(history.run.validator_sets[1:], 1)
         ],
         stake_shares=[round(stake / sum(stakes), 4) for stake in stakes],
     )

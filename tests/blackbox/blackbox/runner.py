@@ -1,22 +1,19 @@
 """The phases of one run: prepare a devnet, start it, send load under faults, drain and read."""
 
 import asyncio
-import json
 import math
-import re
 import shutil
-import subprocess
 import sys
 from contextlib import ExitStack
-from dataclasses import dataclass
 from pathlib import Path
-from random import Random
 
 import msgspec
 
+from .changes import Operators, draw_changes
 from .client import fetch_sample, open_session
 from .cluster import Cluster
-from .final_read import read_final_state
+from .devnet import Settings, prepare_devnet
+from .final_read import read_final_state, verify_receipts
 from .history import History
 from .observer import READ_TIMEOUT_S, Observer
 from .processes import kill_process, reserve_ports, start_process
@@ -29,58 +26,11 @@ WORKER_START_MS = 2000
 TPS_PER_WORKER = 1500
 
 
-@dataclass(frozen=True)
-class Settings:
-    binary: Path
-    node_count: int
-    validator_count: int
-    wallet_count: int
-    tps: int
-    duration_s: int
-
-
-def prepare_devnet(settings: Settings, seed: int, directory: Path, first_port: int) -> Run:
-    """Only prepares the files: as the nodes' parent, this process sees their exit codes."""
-    random = Random(f"stake/{seed}")
-    flags = {
-        "dir": directory,
-        "seed": seed,
-        "nodes": settings.node_count,
-        "validators": settings.validator_count,
-        "wallets": settings.wallet_count,
-        "stake": f"zipf:{random.uniform(0.4, 1.0):.2f}",
-        "placement": f"zipf:{random.uniform(0.1, 0.7):.2f}",
-        "hosts": "127.0.0.1",
-        "listen-ip": "127.0.0.1",
-        "api-port": first_port,
-        "peer-port": first_port + settings.node_count,
-    }
-    arguments = [f"--{name}={value}" for name, value in flags.items()]
-    command = [str(settings.binary), "devnet", "--prepare-only", *arguments]
-    output = subprocess.check_output(command, text=True)
-    genesis = json.loads((directory / "genesis.json").read_bytes())
-    node_stakes = [0] * settings.node_count
-    for validator in genesis["validators"]:
-        node_stakes[validator["node"]] += int(validator["stake"])
-    return Run(
-        seed=seed,
-        chain_id=re.findall("chain id ([0-9a-f]{64})", output)[0],
-        genesis_time_ms=genesis["genesis_time_ms"],
-        api_ports=list(range(first_port, first_port + settings.node_count)),
-        node_stakes=node_stakes,
-        validator_stakes=[int(validator["stake"]) for validator in genesis["validators"]],
-        validator_nodes=[validator["node"] for validator in genesis["validators"]],
-        wallet_count=settings.wallet_count,
-        tps=settings.tps,
-        start_ms=genesis["genesis_time_ms"],
-        end_ms=genesis["genesis_time_ms"],
-    )
-
-
-async def wait_for_finality(history: History, slot: int, timeout_ms: int) -> int | None:
+async def wait_for_finality(cluster: Cluster, slot: int, timeout_ms: int) -> int | None:
     """Wait until all nodes are ready and have finalized `slot`. Return their common height."""
     deadline_ms = get_time_ms() + timeout_ms
-    pending_nodes = set(range(len(history.run.api_ports)))
+    history = cluster.history
+    pending_nodes = set(cluster.list_present_nodes())
     heights = []
     async with open_session(READ_TIMEOUT_S) as session:
         while get_time_ms() < deadline_ms:
@@ -119,27 +69,31 @@ async def run_load_workers(run: Run, directory: Path) -> None:
 async def drive_cluster(cluster: Cluster, duration_s: int, load_directory: Path) -> None:
     history, run = cluster.history, cluster.history.run
     cluster.apply_faults()
-    if await wait_for_finality(history, 1, START_TIMEOUT_MS) is None:
+    if await wait_for_finality(cluster, 1, START_TIMEOUT_MS) is None:
         return
     run.start_ms = get_time_ms() + WORKER_START_MS
     run.end_ms = run.start_ms + duration_s * 1000
     async with asyncio.TaskGroup() as tasks:
         observer_task = tasks.create_task(Observer(history).watch_nodes())
-        for fault in draw_schedule(run):
-            tasks.create_task(cluster.inject_fault(fault))
-        await run_load_workers(run, load_directory)
-        tip_height = await wait_for_finality(history, run.get_last_expiry_slot(), DRAIN_TIMEOUT_MS)
+        changes = draw_changes(run)
+        await asyncio.gather(
+            run_load_workers(run, load_directory),
+            Operators(cluster).make_changes(changes),
+            *map(cluster.inject_fault, draw_schedule(run, changes)),
+        )
+        tip_height = await wait_for_finality(cluster, run.get_last_expiry_slot(), DRAIN_TIMEOUT_MS)
         observer_task.cancel()
     history.submissions = read_records(load_directory, "submissions-*.jsonl", Submission)
     history.queries += read_records(load_directory, "queries-*.jsonl", Query)
     shutil.rmtree(load_directory)
     if tip_height is not None:
-        await read_final_state(history, tip_height)
+        await read_final_state(history, cluster.list_present_nodes(), tip_height)
+        await verify_receipts(history, cluster.binary, cluster.directory)
 
 
 def record_history(settings: Settings, seed: int, run_directory: Path) -> History:
     devnet_directory = run_directory / "devnet"
-    with reserve_ports(2 * settings.node_count) as first_port:
+    with reserve_ports(2 * (settings.node_count + 1)) as first_port:
         history = History(prepare_devnet(settings, seed, devnet_directory, first_port))
         cluster = Cluster(settings.binary, devnet_directory, history)
         try:

@@ -5,9 +5,10 @@ from collections.abc import Iterable
 from itertools import pairwise
 from typing import NamedTuple
 
-from .records import RESTART_KINDS, SLOT_MS, Fault
+from .records import RESTART_KINDS, SLOT_MS, Fault, Run
 
 MAX_RECOVERY_MS = 4 * SLOT_MS
+NODE_FAULT_KINDS = RESTART_KINDS | {"pause", "byzantine"}
 
 
 class Interval(NamedTuple):
@@ -23,28 +24,32 @@ class Segment(NamedTuple):
     quorum: frozenset[int]
 
 
-def has_quorum(stakes: list[int], indexes: Iterable[int]) -> bool:
-    return 3 * sum(stakes[index] for index in indexes) >= 2 * sum(stakes)
-
-
-def find_quorum(stakes: list[int], faults: list[Fault], time_ms: int) -> frozenset[int]:
-    active_faults = [fault for fault in faults if fault.start_ms <= time_ms < fault.end_ms]
-    stopping_faults = [fault for fault in active_faults if fault.kind in {*RESTART_KINDS, "pause"}]
+def find_quorum(run: Run, faults: list[Fault], time_ms: int) -> frozenset[int]:
+    """A node with a slow uplink counts as healthy. A handover needs a quorum of both sets."""
+    active_faults = [
+        fault
+        for fault in faults
+        if fault.start_ms <= time_ms < fault.end_ms and fault.kind != "slow_uplink"
+    ]
+    node_faults = [fault for fault in active_faults if fault.kind in NODE_FAULT_KINDS]
     sides = defaultdict(list)
-    for node in range(len(stakes)):
-        if not any(node in fault.nodes for fault in stopping_faults):
+    for node in range(len(run.api_ports)):
+        if not any(node in fault.nodes for fault in node_faults):
             sides[tuple(node in fault.nodes for fault in active_faults)].append(node)
     for side in sides.values():
-        if has_quorum(stakes, side):
+        if all(validator_set.has_quorum(side) for validator_set in run.find_active_sets(time_ms)):
             return frozenset(side)
     return frozenset()
 
 
-def build_segments(stakes: list[int], faults: list[Fault], span: Interval) -> list[Segment]:
+def build_segments(run: Run, faults: list[Fault], span: Interval) -> list[Segment]:
     times = {*span, *(time_ms for fault in faults for time_ms in (fault.start_ms, fault.end_ms))}
+    for validator_set in run.validator_sets:
+        times |= {validator_set.submitted_ms, validator_set.finalized_ms or span.end_ms}
     return [
-        Segment(start_ms, end_ms, find_quorum(stakes, faults, start_ms))
+        Segment(start_ms, end_ms, find_quorum(run, faults, start_ms))
         for start_ms, end_ms in pairwise(sorted(times))
+        if span.start_ms <= start_ms < span.end_ms
     ]
 
 

@@ -8,8 +8,10 @@ from blackbox.history import History
 from blackbox.records import (
     SLOT_MS,
     Answer,
+    ApiError,
     Attempt,
     AuditProposal,
+    DataSummary,
     Delivery,
     Fault,
     FaultKind,
@@ -25,8 +27,11 @@ from .example_history import (
     NODES,
     PAID,
     PAYMENT_HEIGHT,
+    add_change,
+    build_proof,
     build_status,
     build_vote,
+    get_root,
 )
 
 Defect = Callable[[History], None]
@@ -377,6 +382,148 @@ def remove_signer(history: History) -> None:
 def claim_absent_signer(history: History) -> None:
     for entry in history.audit_entries:
         entry.validators = [1, 2, 3]
+
+
+@register_defect("inclusion")
+def drop_payment_after_wipe_and_outage_between_cuts(history: History) -> None:
+    drop_payment_with_the_disk_of_its_entry_node(history)
+    add_fault(history, "pause", [0], range(2, 3))
+    history.faults.append(Fault("cut", [1], 5 * SLOT_MS, 5 * SLOT_MS + 500))
+
+
+@register_defect("inclusion")
+def drop_payment_acknowledged_before_byzantine_fault(history: History) -> None:
+    drop_payment_without_fault(history)
+    add_fault(history, "byzantine", [2], range(2, 20))
+
+
+@register_defect("lag")
+def stall_with_slow_uplink(history: History) -> None:
+    stall_for_four_slots(history)
+    add_fault(history, "slow_uplink", [0], range(10, 14))
+
+
+@register_defect("signatures")
+def sign_two_proposals_before_byzantine_fault(history: History) -> None:
+    sign_two_proposals(history)
+    add_fault(history, "byzantine", [0], range(5, 10))
+    history.faults[0].misbehavior = "equivocate"
+
+
+@register_defect("replication")
+def acknowledge_payment_in_minority(history: History) -> None:
+    add_fault(history, "partition", [0], range(3))
+
+
+@register_defect("replication")
+def acknowledge_payment_while_peers_are_down(history: History) -> None:
+    add_fault(history, "kill", [1, 2], range(3))
+    add_fault(history, "pause", [3], range(3))
+
+
+def answer_with_lag(history: History, lag: int, query: Query) -> None:
+    set_status(history, range(10, 15), build_status(9))
+    time_ms = (9 + lag) * SLOT_MS
+    history.queries.append(replace(query, sent_ms=time_ms, answered_ms=time_ms))
+
+
+@register_defect("staleness")
+def serve_balance_while_stale(history: History) -> None:
+    answer_with_lag(history, 4, history.queries[-1])
+
+
+@register_defect("staleness")
+def answer_unknown_while_stale(history: History) -> None:
+    answer_with_lag(history, 4, replace(history.queries[EXPIRED], answer=Answer(status="unknown")))
+
+
+@register_defect("staleness")
+def acknowledge_payment_while_stale(history: History) -> None:
+    stall_for_four_slots(history)
+    time_ms = 13 * SLOT_MS
+    history.submissions[EXPIRED].attempts = [Attempt(0, time_ms, True, "pending", time_ms)]
+
+
+@register_defect("staleness")
+def refuse_finalized_block(history: History) -> None:
+    answer = Answer(error=ApiError("no_finality"))
+    history.queries.append(Query(0, "block", "5", END_MS, END_MS, 503, answer))
+
+
+@register_defect("memory")
+def exceed_memory_formula(history: History) -> None:
+    history.peak_rss_bytes[1] = 800 * 2**20
+
+
+@register_defect("restores")
+def restore_without_data_loss_flag(history: History) -> None:
+    history.restores[0].data.data_loss = None
+
+
+@register_defect("restores")
+def restore_other_chain(history: History) -> None:
+    history.restores[0].data.finalized_root = OTHER_ROOT
+
+
+@register_defect("restores")
+def omit_finalized_block_from_backup(history: History) -> None:
+    history.restores[0].data = DataSummary(4, get_root(4), "restored")
+
+
+@register_defect("epochs")
+def enter_epoch_before_acceptance(history: History) -> None:
+    add_change(history, terminal_height=10)
+    history.run.validator_sets[1].submitted_ms = 12 * SLOT_MS
+
+
+@register_defect("epochs")
+def report_other_total_stake(history: History) -> None:
+    add_change(history, terminal_height=10)
+    history.run.validator_sets[1].node_stakes[1] += 1
+
+
+@register_defect("epochs")
+def finalize_change_late(history: History) -> None:
+    add_change(history, terminal_height=10)
+    history.run.validator_sets[1].submitted_ms = 3 * SLOT_MS
+
+
+@register_defect("handovers")
+def omit_handover(history: History) -> None:
+    add_change(history, terminal_height=10)
+    history.handovers[2] = []
+
+
+@register_defect("handovers")
+def prove_handover_with_new_set(history: History) -> None:
+    add_change(history, terminal_height=10)
+    proof = history.handovers[0][0].finality_proof = build_proof(10, epoch=1)
+    vote = proof.pieces[0].vote
+    history.audit_entries.append(
+        replace(build_vote(20, 21), source_round=vote.source.round, target_round=vote.target.round)
+    )
+
+
+@register_defect("quorums")
+def finalize_with_quorum_of_old_set(history: History) -> None:
+    add_change(history, terminal_height=10)
+    history.audit_entries[-1].validators = [1, 2, 3]
+
+
+@register_defect("receipts")
+def omit_handover_from_receipt(history: History) -> None:
+    add_change(history, terminal_height=1)
+    history.receipts[0].handovers = []
+
+
+@register_defect("receipts")
+def fail_verification_of_paid_receipt(history: History) -> None:
+    history.verifications[PAID].error = "invalid signature"
+
+
+@register_defect("receipts")
+def pass_verification_of_declined_receipt(history: History) -> None:
+    history.verifications[DECLINED].error = None
 
 
 @register_defect("run")

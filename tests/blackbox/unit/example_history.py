@@ -3,6 +3,7 @@
 from blackbox.history import History
 from blackbox.payments import OPENING_BALANCE, derive_wallet, hash_leaf, hash_pair, sign_payment
 from blackbox.records import (
+    EPOCH_SHIFT,
     SLOT_MS,
     Answer,
     Attempt,
@@ -11,17 +12,22 @@ from blackbox.records import (
     Block,
     BlockPayment,
     Checkpoint,
+    DataSummary,
     Delivery,
     FinalityProof,
+    Handover,
     Header,
     NodeStatus,
     Piece,
     Query,
     Receipt,
+    Restore,
     Run,
     Sample,
     Submission,
     Tip,
+    ValidatorSet,
+    Verification,
     Vote,
 )
 from blackbox.workload import MERCHANT_ACCOUNT
@@ -42,7 +48,7 @@ def get_root(height: int) -> str:
 
 def build_status(height: int, sync_state: str = "ready") -> NodeStatus:
     head = Tip(height, height, get_root(height))
-    return NodeStatus(sync_state, head, Tip(height, height, get_root(height), height))
+    return NodeStatus(sync_state, head, Tip(height, height, get_root(height), height), 0, 4, "4")
 
 
 def build_vote(source_round: int, target_round: int) -> AuditVote:
@@ -104,24 +110,48 @@ def add_payments(history: History) -> None:
     )
 
 
+def build_proof(height: int, epoch: int) -> FinalityProof:
+    root, source_round = get_root(height), (epoch << EPOCH_SHIFT) + 2 * height
+    vote = Vote(Checkpoint(source_round, root), Checkpoint(source_round + 1, root))
+    return FinalityProof([Piece(vote, "07")])
+
+
 def add_receipt(history: History) -> None:
     paid, declined = history.submissions[PAID], history.submissions[DECLINED]
     sibling = hash_leaf(declined.payment, is_paid=False)
     payments_root = hash_pair(hash_leaf(paid.payment, is_paid=True), sibling).hex()
     header = Header(PAYMENT_HEIGHT, PAYMENT_HEIGHT, get_root(PAYMENT_HEIGHT - 1), 2, payments_root)
-    root = get_root(PAYMENT_HEIGHT)
-    vote = Vote(Checkpoint(2 * PAYMENT_HEIGHT, root), Checkpoint(2 * PAYMENT_HEIGHT + 1, root))
-    proof = FinalityProof([Piece(vote, "07")])
+    proof = build_proof(PAYMENT_HEIGHT, epoch=0)
+    history.verifications = [Verification(paid.id, None), Verification(declined.id, "declined")]
     history.receipts.append(
         Receipt(1, CHAIN_ID, paid.id, paid.payment, "paid", 0, [sibling.hex()], [header], proof)
     )
 
 
 def build_run(seed: int, stakes: list[int]) -> Run:
-    nodes = list(range(len(stakes)))
-    return Run(
-        seed, CHAIN_ID, 0, [0] * len(stakes), stakes, stakes, nodes, 1000, 10, SLOT_MS, END_MS
-    )
+    genesis_set = ValidatorSet(stakes, stakes, list(range(len(stakes))))
+    return Run(seed, CHAIN_ID, 0, [0] * len(stakes), [genesis_set], 1000, 10, SLOT_MS, END_MS)
+
+
+def add_change(history: History, terminal_height: int) -> None:
+    """End epoch 0 at `terminal_height`. In epoch 1, node 0 has twice the stake of the others."""
+    time_ms, first_round = terminal_height * SLOT_MS, 1 << EPOCH_SHIFT
+    next_set = ValidatorSet([2, 1, 1, 1], [2, 1, 1, 1], NODES, time_ms, time_ms + 2 * SLOT_MS)
+    history.run.validator_sets.append(next_set)
+    for sample in history.samples:
+        if (status := sample.status) and status.finalized.height > terminal_height:
+            status.epoch = status.finalized.epoch = 1
+            status.total_stake = "5"
+    for entry in history.audit_entries:
+        if isinstance(entry, AuditVote) and entry.slot > terminal_height:
+            entry.source_round += first_round
+            entry.target_round += first_round
+    header = Header(terminal_height, terminal_height, get_root(terminal_height - 1), 1, "cd" * 32)
+    handover = Handover(header, build_proof(terminal_height, epoch=0))
+    history.handovers = {node: [handover] for node in NODES}
+    if terminal_height < PAYMENT_HEIGHT:
+        history.receipts[0].finality_proof = build_proof(PAYMENT_HEIGHT, epoch=1)
+        history.receipts[0].handovers = [handover]
 
 
 def build_history() -> History:
@@ -129,4 +159,6 @@ def build_history() -> History:
     add_chain(history)
     add_payments(history)
     add_receipt(history)
+    history.restores.append(Restore(0, 6 * SLOT_MS, DataSummary(5, get_root(5), "restored")))
+    history.peak_rss_bytes = dict.fromkeys(NODES, 700 * 2**20)
     return history

@@ -11,7 +11,7 @@ from blackbox.records import NO_ANSWER, UNDECIDED, Attempt
 from blackbox.report import build_report, format_verdict
 
 from . import defects
-from .example_history import PAID, build_history, build_status
+from .example_history import EXPIRED, PAID, add_change, build_history, build_status
 
 
 def test_correct_history_passes() -> None:
@@ -76,6 +76,33 @@ def test_partitioned_node_may_lag() -> None:
     defects.stall_for_four_slots(history)
     defects.add_fault(history, "partition", [0], range(10, 14))
     assert "lag" not in find_violations(Analysis(history))
+
+
+@pytest.mark.parametrize("terminal_height", [1, 10])
+def test_history_with_a_change_passes(terminal_height: int) -> None:
+    history = build_history()
+    add_change(history, terminal_height)
+    assert find_violations(Analysis(history)) == {}
+
+
+def test_balance_may_be_served_with_a_lag_of_three_slots() -> None:
+    history = build_history()
+    defects.answer_with_lag(history, 3, history.queries[-1])
+    assert "staleness" not in find_violations(Analysis(history))
+
+
+def test_half_of_stake_may_acknowledge_a_payment() -> None:
+    history = build_history()
+    defects.add_fault(history, "partition", [0, 1], range(3))
+    assert "replication" not in find_violations(Analysis(history))
+
+
+def test_byzantine_node_may_equivocate_and_drop_its_payments() -> None:
+    history = build_history()
+    defects.sign_two_proposals_before_byzantine_fault(history)
+    history.submissions[EXPIRED].attempts = [Attempt(0, 5010, True, "pending")]
+    history.faults[0].start_ms = 5000
+    assert find_violations(Analysis(history)) == {}
 
 
 def test_saved_history_gives_the_same_verdict(tmp_path: Path) -> None:

@@ -3,9 +3,11 @@
 import asyncio
 from collections.abc import AsyncIterator
 from random import Random
+from typing import get_args
 
 import pytest
 
+from blackbox.changes import draw_changes
 from blackbox.observer import parse_events
 from blackbox.payments import (
     compute_merkle_root,
@@ -15,7 +17,8 @@ from blackbox.payments import (
     sign_payment,
 )
 from blackbox.processes import reserve_ports
-from blackbox.schedule import draw_schedule, is_below_third
+from blackbox.records import Fault, FaultKind, Run, ValidatorSet
+from blackbox.schedule import MISBEHAVIORS, draw_schedule, is_below_third
 from blackbox.timeline import Interval, build_segments
 from blackbox.workload import KINDS, Workload
 
@@ -59,21 +62,44 @@ def test_parser_skips_comments_and_incomplete_events(chunk_size: int) -> None:
     assert asyncio.run(collect_events()) == [(7, b"{}"), (8, b"{}")]
 
 
+def draw_run(seed: int) -> tuple[Run, list[Fault]]:
+    """Return a run in which the sets of all epochs are active throughout, and its faults."""
+    random = Random(seed)
+    run = build_run(seed, [*(random.randint(10, 1000) for _ in range(random.randint(4, 16))), 0])
+    changes = draw_changes(run)
+    faults = draw_schedule(run, changes)
+    run.validator_sets += [ValidatorSet(change.node_stakes, [], [], 0, None) for change in changes]
+    return run, faults
+
+
+def is_minority(run: Run, nodes: list[int]) -> bool:
+    return all(is_below_third(item.node_stakes, nodes) for item in run.validator_sets)
+
+
 def test_only_the_outage_removes_the_quorum() -> None:
     outage_kinds = set()
     for seed in range(200):
-        random = Random(seed)
-        stakes = [random.randint(1, 100) for _ in range(random.randint(4, 16))]
-        run = build_run(seed, stakes)
-        faults = draw_schedule(run)
-        assert faults == draw_schedule(run)
-        outages = [fault for fault in faults if not is_below_third(stakes, fault.nodes)]
+        run, faults = draw_run(seed)
+        assert (run, faults) == draw_run(seed)
+        outages = [fault for fault in faults if not is_minority(run, fault.nodes)]
         minority_faults = [fault for fault in faults if fault not in outages]
         assert minority_faults and len(outages) <= 1
-        segments = build_segments(stakes, minority_faults, Interval(run.start_ms, run.end_ms))
+        segments = build_segments(run, minority_faults, Interval(run.start_ms, run.end_ms))
         assert all(segment.quorum for segment in segments)
         outage_kinds |= {outage.kind for outage in outages}
     assert outage_kinds == {"kill", "pause", "partition"}
+
+
+def test_schedules_have_every_kind_and_less_than_a_third_of_byzantine_stake() -> None:
+    all_faults = []
+    for seed in range(50):
+        run, faults = draw_run(seed)
+        assert is_minority(
+            run, [node for item in faults if item.misbehavior for node in item.nodes]
+        )
+        all_faults += faults
+    assert {fault.kind for fault in all_faults} == set(get_args(FaultKind)) - {"absence"}
+    assert {fault.misbehavior for fault in all_faults} == {None, *MISBEHAVIORS}
 
 
 def test_workload_has_every_kind_and_distinct_ids() -> None:

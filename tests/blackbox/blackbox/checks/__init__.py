@@ -3,7 +3,21 @@
 from collections.abc import Callable, Iterator
 
 from ..analysis import Analysis
-from . import answers, chain, coverage, expiry, liveness, receipts, signatures, submissions
+from . import (
+    answers,
+    chain,
+    coverage,
+    epochs,
+    expiry,
+    liveness,
+    memory,
+    receipts,
+    replication,
+    restores,
+    signatures,
+    staleness,
+    submissions,
+)
 
 CHECKS: dict[str, Callable[[Analysis], Iterator[str]]] = {
     "agreement": chain.check_agreement,
@@ -28,6 +42,12 @@ CHECKS: dict[str, Callable[[Analysis], Iterator[str]]] = {
     "signatures": signatures.check_signatures,
     "quorums": signatures.check_quorums,
     "receipts": receipts.check_receipts,
+    "replication": replication.check_replication,
+    "staleness": staleness.check_staleness,
+    "memory": memory.check_memory,
+    "restores": restores.check_restores,
+    "epochs": epochs.check_epochs,
+    "handovers": epochs.check_handovers,
     "run": coverage.check_run,
 }
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from ..analysis import Analysis
 from ..payments import MAX_EXPIRY_DISTANCE_SLOTS, encode_body
 from ..records import DISK_LOSS_KINDS, SLOT_MS
-from ..timeline import Interval, has_quorum
+from ..timeline import Interval
 from ..workload import MERCHANT_ACCOUNT
 
 MAX_STREAM_DELAY_MS = 3 * SLOT_MS
@@ -65,13 +65,12 @@ def check_isolation(analysis: Analysis) -> Iterator[str]:
 
     The injection and the removal of the partition may each take up to a slot.
     """
-    stakes = analysis.run.node_stakes
     for fault in analysis.history.faults:
         if fault.kind != "partition":
             continue
         last_slot = analysis.run.get_slot(fault.start_ms + SLOT_MS)
         for side in (set(fault.nodes), set(analysis.nodes) - set(fault.nodes)):
-            if has_quorum(stakes, side):
+            if any(item.has_quorum(side) for item in analysis.run.validator_sets):
                 continue
             slots = [
                 sample.status.finalized.checkpoint_slot
@@ -101,7 +100,9 @@ def check_streams(analysis: Analysis) -> Iterator[str]:
         max((segment.end_ms for segment in analysis.segments), default=0) - MAX_STREAM_DELAY_MS
     )
     for node, height in streamed_heights.items():
-        if height < (reported_height := analysis.get_reported_height(node, deadline_ms)):
+        has_left = not analysis.run.validator_sets[-1].node_stakes[node]
+        reported_height = analysis.get_reported_height(node, deadline_ms)
+        if height < reported_height and not has_left:
             yield f"the stream of node {node} stopped at height {height} of {reported_height}"
 
 

@@ -18,6 +18,8 @@ def count_evidence(analysis: Analysis) -> dict[str, int]:
         "statuses": answer_counts["payment"],
         "balances": answer_counts["account"],
         "receipts": len(history.receipts),
+        "verified_receipts": len(history.verifications),
+        "memory_peaks": len(history.peak_rss_bytes),
         "lag_samples": sum(1 for _ in measure_lags(analysis)),
         "signatures": sum(len(entry.validators) for entry in history.audit_entries),
     }

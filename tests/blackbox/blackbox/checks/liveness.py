@@ -1,10 +1,11 @@
 """Checks the time bounds on finality lag, recovery and restarts."""
 
+from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import count, pairwise
 
 from ..analysis import Analysis
-from ..records import DISK_LOSS_KINDS, RESTART_KINDS, SLOT_MS, AuditVote, Sample
+from ..records import DISK_LOSS_KINDS, RESTART_KINDS, SLOT_MS, AuditVote, Sample, ValidatorSet
 from ..timeline import (
     MAX_RECOVERY_MS,
     Interval,
@@ -117,24 +118,42 @@ def check_availability(analysis: Analysis) -> Iterator[str]:
                 )
 
 
+def list_validator_ids(validator_set: ValidatorSet) -> list[tuple[int, int]]:
+    """Return each validator's node and its index on that node, which no change of a run alters."""
+    counters: defaultdict[int, Iterator[int]] = defaultdict(count)
+    return [(node, next(counters[node])) for node in validator_set.validator_nodes]
+
+
+def find_voting_interval(analysis: Analysis, node: int) -> Interval:
+    """Return the interval in which `node` was certainly in the validator set."""
+    sets = analysis.run.validator_sets
+    epochs = [epoch for epoch, item in enumerate(sets) if item.node_stakes[node]]
+    if not epochs:
+        return Interval(0, 0)
+    end_times = [*(item.submitted_ms for item in sets[1:]), analysis.segments[-1].end_ms]
+    start_ms = analysis.find_epoch_start_ms(epochs[0]) if epochs[0] else analysis.run.start_ms
+    return Interval(start_ms, end_times[epochs[-1]])
+
+
 def check_participation(analysis: Analysis) -> Iterator[str]:
     """Every validator of a stable node keeps voting."""
     run = analysis.run
-    voted_slots: list[set[int]] = [set() for _ in run.validator_nodes]
+    voted_slots: defaultdict[tuple[int, int], set[int]] = defaultdict(set)
+    validator_ids = [list_validator_ids(validator_set) for validator_set in run.validator_sets]
     for entry in analysis.history.audit_entries:
         if isinstance(entry, AuditVote):
             for validator in entry.validators:
-                voted_slots[validator].add(entry.slot)
+                voted_slots[validator_ids[entry.epoch][validator]].add(entry.slot)
     stable_intervals = [find_stable_intervals(analysis, node) for node in analysis.nodes]
-    for validator, node in enumerate(run.validator_nodes):
-        first_slot = run.get_slot(run.start_ms)
-        last_slot = run.get_slot(analysis.segments[-1].end_ms)
-        slots = sorted(slot for slot in voted_slots[validator] if first_slot < slot < last_slot)
+    voting_intervals = [find_voting_interval(analysis, node) for node in analysis.nodes]
+    for node, index in sorted({item for items in validator_ids for item in items}):
+        first_slot, last_slot = map(run.get_slot, voting_intervals[node])
+        slots = sorted(slot for slot in voted_slots[node, index] if first_slot < slot < last_slot)
         for earlier_slot, later_slot in pairwise([first_slot, *slots, last_slot]):
             gap = Interval(*map(run.get_slot_start_ms, (earlier_slot + 1, later_slot)))
             if measure_overlap_ms(stable_intervals[node], gap) // SLOT_MS > MAX_SLOTS_WITHOUT_VOTE:
                 yield (
-                    f"validator {validator} of the stable node {node} signed no vote "
+                    f"validator {index} of the stable node {node} signed no vote "
                     f"between slots {earlier_slot} and {later_slot}"
                 )
 

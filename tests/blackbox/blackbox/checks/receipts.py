@@ -1,6 +1,7 @@
 """Checks receipts as docs/api.md describes, except for header hashes and BLS signatures.
 
 Instead, headers are compared with the finalized chain, and signers with the audit logs.
+`slotfin receipt verify` checks the rest on a sample.
 """
 
 from collections import defaultdict
@@ -8,7 +9,7 @@ from collections.abc import Iterator
 
 from ..analysis import Analysis
 from ..payments import compute_merkle_root, fold_branch, hash_leaf
-from ..records import AuditVote, Block, Receipt, Vote
+from ..records import EPOCH_SHIFT, AuditVote, Block, FinalityProof, Handover, Header, Receipt, Vote
 from .signatures import find_finalized_checkpoints, get_vote
 
 
@@ -20,7 +21,12 @@ def decode_signers(bitfield: str) -> set[int]:
 class ReceiptVerifier:
     def __init__(self, analysis: Analysis) -> None:
         self.analysis = analysis
-        self.payments_roots: dict[int, bytes] = {}
+        self.terminal_headers = analysis.history.index_terminal_headers()
+        # A terminal block's last leaf is its change, so its root is taken from the handover.
+        self.payments_roots = {
+            height: bytes.fromhex(header.payments_root)
+            for height, header in self.terminal_headers.items()
+        }
         self.audited_signers: defaultdict[Vote, set[int]] = defaultdict(set)
         for entry in analysis.history.audit_entries:
             if isinstance(entry, AuditVote):
@@ -35,6 +41,26 @@ class ReceiptVerifier:
         if receipt.id not in self.analysis.inclusions or not receipt.headers:
             return "names no finalized block"
         return self._find_inclusion_defect(receipt) or self._find_finality_defect(receipt)
+
+    def find_handover_defect(self, handovers: list[Handover], epoch: int) -> str | None:
+        """Check that `handovers` lead from genesis to `epoch`."""
+        if len(handovers) != epoch:
+            return f"has {len(handovers)} handovers for epoch {epoch}"
+        for old_epoch, handover in enumerate(handovers):
+            header = handover.header
+            if header != self.terminal_headers.get(header.height) or not self._is_on_chain(header):
+                return f"has a handover whose header is no terminal block: {header}"
+            if defect := self._find_proof_defect(handover.finality_proof, header, old_epoch):
+                return f"has a handover of epoch {old_epoch} that {defect}"
+        return None
+
+    def _count_leaves(self, block: Block) -> int:
+        return block.payment_count + (block.height in self.terminal_headers)
+
+    def _is_on_chain(self, header: Header) -> bool:
+        block = self.analysis.chain.get(header.height)
+        fields = (header.slot, header.parent_root, header.payment_count)
+        return not block or fields == (block.slot, block.parent_root, self._count_leaves(block))
 
     def _compute_payments_root(self, block: Block) -> bytes:
         if block.height not in self.payments_roots:
@@ -55,31 +81,32 @@ class ReceiptVerifier:
         if receipt.headers[0].payments_root != root.hex():
             return f"has a payments_root that differs from that of height {block.height}"
         leaf = hash_leaf(receipt.payment, is_paid)
-        if (
-            fold_branch(leaf, receipt.payment_index, block.payment_count, receipt.merkle_branch)
-            != root
-        ):
+        leaf_count = self._count_leaves(block)
+        if fold_branch(leaf, receipt.payment_index, leaf_count, receipt.merkle_branch) != root:
             return "has a merkle_branch that does not give payments_root"
         for height, header in enumerate(receipt.headers, block.height):
-            expected = self.analysis.chain.get(height)
-            if header.height != height or (
-                expected
-                and (header.slot, header.parent_root, header.payment_count)
-                != (expected.slot, expected.parent_root, expected.payment_count)
-            ):
+            if header.height != height or not self._is_on_chain(header):
                 return f"has a header that differs from the block at height {height}"
         return None
 
     def _find_finality_defect(self, receipt: Receipt) -> str | None:
-        pieces = receipt.finality_proof.pieces
-        signed_votes = [(piece.vote, decode_signers(piece.signers)) for piece in pieces]
+        proof, header = receipt.finality_proof, receipt.headers[-1]
+        epoch = max((piece.vote.source.round >> EPOCH_SHIFT for piece in proof.pieces), default=0)
+        if epoch < sum(height < header.height for height in self.terminal_headers):
+            return f"has a proof of epoch {epoch}, which ended below height {header.height}"
+        return self.find_handover_defect(receipt.handovers, epoch) or self._find_proof_defect(
+            proof, header, epoch
+        )
+
+    def _find_proof_defect(self, proof: FinalityProof, header: Header, epoch: int) -> str | None:
+        signed_votes = [(piece.vote, decode_signers(piece.signers)) for piece in proof.pieces]
         if any(not signers <= self.audited_signers[vote] for vote, signers in signed_votes):
             return "names a signer whose audit log lacks the vote"
-        checkpoints = find_finalized_checkpoints(self.analysis.run.validator_stakes, signed_votes)
-        roots = {checkpoint.root for checkpoint in checkpoints}
-        last_block = self.analysis.chain.get(receipt.headers[-1].height)
-        if not roots or (last_block and last_block.root not in roots):
-            return "has no quorum that finalizes its last header"
+        checkpoints = find_finalized_checkpoints(self.analysis.run, signed_votes)
+        roots = {item.root for item in checkpoints if item.round >> EPOCH_SHIFT == epoch}
+        block = self.analysis.chain.get(header.height)
+        if not roots or (block and block.root not in roots):
+            return f"has no quorum of epoch {epoch} that finalizes height {header.height}"
         return None
 
 
@@ -88,6 +115,11 @@ def check_receipts(analysis: Analysis) -> Iterator[str]:
     for receipt in analysis.history.receipts:
         if defect := verifier.find_defect(receipt):
             yield f"the receipt of payment {receipt.id} {defect}"
+    for verification in analysis.history.verifications:
+        inclusion = analysis.inclusions.get(verification.id)
+        status = inclusion[1].status if inclusion else "absent"
+        if (verification.error is None) != (status == "finalized"):
+            yield f"`slotfin receipt verify` gave {verification} for a payment that is {status}"
     for query in analysis.history.queries:
         if query.route == "receipt" and query.http_status == 200 and query.answer.id != query.key:
             yield f"node {query.node} served the receipt of {query.answer.id} for {query.key}"

@@ -5,8 +5,8 @@ from collections.abc import Iterable, Iterator
 from itertools import pairwise
 
 from ..analysis import Analysis
-from ..records import AuditVote, Checkpoint, Vote
-from ..timeline import has_quorum
+from ..records import EPOCH_SHIFT, AuditProposal, AuditVote, Checkpoint, Run, Vote, has_quorum
+from ..timeline import Interval
 
 
 def get_vote(entry: AuditVote) -> Vote:
@@ -15,9 +15,9 @@ def get_vote(entry: AuditVote) -> Vote:
 
 
 def find_finalized_checkpoints(
-    stakes: list[int], signed_votes: Iterable[tuple[Vote, Iterable[int]]]
+    run: Run, signed_votes: Iterable[tuple[Vote, Iterable[int]]]
 ) -> set[Checkpoint]:
-    """Apply rule R4 to pairs of a vote and its signers' indexes."""
+    """Apply rule R4 to pairs of a vote and its signers' indexes in the set of its epoch."""
     signers: defaultdict[Vote, set[int]] = defaultdict(set)
     for vote, validators in signed_votes:
         signers[vote].update(validators)
@@ -26,14 +26,34 @@ def find_finalized_checkpoints(
         for vote, validators in signers.items()
         if vote.source.round % 2 == 0
         and vote.target.round - vote.source.round in (1, 2)
-        and has_quorum(stakes, validators)
+        and (epoch := vote.source.round >> EPOCH_SHIFT) < len(run.validator_sets)
+        and has_quorum(run.validator_sets[epoch].validator_stakes, validators)
     }
 
 
+def is_equivocating(analysis: Analysis, entry: AuditVote | AuditProposal) -> bool:
+    """Return whether the signer was told to equivocate in the slot of `entry` or just before it."""
+    run = analysis.run
+    node = run.validator_sets[entry.epoch].validator_nodes[entry.validators[0]]
+    span = Interval(run.get_slot_start_ms(entry.slot - 1), run.get_slot_start_ms(entry.slot + 1))
+    faults = analysis.find_faults(node, frozenset({"byzantine"}), span)
+    return any(fault.misbehavior == "equivocate" for fault in faults)
+
+
 def check_signatures(analysis: Analysis) -> Iterator[str]:
+    """Signatures conflict only within an epoch."""
+    entries_by_epoch = defaultdict(list)
+    for entry in analysis.history.audit_entries:
+        if not is_equivocating(analysis, entry):
+            entries_by_epoch[entry.epoch].append(entry)
+    for epoch, entries in entries_by_epoch.items():
+        yield from (f"in epoch {epoch}, {conflict}" for conflict in find_conflicts(entries))
+
+
+def find_conflicts(entries: list[AuditVote | AuditProposal]) -> Iterator[str]:
     votes_by_validator = defaultdict(list)
     proposed_roots: dict[tuple[int, int], str] = {}
-    for entry in analysis.history.audit_entries:
+    for entry in entries:
         if isinstance(entry, AuditVote):
             message = (
                 entry.target_round,
@@ -68,11 +88,12 @@ def check_quorums(analysis: Analysis) -> Iterator[str]:
         for entry in analysis.history.audit_entries
         if isinstance(entry, AuditVote)
     ]
+    tips = (sample.status.finalized for sample in analysis.history.samples if sample.status)
     reported = {
-        Checkpoint(2 * sample.status.finalized.checkpoint_slot, sample.status.finalized.root)
-        for sample in analysis.history.samples
-        if sample.status and sample.status.finalized.height > 0
+        Checkpoint((tip.epoch << EPOCH_SHIFT) + 2 * tip.checkpoint_slot, tip.root)
+        for tip in tips
+        if tip.height > 0
     }
-    finalized = find_finalized_checkpoints(analysis.run.validator_stakes, signed_votes)
+    finalized = find_finalized_checkpoints(analysis.run, signed_votes)
     for checkpoint in sorted(reported - finalized, key=lambda checkpoint: checkpoint.round):
         yield f"{checkpoint} was reported as finalized without votes of two thirds of stake"

@@ -12,9 +12,10 @@ from ..records import (
     TERMINAL_STATUSES,
     UNDECIDED,
     Attempt,
+    Fault,
     Submission,
 )
-from ..timeline import Interval, has_quorum, merge_intervals
+from ..timeline import Interval, measure_overlap_ms, merge_intervals
 from ..workload import EXPECTED_REFUSALS, ORDINARY_KINDS
 from .liveness import find_stable_intervals
 
@@ -92,25 +93,38 @@ def check_resolution(analysis: Analysis) -> Iterator[str]:
 
 
 def may_lack_replicas(analysis: Analysis, entry_node: int, span: Interval) -> bool:
-    """Return whether the quorum of the last 5 slots of `span` may hold no copy of a payment.
+    """Return whether the quorum may hold no copy of a payment for over 1 of the last 5 slots.
 
-    That takes disks lost around an outage. Those nodes and the absent ones must include
-    `entry_node` and hold over a third of stake.
+    That takes disks lost around an outage in `span`. Those nodes and the ones that are outside the
+    quorum at one time must include `entry_node` and hold over a third of stake.
     """
     intact_nodes = {
         node for node in analysis.nodes if not analysis.find_faults(node, DISK_LOSS_KINDS, span)
     }
-    segments = [
-        item
-        for item in analysis.segments
-        if span.start_ms <= item.end_ms and item.start_ms < span.end_ms
-    ]
-    if len(intact_nodes) == len(analysis.nodes) or all(item.quorum for item in segments):
+    outages = merge_intervals(segment for segment in analysis.segments if not segment.quorum)
+    if not measure_overlap_ms(outages, span):
         return False
-    quorums = (item.quorum for item in segments if item.end_ms > span.end_ms - FINALITY_TIMEOUT_MS)
-    available_nodes = intact_nodes.intersection(*quorums)
-    return entry_node not in available_nodes and not has_quorum(
-        analysis.run.node_stakes, available_nodes
+    intervals_without_holder = [
+        Interval(start_ms, end_ms)
+        for start_ms, end_ms, quorum in analysis.segments
+        if entry_node not in (available_nodes := quorum & intact_nodes)
+        and not all(
+            item.has_quorum(available_nodes)
+            for item in analysis.run.find_active_sets(span.start_ms)
+        )
+    ]
+    last_slots = Interval(span.end_ms - FINALITY_TIMEOUT_MS, span.end_ms)
+    return len(intact_nodes) < len(analysis.nodes) and (
+        measure_overlap_ms(intervals_without_holder, last_slots) > SLOT_MS
+    )
+
+
+def is_honest_acknowledgement(attempt: Attempt, byzantine_faults: list[Fault]) -> bool:
+    return attempt.is_acknowledged and not any(
+        attempt.node in fault.nodes
+        and fault.start_ms <= attempt.answered_ms
+        and attempt.sent_ms <= fault.end_ms
+        for fault in byzantine_faults
     )
 
 
@@ -124,8 +138,10 @@ def find_overdue_payments(analysis: Analysis) -> Iterator[Submission]:
     for delivery in analysis.history.deliveries:
         earliest_ms = finality_times.get(delivery.height, math.inf)
         finality_times[delivery.height] = min(earliest_ms, delivery.received_ms)
+    faults = [fault for fault in analysis.history.faults if fault.kind == "byzantine"]
     for submission in analysis.history.submissions:
-        attempt = next((item for item in submission.attempts if item.is_acknowledged), None)
+        attempts = (item for item in submission.attempts if is_honest_acknowledgement(item, faults))
+        attempt = next(attempts, None)
         if not attempt:
             continue
         inclusion = analysis.inclusions.get(submission.id)

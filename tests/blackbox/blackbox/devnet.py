@@ -1,0 +1,98 @@
+"""Writes the files of a devnet, and of one more node that joins it later."""
+
+import json
+import re
+import shutil
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+from .records import MEMORY_BUDGET_MIB, Run, ValidatorSet
+
+
+@dataclass(frozen=True)
+class Settings:
+    binary: Path
+    node_count: int
+    validator_count: int
+    wallet_count: int
+    tps: int
+    duration_s: int
+
+
+def write_devnet(binary: Path, flags: dict[str, object]) -> str:
+    """Return the chain id."""
+    arguments = [f"--{name}={value}" for name, value in flags.items()]
+    output = subprocess.check_output([binary, "devnet", "--prepare-only", *arguments], text=True)
+    return str(re.findall("chain id ([0-9a-f]{64})", output)[0])
+
+
+def update_json_file(path: Path, **fields: str) -> None:
+    path.write_text(json.dumps(json.loads(path.read_bytes()) | fields))
+
+
+def prepare_joiner(settings: Settings, directory: Path, api_port: int, peer_port: int) -> None:
+    """The ports are those of node 0. A fault file needs a devnet identity, so it gets one."""
+    node = settings.node_count
+    name, key_directory, larger_devnet = f"node-{node}", directory / "keys", directory / "larger"
+    flags = [
+        f"--out={key_directory}",
+        f"--address=127.0.0.1:{peer_port + node}",
+        f"--validators={settings.validator_count // settings.node_count}",
+    ]
+    subprocess.check_output([settings.binary, "keygen", "node", name, *flags])
+    sizes = {"nodes": node + 1, "validators": node + 1, "wallets": 1000}
+    write_devnet(settings.binary, {"dir": larger_devnet, **sizes})
+    keys = json.loads((larger_devnet / "keys" / f"{name}.key.json").read_bytes())
+    member = json.loads((larger_devnet / "genesis.json").read_bytes())["nodes"][node]
+    shutil.rmtree(larger_devnet)
+    update_json_file(key_directory / f"{name}.key.json", identity_seed=keys["identity_seed"])
+    update_json_file(key_directory / f"{name}.public.json", identity=member["identity"])
+    configuration = (directory / "node-0.toml").read_text().replace("node-0", name)
+    for port in (api_port, peer_port):
+        configuration = configuration.replace(
+            f'listen = "127.0.0.1:{port}"', f'listen = "127.0.0.1:{port + node}"'
+        )
+    (directory / f"{name}.toml").write_text(configuration)
+    (directory / "data" / name).mkdir(parents=True)
+    (directory / "logs" / f"{name}.log").touch()
+
+
+def prepare_devnet(settings: Settings, seed: int, directory: Path, first_port: int) -> Run:
+    """Only prepares the files: as the nodes' parent, this process sees their exit codes."""
+    random = Random(f"stake/{seed}")
+    peer_port = first_port + settings.node_count + 1
+    flags = {
+        "dir": directory,
+        "seed": seed,
+        "nodes": settings.node_count,
+        "validators": settings.validator_count,
+        "wallets": settings.wallet_count,
+        "stake": f"zipf:{random.uniform(0.4, 1.0):.2f}",
+        "placement": f"zipf:{random.uniform(0.1, 0.7):.2f}",
+        "hosts": "127.0.0.1",
+        "listen-ip": "127.0.0.1",
+        "api-port": first_port,
+        "peer-port": peer_port,
+        "set": f"memory.budget_mib={MEMORY_BUDGET_MIB}",
+    }
+    chain_id = write_devnet(settings.binary, flags)
+    prepare_joiner(settings, directory, first_port, peer_port)
+    genesis = json.loads((directory / "genesis.json").read_bytes())
+    genesis_set = ValidatorSet([0] * (settings.node_count + 1), [], [])
+    for validator in genesis["validators"]:
+        genesis_set.node_stakes[validator["node"]] += int(validator["stake"])
+        genesis_set.validator_stakes.append(int(validator["stake"]))
+        genesis_set.validator_nodes.append(validator["node"])
+    return Run(
+        seed=seed,
+        chain_id=chain_id,
+        genesis_time_ms=genesis["genesis_time_ms"],
+        api_ports=list(range(first_port, peer_port)),
+        validator_sets=[genesis_set],
+        wallet_count=settings.wallet_count,
+        tps=settings.tps,
+        start_ms=genesis["genesis_time_ms"],
+        end_ms=genesis["genesis_time_ms"],
+    )
