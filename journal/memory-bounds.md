@@ -73,3 +73,14 @@ shared quota with unfinished frames.
 - **A bug that only the benchmark found:** the first 8 KiB of a batch request were counted as a large
   head. Under the flood, 2% of ordinary batches got a 400. No functional test had sent a body while
   that quota was empty; one does now.
+
+## The 20-minute run
+
+The flood's wallet reached the reserve after 4 minutes, and memory had no new peak after that. The p99
+of 8.9 s missed the target of 8 s, at a load average of 65 to 190 on 32 cores. The first minute of an
+earlier run, at about 50, gave 6.2 s. Slots finalized 1.0 to 3.9 s after their start, equally on the node
+with the stalled clients and on one without, and in a sample of seven slots the first delivered its events
+at most 39 ms later. That points to provers waiting for CPU; a run on a quiet machine must confirm it.
+
+0.2% of the ordinary batches had to be sent to a second node, after a 429 or a closed connection. An
+idle connection counts as stalled, so a flood of connections closes it.
