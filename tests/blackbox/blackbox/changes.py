@@ -3,18 +3,21 @@
 import asyncio
 import json
 import shutil
+import signal
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
 from .client import fetch_sample, open_session
 from .cluster import Cluster, sleep_until
-from .processes import CommandError, run_command
-from .records import SLOT_MS, Run, ValidatorSet, get_time_ms
+from .devnet import generate_node_keys
+from .processes import CommandError, has_signal_handler, run_command
+from .records import Run, ValidatorSet, get_time_ms
 
 CHANGE_TIMEOUT_S = 150
 TWO_CHANGES_DURATION_MS = 120_000
 RETRY_INTERVAL_S = 1
+PEER_HEADER = "[[network.peers]]\n"
 
 
 @dataclass(frozen=True)
@@ -23,10 +26,11 @@ class PlannedChange:
     node_stakes: list[int]
     """The next epoch's stake of each node; 0 for one that is no member."""
     max_block_payments: int
+    rotated_node: int | None
 
 
 def draw_changes(run: Run) -> list[PlannedChange]:
-    """The first change adds the last node, the last change removes a node, and each moves stake."""
+    """Each moves stake. The first adds the last node and rotates keys; the last removes a node."""
     random = Random(f"changes/{run.seed}")
     duration_ms = run.end_ms - run.start_ms
     change_count = 2 if duration_ms >= TWO_CHANGES_DURATION_MS else 1
@@ -41,7 +45,11 @@ def draw_changes(run: Run) -> list[PlannedChange]:
             stakes[random.choice(genesis_nodes)] = 0
         offset_ms = int(duration_ms * 0.8 * (index + random.uniform(0.1, 0.6)) / change_count)
         block_limit = random.randrange(200_000, 262_144)
-        changes.append(PlannedChange(run.start_ms + offset_ms, list(stakes), block_limit))
+        staying_nodes = [node for node in genesis_nodes if stakes[node]]
+        rotated_node = random.choice(staying_nodes) if index == 0 else None
+        changes.append(
+            PlannedChange(run.start_ms + offset_ms, list(stakes), block_limit, rotated_node)
+        )
     return changes
 
 
@@ -61,7 +69,7 @@ def derive_next_set(current: ValidatorSet, change_file: Path, stakes: list[int])
 
 
 class Operators:
-    """The operators of all nodes. They retry each command, because nodes fail meanwhile."""
+    """Follows the runbook for all nodes, and retries each command because nodes fail meanwhile."""
 
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
@@ -70,6 +78,7 @@ class Operators:
         self.genesis_flag = f"--genesis={self.directory / 'genesis.json'}"
         self.random = Random(f"operators/{self.run.seed}")
         self.last_error = ""
+        self.key_files = [f"keys/node-{node}.key.json" for node in cluster.nodes]
 
     async def make_changes(self, changes: list[PlannedChange]) -> None:
         for epoch, change in enumerate(changes, 1):
@@ -87,6 +96,9 @@ class Operators:
     async def _make_change(self, change: PlannedChange, change_file: Path) -> None:
         current = self.run.validator_sets[-1]
         flags = self._list_proposal_flags(current, change)
+        rotated_nodes = [] if change.rotated_node is None else [change.rotated_node]
+        for node in rotated_nodes:
+            flags.append(f"--rotate={node}={await self._generate_next_keys(node)}")
         await self._retry_command("propose", self.genesis_flag, f"--out={change_file}", *flags)
         approvers: list[int] = []
         candidates = current.list_members()
@@ -99,16 +111,68 @@ class Operators:
         joiners = {node for node in self.cluster.absences if change.node_stakes[node]}
         for node in joiners:
             self.cluster.add_node(node)
-        accepted_files = await self._collect_acceptances(change, change_file, joiners)
+            member = json.loads(self._get_public_file(node).read_bytes())
+            entry = f'address = "{member["address"]}"\nidentity = "{member["identity"]}"\n'
+            for peer in self.cluster.nodes:
+                self._edit_configuration(peer, PEER_HEADER, PEER_HEADER + entry + PEER_HEADER)
+        old_key_lines = {node: self._add_next_key_file(node) for node in rotated_nodes}
+        await self._reload_nodes()
+        required_nodes = {*joiners, *rotated_nodes}
+        accepted_files = await self._collect_acceptances(change, change_file, required_nodes)
         next_set = derive_next_set(current, change_file, change.node_stakes)
         self.run.validator_sets.append(next_set)
-        while not await self._is_epoch_finalized(len(self.run.validator_sets) - 1):
+        while not await self._has_finalized_last_epoch(self._list_healthy_nodes()[0]):
             await self._try_command(self._list_healthy_nodes(), "submit", *accepted_files)
             await asyncio.sleep(RETRY_INTERVAL_S)
         next_set.finalized_ms = get_time_ms()
-        await asyncio.sleep(SLOT_MS / 1000)
+        for node, lines in old_key_lines.items():
+            self._retire_keys(node, lines)
+            await self._reload_nodes()
         for node in set(current.list_members()) - set(next_set.list_members()):
+            while not await self._has_finalized_last_epoch(node):
+                self.last_error = f"the leaving node {node} has no finality in the new epoch"
+                await asyncio.sleep(RETRY_INTERVAL_S)
             self.cluster.remove_node(node)
+
+    async def _generate_next_keys(self, node: int) -> Path:
+        """Return the public file. It is named after the first index that no node has."""
+        node_count = len(self.cluster.nodes)
+        peer_port = self.run.api_ports[node] + node_count
+        validator_count = self.run.validator_sets[-1].validator_nodes.count(node)
+        arguments = (self.directory / "keys", node_count, peer_port, validator_count)
+        await asyncio.to_thread(generate_node_keys, self.cluster.binary, *arguments)
+        return self._get_public_file(node_count)
+
+    def _add_next_key_file(self, node: int) -> str:
+        """Return the configuration lines that name both key files."""
+        old_line = f'key_file = "{self.key_files[node]}"'
+        self.key_files[node] = f"keys/node-{len(self.cluster.nodes)}.key.json"
+        lines = f'{old_line}\nnext_key_file = "{self.key_files[node]}"'
+        self._edit_configuration(node, old_line, lines)
+        return lines
+
+    def _retire_keys(self, node: int, old_key_lines: str) -> None:
+        self._edit_configuration(node, old_key_lines, f'key_file = "{self.key_files[node]}"')
+        old_member = json.loads((self.directory / "genesis.json").read_bytes())["nodes"][node]
+        new_member = json.loads(self._get_public_file(len(self.cluster.nodes)).read_bytes())
+        for peer in self.cluster.nodes:
+            self._edit_configuration(peer, old_member["identity"], new_member["identity"])
+
+    def _edit_configuration(self, node: int, old_text: str, new_text: str) -> None:
+        path = self.directory / f"node-{node}.toml"
+        temporary_file = path.with_suffix(".tmp")
+        temporary_file.write_text(path.read_text().replace(old_text, new_text, 1))
+        temporary_file.rename(path)
+
+    async def _reload_nodes(self) -> None:
+        """Send SIGHUP to the running processes. Later ones read the configuration as they start."""
+        for process in list(self.cluster.processes.values()):
+            while process.poll() is None and not has_signal_handler(process, signal.SIGHUP):
+                await asyncio.sleep(0.1)
+            process.send_signal(signal.SIGHUP)
+
+    def _get_public_file(self, index: int) -> Path:
+        return self.directory / "keys" / f"node-{index}.public.json"
 
     def _list_proposal_flags(self, current: ValidatorSet, change: PlannedChange) -> list[str]:
         flags = [f"--set=max_block_payments={change.max_block_payments}"]
@@ -118,15 +182,15 @@ class Operators:
             if stake == 0:
                 flags.append(f"--remove={node}")
             elif current.node_stakes[node] == 0:
-                flags.append(f"--add={self.directory}/keys/node-{node}.public.json={stake}")
+                flags.append(f"--add={self._get_public_file(node)}={stake}")
             else:
                 flags.append(f"--stake={node}={stake}")
         return flags
 
     async def _collect_acceptances(
-        self, change: PlannedChange, change_file: Path, joiners: set[int]
+        self, change: PlannedChange, change_file: Path, required_nodes: set[int]
     ) -> list[Path]:
-        """Each operator signs a copy. `joiners` sign first, so they are ready for their epoch."""
+        """Each operator signs a copy. `required_nodes` sign first, so they are ready in time."""
         stakes = change.node_stakes
         accepted_files: dict[int, Path] = {}
 
@@ -141,13 +205,14 @@ class Operators:
             healthy_nodes = self._list_healthy_nodes()
             await self._try_command(healthy_nodes, "submit", change_file)
             members = {node for node in healthy_nodes if stakes[node]}
-            nodes = joiners - accepted_files.keys() or members - accepted_files.keys()
+            nodes = required_nodes - accepted_files.keys() or members - accepted_files.keys()
             await asyncio.gather(*map(accept_change, nodes))
         return list(accepted_files.values())
 
-    async def _is_epoch_finalized(self, epoch: int) -> bool:
+    async def _has_finalized_last_epoch(self, node: int) -> bool:
+        epoch = len(self.run.validator_sets) - 1
         async with open_session(RETRY_INTERVAL_S) as session:
-            sample = await fetch_sample(session, self.run, self._list_healthy_nodes()[0])
+            sample = await fetch_sample(session, self.run, node)
         return sample.status is not None and sample.status.finalized.epoch >= epoch
 
     def _list_healthy_nodes(self) -> list[int]:
@@ -157,7 +222,7 @@ class Operators:
         return self.random.sample(nodes, len(nodes))
 
     def _get_key_flag(self, node: int) -> str:
-        return f"--key={self.directory}/keys/node-{node}.key.json"
+        return f"--key={self.directory / self.key_files[node]}"
 
     async def _retry_command(self, *arguments: str | Path) -> None:
         while not await self._try_command(self._list_healthy_nodes(), *arguments):

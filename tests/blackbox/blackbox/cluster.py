@@ -45,8 +45,12 @@ def copy_live_directory(source: Path, destination: Path) -> None:
 
 def overwrite_directory(source: Path, destination: Path) -> None:
     """Copy `source` as `rsync --inplace --delete` would: files that remain keep their inodes."""
-    for path in list(destination.rglob("*")):
-        if path.is_file() and not (source / path.relative_to(destination)).exists():
+    for path in sorted(destination.rglob("*"), reverse=True):
+        if (source / path.relative_to(destination)).exists():
+            continue
+        if path.is_dir():
+            path.rmdir()
+        else:
             path.unlink()
     shutil.copytree(source, destination, dirs_exist_ok=True)
 

@@ -32,23 +32,30 @@ def update_json_file(path: Path, **fields: str) -> None:
     path.write_text(json.dumps(json.loads(path.read_bytes()) | fields))
 
 
-def prepare_joiner(settings: Settings, directory: Path, api_port: int, peer_port: int) -> None:
-    """The ports are those of node 0. A fault file needs a devnet identity, so it gets one."""
-    node = settings.node_count
-    name, key_directory, larger_devnet = f"node-{node}", directory / "keys", directory / "larger"
-    flags = [
-        f"--out={key_directory}",
-        f"--address=127.0.0.1:{peer_port + node}",
-        f"--validators={settings.validator_count // settings.node_count}",
-    ]
-    subprocess.check_output([settings.binary, "keygen", "node", name, *flags])
-    sizes = {"nodes": node + 1, "validators": node + 1, "wallets": 1000}
-    write_devnet(settings.binary, {"dir": larger_devnet, **sizes})
+def generate_node_keys(
+    binary: Path, key_directory: Path, index: int, peer_port: int, validator_count: int
+) -> None:
+    """Write the key file and the public file of `node-<index>`.
+
+    A node with a fault file needs a devnet identity, so that of `index` replaces the random one.
+    """
+    name, larger_devnet = f"node-{index}", key_directory / "larger-devnet"
+    flags = [f"--address=127.0.0.1:{peer_port}", f"--validators={validator_count}"]
+    subprocess.check_output([binary, "keygen", "node", name, f"--out={key_directory}", *flags])
+    sizes = {"nodes": index + 1, "validators": index + 1, "wallets": 1000}
+    write_devnet(binary, {"dir": larger_devnet, **sizes})
     keys = json.loads((larger_devnet / "keys" / f"{name}.key.json").read_bytes())
-    member = json.loads((larger_devnet / "genesis.json").read_bytes())["nodes"][node]
+    member = json.loads((larger_devnet / "genesis.json").read_bytes())["nodes"][index]
     shutil.rmtree(larger_devnet)
     update_json_file(key_directory / f"{name}.key.json", identity_seed=keys["identity_seed"])
     update_json_file(key_directory / f"{name}.public.json", identity=member["identity"])
+
+
+def prepare_joiner(settings: Settings, directory: Path, api_port: int, peer_port: int) -> None:
+    """`api_port` and `peer_port` are those of node 0."""
+    node = settings.node_count
+    name, validator_count = f"node-{node}", settings.validator_count // settings.node_count
+    generate_node_keys(settings.binary, directory / "keys", node, peer_port + node, validator_count)
     configuration = (directory / "node-0.toml").read_text().replace("node-0", name)
     for port in (api_port, peer_port):
         configuration = configuration.replace(

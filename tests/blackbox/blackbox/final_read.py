@@ -139,7 +139,6 @@ def select_keys(history: History, node_count: int) -> list[dict[Route, list[str]
 
 
 async def read_final_state(history: History, nodes: list[int], tip_height: int) -> None:
-    await read_handovers(history, nodes)
     async with asyncio.TaskGroup() as tasks:
         for node, keys_by_route in zip(nodes, select_keys(history, len(nodes)), strict=True):
             tasks.create_task(read_node(history, node, tip_height, keys_by_route))

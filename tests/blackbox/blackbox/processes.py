@@ -36,12 +36,20 @@ async def run_command(*command: str | Path) -> bytes:
     return output
 
 
-def read_peak_rss_bytes(process: subprocess.Popen[bytes]) -> int:
-    """Return 0 if `process` has exited."""
+def read_status_field(process: subprocess.Popen[bytes], name: str) -> str:
+    """Return a field of /proc/PID/status, or "0" if `process` has exited."""
     if process.poll() is not None:
-        return 0
-    match = re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{process.pid}/status").read_text())
-    return int(match[1]) * 1024 if match else 0
+        return "0"
+    match = re.search(rf"{name}:\s*(\w+)", Path(f"/proc/{process.pid}/status").read_text())
+    return match[1] if match else "0"
+
+
+def read_peak_rss_bytes(process: subprocess.Popen[bytes]) -> int:
+    return int(read_status_field(process, "VmHWM")) * 1024
+
+
+def has_signal_handler(process: subprocess.Popen[bytes], signal_number: int) -> bool:
+    return bool(int(read_status_field(process, "SigCgt"), 16) >> (signal_number - 1) & 1)
 
 
 def start_process(command: list[str], log_file: Path) -> subprocess.Popen[bytes]:

@@ -13,7 +13,7 @@ from .changes import Operators, draw_changes
 from .client import fetch_sample, open_session
 from .cluster import Cluster
 from .devnet import Settings, prepare_devnet
-from .final_read import read_final_state, verify_receipts
+from .final_read import read_final_state, read_handovers, verify_receipts
 from .history import History
 from .observer import READ_TIMEOUT_S, Observer
 from .processes import kill_process, reserve_ports, start_process
@@ -86,6 +86,7 @@ async def drive_cluster(cluster: Cluster, duration_s: int, load_directory: Path)
     history.submissions = read_records(load_directory, "submissions-*.jsonl", Submission)
     history.queries += read_records(load_directory, "queries-*.jsonl", Query)
     shutil.rmtree(load_directory)
+    await read_handovers(history, cluster.list_present_nodes())
     if tip_height is not None:
         await read_final_state(history, cluster.list_present_nodes(), tip_height)
         await verify_receipts(history, cluster.binary, cluster.directory)
