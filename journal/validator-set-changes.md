@@ -19,7 +19,13 @@ Nothing could change after genesis. No operator could join or leave, a leaked ke
 
 The first five were known from the design. The sixth was in the first implementation, which enters an epoch on the proof alone, and which 530 random seeds had not exposed.
 
-MODEL_TABLE
+| Bounds | States for each invariant | Result |
+|---|--:|---|
+| 4 slots, rival terminal blocks, one liar in both sets | 0.65 to 0.78 million | Clean |
+| 2 slots, rival terminal blocks, unbounded disk losses | 8.3 to 9.5 million | Clean |
+| 3 slots, one terminal block, unbounded disk losses | | Stopped after 8 CPU-minutes |
+
+The first and the fourth draft need 3 slots with disk losses, so the model refutes them without showing that their replacement, R19, is clean at that bound.
 
 The first model did not finish in 200 s. It recorded every node's signed sources and watermarks for all invariants at once. Checking one invariant at a time gave 1.3 million states for 3 slots with a liar. Sorting the interchangeable nodes, and giving non-members no locks, cut that to 0.09 million.
 
@@ -55,3 +61,5 @@ A wiped node knows only genesis, where neither its own rotated key nor its peers
 - **A leaving node signed batches with the wrong key**, because it had no identity in the new set. In one seed all staying nodes were reconnecting with rotated keys, refused the repaired copy, and an acknowledged payment took 28 s. A node now signs with its last identity, and pools accept those of the previous epoch.
 - **Two recoveries in a row.** After a kill of all nodes, a terminal block is finalized by processes that are not `ready`, so they repeat R7. Finality resumed after 2.6 slots, but the next block was 5 slots after its parent. Proposers now hold a change back until their process has current finality. If the terminal block precedes the kill, the cost remains: skipping the second recovery is the fourth draft above.
 - **Growth on 20 Mbit/s uplinks** failed 3 of 530 seeds. One of them fails likewise with ten nodes from genesis and no change, so these fleets are no longer drawn with changes.
+
+A review found one more: the handover file is fsynced before the commit record, and a start did not resume the finalization. A power loss of all nodes between the two would have halted the chain. Kills at 42 points of a change had missed that window; a test now builds the state directly.

@@ -94,6 +94,7 @@ impl Chain {
             are_requests_due: false,
             has_failed: false,
         };
+        chain.finalize_terminal_block(None).unwrap_or_else(|error| chain.context.emit_error(error));
         if chain.is_state_at_tip() {
             chain.importer.import_restored_blocks(&mut chain.context);
         }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use slotfin_replica::{ReplicaStatus, SigningBlocker, SyncState};
-use slotfin_storage::MemoryDisk;
+use slotfin_storage::{DataDirectory, EpochStore, MemoryDisk};
 use slotfin_testkit::{
     conditions::FaultWindow,
     scenario::{FaultKind, PlannedChange, Scenario},
@@ -125,10 +125,26 @@ fn any_number_of_detected_rollbacks_waits_for_the_intact_nodes() {
     assert_all_nodes_rejoin(cluster);
 }
 
+/// Submits an accepted change that rotates the keys of `node` to that node.
+fn submit_rotation(cluster: &Cluster, node: u32) {
+    let planned =
+        PlannedChange { rotated_nodes: vec![NodeIndex(node)], ..PlannedChange::default() };
+    let mut signed = build_change(&cluster.spec, &planned, cluster.now);
+    let digest = Change::compute_acceptance_digest(&signed.change.compute_id());
+    signed.acceptances = (0..4).map(|index| sign_change(NodeIndex(index), digest)).collect();
+    let process = cluster.hosts[node as usize].get_running_process().unwrap();
+    process
+        .view
+        .get_epochs()
+        .submit_change(Arc::new(signed), cluster.spec.clock.get_slot(cluster.now))
+        .unwrap();
+}
+
 #[test]
 fn a_split_between_two_changes_ends_in_one_epoch() {
     let mut cluster = start_ready_cluster(4);
-    let partition_ms = 20_000;
+    // It ends in the slot of the two terminal blocks.
+    let partition_ms = 8_900;
     let nodes = vec![NodeIndex(0), NodeIndex(1)];
     let (start_ms, kind) = (cluster.now, FaultKind::Partition { one_way: false });
     cluster.fault_windows.push(FaultWindow {
@@ -138,28 +154,39 @@ fn a_split_between_two_changes_ends_in_one_epoch() {
         kind,
     });
     cluster.apply_faults();
-    for node in [0, 2] {
-        let planned =
-            PlannedChange { rotated_nodes: vec![NodeIndex(node)], ..PlannedChange::default() };
-        let mut signed = build_change(&cluster.spec, &planned, cluster.now);
-        let digest = Change::compute_acceptance_digest(&signed.change.compute_id());
-        signed.acceptances = (0..4).map(|index| sign_change(NodeIndex(index), digest)).collect();
-        let process = cluster.hosts[node as usize].get_running_process().unwrap();
-        process
-            .view
-            .get_epochs()
-            .submit_change(Arc::new(signed), cluster.spec.clock.get_slot(start_ms))
-            .unwrap();
-    }
+    [0, 2].into_iter().for_each(|node| submit_rotation(&cluster, node));
     cluster.run_until(start_ms + partition_ms);
     let [left, right] = [0, 2].map(|node| get_status(&cluster, node).head);
     assert!(
         left != right && [left.payment_count, right.payment_count] == [1, 1],
-        "expected rival terminal blocks"
+        "expected rival terminal blocks: {left:?}, {right:?}"
     );
     cluster.apply_faults();
     cluster.run_until(cluster.now + 16_000);
     let finalized = get_status(&cluster, 0).finalized;
     assert_eq!(finalized.round.to_epoch().0, 1);
     assert!((1..4).all(|node| get_status(&cluster, node).finalized == finalized));
+}
+
+#[test]
+fn all_nodes_continue_after_a_power_loss_between_the_handover_and_its_finalization() {
+    let mut cluster = start_ready_cluster(4);
+    submit_rotation(&cluster, 0);
+    let (disks, handover) = loop {
+        let disks: Vec<_> = cluster.hosts.iter().map(|host| host.disk.copy_deep()).collect();
+        cluster.run_until(cluster.now + 100);
+        let sets = cluster.hosts[0].get_running_process().unwrap().view.get_epochs().get_sets();
+        if let Some(handover) = sets.get_latest().handover.clone() {
+            break (disks, handover);
+        }
+        assert!(cluster.spec.clock.get_slot(cluster.now).0 < 10, "the change was not finalized");
+    };
+    for (node, disk) in (0..).zip(disks) {
+        let directory = DataDirectory::open(Arc::new(disk.clone()), &cluster.spec).unwrap();
+        EpochStore::new(&directory).save_handover(&handover).unwrap();
+        drop(directory);
+        restart_on_disk(&mut cluster, node, disk);
+    }
+    run_partition(&mut cluster, &[], 16_000);
+    assert!((0..4).all(|node| get_status(&cluster, node).finalized.round.to_epoch().0 == 1));
 }

@@ -51,12 +51,22 @@ impl Chain {
         spec: Arc<ChainSpec>,
         sender: Option<NodeIndex>,
     ) -> Result<(), ChainError> {
-        let proof = (spec.handover.as_ref().filter(|_| spec.epoch == self.context.spec.epoch + 1))
-            .map(|handover| Arc::new(handover.finality_proof.clone()));
-        let checkpoint =
-            proof.as_ref().and_then(|proof| proof.get_finalized(&self.context.spec.membership));
-        let Some((checkpoint, certificate)) = checkpoint.zip(proof) else { return Ok(()) };
         self.enter_epoch(spec);
+        self.finalize_terminal_block(sender)
+    }
+
+    /// Makes the previous epoch's terminal block a target, unless it is finalized. A start does this
+    /// too, because a handover is durable before its block.
+    pub(super) fn finalize_terminal_block(
+        &mut self,
+        sender: Option<NodeIndex>,
+    ) -> Result<(), ChainError> {
+        let Some(handover) = &self.context.spec.handover else { return Ok(()) };
+        let certificate = Arc::new(handover.finality_proof.clone());
+        let previous = self.context.sets.get_for_height(handover.header.height);
+        let Some(checkpoint) = certificate.get_finalized(&previous.membership) else {
+            return Ok(());
+        };
         self.cancel_sync_to_earlier_anchor(checkpoint);
         let finality = CertifiedCheckpoint { checkpoint, certificate };
         self.finality.add_target(
