@@ -200,12 +200,12 @@ impl FailureDetector {
     }
 
     /// Gives `peer`, which sent something invalid, no duties for `EXCLUSION_SLOTS`.
-    pub fn exclude_peer(&mut self, context: &mut Context, peer: NodeIndex) {
+    pub fn exclude_peer(&mut self, context: &mut Context, peer: NodeIndex, reason: &str) {
         let excluded_until = context.slot() + EXCLUSION_SLOTS;
         if std::mem::replace(&mut self.get_peer_mut(peer).excluded_until, excluded_until)
             <= context.slot()
         {
-            tracing::warn!(%peer, %excluded_until, "peer misbehaved and is excluded from duties");
+            tracing::warn!(%peer, %excluded_until, reason, "peer misbehaved and is excluded from duties");
         }
         context.request_scan();
     }

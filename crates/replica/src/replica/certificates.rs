@@ -200,7 +200,7 @@ impl Replica {
     /// Acts on the `outcome` of an input to `certificate_sync`, and adopts its verified certificates.
     pub(super) fn continue_certificate_sync(&mut self, outcome: Result<(), FaultyPeer>) {
         if let Err(FaultyPeer(peer)) = outcome {
-            self.detector.exclude_peer(&mut self.context, peer);
+            self.detector.exclude_peer(&mut self.context, peer, "invalid certificate");
         }
         while let Some((certificate, sender)) = self.certificate_sync.poll_certificate(
             &mut self.context,

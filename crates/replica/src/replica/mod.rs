@@ -252,7 +252,7 @@ impl Replica {
                     self.certificate_server.queue_pull(peer, held);
                     self.serve_due_pulls();
                 }
-                Err(_) => self.detector.exclude_peer(&mut self.context, peer),
+                Err(_) => self.detector.exclude_peer(&mut self.context, peer, "malformed message"),
             },
             Topic::Certificates if !is_relayed => self.handle_certificate_packet(peer, &packet),
             Topic::Partials | Topic::PartialControl => {
@@ -341,7 +341,7 @@ impl Replica {
                 AggregatorOutput::Counted(partial) => self.count_partial(partial),
                 AggregatorOutput::Root(root) => self.handle_root_proof(root),
                 AggregatorOutput::PeerFault(peer) => {
-                    self.detector.exclude_peer(&mut self.context, peer)
+                    self.detector.exclude_peer(&mut self.context, peer, "invalid or withheld proof")
                 }
             }
         }

@@ -71,9 +71,9 @@ fn a_peer_that_is_behind_or_cannot_sign_is_not_live() {
 #[test]
 fn exclusions_never_take_away_the_quorum() {
     let (mut context, mut detector) = create_connected_detector();
-    detector.exclude_peer(&mut context, NodeIndex(1));
+    detector.exclude_peer(&mut context, NodeIndex(1), "test");
     assert_eq!(list_live_nodes(&context, &mut detector, 0), [0, 2, 3]);
-    detector.exclude_peer(&mut context, NodeIndex(2));
+    detector.exclude_peer(&mut context, NodeIndex(2), "test");
     assert_eq!(list_live_nodes(&context, &mut detector, 0), [0, 1, 2, 3]);
 }
 
