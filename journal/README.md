@@ -6,6 +6,7 @@ One entry for each design decision: the problem, the options with their figures,
 
 - [protocol-family](protocol-family.md): why 3SF-mini cannot keep the promises.
 - [proposers-and-split-votes](proposers-and-split-votes.md): backup proposers, and recovery from split votes.
+- [pre-vote](pre-vote.md): agreeing on the block before the vote, and demoting liars.
 - [starved-nodes](starved-nodes.md): a feedback loop in certificate pulls, and slots lost for lack of CPU.
 - [status-scaling](status-scaling.md): what all-to-all statuses cost up to 4,096 nodes.
 - [recovery-rule](recovery-rule.md): a fork in R7 on seven nodes, and the rule that replaced it.

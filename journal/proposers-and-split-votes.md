@@ -1,5 +1,7 @@
 # When to vote, and how to end a split
 
+The [pre-vote](pre-vote.md) has since replaced the voting times and the waits below.
+
 Figures are from `slotfin simulate FILE --payment-scale 1000`, 30 seeds each, `reference` profile.
 
 ## Voting for a backup's block
