@@ -6,12 +6,12 @@ use axum::{Extension, Json, extract::State, response::Response};
 use bytes::Bytes;
 use slotfin_types::{
     ApprovedChange, Epoch, Handover, SignedChange,
-    api::ErrorResponse,
+    api::{ErrorCode, ErrorResponse},
     set_summary::{PendingChange, SetSummary, ValidatorsResponse},
 };
 
 use super::{DataRouteErrors, submission::parse_body};
-use crate::{ApiResult, Backend, parameters::QueryParameters, state::SharedState};
+use crate::{ApiError, ApiResult, Backend, parameters::QueryParameters, state::SharedState};
 
 fn describe_change(backend: &dyn Backend, approved: &ApprovedChange) -> PendingChange {
     let ApprovedChange { signed, id, next_set, is_accepted, .. } = approved;
@@ -25,7 +25,11 @@ fn describe_change(backend: &dyn Backend, approved: &ApprovedChange) -> PendingC
 }
 
 pub(super) fn parse_first_epoch(query: &QueryParameters) -> ApiResult<Epoch> {
-    Ok(Epoch(query.parse_value("from_epoch")?.unwrap_or(0)))
+    // The description gives it the format `int32`.
+    let epoch: i32 = query.parse_value("from_epoch")?.unwrap_or(0);
+    epoch.try_into().map(Epoch).map_err(|_| {
+        ApiError::new(ErrorCode::Malformed, format!("from_epoch is {epoch}, expected at least 0"))
+    })
 }
 
 /// The current validator set and its pending change, as far as this node knows them.
