@@ -141,9 +141,7 @@ impl BlockCache {
         if is_live {
             return Ok(BlockJson::new(run_blocking(read).await??, None));
         }
-        // A change can allow larger blocks than those that the capacity was chosen for.
-        let max_count = self.backend.get_spec().genesis.max_block_payments;
-        let payment_count = self.read_header(height).await?.payment_count.min(max_count);
+        let payment_count = self.read_header(height).await?.payment_count;
         let memory_permit = self.acquire_memory(payment_count).await?;
         Ok(BlockJson::new(self.reads.run_read(read).await?, Some(memory_permit)))
     }
