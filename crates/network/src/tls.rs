@@ -10,7 +10,9 @@ use rustls::{
         AlwaysResolvesClientRawPublicKeys, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
-    crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key},
+    crypto::{
+        CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key,
+    },
     pki_types::{CertificateDer, ServerName, UnixTime},
     server::{
         AlwaysResolvesServerRawPublicKeys,
@@ -63,7 +65,9 @@ pub(crate) struct TlsEndpoint {
 impl TlsEndpoint {
     /// Sessions are never resumed, so each connection proves possession of the key anew.
     pub fn new(seed: &[u8; 32], allowed_identities: HashSet<NodeIdentity>) -> Result<Self, Error> {
-        let provider = Arc::new(aws_lc_rs::default_provider());
+        // With the default groups, a dialer also computes a P-384 key share that is never used.
+        let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768];
+        let provider = Arc::new(CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() });
         let algorithms = provider.signature_verification_algorithms;
         let verifier = Arc::new(IdentityVerifier { allowed_identities, algorithms });
         let key = Arc::new(load_key(seed)?);
