@@ -42,7 +42,8 @@ One entry for each design decision: the problem, the options with their figures,
 ## Node and clients
 
 - [shared-core](shared-core.md): one core under the node and the simulator, the signer, and Byzantine behavior as interceptors.
-- [transport](transport.md): connections, stall detection and fault injection.
+- [transport](transport.md): connections, stall detection, fault injection, and 999 peers at once.
+- [wide-area-transport](wide-area-transport.md): TCP with BBR against QUIC, under delay and loss.
 - [node-start-up](node-start-up.md): start-up time with 65,536 validators.
 - [http-server](http-server.md): limits and the cost of a request.
 - [acknowledgement-latency](acknowledgement-latency.md): the stages of an acknowledgement, and the CPU budget of the intake threads.

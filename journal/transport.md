@@ -54,3 +54,39 @@ Acknowledgements carry no sequence number, so a late one for earlier data also c
 writer that is then blocked on a full socket is caught only by the 10 s write timeout, and a dialer
 that is over its quota notices the close only when it reads or sends again. Nothing could have been
 delivered in the meantime, and delivery resumes with the consumer, so the test now checks that.
+
+## 999 peers at once
+
+A node with two cores has one network thread. At start-up it completes 3,996 handshakes, and 2,800
+after a partition from 700 peers, at about 0.7 ms each. Established connections waited behind them in
+the same run queue, for longer than the probe and stall timeouts. Each lost session added four more
+handshakes, so that two start-ups of three had not finished after 20 s.
+
+`cargo bench -p slotfin-network --bench many_peers` runs one transport on two cores beside two
+spinning threads, with 120 ms of round trip, and 1,000 probes and 2,000 batches a second each way.
+These are three runs of each version. The machine's load average was above 100 on 32 cores, so trust
+the counts and the CPU time more than the durations.
+
+| | Before (27841db) | After |
+|---|--:|--:|
+| Start-up: sessions ended | 130 to 859 | 14 to 24 |
+| Start-up: duration | 9.7 s, and twice over 20 s | 6.0 to 9.2 s |
+| Start-up: p99 of probes | 3.9 to 8.7 s | 0.3 to 1.0 s |
+| Heal: sessions ended | 58 to 98 | 10 to 136 |
+| Heal: duration | 6.8 to 10.8 s | 5.4 to 7.4 s |
+| Heal: p99 of probes | 2.5 to 3.6 s | 0.4 to 1.0 s |
+| Cores in steady state | 0.31 (one run) | 0.24 to 0.27 |
+| Cores while all peers refuse connections | 0.21 to 0.25 | 0.12 to 0.16 |
+| Most MiB at the end of a phase | 91 | 114 |
+
+- **TLS handshakes have their own thread,** and their timeout grows by 10 ms for each node. These two
+  were not measured apart.
+- **The acknowledgement delay grows** to 1.4 s, and the stall timeout to 4 s. A connection carries two
+  batches a second, so nearly half of the 400 ms delays ended in a packet of their own. This is the
+  steady-state row, whose gain is near the noise. A stalled connection is replaced 2 s later.
+- **A resolved address is reused for 5 s.** This is the row with refused connections.
+- **One key exchange group.** An unused P-384 key share took 7% of a start-up's profile.
+
+Left as it is: crossed dials can still end a new session, which is the likely cause of those that
+remain. Resolving 999 host names at once starts about 120 threads. A limit on them would let names
+that time out delay all others.
