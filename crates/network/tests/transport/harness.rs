@@ -23,7 +23,9 @@ use tokio::runtime::Runtime;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn derive_seed(node: usize) -> [u8; 32] {
-    std::array::from_fn(|index| (node as u16).to_le_bytes()[index % 2])
+    let mut seed = [node as u8; 32];
+    seed[0] ^= (node >> 8) as u8;
+    seed
 }
 
 pub fn get_identity(node: usize) -> NodeIdentity {
