@@ -30,6 +30,8 @@ One entry for each design decision: the problem, the options with their figures,
 ## Payments, chain and storage
 
 - [payment-pool](payment-pool.md): named batches, sealing and admission.
+- [replicated-acknowledgements](replicated-acknowledgements.md): exact and sampled receipts, and why holders write to disk.
+- [batch-flow-control](batch-flow-control.md): hash-chained batches, the send window, fair blocks, floods and omissions.
 - [overload-control](overload-control.md): the adaptive block limit, thread priorities, and measured capacity.
 - [payment-signatures](payment-signatures.md): Ed25519 without AVX-512 IFMA, and pacing admission when CPU is short.
 - [memory-bounds](memory-bounds.md): state limits as admission rules, and one budget for buffers.

@@ -182,3 +182,20 @@ fn intake_segments_are_intact_with_and_without_prewritten_zeros() {
         assert_eq!(replayed, payments);
     }
 }
+
+#[test]
+fn only_closed_intake_segments_without_pending_batches_are_dropped() {
+    let (disk, payment) = (MemoryDisk::default(), make_payment(&mut make_random(0), 99));
+    let mut log = IntakeLog::open(&open_directory(&disk).unwrap(), Slot(0), drop).unwrap();
+    let numbers =
+        [110_000, 110_000, 1].map(|count| log.append(&vec![payment; count], b"seals").unwrap());
+    assert_eq!(numbers, [0, 1, 2]);
+    log.drop_unneeded(|number| number == 1).unwrap();
+    drop(log);
+    let mut records = Vec::new();
+    IntakeLog::open(&open_directory(&disk).unwrap(), Slot(0), |record| {
+        records.push((record.segment_number, record.seals))
+    })
+    .unwrap();
+    assert_eq!(records, [1, 2].map(|number| (number, b"seals".to_vec())));
+}

@@ -1,0 +1,64 @@
+# Batch ids, flow control and fair blocks
+
+At eacad40 one burst on a 20 Mbit/s uplink gave lag 5 to 10 and 22,836 expired payments, with nothing
+refused. A member could also reuse a batch name, or have its batches charged to the node that served them.
+
+## Ids without large manifests
+
+Manifest sizes by arithmetic, at 3,000 tx/s:
+
+| Manifest lists | 16 nodes | 1,000 nodes | Commits to contents |
+|---|--:|--:|---|
+| Ranges of names (before) | 0.2 KB | 14 KB | no |
+| A 32-byte hash for each batch | 77 KB | 150 KB | yes |
+| **The last id of each run in a hash chain** | 0.5 KB | 30 KB | yes |
+
+The id hashes the Merkle leaves that a node computes anyway. The origin's signature is verified only when
+another node serves the batch, because the transport has authenticated the origin otherwise. Verifying
+all would cost about 3% of a core at 16 nodes.
+
+Requests name sequence numbers and not ids. Successive reports end in different ids over the same gap,
+so requests by id would overlap, and conflicting batches would spread to every node.
+
+## The send window
+
+A window that grows from a small start would refuse a payroll of 10,000 payments at 120 ms RTT. It
+therefore starts wide, closes while the oldest batch is 200 ms late, and then restarts from half of the
+measured capacity. Each later rule came from a failed run:
+
+| Failure | Cause | Rule | Result |
+|---|---|---|---|
+| `uplink-restart.toml`, simulated: not ready after 60 s, p99 35.7 s from the acknowledgement | The returning node received each payment as a batch and again in a block. The spare bandwidth equalled the load. | Keep proposals whose batches are held, and download only the other blocks. | passes, 5.8 s |
+| `uplink-overload.toml`, simulated: 456 expired | Retries were admitted just before their expiry slot. | Under congestion, refuse a payment within 1.5 s of it. | 0 on real processes |
+| Both files on real processes: one node at clock lag 5 to 7, p99 20 to 26 s | A node requested batches that were only queued. The answers queued behind them, and then it downloaded the body too. | Ask no congested peer for a queued batch. | both pass; 1 body download in place of 13 |
+| Random seed 24: lag 4 | A node with 62% of stake and a full uplink proposed batches that nobody could fetch. | Over a stalled uplink, propose only what peers hold. | passes |
+| Seed 643: overdue payments | A node with 47% of stake was its own replica. | An acknowledgement needs a second holder. | passes |
+| Seed 3747: a node lagged for 75 s | A node that is a quorum alone confirmed its own batches, so it had no window. | The window waits for one peer. | 40 s: still fails, because the node admits freely while no peer is reachable |
+
+The simulator passed the third case, so real processes remain necessary for congestion. Releasing all
+earlier batches with each confirmation, as TCP does, was a wrong guess: new batches then took the uplink
+that the repair of lost ones needed.
+
+## Fair blocks
+
+The plan shared a whole block by stake. A busy honest origin may have admitted 1.5 blocks when a flood
+begins, and at a sixteenth of each block those acknowledged payments would wait 24 slots. Half of a block
+therefore goes by age. This is an argument; the pure form was not built.
+
+## Floods
+
+Fair shares and memory quotas gave honest payments a p99 of 5.9 s under `flood` in the simulator, which
+charges nothing for payment signatures. On 16 real nodes with two cores each it was 16.0 s, with lag 7:
+every block was full, and that alone exceeded the CPU. A fixed rate limit by stake would also limit an
+honest gateway. Nodes now restrict an origin only after it has broken a rule of admission.
+
+A member that floods with funded payments and obeys admission cannot be told from a busy entry node. It
+causes the latency of an overload. A member can also provoke the restriction at some nodes only, which
+then fetch its batches from the proposer. Neither was measured.
+
+## Omissions
+
+Without a rule, four censoring proposers in a row occur in over 1% of slots. A voter flags a block only
+for batches that two thirds of stake reported 600 ms before the slot, which leaves an honest proposer time
+to repair a batch that its origin withheld. `censor` alternates between empty blocks and omitting only the
+last 850 ms. With just under a third of stake, honest payments have a simulated p99 of 5.6 s.
