@@ -39,6 +39,15 @@ The simulator passed the third case, so real processes remain necessary for cong
 earlier batches with each confirmation, as TCP does, was a wrong guess: new batches then took the uplink
 that the repair of lost ones needed.
 
+## Admission by the measured rate
+
+With `max_block_payments` at 2^20 and 150,000 tx/s offered to 16 real nodes, 98,781 tx/s were finalized,
+but 1.6 million acknowledged payments were overdue. Blocks above about 450,000 payments were validated too
+late and lost to small backup blocks, while admission still allowed a backlog of 1.5 full blocks. Admission
+now counts in the payments that recent slots finalized while others waited. A large block that loses also
+sets a ceiling on the block limit, which regains 3% in each slot. Both rules have unit tests only; the
+simulator charges no time for execution.
+
 ## Fair blocks
 
 The plan shared a whole block by stake. A busy honest origin may have admitted 1.5 blocks when a flood

@@ -2,6 +2,8 @@
 //! of payments that this node has been measured to process in time. It bounds the node's own
 //! blocks, and through the backlog thresholds its admission.
 
+use std::collections::BTreeMap;
+
 use slotfin_types::Slot;
 
 /// The limit's floor, which holds several batches of any size.
@@ -12,19 +14,33 @@ const PROCESSING_BUDGET_MS: u64 = 1_600;
 /// A block is halved for each such delay after the start of its slot, at most `MAX_HALVINGS` times.
 const HALVING_DELAY_MS: u64 = 300;
 const MAX_HALVINGS: u64 = 3;
+/// A lost block below this fraction of `max_block_payments` was probably not lost for its size.
+const LARGE_BLOCK_DIVISOR: usize = 4;
+/// The ceiling regains this fraction with each finalized block.
+const CEILING_GROWTH_DIVISOR: usize = 32;
 
 pub(crate) struct BlockLimit {
     payment_count: usize,
     max_payment_count: usize,
     /// The last slot in which the finality lag lowered the limit.
     lag_slot: Slot,
+    /// Keeps the limit below the size of a block that was recently validated too late to win.
+    ceiling: usize,
+    /// The size of the largest proposal of each undecided slot.
+    proposal_sizes: BTreeMap<Slot, usize>,
 }
 
 impl BlockLimit {
     /// Starts at the maximum: until the first measurement, the rate of signature verification
     /// bounds what a slow node admits.
     pub fn new(max_payment_count: usize) -> Self {
-        Self { payment_count: max_payment_count, max_payment_count, lag_slot: Slot(0) }
+        Self {
+            payment_count: max_payment_count,
+            max_payment_count,
+            lag_slot: Slot(0),
+            ceiling: max_payment_count,
+            proposal_sizes: BTreeMap::new(),
+        }
     }
 
     pub fn get_payment_count(&self) -> usize {
@@ -61,8 +77,27 @@ impl BlockLimit {
         }
     }
 
+    pub fn record_proposal(&mut self, slot: Slot, payment_count: usize) {
+        if payment_count >= self.max_payment_count / LARGE_BLOCK_DIVISOR {
+            let size = self.proposal_sizes.entry(slot).or_default();
+            *size = payment_count.max(*size);
+        }
+    }
+
+    /// If a large proposal lost `slot` to a much smaller block, limits blocks to three quarters of it.
+    pub fn record_finalized(&mut self, slot: Slot, payment_count: usize) {
+        let reduced_count = self.proposal_sizes.get(&slot).map(|size| size / 4 * 3);
+        self.proposal_sizes = self.proposal_sizes.split_off(&(slot + 1));
+        self.ceiling = match reduced_count.filter(|count| payment_count < *count) {
+            Some(count) => count.min(self.ceiling),
+            None => (self.ceiling + self.ceiling.div_ceil(CEILING_GROWTH_DIVISOR))
+                .min(self.max_payment_count),
+        };
+        self.payment_count = self.clamp_count(self.payment_count);
+    }
+
     fn clamp_count(&self, payment_count: usize) -> usize {
-        payment_count.max(MIN_BLOCK_PAYMENTS).min(self.max_payment_count)
+        payment_count.min(self.ceiling).max(MIN_BLOCK_PAYMENTS).min(self.max_payment_count)
     }
 }
 
@@ -79,6 +114,22 @@ mod tests {
         assert_eq!(limit.get_payment_count(), MAX_COUNT);
         limit.record_processing(36_000, 60_000);
         assert!((3 * 36_000..MAX_COUNT).contains(&limit.get_payment_count()));
+    }
+
+    #[test]
+    fn a_large_block_that_loses_its_slot_lowers_the_limit_for_several_slots() {
+        let mut limit = BlockLimit::new(MAX_COUNT);
+        for (slot, proposed_count, finalized_count, expected_count) in [
+            (1, 36_000, 0, MAX_COUNT),
+            (2, 200_000, 200_000, MAX_COUNT),
+            (3, 200_000, 60_000, 150_000),
+            (4, 150_000, 150_000, 154_688),
+        ] {
+            limit.record_proposal(Slot(slot), proposed_count);
+            limit.record_finalized(Slot(slot), finalized_count);
+            limit.record_processing(finalized_count, 0);
+            assert_eq!(limit.get_payment_count(), expected_count);
+        }
     }
 
     #[test]

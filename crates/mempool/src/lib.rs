@@ -10,6 +10,7 @@
 mod admission;
 mod availability;
 mod block_limit;
+mod drain_rate;
 mod group_commit;
 mod inbound_links;
 mod intake;

@@ -86,6 +86,7 @@ impl PaymentPool {
 
         let used = selected.0.iter().zip(&is_used).filter(|(_, is_used)| **is_used);
         let (seals, mut pool) = (used.map(|(batch, _)| &batch.seal), self.lock_pool());
+        pool.block_limit.record_proposal(slot, executed.ids.len());
         for seal in seals.clone() {
             if let Some(key) = pool.store.find_batch(&seal.id).map(|batch| batch.handle.key) {
                 pool.store.mark_proposed(key, slot);
@@ -109,6 +110,9 @@ impl PaymentPool {
         if !missing_positions.is_empty() {
             return pool.request_proposed(now, header, &missing_positions);
         }
+        let held_count: usize = keys.iter().map(|key| pool.store[*key].pending_count).sum();
+        pool.block_limit
+            .record_proposal(header.slot, held_count.min(header.payment_count as usize));
         keys.iter().for_each(|key| pool.store.mark_proposed(*key, header.slot));
         let batches = keys.into_iter().filter_map(|key| pool.store[key].share_contents());
         Resolution::Ready(Candidates(batches.collect()))
@@ -117,18 +121,12 @@ impl PaymentPool {
     /// Whether an imported block is under half of this node's limit, and yet omits a payment that a
     /// quorum reported well before the block's slot. Limits differ between nodes, hence the half.
     pub fn omits_payments(&self, now: UnixMs, ledger: &Ledger, executed: &ExecutedBlock) -> bool {
-        let (header, clock) = (&executed.block.header, self.0.clock);
+        let header = &executed.block.header;
         if 2 * header.payment_count as usize >= self.get_block_limit_at(now, header.slot) {
             return false;
         }
-        let cutoff_time =
-            clock.get_slot_start(header.slot).saturating_sub(clock.timing.inclusion_margin_ms());
         let pool = self.lock_pool();
-        let is_expected = |batch: &&Batch| {
-            matches!(batch.status.availability, Availability::Quorum(time) if time <= cutoff_time)
-                && !pool.penalties.is_faulty(batch.owner)
-                && !batch.status.has_unknown_sender
-        };
+        let is_expected = |batch: &&Batch| pool.is_expected_in_block(batch, header.slot);
         let expected = Vec::from_iter(
             pool.store.iter_retained().filter(is_expected).map(|batch| batch.payments.clone()),
         );
@@ -149,6 +147,7 @@ impl PaymentPool {
             MutexGuard::bump(&mut pool);
         }
         pool.sweep_batches(&self.0.state.lock_state(), executed.block.header.slot);
+        pool.record_finalized_block(executed.block.header.slot, executed.ids.len());
     }
 
     /// Removes the payments that the finalized state has decided, after `Ledger::install_state`.
@@ -268,6 +267,25 @@ impl PoolParts {
                 .any(|position| !holders.iter().any(|peer| is_usable(*position, *peer)));
         let requests = self.address_requests(self.spec.clock.get_slot(now), requests);
         Resolution::Missing { requests, is_arriving }
+    }
+
+    fn record_finalized_block(&mut self, slot: Slot, payment_count: usize) {
+        let remaining =
+            self.store.iter_retained().filter(|batch| self.is_expected_in_block(batch, slot));
+        let remaining_count = remaining.map(|batch| batch.pending_count).sum();
+        let max_block_payments = self.spec.set.parameters.max_block_payments as usize;
+        self.drain_rate.record_block(slot, payment_count, remaining_count, max_block_payments);
+        self.block_limit.record_finalized(slot, payment_count);
+    }
+
+    /// Whether an honest proposer of `slot` with capacity left would include `batch`.
+    fn is_expected_in_block(&self, batch: &Batch, slot: Slot) -> bool {
+        let clock = self.spec.clock;
+        let cutoff_time =
+            clock.get_slot_start(slot).saturating_sub(clock.timing.inclusion_margin_ms());
+        matches!(batch.status.availability, Availability::Quorum(time) if time <= cutoff_time)
+            && !self.penalties.is_faulty(batch.owner)
+            && !batch.status.has_unknown_sender
     }
 
     fn sweep_batches(&mut self, state: &FinalizedState, slot: Slot) {

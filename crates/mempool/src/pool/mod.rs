@@ -29,6 +29,7 @@ pub use durability::LogWrite;
 use crate::admission::{AdmissionControl, RESERVED_BLOCKS};
 use crate::availability::AvailabilityTracker;
 use crate::block_limit::BlockLimit;
+use crate::drain_rate::DrainRate;
 use crate::group_commit::GroupCommit;
 use crate::inbound_links::InboundLinks;
 use crate::memory::{MemoryQuota, Owner};
@@ -55,6 +56,7 @@ struct PoolParts {
     /// The last slot in which a state limit refused a submission.
     limited_slot: Option<Slot>,
     block_limit: BlockLimit,
+    drain_rate: DrainRate,
     sealer: Sealer,
     commit: GroupCommit,
     replication: ReplicationRule,
@@ -89,6 +91,7 @@ impl PoolParts {
             node: *node,
             sealer: Sealer::new(spec.clone(), keys.clone(), *node, rng.random()),
             rng,
+            drain_rate: DrainRate::default(),
             penalties: OriginPenalties::default(),
             links: InboundLinks::default(),
             commit: GroupCommit::default(),

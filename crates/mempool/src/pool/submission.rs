@@ -134,7 +134,7 @@ impl PoolParts {
     fn get_backlog(&self) -> Backlog {
         let owner = Owner::Node(self.node);
         Backlog {
-            block_limit: self.block_limit.get_payment_count(),
+            block_limit: self.drain_rate.limit_block_size(self.block_limit.get_payment_count()),
             pending_count: self.store.pending_count().saturating_sub(self.unproposable_count),
             waiting_count: self.store.waiting_count().saturating_sub(self.unproposable_count),
             own_waiting_count: self.store.get_waiting_count(owner),
