@@ -15,7 +15,7 @@ use std::sync::LazyLock;
 
 use axum::{
     Json, Router,
-    extract::{FromRequestParts, MatchedPath},
+    extract::{DefaultBodyLimit, FromRequestParts, MatchedPath},
     http::{Method, Uri, request::Parts},
     middleware::from_extractor,
 };
@@ -86,6 +86,8 @@ fn build_documented_routes() -> OpenApiRouter<SharedState> {
 pub(crate) fn build_router(state: SharedState) -> Router {
     Router::from(build_documented_routes())
         .route_layer(from_extractor::<DocumentedQuery>())
+        // `Limits::read_body` has applied the limit of the route.
+        .route_layer(DefaultBodyLimit::disable())
         .merge(dashboard::build_router())
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 
 use futures_util::future::join_all;
 use slotfin_api::ApiConfig;
-use slotfin_types::api::ErrorCode;
+use slotfin_types::{NodeIndex, NodeUpdate, SignedChange, ValidatorEntry, api::ErrorCode};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -128,4 +128,26 @@ async fn a_client_that_closes_its_sending_side_gets_its_answer() {
     let mut socket = send_bytes(&server, request.as_bytes()).await;
     socket.shutdown().await.unwrap();
     assert!(read_until_closed(socket).await.starts_with("HTTP/1.1 200"));
+}
+
+#[tokio::test]
+async fn the_largest_change_reaches_the_node_and_a_larger_body_does_not() {
+    let (public_key, proof_of_possession, name, identity, operator_key) = Default::default();
+    let validators =
+        vec![ValidatorEntry { public_key, proof_of_possession, stake: 1 << 48 }; 36_800];
+    let mut signed = SignedChange::default();
+    signed.change.nodes.push(NodeUpdate {
+        node: NodeIndex(1),
+        name,
+        identity,
+        operator_key,
+        validators,
+    });
+    let server = TestServer::start();
+    let response = server.post("/v1/changes", serde_json::to_vec(&signed).unwrap()).await;
+    assert_error(response, 422, ErrorCode::InvalidChange, &["refused by the fake node"]).await;
+
+    let head = b"POST /v1/changes HTTP/1.1\r\nContent-Length: 16777217\r\n\r\n";
+    let response = read_until_closed(send_bytes(&server, head).await).await;
+    assert!(response.starts_with("HTTP/1.1 413") && response.contains("too_large"), "{response}");
 }
