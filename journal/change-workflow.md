@@ -63,3 +63,8 @@ block took 7.6 s. That block has no child until it is final, so the next slot st
   rotation. In fact its configuration listed only the nodes of genesis, and the joiner with half of the
   stake dialed the old address. A change carries no addresses, so the runbook has every operator add a
   joiner to `network.peers`.
+- The first run of `grow.toml` failed: every node refused its 4.4 MB change with 413. The route's own
+  limit is 16 MiB, but the HTTP framework applied its default of 2 MB as well, and no test had exceeded
+  1.5 MB. A test now posts the largest change. With 12,288 new validators on two of six local nodes, a
+  change took 61 s from approval to acceptance, and left no slot without a block. That run's p99 was
+  13.4 s, because the later slots of so uneven a set finalized late too.
