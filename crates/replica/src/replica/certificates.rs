@@ -130,7 +130,10 @@ impl Replica {
         self.locks.save_best_lock(&mut self.context, &self.fork_choice);
         self.fetch_justified_blocks(None);
         let slot = checkpoint.round.to_slot();
-        self.readiness.record_finalized(slot, self.context.slot());
+        // R19: an earlier set can finalize its terminal block again at any later time.
+        if checkpoint.round.to_epoch() == self.context.spec().epoch {
+            self.readiness.record_finalized(slot, self.context.slot());
+        }
         self.slot_log.record_time(slot, self.context.now(), |record| &mut record.finalized_ms);
     }
 

@@ -91,7 +91,7 @@ impl Harness {
             pre_vote @ ControlMessage::PreVote(_) if self.are_peers_pre_voting => pre_vote,
             _ => return None,
         };
-        Some(Packet::new(Topic::Control, packet.slot, &reply))
+        Some(Packet { epoch: packet.epoch, ..Packet::new(Topic::Control, packet.slot, &reply) })
     }
 
     fn drain_outputs(&mut self) {

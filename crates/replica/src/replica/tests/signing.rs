@@ -155,3 +155,28 @@ fn a_prepared_confirm_vote_is_released_only_after_its_lock_is_witnessed() {
     harness.run_until(SLOT_START_MS + 1_500);
     assert_eq!(list_steps(&harness), ["prepare", "save", "release"]);
 }
+
+/// R19. The old set can finalize its terminal block again after later epochs have ended.
+#[test]
+fn the_finality_of_a_terminal_block_does_not_make_the_node_ready() {
+    let mut harness = Harness::new(1);
+    harness.run_until(SLOT_START_MS);
+    let mut spec = ChainSpec::clone(harness.replica.context.spec());
+    (spec.epoch, spec.anchor.round) = (Epoch(1), Epoch(1).to_anchor_round());
+    let checkpoint = Checkpoint { round: SLOT.to_vote_round(), ..spec.anchor };
+    let finalized = ChainEvent::Finalized {
+        checkpoint,
+        header: spec.genesis_header,
+        proof: Default::default(),
+    };
+    for event in [ChainEvent::EpochStarted(spec.into()), finalized] {
+        harness.pass_input(ReplicaInput::Chain(event));
+    }
+    harness.run_until(SLOT_START_MS + SLOT_MS + 1_000);
+    let status = harness.replica.get_status();
+    assert_eq!((status.signing_blocker, status.sync_state), (None, SyncState::Syncing));
+
+    let round = Epoch(1).get_vote_round(SLOT + 1).0;
+    harness.certify_round(round, round + 1);
+    assert_eq!(harness.replica.get_status().sync_state, SyncState::Ready);
+}
