@@ -36,6 +36,11 @@ test("a checkpoint replaces its handovers and excludes earlier epochs", async ()
   await assert.rejects(verifier.verifyPaid(receipts[0]), /before the trusted checkpoint/);
 });
 
+test("a checkpoint must start at genesis, so that no receipt supplies one of its handovers", () => {
+  const laterHandovers = receipts[2].handovers?.slice(1);
+  assert.throws(() => new ReceiptVerifier(genesis, laterHandovers), /ends epoch 1, expected 0/);
+});
+
 test("no changed copy of a handover verifies, or affects a later receipt", async () => {
   const verifier = new ReceiptVerifier(genesis);
   for (const [path, handovers] of listMutations(checkpoint)) {

@@ -34,6 +34,9 @@ pub enum VerificationError {
     /// The receipt's epoch and that of the trusted checkpoint.
     #[error("finality_proof is of epoch {0}, before the trusted checkpoint's epoch {1}")]
     BeforeCheckpoint(Epoch, Epoch),
+    /// The verifier has followed another handover from this epoch than the trusted checkpoint has.
+    #[error("the checkpoint contradicts the verified handover that ends epoch {0}")]
+    ContradictoryCheckpoint(Epoch),
     /// The receipt is authentic, and proves that the payment with this id had no effect.
     #[error("payment {0} was declined for insufficient funds, so no money moved")]
     Declined(PaymentId),
@@ -68,7 +71,12 @@ impl ReceiptVerifier {
     /// retired before it can then forge nothing.
     pub fn with_checkpoint(mut self, handovers: &[Handover]) -> Result<Self, VerificationError> {
         self.trusted_epoch = Epoch(handovers.len() as u32);
-        self.follow_handovers(handovers, self.trusted_epoch)?;
+        for (epoch, handover) in (0..).map(Epoch).zip(handovers) {
+            if *self.follow_handovers(handovers, epoch + 1)?.get_anchor_header() != handover.header
+            {
+                return Err(VerificationError::ContradictoryCheckpoint(epoch));
+            }
+        }
         Ok(self)
     }
 

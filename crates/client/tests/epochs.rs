@@ -299,3 +299,15 @@ fn retired_keys_forge_nothing_after_a_trusted_checkpoint() {
         Err(VerificationError::BeforeCheckpoint(Epoch(0), Epoch(1)))
     );
 }
+
+#[test]
+fn a_checkpoint_is_refused_if_the_verifier_has_followed_a_rival_handover() {
+    let first = Network::new();
+    let ((handover, _), (rival_handover, rival)) = (first.hand_over(), first.hand_over());
+    let receipt = rival.issue_receipt(None, std::slice::from_ref(&rival_handover));
+    for (trusted_handover, is_consistent) in [(rival_handover, true), (handover, false)] {
+        let verifier = first.create_verifier();
+        verifier.verify_paid(&receipt).unwrap();
+        assert_eq!(verifier.with_checkpoint(&[trusted_handover]).is_ok(), is_consistent);
+    }
+}

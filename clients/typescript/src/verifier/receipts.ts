@@ -58,11 +58,17 @@ export class ReceiptVerifier {
    * `genesis` is the parsed `genesis.json`, and `checkpoint` a copy of `GET /v1/handovers`, both
    * from a source that you trust. Receipts of an epoch before the checkpoint's are refused, so keys
    * that were retired before it can forge nothing.
+   * @throws {RangeError} if `checkpoint` omits a handover.
    */
   constructor(genesis: Genesis, checkpoint: Handover[] = []) {
     this.chainId = computeChainId(genesis);
     this.#sets = [createGenesisSet(genesis)];
     this.#checkpoint = [...structuredClone(checkpoint)];
+    for (const [index, handover] of this.#checkpoint.entries()) {
+      const { epoch } = handover.change.change;
+      if (epoch !== index)
+        throw new RangeError(`checkpoint[${index}] ends epoch ${epoch}, expected ${index}`);
+    }
   }
 
   /** The latest epoch whose handovers the verifier has. A receipt needs only later ones. */
