@@ -32,6 +32,8 @@ fn backups_merge_the_inputs_of_dead_mergers() {
     cluster.run_until(1, 900);
     cluster.kill_nodes(&list_mergers(&cluster)[..8], 0);
     cluster.run_until(2, 0);
+    let justified = cluster.get_worst_quorum(Slot(1).to_vote_round());
+    assert!(justified.time_ms <= 2_300, "{justified:?}");
     assert!(cluster.get_worst_quorum(Slot(1).to_confirm_round()).time_ms <= 2_700);
     assert!(cluster.sum_counter(|counters| counters.failover_count) >= 8);
     assert_eq!(cluster.sum_counter(|counters| counters.fallback_broadcasts.leaves), 0);
