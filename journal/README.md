@@ -66,6 +66,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [relay-authentication](relay-authentication.md): origin signatures on relayed packets, and their cost.
 - [history-checker](history-checker.md): what counts as healthy, and as evidence.
 - [strict-checks](strict-checks.md): exemptions that a short fault cannot abuse, and the check of acknowledged payments.
+- [safety-review](safety-review.md): a model's review of the safety code and of the changed tests.
 - [fault-search](fault-search.md): searching for the faults with the highest lag.
 - [load-generator](load-generator.md): offering and timing 90,000 payments a second.
 - [change-workflow](change-workflow.md): how operators, receipts and scenarios handle a change of the validator set.
