@@ -65,6 +65,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [aggregation-audit](aggregation-audit.md): what a Byzantine node could do to aggregation, and a review of the black-box checks and the manual.
 - [relay-authentication](relay-authentication.md): origin signatures on relayed packets, and their cost.
 - [history-checker](history-checker.md): what counts as healthy, and as evidence.
+- [black-box-audit](black-box-audit.md): checking replication, stale reads, memory, restores and set changes from outside, and what that found.
 - [strict-checks](strict-checks.md): exemptions that a short fault cannot abuse, and the check of acknowledged payments.
 - [safety-review](safety-review.md): a model's review of the safety code and of the changed tests.
 - [fault-search](fault-search.md): searching for the faults with the highest lag.

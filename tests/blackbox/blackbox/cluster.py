@@ -9,6 +9,7 @@ import signal
 import subprocess
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -26,6 +27,11 @@ from .records import (
 )
 
 UPLOAD_MBIT_S = 1000
+
+
+class OldDisk(NamedTuple):
+    directory: Path
+    backup_ms: int
 
 
 async def sleep_until(time_ms: int) -> None:
@@ -114,14 +120,11 @@ class Cluster:
 
     async def inject_fault(self, planned: Fault) -> None:
         """Run `planned`, and record it with the times at which it took effect."""
-        backup_directory = self.directory / "data" / f"backup-{planned.start_ms}"
-        backup_directories = {node: backup_directory / str(node) for node in planned.nodes}
-        backup_times_ms = [0] * len(planned.nodes)
-        if planned.backup_age_ms:
-            await sleep_until(planned.start_ms - planned.backup_age_ms)
-            backup_times_ms = await asyncio.gather(
-                *(self._back_up_disk(*item, planned) for item in backup_directories.items())
-            )
+        preparations = {
+            node: asyncio.create_task(self._prepare_disk(node, planned))
+            for node in planned.nodes
+            if planned.backup_age_ms
+        }
         await sleep_until(planned.start_ms)
         start_ms = get_time_ms()
         self.active_faults.append(planned)
@@ -132,29 +135,41 @@ class Cluster:
                 self.processes[node].kill()
         self.apply_faults()
         if planned.kind in DISK_LOSS_KINDS:
-            async with asyncio.TaskGroup() as tasks:
-                for node, backup_ms in zip(planned.nodes, backup_times_ms, strict=True):
-                    tasks.create_task(
-                        self._replace_disk(node, backup_directories[node], backup_ms, planned)
-                    )
+            # Waiting for a slow preparation could overlap later faults, beyond a third of stake.
+            disks = {node: task.result() for node, task in preparations.items() if task.done()}
+            for node in planned.nodes:
+                await self._replace_disk(node, disks.get(node), planned)
         await sleep_until(planned.end_ms)
         self.active_faults.remove(planned)
         self.apply_faults()
         self.history.faults.append(replace(planned, start_ms=start_ms, end_ms=get_time_ms()))
+        await asyncio.gather(*preparations.values())
 
-    async def _back_up_disk(self, node: int, backup_directory: Path, fault: Fault) -> int:
-        """Return the start time of the backup. A node that has not yet started has no data."""
+    async def _prepare_disk(self, node: int, fault: Fault) -> OldDisk | None:
+        """Copy the node's data, or back it up and restore it into a staging directory."""
+        await sleep_until(fault.start_ms - fault.backup_age_ms)
         data_directory = self._get_data_directory(node)
+        staging_directory = data_directory.with_suffix(f".{fault.start_ms}")
+        backup_directory = data_directory.with_suffix(f".{fault.start_ms}-backup")
         async with self.disk_locks[node]:
-            start_ms = get_time_ms()
+            disk = OldDisk(staging_directory, get_time_ms())
             if fault.kind == "rollback":
-                await asyncio.to_thread(copy_live_directory, data_directory, backup_directory)
-            elif (data_directory / "node-record").exists():
-                backup_directory.parent.mkdir(exist_ok=True)
-                await self._run_node_command(node, "backup", backup_directory)
-            return start_ms
+                await asyncio.to_thread(copy_live_directory, data_directory, staging_directory)
+                return disk
+            has_started = (data_directory / "node-record").exists()
+            if not has_started or not await self._run_command(node, "backup", backup_directory):
+                return None
+        # Restore late, with the node's latest keys. Each command takes as long as the backup.
+        await sleep_until(fault.start_ms - 4 * (get_time_ms() - disk.backup_ms) - 1000)
+        data_flag = f"--data-dir={staging_directory}"
+        if not await self._run_command(node, "restore", backup_directory, data_flag):
+            return None
+        if output := await self._run_command(node, "verify-data", data_flag):
+            summary = msgspec.json.decode(output, type=DataSummary)
+            self.history.restores.append(Restore(node, disk.backup_ms, summary))
+        return disk
 
-    async def _run_node_command(self, node: int, *arguments: str | Path) -> bytes | None:
+    async def _run_command(self, node: int, *arguments: str | Path) -> bytes | None:
         """Return the output, or None after recording the command's failure."""
         flags = (f"--config={self.directory}/node-{node}.toml", "--json")
         try:
@@ -163,36 +178,33 @@ class Cluster:
             self.history.errors.append(f"node {node}: {error}")
             return None
 
-    async def _restore_backup(self, node: int, backup_directory: Path, backup_ms: int) -> None:
-        await self._run_node_command(node, "restore", backup_directory)
-        if output := await self._run_node_command(node, "verify-data"):
-            summary = msgspec.json.decode(output, type=DataSummary)
-            self.history.restores.append(Restore(node, backup_ms, summary))
-
-    async def _replace_disk(self, node: int, backup: Path, backup_ms: int, fault: Fault) -> None:
-        """An absent `backup` gives an empty data directory."""
+    async def _replace_disk(self, node: int, disk: OldDisk | None, fault: Fault) -> None:
+        """Without `disk`, the data directory becomes empty."""
         data_directory = self._get_data_directory(node)
-        is_detected = fault.kind != "rollback" or fault.detected
+        is_detected = disk is None or fault.kind == "restore" or fault.detected
         async with self.disk_locks[node]:
-            # A backup has the flag already, unless it is a plain copy from a node that was ready.
-            was_ready = any(
-                sample.node == node and sample.is_ready()
-                for sample in self.history.samples
-                if self.replacement_times_ms[node] < sample.sent_ms
-                and sample.answered_ms < backup_ms
-            )
             self.expected_detections.pop(node, None)
-            if fault.kind == "wipe" or (fault.kind == "rollback" and was_ready):
+            # Old data has the flag already, unless it is a plain copy from a node that was ready.
+            if disk is None or (fault.kind == "rollback" and self._was_ready(node, disk.backup_ms)):
                 log_size = self._get_log_file(node).stat().st_size
                 self.expected_detections[node] = (log_size, is_detected)
             if is_detected:
                 await asyncio.to_thread(shutil.rmtree, data_directory)
                 data_directory.mkdir()
-            if fault.kind == "rollback":
-                await asyncio.to_thread(overwrite_directory, backup, data_directory)
-            elif backup.exists():
-                await self._restore_backup(node, backup, backup_ms)
+            if disk and is_detected:
+                disk.directory.rename(data_directory)
+                self.history.restored_node_count += fault.kind == "restore"
+            elif disk:
+                await asyncio.to_thread(overwrite_directory, disk.directory, data_directory)
             self.replacement_times_ms[node] = get_time_ms()
+
+    def _was_ready(self, node: int, before_ms: int) -> bool:
+        """Return whether `node` was ready on its present disk before `before_ms`."""
+        return any(
+            self.replacement_times_ms[node] < sample.sent_ms and sample.answered_ms < before_ms
+            for sample in self.history.samples
+            if sample.node == node and sample.is_ready()
+        )
 
     def _record_memory(self, node: int) -> None:
         if process := self.processes.get(node):

@@ -36,6 +36,8 @@ class History(msgspec.Struct):
     handovers: dict[int, list[Handover]] = msgspec.field(default_factory=dict)
     """Each node's `/v1/handovers` at the end."""
     restores: list[Restore] = msgspec.field(default_factory=list)
+    restored_node_count: int = 0
+    """The number of `restores` that were complete in time to become a data directory."""
     peak_rss_bytes: dict[int, int] = msgspec.field(default_factory=dict)
     """The maximum over all processes of each node."""
     audit_entries: list[AuditVote | AuditProposal] = msgspec.field(default_factory=list)

@@ -62,8 +62,10 @@ class ValidatorSet(Struct):
     def has_quorum(self, nodes: Iterable[int]) -> bool:
         return has_quorum(self.node_stakes, nodes)
 
-    def exceeds_third(self, nodes: Iterable[int]) -> bool:
-        return 3 * sum(self.node_stakes[node] for node in nodes) > sum(self.node_stakes)
+    def can_acknowledge(self, holders: list[int]) -> bool:
+        """One node suffices only with two thirds of stake, and several with over a third."""
+        stake = sum(self.node_stakes[node] for node in holders)
+        return self.has_quorum(holders) or (len(holders) > 1 and 3 * stake > sum(self.node_stakes))
 
 
 class Run(Struct):

@@ -76,6 +76,11 @@ def compute_measures(analysis: Analysis) -> dict[str, float | None]:
     node_shares = (
         measure_share(analysis, find_stable_intervals(analysis, node)) for node in analysis.nodes
     )
+    send_delays_ms = (
+        submission.attempts[0].sent_ms - submission.scheduled_ms
+        for submission in analysis.history.submissions
+        if submission.attempts
+    )
     network_share = measure_share(analysis, find_checked_intervals(analysis.segments, None))
     return {
         "p50_s": latencies[len(latencies) // 2],
@@ -87,6 +92,7 @@ def compute_measures(analysis: Analysis) -> dict[str, float | None]:
         "no_quorum_s": sum(outages_ms) / 1000,
         "max_recovery_slots": round(max(recoveries), 2) if recoveries else None,
         "max_rss_mib": max(analysis.history.peak_rss_bytes.values(), default=0) // 2**20,
+        "max_send_delay_s": max(send_delays_ms, default=0) / 1000,
         "mean_load_average": round(fmean(load_averages), 1),
         "max_load_average": round(max(load_averages), 1),
     }
@@ -125,6 +131,7 @@ def build_report(analysis: Analysis) -> Report:
         "reads_with_503": sum(query.http_status == 503 for query in history.queries),
         "stale_refusals": error_codes["no_finality"],
         "restores": len(history.restores),
+        "restored_nodes": history.restored_node_count,
         "changes": len(history.run.validator_sets) - 1,
     }
     return Report(

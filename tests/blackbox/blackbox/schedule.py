@@ -101,7 +101,10 @@ class Scheduler:
         fault = Fault(kind, [], start_ms, start_ms)
         if kind == "pause" and random.random() < 0.2:
             duration_ms = 60_000
-        elif kind in ("rollback", "restore"):
+        elif kind == "restore":
+            # The commands verify the whole chain, so their duration grows with the run's.
+            fault.backup_age_ms = int((start_ms - self.run.start_ms) * random.uniform(0.45, 0.9))
+        elif kind == "rollback":
             fault.backup_age_ms = random.randrange(4000, 60_000)
             fault.detected = fault.backup_age_ms % 2 == 1
         elif kind == "slow_uplink":

@@ -421,6 +421,17 @@ def acknowledge_payment_while_peers_are_down(history: History) -> None:
     add_fault(history, "pause", [3], range(3))
 
 
+@register_defect("replication")
+def acknowledge_payment_alone_with_half_of_stake(history: History) -> None:
+    acknowledge_payment_in_minority(history)
+    history.run.validator_sets[0].node_stakes[0] = 3
+
+
+@register_defect("staleness")
+def refuse_repeat_of_finalized_payment(history: History) -> None:
+    history.submissions[PAID].attempts.append(Attempt(0, END_MS, False, "no_finality", END_MS))
+
+
 def answer_with_lag(history: History, lag: int, query: Query) -> None:
     set_status(history, range(10, 15), build_status(9))
     time_ms = (9 + lag) * SLOT_MS

@@ -28,7 +28,7 @@ def check_replication(analysis: Analysis) -> Iterator[str]:
                 for peer in analysis.nodes
                 if not any(is_separated(fault, node, peer) for fault in active)
             ]
-            if any(item.exceeds_third(reachable_nodes) for item in analysis.run.validator_sets):
+            if any(item.can_acknowledge(reachable_nodes) for item in analysis.run.validator_sets):
                 continue
             first_ms = max(fault.start_ms for fault in active) + INJECTION_DELAY_MS
             last_ms = min(fault.end_ms for fault in active) - INJECTION_DELAY_MS
@@ -46,5 +46,5 @@ def check_replication(analysis: Analysis) -> Iterator[str]:
                 yield (
                     f"node {attempt.node} acknowledged payment {submission.id} at "
                     f"{analysis.format_time(attempt.answered_ms)}, "
-                    "but reached at most a third of stake"
+                    "but reached too few nodes"
                 )

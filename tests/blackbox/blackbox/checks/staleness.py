@@ -45,3 +45,10 @@ def check_staleness(analysis: Analysis) -> Iterator[str]:
             height = find_fact_height(analysis, query)
             if height and height <= analysis.get_reported_height(query.node, query.sent_ms):
                 yield f"{describe_query(analysis, query)} after it had finalized height {height}"
+    for payment_id, (block, _) in analysis.inclusions.items():
+        submission = analysis.submissions.get(payment_id)
+        for attempt in submission.attempts if submission else []:
+            if attempt.outcome == "no_finality" and (
+                block.height <= analysis.get_reported_height(attempt.node, attempt.sent_ms)
+            ):
+                yield f"payment {payment_id} got {attempt} after that node had finalized it"

@@ -1,0 +1,42 @@
+# Checking the new promises from outside
+
+The manuals gained six promises (21 to 26 in [promises](../docs/promises.md)). The black-box checker had
+one fixed validator set and no Byzantine nodes, sub-second cuts, slow uplinks or `slotfin restore`. It
+was extended from the manuals and the commands' help, without reading the Rust code.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where does each epoch's set come from? | The stakes that the client asked for, and its change file. | `/v1/validators`: the nodes would grade themselves. |
+| Which set must have a quorum? | The one in effect, and both from the accepted change until the new set's first finality. | All sets throughout: a node that has left would count as failed, and exempt the network from the lag limit. |
+| Is a node with a slow uplink healthy? | Yes, as the manual says. The schedule still counts it toward the third. | Exempting it, which would leave the fault unchecked. |
+| Which of a Byzantine node's answers count? | All reads. Only its acknowledgements and its signatures while it equivocates are exempt. | Dropping the node from the whole history. |
+| How is a stale answer recognized? | By a later status of the same process, which bounds its checkpoint from above, and the client's clock. | The node's `is_stale`, which is the thing under test. |
+| How is memory measured? | The kernel's `VmHWM`, read before each kill. | Samples of `/metrics`, which miss peaks. |
+
+## Review of the exemptions
+
+The lag exemptions of [strict-checks](strict-checks.md) are no looser than the promises. The exemption
+for acknowledged payments was: after a wipe and an outage, a node counted as absent if it missed any
+instant of the 5 slots, so one cut of 500 ms excused a lost payment. Now the lost and absent nodes must
+exceed a third at one time, for more than a slot in total. A unit test has that history.
+
+## What the runs found
+
+- **A node with rotated keys refused its own older data.** Once the old key file was destroyed, as the
+  runbook requires, `slotfin node`, `backup` and `restore` exited with "it belongs to node 1, but key_file
+  is that of an observer". Seeds 102 and 202 (4 nodes, 60 s) and 21 (5 nodes, 150 s) hit it: 3 of the
+  first 15 small runs with a rotation. An empty directory worked.
+- **A recovering node excluded an honest peer** from duties for 8 slots, once. No promise was broken.
+  The cause is unknown; the warning now names its reason.
+
+## Mistakes in the checker
+
+- An in-place rollback to an empty copy left empty subdirectories, which the node rightly refused.
+- Restores first ran while the node was down. `restore` and `verify-data` each take 13 s of CPU time for
+  424,000 payments, on one thread, so one fault lasted 72 s on a busy machine. That can overlap later
+  faults and leave the fault model. The restore now goes into a staging directory beforehand; if it is
+  late, the node gets an empty disk. `restored_nodes` in the report counts those that were used.
+- At a load average of 120 on 32 cores, the client sent 3,000 tx/s up to 38 s late, and 95,000 payments
+  were reported as never accepted. The check stays strict, and `max_send_delay_s` now shows this cause.
