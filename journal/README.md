@@ -38,6 +38,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [ledger-state](ledger-state.md): a persistent balance tree with lazy hashes.
 - [fork-import](fork-import.md): importing blocks and long forks.
 - [chain-sync](chain-sync.md): sync, snapshots and repair.
+- [catch-up](catch-up.md): striped downloads, states served from memory, and what limited a returning node.
 - [block-storage](block-storage.md): one file for each block, written once.
 - [payment-index](payment-index.md): an index inside each block file, against an LSM tree.
 
