@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
+    ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, Weak},
 };
@@ -30,6 +31,9 @@ struct Content {
     durable: Arc<Vec<u8>>,
     /// The offsets of visible bytes that no fsync persists until they are written again.
     failed_offsets: Vec<usize>,
+    /// If known, the range outside which `visible` and `durable` are equal. An fsync then copies
+    /// only that range, so appending to a long file takes constant time.
+    dirty_range: Option<Range<usize>>,
 }
 
 type Inode = Arc<Mutex<Content>>;
@@ -77,7 +81,8 @@ impl Content {
     /// The bytes after a power loss: the old ones, the new ones, or a mixture of sectors.
     fn draw_surviving_bytes(&self, random: &mut ChaCha8Rng) -> Arc<Vec<u8>> {
         let Self { visible, durable, .. } = self;
-        if Arc::ptr_eq(visible, durable) || random.random_ratio(1, 3) {
+        let is_synced = self.dirty_range.as_ref().is_some_and(Range::is_empty);
+        if is_synced || Arc::ptr_eq(visible, durable) || random.random_ratio(1, 3) {
             return durable.clone();
         }
         if random.random() {
@@ -113,6 +118,7 @@ impl State {
                 visible: bytes.clone(),
                 durable: bytes,
                 failed_offsets: Vec::new(),
+                dirty_range: None,
             };
             *inode = Arc::new(Mutex::new(content));
         }
@@ -142,7 +148,14 @@ fn make_error(operation: &'static str, path: &str, kind: ErrorKind) -> StorageEr
 }
 
 fn persist_content(inode: &Inode) {
-    let Content { visible, durable, failed_offsets, .. } = &mut *inode.lock();
+    let Content { visible, durable, failed_offsets, dirty_range, .. } = &mut *inode.lock();
+    if let Some(range) = std::mem::replace(dirty_range, failed_offsets.is_empty().then_some(0..0))
+        && failed_offsets.is_empty()
+        && let Some(durable) = Arc::get_mut(durable)
+    {
+        durable.resize(visible.len(), 0);
+        return durable[range.clone()].copy_from_slice(&visible[range]);
+    }
     *durable = visible.clone();
     for offset in failed_offsets.iter().filter(|offset| **offset < visible.len()) {
         Arc::make_mut(durable)[*offset] = 0;
@@ -247,7 +260,8 @@ impl Disk for MemoryDisk {
         if mode == OpenMode::Create {
             let mut state = self.begin_operation("create", path)?;
             if let Some(inode) = state.visible.get(path) {
-                inode.lock().visible = Arc::default();
+                let mut content = inode.lock();
+                (content.visible, content.dirty_range) = (Arc::default(), None);
             } else {
                 state.created_file_count += 1;
                 let content =
@@ -324,12 +338,19 @@ impl DiskFile for MemoryFile {
         visible.resize(visible.len().max(range.end), 0);
         visible[range.clone()].copy_from_slice(bytes);
         content.failed_offsets.retain(|offset| !range.contains(offset));
+        if let Some(dirty) = &mut content.dirty_range {
+            let start =
+                if dirty.start == dirty.end { range.start } else { dirty.start.min(range.start) };
+            *dirty = start..dirty.end.max(range.end);
+        }
         Ok(())
     }
 
     fn set_length(&self, length: u64) -> Result<()> {
         let _state = self.disk.begin_operation("truncate", &self.path)?;
-        Arc::make_mut(&mut self.inode.lock().visible).resize(length as usize, 0);
+        let mut content = self.inode.lock();
+        content.dirty_range = None;
+        Arc::make_mut(&mut content.visible).resize(length as usize, 0);
         Ok(())
     }
 
