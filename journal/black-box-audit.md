@@ -26,8 +26,8 @@ exceed a third at one time, for more than a slot in total. A unit test has that 
 
 - **A node with rotated keys refused its own older data.** Once the old key file was destroyed, as the
   runbook requires, `slotfin node`, `backup` and `restore` exited with "it belongs to node 1, but key_file
-  is that of an observer". Seeds 102 and 202 (4 nodes, 60 s) and 21 (5 nodes, 150 s) hit it: 3 of the
-  first 15 small runs with a rotation. An empty directory worked.
+  is that of an observer". Seeds 102 and 202 (4 nodes, 60 s) and 21 and 302 (5 nodes, 150 s) hit it:
+  4 of the first 16 small runs with a rotation. An empty directory worked.
 - **A recovering node excluded an honest peer** from duties for 8 slots, once. No promise was broken.
   The cause is unknown; the warning now names its reason.
 
@@ -40,3 +40,9 @@ exceed a third at one time, for more than a slot in total. A unit test has that 
   late, the node gets an empty disk. `restored_nodes` in the report counts those that were used.
 - At a load average of 120 on 32 cores, the client sent 3,000 tx/s up to 38 s late, and 95,000 payments
   were reported as never accepted. The check stays strict, and `max_send_delay_s` now shows this cause.
+- Three runs with 17 nodes and the client on 8 cores (load average 90; seeds 360693203, 834131449 and
+  329723354) gave no wrong answer, but broke time limits: lag 6, recovery in 4.6 slots, overdue payments.
+  Restarts took up to 13 slots where the schedule assumed 2, so the next fault took the stake that was down,
+  syncing or on a slow uplink above a third. A longer fixed margin would keep most faults on the same
+  nodes. Instead a fault now skips the targets that do not fit beside the nodes that are not yet `ready`.
+  No check or limit changed.
