@@ -86,6 +86,8 @@ A commit phase would make all early signers agree. It was not built: it doubles 
 
 Demotion bounds the number of lost slots, and the other rules keep them apart. A vote for the earlier head includes no new payments, so it is now the second response. It changed nothing in these six seeds; it stays for the draws that pick two liars in a row. We expected the lock's proposer to be the safe choice, but it was a liar whenever the liars' first slot had succeeded.
 
+Over the file's full 20 minutes (b7dd2bd), three seeds give a p99 of 7.2 to 8.5 s, and four sites at 120 ms RTT give 7.3 s. The other eight behaviors give 5.3 to 7.3 s, in one run each at `--payment-scale 1000`.
+
 What remains: reputation is local. Liars that time a certificate to the deadline can make honest nodes disagree about a split, and a demoted liar at the top of a ranking can take the blame for the next one. A lying proposer can also vary its block to influence the new ranking. Reputation that is agreed on the chain would close the first two, at the price of a new header format. No behavior tests these attacks.
 
 ## What the fault search found
