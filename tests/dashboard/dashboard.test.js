@@ -6,6 +6,8 @@ import { after, afterEach, before, describe, test } from "node:test";
 import { chromium } from "playwright-core";
 import { Devnet, NODE_COUNT, TIMEOUT_MS, waitUntil } from "./devnet.js";
 
+/** The address of the key `abab…ab`, which has never been paid. */
+const UNUSED_ADDRESS = "slotfin14w46h2at4w46h2at4w46h2at4w46h2at4w46h2at4w46h2at4w4sa2dq8z";
 const VIEWPORT = { width: 1320, height: 900 };
 
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM_BIN });
@@ -23,10 +25,32 @@ function waitForText(selector, expectedText) {
   return page.locator(selector, { hasText: expectedText }).waitFor();
 }
 
-/** @param {string} id */
-async function lookUpPayment(id) {
-  await page.getByLabel("Look up a payment").fill(id);
+/** @param {string} query */
+async function submitQuery(query) {
+  await page.getByLabel("Look up a payment").fill(query);
   await page.getByRole("button", { name: "Look up" }).click();
+}
+
+/** Edits the node's responses until the test ends. @param {string} path @param {(body: any) => void} editBody */
+function editResponses(path, editBody) {
+  return page.route(`**${path}`, async (route) => {
+    const response = await route.fetch();
+    const json = await response.json();
+    editBody(json);
+    await route.fulfill({ status: response.status(), json });
+  });
+}
+
+function waitForNonEmptyBlock() {
+  return waitUntil(async () => {
+    const { finalized } = await devnet.fetchJson("/v1/status");
+    const block = await devnet.fetchJson(`/v1/blocks/${finalized.height}`);
+    return block.payment_count > 0 && block;
+  });
+}
+
+async function getTimelineSlot() {
+  return Number((await page.locator("#timeline-title").innerText()).match(/\d+/)?.[0]);
 }
 
 describe("dashboard", () => {
@@ -38,6 +62,7 @@ describe("dashboard", () => {
   afterEach(async ({ name }) => {
     const directory = process.env.SCREENSHOT_DIR;
     if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage: true });
+    await page.unrouteAll({ behavior: "ignoreErrors" });
   });
 
   after(() => Promise.all([browser.close(), devnet.stopNodes()]));
@@ -66,20 +91,147 @@ describe("dashboard", () => {
   });
 
   test("shows a malformed id as text", async () => {
-    await lookUpPayment("<b>order 7</b>");
+    await submitQuery("<b>order 7</b>");
     await waitForText("#lookup-result", 'id "<b>order 7</b>" is invalid');
     assert.equal(await page.locator("#lookup-result b").count(), 0);
   });
 
   test("looks up a finalized payment and links its receipt", async () => {
-    const payment = await waitUntil(async () => {
-      const { finalized } = await devnet.fetchJson("/v1/status");
-      return (await devnet.fetchJson(`/v1/blocks/${finalized.height}`)).payments[0];
-    });
-    await lookUpPayment(` 0x${payment.id.toUpperCase()} `);
+    const [payment] = (await waitForNonEmptyBlock()).payments;
+    await submitQuery(` 0x${payment.id.toUpperCase()} `);
     await waitForText("#lookup-result", "finalized: the money moved");
     const receiptPath = await page.getByRole("link", { name: "receipt" }).getAttribute("href");
     assert.equal((await devnet.fetchJson(`/${receiptPath}`)).id, payment.id);
+  });
+
+  test("shows a payment's sender, recipient and amount, and links to the account", async () => {
+    const [{ id, sender, recipient, amount }] = (await waitForNonEmptyBlock()).payments;
+    await submitQuery(id);
+    const expectedAmount = BigInt(amount).toLocaleString("en-US");
+    await waitForText(
+      "#lookup-result",
+      `sender${sender}recipient${recipient}amount${expectedAmount}reference`,
+    );
+    await page.getByRole("button", { name: recipient }).first().click();
+    await waitForText("#lookup-result", /Accountbalance[1-9]/);
+    await editResponses(`/v1/accounts/${recipient}`, (account) => {
+      account.balance = "18446744073709551615";
+    });
+    await waitForText("#lookup-result", "balance18,446,744,073,709,551,615");
+  });
+
+  test("looks up an address and a block, and refuses a mistyped address", async () => {
+    await submitQuery(UNUSED_ADDRESS.toUpperCase());
+    await waitForText("#lookup-result", "Accountbalance0");
+    await submitQuery(UNUSED_ADDRESS.replace("w46", "w47"));
+    await waitForText("#lookup-result", "checksum");
+    const { height, payment_count, root } = await waitForNonEmptyBlock();
+    await submitQuery(`${height}`);
+    await waitForText(
+      "#lookup-result",
+      `payments${payment_count.toLocaleString("en-US")}root${root}`,
+    );
+  });
+
+  test("says that no payment was found for a mistyped id", async () => {
+    await submitQuery(`${"0".repeat(63)}1`);
+    await waitForText("#lookup-result", /No payment with this id was found.*expired after slot 0/);
+    await submitQuery("ab".repeat(32));
+    await waitForText("#lookup-result", /No payment with this id was found.*can still be included/);
+  });
+
+  test("reports a look-up's timeout, then updates the result without input", async () => {
+    const [{ id }] = (await waitForNonEmptyBlock()).payments;
+    let state = "silent";
+    await page.route(`**/v1/payments/${id}`, async (route) => {
+      if (state === "pending") await route.fulfill({ json: { id, status: "pending" } });
+      else if (state === "finalized") await route.continue();
+    });
+    await submitQuery(id);
+    await waitForText("#lookup-result", "The node did not answer within 5 s");
+    state = "pending";
+    await waitForText("#lookup-result", "pending: held by this node");
+    state = "finalized";
+    await waitForText("#lookup-result", "finalized: the money moved");
+  });
+
+  test("pauses the timeline, with planned bars below measured ones, and goes back", async () => {
+    await page.locator("#timeline .planned").first().waitFor();
+    await page.getByRole("button", { name: "Pause" }).click();
+    const slot = await getTimelineSlot();
+    const [measuredBottom, plannedTop] = await page.evaluate(() => {
+      /** @param {string} selector */
+      const getBounds = (selector) =>
+        [...document.querySelectorAll(selector)].map((bar) => bar.getBoundingClientRect());
+      return [
+        Math.max(...getBounds("#timeline .bar:not(.planned)").map(({ bottom }) => bottom)),
+        Math.min(...getBounds("#timeline .planned").map(({ top }) => top)),
+      ];
+    });
+    assert.ok(measuredBottom < plannedTop);
+    assert.deepEqual(await page.locator("#timeline .section").allTextContents(), [
+      "Measured",
+      "Planned",
+    ]);
+    await waitUntil(
+      async () =>
+        Number((await page.locator("#identity").innerText()).split(" ").at(-1)) > slot + 1,
+    );
+    assert.equal(await getTimelineSlot(), slot);
+    await page.getByRole("button", { name: "Previous" }).click();
+    assert.ok((await getTimelineSlot()) < slot);
+    await page.getByRole("button", { name: "Next" }).click();
+    assert.equal(await getTimelineSlot(), slot);
+    await page.getByRole("button", { name: "Resume" }).click();
+    assert.ok((await getTimelineSlot()) > slot);
+  });
+
+  test("names the slowest step and each missed deadline", async () => {
+    const times = {
+      validated_ms: 900,
+      voted_ms: 950,
+      justified_ms: 3000,
+      root_ms: null,
+      finalized_ms: 3500,
+    };
+    await editResponses("/v1/slots", ({ slots }) => {
+      for (const record of slots) Object.assign(record, times);
+    });
+    await waitForText("#slowest-step", "Slowest step: vote aggregation, 2,050 ms.");
+    await waitForText(
+      "#missed-deadlines",
+      "Missed – block: 900 ms (deadline 800 ms); root proof: none (deadline 3,200 ms).",
+    );
+  });
+
+  test("names its own slow prover", async () => {
+    await editResponses("/v1/aggregation", (report) => {
+      report.job_time_percent = 450;
+    });
+    await waitForText("#banner", /slow provers[\s\S]*This node's proofs take 450%/);
+    await waitForText("#peers li", /this node.*slow prover/);
+  });
+
+  test("shows the cause that the node reports", async () => {
+    await editResponses("/v1/status", (status) => {
+      status.sync_state = "syncing";
+      status.diagnosis = { code: "history_unavailable", message: "no peer has <b>height 7</b>" };
+    });
+    await waitForText("#banner", /No peer has the history[\s\S]*no peer has <b>height 7<\/b>/);
+    await waitForText("#throughput strong", "–");
+  });
+
+  test("shows the chain's throughput when a restart has left one slot record", async () => {
+    await editResponses("/v1/slots", ({ slots }) => slots.splice(0, slots.length - 1));
+    await page.route(/\/v1\/blocks\/\d+/, (route) => {
+      const slot = Number(new URL(route.request().url()).pathname.split("/").at(-1));
+      return route.fulfill({ json: { slot, root: `${slot}`, payment_count: 800 } });
+    });
+    await editResponses("/v1/status", (status) => {
+      status.current_slot = 101;
+      status.finalized = { checkpoint_slot: 100, slot: 100, height: 100, root: "100" };
+    });
+    await waitForText("#throughput strong", /^200 tx\/s/);
   });
 
   test("shows the validator set, and a pending change with names as text", async () => {
@@ -119,7 +271,18 @@ describe("dashboard", () => {
     await page.locator("#history .failed").first().waitFor();
   });
 
+  test("shows the newest slots of a stall on a phone without scrolling", async () => {
+    await page.setViewportSize({ width: 390, height: 800 });
+    const { right, isFailed } = await page.evaluate(() => {
+      const bar = document.querySelector("#history g:last-child rect");
+      return { right: bar?.getBoundingClientRect().right, isFailed: bar?.matches(".failed") };
+    });
+    assert.ok(isFailed);
+    assert.ok(Number(right) <= 390, `the newest bar ends at x = ${right}`);
+  });
+
   test("shows the recovery after a heal", async () => {
+    await page.setViewportSize(VIEWPORT);
     devnet.setPartition([]);
     await waitForText("#banner", "Finalizing");
     await waitForText("#participation", "100.0% of stake is live");

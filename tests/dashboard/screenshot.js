@@ -7,6 +7,6 @@ const [url, path] = process.argv.slice(2);
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM_BIN });
 const page = await browser.newPage({ viewport: { width: 1320, height: 700 } });
 await page.goto(url);
-await page.locator("#timeline .heading").first().waitFor();
+await page.locator("#timeline .planned").first().waitFor();
 await page.screenshot({ path, fullPage: true });
 await browser.close();

@@ -5,6 +5,16 @@ import { formatCount, formatIdentifier, formatStakeShare } from "./dom.js";
 const MAX_LAG_SLOTS = 3;
 const MAX_NAMED_PEERS = 8;
 const SLOW_PROVER_PERCENT = 200;
+/** The titles of the causes that only the node can detect. @type {Record<string, string>} */
+const REPORTED_CAUSE_TITLES = {
+  clock_behind_chain: "This node's clock is behind the chain",
+  history_unavailable: "No peer has the history that this node needs",
+};
+
+/** @param {{job_time_percent: number}} prover */
+export function isSlowProver({ job_time_percent }) {
+  return job_time_percent >= SLOW_PROVER_PERCENT;
+}
 
 /**
  * The stake that counts toward the quorum. Without a reachable quorum no node is live, so the
@@ -50,6 +60,8 @@ function diagnoseNode(snapshot) {
     const detail = `Slot 0 starts in ${formatCount((status.genesis_time_ms - status.time_ms) / 1000)} s.`;
     return { severity: "warning", title: "Waiting for genesis", detail };
   }
+  const title = REPORTED_CAUSE_TITLES[status.diagnosis?.code ?? ""];
+  if (title) return { severity: "critical", title, detail: "" };
   if (status.signing_blocker === "clock_skew") {
     const direction = status.clock_offset_ms > 0 ? "ahead of" : "behind";
     const offset = `${formatCount(Math.abs(status.clock_offset_ms))} ms ${direction}`;
@@ -102,12 +114,17 @@ function diagnoseStall(snapshot) {
 
 /** @param {Snapshot} snapshot @returns {Diagnosis} */
 function diagnoseProgress(snapshot) {
-  const { status, slots, peers } = snapshot;
+  const { status, slots, peers, aggregation } = snapshot;
+  const ownProver = isSlowProver(aggregation)
+    ? ` This node's proofs take ${aggregation.job_time_percent}% of the modelled time. Check its CPU.`
+    : "";
+  const slowProvers =
+    ownProver + listPeers("Proving at half speed or less", peers.filter(isSlowProver));
   if (status.live_stake !== status.total_stake) {
     return {
       severity: "warning",
       title: "Finalizing with reduced stake",
-      detail: describeParticipation(snapshot),
+      detail: describeParticipation(snapshot) + slowProvers,
     };
   }
   const record = slots.findLast((candidate) => candidate.finalized_ms !== null);
@@ -115,8 +132,6 @@ function diagnoseProgress(snapshot) {
     ? `Slot ${formatCount(record.slot)} was justified on ${formatIdentifier(record.justified_on)} ` +
       `and finalized ${formatCount(record.finalized_ms ?? 0)} ms after its start.`
     : "";
-  const slowPeers = peers.filter((peer) => peer.job_time_percent >= SLOW_PROVER_PERCENT);
-  const slowProvers = listPeers("Proving at half speed or less", slowPeers);
   return slowProvers
     ? { severity: "warning", title: "Finalizing with slow provers", detail: detail + slowProvers }
     : { severity: "healthy", title: "Finalizing normally", detail };
@@ -124,5 +139,9 @@ function diagnoseProgress(snapshot) {
 
 /** @param {Snapshot} snapshot */
 export function diagnoseFinality(snapshot) {
-  return diagnoseNode(snapshot) ?? diagnoseStall(snapshot) ?? diagnoseProgress(snapshot);
+  const diagnosis = diagnoseNode(snapshot) ?? diagnoseStall(snapshot) ?? diagnoseProgress(snapshot);
+  const message = snapshot.status.diagnosis?.message;
+  return message
+    ? { ...diagnosis, detail: `${diagnosis.detail} The node reports: ${message}.` }
+    : diagnosis;
 }

@@ -4,11 +4,14 @@ import { createSvg, findElement, formatCount } from "./dom.js";
 
 const SLOT_COUNT = 32;
 const LABEL_PERIOD_SLOTS = 8;
-const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [600, 190, 30, 8, 170];
-const COLUMN_WIDTH = (WIDTH - LEFT) / SLOT_COUNT;
+const [HEIGHT, LEFT, TOP, BOTTOM] = [190, 36, 8, 170];
+const BAR_WIDTH_FRACTION = 0.78;
 
-/** @param {(timeMs: number) => number} toY @param {number} x @param {SlotRecord} record */
-function drawSlot(toY, x, record) {
+/**
+ * @param {(timeMs: number) => number} toY @param {number} x @param {number} width
+ * @param {SlotRecord} record
+ */
+function drawSlot(toY, x, width, record) {
   const { slot, payment_count, voted_ms, justified_ms, finalized_ms } = record;
   const segments = {
     failed: finalized_ms === null ? Infinity : null,
@@ -18,14 +21,14 @@ function drawSlot(toY, x, record) {
   };
   const bars = Object.entries(segments).flatMap(([className, timeMs]) => {
     if (timeMs === null) return [];
-    const [y, width] = [toY(timeMs), COLUMN_WIDTH - 4];
+    const y = toY(timeMs);
     return [createSvg("rect", { class: `bar ${className}`, x, y, width, height: BOTTOM - y })];
   });
   const outcome = finalized_ms === null ? "not finalized" : `finalized at ${finalized_ms} ms`;
   const tooltip = `Slot ${slot}: ${formatCount(payment_count)} payments, ${outcome}`;
   const group = createSvg("g", {}, createSvg("title", {}, tooltip), ...bars);
   if (slot % LABEL_PERIOD_SLOTS === 0) {
-    const position = { x: x + COLUMN_WIDTH - 4, y: HEIGHT - 4, "text-anchor": "end" };
+    const position = { x: x + width, y: HEIGHT - 4, "text-anchor": "end" };
     group.append(createSvg("text", position, formatCount(slot)));
   }
   return group;
@@ -33,6 +36,10 @@ function drawSlot(toY, x, record) {
 
 /** @param {Snapshot} snapshot */
 export function renderHistory({ status, slots }) {
+  const chart = findElement("#history");
+  // The chart takes its card's width, so that a narrow screen shows every slot without scrolling.
+  const width = chart.clientWidth;
+  const columnWidth = (width - LEFT) / SLOT_COUNT;
   const firstSlot = status.current_slot - SLOT_COUNT;
   // The first record may be of the slot in which the node started.
   const records = slots
@@ -46,16 +53,20 @@ export function renderHistory({ status, slots }) {
     const timeMs = fraction * maxMs;
     const [y, className] = [toY(timeMs), timeMs === slotMs ? "deadline" : "grid"];
     return [
-      createSvg("line", { class: className, x1: LEFT, x2: WIDTH, y1: y, y2: y }),
+      createSvg("line", { class: className, x1: LEFT, x2: width, y1: y, y2: y }),
       createSvg("text", { x: LEFT - 6, y: y + 4, "text-anchor": "end" }, `${timeMs / 1000} s`),
     ];
   });
-  const chart = findElement("#history");
-  chart.setAttribute("viewBox", `0 0 ${WIDTH} ${HEIGHT}`);
+  chart.setAttribute("viewBox", `0 0 ${width} ${HEIGHT}`);
   chart.replaceChildren(
     ...axis,
     ...records.map((record) =>
-      drawSlot(toY, LEFT + 2 + (record.slot - firstSlot) * COLUMN_WIDTH, record),
+      drawSlot(
+        toY,
+        LEFT + (record.slot - firstSlot) * columnWidth,
+        BAR_WIDTH_FRACTION * columnWidth,
+        record,
+      ),
     ),
   );
 }

@@ -6,14 +6,16 @@ import { renderHistory } from "./history.js";
 import { attachLookupForm } from "./lookup.js";
 import { MetricsWindow } from "./metrics.js";
 import { renderPeers } from "./peers.js";
-import { renderTiles } from "./tiles.js";
-import { renderTimeline } from "./timeline.js";
+import { renderTiles, THROUGHPUT_SLOT_COUNT } from "./tiles.js";
+import { attachTimelineControls, renderTimeline } from "./timeline.js";
 import { pollValidators } from "./validators.js";
 
 const POLL_PERIOD_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
 
 const metrics = new MetricsWindow();
+/** @type {BlockHeader[]} */
+let cachedBlocks = [];
 
 /** @param {string} path */
 async function fetchText(path) {
@@ -22,13 +24,29 @@ async function fetchText(path) {
   return response.text();
 }
 
+/**
+ * Slot records lack the blocks from while the node was down or cut off, so rates use the chain.
+ * @param {NodeStatus} status
+ */
+async function fetchRecentBlocks({ finalized, sync_state }) {
+  if (sync_state !== "ready") return [];
+  if (cachedBlocks[0]?.root !== finalized.root) {
+    const length = Math.min(THROUGHPUT_SLOT_COUNT, finalized.height + 1);
+    const requests = Array.from({ length }, async (_, index) =>
+      JSON.parse(await fetchText(`v1/blocks/${finalized.height - index}?payments=false`)),
+    );
+    cachedBlocks = await Promise.all(requests).catch(() => []);
+  }
+  return cachedBlocks;
+}
+
 /** @returns {Promise<Snapshot>} */
 async function fetchSnapshot() {
   const paths = ["metrics", "v1/status", "v1/slots", "v1/peers", "v1/aggregation"];
   const [metricsText, ...bodies] = await Promise.all(paths.map(fetchText));
   metrics.addScrape(metricsText, performance.now());
   const [status, { slots }, { peers }, aggregation] = bodies.map((body) => JSON.parse(body));
-  return { status, slots, peers, aggregation };
+  return { status, slots, peers, aggregation, blocks: await fetchRecentBlocks(status) };
 }
 
 /** @param {Diagnosis} diagnosis */
@@ -67,4 +85,5 @@ async function refreshPage() {
 }
 
 attachLookupForm();
+attachTimelineControls();
 await Promise.all([refreshPage(), pollValidators()]);

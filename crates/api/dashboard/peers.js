@@ -1,6 +1,6 @@
 // The live stake against the quorum, and the state of each node.
 
-import { measureParticipation } from "./diagnosis.js";
+import { isSlowProver, measureParticipation } from "./diagnosis.js";
 import { createHtml, findElement, formatIdentifier, formatStakeShare } from "./dom.js";
 
 /** @typedef {{name: string, stake: string, severity: Severity, state: string, tooltip: string}} Entry */
@@ -19,18 +19,19 @@ function describePeer(peer) {
   if (!peer.is_reachable) return { ...entry, severity: "critical", state: "unreachable" };
   if (!peer.is_live && peer.stake !== "0")
     return { ...entry, severity: "warning", state: "not voting" };
+  if (isSlowProver(peer)) return { ...entry, severity: "warning", state: "slow prover" };
   return { ...entry, severity: "healthy", state: `round trip ${peer.round_trip_ms} ms` };
 }
 
 /** @param {Snapshot} snapshot @returns {Entry} */
-function describeOwnNode({ status, peers }) {
+function describeOwnNode({ status, peers, aggregation }) {
   const stake = peers.reduce((rest, peer) => rest - BigInt(peer.stake), BigInt(status.total_stake));
-  const blocker = status.signing_blocker;
+  const condition = status.signing_blocker ?? (isSlowProver(aggregation) ? "slow_prover" : null);
   return {
     name: "this node",
     stake: `${stake}`,
-    severity: blocker === null || blocker === "no_validators" ? "healthy" : "warning",
-    state: formatIdentifier(blocker ?? "voting"),
+    severity: condition === null || condition === "no_validators" ? "healthy" : "warning",
+    state: formatIdentifier(condition ?? "voting"),
     tooltip: `Clock offset ${status.clock_offset_ms} ms`,
   };
 }

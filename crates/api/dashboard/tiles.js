@@ -4,7 +4,7 @@ import { createHtml, findElement, formatCount, formatIdentifier } from "./dom.js
 
 /** @import { MetricsWindow } from "./metrics.js" */
 
-const THROUGHPUT_SLOT_COUNT = 5;
+export const THROUGHPUT_SLOT_COUNT = 5;
 
 /** @param {string} id @param {string} title @param {string} value @param {string} note */
 function createTile(id, title, value, note) {
@@ -50,13 +50,15 @@ function createLatencyTile(metrics) {
 }
 
 /** @param {Snapshot} snapshot */
-function createThroughputTile({ status, slots }) {
+function createThroughputTile({ status, blocks }) {
+  if (blocks.length === 0)
+    return createTile("throughput", "Throughput", "–", "no blocks available");
   // The previous slot may still be finalized by this slot's vote, so it counts only once it is.
-  const lastSlot = Math.max(status.finalized.checkpoint_slot, status.current_slot - 2);
-  const paymentCount = slots
-    .filter(({ slot }) => lastSlot - THROUGHPUT_SLOT_COUNT < slot && slot <= status.finalized.slot)
+  const lastSlot = Math.max(status.finalized.checkpoint_slot, status.current_slot - 2, 1);
+  const paymentCount = blocks
+    .filter(({ slot }) => lastSlot - THROUGHPUT_SLOT_COUNT < slot)
     .reduce((total, record) => total + record.payment_count, 0);
-  const seconds = (THROUGHPUT_SLOT_COUNT * status.slot_duration_ms) / 1000;
+  const seconds = (Math.min(THROUGHPUT_SLOT_COUNT, lastSlot) * status.slot_duration_ms) / 1000;
   return createTile(
     "throughput",
     "Throughput",

@@ -1,22 +1,67 @@
-// Draws one slot: its five intervals, what this node measured, and the planned proof trees with one
-// row for each prover. A tree starts when this node signed the round's votes.
+// Draws one slot in its five intervals. Above are the steps and jobs that this node measured. Below
+// are the planned proof trees, with one row for each prover.
 
 import { createSvg, findElement, formatCount } from "./dom.js";
 
 const INTERVALS = ["propose", "vote", "aggregate", "merge", "confirm"];
-/** Each step's label, its field in a slot record, and the number of intervals up to its deadline. */
+/** Each marker's label, field in a slot record, deadline in intervals, and row index. */
 const MILESTONES = /** @type {const} */ ([
-  ["block", "validated_ms", 1],
-  ["voted", "voted_ms", 2],
-  ["justified", "justified_ms", 4],
-  ["root proof", "root_ms", 4],
-  ["finalized", "finalized_ms", 5],
+  ["block", "validated_ms", 1, 0],
+  ["voted", "voted_ms", 2, 1],
+  ["justified", "justified_ms", 4, 0],
+  ["root proof", "root_ms", 4, 2],
+  ["finalized", "finalized_ms", 5, 1],
 ]);
+/** The consecutive steps to finality: each one's name, and the field that holds its end. */
+const STEPS = /** @type {const} */ ([
+  ["block", "validated_ms"],
+  ["vote", "voted_ms"],
+  ["vote aggregation", "justified_ms"],
+  ["finalization", "finalized_ms"],
+]);
+const MIN_LABELED_STEP_WIDTH = 105;
+const MAX_RETAINED_SLOTS = 256;
 const [WIDTH, LEFT, RIGHT] = [1240, 84, 1236];
-const [MILESTONES_TOP, MILESTONE_ROW_HEIGHT, MEASURED_TOP, PLAN_TOP] = [28, 15, 80, 106];
+const [MILESTONES_TOP, MILESTONE_ROW_HEIGHT, MEASURED_TOP] = [28, 15, 80];
+const [JOBS_TOP, PLAN_HEADING_TOP, PLAN_TOP] = [100, 124, 148];
 const [MAX_PLAN_HEIGHT, MAX_ROW_HEIGHT, MIN_LABELED_ROW_HEIGHT] = [208, 22, 11];
 
 /** @typedef {(timeMs: number) => number} TimeScale */
+/** @typedef {{record: SlotRecord, jobs: AggregationReport["recent_jobs"], plans?: AggregationReport}} SlotView */
+
+/** A response has only the current plans and the last jobs. @type {Map<number, SlotView>} */
+const viewsBySlot = new Map();
+/** Null while the timeline follows the last slot. @type {number | null} */
+let pausedSlot = null;
+/** @type {NodeStatus} */
+let latestStatus;
+
+/** @param {SlotRecord} record */
+function listMilestones(record) {
+  const intervalMs = latestStatus.slot_duration_ms / INTERVALS.length;
+  const isVoter = latestStatus.signing_blocker !== "no_validators";
+  return MILESTONES.filter(([, field]) => isVoter || field !== "voted_ms").map(
+    ([name, field, intervalCount, rowIndex]) => {
+      const [timeMs, deadlineMs] = [record[field], intervalCount * intervalMs];
+      const severity = timeMs === null ? "critical" : timeMs > deadlineMs ? "warning" : "healthy";
+      const label = `${name}: ${timeMs === null ? "none" : `${formatCount(timeMs)} ms`}`;
+      return { label, severity, timeMs, deadlineMs, rowIndex };
+    },
+  );
+}
+
+/** The completed steps, slowest first. @param {SlotRecord} record */
+function listSteps(record) {
+  const steps = [];
+  let startMs = 0;
+  for (const [name, field] of STEPS) {
+    const endMs = record[field];
+    if (endMs === null || endMs < startMs) continue;
+    steps.push({ name, startMs, endMs, durationMs: endMs - startMs });
+    startMs = endMs;
+  }
+  return steps.sort((left, right) => right.durationMs - left.durationMs);
+}
 
 /** @param {string} label @param {number} centerY */
 function drawRowLabel(label, centerY) {
@@ -41,13 +86,25 @@ function drawIntervals(toX, intervalMs, height) {
   });
 }
 
-/** @param {TimeScale} toX @param {number} intervalMs @param {SlotRecord} record */
-function drawMilestones(toX, intervalMs, record) {
-  return MILESTONES.map(([name, field, intervalCount], index) => {
-    const [timeMs, deadlineMs] = [record[field], intervalCount * intervalMs];
-    const severity = timeMs === null ? "critical" : timeMs > deadlineMs ? "warning" : "healthy";
-    const label = `${name}: ${timeMs === null ? "none" : `${formatCount(timeMs)} ms`}`;
-    const [x, y] = [toX(timeMs ?? deadlineMs), MILESTONES_TOP + (index % 3) * MILESTONE_ROW_HEIGHT];
+/** @param {TimeScale} toX @param {SlotRecord} record */
+function drawSteps(toX, record) {
+  return listSteps(record).flatMap(({ name, startMs, endMs, durationMs }, index) => {
+    const [x, className] = [toX(startMs), index === 0 ? "bar step slowest" : "bar step"];
+    const width = Math.max(1, toX(endMs) - x - 1);
+    const bar = createSvg(
+      "rect",
+      { class: className, x, y: MEASURED_TOP - 1, width, height: 16, rx: 2 },
+      createSvg("title", {}, `Measured: ${name} in ${formatCount(durationMs)} ms`),
+    );
+    const label = createSvg("text", { class: "step-label", x: x + 6, y: MEASURED_TOP + 11 }, name);
+    return width >= MIN_LABELED_STEP_WIDTH ? [bar, label] : [bar];
+  });
+}
+
+/** @param {TimeScale} toX @param {SlotRecord} record */
+function drawMilestones(toX, record) {
+  return listMilestones(record).map(({ label, severity, timeMs, deadlineMs, rowIndex }) => {
+    const [x, y] = [toX(timeMs ?? deadlineMs), MILESTONES_TOP + rowIndex * MILESTONE_ROW_HEIGHT];
     const anchor =
       x > RIGHT - 140 ? { x: x - 6, "text-anchor": "end" } : { x: x + 6, "text-anchor": "start" };
     return createSvg(
@@ -66,7 +123,8 @@ function drawMilestones(toX, intervalMs, record) {
 function drawJob(toX, { shape, start_ms, end_ms }, className, centerY, height) {
   const [x, y] = [toX(start_ms), centerY - height / 2];
   const width = Math.max(1, toX(end_ms) - x - 1);
-  const tooltip = `${shape.raw_votes} raw votes and ${shape.children} proofs in ${end_ms - start_ms} ms`;
+  const source = className.startsWith("planned") ? "Planned" : "Measured";
+  const tooltip = `${source}: ${shape.raw_votes} raw votes and ${shape.children} proofs in ${end_ms - start_ms} ms`;
   return createSvg(
     "rect",
     { class: `bar ${className}`, x, y, width, height, rx: 2 },
@@ -106,7 +164,9 @@ function drawTree(toX, toY, rowHeight, { positions, jobClass }) {
     return [createSvg("path", { class: "edge", d: path })];
   });
   const rootMerges = findRootMerges(positions);
-  const bars = positions.map((position, index) => {
+  const bars = positions.flatMap((position, index) => {
+    // A job that ends before its round starts has no duration in the plan.
+    if (position.end_ms === position.start_ms) return [];
     const className = getClassName(rootMerges.has(index) ? "root_merge" : jobClass, position);
     return drawJob(toX, position, `planned ${className}`, toY(position.node), rowHeight * 0.7);
   });
@@ -127,42 +187,116 @@ function drawPlan(toX, record, aggregation) {
   /** @param {number} node */
   const toY = (node) => PLAN_TOP + ((rowIndexes.get(node) ?? 0) + 0.5) * rowHeight;
   const labeledNodes = rowHeight >= MIN_LABELED_ROW_HEIGHT ? [...nodes] : [];
-  const labels = labeledNodes.map((node) => drawRowLabel(`plan: node ${node}`, toY(node)));
+  const labels = labeledNodes.map((node) => drawRowLabel(`node ${node}`, toY(node)));
   const trees = rounds.flatMap(({ startMs, ...round }) =>
     startMs === null ? [] : drawTree((timeMs) => toX(startMs + timeMs), toY, rowHeight, round),
   );
   return { elements: [...labels, ...trees], height: nodes.size * rowHeight };
 }
 
-/** A report has only the current slot's plans, so the last report of each slot is kept. */
-const reportsBySlot = new Map();
-
-/** Draws the last slot that has ended. @param {Snapshot} snapshot */
-export function renderTimeline({ status, slots, aggregation }) {
-  const record = slots.findLast(({ slot }) => slot < status.current_slot);
-  if (!record) return;
-  const report = reportsBySlot.get(record.slot) ?? aggregation;
-  reportsBySlot.clear();
-  reportsBySlot.set(record.slot, report).set(aggregation.slot, aggregation);
-  const intervalMs = status.slot_duration_ms / INTERVALS.length;
+/** @param {SlotView} view */
+function renderChart({ record, jobs, plans }) {
+  const slotMs = latestStatus.slot_duration_ms;
   /** @type {TimeScale} */
-  const toX = (timeMs) => LEFT + (RIGHT - LEFT) * Math.min(1, timeMs / status.slot_duration_ms);
-  const plan = drawPlan(toX, record, report);
+  const toX = (timeMs) => LEFT + (RIGHT - LEFT) * Math.min(1, timeMs / slotMs);
+  const plan = plans ? drawPlan(toX, record, plans) : { elements: [], height: 0 };
+  const planNote = plans
+    ? "Times from the cost model"
+    : "Not recorded: this page was not polling during the slot";
   const height = PLAN_TOP + plan.height + 4;
-  const ownJobs = aggregation.recent_jobs.filter((job) => job.slot === record.slot);
+  const chart = findElement("#timeline");
+  chart.setAttribute("viewBox", `0 0 ${WIDTH} ${height}`);
+  chart.replaceChildren(
+    ...drawIntervals(toX, slotMs / INTERVALS.length, height),
+    createSvg("text", { class: "section", y: MILESTONES_TOP + 10 }, "Measured"),
+    ...drawMilestones(toX, record),
+    drawRowLabel("steps", MEASURED_TOP + 7),
+    ...drawSteps(toX, record),
+    drawRowLabel("own jobs", JOBS_TOP + 7),
+    ...jobs.map((job) => drawJob(toX, job, getClassName(job.class, job), JOBS_TOP + 7, 12)),
+    createSvg("line", { class: "grid", x2: RIGHT, y1: PLAN_HEADING_TOP, y2: PLAN_HEADING_TOP }),
+    createSvg("text", { class: "section", y: PLAN_HEADING_TOP + 17 }, "Planned"),
+    createSvg("text", { x: LEFT + 8, y: PLAN_HEADING_TOP + 17 }, planNote),
+    ...plan.elements,
+  );
+}
+
+/** @param {SlotView} view */
+function renderSummary({ record, jobs }) {
   const block =
     record.proposer === null
       ? "no block"
       : `${formatCount(record.payment_count)} payments, proposed by node ${record.proposer}`;
   findElement("#timeline-title").textContent = `Slot ${formatCount(record.slot)}: ${block}`;
-  const chart = findElement("#timeline");
-  chart.setAttribute("viewBox", `0 0 ${WIDTH} ${height}`);
-  chart.replaceChildren(
-    ...drawIntervals(toX, intervalMs, height),
-    ...drawMilestones(toX, intervalMs, record),
-    drawRowLabel("this node", MEASURED_TOP + 7),
-    ...ownJobs.map((job) => drawJob(toX, job, getClassName(job.class, job), MEASURED_TOP + 7, 12)),
-    createSvg("line", { class: "grid", x2: RIGHT, y1: PLAN_TOP - 5, y2: PLAN_TOP - 5 }),
-    ...plan.elements,
-  );
+  const [step] = listSteps(record);
+  const stepLabel = record.finalized_ms === null ? "Slowest completed step" : "Slowest step";
+  const longestJobMs = Math.max(...jobs.map((job) => job.end_ms - job.start_ms));
+  findElement("#slowest-step").textContent =
+    (step
+      ? `${stepLabel}: ${step.name}, ${formatCount(step.durationMs)} ms.`
+      : "No step completed.") +
+    (jobs.length > 0 ? ` This node's longest job: ${formatCount(longestJobMs)} ms.` : "");
+  const misses = listMilestones(record)
+    .filter(({ severity }) => severity !== "healthy")
+    .map(({ label, deadlineMs }) => `${label} (deadline ${formatCount(deadlineMs)} ms)`);
+  const deadlines = findElement("#missed-deadlines");
+  deadlines.dataset.severity = misses.length > 0 ? "warning" : "healthy";
+  deadlines.textContent =
+    misses.length > 0 ? `Missed – ${misses.join("; ")}.` : "No deadline was missed.";
+}
+
+/** The selected slot and its neighbors among the retained slots that have ended. */
+function getSelection() {
+  const slots = [...viewsBySlot.keys()]
+    .filter((slot) => slot < latestStatus.current_slot)
+    .sort((left, right) => left - right);
+  const index = slots.findLastIndex((slot) => slot <= (pausedSlot ?? Infinity));
+  return { previous: slots[index - 1], selected: slots[index], next: slots[index + 1] };
+}
+
+function renderSelectedSlot() {
+  const { previous, selected, next } = getSelection();
+  const view = viewsBySlot.get(selected);
+  if (!view) return;
+  findElement("#previous-slot").toggleAttribute("disabled", previous === undefined);
+  findElement("#next-slot").toggleAttribute("disabled", next === undefined);
+  findElement("#pause").removeAttribute("disabled");
+  findElement("#pause").textContent = pausedSlot === null ? "Pause" : "Resume";
+  renderSummary(view);
+  renderChart(view);
+}
+
+/** Draws the paused slot, or else the last slot that has ended. @param {Snapshot} snapshot */
+export function renderTimeline({ status, slots, aggregation }) {
+  if (status.chain_id !== latestStatus?.chain_id) {
+    viewsBySlot.clear();
+    pausedSlot = null;
+  }
+  latestStatus = status;
+  for (const record of slots) {
+    const retained = viewsBySlot.get(record.slot);
+    const jobs = aggregation.recent_jobs.filter((job) => job.slot === record.slot);
+    viewsBySlot.set(record.slot, {
+      record,
+      jobs: retained && retained.jobs.length > jobs.length ? retained.jobs : jobs,
+      plans: aggregation.slot === record.slot ? aggregation : retained?.plans,
+    });
+  }
+  for (const slot of viewsBySlot.keys()) {
+    const isRetained = slot >= status.current_slot - MAX_RETAINED_SLOTS || slot === pausedSlot;
+    if (!isRetained) viewsBySlot.delete(slot);
+  }
+  renderSelectedSlot();
+}
+
+export function attachTimelineControls() {
+  /** @param {string} selector @param {() => number | null} getPausedSlot */
+  const attachButton = (selector, getPausedSlot) =>
+    findElement(selector).addEventListener("click", () => {
+      pausedSlot = getPausedSlot();
+      renderSelectedSlot();
+    });
+  attachButton("#previous-slot", () => getSelection().previous);
+  attachButton("#next-slot", () => getSelection().next);
+  attachButton("#pause", () => (pausedSlot === null ? getSelection().selected : null));
 }

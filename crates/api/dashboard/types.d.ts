@@ -18,6 +18,7 @@ interface NodeStatus {
   finalized: { checkpoint_slot: number; slot: number; height: number; root: string };
   node_index: number | null;
   signing_blocker: string | null;
+  diagnosis: { code: string; message: string } | null;
   live_stake: string;
   total_stake: string;
   clock_offset_ms: number;
@@ -65,6 +66,23 @@ interface AggregationReport {
   vote_plan: { positions: PlanPosition[] };
   confirm_plan: { positions: PlanPosition[] };
   recent_jobs: (ProvingJob & { slot: number; class: string })[];
+  job_time_percent: number;
+}
+
+interface BlockHeader {
+  slot: number;
+  root: string;
+  payment_count: number;
+}
+
+interface PaymentStatus {
+  id: string;
+  status: string;
+  expiry_slot: number;
+  reason?: string;
+  slot?: number;
+  height?: number;
+  block_root?: string;
 }
 
 interface Member {
@@ -96,6 +114,8 @@ interface Snapshot {
   slots: SlotRecord[];
   peers: Peer[];
   aggregation: AggregationReport;
+  /** The last finalized blocks, newest first. Empty while the node does not serve them. */
+  blocks: BlockHeader[];
 }
 
 interface Diagnosis {
