@@ -8,13 +8,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
+          runbook: docs/runbook.md#a-node-is-down
 
       - alert: SlotfinFinalityStalled
-        expr: (slotfin_clock_lag_slots > 3 or slotfin_finality_lag_slots > 3) and slotfin_ready == 1
+        expr: (slotfin_stale == 1 or slotfin_finality_lag_slots > 3) and slotfin_ready == 1
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has a finality lag of {{ $value }} slots. Its dashboard names the cause."
+          summary: "{{ $labels.instance }} is not finalizing. See diagnosis in /v1/status."
+          runbook: docs/runbook.md#finality-is-stalled
 
       - alert: SlotfinNoQuorum
         expr: slotfin_live_stake_ratio < 2 / 3
@@ -22,19 +24,23 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} sees {{ $value | humanizePercentage }} of stake live, less than two thirds."
+          runbook: docs/runbook.md#finality-is-stalled
 
+      # A label that changes during one incident, such as reason or code, would restart `for`.
       - alert: SlotfinSigningBlocked
-        expr: slotfin_signing_blocked{reason!="no_validators"} == 1
+        expr: max without (reason) (slotfin_signing_blocked{reason!="no_validators"}) == 1
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} signs nothing: {{ $labels.reason }}."
+          summary: "{{ $labels.instance }} signs nothing. See signing_blocker in /v1/status."
+          runbook: docs/runbook.md#finality-is-stalled
 
       - alert: SlotfinEquivocation
         expr: delta(slotfin_equivocations[15m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has new conflicting signatures in /v1/evidence."
+          runbook: docs/runbook.md#a-validator-equivocates
 
       - alert: SlotfinQuorumAtRisk
         expr: slotfin_live_stake_ratio >= 2 / 3 and slotfin_live_stake_ratio < 0.8
@@ -42,13 +48,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} sees only {{ $value | humanizePercentage }} of stake live."
+          runbook: docs/runbook.md#a-node-is-down
 
       - alert: SlotfinNotReady
         expr: slotfin_ready == 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} answers 503. See sync_state and sync_progress in /v1/status."
+          summary: "{{ $labels.instance }} answers 503. See diagnosis in /v1/status."
+          runbook: docs/runbook.md#finality-is-stalled
 
       - alert: SlotfinClockOffset
         expr: abs(slotfin_clock_offset_seconds) > 0.5
@@ -56,6 +64,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is {{ $value }} s from its peers' median clock. It stops signing at 1 s."
+          runbook: docs/runbook.md#a-clock-is-wrong
 
       - alert: SlotfinFinalityLatencyHigh
         expr: histogram_quantile(0.99, rate(slotfin_finality_latency_seconds_bucket[5m])) > 8
@@ -63,13 +72,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has a p99 finality latency of {{ $value | humanize }} s."
+          runbook: docs/runbook.md#finality-is-slow
 
       - alert: SlotfinRefusingPayments
-        expr: rate(slotfin_payments_refused_total{code=~"overloaded|no_finality"}[1m]) > 0
+        expr: sum without (code) (rate(slotfin_payments_refused_total{code=~"overloaded|no_finality"}[1m])) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} payments/s as {{ $labels.code }}."
+          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} payments/s as overloaded or no_finality."
+          runbook: docs/runbook.md#finality-is-slow
 
       - alert: SlotfinProverSlow
         expr: slotfin_prover_job_time_ratio > 1.5
@@ -77,6 +88,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} proves {{ $value }} times slower than modelled."
+          runbook: docs/runbook.md#finality-is-slow
 
       - alert: SlotfinAggregationFallback
         expr: sum without (level) (increase(slotfin_pieces_fallback_total[1m])) > 5
@@ -84,6 +96,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps broadcasting fallback pieces, so proof trees miss their deadlines."
+          runbook: docs/runbook.md#finality-is-slow
 
       - alert: SlotfinHistoryIncomplete
         expr: slotfin_chain_missing_blocks > 0 and delta(slotfin_chain_missing_blocks[5m]) >= 0
@@ -91,6 +104,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks {{ $value }} finalized blocks and is not fetching them."
+          runbook: docs/runbook.md#history-is-unavailable
+
+      - alert: SlotfinDiskAlmostFull
+        expr: slotfin_disk_available_bytes / slotfin_disk_size_bytes < 0.1 or slotfin_disk_available_inodes / slotfin_disk_inodes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk's bytes or inodes left."
+          runbook: docs/runbook.md#a-resource-is-running-out
 
       - alert: SlotfinOpenFilesHigh
         expr: process_open_fds{job="slotfin"} / process_max_fds > 0.8
@@ -98,6 +120,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of RLIMIT_NOFILE."
+          runbook: docs/runbook.md#a-resource-is-running-out
 
       # Busy senders and long expiries are refused from two thirds of a limit.
       - alert: SlotfinAccountsNearLimit
@@ -105,12 +128,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of max_accounts."
+          runbook: docs/runbook.md#a-state-limit-is-near
 
       - alert: SlotfinUnexpiredIdsNearLimit
         expr: slotfin_state_unexpired_ids / slotfin_state_max_unexpired_ids > 0.6
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of max_unexpired_ids."
+          runbook: docs/runbook.md#a-state-limit-is-near
 
       - alert: SlotfinStateLimitRefusals
         expr: rate(slotfin_state_refused_payments_total[1m]) + rate(slotfin_state_refused_batches_total[1m]) > 0
@@ -118,6 +143,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses payments or batches for a state limit."
+          runbook: docs/runbook.md#a-state-limit-is-near
 
       # The threshold suits 2 million wallets. docs/memory.md has the formula.
       - alert: SlotfinMemoryHigh
@@ -126,3 +152,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses {{ $value | humanize1024 }}B of memory."
+          runbook: docs/runbook.md#a-resource-is-running-out

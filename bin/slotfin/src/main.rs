@@ -36,6 +36,8 @@ fn run_command(command_line: CommandLine) -> anyhow::Result<ExitCode> {
         _ => logging::install_subscriber(&command_line.logging, std::io::stderr)?,
     }
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
+    // With a handler, a write beyond RLIMIT_FSIZE returns an error instead of ending the process.
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default())?;
     command_line.command.run()
 }
 

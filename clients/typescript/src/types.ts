@@ -73,6 +73,7 @@ export interface NodeStatus {
   clock_offset_ms: number;
   sync_state: "ready" | "recovering" | "syncing";
   is_stale: boolean;
+  diagnosis?: { code: string; message: string } | null;
   first_retained_height: number;
   head: { slot: number; height: number; root: Hex };
   finalized: { checkpoint_slot: number; slot: number; height: number; root: Hex };

@@ -44,6 +44,10 @@ pub trait Backend: Send + Sync + 'static {
     fn get_node_index(&self) -> NodeIndex;
     /// The node's clock.
     fn get_time_ms(&self) -> UnixMs;
+    /// Whether the node is still loading its state from disk.
+    fn is_loading(&self) -> bool {
+        false
+    }
     /// The replica's status.
     fn subscribe_status(&self) -> watch::Receiver<ReplicaStatus>;
     /// The finalized tip. The queries below see a block before it is published here.
@@ -93,6 +97,7 @@ pub trait Backend: Send + Sync + 'static {
     fn get_aggregation_report(&self) -> AggregationReport;
     /// The evidence of equivocation that the node holds.
     fn get_equivocations(&self) -> Arc<Vec<Equivocation>>;
-    /// The metrics of the components that have no method above: network, pool and chain.
+    /// The metrics of the components that have no method above: network, pool, chain and disk.
+    /// It may wait for the disk.
     fn collect_samples(&self) -> Vec<Sample>;
 }

@@ -14,6 +14,7 @@ mod config;
 mod connection;
 mod connection_table;
 mod cors;
+mod diagnosis;
 mod error;
 mod handover_json;
 mod latency;
@@ -28,6 +29,7 @@ mod socket;
 mod staleness;
 mod state;
 mod streaming;
+mod sync_stall;
 mod workers;
 
 pub use backend::{Admission, Backend, FinalizedBlock};

@@ -2,7 +2,7 @@
 //! with `lean_` are those of leanMetrics.
 
 use slotfin_aggregation::{AggregationReport, LevelCounts};
-use slotfin_replica::{CertificateLevel, SlotRecord};
+use slotfin_replica::{CertificateLevel, PeerReport, SlotRecord};
 use slotfin_types::{Slot, Timing, api::StatusResponse};
 
 use crate::{Sample, routes::describe_status, state::ApiState};
@@ -12,6 +12,7 @@ pub(crate) fn collect_samples(state: &ApiState) -> Vec<Sample> {
     let mut samples = state.backend.collect_samples();
     samples.extend(collect_node_samples(state, &status));
     samples.extend(collect_consensus_samples(&status));
+    samples.extend(state.backend.get_peer_reports().iter().flat_map(collect_peer_samples));
     let (records, timing) =
         (state.backend.get_slot_records(), state.backend.get_spec().clock.timing);
     samples.extend(collect_slot_samples(records, status.current_slot, timing));
@@ -72,12 +73,31 @@ fn collect_consensus_samples(status: &StatusResponse) -> Vec<Sample> {
         Sample::new("lean_latest_justified_slot", "Justified slot", justified.checkpoint_slot.0),
         Sample::new("lean_latest_finalized_slot", "Finalized slot", finalized.checkpoint_slot.0),
         Sample::new("slotfin_finalized_height", "Height of the finalized tip", finalized.height.0),
+        Sample::new(
+            "slotfin_first_retained_height",
+            "Height below which blocks were pruned",
+            status.first_retained_height.0,
+        ),
         Sample::new("slotfin_finality_lag_slots", "Head slot minus finalized block slot", lag.0),
         Sample::new("slotfin_clock_lag_slots", "Current slot minus finalized slot", clock_lag.0),
         Sample::new("slotfin_stale", "1 if the node is stale", status.is_stale.into()),
         Sample::from_float("slotfin_live_stake_ratio", "Share of stake that is live", live_ratio),
         Sample::from_float("slotfin_clock_offset_seconds", "Clock minus peer median", clock_offset),
     ]
+}
+
+fn collect_peer_samples(peer: &PeerReport) -> [Sample; 5] {
+    let round_trip = to_seconds(peer.round_trip_ms);
+    let offset = peer.clock_offset_ms as f64 / 1e3;
+    let finalized_slot = peer.finalized_round.to_slot();
+    [
+        Sample::new("slotfin_peer_reachable", "1 if it answers probes", peer.is_reachable.into()),
+        Sample::new("slotfin_peer_live", "1 if it does its duties", peer.is_live.into()),
+        Sample::new("slotfin_peer_finalized_slot", "Claimed finalized slot", finalized_slot.0),
+        Sample::from_float("slotfin_peer_round_trip_seconds", "Smoothed round trip", round_trip),
+        Sample::from_float("slotfin_peer_clock_offset_seconds", "Peer minus local clock", offset),
+    ]
+    .map(|sample| sample.with_label("peer", &peer.node.0.to_string()))
 }
 
 fn collect_slot_samples(

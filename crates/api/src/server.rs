@@ -7,6 +7,7 @@ use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 use crate::{
     ApiConfig, Backend,
     connection::accept_connections,
+    diagnosis::log_diagnoses,
     latency::observe_latencies,
     state::{ApiState, SharedState},
     workers::{ThreadHooks, start_worker},
@@ -80,6 +81,7 @@ async fn run_server(state: SharedState, listener: TcpListener, workers: Vec<Hand
         () = accept_connections(&state, listener, &workers) => {}
         () = state.publish_changes() => {}
         () = observe_latencies(&state) => {}
+        () = log_diagnoses(&state) => {}
         () = remove_idle_clients => {}
     }
     drop(is_stopping);

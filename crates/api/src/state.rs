@@ -10,7 +10,7 @@ use std::{
 use slotfin_replica::{ReplicaStatus, SyncState};
 use slotfin_types::{
     BlockHeader, PaymentId,
-    api::{ErrorCode, PaymentResponse},
+    api::{ErrorCode, PaymentResponse, StatusResponse},
 };
 use tokio::sync::{Semaphore, watch};
 
@@ -24,6 +24,7 @@ use crate::{
     memory::MemoryLimits,
     metrics::Metrics,
     staleness::{Staleness, StalenessMonitor},
+    sync_stall::SyncStallMonitor,
 };
 
 const MAX_CONCURRENT_LOOKUPS: usize = 8;
@@ -55,6 +56,7 @@ pub(crate) struct ApiState {
     pub(crate) metrics: Metrics,
     pub(crate) latency: LatencySampler,
     staleness: StalenessMonitor,
+    sync_stall: SyncStallMonitor,
     lookups: FairQueue,
     changes: watch::Sender<()>,
 }
@@ -80,6 +82,7 @@ impl ApiState {
             metrics: Metrics::new(backend.get_time_ms())?,
             latency: LatencySampler::default(),
             staleness: StalenessMonitor::new(backend.get_spec().clock.timing, Instant::now()),
+            sync_stall: SyncStallMonitor::new(backend.get_spec().clock.timing),
             lookups: FairQueue::new("look-ups of old payments", MAX_CONCURRENT_LOOKUPS),
             changes: watch::Sender::new(()),
             config,
@@ -108,6 +111,11 @@ impl ApiState {
         let finalized_slot = self.status.borrow().finalized.round.to_slot();
         let current_slot = self.backend.get_spec().clock.get_slot(self.backend.get_time_ms());
         self.staleness.detect_staleness(finalized_slot, current_slot, Instant::now())
+    }
+
+    pub(crate) fn detect_sync_stall(&self, status: &StatusResponse) -> bool {
+        let progress = status.sync_progress.as_ref();
+        self.sync_stall.detect_stall(progress, status.finalized.height, Instant::now())
     }
 
     /// Refuses with 503 unless the node may give an answer that a later block can change. Call it

@@ -1,14 +1,14 @@
-//! Files that hold secrets: accessible to their owner only, and never overwritten.
+//! Files that hold secrets: never accessible to all users, and never overwritten.
 
 use std::{
     fs::{File, OpenOptions},
-    io::{self, Read, Write},
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    io::{self, Write},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
 use serde::de::DeserializeOwned;
-use slotfin_types::text::decode_text;
+use slotfin_types::text::read_open_file;
 
 /// Larger than the key file of a node that hosts the largest validator set.
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -20,7 +20,10 @@ pub enum KeyFileError {
     #[error("key file {0}: {1}")]
     Io(PathBuf, io::Error),
     /// The file's mode grants access to its group or to others.
-    #[error("key file {0} has mode {1:04o}, which lets other users access it; run chmod 600 {0}")]
+    #[error(
+        "key file {0} has mode {1:04o}, which lets other users access it; run chmod 600 {0}, \
+         or mount it with mode 0440"
+    )]
     InsecureMode(PathBuf, u32),
     /// The contents are invalid for this reason.
     #[error("key file {0} is invalid: {1}")]
@@ -38,21 +41,22 @@ pub(crate) fn write_secret_file(path: &Path, text: &str) -> Result<(), KeyFileEr
     write_file().map_err(|error| KeyFileError::Io(path.into(), error))
 }
 
-/// Reads `path` without its byte order mark. Fails if its group or others can access it.
+/// Whether `mode` grants no access by accident. Group read access is deliberate in mode 0440, which
+/// no usual umask produces, and on a file that root provides to another user.
+fn is_mode_safe(mode: u32, is_provided_by_root: bool) -> bool {
+    mode & 0o077 == 0 || mode == 0o440 || (mode == 0o640 && is_provided_by_root)
+}
+
+/// Reads `path` without its byte order mark. Fails unless its mode is safe.
 pub(crate) fn read_secret_file(path: &Path) -> Result<String, KeyFileError> {
     let wrap_error = |error| KeyFileError::Io(path.into(), error);
     let file = File::open(path).map_err(wrap_error)?;
-    let mode = file.metadata().map_err(wrap_error)?.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
+    let metadata = file.metadata().map_err(wrap_error)?;
+    let mode = metadata.mode() & 0o777;
+    if !is_mode_safe(mode, metadata.uid() == 0 && !rustix::process::geteuid().is_root()) {
         return Err(KeyFileError::InsecureMode(path.into(), mode));
     }
-    let mut bytes = Vec::new();
-    file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes).map_err(wrap_error)?;
-    if bytes.len() as u64 > MAX_FILE_BYTES {
-        let reason = format!("it exceeds {MAX_FILE_BYTES} bytes");
-        return Err(KeyFileError::Invalid(path.into(), reason));
-    }
-    Ok(decode_text(&bytes).into_owned())
+    read_open_file(file, MAX_FILE_BYTES).map_err(wrap_error)
 }
 
 /// Parses a JSON object with `expected_fields`. The parser's own message quotes values, so it is

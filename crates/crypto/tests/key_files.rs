@@ -26,6 +26,10 @@ fn a_key_file_round_trips_and_stays_private() {
 
     fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
     assert!(matches!(NodeSecrets::read_file(&path), Err(KeyFileError::InsecureMode(_, 0o640))));
+    for (mode, is_accepted) in [(0o400, true), (0o440, true), (0o444, false), (0o460, false)] {
+        fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+        assert_eq!(NodeSecrets::read_file(&path).is_ok(), is_accepted, "mode {mode:o}");
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use slotfin_crypto::NodeSecrets;
 use slotfin_types::{
     BlsPublicKey, BlsSignature, Name, NodeIdentity, NodeIndex, NodeUpdate, OperatorKey,
     ValidatorEntry,
-    text::{decode_text, split_address},
+    text::{MAX_JSON_FILE_BYTES, read_text_file, split_address},
 };
 
 const FORMAT_VERSION: u32 = 1;
@@ -86,7 +86,7 @@ impl PublicNode {
     /// Reads a public file. Proofs of possession are checked by [`crate::create_network`].
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         let parse_file = || {
-            let node: Self = serde_json::from_str(&decode_text(&std::fs::read(path)?))?;
+            let node: Self = serde_json::from_str(&read_text_file(path, MAX_JSON_FILE_BYTES)?)?;
             node.check_fields().map(|()| node)
         };
         parse_file().with_context(|| format!("cannot load the public file {}", path.display()))

@@ -23,7 +23,7 @@ use crate::{
     send_budget::SendBudget,
     session::SessionTask,
     state::NetworkState,
-    statistics::NetworkStatistics,
+    statistics::{NetworkStatistics, PeerStatistics},
 };
 
 /// Everything that a transport starts from.
@@ -164,6 +164,18 @@ impl Network {
             connected_peers: peers.values().filter(|peer| peer.is_connected()).count() as u64,
             connections_opened: counters.connections_opened.get_total(),
         }
+    }
+
+    /// The state of each peer, in no particular order.
+    pub fn list_peer_statistics(&self) -> Vec<PeerStatistics> {
+        (self.state.get_table().peers.values())
+            .map(|peer| PeerStatistics {
+                node: peer.node,
+                version: peer.version.lock().clone(),
+                queued_bytes: peer.queues.iter().map(|queue| queue.get_byte_count() as u64).sum(),
+                connections_opened: peer.connections_opened.get_total(),
+            })
+            .collect()
     }
 }
 

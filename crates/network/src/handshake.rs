@@ -40,6 +40,18 @@ struct Hello {
     epoch: Epoch,
     /// Whether the sender gives the receiver's identity a session.
     is_admitted: bool,
+    /// ASCII, padded with zeros. It is used only in metrics.
+    program_version: [u8; 32],
+}
+
+fn encode_version(version: &str) -> [u8; 32] {
+    std::array::from_fn(|index| version.as_bytes().get(index).copied().unwrap_or(0))
+}
+
+/// Ends at the first byte that a semantic version cannot have.
+fn decode_version(bytes: [u8; 32]) -> String {
+    let is_valid = |byte: &u8| byte.is_ascii_alphanumeric() || b".-+".contains(byte);
+    bytes.into_iter().take_while(is_valid).map(char::from).collect()
 }
 
 /// Completes a connection whose TLS handshake began at `start`. Only a dialer passes `purpose`.
@@ -60,6 +72,7 @@ pub(crate) async fn exchange_hellos(
         purpose: purpose.unwrap_or(Purpose { class: TrafficClass::Control, session_id: 0 }),
         epoch,
         is_admitted: peer.is_some(),
+        program_version: encode_version(env!("CARGO_PKG_VERSION")),
     };
     write_message(&mut stream, peer, (WIRE_VERSION, local_hello)).await?;
     let hello = read_hello(&mut stream, state.spec.chain_id).await?;
@@ -88,6 +101,8 @@ pub(crate) async fn exchange_hellos(
         (Verdict::Superseded, _) => return Err(ConnectionError::PeerProcessSuperseded),
         _ => return Err(ConnectionError::Deferred),
     }
+    *peer.version.lock() = Some(decode_version(hello.program_version));
+    peer.connections_opened.add_count(1);
     let info = ConnectionInfo {
         purpose: purpose.unwrap_or(hello.purpose),
         peer_boot: hello.boot,
@@ -149,6 +164,7 @@ mod tests {
                 purpose: Purpose { class: TrafficClass::Chain, session_id: random.random() },
                 epoch: Epoch(random.random()),
                 is_admitted: random.random(),
+                program_version: random.random(),
             };
             let mut bytes = (WIRE_VERSION, hello).as_ssz_bytes();
             assert_eq!(read_hello(&mut &bytes[..], hello.chain_id).await.unwrap(), hello);

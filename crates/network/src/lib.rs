@@ -38,5 +38,5 @@ pub use fault::{LinkFault, NetworkFaults, sample_delay_ms};
 pub use handle::{Network, NetworkService, NetworkSetup};
 pub use inbox::{ControlEvent, Delivery, Inboxes};
 pub use listener::count_max_sockets;
-pub use statistics::NetworkStatistics;
+pub use statistics::{NetworkStatistics, PeerStatistics};
 pub use tls::derive_identity;

@@ -30,7 +30,7 @@ use crate::{
     peer_table::{AddedPeer, PeerSettings, PeerTable},
     send_budget::SendBudget,
     send_queue::SendQueue,
-    statistics::Counters,
+    statistics::{Counter, Counters},
 };
 
 /// The shortest time between two warnings about one peer.
@@ -50,6 +50,9 @@ pub(crate) struct Peer {
     pub relay_filters: PerClass<Mutex<RelayFilter>>,
     pub boots: Mutex<BootRegistry>,
     pub link: Link,
+    /// The program version in its last accepted hello.
+    pub version: Mutex<Option<String>>,
+    pub connections_opened: Counter,
     /// Passes connections from the listener to the peer's session task.
     pub accepted_connections: mpsc::Sender<Connection>,
     is_connected: AtomicBool,
@@ -70,6 +73,8 @@ impl Peer {
             relay_filters: PerClass::default(),
             boots: Mutex::default(),
             link: Link::default(),
+            version: Mutex::default(),
+            connections_opened: Counter::default(),
             accepted_connections,
             is_connected: AtomicBool::new(false),
             last_warning: Mutex::default(),

@@ -2,6 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use slotfin_types::NodeIndex;
+
 /// Totals since the start of the process, and current levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct NetworkStatistics {
@@ -18,6 +20,19 @@ pub struct NetworkStatistics {
     pub queued_bytes: u64,
     /// Peers that now have a session.
     pub connected_peers: u64,
+    /// Completed handshakes.
+    pub connections_opened: u64,
+}
+
+/// The transport's state for one peer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerStatistics {
+    /// The peer.
+    pub node: NodeIndex,
+    /// The program version that it claimed in its last handshake, if there was one.
+    pub version: Option<String>,
+    /// Bytes now in its send queues.
+    pub queued_bytes: u64,
     /// Completed handshakes.
     pub connections_opened: u64,
 }

@@ -12,8 +12,11 @@ pub use slotfin_api::ApiConfig;
 use slotfin_replica::ProtocolConfig;
 use slotfin_types::{
     NodeIdentity,
-    text::{decode_text, split_address},
+    text::{read_text_file, split_address},
 };
+
+/// Holds over 100,000 entries of `network.peers`.
+const MAX_FILE_BYTES: u64 = 16 << 20;
 
 /// The largest number of entries in `network.observers`.
 pub(crate) const MAX_OBSERVERS: usize = 1_024;
@@ -94,9 +97,9 @@ impl PeerConfig {
 impl NodeConfig {
     /// Reads and validates the file at `path`. Relative paths in it are relative to its directory.
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
-        let bytes = std::fs::read(path)
+        let text = read_text_file(path, MAX_FILE_BYTES)
             .with_context(|| format!("cannot read the configuration file {}", path.display()))?;
-        let mut config = Self::parse_toml(&decode_text(&bytes))
+        let mut config = Self::parse_toml(&text)
             .with_context(|| format!("invalid configuration file {}", path.display()))?;
         config.resolve_paths(path.parent().unwrap_or(Path::new("")));
         Ok(config)
@@ -167,6 +170,8 @@ impl NetworkConfig {
 
 #[cfg(test)]
 mod tests {
+    use slotfin_types::text::decode_text;
+
     use rand::{SeedableRng as _, rngs::StdRng};
     use slotfin_fuzz::fuzz_text_parser;
 

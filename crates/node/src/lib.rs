@@ -20,6 +20,7 @@ mod payment_driver;
 mod reload;
 mod replica_driver;
 mod scrub;
+mod signals;
 mod signing_keys;
 mod startup;
 mod threads;

@@ -6,7 +6,8 @@ use anyhow::Context as _;
 use slotfin_crypto::{KeyRing, NodeSecrets};
 use slotfin_storage::{DataDirectory, EpochStore};
 use slotfin_types::{
-    ChainSpec, Handover, NodeIdentity, NodeIndex, PeerSet, ValidatorSets, text::decode_text,
+    ChainSpec, Handover, NodeIdentity, NodeIndex, PeerSet, ValidatorSets,
+    text::{MAX_JSON_FILE_BYTES, read_text_file},
 };
 
 use crate::NodeConfig;
@@ -20,7 +21,8 @@ pub(crate) struct LocalNode {
 
 /// Extends the epoch 0 of `spec` by the trusted checkpoint at `path`: a JSON array of handovers.
 pub fn read_checkpoint(spec: Arc<ChainSpec>, path: &Path) -> anyhow::Result<ValidatorSets> {
-    let handovers: Vec<Handover> = serde_json::from_str(&decode_text(&std::fs::read(path)?))?;
+    let handovers: Vec<Handover> =
+        serde_json::from_str(&read_text_file(path, MAX_JSON_FILE_BYTES)?)?;
     let sets = ValidatorSets::from(spec);
     for (index, handover) in handovers.into_iter().enumerate() {
         let next = sets.get_latest().apply_handover(Arc::new(handover));

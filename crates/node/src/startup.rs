@@ -17,7 +17,10 @@ use slotfin_crypto::{EpochKeys, NodeSecrets, StandInProver};
 use slotfin_network::{Inboxes, Network, NetworkService, NetworkSetup, ServiceError};
 use slotfin_replica::{ReplicaSetup, SignRequest};
 use slotfin_storage::{DataDirectory, RealDisk};
-use slotfin_types::{ChainSpec, text::decode_text};
+use slotfin_types::{
+    ChainSpec,
+    text::{MAX_JSON_FILE_BYTES, read_text_file},
+};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
@@ -33,6 +36,7 @@ use crate::{
     reload::{ConfigLoader, Reloader},
     replica_driver::{Publisher, start_replica},
     scrub::start_scrub,
+    signals::StartupSignals,
     signing_keys::BlsSigningKeys,
     threads::ThreadCounts,
     workers::start_workers,
@@ -57,6 +61,7 @@ pub fn run_node(
     load_config: ConfigLoader,
     interceptor_factory: Option<InterceptorFactory>,
 ) -> anyhow::Result<StopReason> {
+    let signals = StartupSignals::install_handlers()?;
     let (start, initial_config) = (Instant::now(), config.clone());
     let runtime = ThreadCounts::from_available_cores().start_shared_pools()?;
     // From here on, SIGHUP does not end the process. It is handled once the node has started.
@@ -86,7 +91,7 @@ pub fn run_node(
         elapsed_ms = start.elapsed().as_millis() as u64,
         "started"
     );
-    let result = runtime.block_on(serve_until_stopped(service, peer_listener, api_server));
+    let result = runtime.block_on(serve_until_stopped(service, peer_listener, api_server, signals));
     // Does not wait for a pending host name lookup.
     runtime.shutdown_background();
     result
@@ -95,8 +100,8 @@ pub fn run_node(
 /// Reads and validates the genesis file at `path`.
 pub fn read_genesis(path: &Path) -> anyhow::Result<ChainSpec> {
     let describe_failure = || format!("cannot load genesis_file {}", path.display());
-    let bytes = std::fs::read(path).with_context(describe_failure)?;
-    ChainSpec::from_json(&decode_text(&bytes)).with_context(describe_failure)
+    let text = read_text_file(path, MAX_JSON_FILE_BYTES).with_context(describe_failure)?;
+    ChainSpec::from_json(&text).with_context(describe_failure)
 }
 
 fn bind_listener(key: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
@@ -244,9 +249,9 @@ async fn serve_until_stopped(
     service: NetworkService,
     listener: TcpListener,
     api_server: ApiServer,
+    signals: StartupSignals,
 ) -> anyhow::Result<StopReason> {
-    let (mut terminate, mut interrupt) =
-        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (mut terminate, mut interrupt) = signals.into_streams()?;
     let stop_on_signal = async {
         tokio::select! {
             _ = terminate.recv() => tracing::info!("received SIGTERM"),

@@ -328,6 +328,24 @@ pub struct SyncProgress {
     pub total_count: u64,
 }
 
+impl SyncProgress {
+    /// Whether the node fetches only blocks below its state, which does not delay finality.
+    pub fn is_backfill(&self) -> bool {
+        self.stage == "backfill"
+    }
+}
+
+/// Why a node is not ready or not finalizing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Diagnosis {
+    /// `loading`, `clock_skew`, `clock_behind_chain`, `before_genesis`, `no_quorum_connected`,
+    /// `history_unavailable`, `catching_up`, `data_loss`, `recovering`, `no_live_quorum` or
+    /// `awaiting_finality`.
+    pub code: String,
+    /// The cause with its values, for an operator.
+    pub message: String,
+}
+
 /// The state of a node and of its chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StatusResponse {
@@ -359,6 +377,8 @@ pub struct StatusResponse {
     #[serde(default)]
     #[schema(required)]
     pub is_stale: bool,
+    /// Null exactly while the node is ready and not stale.
+    pub diagnosis: Option<Diagnosis>,
     /// The height below which the node has pruned blocks; 0 if it has pruned none.
     #[serde(default)]
     #[schema(required)]

@@ -1,6 +1,12 @@
 //! Text forms of bytes, amounts and addresses.
 
-use std::{borrow::Cow, fmt};
+use std::{
+    borrow::Cow,
+    fmt,
+    fs::File,
+    io::{self, Read as _},
+    path::Path,
+};
 
 use serde::de::{self, Visitor};
 use utoipa::openapi::{ObjectBuilder, Type};
@@ -28,6 +34,27 @@ pub fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], HexError> {
 /// invalid bytes become U+FFFD.
 pub fn decode_text(bytes: &[u8]) -> Cow<'_, str> {
     encoding_rs::UTF_8.decode(bytes).0
+}
+
+/// The limit on a user's JSON file. It holds the genesis of the largest validator set.
+pub const MAX_JSON_FILE_BYTES: u64 = 1 << 30;
+
+/// Reads `path` through [`decode_text`]. A file above `max_bytes` is refused without being read,
+/// and a pipe or a device after that many bytes.
+pub fn read_text_file(path: &Path, max_bytes: u64) -> io::Result<String> {
+    read_open_file(File::open(path)?, max_bytes)
+}
+
+/// Like [`read_text_file`], for a file that is already open.
+pub fn read_open_file(file: File, max_bytes: u64) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    if file.metadata()?.len() > max_bytes
+        || file.take(max_bytes + 1).read_to_end(&mut bytes)? as u64 > max_bytes
+    {
+        let message = format!("it exceeds {max_bytes} bytes");
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
+    }
+    Ok(decode_text(&bytes).into_owned())
 }
 
 /// The host and the port of `address`; `None` unless it has the form `host:port`.

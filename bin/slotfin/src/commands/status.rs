@@ -2,7 +2,10 @@
 
 use std::process::ExitCode;
 
-use slotfin_types::{PaymentId, api::StatusResponse};
+use slotfin_types::{
+    PaymentId,
+    api::{Diagnosis, StatusResponse},
+};
 
 use super::{
     client_options::{NodeOptions, WaitOptions, report_undecided},
@@ -74,9 +77,6 @@ fn format_node_status(status: &StatusResponse) -> String {
         ("clock offset", format!("{} ms", status.clock_offset_ms)),
     ];
     let text = rows.map(|(label, value)| format!("{label:<14}{}", value.escape_debug())).join("\n");
-    if status.signing_blocker.as_deref() != Some("data_loss") {
-        return text;
-    }
-    text + "\nToo many of the connected nodes have an empty or restored data_dir.\n\
-            Start the other nodes, or see `slotfin accept-checkpoint --help`."
+    let Some(Diagnosis { code, message }) = &status.diagnosis else { return text };
+    format!("{text}\ndiagnosis     {}: {}", code.escape_debug(), message.escape_debug())
 }

@@ -9,7 +9,10 @@ use anyhow::Context as _;
 use serde::de::DeserializeOwned;
 use slotfin_client::ReceiptVerifier;
 use slotfin_node::{read_checkpoint, read_genesis};
-use slotfin_types::{Handover, ValidatorSets, text::decode_text};
+use slotfin_types::{
+    Handover, ValidatorSets,
+    text::{MAX_JSON_FILE_BYTES, read_text_file},
+};
 
 /// The trusted files.
 #[derive(clap::Args)]
@@ -24,7 +27,7 @@ pub struct TrustOptions {
 
 /// Parses the JSON file at `path`.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    Ok(serde_json::from_str(&decode_text(&std::fs::read(path)?))?)
+    Ok(serde_json::from_str(&read_text_file(path, MAX_JSON_FILE_BYTES)?)?)
 }
 
 fn describe_failure(checkpoint: &Path) -> String {

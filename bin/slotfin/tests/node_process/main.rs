@@ -3,8 +3,10 @@
 #![allow(clippy::unwrap_used, reason = "a failed setup step fails the test")]
 
 mod blocked_files;
+mod deployment;
 mod harness;
 mod membership;
+mod monitoring;
 mod refusals;
 mod restores;
 mod stopping;

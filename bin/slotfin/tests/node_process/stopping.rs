@@ -24,7 +24,7 @@ fn sigterm_stops_a_single_node_network_and_loses_no_acknowledged_payment() {
 #[test]
 fn a_failed_write_stops_the_node_and_a_restart_recovers() {
     let network = TestNetwork::create_files(1);
-    let node = network.start_in_shell(0, "trap '' XFSZ && ulimit -f 16");
+    let node = network.start_in_shell(0, "ulimit -f 16");
     node.wait_until_ready();
     let acknowledged_id = node.submit_payment(1);
     let answer = node.send_request("/v1/payments/batch", Some(node.sign_payments(2..200)));

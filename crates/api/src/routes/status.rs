@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 
 use crate::{
     ApiResult,
+    diagnosis::diagnose_status,
     state::{ApiState, SharedState},
 };
 
@@ -57,7 +58,7 @@ pub(super) async fn get_liveness() -> Json<HealthResponse> {
 pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
     let (status, backend) = (*state.status.borrow(), &state.backend);
     let (spec, time_ms) = (backend.get_sets().get_latest(), backend.get_time_ms());
-    StatusResponse {
+    let response = StatusResponse {
         chain_id: spec.chain_id,
         genesis_time_ms: spec.clock.genesis_time_ms,
         slot_duration_ms: spec.clock.timing.slot_ms(),
@@ -69,6 +70,7 @@ pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
         current_slot: spec.clock.get_slot(time_ms),
         sync_state: get_variant_name(status.sync_state),
         is_stale: state.detect_staleness().is_some(),
+        diagnosis: None,
         first_retained_height: backend.get_first_retained_height(),
         sync_progress: backend.get_sync_progress(),
         head: HeadStatus {
@@ -94,7 +96,9 @@ pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
         live_stake: status.live_stake.0,
         total_stake: spec.membership.total_stake().0,
         clock_offset_ms: status.clock_offset_ms,
-    }
+    };
+    let diagnosis = diagnose_status(state, &response, status.signing_blocker);
+    StatusResponse { diagnosis, ..response }
 }
 
 /// The serialized name of a unit variant.

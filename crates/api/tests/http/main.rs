@@ -4,6 +4,7 @@
 
 mod client;
 mod cors;
+mod diagnosis;
 mod events;
 mod evidence;
 mod fake_node;

@@ -125,6 +125,10 @@ impl Backend for NodeBackend {
         self.context.clock.read_ms()
     }
 
+    fn is_loading(&self) -> bool {
+        self.loaded.get().is_none()
+    }
+
     fn subscribe_status(&self) -> watch::Receiver<ReplicaStatus> {
         self.replica.subscribe_status()
     }
@@ -271,12 +275,15 @@ impl Backend for NodeBackend {
     }
 
     fn collect_samples(&self) -> Vec<Sample> {
-        let network = samples::describe_network(&self.context.network.get_statistics());
-        let Some(LoadedState { chain, payments, .. }) = self.loaded.get() else { return network };
+        let DriverContext { network, config, .. } = &self.context;
+        let mut host = samples::describe_network(&network.get_statistics());
+        host.extend(network.list_peer_statistics().into_iter().flat_map(samples::describe_peer));
+        host.extend(samples::describe_disk(&config.data_dir));
+        let Some(LoadedState { chain, payments, .. }) = self.loaded.get() else { return host };
         let pool = samples::describe_pool(
             &payments.get_pool().get_stats(),
             payments.get_undecided_count(),
         );
-        [network, pool, samples::describe_chain(&chain.get_progress())].concat()
+        [host, pool, samples::describe_chain(&chain.get_progress())].concat()
     }
 }

@@ -1,9 +1,11 @@
-//! Names the metrics of the transport, the pool and the chain.
+//! Names the metrics of the transport, the pool, the chain and the disk.
+
+use std::path::Path;
 
 use slotfin_api::Sample;
 use slotfin_chain::ChainProgress;
 use slotfin_mempool::PoolStats;
-use slotfin_network::NetworkStatistics;
+use slotfin_network::{NetworkStatistics, PeerStatistics};
 
 fn create_samples(prefix: &str, rows: &[(&str, &str, u64)]) -> Vec<Sample> {
     rows.iter()
@@ -22,6 +24,31 @@ pub(super) fn describe_network(network: &NetworkStatistics) -> Vec<Sample> {
         ("sessions", "Peers with an open session", network.connected_peers),
     ];
     create_samples("slotfin_network", &rows)
+}
+
+pub(super) fn describe_peer(peer: PeerStatistics) -> impl Iterator<Item = Sample> {
+    let rows = [
+        ("queued_bytes", "Bytes in its send queues", peer.queued_bytes),
+        ("connections_total", "Completed handshakes", peer.connections_opened),
+    ];
+    let info = peer.version.map(|version| {
+        Sample::new("slotfin_peer_info", "Claimed version", 1).with_label("version", &version)
+    });
+    let samples = create_samples("slotfin_peer", &rows).into_iter().chain(info);
+    samples.map(move |sample| sample.with_label("peer", &peer.node.0.to_string()))
+}
+
+/// Empty if the file system reports no statistics.
+pub(super) fn describe_disk(data_directory: &Path) -> Vec<Sample> {
+    let Ok(disk) = rustix::fs::statvfs(data_directory) else { return Vec::new() };
+    let to_bytes = |block_count: u64| block_count.saturating_mul(disk.f_frsize);
+    let rows = [
+        ("size_bytes", "Size of the file system of data_dir", to_bytes(disk.f_blocks)),
+        ("available_bytes", "Space that the node can still use", to_bytes(disk.f_bavail)),
+        ("inodes", "Inodes of the file system of data_dir", disk.f_files),
+        ("available_inodes", "Inodes that the node can still use", disk.f_favail),
+    ];
+    create_samples("slotfin_disk", &rows)
 }
 
 pub(super) fn describe_pool(pool: &PoolStats, undecided_count: u64) -> Vec<Sample> {

@@ -1,0 +1,75 @@
+//! What a node reports in its status, its log and its metrics.
+
+use std::fs;
+
+use crate::{
+    harness::{NodeProcess, TestNetwork},
+    support::wait_until,
+};
+
+fn create_network(node_count: u32) -> TestNetwork {
+    let mut network = TestNetwork::create_files(node_count);
+    network.genesis.slot_duration_ms = 2_000;
+    network.write_genesis();
+    network
+}
+
+fn wait_for_diagnosis(node: &NodeProcess, code: &str) {
+    wait_until(|| node.send_request("/v1/status", None)["diagnosis"]["code"] == code);
+    wait_until(|| node.read_log().contains(code));
+}
+
+#[test]
+fn a_node_reports_that_genesis_is_in_the_future() {
+    let mut network = TestNetwork::create_files(1);
+    network.genesis.genesis_time_ms += 3_600_000;
+    network.write_genesis();
+    wait_for_diagnosis(&network.start_node(0), "before_genesis");
+}
+
+#[test]
+fn a_node_reports_that_all_clocks_stepped_back() {
+    let network = create_network(1);
+    let node = network.start_ready_nodes(1).remove(0);
+    network.write_file("0.faults", r#"{"clock_skew_ms": -3600000}"#);
+    wait_for_diagnosis(&node, "clock_behind_chain");
+    fs::remove_file(network.get_path("0.faults")).unwrap();
+    wait_until(|| node.send_request("/health", None)["status"] == "ready");
+}
+
+#[test]
+fn a_node_reports_that_no_peer_has_its_missing_blocks() {
+    let network = create_network(1);
+    let node = network.start_ready_nodes(1).remove(0);
+    let get_height = || node.send_request("/v1/status", None)["finalized"]["height"].as_u64();
+    wait_until(|| get_height() >= Some(4));
+    drop(node);
+    fs::remove_file(network.get_path("data-0/blocks/00000000/000000000002.block")).unwrap();
+    wait_for_diagnosis(&network.start_node(0), "history_unavailable");
+}
+
+#[test]
+fn metrics_cover_the_disk_the_peers_and_every_alert() {
+    let network = TestNetwork::create_files(2);
+    let nodes = network.start_ready_nodes(2);
+    let url = format!("http://{}/metrics", nodes[0].api_address);
+    let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let text = client.get(url).send().unwrap().text().unwrap();
+    let get_value = |series: &str| -> f64 {
+        let value = text.lines().find_map(|line| line.strip_prefix(series));
+        value.unwrap_or_else(|| panic!("{series} is missing")).trim().parse().unwrap()
+    };
+    let available_bytes = get_value("slotfin_disk_available_bytes");
+    assert!((1.0..=get_value("slotfin_disk_size_bytes")).contains(&available_bytes));
+    let version = env!("CARGO_PKG_VERSION");
+    assert_eq!(get_value(&format!(r#"slotfin_peer_info{{peer="1",version="{version}"}}"#)), 1.0);
+    assert!(get_value(r#"slotfin_peer_connections_total{peer="1"}"#) >= 1.0);
+    assert!(get_value(r#"slotfin_peer_round_trip_seconds{peer="1"}"#) >= 0.0);
+    assert_eq!(get_value("slotfin_first_retained_height"), 0.0);
+
+    let rules = include_str!("../../../../deploy/alerts.yml");
+    let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
+    for name in words.filter(|word| word.starts_with("slotfin_")) {
+        assert!(text.contains(&format!("\n{name}")), "an alert uses the unknown metric {name}");
+    }
+}

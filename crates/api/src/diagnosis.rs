@@ -1,0 +1,115 @@
+//! Explains why the node is not ready or not finalizing, in its status and in its log.
+
+use std::time::{Duration, Instant};
+
+use slotfin_replica::SigningBlocker;
+use slotfin_types::{
+    MAX_CLOCK_SKEW_MS,
+    api::{Diagnosis, StatusResponse},
+};
+
+use crate::{routes::describe_status, state::ApiState};
+
+const POLL_PERIOD: Duration = Duration::from_millis(500);
+const REPEAT_PERIOD: Duration = Duration::from_secs(60);
+/// A normal start takes less than this, so it logs no warning.
+const STARTUP_SLOTS: u64 = 5;
+
+/// The most specific cause; `None` exactly if the node is ready and not stale.
+pub(crate) fn diagnose_status(
+    state: &ApiState,
+    status: &StatusResponse,
+    blocker: Option<SigningBlocker>,
+) -> Option<Diagnosis> {
+    if status.is_ready() && !status.is_stale {
+        return None;
+    }
+    let StatusResponse {
+        current_slot, finalized, clock_offset_ms, live_stake, total_stake, ..
+    } = *status;
+    let chain_slot = status.justified.checkpoint_slot.max(finalized.checkpoint_slot);
+    let height = finalized.height;
+    let (code, message) = if state.backend.is_loading() {
+        ("loading", "the node is loading its keys and its state from data_dir".into())
+    } else if clock_offset_ms.unsigned_abs() > MAX_CLOCK_SKEW_MS {
+        let message = format!(
+            "the clock is {clock_offset_ms} ms from the median of its peers; correct the clock"
+        );
+        ("clock_skew", message)
+    } else if current_slot < chain_slot {
+        let message = format!(
+            "the clock is in slot {current_slot}, but the chain has reached slot {chain_slot}; \
+             correct the clocks, or wait until that slot has passed"
+        );
+        ("clock_behind_chain", message)
+    } else if status.time_ms < status.genesis_time_ms {
+        let remaining_s = (status.genesis_time_ms - status.time_ms).div_ceil(1_000);
+        ("before_genesis", format!("genesis_time_ms is {remaining_s} s ahead of the clock"))
+    } else if blocker == Some(SigningBlocker::NoQuorumConnected) {
+        let message = "less than two thirds of stake answers this node; see /v1/peers";
+        ("no_quorum_connected", message.into())
+    } else if state.detect_sync_stall(status) && !is_backfilling(status) {
+        let message = format!(
+            "the sync at height {height} makes no progress: no connected peer serves the blocks \
+             or a snapshot; connect a node that has this history"
+        );
+        ("history_unavailable", message)
+    } else if status.sync_progress.is_some() && !is_backfilling(status) {
+        ("catching_up", format!("the node is at height {height} and is syncing from its peers"))
+    } else if blocker == Some(SigningBlocker::DataLoss) {
+        let message = "too many of the connected nodes have an empty or restored data_dir; start \
+                       the other nodes, or see `slotfin accept-checkpoint --help`";
+        ("data_loss", message.into())
+    } else if blocker == Some(SigningBlocker::Recovering) {
+        ("recovering", "the node is waiting for the locks of two thirds of stake".into())
+    } else if 3 * u128::from(live_stake) < 2 * u128::from(total_stake) {
+        let message = format!(
+            "live stake is {live_stake} of {total_stake}, less than two thirds; see /v1/peers"
+        );
+        ("no_live_quorum", message)
+    } else {
+        let message = format!(
+            "a quorum is live, and the node is waiting in slot {current_slot} to finalize a \
+             checkpoint after slot {}",
+            finalized.checkpoint_slot
+        );
+        ("awaiting_finality", message)
+    };
+    Some(Diagnosis { code: code.into(), message })
+}
+
+fn is_backfilling(status: &StatusResponse) -> bool {
+    status.sync_progress.as_ref().is_some_and(|progress| progress.is_backfill())
+}
+
+/// Logs the diagnosis, or a stalled backfill, when it changes and once in each `REPEAT_PERIOD`.
+pub(crate) async fn log_diagnoses(state: &ApiState) {
+    let start = Instant::now();
+    let (mut last_condition, mut last_log_time) = (None, start);
+    loop {
+        tokio::time::sleep(POLL_PERIOD).await;
+        let status = describe_status(state);
+        let is_backfill_stalled = state.detect_sync_stall(&status) && is_backfilling(&status);
+        let is_starting = !status.is_ready()
+            && start.elapsed() < Duration::from_millis(STARTUP_SLOTS * status.slot_duration_ms);
+        let code = status.diagnosis.as_ref().map(|diagnosis| diagnosis.code.clone());
+        let condition = (code.is_some() || is_backfill_stalled).then_some((code, is_starting));
+        let is_repeat_due = condition.is_some() && last_log_time.elapsed() >= REPEAT_PERIOD;
+        if condition == last_condition && !is_repeat_due {
+            continue;
+        }
+        (last_condition, last_log_time) = (condition, Instant::now());
+        let summary = if status.is_ready() { "not finalizing" } else { "not ready" };
+        match status.diagnosis {
+            Some(Diagnosis { code, message }) if is_starting => {
+                tracing::info!(%code, "{summary}: {message}");
+            }
+            Some(Diagnosis { code, message }) => tracing::warn!(%code, "{summary}: {message}"),
+            None if is_backfill_stalled => tracing::warn!(
+                "backfill makes no progress: no connected peer serves the missing blocks; connect \
+                 a node that has this history, or set chain.retained_blocks"
+            ),
+            None => tracing::info!("the node is finalizing"),
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! A node that is not ready, or is stale, names the cause in its status.
+
+use serde_json::Value;
+use slotfin_replica::{SigningBlocker, SyncState};
+use slotfin_types::{Slot, Stake};
+
+use crate::client::TestServer;
+
+#[tokio::test]
+async fn the_status_names_the_most_specific_cause() {
+    let server = TestServer::start();
+    let node = &server.node;
+    let get_code = async || server.get_json("/v1/status").await["diagnosis"]["code"].clone();
+    let set_clock = |slot| node.state.lock().time_ms = node.spec.clock.get_slot_start(Slot(slot));
+    assert_eq!(get_code().await, Value::Null);
+    node.status.send_modify(|status| status.sync_state = SyncState::Syncing);
+    assert_eq!(get_code().await, "awaiting_finality");
+
+    node.status.send_modify(|status| status.sync_state = SyncState::Ready);
+    node.finalize_block(Vec::new());
+    set_clock(9);
+    assert_eq!(get_code().await, "awaiting_finality");
+    node.status.send_modify(|status| status.live_stake = Stake(1));
+    assert_eq!(get_code().await, "no_live_quorum");
+
+    node.status.send_modify(|status| status.sync_state = SyncState::Recovering);
+    for (blocker, expected_code) in [
+        (SigningBlocker::Recovering, "recovering"),
+        (SigningBlocker::DataLoss, "data_loss"),
+        (SigningBlocker::NoQuorumConnected, "no_quorum_connected"),
+    ] {
+        node.status.send_modify(|status| status.signing_blocker = Some(blocker));
+        assert_eq!(get_code().await, expected_code);
+    }
+    set_clock(1);
+    assert_eq!(get_code().await, "clock_behind_chain");
+    node.status.send_modify(|status| status.clock_offset_ms = -9_000);
+    assert_eq!(get_code().await, "clock_skew");
+}

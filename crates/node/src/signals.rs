@@ -1,0 +1,42 @@
+//! The signals that would end a node by default. SIGHUP is handled in `reload`.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use signal_hook::{
+    consts::{SIGINT, SIGTERM, SIGUSR1, SIGUSR2},
+    flag,
+};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+/// Makes SIGTERM and SIGINT exit at once, with code 0, while the node starts. Without a handler,
+/// the kernel would discard them if the process is PID 1.
+pub(crate) struct StartupSignals {
+    is_starting: Arc<AtomicBool>,
+}
+
+impl StartupSignals {
+    /// Also ignores SIGUSR1 and SIGUSR2 for the rest of the process.
+    pub fn install_handlers() -> io::Result<Self> {
+        let is_starting = Arc::new(AtomicBool::new(true));
+        for number in [SIGTERM, SIGINT] {
+            flag::register_conditional_shutdown(number, 0, is_starting.clone())?;
+        }
+        for number in [SIGUSR1, SIGUSR2] {
+            flag::register(number, Arc::default())?;
+        }
+        Ok(Self { is_starting })
+    }
+
+    /// From now on, SIGTERM and SIGINT only arrive on the returned streams.
+    pub fn into_streams(self) -> io::Result<(Signal, Signal)> {
+        let streams = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        self.is_starting.store(false, Ordering::SeqCst);
+        Ok(streams)
+    }
+}

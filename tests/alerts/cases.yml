@@ -1,0 +1,53 @@
+# Unit tests for `promtool test rules`. Each case lists all alerts that fire.
+rule_files: [../../deploy/alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: signing stays blocked while the reason alternates, and an observer is exempt
+    interval: 30s
+    input_series:
+      - {series: 'slotfin_signing_blocked{instance="a",reason="clock_skew"}', values: 1 stale 1 stale 1}
+      - {series: 'slotfin_signing_blocked{instance="a",reason="recovering"}', values: _ 1 stale 1 stale}
+      - {series: 'slotfin_signing_blocked{instance="b",reason="no_validators"}', values: 1+0x4}
+      - {series: 'slotfin_signing_blocked{instance="c",reason="none"}', values: 0+0x4}
+    promql_expr_test:
+      - expr: &firing count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="SlotfinSigningBlocked",instance="a"}', value: 1}]
+
+  - name: a clock that stepped back hides the lag, but not the stall
+    interval: 30s
+    input_series:
+      - {series: 'slotfin_clock_lag_slots{instance="a"}', values: 0+0x4}
+      - {series: 'slotfin_finality_lag_slots{instance="a"}', values: 0+0x4}
+      - {series: 'slotfin_stale{instance="a"}', values: 1+0x4}
+      - {series: 'slotfin_ready{instance="a"}', values: 1+0x4}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="SlotfinFinalityStalled",instance="a"}', value: 1}]
+
+  - name: refusals continue while their code alternates
+    interval: 30s
+    input_series:
+      - {series: 'slotfin_payments_refused_total{instance="a",code="overloaded"}', values: 0 1 2 2 2 3 4 4 4}
+      - {series: 'slotfin_payments_refused_total{instance="a",code="no_finality"}', values: 0 0 0 1 2 2 2 3 4}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="SlotfinRefusingPayments",instance="a"}', value: 1}]
+
+  - name: bytes or inodes run out, and a file system without an inode limit is exempt
+    interval: 1m
+    input_series:
+      - {series: 'slotfin_disk_available_bytes{instance="a"}', values: 9+0x6}
+      - {series: 'slotfin_disk_size_bytes{instance="a"}', values: 100+0x6}
+      - {series: 'slotfin_disk_available_inodes{instance="b"}', values: 9+0x6}
+      - {series: 'slotfin_disk_inodes{instance="b"}', values: 100+0x6}
+      - {series: 'slotfin_disk_available_inodes{instance="c"}', values: 0+0x6}
+      - {series: 'slotfin_disk_inodes{instance="c"}', values: 0+0x6}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="SlotfinDiskAlmostFull",instance="a"}', value: 1}
+          - {labels: '{alertname="SlotfinDiskAlmostFull",instance="b"}', value: 1}
