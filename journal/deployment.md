@@ -1,0 +1,58 @@
+# Running as operators deploy a node
+
+The tests started nodes from a shell, with private files, so they missed what a service manager or an
+orchestrator does differently. A node was also silent in two stalls: when all clocks stepped back, and
+when no peer had the history that it needed. None of the changes below touches consensus.
+
+## The diagnosis
+
+`signing_blocker` says why a node does not sign, and `is_stale` only that it does not finalize. Clocks that
+step back together agree with each other, and a sync does not block signing, so both stalls had no cause.
+
+| Option | Result |
+|---|---|
+| A log line at each known cause, in the cores | Not built. The next unknown cause is silent again, and the status says nothing. |
+| More `SigningBlocker` variants | Not built. The blocker decides duties, so this changes consensus. |
+| Derive one `diagnosis` from the status, with a last catch-all code | Chosen. It is non-null exactly when the node is not ready or is stale, by construction. |
+
+The API polls it twice a second and logs changes, with a repeat each minute. The first 5 slots log at
+`info`, so that a normal start has no warning.
+
+**Detecting unavailable history.** "The counts in `sync_progress` stopped changing" does not work: a sync
+that no peer serves restarts with a newer target, and a backfill's counts rise with the tip. Progress is
+therefore a new minimum of remaining work in a stage or, for a sync, a new finalized height. The limit is
+4 slots. This cannot tell a peer that lacks the blocks from a link that delivers none, and a snapshot
+download that restarts counts as stalled until it passes its earlier best. Only a message depends on it.
+
+## Files and signals
+
+| Convention | Before | Change |
+|---|---|---|
+| Secret with group read access (`fsGroup`, the ACL of a systemd credential) | refused | accepted as 0440, or as 0640 if root provides it to another user |
+| PID 1 | no SIGTERM handler until the state was loaded, so the kernel discards it | a handler exits at once, which is as safe as a kill |
+| SIGUSR1, SIGUSR2, SIGXFSZ | ended the process | empty handlers |
+| Symbolic links, a read-only directory, `lost+found`, an unknown uid, no environment | needed no change | a test |
+| A huge configuration or genesis file | read whole | refused by its length; a device after the limit |
+
+Accepting all group read access was rejected: umask 027 gives a copied key mode 0640 by accident, whereas
+0440 is always a choice. The test of failed writes had hidden the SIGXFSZ defect, because its shell
+ignored that signal.
+
+PID 1 was checked by hand in a PID namespace. The test imitates the kubelet's layout; neither Kubernetes
+nor systemd ran, and the unit passed only `systemd-analyze verify`.
+
+jemalloc gets 64 KiB pages through a variable with the target as its prefix, so x86-64 keeps 4 KiB. This
+follows the crate's build script and has not run on aarch64.
+
+`After=time-sync.target` orders nothing unless a daemon's own wait service is enabled, and that service
+differs between chrony and timesyncd. The unit polls the kernel's flag instead. It gives up after 60 s,
+because an NTP outage must not keep a node down, and the peers' median still guards signing.
+
+## Alerts
+
+A changing label makes a new series and restarts `for`. That affected `reason` in `SlotfinSigningBlocked`,
+and also `code` in `SlotfinRefusingPayments`. `SlotfinFinalityStalled` used the clock lag, which is 0 after
+a step back; it now uses `slotfin_stale`. In `promtool test rules`, the old rules fired in 0 of these 3
+cases, and the new ones in all 3.
+
+Each peer adds 8 series. Bytes sent and received remain totals.
