@@ -86,7 +86,7 @@ impl LocalNode {
             );
             tracing::warn!(identity = %identities[0], "key_file has validator keys, but its identity is in no known validator set; the node is an observer until a change admits it");
         } else {
-            directory.bind_to_node(member.or(former_member.filter(|_| joiner.is_none())))?;
+            directory.bind_to_node(Some(node).filter(|node| *node != NodeIndex::OBSERVER))?;
         }
         Ok(Self { sets, keys, node })
     }

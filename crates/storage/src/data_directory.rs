@@ -85,6 +85,13 @@ pub(crate) fn check_owner(
 }
 
 impl DataDirectory {
+    /// The node that owns the directory on `disk`; `None` for an observer or without a record.
+    pub fn read_owner(disk: &dyn Disk) -> Result<Option<NodeIndex>> {
+        Ok(NodeRecord::read_file(disk)?
+            .and_then(|record| record.owner)
+            .filter(|owner| *owner != OBSERVER))
+    }
+
     /// Locks the directory, and initializes it if it holds no data. A directory that is in use,
     /// or of another chain or format version, is refused and left unchanged. A detected loss of
     /// data durably sets the `data_loss` flag.

@@ -11,7 +11,7 @@ use slotfin_storage::{RealDisk, copy_directory};
 use slotfin_types::ChainSpec;
 
 use super::{
-    data_options::{DataOptions, find_node_index, load_sets},
+    data_options::{DataOptions, find_directory_owner, load_sets},
     output::Output,
     verify_data::{create_progress_printer, create_proof_verifier},
 };
@@ -66,7 +66,7 @@ fn copy_and_report(
         &RealDisk::new(source),
         Arc::new(RealDisk::new(destination)),
         spec,
-        find_node_index(config, &sets)?,
+        find_directory_owner(config, &sets, source)?,
         &create_proof_verifier(sets, source)?,
         &mut create_progress_printer("read"),
     )?;

@@ -8,7 +8,7 @@ use std::{
 use anyhow::Context as _;
 use slotfin_crypto::NodeSecrets;
 use slotfin_node::{NodeConfig, read_checkpoint, read_genesis};
-use slotfin_storage::{EpochStore, RealDisk};
+use slotfin_storage::{DataDirectory, EpochStore, RealDisk};
 use slotfin_types::{ChainSpec, NodeIndex, ValidatorSets};
 
 /// Overrides work as in `slotfin node`, so that both use the same data directory.
@@ -68,4 +68,20 @@ pub fn find_node_index(
         (sets.map_identities(), [secrets].into_iter().chain(next_secrets));
     // A node that has left and joined again has a higher index than before.
     Ok(held_secrets.filter_map(|secrets| indexes.get(&secrets.get_identity()).copied()).max())
+}
+
+/// [`find_node_index`], or the owner of `data_directory` for validator keys that a change after its
+/// last handover may have introduced. The node checks that owner once it has learned its index.
+pub fn find_directory_owner(
+    config: &NodeConfig,
+    sets: &ValidatorSets,
+    data_directory: &Path,
+) -> anyhow::Result<Option<NodeIndex>> {
+    let index = find_node_index(config, sets)?;
+    let secrets = NodeSecrets::read_file(&config.key_file)?;
+    if index.is_some() || secrets.check_validators(&sets.get_latest(), NodeIndex::OBSERVER).is_ok()
+    {
+        return Ok(index);
+    }
+    Ok(DataDirectory::read_owner(&RealDisk::new(data_directory))?)
 }

@@ -186,6 +186,17 @@ fn check_receipts(network: &FixtureNetwork) {
     }
 }
 
+/// `old-south` holds the pending change that rotates the key, and no handover.
+fn check_that_a_new_key_opens_an_older_backup(network: &FixtureNetwork) {
+    network.expect_success("restore old-south --config clone.toml --data-dir restored-south");
+    let _clone = network.start_node("clone", |config| {
+        config["key_file"] = json!("south-2.key.json");
+        config["data_dir"] = json!("restored-south");
+        config["network"]["listen"] = json!(network.get_addresses("south")[1]);
+    });
+    network.wait_until_ready("clone");
+}
+
 /// Moves the stopped `east`, which genesis does not list, to other directories.
 fn check_offline_commands(network: &FixtureNetwork) {
     network.expect_success("restore backup --config east.toml --data-dir restored");
@@ -226,6 +237,7 @@ fn a_version_1_chain_takes_two_changes_without_a_restart() {
 
     let east = network.start_node("east", |_| ());
     wait_until(|| network.fetch_route("south", "/v1/validators")["pending_change"].is_object());
+    network.expect_success("backup old-south --config south.toml");
     let arguments = format!("change accept change.json {GENESIS} --key south-2.key.json @south");
     network.expect_output(&arguments, 1, "does not hold the next keys of node 1");
     network.write_config("south", |config| config["next_key_file"] = json!("south-2.key.json"));
@@ -242,6 +254,7 @@ fn a_version_1_chain_takes_two_changes_without_a_restart() {
     drop(south);
     check_that_a_rotated_key_gets_no_session(network);
     check_that_a_new_key_rejoins(network);
+    check_that_a_new_key_opens_an_older_backup(network);
     remove_lost_node(network);
     pay_and_save_receipt(network, "receipt-2.json");
     network.expect_success("backup backup --config east.toml");
