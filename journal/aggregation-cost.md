@@ -1,6 +1,6 @@
 # How aggregation cost scales with votes, fan-in and depth
 
-The brief gives one figure: 2,000 votes take 2 to 3 s. A tree helps only if merging proofs is
+The requirements give one figure: 2,000 votes take 2 to 3 s. A tree helps only if merging proofs is
 cheaper than proving their votes again, so the design started from measurements of two hash-based
 provers on 16 cores ([calibration/](../calibration/README.md)).
 

@@ -18,12 +18,13 @@ use slotfin_mempool::ClientId;
 use slotfin_storage::{DataDirectory, RealDisk};
 use slotfin_types::{
     AccountKey, Certificate, ChainCommand, ChainEvent, ChainSpec, Checkpoint, Genesis, Hash,
-    NodeIndex, PartialCertificate, Payment, Reference, SLOT_MS, Signatures, Slot, UnixMs, Vote,
+    NodeIndex, PartialCertificate, Payment, Reference, Signatures, Slot, Timing, UnixMs, Vote,
     hash_parts,
 };
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
+const SLOT_MS: u64 = Timing::DEFAULT.slot_ms();
 /// The tick period of a core that has work in progress.
 const TICK_MS: u64 = 25;
 const WALLET_COUNT: u64 = 2_000_000;

@@ -7,12 +7,6 @@ use crate::{Slot, Timing};
 /// Milliseconds since the Unix epoch on the local clock, which may step in either direction.
 pub type UnixMs = u64;
 
-/// Duration of a slot.
-pub const SLOT_MS: u64 = 4_000;
-/// Duration of each of a slot's five intervals.
-pub const INTERVAL_MS: u64 = SLOT_MS / 5;
-/// The end of the merge interval, after the slot's start.
-pub const MERGE_DEADLINE_MS: u64 = 4 * INTERVAL_MS;
 /// Largest offset from the quorum's median clock at which a node still signs (R9).
 pub const MAX_CLOCK_SKEW_MS: u64 = 1_000;
 

@@ -52,9 +52,7 @@ pub use change::{
     SignedChange, ValidatorEntry,
 };
 pub use change_verifier::{ApprovedChange, ChangeVerifier, Parallelism};
-pub use clock::{
-    INTERVAL_MS, Interval, MAX_CLOCK_SKEW_MS, MERGE_DEADLINE_MS, Pacing, SLOT_MS, SlotClock, UnixMs,
-};
+pub use clock::{Interval, MAX_CLOCK_SKEW_MS, Pacing, SlotClock, UnixMs};
 pub use data_loss::DataLoss;
 pub use genesis::{ChainSpec, Genesis, GenesisError, GenesisNode, GenesisValidator};
 pub use handover::{Handover, HandoverError, ValidatorSets};

@@ -1,10 +1,10 @@
 //! Finalization, its conflicts, and the answers that follow from it.
 
 use slotfin_chain::{ChainError, HistoryError, PaymentStatus};
-use slotfin_types::{Checkpoint, Height, PaymentId, Round, SLOT_MS, Slot};
+use slotfin_types::{Checkpoint, Height, PaymentId, Round, Slot};
 
 use crate::{
-    harness::Cluster,
+    harness::{Cluster, SLOT_MS},
     node::{VALID_SIGNATURE, derive_account},
 };
 

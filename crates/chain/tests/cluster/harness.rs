@@ -8,14 +8,14 @@ use slotfin_chain::{ChainInput, ChainOutput, Job, JobClass, PaymentStatus};
 use slotfin_mempool::ClientId;
 use slotfin_types::{
     BlockHeader, ChainCommand, ChainEvent, ChainSpec, Checkpoint, Genesis, Hash, Height, NodeIndex,
-    Outgoing, Packet, Payment, PaymentId, PaymentSignature, Reference, SLOT_MS, Slot, Topic,
-    UnixMs,
+    Outgoing, Packet, Payment, PaymentId, PaymentSignature, Reference, Slot, Timing, Topic, UnixMs,
 };
 
 use crate::node::{
     ACCOUNT_COUNT, Behavior, Node, VALID_SIGNATURE, create_proof, create_spec, derive_account,
 };
 
+pub const SLOT_MS: u64 = Timing::DEFAULT.slot_ms();
 pub const SNAPSHOT_INTERVAL_BLOCKS: u64 = 16;
 const FSYNC_MS: f64 = 2.0;
 

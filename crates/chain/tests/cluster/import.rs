@@ -2,11 +2,11 @@
 
 use slotfin_types::{
     BlockHeader, ChainCommand, ChainEvent, Checkpoint, Hash, Height, NodeIndex, PaymentSignature,
-    SLOT_MS, Slot,
+    Slot,
 };
 
 use crate::{
-    harness::Cluster,
+    harness::{Cluster, SLOT_MS},
     node::{Behavior, VALID_SIGNATURE},
 };
 

@@ -1,9 +1,12 @@
 //! R15 on slow nodes: block size and admission follow the measured processing time.
 
 use slotfin_chain::PaymentStatus;
-use slotfin_types::{ChainCommand, ChainEvent, SLOT_MS, Slot};
+use slotfin_types::{ChainCommand, ChainEvent, Slot};
 
-use crate::{harness::Cluster, node::VALID_SIGNATURE};
+use crate::{
+    harness::{Cluster, SLOT_MS},
+    node::VALID_SIGNATURE,
+};
 
 const MAX_BLOCK_PAYMENTS: u32 = 32_768;
 /// Makes a full block take 3.2 s to store, and one of 16,000 payments 1.6 s.

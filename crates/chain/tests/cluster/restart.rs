@@ -2,10 +2,10 @@
 
 use slotfin_chain::HistoryError;
 use slotfin_storage::Disk as _;
-use slotfin_types::{ChainEvent, Checkpoint, Height, SLOT_MS};
+use slotfin_types::{ChainEvent, Checkpoint, Height};
 
 use crate::{
-    harness::{Cluster, SNAPSHOT_INTERVAL_BLOCKS},
+    harness::{Cluster, SLOT_MS, SNAPSHOT_INTERVAL_BLOCKS},
     node::{VALID_SIGNATURE, derive_account},
 };
 

@@ -5,12 +5,10 @@ use rand::seq::IteratorRandom as _;
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_ledger::{BlockError, ExecutedBlock};
-use slotfin_types::{
-    AccountKey, Block, BlockHeader, Hash, Outcome, Payment, SLOT_MS, Slot, merkle,
-};
+use slotfin_types::{AccountKey, Block, BlockHeader, Hash, Outcome, Payment, Slot, merkle};
 
 use crate::fixture::{
-    BAD_SIGNATURE, OPENING_BALANCE, TestChain, TestNode, create_payment, derive_key,
+    BAD_SIGNATURE, OPENING_BALANCE, SLOT_MS, TestChain, TestNode, create_payment, derive_key,
 };
 use crate::snapshots::reload_snapshot;
 
