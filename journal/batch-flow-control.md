@@ -61,6 +61,11 @@ charges nothing for payment signatures. On 16 real nodes with two cores each it 
 every block was full, and that alone exceeded the CPU. A fixed rate limit by stake would also limit an
 honest gateway. Nodes now restrict an origin only after it has broken a rule of admission.
 
+That gave 7.50 s on real processes, and two overdue payments. By their times they were retries, and the
+code allowed this: an honest node acknowledged a payment because a flooder's batch with it was replicated,
+and that batch then waited in the flooder's queue. A node now sends its own copy unless the other origin
+is within its share. `censor` gave 6.58 s on real processes, and `conflicting_batches` 6.55 s.
+
 A member that floods with funded payments and obeys admission cannot be told from a busy entry node. It
 causes the latency of an overload. A member can also provoke the restriction at some nodes only, which
 then fetch its batches from the proposer. Neither was measured.

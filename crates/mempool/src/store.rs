@@ -16,7 +16,7 @@ use crate::replication::Holders;
 use crate::wire::{BatchId, BatchMessage, BatchRange, BatchSeal, MAX_BATCH_PAYMENTS, Position};
 
 /// Further copies of one id are stored but not indexed, which bounds a probe sequence.
-const MAX_INDEXED_COPIES: usize = 8;
+pub(crate) const MAX_INDEXED_COPIES: usize = 8;
 const MAX_RETIRED_POSITIONS: usize = 32_768;
 
 /// A batch's index in the store. It is reused after the batch is dropped.

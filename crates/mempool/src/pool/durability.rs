@@ -82,7 +82,8 @@ impl PaymentPool {
             .collect()
     }
 
-    /// Returns the fields of a [`LogWrite`] to the pool, without verifying them again. A record of
+    /// Returns the fields of a [`LogWrite`] to the pool, without verifying them again and
+    /// without the memory quota, because this node may have confirmed them. A record of
     /// the first release has no `seals`; its payments are broadcast once the node has caught up.
     pub fn restore_record(
         &self,
@@ -101,7 +102,6 @@ impl PaymentPool {
                 if let Some(owner) = pool.find_owner(position.origin)
                     && is_pending.contains(&true)
                     && pool.is_position_vacant(position)
-                    && pool.has_memory_for(owner)
                 {
                     let key = pool.insert_sealed(now, state, owner, seal, batch, is_pending).key;
                     pool.store.get_status_mut(key).segment_number = Some(segment_number);

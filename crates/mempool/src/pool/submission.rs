@@ -7,6 +7,7 @@ use super::{PaymentPool, PoolParts};
 use crate::admission::Backlog;
 use crate::memory::Owner;
 use crate::sealer::compute_batch_capacity;
+use crate::store::{Batch, MAX_INDEXED_COPIES};
 use crate::validity::check_submission;
 use crate::{Admission, ClientId, FinalityLoss, Overload, Refusal};
 
@@ -95,7 +96,7 @@ impl PaymentPool {
         self.with_pool_and_state(|pool, state| {
             action(&|id| {
                 pool.store.iter_copies(*id).any(|(batch, _)| {
-                    batch.status.segment_number.is_some() && pool.is_batch_replicated(batch)
+                    batch.status.segment_number.is_some() && pool.supports_acknowledgement(batch)
                 }) || state.is_included(id)
             })
         })
@@ -198,17 +199,29 @@ impl PoolParts {
         Ok(Admission { id: prepared.id, is_included: false })
     }
 
-    /// Whether a resubmitted payment is broadcast again to obtain receipts for it: no copy is known
-    /// to be replicated, and this node has not sent one recently.
+    /// Whether `batch` is replicated and will be proposed soon. This node controls only its own
+    /// backlog, so a peer's batch qualifies only within that peer's reserved share.
+    fn supports_acknowledgement(&self, batch: &Batch) -> bool {
+        let may_be_delayed = || {
+            batch.owner == Owner::Proposals
+                || batch.status.has_unknown_sender
+                || self.exceeds_reserved_share(batch.owner)
+        };
+        self.is_batch_replicated(batch) && (self.is_own(batch) || !may_be_delayed())
+    }
+
+    /// Whether a resubmitted payment is broadcast again to obtain receipts for it: no copy supports
+    /// an acknowledgement, and this node has not sent one recently.
     fn needs_new_copy(&self, now: UnixMs, id: &PaymentId) -> bool {
         let timeout_ms = self.spec.clock.timing.batch_broadcast_timeout_ms();
         let is_covered = self.store.iter_copies(*id).any(|(batch, _)| {
             let is_recent =
                 batch.seal.is_some() && now.abs_diff(batch.status.arrival_time) < timeout_ms;
-            (self.is_batch_replicated(batch) && batch.owner != Owner::Proposals)
+            self.supports_acknowledgement(batch)
                 || (self.is_own(batch) && (is_recent || self.sealer.is_open(batch.handle)))
         });
         !is_covered
+            && self.store.iter_copies(*id).count() < MAX_INDEXED_COPIES
             && self.check_finality(now).is_ok()
             && self.has_memory_for(Owner::Node(self.node))
     }

@@ -171,3 +171,21 @@ fn an_origin_that_ignores_admission_is_restricted_to_its_share() {
         assert_eq!(block_sizes[4] <= 251, is_penalty_expected, "{block_sizes:?}");
     }
 }
+
+#[test]
+fn a_resubmitted_payment_does_not_wait_in_the_batch_of_a_faulty_origin() {
+    for (flood_batch_count, other_sender) in [(10, 1), (0, 5_000)] {
+        let (mut network, payment) = (TestNetwork::new(4, 1_024), create_payment(999, 1, 5, 0));
+        for index in 0..flood_batch_count {
+            send_batch(&network, 1..4, &seal_batch(&network.chain, 0, index, create_flood(index)));
+        }
+        let batch =
+            seal_batch(&network.chain, 0, 99, [payment, create_payment(other_sender, 1, 5, 0)]);
+        send_batch(&network, 1..4, &batch);
+        let receipt = ControlMessage::Receipt(vec![batch.seal.id]).to_packet(Slot(0));
+        network.deliver_packets(NodeIndex(0), vec![Outgoing::to_node(NodeIndex(1), receipt)]);
+        network.advance_clock(1_000);
+        let id = network.submit_payment(1, payment);
+        assert!(network.run_slot(2).0.ids.contains(&id));
+    }
+}
