@@ -27,7 +27,7 @@ exceed a third at one time, for more than a slot in total. A unit test has that 
 - **A node with rotated keys refused its own older data.** Once the old key file was destroyed, as the
   runbook requires, `slotfin node`, `backup` and `restore` exited with "it belongs to node 1, but key_file
   is that of an observer". Seeds 102 and 202 (4 nodes, 60 s) and 21 and 302 (5 nodes, 150 s) hit it:
-  4 of the first 16 small runs with a rotation. An empty directory worked.
+  4 of the first 16 small runs with a rotation. An empty directory worked. def7bf2 fixes it.
 - **A recovering node excluded an honest peer** from duties for 8 slots, once. No promise was broken.
   The cause is unknown; the warning now names its reason.
 
