@@ -60,6 +60,18 @@ A wiped node knows only genesis, where neither its own rotated key nor its peers
 
 - **A leaving node signed batches with the wrong key**, because it had no identity in the new set. In one seed all staying nodes were reconnecting with rotated keys, refused the repaired copy, and an acknowledged payment took 28 s. A node now signs with its last identity, and pools accept those of the previous epoch.
 - **Two recoveries in a row.** After a kill of all nodes, a terminal block is finalized by processes that are not `ready`, so they repeat R7. Finality resumed after 2.6 slots, but the next block was 5 slots after its parent. Proposers now hold a change back until their process has current finality. If the terminal block precedes the kill, the cost remains: skipping the second recovery is the fourth draft above.
+- **Waiting for a proposal that cannot come.** With a terminal head, nodes voted only after the last proposer's turn, so the handover came at 3.2 s and the second recovery skipped the next slot too. They now name such a head at once.
 - **Growth on 20 Mbit/s uplinks** failed 3 of 530 seeds. One of them fails likewise with ten nodes from genesis and no change, so these fleets are no longer drawn with changes.
 
 A review found one more: the handover file is fsynced before the commit record, and a start did not resume the finalization. A power loss of all nodes between the two would have halted the chain. Kills at 42 points of a change had missed that window; a test now builds the state directly.
+
+## Results
+
+| Run | Result |
+|---|---|
+| `growth.toml`, simulated | p99 5,490 ms; 50 of 50 slots finalized in their slot; no payment refused or expired |
+| `--random --changes`, seeds 0..4500 and 10000..14500 | No safety violation. 15 seeds exceed a time limit. |
+| Those 15, after the early vote for a terminal head | 11 still do. |
+| `--search --changes`, 12 seeds of 150 runs | No violation; lag 2 and p99 9.4 s at 300 ms RTT |
+
+Of the 11, seeds 1552, 1619, 3462, 3904, 10862, 11254, 11303 and 12398 exceed the lag limit for at most 2.6 s in runs with kills. Seed 1619 recovers in 4.33 slots; the others resemble the two recoveries above, but were not traced. In 4131 an acknowledged payment is 1.6 s late, and in 4236 and 13071 one is in no finalized block. In 13071 the only node of the old set acknowledges it and leaves behind a link with 1.5 s of delay. Counting replicas in both sets while an accepted change is pending should close that case; it is not built.

@@ -152,6 +152,13 @@ impl BlockImporter {
             self.deferred_steps
                 .extend(is_current.then_some(DeferredStep::ComputeStateRoot(executed.root)));
         }
+        self.add_to_tree(context, executed);
+    }
+
+    fn add_to_tree(&mut self, context: &mut Context, executed: ExecutedBlock) {
+        if executed.block.change.is_some() {
+            context.emit_event(ChainEvent::BlockIsTerminal(executed.root));
+        }
         self.tree.insert_block(executed);
     }
 
@@ -162,7 +169,7 @@ impl BlockImporter {
             let header = block.header;
             match self.ledger.import_block(block) {
                 Ok(executed) => {
-                    self.tree.insert_block(executed);
+                    self.add_to_tree(context, executed);
                 }
                 Err(_) if header.height <= self.tree.get_base_header().height => {}
                 Err(_) => dropped_roots.push(header.compute_root()),

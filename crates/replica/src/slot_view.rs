@@ -15,6 +15,8 @@ pub(crate) struct SlotView<'a> {
     pub finalized_round: Round,
     /// Whether the previous slot's pre-vote was contested, and that slot has no certificate.
     pub follows_split: bool,
+    /// Whether the head is an unfinalized terminal block of an earlier slot.
+    pub is_head_terminal: bool,
     pub hop_ms: u64,
 }
 

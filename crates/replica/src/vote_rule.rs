@@ -32,6 +32,8 @@ pub(crate) fn decide_vote(view: &SlotView, timing: &Timing) -> (Choice, u64) {
     };
     match scheduled.or_else(find_last_resort) {
         Some((candidate, offset_ms)) => (Choice::Proposal(candidate.root), offset_ms),
+        // No proposal can extend it (R16), so none is awaited.
+        None if view.is_head_terminal => (Choice::Head(view.slot), 0),
         None => (Choice::Head(view.slot), timing.head_pre_vote_offset_ms()),
     }
 }

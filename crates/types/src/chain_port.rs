@@ -86,6 +86,8 @@ pub enum ChainEvent {
     /// The proposed block with this root is not full, yet omits payments that were replicated well
     /// before its slot, or it exceeds the state limits. Directly precedes its `BlockImported`.
     BlockOmitsPayments(Hash),
+    /// The block with this root holds a change, so it has no child in the current epoch (R16).
+    BlockIsTerminal(Hash),
     /// The block with this root is invalid, or does not descend from the finalized tip.
     BlockRejected(Hash),
     /// The imported block with this root, which had no children, was dropped by the cap on forks.

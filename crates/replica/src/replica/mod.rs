@@ -75,6 +75,8 @@ pub struct Replica {
     fork_choice: ForkChoice,
     head: BlockHeader,
     is_head_stale: bool,
+    /// The last imported block that holds a change.
+    terminal_root: Option<slotfin_types::Hash>,
     aggregator: Box<dyn Aggregation>,
     tally: Tally,
     locks: LockTracker,
@@ -120,6 +122,7 @@ impl Replica {
             fork_choice,
             head: restored.finalized_header,
             is_head_stale: true,
+            terminal_root: None,
             aggregator,
             tally: Tally::default(),
             locks,
@@ -274,6 +277,7 @@ impl Replica {
                 self.locks.save_best_lock(&mut self.context, &self.fork_choice);
             }
             ChainEvent::BlockOmitsPayments(root) => self.proposals.record_omission(root),
+            ChainEvent::BlockIsTerminal(root) => self.terminal_root = Some(root),
             ChainEvent::BlockRejected(root) => self.set_validity(root, Validity::Invalid),
             ChainEvent::BlockEvicted(root) => {
                 self.fork_choice.remove_block(&root);
@@ -378,6 +382,10 @@ impl Replica {
     fn get_slot_view(&self, slot: Slot) -> Option<SlotView<'_>> {
         Some(SlotView {
             slot,
+            is_head_terminal: self.head.slot < slot
+                && self.terminal_root.is_some_and(|root| {
+                    root != self.context.spec().anchor.root && root == self.head.compute_root()
+                }),
             proposals: self.proposals.get_slot(slot)?,
             fork_choice: &self.fork_choice,
             reputation: &self.reputation,

@@ -61,6 +61,7 @@ impl SlotState {
             lock: Checkpoint { round: self.context.get_vote_round(SLOT - 1), root },
             finalized_round: Round(0),
             follows_split: false,
+            is_head_terminal: false,
             hop_ms: 0,
         }
     }
