@@ -25,3 +25,7 @@ A request without an answer is recorded as indeterminate, not as refused. Otherw
 
 - The real-process tests at first required every valid payment to be finalized. In `quick/disks.toml`, 8 of 11,162 acknowledged payments expired. That is within the promise (dropped, with an explicit status), and probably they were only on the lost disk. The test then required 99%, which excused any 110 payments, whatever had dropped them. Batches now go to the send queues before the acknowledgement, but nothing waits for a peer's receipt, so zero is still not guaranteed. The test now excuses only payments that the affected node acknowledged in its last 250 ms (`expired_with_disk`). With seeds 32 to 43 on `81acc45` (debug build, load average near 100), eleven runs had no expiry, and seed 34 had 5 of 11,172, all inside that window.
 - `overload.toml` on commit `1d5ae18`, with about one core for each node, forked at slot 30. Three nodes and five nodes then voted for their own branches under one lock for the remaining 31 slots, 90 s of them after the load had ended. Nothing unsafe happened, but finality never resumed. The audit logs showed it; the nodes' logs said nothing.
+
+## Size
+
+Synthetic records for the size of `soak.toml` (11 million payments and as many queries) took 2.5 GiB. `slotfin check` needed 1.9 GiB of memory and about 70 s of CPU time in a debug build.

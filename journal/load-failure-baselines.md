@@ -40,7 +40,17 @@ The vote pool falls from 100% to 0% in one step, not gradually, because the four
 
 ## Time to a certificate
 
-The tree took 804, 866, 921, 1,112 and 1,404 ms at 512 to 8,192 validators on 16 nodes. The planner's predictions were within 2% of those medians, and the slowest single slot was 13% above its prediction. The flat job over a quorum took 635, 1,030, 1,844, 3,561 and 6,877 ms, so at 512 validators it beats the tree by 170 ms.
+At 3ecd8bb on 16 nodes, before [early proving](early-proving.md), as the median and the range of the slots:
+
+| Validators |            Flat, ms |            Tree, ms | Predicted, ms | Error |
+|-----------:|--------------------:|--------------------:|--------------:|------:|
+|        512 |    635 (633 to 762) |    804 (797 to 918) |           812 |   +1% |
+|       1024 | 1030 (1024 to 1033) |    866 (860 to 876) |           859 |   -1% |
+|       2048 | 1844 (1839 to 1865) |   921 (917 to 1058) |           937 |   +2% |
+|       4096 | 3561 (3523 to 3613) | 1112 (1098 to 1225) |          1094 |   -2% |
+|       8192 | 6877 (6840 to 6879) | 1404 (1401 to 1425) |          1407 |   +0% |
+
+The slowest single slot was 13% above its prediction. At 512 validators the flat job over a quorum beats the tree by 170 ms.
 
 A trial on 5 nodes, on a busier machine, was further off: predictions of 840 ms for a measured 977 (-14%) at 512 validators, and 3,052 for 2,939 (+4%) at 8,192.
 

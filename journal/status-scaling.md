@@ -20,7 +20,13 @@ CPU falls because the same proofs are spread over more lanes.
 | 1,000 | 4,177 | 361 | 8,737 |
 | 4,096 | 16,132 | 1,396 | 10,138 |
 
-With 256 times the nodes, the mean upload grows by 37%, and half of that is control messages.
+With 256 times the nodes, the mean upload grows by 37%, and half of that is control messages. The same runs (`slotfin simulate scenarios/customer.toml --nodes N --duration-s S`) had lag 1 and these totals, as the mean (and the busiest node). The last took 10 to 20 minutes and about 11 GiB.
+
+| Nodes | S | Finalized after | Messages | KiB |
+|--:|--:|--:|--:|--:|
+| 16 | 200 | 1,676 ms | 1,004 (1,865) | 7,416 (10,875) |
+| 1,000 | 16 | 1,659 ms | 4,252 (10,180) | 8,737 (12,578) |
+| 4,096 | 8 | 1,771 ms | 16,202 (32,934) | 10,138 (22,010) |
 
 ## Options
 
