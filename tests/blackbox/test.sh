@@ -5,4 +5,6 @@ set -euo pipefail
 source "$(dirname "$0")/environment.sh"
 install_requirements requirements-dev.txt
 (cd "$test_directory" && pytest --quiet)
-exec python -m blackbox --duration-s 60 --nodes 4 --validators 64 --wallets 20000 --tps 200 "$@"
+# The schedule of this seed has every kind of fault. A later --seed overrides it.
+exec python -m blackbox --seed 1 --duration-s 60 \
+  --nodes 4 --validators 64 --wallets 20000 --tps 200 "$@"
