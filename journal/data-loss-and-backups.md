@@ -37,3 +37,14 @@ Backups are full copies. Incremental ones were not built.
 ## The directory's node
 
 The record names the node's index, which survives a change of keys. A directory of the first release has no record until its node starts. `watermarks export` then checks who proposed the block at the proposal watermark. If that is not this node, it raises the export to the current slot, as R7 would. Raising it always would have changed the export of every intact old directory.
+
+## Duration
+
+Single runs of a release build of 1bd7f14, on a busy AMD EPYC with the files in memory-backed storage. Wall time in seconds:
+
+| Validators | Wallets | Blocks | Payments | `backup` | `restore` | `verify-data` |
+|--:|--:|--:|--:|--:|--:|--:|
+| 16 | 20,000 | 17 | 759,900 | 1.6 | 1.7 | 1.3 |
+| 4,096 | 2,000,000 | 13 | 408,060 | 1.4 | 1.4 | |
+
+The [black-box runs](black-box-audit.md) saw 13 s for 424,000 payments. These runs did not reproduce that, and its cause is unknown. No long history and no real disk were timed.
