@@ -4,7 +4,7 @@
 
 ## Certificate pulls fed on themselves
 
-A node that was one round behind pulled a certificate. If it had not verified the answer within 500 ms, it pulled from the next peer, and verified that answer too, although it was the same round. One node verified round 84 six times after it had finalized it, and was still verifying round 95 when the network was at 106. The pieces of the current round waited behind these tasks, so the node stayed behind. Verifiers took 5 of the 8 cores for 30 s after the load had ended. This is the brief's third load failure in another place, and any node with slow verifiers could enter it.
+A node that was one round behind pulled a certificate. If it had not verified the answer within 500 ms, it pulled from the next peer, and verified that answer too, although it was the same round. One node verified round 84 six times after it had finalized it, and was still verifying round 95 when the network was at 106. The pieces of the current round waited behind these tasks, so the node stayed behind. Verifiers took 5 of the 8 cores for 30 s after the load had ended. This is the third of the [load failures](load-failure-baselines.md) in another component, and any node with slow verifiers could enter it.
 
 43aa218 fixes four causes:
 
