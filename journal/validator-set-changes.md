@@ -74,4 +74,17 @@ A review found one more: the handover file is fsynced before the commit record, 
 | Those 15, after the early vote for a terminal head | 11 still do. |
 | `--search --changes`, 12 seeds of 150 runs | No violation; lag 2 and p99 9.4 s at 300 ms RTT |
 
-Of the 11, seeds 1552, 1619, 3462, 3904, 10862, 11254, 11303 and 12398 exceed the lag limit for at most 2.6 s in runs with kills. Seed 1619 recovers in 4.33 slots; the others resemble the two recoveries above, but were not traced. In 4131 an acknowledged payment is 1.6 s late, and in 4236 and 13071 one is in no finalized block. In 13071 the only node of the old set acknowledges it and leaves behind a link with 1.5 s of delay. Counting replicas in both sets while an accepted change is pending should close that case; it is not built.
+Of the 11, seeds 1552, 1619, 3462, 3904, 10862, 11254, 11303 and 12398 exceed the lag limit for at most 2.6 s in runs with kills. Seed 1619 recovers in 4.33 slots; the others resemble the two recoveries above, but were not traced. In 4131 an acknowledged payment is 1.6 s late, and in 4236 and 13071 one is in no finalized block. In 13071 the only node of the old set acknowledges it and leaves behind a link with 1.5 s of delay.
+
+## Acknowledgements at a handover
+
+In 13071 and 4131 the only node of the old set acknowledges a payment within a second before the handover that removes it. So while an accepted change is pending, an acknowledgement now needs enough holders in both sets. Joining nodes already received batches, and now send receipts. Above 256 nodes each set has its own sample, because the old sample contains no joining node. A change that is only approved does not count: its nodes may not be running, and every submission would get a 504.
+
+| Scenario, with seeds 1 to 20 | Failures without the rule | With it |
+|---|--:|--:|
+| 13071, `holder-leaves-behind-delay.toml` | 19 | 0 |
+| 4131, `holder-leaves-during-loss.toml` | 3 | 0 |
+
+The rule does not cover a payment that was acknowledged before its entry node learned of the acceptance. That one relies on the old set's remaining blocks and on repair.
+
+**Seed 4236 has another cause, which is not fixed.** Its payment is acknowledged 22 s after the handover, during a flood, by a node that restarted 7 s before. That node broadcast no batch in the preceding 900 ms, so it acknowledged a resubmission on an existing batch. Node 0 then proposed eight nearly empty blocks in a row without the payment. In a passing run of the scenario, node 0 drops thousands of payments from flooding origins. The likely cause is thus a batch of a flooding origin that is within its share at the restarted node, and above it at node 0. This is an inference: the seed stopped failing through other commits, with or without the new rule, before the batch was identified. The candidate fix is to acknowledge a resubmission only on the node's own batch, or on one that a quorum holds.

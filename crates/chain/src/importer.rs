@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc};
 use slotfin_ledger::{BlockError, ExecutedBlock, FinalizedState, Ledger, Snapshot, StateRootCheck};
 use slotfin_mempool::{Candidates, PaymentPool};
 use slotfin_storage::StoredChain;
-use slotfin_types::{ApprovedChange, Block, BlockHeader, ChainEvent, Hash, Slot};
+use slotfin_types::{ApprovedChange, Block, BlockHeader, ChainEvent, Hash, Membership, Slot};
 
 use crate::{
     ChainError,
@@ -74,8 +74,10 @@ impl BlockImporter {
     pub fn set_epoch_state(&mut self, context: &Context, pending: Option<&ApprovedChange>) {
         let spec =
             pending.map(|pending| Arc::new(context.spec.add_joining_nodes(&pending.next_set)));
-        self.pool.set_spec(spec.unwrap_or_else(|| context.spec.clone()));
-        if let Some(accepted) = pending.filter(|pending| pending.is_accepted) {
+        let accepted = pending.filter(|pending| pending.is_accepted);
+        let next_membership = accepted.map(|accepted| Membership::new(&accepted.next_set));
+        self.pool.set_spec(spec.unwrap_or_else(|| context.spec.clone()), next_membership.as_ref());
+        if let Some(accepted) = accepted {
             let time = context.now + context.get_timing().change_inclusion_delay_ms();
             self.ledger
                 .set_pending_change(accepted.signed.clone(), context.spec.clock.get_slot(time) + 1);

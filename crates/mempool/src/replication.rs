@@ -19,6 +19,8 @@ pub(crate) struct Holders {
     nodes: Bitfield,
     stake: Stake,
     sample_point_count: usize,
+    /// The holders that have stake in the next validator set, weighted by that set.
+    next: Option<Box<Holders>>,
 }
 
 impl Holders {
@@ -39,6 +41,8 @@ pub(crate) struct ReplicationRule {
     /// Each member's part of the interval from 0 to `total_stake`.
     stake_ranges: Vec<Range<u64>>,
     total_stake: u128,
+    /// The rule of the next validator set, while an accepted change is pending.
+    next: Option<Box<ReplicationRule>>,
 }
 
 impl ReplicationRule {
@@ -50,7 +54,17 @@ impl ReplicationRule {
         Self {
             stake_ranges: stake_ranges.collect(),
             total_stake: membership.total_stake().0.into(),
+            next: None,
         }
+    }
+
+    /// A rule that also counts holders in `next_membership`, the set of an accepted change.
+    pub fn with_next_set(membership: &Membership, next_membership: Option<&Membership>) -> Self {
+        Self { next: next_membership.map(Self::new).map(Box::new), ..Self::new(membership) }
+    }
+
+    fn has_stake(&self, node: NodeIndex) -> bool {
+        self.stake_ranges.get(node.to_usize()).is_some_and(|stake_range| !stake_range.is_empty())
     }
 
     fn is_sampled(&self) -> bool {
@@ -74,7 +88,7 @@ impl ReplicationRule {
         self.stake_ranges.get(node.to_usize()).is_some_and(|stake_range| match self.is_sampled() {
             true => self.count_sample_points(sample_seed, stake_range) > 0,
             false => !stake_range.is_empty(),
-        })
+        }) || self.next.as_ref().is_some_and(|next| next.sends_receipt(sample_seed, node))
     }
 
     /// Adds `node` to `holders`. `sample_seed` is `None` for a peer's batch, because a sample proves
@@ -87,6 +101,9 @@ impl ReplicationRule {
             if let Some(sample_seed) = sample_seed.filter(|_| self.is_sampled()) {
                 holders.sample_point_count += self.count_sample_points(sample_seed, stake_range);
             }
+        }
+        if let Some(next) = self.next.as_ref().filter(|next| next.has_stake(node)) {
+            next.add_holder(holders.next.get_or_insert_default(), node, sample_seed);
         }
     }
 
@@ -104,20 +121,32 @@ impl ReplicationRule {
             || (tripled_stake > self.total_stake && holders.node_count() >= 2)
             || (holders.sample_point_count >= SAMPLE_THRESHOLD && holders.node_count() >= 2)
     }
+
+    /// Whether `holders` suffice in the current set and in the next one, if there is one. A handover
+    /// can remove every holder of the current set.
+    pub fn is_replicated_in_all_sets(&self, holders: &Holders) -> bool {
+        self.is_replicated(holders)
+            && self.next.as_ref().is_none_or(|next| {
+                holders.next.as_ref().is_some_and(|next_holders| next.is_replicated(next_holders))
+            })
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use rand::{SeedableRng as _, seq::SliceRandom as _};
     use rand_chacha::ChaCha8Rng;
-    use slotfin_types::{ChainSpec, Genesis};
+    use slotfin_types::{ChainSpec, Genesis, GenesisValidator};
 
     use super::*;
 
-    fn create_rule(stakes: &[u64]) -> ReplicationRule {
+    fn create_spec(stakes: &[u64]) -> ChainSpec {
         let validators = (0..).map(NodeIndex).zip(stakes.iter().copied());
-        let spec = ChainSpec::new(Genesis::without_keys(stakes.len(), validators)).unwrap();
-        ReplicationRule::new(&spec.membership)
+        ChainSpec::new(Genesis::without_keys(stakes.len(), validators)).unwrap()
+    }
+
+    fn create_rule(stakes: &[u64]) -> ReplicationRule {
+        ReplicationRule::new(&create_spec(stakes).membership)
     }
 
     /// The holders that the origin knows of after the receipts of `nodes`.
@@ -138,6 +167,45 @@ mod tests {
         assert!(rule.is_replicated(&collect_receipts(&rule, 0, &[0, 1, 2])));
         assert!(!rule.is_replicated(&collect_receipts(&rule, 0, &[3])));
         assert!(rule.is_replicated(&collect_receipts(&rule, 0, &[1, 3])));
+    }
+
+    fn create_joint_rule(stakes: &[u64], next_stakes: &[u64]) -> ReplicationRule {
+        let [current, next] = [stakes, next_stakes].map(|stakes| {
+            let validators = (0..).map(NodeIndex).zip(stakes.iter().copied());
+            let validators = validators.filter(|(_, stake)| *stake > 0);
+            let mut set = create_spec(&vec![1; stakes.len()]).set;
+            let template = set.validators[0].clone();
+            set.validators = Vec::from_iter(validators.map(|(node, stake)| GenesisValidator {
+                node,
+                stake,
+                ..template.clone()
+            }));
+            Membership::new(&set)
+        });
+        ReplicationRule::with_next_set(&current, Some(&next))
+    }
+
+    #[test]
+    fn an_accepted_change_requires_holders_in_both_sets() {
+        let rule = create_joint_rule(&[1, 0, 0], &[0, 1, 1]);
+        for (nodes, expected) in
+            [(&[0][..], false), (&[0, 1], false), (&[1, 2], false), (&[0, 1, 2], true)]
+        {
+            let mut holders = collect_receipts(&rule, 0, nodes);
+            assert_eq!(rule.is_replicated_in_all_sets(&holders), expected, "{nodes:?}");
+            rule.recount_holders(&mut holders);
+            assert_eq!(rule.is_replicated_in_all_sets(&holders), expected, "{nodes:?}");
+        }
+    }
+
+    #[test]
+    fn each_set_has_its_own_sample() {
+        let rule =
+            create_joint_rule(&[[1; 300], [0; 300]].concat(), &[[0; 300], [1; 300]].concat());
+        for (nodes, expected) in [(0..400, false), (200..600, false), (100..500, true)] {
+            let holders = collect_receipts(&rule, 0, &Vec::from_iter(nodes.clone()));
+            assert_eq!(rule.is_replicated_in_all_sets(&holders), expected, "{nodes:?}");
+        }
     }
 
     #[test]

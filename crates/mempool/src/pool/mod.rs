@@ -20,7 +20,7 @@ use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_ledger::{FinalizedState, PAYMENTS_PER_LOCK, StateReader, StateSize, create_hasher};
 use slotfin_types::{
-    Bitfield, ChainSpec, Hash, NodeIndex, Payment, PaymentId, Slot, SlotClock, UnixMs,
+    Bitfield, ChainSpec, Hash, Membership, NodeIndex, Payment, PaymentId, Slot, SlotClock, UnixMs,
 };
 
 pub use blocks::{Candidates, Resolution};
@@ -202,7 +202,8 @@ impl PaymentPool {
     }
 
     /// Enters the epoch of `spec`. Pending payments stay, and their holders count with the new stakes.
-    pub fn set_spec(&self, spec: Arc<ChainSpec>) {
+    /// Acknowledgements also need holders in `next_membership`, the set of an accepted change.
+    pub fn set_spec(&self, spec: Arc<ChainSpec>, next_membership: Option<&Membership>) {
         let pool = &mut *self.lock_pool();
         let max_block_payments = spec.set.parameters.max_block_payments as usize;
         if max_block_payments != pool.spec.set.parameters.max_block_payments as usize {
@@ -212,7 +213,7 @@ impl PaymentPool {
             pool.reported = ReportedBatches::new(spec.clock.timing, max_block_payments);
             pool.quotas = PeerQuotas::new(max_block_payments);
         }
-        pool.replication = ReplicationRule::new(&spec.membership);
+        pool.replication = ReplicationRule::with_next_set(&spec.membership, next_membership);
         for key in Vec::from_iter(pool.store.iter_retained().map(|batch| batch.handle.key)) {
             pool.replication.recount_holders(&mut pool.store.get_status_mut(key).holders);
         }

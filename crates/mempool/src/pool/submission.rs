@@ -207,7 +207,8 @@ impl PoolParts {
                 || batch.status.has_unknown_sender
                 || self.exceeds_reserved_share(batch.owner)
         };
-        self.is_batch_replicated(batch) && (self.is_own(batch) || !may_be_delayed())
+        self.replication.is_replicated_in_all_sets(&batch.status.holders)
+            && (self.is_own(batch) || !may_be_delayed())
     }
 
     /// Whether a resubmitted payment is broadcast again to obtain receipts for it: no copy supports

@@ -80,8 +80,9 @@ impl PoolParts {
         while self.get_retransmission_timeout_ms(now) == Some(0)
             && let Some((_, handle)) = self.relayed_batches.pop_front()
         {
-            if self.store.get_batch(handle).is_some_and(|batch| !self.is_batch_replicated(batch))
-                && self.window.get_capacity(now) > 0
+            if self.store.get_batch(handle).is_some_and(|batch| {
+                !self.replication.is_replicated_in_all_sets(&batch.status.holders)
+            }) && self.window.get_capacity(now) > 0
             {
                 self.counters.rebroadcast_batches += 1;
                 output.extend(self.address_batch(now, handle.key));
