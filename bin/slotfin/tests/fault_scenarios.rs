@@ -2,25 +2,19 @@
 
 mod support;
 
-use std::{path::Path, sync::RwLock};
+use std::path::Path;
 
 use serde_json::Value;
 use slotfin_testkit::{report::PaymentCounts, scenario::Scenario};
 
-use support::{create_command, read_json, run_command};
-
-/// With fewer cores the scenarios run one at a time, because their provers burn real CPU.
-const MIN_CORES_FOR_PARALLEL_RUNS: usize = 16;
-/// A scenario that needs its cores to itself holds the write lock.
-static CORES: RwLock<()> = RwLock::new(());
+use support::{create_command, read_json, reserve_cores, run_command};
 
 /// `check_report` receives `report.json` of a run that passed, and the command's output.
 fn run_scenario(
     name: &str,
     check_report: fn(&Value, &str) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let is_parallel = std::thread::available_parallelism()?.get() >= MIN_CORES_FOR_PARALLEL_RUNS;
-    let _guards = (is_parallel.then(|| CORES.read()), (!is_parallel).then(|| CORES.write()));
+    let _guard = reserve_cores();
     let file =
         Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/quick/{name}.toml"));
     let directory = tempfile::TempDir::with_prefix_in(name, env!("CARGO_TARGET_TMPDIR"))?.keep();

@@ -3,13 +3,14 @@
 
 mod support;
 
-use std::{sync::Mutex, time::SystemTime};
+use std::time::SystemTime;
 
 use serde_json::{Value, json};
 use slotfin_testkit::{ReservedPort, reserve_ports};
 
 use support::{
-    ChildGuard, assert_output, create_command, fetch_json, read_json, wait_for_value, wait_until,
+    ChildGuard, assert_output, create_command, fetch_json, read_json, reserve_cores,
+    wait_for_value, wait_until,
 };
 
 const NETWORK: &str = r#"
@@ -30,8 +31,6 @@ fault = [
 const PORT_COUNT: usize = 3 + 2 * 5;
 /// Nodes need up to four slots to become ready.
 const START_DELAY_MS: u128 = 30_000;
-/// One network at a time fits on two cores.
-static SERIAL_RUN: Mutex<()> = Mutex::new(());
 
 struct Run {
     directory: tempfile::TempDir,
@@ -82,7 +81,7 @@ impl Run {
 
 #[test]
 fn hosts_inject_the_faults_and_the_client_applies_every_check() {
-    let _guard = SERIAL_RUN.lock();
+    let _guard = reserve_cores();
     let run = Run::new(FAULTS, START_DELAY_MS);
     let hosts = [0, 1, 2].map(|index| run.start_host(index, "--linger-s 30"));
     run.assert_client_output(0, "wrote report.json");
@@ -108,7 +107,7 @@ fn hosts_inject_the_faults_and_the_client_applies_every_check() {
 
 #[test]
 fn hosts_start_rotate_and_stop_the_nodes_of_a_change() {
-    let _guard = SERIAL_RUN.lock();
+    let _guard = reserve_cores();
     let change = "{ at_s = 0, add_nodes = 1, remove = 'nodes:0', rotate_keys = 'nodes:2' }";
     let run = Run::new(&format!("duration_s = 20\nchange = [{change}]"), START_DELAY_MS);
     let _hosts = [0, 1, 2].map(|index| run.start_host(index, ""));
@@ -122,7 +121,7 @@ fn hosts_start_rotate_and_stop_the_nodes_of_a_change() {
 
 #[test]
 fn a_host_without_results_fails_the_run() {
-    let _guard = SERIAL_RUN.lock();
+    let _guard = reserve_cores();
     let run = Run::new("duration_s = 1", START_DELAY_MS);
     let mut hosts = [0, 1, 2].map(|index| run.start_host(index, "--linger-s 20"));
     std::thread::scope(|scope| {
@@ -137,7 +136,7 @@ fn a_host_without_results_fails_the_run() {
 
 #[test]
 fn a_node_that_is_not_ready_at_time_0_is_an_error() {
-    let _guard = SERIAL_RUN.lock();
+    let _guard = reserve_cores();
     let run = Run::new("duration_s = 1", 3_900);
     let _hosts = [0, 1, 2].map(|index| run.start_host(index, ""));
     run.assert_client_output(1, "ready at time 0");
@@ -145,7 +144,7 @@ fn a_node_that_is_not_ready_at_time_0_is_an_error() {
 
 #[test]
 fn hosts_with_different_arguments_are_refused() {
-    let _guard = SERIAL_RUN.lock();
+    let _guard = reserve_cores();
     for (flags, expected_text) in [
         ("--seed 6", "host 1 differs from the client"),
         ("--linger-s 21", "host 1 differs from host 0 in --linger-s"),

@@ -7,6 +7,7 @@ use std::{
     os::unix::fs::PermissionsExt as _,
     path::Path,
     process::{Child, Command},
+    sync::Mutex,
     time::{Duration, Instant},
 };
 
@@ -102,4 +103,14 @@ pub fn run_json_command(directory: &Path, arguments: &str) -> Value {
     let output = create_command(directory, arguments).arg("--json").output().unwrap();
     assert!(output.status.success(), "{arguments}: {output:?}");
     serde_json::from_slice(&output.stdout).unwrap()
+}
+
+/// With fewer cores the scenarios run one at a time, because their provers burn real CPU.
+const MIN_CORES_FOR_PARALLEL_RUNS: usize = 16;
+static CORES: Mutex<()> = Mutex::new(());
+
+/// Returns a guard of `CORES` to hold during a scenario.
+pub fn reserve_cores() -> impl Sized {
+    let core_count = std::thread::available_parallelism().unwrap().get();
+    (core_count < MIN_CORES_FOR_PARALLEL_RUNS).then(|| CORES.lock())
 }
