@@ -7,7 +7,7 @@ use std::{
     os::unix::fs::PermissionsExt as _,
     path::Path,
     process::{Child, Command},
-    sync::Mutex,
+    sync::RwLock,
     time::{Duration, Instant},
 };
 
@@ -107,10 +107,12 @@ pub fn run_json_command(directory: &Path, arguments: &str) -> Value {
 
 /// With fewer cores the scenarios run one at a time, because their provers burn real CPU.
 const MIN_CORES_FOR_PARALLEL_RUNS: usize = 16;
-static CORES: Mutex<()> = Mutex::new(());
+/// A scenario with few cores, also by its CPU affinity, holds the write lock and runs alone.
+static CORES: RwLock<()> = RwLock::new(());
 
 /// Returns a guard of `CORES` to hold during a scenario.
 pub fn reserve_cores() -> impl Sized {
     let core_count = std::thread::available_parallelism().unwrap().get();
-    (core_count < MIN_CORES_FOR_PARALLEL_RUNS).then(|| CORES.lock())
+    let is_parallel = core_count >= MIN_CORES_FOR_PARALLEL_RUNS;
+    (is_parallel.then(|| CORES.read()), (!is_parallel).then(|| CORES.write()))
 }
