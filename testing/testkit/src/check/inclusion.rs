@@ -1,7 +1,7 @@
 //! Check 6: a payment that an honest node acknowledged is in a finalized block after
 //! [`MAX_INCLUSION_SLOTS`] consecutive slots with a connected quorum, unless it expires earlier.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use slotfin_types::{Height, NodeIndex, UnixMs};
 
@@ -41,7 +41,8 @@ fn find_deadline(
 }
 
 /// Whether the quorum before `deadline_ms` may lack every replica: disks were lost around an outage,
-/// and those nodes and the absent ones include `entry_node` and hold over a third of stake.
+/// and those nodes and the absent ones include `entry_node` and hold over a third of stake
+/// for more than a slot.
 fn may_lack_replicas(
     timeline: &Timeline,
     entry_node: NodeIndex,
@@ -54,14 +55,25 @@ fn may_lack_replicas(
             .any(|window| window.kind.is_disk_loss() && overlaps(window.start_ms, window.end_ms))
     };
     let start_ms = deadline_ms - MAX_INCLUSION_SLOTS * timeline.get_slot_ms();
-    let is_unavailable = |node: &NodeIndex| {
-        let mut spans = timeline.get_quorum_spans(*node).iter();
-        has_lost_disk(*node) || !spans.any(|span| span.start <= start_ms && deadline_ms <= span.end)
+    let sum_absent_ms = || -> u64 {
+        let spans = timeline.iter_nodes().flat_map(|node| timeline.get_quorum_spans(node));
+        let bounds = spans.flat_map(|span| [span.start, span.end]).chain([start_ms, deadline_ms]);
+        let times: BTreeSet<_> = bounds.map(|time| time.clamp(start_ms, deadline_ms)).collect();
+        let are_holders_absent = |time_ms| {
+            let is_unavailable =
+                |node: &NodeIndex| has_lost_disk(*node) || !timeline.is_in_quorum(*node, time_ms);
+            is_unavailable(&entry_node)
+                && timeline.exceeds_one_third(timeline.iter_nodes().filter(is_unavailable))
+        };
+        let periods = times.iter().zip(times.iter().skip(1));
+        periods
+            .filter(|(start, _)| are_holders_absent(**start))
+            .map(|(start, end)| end - start)
+            .sum()
     };
     timeline.get_outages().iter().any(|outage| overlaps(outage.start, outage.end))
-        && is_unavailable(&entry_node)
         && timeline.iter_nodes().any(has_lost_disk)
-        && timeline.exceeds_one_third(timeline.iter_nodes().filter(is_unavailable))
+        && sum_absent_ms() > timeline.get_slot_ms()
 }
 
 /// A block counts as finalized from the first report of an honest node in `blocks`.
