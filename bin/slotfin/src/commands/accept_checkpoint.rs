@@ -10,7 +10,7 @@ use anyhow::Context as _;
 use slotfin_storage::{DataDirectory, RealDisk};
 use slotfin_types::Hash;
 
-use super::data_options::{DataOptions, find_node_index, load_sets};
+use super::data_options::{DataOptions, find_directory_owner, load_sets};
 
 /// The arguments of `slotfin accept-checkpoint`.
 #[derive(clap::Args)]
@@ -24,7 +24,11 @@ pub struct Args {
 /// Clears the flag if the checkpoint is the directory's finalized block.
 pub fn run(Args { checkpoint, data }: Args) -> anyhow::Result<ExitCode> {
     let (config, spec) = data.load_config()?;
-    let node = find_node_index(&config, &load_sets(&config, &spec, &config.data_dir)?)?;
+    let node = find_directory_owner(
+        &config,
+        &load_sets(&config, &spec, &config.data_dir)?,
+        &config.data_dir,
+    )?;
     let disk = Arc::new(RealDisk::new(&config.data_dir));
     let root = if checkpoint.trim().eq_ignore_ascii_case("genesis") {
         spec.genesis_header.compute_root()
