@@ -43,6 +43,14 @@ Two attempts at 2a53b58, with four nodes on each machine, gave no latency figure
 The target of 7.2 s needs finality within 3.2 s, so it would have been missed with any client. The
 next attempt needs a load generator on several machines. 262,144 validators ran only in the simulator.
 
+## Sweeps
+
+Before the sweeps in the [manual](../docs/simulator.md#results), f44edff and e7a23e4 ran 13,840 random
+seeds and 70,600 search runs. Thirty seeds failed, mostly on slow uplinks; none had conflicting blocks
+or signatures. The search found no violation: lag 2, and a p99 of 10.9 s at 300 ms RTT.
+
+The account flood had a p99 of 8.9 s at 97feebd on a saturated machine, and 5.76 s at ed27ad2.
+
 ## Still failing at ed27ad2
 
 - `catch-up`, one of two runs: lag 4 on one returning node for 0.4 s. See [catch-up](catch-up.md).
