@@ -90,17 +90,11 @@ fn draw_uplink_burst(rng: &mut ChaCha8Rng, network: &mut NetworkSettings) -> Vec
 }
 
 /// Gives a few seeds slow uplinks or another slot duration.
-fn draw_rare_settings(
-    seed: u64,
-    has_changes: bool,
-    network: &mut NetworkSettings,
-    load_steps: &mut Vec<LoadStep>,
-) {
+fn draw_rare_settings(seed: u64, network: &mut NetworkSettings, load_steps: &mut Vec<LoadStep>) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(u64::MAX);
     match rng.random_range(0..100) {
-        // These uplinks would not carry the steady load to the nodes that changes add.
-        0..2 if !has_changes => *load_steps = draw_uplink_burst(&mut rng, network),
+        0..2 => *load_steps = draw_uplink_burst(&mut rng, network),
         // The proofs of a larger fleet do not fit into a short slot.
         2..8 if network.validators <= 256 => network.slot_duration_ms = 2_000,
         8..12 => network.slot_duration_ms = choose_item(&mut rng, &[6_500, 12_000]),
@@ -271,7 +265,7 @@ pub fn draw_scenario(
     let mut network = draw_network(&mut rng);
     let mut load_steps = vec![LoadStep { at_s: 0.0, tps: choose_item(&mut rng, &[1, 2, 5]) }];
     if overrides.nodes.is_none() && overrides.validators.is_none() {
-        draw_rare_settings(seed, overrides.has_changes, &mut network, &mut load_steps);
+        draw_rare_settings(seed, &mut network, &mut load_steps);
     }
     overrides.apply_to_network(&mut network);
     network.validate()?;
