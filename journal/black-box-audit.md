@@ -44,5 +44,5 @@ exceed a third at one time, for more than a slot in total. A unit test has that 
   329723354) gave no wrong answer, but broke time limits: lag 6, recovery in 4.6 slots, overdue payments.
   Restarts took up to 13 slots where the schedule assumed 2, so the next fault took the stake that was down,
   syncing or on a slow uplink above a third. A longer fixed margin would keep most faults on the same
-  nodes. Instead a fault now skips the targets that do not fit beside the nodes that are not yet `ready`.
-  No check or limit changed.
+  nodes. Instead d30c255 skipped the targets that did not fit beside the nodes that were not yet `ready`.
+  That was reverted: it changed the workload after a failure, and let a slow restart excuse itself.

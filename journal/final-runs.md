@@ -59,7 +59,8 @@ The account flood had a p99 of 8.9 s at 97feebd on a saturated machine, and 5.76
   block requests. Requests are small and could use the control connection.
 - Three black-box runs with 17 nodes on 8 cores (e23adc9, load average 90) broke time limits and gave
   no wrong answer. Afterwards the runner was changed to skip targets beside nodes that are not ready,
-  so it no longer injects those overlaps.
+  and the ten runs in the manual used it. That change is reverted, and so is the exclusion of slow
+  uplinks from `--changes` seeds, of which 3 in about 530 had failed. Neither failure is fixed.
 - A joiner that a pending change gave one index cannot start if a replacement gives it another, until
   its data directory is emptied. This was found by reading.
 

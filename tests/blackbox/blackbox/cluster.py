@@ -24,7 +24,6 @@ from .records import (
     Fault,
     Restore,
     get_time_ms,
-    is_below_third,
 )
 
 UPLOAD_MBIT_S = 1000
@@ -80,7 +79,6 @@ class Cluster:
         self.active_faults: list[Fault] = []
         self.absences: dict[int, Fault] = {}
         self.disk_locks = [asyncio.Lock() for _ in self.nodes]
-        self.start_times_ms = [0 for _ in self.nodes]
         self.replacement_times_ms = [0 for _ in self.nodes]
         # For a replaced disk: the log's size then, and whether the next start must detect the loss.
         self.expected_detections: dict[int, tuple[int, bool]] = {}
@@ -128,33 +126,6 @@ class Cluster:
             if planned.backup_age_ms
         }
         await sleep_until(planned.start_ms)
-        targets = self.select_targets(planned)
-        self.history.skipped_target_count += len(planned.nodes) - len(targets)
-        if targets:
-            # Waiting for a slow preparation could overlap later faults, beyond a third of stake.
-            disks = {node: task.result() for node, task in preparations.items() if task.done()}
-            await self._run_fault(replace(planned, nodes=targets), disks)
-        await asyncio.gather(*preparations.values())
-
-    def select_targets(self, planned: Fault) -> list[int]:
-        """Return the targets that stay below a third with the faulty and the recovering nodes."""
-        run = self.history.run
-        restarted_nodes = {node for node in self.nodes if self.start_times_ms[node] > run.start_ms}
-        faulty_nodes = restarted_nodes - {
-            sample.node
-            for sample in self.history.samples
-            if sample.sent_ms > self.start_times_ms[sample.node] and sample.is_ready()
-        }
-        faulty_nodes.update(*(fault.nodes for fault in self.active_faults if not fault.is_outage))
-        for node in planned.nodes:
-            if planned.is_outage or all(
-                is_below_third(validator_set.node_stakes, {*faulty_nodes, node})
-                for validator_set in run.find_active_sets(planned.start_ms)
-            ):
-                faulty_nodes.add(node)
-        return [node for node in planned.nodes if node in faulty_nodes]
-
-    async def _run_fault(self, planned: Fault, disks: dict[int, OldDisk | None]) -> None:
         start_ms = get_time_ms()
         self.active_faults.append(planned)
         if planned.kind in RESTART_KINDS:
@@ -164,12 +135,15 @@ class Cluster:
                 self.processes[node].kill()
         self.apply_faults()
         if planned.kind in DISK_LOSS_KINDS:
+            # Waiting for a slow preparation could overlap later faults, beyond a third of stake.
+            disks = {node: task.result() for node, task in preparations.items() if task.done()}
             for node in planned.nodes:
                 await self._replace_disk(node, disks.get(node), planned)
         await sleep_until(planned.end_ms)
         self.active_faults.remove(planned)
         self.apply_faults()
         self.history.faults.append(replace(planned, start_ms=start_ms, end_ms=get_time_ms()))
+        await asyncio.gather(*preparations.values())
 
     async def _prepare_disk(self, node: int, fault: Fault) -> OldDisk | None:
         """Copy the node's data, or back it up and restore it into a staging directory."""
@@ -259,7 +233,6 @@ class Cluster:
 
     def _start_node(self, node: int) -> None:
         command = [str(self.binary), "node", "--config", str(self.directory / f"node-{node}.toml")]
-        self.start_times_ms[node] = get_time_ms()
         self.processes[node] = start_process(command, self._get_log_file(node))
 
     def _kill_node(self, node: int) -> None:

@@ -26,8 +26,6 @@ from .records import (
 class History(msgspec.Struct):
     run: Run
     faults: list[Fault] = msgspec.field(default_factory=list)
-    skipped_target_count: int = 0
-    """Planned targets that would have exceeded a third of stake with the recovering nodes."""
     submissions: list[Submission] = msgspec.field(default_factory=list)
     samples: list[Sample] = msgspec.field(default_factory=list)
     queries: list[Query] = msgspec.field(default_factory=list)

@@ -47,10 +47,6 @@ def has_quorum(stakes: list[int], indexes: Iterable[int]) -> bool:
     return 3 * sum(stakes[index] for index in indexes) >= 2 * sum(stakes)
 
 
-def is_below_third(stakes: list[int], nodes: Iterable[int]) -> bool:
-    return 3 * sum(stakes[node] for node in set(nodes)) < sum(stakes)
-
-
 class ValidatorSet(Struct):
     """The set of one epoch. It took effect between `submitted_ms` and `finalized_ms`."""
 
@@ -121,7 +117,6 @@ class Fault(Struct):
     """A rollback puts new files in place instead of overwriting the existing ones."""
     upload_mbit_s: int | None = None
     misbehavior: str | None = None
-    is_outage: bool = False
 
 
 class DataSummary(Struct):

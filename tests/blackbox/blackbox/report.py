@@ -92,7 +92,6 @@ def compute_measures(analysis: Analysis) -> dict[str, float | None]:
         "no_quorum_s": sum(outages_ms) / 1000,
         "max_recovery_slots": round(max(recoveries), 2) if recoveries else None,
         "max_rss_mib": max(analysis.history.peak_rss_bytes.values(), default=0) // 2**20,
-        "skipped_targets": analysis.history.skipped_target_count,
         "max_send_delay_s": max(send_delays_ms, default=0) / 1000,
         "mean_load_average": round(fmean(load_averages), 1),
         "max_load_average": round(max(load_averages), 1),

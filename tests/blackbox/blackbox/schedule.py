@@ -4,10 +4,11 @@ They affect less than a third of the stake of every epoch, except for at most on
 removes the quorum.
 """
 
+from collections.abc import Iterable
 from random import Random
 
 from .changes import PlannedChange
-from .records import DISK_LOSS_KINDS, RESTART_KINDS, SLOT_MS, Fault, FaultKind, Run, is_below_third
+from .records import DISK_LOSS_KINDS, RESTART_KINDS, SLOT_MS, Fault, FaultKind, Run
 
 MINORITY_KINDS: list[FaultKind] = [
     "kill",
@@ -32,6 +33,10 @@ RESTART_MARGIN_MS = 2 * SLOT_MS
 SAFETY_KINDS = DISK_LOSS_KINDS | {"byzantine"}
 SAFETY_MARGIN_MS = 10 * SLOT_MS
 """Safety requires that less than a third of stake lies or recovers from disk loss at one time."""
+
+
+def is_below_third(stakes: list[int], nodes: Iterable[int]) -> bool:
+    return 3 * sum(stakes[node] for node in set(nodes)) < sum(stakes)
 
 
 def find_affected_nodes(faults: list[Fault], new_fault: Fault, margin_ms: int) -> set[int]:
@@ -88,7 +93,7 @@ class Scheduler:
             nodes.pop()
         start_ms = run.start_ms + int(random.uniform(0.1, 0.7) * (run.end_ms - run.start_ms))
         end_ms = min(start_ms + random.randrange(4000, 24_000), run.end_ms)
-        self.faults.append(Fault(kind, sorted(nodes), start_ms, end_ms, is_outage=True))
+        self.faults.append(Fault(kind, sorted(nodes), start_ms, end_ms))
 
     def _draw_fault(self, kind: FaultKind, start_ms: int) -> Fault:
         random = self.random

@@ -2,14 +2,12 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from pathlib import Path
 from random import Random
 from typing import get_args
 
 import pytest
 
 from blackbox.changes import draw_changes
-from blackbox.cluster import Cluster
 from blackbox.observer import parse_events
 from blackbox.payments import (
     compute_merkle_root,
@@ -19,12 +17,12 @@ from blackbox.payments import (
     sign_payment,
 )
 from blackbox.processes import reserve_ports
-from blackbox.records import SLOT_MS, Fault, FaultKind, Run, ValidatorSet, is_below_third
-from blackbox.schedule import MISBEHAVIORS, draw_schedule
+from blackbox.records import Fault, FaultKind, Run, ValidatorSet
+from blackbox.schedule import MISBEHAVIORS, draw_schedule, is_below_third
 from blackbox.timeline import Interval, build_segments
 from blackbox.workload import KINDS, Workload
 
-from .example_history import END_MS, build_history, build_run
+from .example_history import build_run
 
 
 def test_signature_matches_the_documented_vector() -> None:
@@ -102,17 +100,6 @@ def test_schedules_have_every_kind_and_less_than_a_third_of_byzantine_stake() ->
         all_faults += faults
     assert {fault.kind for fault in all_faults} == set(get_args(FaultKind)) - {"absence"}
     assert {fault.misbehavior for fault in all_faults} == {None, *MISBEHAVIORS}
-
-
-def test_recovering_node_counts_toward_the_third() -> None:
-    cluster = Cluster(Path(), Path(), build_history())
-    fault = Fault("kill", [1], END_MS, END_MS + SLOT_MS)
-    cluster.start_times_ms[0] = END_MS - 2 * SLOT_MS
-    assert cluster.select_targets(fault) == [1]
-    cluster.start_times_ms[0] = END_MS
-    assert cluster.select_targets(fault) == []
-    fault.is_outage = True
-    assert cluster.select_targets(fault) == [1]
 
 
 def test_workload_has_every_kind_and_distinct_ids() -> None:
