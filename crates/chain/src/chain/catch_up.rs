@@ -1,0 +1,117 @@
+//! Sends the due requests, and applies the finalized blocks and states that sync delivers.
+
+use slotfin_ledger::{FinalizedState, StateRootCheck};
+
+use super::Chain;
+use crate::{
+    ChainError, ChainOutput, Job, JobClass,
+    job::{FetchedBlock, Task},
+    sync::SyncStep,
+};
+
+impl Chain {
+    pub(super) fn advance_sync(&mut self) -> Result<bool, ChainError> {
+        // The blocks of an epoch whose handover file was lost wait until it is fetched again.
+        if self.finality.get_checkpoint().round.to_epoch() > self.context.spec.epoch {
+            return Ok(false);
+        }
+        let tree = self.importer.tree();
+        match self.sync.run_step(tree, &mut self.finality, &self.bodies, &self.view)? {
+            None => return Ok(false),
+            Some(SyncStep::Advanced) => {
+                if let Some(chain) =
+                    self.sync.get_target_root().and_then(|root| self.fetches.take_headers(&root))
+                {
+                    self.sync.adopt_headers(chain, tree, &self.snapshot_schedule);
+                }
+            }
+            Some(SyncStep::Block(fetched, root_check)) => {
+                self.import_finalized_block(fetched, root_check)?;
+                // The window moves with each block, so downloads continue during a run of imports.
+                self.are_requests_due = true;
+                self.send_due_requests();
+            }
+            Some(SyncStep::State(state)) => self.install_state(*state)?,
+        }
+        Ok(true)
+    }
+
+    pub(super) fn send_due_requests(&mut self) -> bool {
+        if !std::mem::take(&mut self.are_requests_due) {
+            return false;
+        }
+        let is_syncing = self.are_fetches_paused();
+        let (context, tree, bodies) = (&mut self.context, self.importer.tree(), &mut self.bodies);
+        context.peers.expire_requests(context.now, context.get_timing());
+        let mut windows = vec![self.sync.send_requests(context, tree, &self.finality, bodies)];
+        if !is_syncing {
+            windows.push(self.fetches.send_requests(context, tree, bodies));
+        }
+        // Backfill leaves the bandwidth to a sync that must first restore the state.
+        if self.finality.is_state_at_tip(tree) {
+            for window in &mut windows {
+                window.remove_roots(|root| self.proposals.is_assembling(root));
+            }
+            windows.push(self.backfill.send_requests(context, bodies));
+        }
+        bodies.send_requests(context, &windows);
+        self.epoch_sync.send_requests(context);
+        self.dispatcher.start_jobs(context, tree, &self.view);
+        self.view.set_progress(self.sync.compute_progress(tree));
+        true
+    }
+
+    fn import_finalized_block(
+        &mut self,
+        fetched: FetchedBlock,
+        root_check: StateRootCheck,
+    ) -> Result<(), ChainError> {
+        let header = fetched.block.header;
+        let executed = self.importer.execute_body(&fetched, root_check).map_err(|error| {
+            ChainError::InvalidFinalizedBlock {
+                root: header.compute_root(),
+                reason: error.to_string(),
+            }
+        })?;
+        if header.height <= self.finality.get_tip_height() {
+            self.finalize_state(&[executed])?;
+            return self.compare_state_with_tip();
+        }
+        self.insert_block(executed);
+        let sync_root = self.sync.get_target_root();
+        fetched.proof.map_or(Ok(()), |proof| self.finality.add_target(proof, Vec::new(), sync_root))
+    }
+
+    fn install_state(&mut self, state: FinalizedState) -> Result<(), ChainError> {
+        tracing::info!(height = %state.get_header().height, "installed a snapshot");
+        self.view.set_state_at_tip(false);
+        self.importer.install_state(state);
+        self.snapshot_schedule.record_start();
+        self.snapshot_schedule.stagger_interval(self.context.node);
+        // On the store queue, the snapshot is durable before the tip that can only be replayed from it.
+        let task = Task::WriteSnapshot(self.importer.take_snapshot());
+        self.context.outputs.push_back(ChainOutput::Run(Job { class: JobClass::Store, task }));
+        self.compare_state_with_tip()
+    }
+
+    /// Ends the rebuilding of a lost state once it has the height of the durable tip.
+    fn compare_state_with_tip(&mut self) -> Result<(), ChainError> {
+        let (tree, height) = (self.importer.tree(), self.finality.get_tip_height());
+        if self.is_state_at_tip() {
+            tracing::info!(%height, "rebuilt the state of the finalized tip");
+            self.resume_at_tip();
+        } else if tree.get_base_header().height == height {
+            return Err(self.finality.describe_conflict(tree.get_base_root()));
+        }
+        Ok(())
+    }
+
+    /// Does what had to wait while the state was not at the tip.
+    pub(super) fn resume_at_tip(&mut self) {
+        self.view.set_state_at_tip(true);
+        self.importer.import_restored_blocks(&mut self.context);
+        if let Some(lock) = self.deferred_lock.take() {
+            self.save_lock(lock);
+        }
+    }
+}

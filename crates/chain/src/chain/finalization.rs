@@ -1,0 +1,84 @@
+//! Makes locks, finalized blocks and snapshots durable, and then moves the finalized state.
+
+use std::sync::Arc;
+
+use slotfin_ledger::ExecutedBlock;
+use slotfin_storage::CertifiedCheckpoint;
+use slotfin_types::{Block, ChainEvent, Hash};
+
+use super::Chain;
+use crate::{ChainError, job::Task};
+
+impl Chain {
+    pub(super) fn save_lock(&mut self, lock: CertifiedCheckpoint) {
+        let root = lock.checkpoint.root;
+        if !self.is_state_at_tip() {
+            self.deferred_lock = Some(lock);
+        } else if self
+            .importer
+            .tree()
+            .is_descendant(&root, &self.finality.get_latest_checkpoint().root)
+        {
+            self.context.start_task(Task::SaveLock(lock, self.list_bodies(&root)));
+            self.importer.pin_lock(root);
+        }
+    }
+
+    /// Starts to write the highest target whose block is held. Returns whether there was one.
+    pub(super) fn start_finalization(&mut self) -> Result<bool, ChainError> {
+        let Some(finality) = self.finality.start_write(self.importer.tree())? else {
+            return Ok(false);
+        };
+        let (blocks, has_gap) =
+            (self.list_bodies(&finality.checkpoint.root), !self.is_state_at_tip());
+        self.context.start_task(Task::Finalize { finality, blocks, has_gap });
+        Ok(true)
+    }
+
+    /// Nothing is reported, and the finalized state does not move, before the fsync (R8).
+    pub(super) fn complete_finalization(&mut self) -> Result<(), ChainError> {
+        let had_gap = !self.is_state_at_tip();
+        let Some(finality) = self.finality.complete_write(self.importer.tree()) else {
+            return Ok(());
+        };
+        let CertifiedCheckpoint { checkpoint, certificate: proof } = finality;
+        let chain = self.importer.tree().list_chain(&checkpoint.root);
+        let mut result = Ok(());
+        self.view.clone().publish_blocks(&chain, || result = self.finalize_state(&chain));
+        result?;
+        let header = self.importer.tree().get_base_header();
+        self.importer.pool().set_finalized_checkpoint(checkpoint.round.to_slot());
+        self.last_finalized_slot = Some(checkpoint.round.to_slot());
+        self.context.emit_event(ChainEvent::Finalized { checkpoint, header, proof });
+        if had_gap {
+            for executed in self.importer.tree().list_blocks() {
+                self.context.emit_event(ChainEvent::BlockImported(executed.block.header));
+            }
+            self.resume_at_tip();
+        }
+        if let Some(retained_count) = self.retained_blocks.filter(|_| !chain.is_empty()) {
+            self.context.start_task(Task::PruneBelow(header.height - retained_count));
+        }
+        Ok(())
+    }
+
+    pub(super) fn finalize_state(&mut self, chain: &[ExecutedBlock]) -> Result<(), ChainError> {
+        self.importer.finalize_blocks(chain, |snapshot| {
+            self.snapshot_schedule.record_block(&snapshot);
+            self.dispatcher.add_finalized_state(snapshot);
+        })
+    }
+
+    pub(super) fn start_due_snapshot(&mut self) -> bool {
+        let is_due = self.snapshot_schedule.is_due() && self.is_state_at_tip();
+        if is_due {
+            self.snapshot_schedule.record_start();
+            self.context.start_task(Task::WriteSnapshot(self.importer.take_snapshot()));
+        }
+        is_due
+    }
+
+    fn list_bodies(&self, root: &Hash) -> Vec<Arc<Block>> {
+        self.importer.tree().list_chain(root).into_iter().map(|executed| executed.block).collect()
+    }
+}

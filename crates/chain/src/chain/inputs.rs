@@ -1,0 +1,142 @@
+//! Routes commands, packets and job results to the parts that record them.
+
+use slotfin_storage::CertifiedCheckpoint;
+use slotfin_types::{ChainCommand, ChainEvent, NodeIndex, Packet};
+
+use super::Chain;
+use crate::{
+    ChainError,
+    job::{Task, TaskOutput},
+    message::{EpochStatus, Message},
+};
+
+impl Chain {
+    pub(super) fn handle_command(&mut self, command: ChainCommand) -> Result<(), ChainError> {
+        match command {
+            ChainCommand::BuildBlock { slot, parent_root } => self.build_block(slot, parent_root),
+            ChainCommand::ImportProposal { header, manifest } => {
+                self.add_proposal(header, manifest)
+            }
+            ChainCommand::FetchBlock { root, holders, is_justified } => {
+                if is_justified {
+                    self.importer.pin_justified(root);
+                }
+                self.fetches.request_block(
+                    self.context.now,
+                    self.importer.tree(),
+                    root,
+                    holders,
+                    is_justified,
+                );
+            }
+            ChainCommand::SaveLock { checkpoint, certificate } => {
+                self.save_lock(CertifiedCheckpoint { checkpoint, certificate });
+            }
+            ChainCommand::Finalize { checkpoint, proof: certificate, holders } => {
+                let finality = CertifiedCheckpoint { checkpoint, certificate };
+                self.cancel_sync_to_earlier_anchor(finality.checkpoint);
+                self.finality.add_target(finality, holders, self.sync.get_target_root())?;
+                self.sync.abandon_if_stalled(&self.bodies);
+            }
+            ChainCommand::SaveRootProof { checkpoint, proof: certificate } => {
+                let proof = CertifiedCheckpoint { checkpoint, certificate };
+                self.context.start_task(Task::SaveRootProof(proof));
+            }
+            ChainCommand::FetchHandover(peer, epoch) => self.epoch_sync.record_claim(
+                self.context.now,
+                peer,
+                EpochStatus { epoch, change: None },
+            ),
+            ChainCommand::SetHead(root) => self.importer.pin_head(root),
+            ChainCommand::SetReachablePeers(peers) => {
+                self.epoch_sync.set_reachable_peers(&mut self.context, &peers);
+                self.context.peers.set_reachable_peers(&peers);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_packet(
+        &mut self,
+        sender: NodeIndex,
+        packet: &Packet,
+    ) -> Result<(), ChainError> {
+        if packet.is_relayed_by(sender) {
+            return Ok(());
+        }
+        let (context, tree) = (&mut self.context, self.importer.tree());
+        let Some(message) = Message::from_packet(packet) else {
+            context.peers.record_fault(context.now, sender);
+            return Ok(());
+        };
+        if let Some(request) = message.get_answered_request() {
+            context.peers.record_answer(context.now, context.spec.clock.timing, sender, &request);
+        }
+        match message {
+            Message::Request(request) => {
+                self.dispatcher.queue_request(context, sender, packet.topic, request)
+            }
+            Message::Unavailable(request) => {
+                self.fetches.handle_unavailable(sender, &request);
+                self.sync.handle_unavailable(sender, &request);
+                self.backfill.handle_unavailable(sender, &request);
+                self.epoch_sync.handle_unavailable(context.now, sender, &request);
+                self.bodies.handle_unavailable(sender, &request);
+            }
+            Message::Headers(run) => {
+                self.sync.handle_headers(context, tree, &self.snapshot_schedule, sender, &run)?;
+                self.backfill.handle_headers(context, sender, &run)?;
+                for (root, reason) in self.fetches.handle_headers(context, tree, sender, &run) {
+                    self.reject_block(root, &reason);
+                }
+            }
+            Message::EpochStatus(claim) => self.epoch_sync.record_claim(context.now, sender, claim),
+            Message::EpochUpdate((request, update)) => {
+                self.epoch_sync.handle_update(context, sender, request, update)
+            }
+            Message::Body(part) => self.bodies.handle_part(context, sender, part),
+            Message::Snapshot(chunk) => self.sync.handle_chunk(context, sender, &chunk),
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_task_output(&mut self, output: TaskOutput) -> Result<(), ChainError> {
+        match output {
+            TaskOutput::None => {}
+            TaskOutput::Staged { payment_count, start_time } => {
+                let (pool, duration_ms) =
+                    (self.importer.pool(), self.context.now.abs_diff(start_time));
+                pool.record_block_processing(payment_count, duration_ms);
+                tracing::debug!(
+                    payment_count,
+                    duration_ms,
+                    block_limit = pool.get_block_limit(),
+                    "staged a block"
+                );
+            }
+            TaskOutput::LockSaved(lock) => self.context.emit_event(ChainEvent::LockSaved(lock)),
+            TaskOutput::Finalized(next_spec) => {
+                if let Some(spec) = next_spec {
+                    self.enter_epoch(spec);
+                }
+                self.complete_finalization()?;
+                self.update_peer_set();
+            }
+            TaskOutput::UpdateVerified { sender, request, kind, next_spec } => {
+                if let Some(spec) = next_spec {
+                    self.adopt_handover(spec, sender)?;
+                }
+                self.epoch_sync.complete_verification(self.context.now, sender, request, kind);
+            }
+            TaskOutput::Backfilled => self.backfill.complete_write(),
+            TaskOutput::SnapshotWritten => self.snapshot_schedule.record_end(),
+            TaskOutput::BodyChecked(root, verdict) => {
+                self.bodies.handle_verdict(&mut self.context, &root, verdict);
+            }
+            TaskOutput::Served { peer, response, cost_bytes } => {
+                self.dispatcher.send_response(&mut self.context, peer, response, cost_bytes);
+            }
+        }
+        Ok(())
+    }
+}
