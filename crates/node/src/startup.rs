@@ -162,6 +162,9 @@ fn create_context(
         Ok(transport.set_peer_set(peer_set)?)
     });
     let executor = Arc::new(Executor::new(clock.clone(), interceptor, sender, set_peers));
+    let upload_rate =
+        slotfin_replica::ReplicaInput::UploadRate(Some(config.protocol.aggregation.link_mbit_s));
+    executor.execute_effect(slotfin_core::Effect::Replica(upload_rate));
     let config = Arc::new(config);
     Ok((
         DriverContext { sets, keys, spec, node, boot_id, config, network, executor, clock, faults },

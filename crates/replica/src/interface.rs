@@ -1,6 +1,6 @@
 //! The inputs and outputs of the replica, which the node and the simulator both drive.
 
-use std::sync::Arc;
+use std::{num::NonZeroU32, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use slotfin_aggregation::{AggregationConfig, Task, TaskResult};
@@ -85,6 +85,8 @@ pub enum ReplicaInput {
     PeerConnected(NodeIndex),
     /// The control connection to the peer was lost.
     PeerDisconnected(NodeIndex),
+    /// The measured upload rate changed, in Mbit/s. `None` if the link limits nothing.
+    UploadRate(Option<NonZeroU32>),
     /// A notification from the chain.
     Chain(ChainEvent),
     /// The answer to `PrepareVotes`. A vote that could not be released gets none.

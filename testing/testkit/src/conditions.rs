@@ -36,6 +36,15 @@ pub struct NodeConditions {
     pub misbehavior: Option<Misbehavior>,
     /// The sum of the `delay` and `loss` faults that target it.
     pub impairment: Impairment,
+    /// The lowest `mbit_s` of its `bandwidth` faults.
+    upload_cap_mbit_s: u64,
+}
+
+impl NodeConditions {
+    /// The rate of the node's uplink.
+    pub fn get_upload_mbit_s(&self, network: &NetworkSettings) -> u64 {
+        self.upload_cap_mbit_s.min(network.node_mbit_s)
+    }
 }
 
 /// The state of one direction of a link.
@@ -75,6 +84,7 @@ impl<'a> Conditions<'a> {
             prover_slowdown: 1.0,
             misbehavior: None,
             impairment: Impairment::default(),
+            upload_cap_mbit_s: u64::MAX,
         };
         for window in self.windows.iter().filter(|window| window.nodes.contains(&node)) {
             match window.kind {
@@ -85,6 +95,9 @@ impl<'a> Conditions<'a> {
                 FaultKind::Partition { .. } => {}
                 FaultKind::Delay(impairment) | FaultKind::Loss(impairment) => {
                     add_impairment(&mut state.impairment, impairment);
+                }
+                FaultKind::Bandwidth { mbit_s } => {
+                    state.upload_cap_mbit_s = state.upload_cap_mbit_s.min(mbit_s);
                 }
                 FaultKind::ClockSkew { skew_ms } => {
                     state.clock_skew_ms = state.clock_skew_ms.saturating_add(skew_ms);

@@ -20,6 +20,11 @@ impl Replica {
         }
     }
 
+    /// The last [`crate::ReplicaInput::UploadRate`].
+    pub fn get_upload_mbit_s(&self) -> Option<std::num::NonZeroU32> {
+        self.upload_mbit_s
+    }
+
     /// The timings of the last 64 slots, oldest first.
     pub fn get_slot_records(&self) -> Vec<SlotRecord> {
         self.slot_log.list_records()

@@ -55,6 +55,7 @@ pub struct Replica {
     context: Context,
     config: ProtocolConfig,
     verifier_core_count: u8,
+    upload_mbit_s: Option<std::num::NonZeroU32>,
 
     detector: FailureDetector,
     announced_status: Status,
@@ -106,6 +107,7 @@ impl Replica {
         let mut replica = Self {
             config,
             verifier_core_count: verifier_core_count.try_into().unwrap_or(u8::MAX),
+            upload_mbit_s: None,
             detector: FailureDetector::new(&context, boot_id),
             announced_status: Status::default(),
             readiness: Readiness::new(context.spec(), node, restored.data_loss, now),
@@ -159,6 +161,7 @@ impl Replica {
             ReplicaInput::PeerDisconnected(peer) => {
                 self.detector.record_disconnection(&mut self.context, peer)
             }
+            ReplicaInput::UploadRate(mbit_s) => self.upload_mbit_s = mbit_s,
             ReplicaInput::Chain(event) => self.handle_chain_event(event),
             ReplicaInput::VotesPrepared(votes) => {
                 self.notify_aggregator(AggregatorInput::PreparedVotes(votes))

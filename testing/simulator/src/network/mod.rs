@@ -105,6 +105,10 @@ impl Network {
     /// Starts the timeouts and reconnections that follow from new `conditions`.
     pub fn apply_conditions(&mut self, now: UnixMs, conditions: &Conditions) {
         self.sessions.apply_conditions(now, conditions);
+        for (node, uplink) in (0..).map(NodeIndex).zip(&mut self.uplinks) {
+            let settings = &self.context.scenario.network;
+            uplink.set_rate(conditions.get_node(node).get_upload_mbit_s(settings));
+        }
         for transmission in std::mem::take(&mut self.blocked) {
             self.transmit_packet(now, conditions, transmission);
         }

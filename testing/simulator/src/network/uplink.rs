@@ -56,6 +56,10 @@ impl Uplink {
         }
     }
 
+    pub fn set_rate(&mut self, mbit_s: u64) {
+        self.bytes_per_ms = mbit_s * 125;
+    }
+
     pub fn is_idle(&self) -> bool {
         self.queues.iter().all(|queue| queue.uploads.is_empty())
     }

@@ -96,6 +96,11 @@ impl Process {
         if std::mem::replace(&mut self.conditions, conditions) != conditions {
             self.adversary.set_misbehavior(conditions.misbehavior);
         }
+        let mbit_s = conditions.get_upload_mbit_s(&self.context.scenario.network);
+        let mbit_s = std::num::NonZeroU32::new(mbit_s as u32);
+        if self.replica.get_upload_mbit_s() != mbit_s {
+            self.replica.handle_input(now, ReplicaInput::UploadRate(mbit_s));
+        }
         for event in events {
             self.handle_transport_event(event, effects);
             self.drain_outputs(effects)?;

@@ -80,7 +80,7 @@ fn build_fault_settings(
     let state = conditions.get_node(node);
     json!({
         "links": links.collect::<Vec<_>>(),
-        "upload_mbit_s": scenario.network.node_mbit_s,
+        "upload_mbit_s": state.get_upload_mbit_s(&scenario.network),
         "clock_skew_ms": state.clock_skew_ms,
         "prover_slowdown": state.prover_slowdown,
         "misbehavior": state.misbehavior,

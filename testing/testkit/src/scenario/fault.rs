@@ -59,6 +59,11 @@ pub enum FaultKind {
     Delay(Impairment),
     /// The same as [`FaultKind::Delay`].
     Loss(Impairment),
+    /// Caps the upload of each node of the target.
+    Bandwidth {
+        /// The cap. The lowest of all such faults and `network.node_mbit_s` applies.
+        mbit_s: u64,
+    },
     /// Offsets the target's clock.
     ClockSkew {
         /// The offset.
@@ -99,6 +104,7 @@ impl FaultKind {
             Self::Partition { .. } => "partition",
             Self::Delay(_) => "delay",
             Self::Loss(_) => "loss",
+            Self::Bandwidth { .. } => "bandwidth",
             Self::ClockSkew { .. } => "clock_skew",
             Self::SlowProver { .. } => "slow_prover",
             Self::Byzantine { .. } => "byzantine",
@@ -141,6 +147,7 @@ impl FaultKind {
                 check_range("jitter_ms", impairment.jitter_ms, 0..=60_000)?;
                 check_range("loss_percent", impairment.loss_percent, 0.0..=100.0)
             }
+            Self::Bandwidth { mbit_s } => check_range("mbit_s", mbit_s, 1..=1_000_000),
             Self::ClockSkew { skew_ms } => {
                 check_range("skew_ms", skew_ms, -MAX_SKEW_MS..=MAX_SKEW_MS)
             }
