@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use slotfin_replica::SigningBlocker;
+use slotfin_replica::{ReplicaStatus, SigningBlocker};
 use slotfin_types::{
     MAX_CLOCK_SKEW_MS,
     api::{Diagnosis, StatusResponse},
@@ -15,13 +15,17 @@ const REPEAT_PERIOD: Duration = Duration::from_secs(60);
 /// A normal start takes less than this, so it logs no warning.
 const STARTUP_SLOTS: u64 = 5;
 
-/// The most specific cause; `None` exactly if the node is ready and not stale.
+pub(crate) const NO_QUORUM_MESSAGE: &str = "less than two thirds of stake answers this node; see \
+    /v1/peers, and check that its network.peers lists every current member and, for an observer, \
+    that their network.observers list it";
+
+/// The most specific cause; `None` exactly if the node is ready, not stale, and reaches a quorum.
 pub(crate) fn diagnose_status(
     state: &ApiState,
     status: &StatusResponse,
-    blocker: Option<SigningBlocker>,
+    &ReplicaStatus { signing_blocker: blocker, is_quorum_reachable, .. }: &ReplicaStatus,
 ) -> Option<Diagnosis> {
-    if status.is_ready() && !status.is_stale {
+    if status.is_ready() && !status.is_stale && is_quorum_reachable {
         return None;
     }
     let StatusResponse {
@@ -45,9 +49,8 @@ pub(crate) fn diagnose_status(
     } else if status.time_ms < status.genesis_time_ms {
         let remaining_s = (status.genesis_time_ms - status.time_ms).div_ceil(1_000);
         ("before_genesis", format!("genesis_time_ms is {remaining_s} s ahead of the clock"))
-    } else if blocker == Some(SigningBlocker::NoQuorumConnected) {
-        let message = "less than two thirds of stake answers this node; see /v1/peers";
-        ("no_quorum_connected", message.into())
+    } else if !is_quorum_reachable || blocker == Some(SigningBlocker::NoQuorumConnected) {
+        ("no_quorum_connected", NO_QUORUM_MESSAGE.into())
     } else if state.detect_sync_stall(status) && !is_backfilling(status) {
         let message = format!(
             "the sync at height {height} makes no progress: no connected peer serves the blocks \
@@ -99,7 +102,11 @@ pub(crate) async fn log_diagnoses(state: &ApiState) {
             continue;
         }
         (last_condition, last_log_time) = (condition, Instant::now());
-        let summary = if status.is_ready() { "not finalizing" } else { "not ready" };
+        let summary = match (status.is_ready(), status.is_stale) {
+            (false, _) => "not ready",
+            (true, true) => "not finalizing",
+            (true, false) => "refusing payments",
+        };
         match status.diagnosis {
             Some(Diagnosis { code, message }) if is_starting => {
                 tracing::info!(%code, "{summary}: {message}");

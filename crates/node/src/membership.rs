@@ -1,22 +1,30 @@
 //! Derives the node's index from its keys and the validator sets that it knows.
 
-use std::{os::unix::process::CommandExt as _, path::Path, process::Command, sync::Arc};
+use std::{
+    env, io,
+    os::unix::process::CommandExt as _,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::Arc,
+};
 
 use anyhow::Context as _;
 use slotfin_crypto::{KeyRing, NodeSecrets};
 use slotfin_storage::{DataDirectory, EpochStore};
 use slotfin_types::{
-    ChainSpec, Handover, NodeIdentity, NodeIndex, PeerSet, ValidatorSets,
+    ChainSpec, Epoch, Handover, NodeIdentity, NodeIndex, ValidatorSets,
     text::{MAX_JSON_FILE_BYTES, read_text_file},
 };
 
 use crate::NodeConfig;
 
-/// Who a process is.
+/// Who a process is. A process keeps one index.
+#[derive(Clone)]
 pub(crate) struct LocalNode {
     pub sets: ValidatorSets,
     pub keys: Arc<KeyRing>,
     pub node: NodeIndex,
+    directory: DataDirectory,
 }
 
 /// Extends the epoch 0 of `spec` by the trusted checkpoint at `path`: a JSON array of handovers.
@@ -33,6 +41,44 @@ pub fn read_checkpoint(spec: Arc<ChainSpec>, path: &Path) -> anyhow::Result<Vali
 
 fn list_identities(keys: &KeyRing) -> Vec<NodeIdentity> {
     keys.list_secrets().iter().map(|secrets| secrets.get_identity()).collect()
+}
+
+/// Whether one of `sets` gives `node` to one of `keys`.
+fn is_assigned(sets: &ValidatorSets, keys: &KeyRing, node: NodeIndex) -> bool {
+    let identities = list_identities(keys);
+    let mut specs =
+        (0..=sets.get_latest().epoch.0).filter_map(|epoch| sets.get_for_epoch(Epoch(epoch)));
+    specs.any(|spec| {
+        spec.set.get_member(node).is_some_and(|member| identities.contains(&member.identity))
+    })
+}
+
+/// The index of `keys` in the latest set, or else in the pending change, or else in an earlier set.
+fn find_index(
+    sets: &ValidatorSets,
+    keys: &KeyRing,
+    directory: &DataDirectory,
+) -> anyhow::Result<NodeIndex> {
+    let (latest, identities) = (sets.get_latest(), list_identities(keys));
+    if let Some(node) = identities.iter().find_map(|identity| latest.set.find_node(identity)) {
+        return Ok(node);
+    }
+    let pending = (EpochStore::new(directory).read_pending_change()?)
+        .filter(|signed| signed.change.epoch == latest.epoch);
+    let mut updates = pending.iter().flat_map(|signed| &signed.change.nodes);
+    let joiner =
+        updates.rfind(|update| identities.contains(&update.identity)).map(|update| update.node);
+    let known_indexes = sets.map_identities();
+    let former_member = identities.iter().find_map(|identity| known_indexes.get(identity).copied());
+    Ok(joiner.or(former_member).unwrap_or(NodeIndex::OBSERVER))
+}
+
+/// Starts the running program over under the same process id, also if its file has been replaced.
+fn restart_program() -> io::Error {
+    let program = (env::current_exe().ok().filter(|path| path.exists()))
+        .unwrap_or_else(|| PathBuf::from("/proc/self/exe"));
+    let mut arguments = env::args_os();
+    Command::new(program).arg0(arguments.next().unwrap_or_default()).args(arguments).exec()
 }
 
 impl LocalNode {
@@ -52,8 +98,7 @@ impl LocalNode {
                 .with_context(|| format!("cannot load checkpoint_file {}", path.display()))?,
             None => spec.clone().into(),
         };
-        let store = EpochStore::new(directory);
-        store.load_handovers(&sets)?;
+        EpochStore::new(directory).load_handovers(&sets)?;
         let (latest, identities) = (sets.get_latest(), list_identities(&keys));
         let member = identities.iter().find_map(|identity| latest.set.find_node(identity));
         if let Some(node) = member.filter(|node| !keys.holds_keys(&latest.set, *node)) {
@@ -67,17 +112,9 @@ impl LocalNode {
                 },
             )?;
         }
-        let pending =
-            store.read_pending_change()?.filter(|signed| signed.change.epoch == latest.epoch);
-        let mut updates = pending.iter().flat_map(|signed| &signed.change.nodes);
-        let joiner =
-            updates.rfind(|update| identities.contains(&update.identity)).map(|update| update.node);
-        let known_indexes = sets.map_identities();
-        let former_member =
-            identities.iter().find_map(|identity| known_indexes.get(identity).copied());
-
-        let node = member.or(joiner).or(former_member).unwrap_or(NodeIndex::OBSERVER);
-        if node == NodeIndex::OBSERVER && secrets.check_validators(&latest, node).is_err() {
+        let node = find_index(&sets, &keys, directory)?;
+        let has_validator_keys = secrets.check_validators(&latest, NodeIndex::OBSERVER).is_err();
+        if node == NodeIndex::OBSERVER && has_validator_keys {
             let own_address = config.network.listen.to_string();
             anyhow::ensure!(
                 config.network.peers.iter().any(|peer| peer.address != own_address),
@@ -85,27 +122,47 @@ impl LocalNode {
                 identities[0]
             );
             tracing::warn!(identity = %identities[0], "key_file has validator keys, but its identity is in no known validator set; the node is an observer until a change admits it");
-        } else {
-            directory.bind_to_node(Some(node).filter(|node| *node != NodeIndex::OBSERVER))?;
+        } else if node == NodeIndex::OBSERVER {
+            directory.bind_to_node(None)?;
         }
-        Ok(Self { sets, keys, node })
+        let local = Self { sets, keys, node, directory: directory.clone() };
+        local.bind_directory()?;
+        Ok(local)
     }
-}
 
-/// A process keeps one index. If `peer_set` gives another to one of `keys`, the program starts over
-/// under the same process id, and reads the index from the saved change or handover.
-pub(crate) fn restart_if_renumbered(
-    keys: &KeyRing,
-    node: NodeIndex,
-    peer_set: &PeerSet,
-) -> anyhow::Result<()> {
-    let identities = list_identities(keys);
-    let is_own = |identity: &Option<NodeIdentity>| {
-        identity.is_some_and(|identity| identities.contains(&identity))
-    };
-    if is_own(&peer_set.get_identity(node)) || !peer_set.identities.iter().any(is_own) {
-        return Ok(());
+    /// Records the index as the directory's owner once a validator set has assigned it: a replacement
+    /// of the pending change can shift it until then.
+    fn bind_directory(&self) -> anyhow::Result<()> {
+        let Self { sets, keys, node, directory } = self;
+        if *node == NodeIndex::OBSERVER {
+            return Ok(());
+        }
+        // The owner is an earlier index of these keys, or an index that no set has had.
+        directory.clear_owner_if(|owner| {
+            if is_assigned(sets, keys, owner) {
+                owner != *node
+            } else {
+                !is_assigned(sets, keys, *node)
+                    && owner.to_usize() >= sets.get_latest().set.nodes.len()
+            }
+        })?;
+        if is_assigned(sets, keys, *node) {
+            directory.bind_to_node(Some(*node))?;
+        }
+        Ok(directory.check_node(Some(*node)).map(drop)?)
     }
-    let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
-    Err(error).context("a change gave this node an index, and the program cannot restart itself")
+
+    /// Applies a new pending change or epoch. If the node's index differs now, the program starts
+    /// over, and reads the index from the saved change or handover.
+    pub fn apply_membership(&self) -> anyhow::Result<()> {
+        let node = find_index(&self.sets, &self.keys, &self.directory)?;
+        if node == self.node {
+            return self.bind_directory();
+        }
+        Err(restart_program()).with_context(|| {
+            format!(
+                "a change gave this node the index {node}, and the program cannot restart itself"
+            )
+        })
+    }
 }

@@ -30,7 +30,7 @@ use crate::{
     descriptors::fit_connection_limits,
     faults::watch_fault_file,
     key_cache::load_validator_keys,
-    membership::{LocalNode, restart_if_renumbered},
+    membership::LocalNode,
     paced_sender::PacedSender,
     payment_driver,
     reload::{ConfigLoader, Reloader},
@@ -111,10 +111,11 @@ fn bind_listener(key: &str, address: SocketAddr) -> anyhow::Result<TcpListener> 
 fn create_context(
     config: NodeConfig,
     spec: Arc<ChainSpec>,
-    LocalNode { sets, keys, node }: LocalNode,
+    local: LocalNode,
     secrets: &NodeSecrets,
     interceptor_factory: Option<InterceptorFactory>,
 ) -> anyhow::Result<(DriverContext, Inboxes, NetworkService)> {
+    let LocalNode { sets, keys, node, .. } = local.clone();
     let (clock, boot_id, identity) = (Clock::default(), rand::random(), secrets.get_identity());
     let network_clock = clock.clone();
     let (network, inboxes, service) = Network::new(NetworkSetup {
@@ -156,9 +157,9 @@ fn create_context(
     )?;
     let sender =
         PacedSender::start_thread(network.clone(), config.protocol.aggregation.link_mbit_s.get());
-    let (transport, own_keys) = (network.clone(), keys.clone());
+    let transport = network.clone();
     let set_peers = Box::new(move |peer_set| {
-        restart_if_renumbered(&own_keys, node, &peer_set)?;
+        local.apply_membership()?;
         Ok(transport.set_peer_set(peer_set)?)
     });
     let executor = Arc::new(Executor::new(clock.clone(), interceptor, sender, set_peers));

@@ -55,6 +55,8 @@ pub struct ReplicaStatus {
     pub finalized_header: BlockHeader,
     /// The stake of the live nodes, this one included.
     pub live_stake: Stake,
+    /// Whether this node and the peers that answer it are a quorum. If not, it refuses payments.
+    pub is_quorum_reachable: bool,
     /// The local clock minus the stake-weighted median.
     pub clock_offset_ms: i64,
 }

@@ -150,6 +150,13 @@ impl DataDirectory {
         self.update_record(|record| record.owner = Some(node.unwrap_or(OBSERVER)))
     }
 
+    /// Durably removes the recorded owner if it is a node that satisfies `predicate`.
+    pub fn clear_owner_if(&self, predicate: impl FnOnce(NodeIndex) -> bool) -> Result<()> {
+        self.update_record(|record| {
+            record.owner.take_if(|owner| *owner != OBSERVER && predicate(*owner));
+        })
+    }
+
     /// The `data_loss` flag (R7). Opening the [`ChainStore`] can also set it.
     pub fn get_data_loss(&self) -> Option<DataLoss> {
         self.record.lock().data_loss

@@ -377,7 +377,7 @@ pub struct StatusResponse {
     #[serde(default)]
     #[schema(required)]
     pub is_stale: bool,
-    /// Null exactly while the node is ready and not stale.
+    /// Null exactly while the node is ready, is not stale, and reaches two thirds of stake.
     pub diagnosis: Option<Diagnosis>,
     /// The height below which the node has pruned blocks; 0 if it has pruned none.
     #[serde(default)]

@@ -15,7 +15,7 @@ use super::{
 /// The arguments of `slotfin status`.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A payment id [default: show the node, with exit code 1 unless it is ready and not stale]
+    /// A payment id [default: show the node, with exit code 1 if it has a diagnosis]
     #[arg(required_if_eq("wait", "true"))]
     id: Option<PaymentId>,
     #[command(flatten)]
@@ -37,7 +37,7 @@ pub fn run(Args { id, waiting, nodes, output }: Args) -> anyhow::Result<ExitCode
         None => {
             let status = client.get_node_status().await?;
             output.print_result(&status, &format_node_status(&status))?;
-            Ok(if status.is_ready() && !status.is_stale {
+            Ok(if status.is_ready() && !status.is_stale && status.diagnosis.is_none() {
                 ExitCode::SUCCESS
             } else {
                 ExitCode::FAILURE

@@ -5,13 +5,14 @@ use std::time::Duration;
 use axum::{Json, extract::State};
 use serde::Serialize;
 use slotfin_types::api::{
-    ErrorResponse, FinalizedStatus, HeadStatus, JustifiedStatus, READY_SYNC_STATE, StatusResponse,
+    ErrorCode, ErrorResponse, FinalizedStatus, HeadStatus, JustifiedStatus, READY_SYNC_STATE,
+    StatusResponse,
 };
 use utoipa::ToSchema;
 
 use crate::{
-    ApiResult,
-    diagnosis::diagnose_status,
+    ApiError, ApiResult,
+    diagnosis::{NO_QUORUM_MESSAGE, diagnose_status},
     state::{ApiState, SharedState},
 };
 
@@ -37,15 +38,19 @@ pub(super) async fn get_status(State(state): State<SharedState>) -> Json<StatusR
     Json(describe_status(&state))
 }
 
-/// Whether the node answers all data requests. Route traffic by it.
+/// Whether the node answers all data requests and takes payments. Route traffic by it.
 #[utoipa::path(get, path = "/health", tag = "node", responses(
-    (status = 200, description = "The node is ready and not stale.", body = HealthResponse),
+    (status = 200, description = "The node is ready, is not stale, and reaches a quorum.", body = HealthResponse),
     (status = 503, description = "`syncing` or `no_finality`.", body = ErrorResponse),
 ))]
 pub(super) async fn get_health(
     State(state): State<SharedState>,
 ) -> ApiResult<Json<HealthResponse>> {
-    state.check_current().map(|()| Json(HealthResponse { status: READY_SYNC_STATE }))
+    state.check_current()?;
+    if !state.status.borrow().is_quorum_reachable {
+        return Err(ApiError::new(ErrorCode::NoFinality, NO_QUORUM_MESSAGE.into()));
+    }
+    Ok(Json(HealthResponse { status: READY_SYNC_STATE }))
 }
 
 /// Whether the process runs. Restart a node by this route, never by `/health`.
@@ -97,7 +102,7 @@ pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
         total_stake: spec.membership.total_stake().0,
         clock_offset_ms: status.clock_offset_ms,
     };
-    let diagnosis = diagnose_status(state, &response, status.signing_blocker);
+    let diagnosis = diagnose_status(state, &response, &status);
     StatusResponse { diagnosis, ..response }
 }
 

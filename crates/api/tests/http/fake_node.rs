@@ -69,6 +69,7 @@ impl FakeNode {
             finalized: checkpoint,
             finalized_header: header,
             live_stake: Stake(3),
+            is_quorum_reachable: true,
             clock_offset_ms: 0,
         });
         let state = Mutex::new(FakeState { blocks: vec![genesis], ..FakeState::default() });

@@ -103,6 +103,7 @@ fn read_stored_status(directory: &DataDirectory) -> anyhow::Result<ReplicaStatus
         finalized,
         finalized_header: stored.finalized_header,
         live_stake: Stake(0),
+        is_quorum_reachable: false,
         clock_offset_ms: 0,
     })
 }

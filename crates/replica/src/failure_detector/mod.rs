@@ -26,6 +26,7 @@ pub(crate) struct FailureDetector {
     sweep_slot: Option<Slot>,
     // The results of the last scan.
     reachable_peers: Bitfield,
+    is_quorum_reachable: bool,
     live_nodes: Bitfield,
     live_stake: Stake,
     hop_ms: u64,
@@ -42,6 +43,7 @@ impl FailureDetector {
             first_fresh_nonce: 0,
             sweep_slot: None,
             reachable_peers: Bitfield::default(),
+            is_quorum_reachable: false,
             live_nodes: Bitfield::default(),
             live_stake: Stake(0),
             hop_ms: 0,
@@ -73,6 +75,10 @@ impl FailureDetector {
     /// The peers that answer probes, observers included.
     pub fn reachable_peers(&self) -> &Bitfield {
         &self.reachable_peers
+    }
+
+    pub fn is_quorum_reachable(&self) -> bool {
+        self.is_quorum_reachable
     }
 
     /// The nodes that can do duties, this one included.
@@ -260,6 +266,10 @@ impl FailureDetector {
         self.region_anchor = first_in_region.map_or(self.node, |(index, _)| index.min(self.node));
         let reachable_peers = self.select_peers(|peer| peer.is_reachable);
         let has_changed = reachable_peers != self.reachable_peers;
+        let membership = context.membership();
+        self.is_quorum_reachable = membership.is_quorum(
+            membership.sum_node_stake(&reachable_peers) + membership.get_node_stake(self.node).0,
+        );
         self.reachable_peers = reachable_peers;
         has_changed
     }

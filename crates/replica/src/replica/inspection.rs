@@ -16,6 +16,7 @@ impl Replica {
             finalized: self.locks.finalized().checkpoint,
             finalized_header: self.locks.finalized_header(),
             live_stake: self.detector.live_stake(),
+            is_quorum_reachable: self.detector.is_quorum_reachable(),
             clock_offset_ms: self.readiness.get_clock_offset_ms(),
         }
     }

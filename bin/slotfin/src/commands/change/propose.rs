@@ -29,6 +29,9 @@ pub struct Args {
     /// An operator key that is the old identity key becomes the new identity key.
     #[arg(long = "rotate", value_name = "NODE=FILE", value_parser = parse_pair::<PathBuf>)]
     rotations: Vec<(String, PathBuf)>,
+    /// Let --rotate lower a node's number of validators
+    #[arg(long = "allow-fewer-validators", requires = "rotations")]
+    allows_fewer_validators: bool,
     /// Set a node's total stake
     #[arg(long = "stake", value_name = "NODE=STAKE", value_parser = parse_pair::<u64>)]
     stakes: Vec<(String, u64)>,
@@ -112,6 +115,13 @@ impl Args {
             let entry = find_entry(entries, label)?;
             let stake = entry.validators.iter().map(|validator| validator.stake).sum();
             let rotated = PublicNode::read_file(path)?.to_update(entry.node, stake)?;
+            let (count, current_count) = (rotated.validators.len(), entry.validators.len());
+            ensure!(
+                count >= current_count || self.allows_fewer_validators,
+                "{} has {count} validators, but node {label} has {current_count}; run `slotfin keygen \
+                 node` with --validators {current_count}, or pass --allow-fewer-validators",
+                path.display()
+            );
             // Otherwise a copy of the old key file could still approve changes.
             if entry.operator_key.0 == entry.identity.0 {
                 entry.operator_key = rotated.operator_key;
