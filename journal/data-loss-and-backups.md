@@ -34,6 +34,22 @@ The copier reads the lock and the commit record, reads or opens everything that 
 
 Backups are full copies. Incremental ones were not built.
 
+## A damaged source
+
+`restore` of a backup with one flipped bit in `tip.0` printed "wrote and verified: 0 blocks". The copier read its source as a starting node does, skipping what looks torn, and then verified only the copy, which was consistent. The same held for the watermarks, the lock, the node record, staged blocks, proofs and intake records.
+
+| Option | Why not, or why |
+|---|---|
+| Verify the source too | It doubles the time, fails on a running node's writes, and misses a removed or emptied file. |
+| Fail on every skipped record | No backup could be taken after a power loss. |
+| Omit only what an interrupted write explains, and report it | Chosen. Nothing is torn in a copy that no node has opened. Elsewhere, a corrupt node record, two bad copies of a pair, a block above the commit record and a lock without its blocks are not torn writes. |
+
+Checksums cannot show that a file is gone, so a copy now has a manifest of paths and lengths. Older backups have none: a snapshot or an intake segment that is removed from one, or an emptied `lock.0` or `watermarks.0`, still goes unnoticed. The `data_loss` flag makes that safe.
+
+## The format version
+
+The version stayed 1 when the intake log got its batches, so commit eacad40 opened such a directory and skipped them. A node now renames the marker before its first write. Raising it only with the first new file would keep a downgrade possible for a few seconds, at the price of a check in every writer.
+
 ## The directory's node
 
 The record names the node's index, which survives a change of keys. A directory of the first release has no record until its node starts. `watermarks export` then checks who proposed the block at the proposal watermark. If that is not this node, it raises the export to the current slot, as R7 would. Raising it always would have changed the export of every intact old directory.

@@ -3,10 +3,12 @@
 //! The files that change are read or opened between two equal reads of the lock and the commit
 //! record. An open file stays readable when the node renames or removes it, and the finalized
 //! blocks below that commit record are immutable except for their proofs.
+//!
+//! A copy omits only what an interrupted write can explain, and reports it. Other damage fails it.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use slotfin_types::{ChainSpec, Hash, Height, NodeIndex};
+use slotfin_types::{ChainSpec, DataLoss, Hash, Height, NodeIndex};
 use ssz::Encode;
 
 use crate::{
@@ -15,15 +17,17 @@ use crate::{
     chain::{
         LOCK_NAME, TIP_NAME,
         block_file::{self, BlockFile, STAGED_DIRECTORY},
-        history::History,
+        history::{History, check_commit_record},
     },
-    data_directory::{check_owner, format_marker_name, require_marker},
+    data_directory::{check_owner, format_marker_name, read_format_version},
     disk::open_if_present,
-    double_buffer::{DoubleBuffer, read_newest_value},
+    double_buffer::{
+        DoubleBuffer, list_buffer_names, list_copy_paths, read_copy, read_newest_value,
+    },
     epochs::EPOCHS_DIRECTORY,
-    error::tolerate_data_loss,
     intake::{self, INTAKE_DIRECTORY},
-    node_record::NodeRecord,
+    manifest::{check_manifest, write_manifest},
+    node_record::{NODE_RECORD_NAME, NodeRecord, TRACKED_NAMES, is_buffer_corrupt},
     record,
     snapshot::SNAPSHOT_DIRECTORY,
     verify_directory,
@@ -33,6 +37,30 @@ use crate::{
 /// A node saves a lock and a commit record in each slot, and an attempt takes milliseconds.
 const MAX_CAPTURE_ATTEMPTS: usize = 1_000;
 const COPY_CHUNK_BYTES: usize = 8 << 20;
+/// The directories whose files are opened at one instant, and copied afterwards.
+pub(crate) const COPIED_DIRECTORIES: [&str; 4] =
+    [STAGED_DIRECTORY, SNAPSHOT_DIRECTORY, INTAKE_DIRECTORY, EPOCHS_DIRECTORY];
+
+/// The records of the source that the copy omits.
+#[derive(Clone)]
+struct Omissions {
+    /// False for a source that no node has written to, such as a backup.
+    may_have_torn_writes: bool,
+    descriptions: Vec<String>,
+}
+
+impl Omissions {
+    /// Maps a record that may be torn to `None`, and keeps every other error.
+    fn omit_if_torn<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(error) if error.is_data_loss() && self.may_have_torn_writes => {
+                self.descriptions.push(error.to_string());
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+}
 
 /// The changing parts of a data directory at one instant.
 struct Capture {
@@ -41,34 +69,57 @@ struct Capture {
     history: Option<History>,
     /// The staged blocks, snapshots and intake segments, by path.
     files: BTreeMap<String, Box<dyn DiskFile>>,
+    omissions: Omissions,
 }
 
-/// `None` if the node saved a lock or a commit record meanwhile.
-fn try_capture(source: &dyn Disk) -> Result<Option<Capture>> {
-    let read_chain_values =
-        || [LOCK_NAME, TIP_NAME].iter().map(|name| read_newest_value(source, name)).collect();
-    let chain_values: Result<Vec<Option<Vec<u8>>>> = read_chain_values();
-    let history = read_newest_value(source, TIP_NAME)?;
-    let mut capture = Capture { values: BTreeMap::new(), history, files: BTreeMap::new() };
-    for name in source.list_directory("")?.iter().filter_map(|name| name.strip_suffix(".0")) {
-        capture.values.extend(read_newest_value(source, name)?.map(|value| (name.into(), value)));
+/// The newest intact value of the double buffer `name`.
+fn read_buffer(
+    source: &dyn Disk,
+    name: &str,
+    omissions: &mut Omissions,
+) -> Result<Option<Vec<u8>>> {
+    let mut copies: Vec<(u64, Vec<u8>)> = Vec::new();
+    for path in list_copy_paths(name) {
+        let copy = source.open_file(&path, OpenMode::Read).and_then(|file| read_copy(&*file));
+        if copy.is_err() && TRACKED_NAMES.contains(&name) && is_buffer_corrupt(source, name)? {
+            return copy.map(|_| None);
+        }
+        copies.extend(omissions.omit_if_torn(copy)?.flatten());
     }
-    for directory in [STAGED_DIRECTORY, SNAPSHOT_DIRECTORY, INTAKE_DIRECTORY, EPOCHS_DIRECTORY] {
+    Ok(copies.into_iter().max().map(|(_, value)| value))
+}
+
+fn read_changing_parts(source: &dyn Disk, mut omissions: Omissions) -> Result<Capture> {
+    let (mut values, mut files) = (BTreeMap::new(), BTreeMap::new());
+    for name in list_buffer_names(source)? {
+        values.extend(read_buffer(source, &name, &mut omissions)?.map(|value| (name, value)));
+    }
+    for directory in COPIED_DIRECTORIES {
         for name in source.list_directory(directory)? {
             let path = format!("{directory}/{name}");
             let file = open_if_present(source, &path)?.filter(|_| !name.ends_with(".partial"));
-            capture.files.extend(file.map(|file| (path, file)));
+            files.extend(file.map(|file| (path, file)));
         }
     }
-    Ok((chain_values? == read_chain_values()?).then_some(capture))
+    let history = read_newest_value(source, TIP_NAME)?;
+    check_commit_record(source, history.as_ref())?;
+    Ok(Capture { values, history, files, omissions })
 }
 
-fn capture_directory(source: &dyn Disk) -> Result<Capture> {
-    let capture = (0..MAX_CAPTURE_ATTEMPTS).find_map(|_| try_capture(source).transpose());
-    capture.unwrap_or_else(|| {
-        let reason = "it changes too quickly to be copied; wait until the node has synced".into();
-        Err(StorageError::Refused { path: source.resolve_path(""), reason })
-    })
+/// Repeats the capture while the node saves a lock or a commit record during it.
+fn capture_directory(source: &dyn Disk, omissions: &Omissions) -> Result<Capture> {
+    let read_chain_values = || -> Result<Vec<Option<Vec<u8>>>> {
+        [LOCK_NAME, TIP_NAME].iter().map(|name| read_newest_value(source, name)).collect()
+    };
+    for _ in 0..MAX_CAPTURE_ATTEMPTS {
+        let chain_values = read_chain_values()?;
+        let capture = read_changing_parts(source, omissions.clone());
+        if chain_values == read_chain_values()? {
+            return capture;
+        }
+    }
+    let reason = "it changes too quickly to be copied; wait until the node has synced".into();
+    Err(StorageError::Refused { path: source.resolve_path(""), reason })
 }
 
 /// Writes the first `length` bytes of `file`, and then `suffix`, to `path`.
@@ -93,17 +144,30 @@ fn copy_file(
 }
 
 /// Leaves out a proof that is being replaced, because a descendant's proof also proves the block.
-fn copy_block(block: &BlockFile, destination: &dyn Disk, path: &str) -> Result<()> {
-    let proof = tolerate_data_loss(block.read_proof())?.flatten();
+fn copy_block(
+    block: &BlockFile,
+    destination: &dyn Disk,
+    path: &str,
+    omissions: &mut Omissions,
+) -> Result<()> {
+    let proof = omissions.omit_if_torn(block.read_proof())?.flatten();
     let proof_record = proof.as_ref().map(record::encode_value).unwrap_or_default();
     let length = block.summary.get_proof_offset();
     copy_file(&*block.file, length, &proof_record, destination, path)
+}
+
+/// Fails unless `file` has its full length.
+fn open_staged_block(file: Box<dyn DiskFile>) -> Result<BlockFile> {
+    let block = BlockFile::from_file(file)?;
+    block.file.read_at(block.summary.get_proof_offset() - 1, 1)?;
+    Ok(block)
 }
 
 /// Copies the snapshots and the intake log, and returns the completely written staged blocks.
 fn copy_open_files(
     files: BTreeMap<String, Box<dyn DiskFile>>,
     destination: &dyn Disk,
+    omissions: &mut Omissions,
 ) -> Result<BTreeMap<Hash, BlockFile>> {
     let mut staged_blocks = BTreeMap::new();
     for (path, file) in files {
@@ -114,10 +178,15 @@ fn copy_open_files(
             copy_file(&*file, file.get_length()?, &[], destination, &path)?;
             destination.sync_directory(EPOCHS_DIRECTORY)?;
         } else if path.starts_with(INTAKE_DIRECTORY) {
-            copy_file(&*file, intake::measure_valid_bytes(&*file)?, &[], destination, &path)?;
-        } else if let Some(block) = tolerate_data_loss(BlockFile::from_file(file))?
-            && block.file.get_length()? >= block.summary.get_proof_offset()
-        {
+            let (length, valid_bytes) = (file.get_length()?, intake::measure_valid_bytes(&*file)?);
+            if valid_bytes < length
+                && !(omissions.may_have_torn_writes
+                    && intake::is_prewritten_tail(&*file, valid_bytes, length)?)
+            {
+                omissions.omit_if_torn(record::read_payload(&*file, valid_bytes))?;
+            }
+            copy_file(&*file, valid_bytes, &[], destination, &path)?;
+        } else if let Some(block) = omissions.omit_if_torn(open_staged_block(file))? {
             staged_blocks.insert(block.summary.header.compute_root(), block);
         }
     }
@@ -130,6 +199,7 @@ fn copy_finalized_blocks(
     destination: &dyn Disk,
     history: &mut History,
     staged_blocks: &BTreeMap<Hash, BlockFile>,
+    omissions: &mut Omissions,
     report_progress: &mut dyn FnMut(Height),
 ) -> Result<()> {
     let mut root = history.tip.compute_root();
@@ -150,7 +220,7 @@ fn copy_finalized_blocks(
             None => &opened?,
         };
         destination.create_directory(&block_file::format_segment_path(height))?;
-        copy_block(block, destination, &block_file::format_finalized_path(height))?;
+        copy_block(block, destination, &block_file::format_finalized_path(height), omissions)?;
         root = block.summary.header.parent_root;
     }
     let segments = destination.list_directory("blocks")?;
@@ -165,24 +235,33 @@ fn is_pruned(source: &dyn Disk, height: Height) -> Result<bool> {
 fn copy_contents(
     source: &dyn Disk,
     destination: &dyn Disk,
+    Capture { mut values, history, files, mut omissions }: Capture,
     report_progress: &mut dyn FnMut(Height),
-) -> Result<()> {
+) -> Result<Omissions> {
     let subdirectories = [STAGED_DIRECTORY, SNAPSHOT_DIRECTORY, INTAKE_DIRECTORY];
     subdirectories.iter().try_for_each(|path| destination.create_directory(path))?;
-    let Capture { mut values, history, files } = capture_directory(source)?;
-    let mut staged_blocks = copy_open_files(files, destination)?;
+    let mut staged_blocks = copy_open_files(files, destination, &mut omissions)?;
     if let Some(mut history) = history {
-        copy_finalized_blocks(source, destination, &mut history, &staged_blocks, report_progress)?;
+        copy_finalized_blocks(
+            source,
+            destination,
+            &mut history,
+            &staged_blocks,
+            &mut omissions,
+            report_progress,
+        )?;
         staged_blocks.retain(|_, block| block.summary.header.height > history.tip.height);
         values.insert(TIP_NAME.into(), history.as_ssz_bytes());
     }
     for (root, block) in &staged_blocks {
-        copy_block(block, destination, &block_file::format_staged_path(root))?;
+        copy_block(block, destination, &block_file::format_staged_path(root), &mut omissions)?;
     }
     for (name, value) in &values {
         DoubleBuffer::open(destination, name)?.0.save_value(value)?;
     }
-    subdirectories.iter().try_for_each(|path| destination.sync_directory(path))
+    subdirectories.iter().try_for_each(|path| destination.sync_directory(path))?;
+    write_manifest(destination)?;
+    Ok(omissions)
 }
 
 /// Copies the data directory `source` of `node` (`None` for an observer) to the empty or absent
@@ -198,9 +277,14 @@ pub fn copy_directory(
     is_proof_valid: &dyn Fn(&CertifiedCheckpoint) -> bool,
     report_progress: &mut dyn FnMut(Height),
 ) -> Result<VerificationReport> {
-    require_marker(source, spec.chain_id)?;
-    let recorded_owner = NodeRecord::read_file(source)?.and_then(|record| record.owner);
-    let owner = check_owner(source, spec.genesis.nodes.len(), recorded_owner, node)?;
+    check_manifest(source, read_format_version(source, spec.chain_id)?)?;
+    let record = open_if_present(source, NODE_RECORD_NAME)?;
+    let record: NodeRecord =
+        record.map_or(Ok(Default::default()), |file| record::read_value(&*file, 0))?;
+    let owner = check_owner(source, spec.genesis.nodes.len(), record.owner, node)?;
+    let omissions =
+        Omissions { may_have_torn_writes: !record.is_unused_copy(), descriptions: Vec::new() };
+    let capture = capture_directory(source, &omissions)?;
     destination.create_directory("")?;
     let copy = DataDirectory::acquire_lock(destination.clone(), spec)?;
     let refuse = |reason| Err(StorageError::Refused { path: destination.resolve_path(""), reason });
@@ -210,7 +294,7 @@ pub fn copy_directory(
     NodeRecord::for_copy(Some(owner)).write_file(&*destination)?;
     // With this file and no marker, the directory is refused instead of initialized.
     DoubleBuffer::<Vec<u8>>::open(&*destination, WATERMARKS_NAME)?;
-    copy_contents(source, &*destination, report_progress)?;
+    let omissions = copy_contents(source, &*destination, capture, report_progress)?;
     let report = verify_directory(&copy, is_proof_valid, report_progress)?;
     if let Some(defect) = report.defects.first() {
         let count = report.defect_count;
@@ -220,5 +304,6 @@ pub fn copy_directory(
     }
     destination.open_file(&format_marker_name(spec.chain_id), OpenMode::Create)?;
     destination.sync_directory("")?;
-    Ok(report)
+    let (data_loss, omitted_records) = (Some(DataLoss::Restored), omissions.descriptions);
+    Ok(VerificationReport { data_loss, omitted_records, ..report })
 }

@@ -8,10 +8,14 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use slotfin_types::{BlockHeader, ChainSpec, DataLoss, Hash, NodeIndex};
 
-use crate::{ChainStore, Disk, DiskLock, OpenMode, Result, StorageError, node_record::NodeRecord};
+use crate::{
+    ChainStore, Disk, DiskLock, OpenMode, Result, StorageError, manifest::MANIFEST_NAME,
+    node_record::NodeRecord,
+};
 
-/// The version of every file format in the directory.
-const FORMAT_VERSION: u32 = 1;
+/// The version of every file format in the directory. It rises whenever an older release would
+/// ignore or misread a file that this one writes. All lower versions are read.
+const FORMAT_VERSION: u32 = 2;
 /// The entries that show that a directory holds a chain's data.
 const DATA_NAMES: [&str; 5] = ["blocks", "intake", "snapshots", "tip.0", "watermarks.0"];
 /// The recorded owner of an observer's directory.
@@ -38,24 +42,29 @@ fn parse_marker_name(name: &str) -> Option<(u32, Hash)> {
     Some((version.parse().ok()?, chain_id.parse().ok()?))
 }
 
-/// Whether `disk` has a marker. Fails if a marker has another version or chain id.
-fn check_marker(disk: &dyn Disk, expected: Hash) -> Result<bool> {
-    let names = disk.list_directory("")?;
-    let markers: Vec<_> = names.iter().filter_map(|name| parse_marker_name(name)).collect();
-    let path = disk.resolve_path("");
-    if let Some(&(found, _)) = markers.iter().find(|(version, _)| *version != FORMAT_VERSION) {
-        return Err(StorageError::UnsupportedVersion { path, found, expected: FORMAT_VERSION });
+/// The names and versions of the markers on `disk`. Fails if one has an unknown version or another
+/// chain id.
+fn list_markers(disk: &dyn Disk, expected: Hash) -> Result<Vec<(String, u32)>> {
+    let (path, mut markers) = (disk.resolve_path(""), Vec::new());
+    for name in disk.list_directory("")? {
+        match parse_marker_name(&name) {
+            Some((found, _)) if !(1..=FORMAT_VERSION).contains(&found) => {
+                let expected = FORMAT_VERSION;
+                return Err(StorageError::UnsupportedVersion { path, found, expected });
+            }
+            Some((_, found)) if found != expected => {
+                return Err(StorageError::ChainMismatch { path, found, expected });
+            }
+            marker => markers.extend(marker.map(|(version, _)| (name, version))),
+        }
     }
-    if let Some(&(_, found)) = markers.iter().find(|(_, chain_id)| *chain_id != expected) {
-        return Err(StorageError::ChainMismatch { path, found, expected });
-    }
-    Ok(!markers.is_empty())
+    Ok(markers)
 }
 
-/// Like [`check_marker`], but fails without a marker.
-pub(crate) fn require_marker(disk: &dyn Disk, chain_id: Hash) -> Result<()> {
-    if check_marker(disk, chain_id)? {
-        return Ok(());
+/// The lowest version among the markers. Like [`list_markers`], but also fails without a marker.
+pub(crate) fn read_format_version(disk: &dyn Disk, chain_id: Hash) -> Result<u32> {
+    if let Some(version) = list_markers(disk, chain_id)?.iter().map(|marker| marker.1).min() {
+        return Ok(version);
     }
     let description = "it is not a complete slotfin data directory: it has no marker file".into();
     Err(StorageError::from_corruption(disk.resolve_path(""), description))
@@ -93,13 +102,17 @@ impl DataDirectory {
     }
 
     /// Locks the directory, and initializes it if it holds no data. A directory that is in use,
-    /// or of another chain or format version, is refused and left unchanged. A detected loss of
-    /// data durably sets the `data_loss` flag.
+    /// or of another chain or a newer format version, is refused and left unchanged. An older one
+    /// gets the current version first. A detected loss of data durably sets the `data_loss` flag.
     pub fn open(disk: Arc<dyn Disk>, spec: &ChainSpec) -> Result<Self> {
         disk.create_directory("")?;
         let directory = Self::acquire_lock(disk.clone(), spec)?;
-        if !check_marker(&*disk, spec.chain_id)? {
-            let marker_name = format_marker_name(spec.chain_id);
+        let (markers, marker_name) =
+            (list_markers(&*disk, spec.chain_id)?, format_marker_name(spec.chain_id));
+        for (name, _) in markers.iter().filter(|(_, version)| *version < FORMAT_VERSION) {
+            disk.rename_file(name, &marker_name)?;
+        }
+        if markers.is_empty() {
             let is_data = |name: &String| DATA_NAMES.contains(&name.as_str());
             if let Some(name) = disk.list_directory("")?.into_iter().find(is_data) {
                 let description = format!(
@@ -113,6 +126,7 @@ impl DataDirectory {
         disk.sync_directory("")?;
         let mut record = NodeRecord::inspect_disk(&*disk)?;
         record.adopt_files(&*disk)?;
+        disk.remove_file(MANIFEST_NAME)?;
         *directory.record.lock() = record;
         Ok(directory)
     }
@@ -120,7 +134,7 @@ impl DataDirectory {
     /// Like [`DataDirectory::open`], but writes nothing and refuses an uninitialized directory.
     pub fn open_existing(disk: Arc<dyn Disk>, spec: &ChainSpec) -> Result<Self> {
         let directory = Self::acquire_lock(disk.clone(), spec)?;
-        require_marker(&*disk, spec.chain_id)?;
+        read_format_version(&*disk, spec.chain_id)?;
         *directory.record.lock() = NodeRecord::inspect_disk(&*disk)?;
         Ok(directory)
     }

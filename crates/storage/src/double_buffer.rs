@@ -3,7 +3,7 @@
 //! Saves alternate between the files `<name>.0` and `<name>.1`, so a torn write damages only the
 //! copy that is being replaced. Each holds one record: `sequence number (u64 LE) || SSZ value`.
 
-use std::marker::PhantomData;
+use std::{collections::BTreeSet, marker::PhantomData};
 
 use ssz::{Decode, Encode};
 
@@ -11,6 +11,7 @@ use crate::{
     Disk, DiskFile, Result,
     disk::{open_if_present, open_or_create},
     error::tolerate_data_loss,
+    node_record::TRACKED_NAMES,
     record,
 };
 
@@ -33,6 +34,17 @@ pub(crate) fn read_copy<T: Decode>(file: &dyn DiskFile) -> Result<Option<(u64, T
 
 pub(crate) fn list_copy_paths(name: &str) -> [String; 2] {
     [0, 1].map(|index| format!("{name}.{index}"))
+}
+
+/// The names of the double buffers on `disk`.
+pub(crate) fn list_buffer_names(disk: &dyn Disk) -> Result<BTreeSet<String>> {
+    let paths = disk.list_directory("")?;
+    // Any other name with `.1` may be a rotated log.
+    let names = paths.iter().filter_map(|path| {
+        path.strip_suffix(".0")
+            .or(path.strip_suffix(".1").filter(|name| TRACKED_NAMES.contains(name)))
+    });
+    Ok(names.map(String::from).collect())
 }
 
 /// The newest intact value of the double buffer `name`. It writes nothing.

@@ -38,7 +38,10 @@ pub enum StorageError {
         expected: Hash,
     },
     /// The directory was written by an incompatible release.
-    #[error("data directory {path} has format version {found}, but this release reads {expected}")]
+    #[error(
+        "data directory {path} has format version {found}, but this release reads versions up to \
+         {expected}; install the release that wrote it"
+    )]
     UnsupportedVersion {
         /// The data directory.
         path: PathBuf,

@@ -66,7 +66,7 @@ impl Segment {
 }
 
 /// Whether `file` has only zeros from `offset` to its `length`.
-fn is_prewritten_tail(file: &dyn DiskFile, offset: u64, length: u64) -> Result<bool> {
+pub(crate) fn is_prewritten_tail(file: &dyn DiskFile, offset: u64, length: u64) -> Result<bool> {
     let tail_bytes = length - offset;
     Ok(tail_bytes <= MAX_PREWRITE_BYTES
         && file.read_at(offset, tail_bytes as usize)?.iter().all(|byte| *byte == 0))

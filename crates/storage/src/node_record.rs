@@ -16,7 +16,7 @@ use crate::{
 
 pub(crate) const NODE_RECORD_NAME: &str = "node-record";
 /// The double buffers on which safety rests. Their files are written in place and never replaced.
-const TRACKED_NAMES: [&str; 3] = [WATERMARKS_NAME, LOCK_NAME, TIP_NAME];
+pub(crate) const TRACKED_NAMES: [&str; 3] = [WATERMARKS_NAME, LOCK_NAME, TIP_NAME];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct NodeRecord {
@@ -36,7 +36,7 @@ fn has_value(disk: &dyn Disk, name: &str) -> Result<bool> {
 }
 
 /// The second copy is written only after the first is durable, so one of them must be intact.
-fn is_buffer_corrupt(disk: &dyn Disk, name: &str) -> Result<bool> {
+pub(crate) fn is_buffer_corrupt(disk: &dyn Disk, name: &str) -> Result<bool> {
     let [_, second_path] = list_copy_paths(name);
     let Some(second_copy) = open_if_present(disk, &second_path)? else { return Ok(false) };
     Ok(second_copy.get_length()? > 0 && !has_value(disk, name)?)
@@ -46,6 +46,11 @@ impl NodeRecord {
     /// The record of a copy of the directory of `owner`.
     pub(crate) fn for_copy(owner: Option<NodeIndex>) -> Self {
         Self { owner, data_loss: Some(DataLoss::Restored), file_ids: Vec::new() }
+    }
+
+    /// Whether no node has opened the directory since it was copied.
+    pub(crate) fn is_unused_copy(&self) -> bool {
+        self.file_ids.is_empty() && self.owner.is_some()
     }
 
     /// The stored record; `None` if it is absent or corrupt.

@@ -10,13 +10,15 @@ use crate::{
     chain::{
         LOCK_NAME, TIP_NAME,
         block_file::{self, BlockFile, STAGED_DIRECTORY},
-        history::History,
+        history::{History, check_commit_record},
     },
+    data_directory::read_format_version,
     disk::open_if_present,
     double_buffer,
     epochs::EPOCHS_DIRECTORY,
     intake::{self, INTAKE_DIRECTORY},
-    node_record::{NODE_RECORD_NAME, NodeRecord},
+    manifest::check_manifest,
+    node_record::{NODE_RECORD_NAME, NodeRecord, TRACKED_NAMES},
     record,
     watermarks::WATERMARKS_NAME,
 };
@@ -53,6 +55,9 @@ pub struct VerificationReport {
     pub defect_count: u64,
     /// The first 100 defects, each with its path.
     pub defects: Vec<String>,
+    /// The torn or corrupt records of its source that a copy omits, each with its path.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub omitted_records: Vec<String>,
 }
 
 /// Checks every checksum, the links and payment roots of the finalized blocks, their payment
@@ -66,16 +71,29 @@ pub fn verify_directory(
     let mut verifier = Verifier { directory, is_proof_valid, report: Default::default() };
     verifier.report.finalized_root = directory.genesis_header.compute_root();
     verifier.report.data_loss = directory.get_data_loss();
-    if let Some(file) = open_if_present(&*directory.disk, NODE_RECORD_NAME)? {
+    let disk = &*directory.disk;
+    // A copy is verified before it gets its marker.
+    if let Ok(format_version) = read_format_version(disk, directory.chain_id) {
+        verifier.record_data_loss(check_manifest(disk, format_version))?;
+    }
+    if let Some(file) = open_if_present(disk, NODE_RECORD_NAME)? {
         verifier.record_data_loss(record::read_value::<NodeRecord>(&*file, 0))?;
     }
     verifier.report.watermarks = verifier.verify_buffer(WATERMARKS_NAME)?.unwrap_or_default();
-    verifier.verify_buffer::<CertifiedCheckpoint>(LOCK_NAME)?;
-    match verifier.verify_buffer(TIP_NAME)? {
-        Some(history) => verifier.verify_history(&history, report_progress)?,
-        None if directory.disk.list_directory("blocks")?.is_empty() => {}
-        None => verifier.add_defect_at(TIP_NAME, "there are finalized blocks but no commit record"),
+    let lock = verifier.verify_buffer::<CertifiedCheckpoint>(LOCK_NAME)?;
+    let history = verifier.verify_buffer(TIP_NAME)?;
+    for name in double_buffer::list_buffer_names(disk)? {
+        if !TRACKED_NAMES.contains(&name.as_str()) {
+            verifier.verify_buffer::<Vec<u8>>(&name)?;
+        }
     }
+    let history = history.unwrap_or_else(|| History::new(directory.genesis_header));
+    // These checks would only repeat a defect of the lock or the commit record.
+    if verifier.report.defect_count == 0 {
+        verifier.record_data_loss(check_commit_record(disk, Some(&history)))?;
+        lock.iter().for_each(|lock| verifier.verify_lock_chain(lock, &history));
+    }
+    verifier.verify_history(&history, report_progress)?;
     verifier.verify_staged_blocks()?;
     verifier.verify_snapshots()?;
     verifier.verify_intake_log()?;
@@ -166,6 +184,25 @@ impl Verifier<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Checks that the staged blocks lead from the tip to the block of `lock`.
+    fn verify_lock_chain(&mut self, lock: &CertifiedCheckpoint, history: &History) {
+        let finalized_round = history.finality.as_ref().map(|proof| proof.checkpoint.round);
+        let mut root = lock.checkpoint.root;
+        while Some(lock.checkpoint.round) > finalized_round && root != history.tip.compute_root() {
+            let path = block_file::format_staged_path(&root);
+            match BlockFile::open(&*self.directory.disk, &path, OpenMode::Read) {
+                Ok(file) if file.summary.header.compute_root() == root => {
+                    root = file.summary.header.parent_root;
+                }
+                Err(error) if error.is_not_found() => {
+                    return self.add_defect_at(&path, "the lock needs this missing block");
+                }
+                // The check of all staged blocks reports it.
+                _ => return,
+            }
+        }
     }
 
     /// Returns the header, if that is readable.

@@ -70,6 +70,9 @@ fn copy_and_report(
         &create_proof_verifier(sets, source)?,
         &mut create_progress_printer("read"),
     )?;
+    for description in &report.omitted_records {
+        eprintln!("warning: the copy omits a torn or corrupt record: {description}");
+    }
     let text = format!(
         "wrote and verified {}: {} blocks with {} payments\ncheckpoint {} at height {}",
         destination.display(),

@@ -21,8 +21,9 @@ pub struct Args {
 /// Sets the flag.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (config, spec) = args.data.load_config()?;
-    let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(&config.data_dir)), &spec)?;
-    directory.set_data_loss(Some(DataLoss::Restored))?;
+    let disk = Arc::new(RealDisk::new(&config.data_dir));
+    drop(DataDirectory::open_existing(disk.clone(), &spec)?);
+    DataDirectory::open(disk, &spec)?.set_data_loss(Some(DataLoss::Restored))?;
     writeln!(io::stdout(), "set the data_loss flag of {}", config.data_dir.display())?;
     Ok(ExitCode::SUCCESS)
 }

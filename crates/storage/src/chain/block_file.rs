@@ -16,7 +16,7 @@ use super::{
     CertifiedCheckpoint,
     payment_index::{self, RunLayout},
 };
-use crate::{Disk, DiskFile, OpenMode, Result, StorageError, record};
+use crate::{Disk, DiskFile, OpenMode, Result, StorageError, disk::parse_numbered_name, record};
 
 pub(crate) const STAGED_DIRECTORY: &str = "staged";
 pub(crate) const BLOCK_SUFFIX: &str = ".block";
@@ -33,6 +33,19 @@ pub(crate) fn format_segment_path(height: Height) -> String {
 
 pub(crate) fn format_finalized_path(height: Height) -> String {
     format!("{}/{height:012}{BLOCK_SUFFIX}", format_segment_path(height))
+}
+
+/// The highest height that has a file under `blocks/`.
+pub(crate) fn find_highest_file(disk: &dyn Disk) -> Result<Option<Height>> {
+    for segment in disk.list_directory("blocks")?.iter().rev() {
+        let names = disk.list_directory(&format!("blocks/{segment}"))?;
+        if let Some(height) =
+            names.iter().rev().find_map(|name| parse_numbered_name(name, BLOCK_SUFFIX))
+        {
+            return Ok(Some(Height(height)));
+        }
+    }
+    Ok(None)
 }
 
 /// Moves a staged block into its segment. No fsync follows: recovery repeats a lost rename.

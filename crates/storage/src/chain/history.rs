@@ -6,7 +6,8 @@ use serde::Serialize;
 use slotfin_types::{BlockHeader, Hash, Height};
 use ssz_derive::{Decode, Encode};
 
-use super::CertifiedCheckpoint;
+use super::{CertifiedCheckpoint, TIP_NAME, block_file::find_highest_file};
+use crate::{Disk, StorageError};
 
 /// Why the finalized chain cannot answer a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,6 +42,19 @@ pub(crate) struct History {
     pub finality: Option<CertifiedCheckpoint>,
     /// Ascending, disjoint, not adjacent, and within `first_retained_height..=tip.height`.
     pub missing_ranges: Vec<MissingRange>,
+}
+
+/// Fails if `disk` has a finalized block above the tip of `history`, its newest commit record. A
+/// block is renamed only after its commit, so a newer record was then lost.
+pub(crate) fn check_commit_record(disk: &dyn Disk, history: Option<&History>) -> crate::Result<()> {
+    let tip_height = history.map_or(Height(0), |history| history.tip.height);
+    let Some(height) = find_highest_file(disk)?.filter(|height| *height > tip_height) else {
+        return Ok(());
+    };
+    Err(StorageError::from_corruption(
+        disk.resolve_path(&format!("{TIP_NAME}.{{0,1}}")),
+        format!("block {height} is finalized, but no commit record is above height {tip_height}"),
+    ))
 }
 
 impl History {

@@ -122,3 +122,98 @@ fn an_interrupted_copy_is_refused_or_complete() {
         }
     }
 }
+
+/// A stopped node's disk with 3 finalized blocks, a locked one, and a file of every other kind.
+fn create_full_disk() -> MemoryDisk {
+    let (disk, chain) = (MemoryDisk::default(), make_chain(1, 4, 2));
+    let directory = open_directory(&disk).unwrap();
+    let (mut store, _) = ChainStore::open(&directory).unwrap();
+    finalize_each(&mut store, &chain[1..=3]);
+    store.save_lock(&certify_block(&chain[4], 1), &chain[4..]).unwrap();
+    let mut watermarks = WatermarkFile::open(&directory).unwrap();
+    let mut log = IntakeLog::open(&directory, Slot(0), drop).unwrap();
+    for slot in 1..=2 {
+        watermarks.save(Watermarks { proposal_slot: Slot(slot), ..Watermarks::default() }).unwrap();
+        log.append(&[make_payment(&mut make_random(slot), 1_000)], &[]).unwrap();
+    }
+    save_snapshot(&directory, 2).unwrap();
+    disk.copy_deep()
+}
+
+/// Replaces the content of `path` in a copy of `disk`, or removes the file for `None`.
+fn copy_with_content(disk: &MemoryDisk, path: &str, content: Option<&[u8]>) -> MemoryDisk {
+    let copy = disk.copy_deep();
+    match content {
+        Some(bytes) => copy.open_file(path, OpenMode::Create).unwrap().write_at(0, bytes).unwrap(),
+        None => copy.remove_file(path).unwrap(),
+    }
+    copy
+}
+
+/// Each non-empty file of `disk` with its content.
+fn read_files(disk: &MemoryDisk) -> Vec<(String, Vec<u8>)> {
+    let files = disk.list_paths().into_iter().map(|path| {
+        let file = disk.open_file(&path, OpenMode::Read).unwrap();
+        (path, file.read_at(0, file.get_length().unwrap() as usize).unwrap())
+    });
+    files.filter(|(_, bytes)| !bytes.is_empty()).collect()
+}
+
+fn flip_bit(bytes: &[u8], offset: usize) -> Vec<u8> {
+    let mut flipped = bytes.to_vec();
+    flipped[offset] ^= 1;
+    flipped
+}
+
+#[test]
+fn a_backup_with_any_damaged_file_is_refused() {
+    let backup = MemoryDisk::default();
+    let report = copy_disk(&create_full_disk(), &backup).unwrap();
+    for (path, bytes) in read_files(&backup) {
+        let flips = (0..bytes.len()).step_by(37).map(|offset| Some(flip_bit(&bytes, offset)));
+        let losses = [None, Some(Vec::new()), Some(bytes[..bytes.len() / 2].to_vec())];
+        for content in flips.chain(losses).chain([Some(vec![0; bytes.len()])]) {
+            let damaged = copy_with_content(&backup, &path, content.as_deref());
+            let result = copy_disk(&damaged, &MemoryDisk::default());
+            let message = result.err().unwrap_or_else(|| panic!("{path} is restored")).to_string();
+            assert!(message.contains(&path), "{path}: {message}");
+            assert!(verify_disk(&damaged).defect_count > 0, "{path}");
+        }
+    }
+    assert_eq!((report.block_count, report.data_loss), (3, Some(DataLoss::Restored)));
+    assert_eq!(copy_disk(&backup, &MemoryDisk::default()).unwrap().block_count, 3);
+}
+
+#[test]
+fn a_version_1_backup_with_any_corrupt_file_is_refused() {
+    let backup = MemoryDisk::default();
+    copy_disk(&create_full_disk(), &backup).unwrap();
+    backup.remove_file("manifest").unwrap();
+    let marker = backup.list_paths().into_iter().find(|path| path.starts_with("format-")).unwrap();
+    backup.remove_file(&marker).unwrap();
+    backup.open_file(&marker.replace("format-2", "format-1"), OpenMode::Create).unwrap();
+    assert_eq!(copy_disk(&backup, &MemoryDisk::default()).unwrap().block_count, 3);
+    for (path, bytes) in read_files(&backup) {
+        let damaged = copy_with_content(&backup, &path, Some(&flip_bit(&bytes, bytes.len() - 1)));
+        assert!(copy_disk(&damaged, &MemoryDisk::default()).is_err(), "{path}");
+        if path.ends_with(".0") || path.ends_with(".block") {
+            let damaged = copy_with_content(&backup, &path, None);
+            assert!(copy_disk(&damaged, &MemoryDisk::default()).is_err(), "{path}");
+        }
+    }
+}
+
+#[test]
+fn a_copy_of_a_used_directory_fails_or_names_each_record_that_it_omits() {
+    let source = create_full_disk();
+    let format_report = |report| serde_json::to_string(&report).unwrap();
+    let intact_report = format_report(copy_disk(&source, &MemoryDisk::default()).unwrap());
+    for (path, bytes) in read_files(&source) {
+        assert!(!intact_report.contains(&path), "{intact_report}");
+        let damaged = copy_with_content(&source, &path, Some(&flip_bit(&bytes, 5)));
+        if let Ok(report) = copy_disk(&damaged, &MemoryDisk::default()) {
+            assert_eq!(report.block_count, 3, "{path}");
+            assert!(!path.ends_with(".block") && format_report(report).contains(&path), "{path}");
+        }
+    }
+}

@@ -37,9 +37,9 @@ fn foreign_directories_are_refused_and_left_unchanged() {
     assert_refused(&other_spec.unwrap(), &format!("belongs to chain {}", spec.chain_id));
 
     let [current, future] =
-        [1, 2].map(|version| format!("format-{version}-chain-{}", spec.chain_id));
+        [2, 3].map(|version| format!("format-{version}-chain-{}", spec.chain_id));
     disk.rename_file(&current, &future).unwrap();
-    assert_refused(&spec, "has format version 2");
+    assert_refused(&spec, "has format version 3");
     disk.remove_file(&future).unwrap();
     assert_refused(&spec, &format!("create an empty file {current}"));
 }
@@ -51,4 +51,27 @@ fn an_io_error_names_the_path_and_the_cause() {
     fs::write(&path, "").unwrap();
     let message = open_path(&path, &make_spec()).err().unwrap().to_string();
     assert!(message.contains(&format!("{}: File exists", path.display())), "{message}");
+}
+
+#[test]
+fn an_older_directory_gets_the_current_version_before_any_other_write() {
+    let chain_id = make_spec().chain_id;
+    let [old_marker, marker] = [1, 2].map(|version| format!("format-{version}-chain-{chain_id}"));
+    for operation_count in 0.. {
+        let disk = MemoryDisk::default();
+        disk.open_file(&old_marker, OpenMode::Create).unwrap();
+        disk.sync_directory("").unwrap();
+        DataDirectory::open_existing(Arc::new(disk.clone()), &make_spec()).unwrap();
+        assert_eq!(disk.list_paths(), [old_marker.as_str()]);
+
+        disk.fail_after(operation_count);
+        let is_complete = open_directory(&disk).is_ok();
+        disk.lose_power(operation_count);
+        let paths = disk.list_paths();
+        let is_upgraded = paths.contains(&marker) && !paths.contains(&old_marker);
+        assert!(is_upgraded || (!is_complete && paths == [old_marker.as_str()]), "{paths:?}");
+        if is_complete {
+            break;
+        }
+    }
 }

@@ -1,0 +1,59 @@
+//! The list of a copy's files with their lengths. Checksums find changed content, and this finds a
+//! removed or shortened file. It is removed when a node first opens the copy.
+
+use crate::{
+    Disk, OpenMode, Result, StorageError,
+    backup::COPIED_DIRECTORIES,
+    disk::{open_if_present, replace_file},
+    intake::{INTAKE_DIRECTORY, measure_valid_bytes},
+    node_record::{NODE_RECORD_NAME, NodeRecord},
+    record,
+};
+
+pub(crate) const MANIFEST_NAME: &str = "manifest";
+
+/// Pairs of a path and a length. The commit record lists the finalized blocks.
+type Manifest = Vec<(Vec<u8>, u64)>;
+
+/// The length of the file at `path`, without the zeros that may end an intake segment.
+fn measure_content(disk: &dyn Disk, path: &str) -> Result<u64> {
+    let file = disk.open_file(path, OpenMode::Read)?;
+    if path.starts_with(INTAKE_DIRECTORY) { measure_valid_bytes(&*file) } else { file.get_length() }
+}
+
+pub(crate) fn write_manifest(disk: &dyn Disk) -> Result<()> {
+    let mut paths = disk.list_directory("")?;
+    paths.retain(|name| name.ends_with(".0") || name == NODE_RECORD_NAME);
+    for directory in COPIED_DIRECTORIES {
+        let names = disk.list_directory(directory)?;
+        paths.extend(names.iter().map(|name| format!("{directory}/{name}")));
+    }
+    let mut manifest = Manifest::new();
+    for path in paths {
+        let length = measure_content(disk, &path)?;
+        manifest.push((path.into_bytes(), length));
+    }
+    replace_file(disk, MANIFEST_NAME, &record::encode_value(&manifest))
+}
+
+/// Fails if `disk` is an unused copy whose files differ from its manifest. Copies of
+/// `format_version` 1 have none.
+pub(crate) fn check_manifest(disk: &dyn Disk, format_version: u32) -> Result<()> {
+    let file = match NodeRecord::read_file(disk)? {
+        Some(record) if record.is_unused_copy() && format_version > 1 => {
+            Some(disk.open_file(MANIFEST_NAME, OpenMode::Read)?)
+        }
+        Some(_) => None,
+        None => open_if_present(disk, MANIFEST_NAME)?,
+    };
+    let Some(file) = file else { return Ok(()) };
+    for (path, expected) in record::read_value::<Manifest>(&*file, 0)? {
+        let path = String::from_utf8_lossy(&path);
+        let length = measure_content(disk, &path)?;
+        if length != expected {
+            let description = format!("it has {length} intact bytes, expected {expected}");
+            return Err(StorageError::from_corruption(disk.resolve_path(&path), description));
+        }
+    }
+    Ok(())
+}
