@@ -14,8 +14,8 @@ pub enum IndexError {
     Coverage(#[from] serde_json::Error),
     #[error("its directory cannot be changed: {0}")]
     Directory(#[from] io::Error),
-    #[error("the last process ended while opening it")]
-    Interrupted,
+    #[error("the last process panicked while opening it")]
+    Panicked,
     #[error("it does not match the stored block at height {0}")]
     Mismatch(Height),
 }

@@ -9,7 +9,10 @@ use slotfin_types::{
     statement::{Page, PageRequest},
 };
 
-use crate::{IndexError, page::PageReader, store::Store};
+use crate::{IndexError, page::PageReader, panic_marker::mark_on_panic, store::Store};
+
+/// A file in the database's directory, so that a rebuild removes it.
+const PANIC_MARKER_NAME: &str = "panicked";
 
 /// The account index of one chain. One thread calls [`AccountIndex::index_next_block`], and any
 /// number call [`AccountIndex::read_page`].
@@ -79,17 +82,12 @@ impl AccountIndex {
 
     fn open_store(&self) -> Result<Arc<Store>, IndexError> {
         // A corrupt file may abort the process inside the database. That must not repeat forever.
-        let marker_path = self.directory.with_extension("opening");
-        let was_interrupted = marker_path.exists();
+        let marker_path = self.directory.join(PANIC_MARKER_NAME);
+        if marker_path.exists() {
+            return Err(IndexError::Panicked);
+        }
         std::fs::create_dir_all(&self.directory)?;
-        std::fs::write(&marker_path, [])?;
-        let store = if was_interrupted {
-            Err(IndexError::Interrupted)
-        } else {
-            Store::open(&self.directory)
-        };
-        std::fs::remove_file(&marker_path)?;
-        let store = Arc::new(store?);
+        let store = Arc::new(mark_on_panic(marker_path, || Store::open(&self.directory))?);
         let read_root =
             |height: Height| self.reader.read_header(height).map(|header| header.compute_root());
         // After a restore, the chain may be shorter than the indexed one, or another one.

@@ -8,6 +8,7 @@ mod entry;
 mod error;
 mod index;
 mod page;
+mod panic_marker;
 mod pruning;
 mod store;
 

@@ -3,7 +3,9 @@
 
 use std::{path::Path, sync::Arc};
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, config::FilterPolicy};
+use fjall::{
+    AbstractTree as _, Database, Keyspace, KeyspaceCreateOptions, PersistMode, config::FilterPolicy,
+};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -40,7 +42,8 @@ impl Store {
         let pruning = PruningFilter::default();
         let factory = Arc::new(pruning.clone());
         let database = Database::builder(path)
-            .worker_threads(2)
+            // A second worker would requeue a compaction request in a loop while the first compacts.
+            .worker_threads(1)
             .max_cached_files(Some(MAX_OPEN_TABLE_FILES))
             .max_journaling_size(MAX_JOURNAL_BYTES)
             .with_compaction_filter_factories(Arc::new(move |_| Some(factory.clone())))
@@ -106,6 +109,10 @@ impl Store {
         batch.insert(&self.entries, COVERAGE_KEY, serde_json::to_vec(&coverage)?);
         batch.commit()?;
         *self.coverage.lock() = coverage;
+        // The worker seals nothing while it compacts, and only sealed memtables delay a write.
+        if self.entries.tree.active_memtable().size() > MEMTABLE_BYTES {
+            self.entries.rotate_memtable()?;
+        }
         Ok(())
     }
 }
