@@ -1,0 +1,125 @@
+//! The wall time and the CPU time of each stage of a block, in nanoseconds for a payment. It also
+//! prints a digest of all roots and files, which no optimization may change.
+//!
+//! `cargo bench -p slotfin-chain --bench block_path -- WALLETS PAYMENTS_PER_BLOCK BLOCKS`
+#![allow(clippy::unwrap_used, reason = "a failed step must fail the benchmark")]
+
+use std::{fs, sync::Arc, time::Instant};
+
+use rand::{Rng as _, SeedableRng as _};
+use rand_chacha::ChaCha8Rng;
+use slotfin_ledger::{FinalizedState, Ledger, prepare_payments};
+use slotfin_storage::{ChainStore, DataDirectory, RealDisk};
+use slotfin_types::{
+    AccountKey, ChainSpec, Genesis, Hash, NodeIndex, Payment, Reference, Slot, hash_parts,
+};
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+const BATCH_PAYMENTS: usize = 500;
+const STAGES: [&str; 6] = ["arrival", "build", "rebuild", "store", "state root", "finalize"];
+
+fn derive_account(wallet: u64) -> AccountKey {
+    AccountKey(hash_parts(&[&wallet.to_le_bytes()]).0)
+}
+
+fn read_cpu_ns() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.tv_sec as f64 * 1e9 + time.tv_nsec as f64
+}
+
+/// Appends the wall time and the CPU time of `action` to `samples`.
+fn measure_stage<T>(samples: &mut Vec<[f64; 2]>, action: impl FnOnce() -> T) -> T {
+    let (start_cpu_ns, start) = (read_cpu_ns(), Instant::now());
+    let result = action();
+    samples.push([start.elapsed().as_nanos() as f64, read_cpu_ns() - start_cpu_ns]);
+    result
+}
+
+/// Of 1,000 payments, one creates an account and one is declined.
+fn create_payments(slot: u64, payment_count: u64, wallet_count: u64) -> Vec<Payment> {
+    let mut rng = ChaCha8Rng::seed_from_u64(slot);
+    let skews = [0.8, 1.1].map(|skew| rand_distr::Zipf::new(wallet_count as f64, skew).unwrap());
+    Vec::from_iter((0..payment_count).map(|index| {
+        // The prime scatters the busy wallets over the pages.
+        let [sender, recipient] =
+            skews.map(|skew| rng.sample(skew) as u64 * 1_000_003 % wallet_count);
+        Payment {
+            sender: derive_account(sender),
+            recipient: derive_account(if index % 1_000 == 0 { rng.random() } else { recipient }),
+            amount: if index % 1_000 == 1 { u64::MAX } else { 1 },
+            expiry_slot: slot as u32 + 14 + u32::from(index > payment_count / 8),
+            reference: Reference(rng.random()),
+            ..Payment::default()
+        }
+    }))
+}
+
+fn main() {
+    let arguments = Vec::from_iter(std::env::args().filter_map(|text| text.parse().ok()));
+    let [wallet_count, payment_count, block_count]: [u64; 3] =
+        arguments.try_into().unwrap_or([2_000_000, 200_000, 9]);
+    let encode_record =
+        |wallet| derive_account(wallet).0.into_iter().chain(1_000_000u64.to_le_bytes());
+    let accounts = Vec::from_iter((0..wallet_count).flat_map(encode_record));
+    let genesis = Genesis {
+        max_block_payments: 1 << 20,
+        account_count: wallet_count,
+        accounts_hash: hash_parts(&[&accounts]),
+        ..Genesis::without_keys(1, [(NodeIndex(0), 1)])
+    };
+    let (spec, mut genesis_samples) = (Arc::new(ChainSpec::new(genesis).unwrap()), Vec::new());
+    let [mut proposer, mut validator] = [1, 2].map(|seed| {
+        let load_state = || FinalizedState::from_genesis(&spec, &accounts[..], [seed; 32]).unwrap();
+        Ledger::new(spec.clone(), measure_stage(&mut genesis_samples, load_state))
+    });
+    let directory = tempfile::tempdir().unwrap();
+    let data = DataDirectory::open(Arc::new(RealDisk::new(directory.path())), &spec).unwrap();
+    let (mut store, mut digest) = (ChainStore::open(&data).unwrap().0, Hash::default());
+    let mut samples = STAGES.map(|_| Vec::new());
+    for slot in 1..=block_count {
+        let [arrival, build, rebuild, storing, hashing, finalization] = &mut samples;
+        let (payments, state) =
+            (create_payments(slot, payment_count, wallet_count), validator.get_reader());
+        let batches = payments.chunks(BATCH_PAYMENTS);
+        let batches = batches.map(|batch| prepare_payments(&spec.chain_id, &state, batch));
+        let batches = measure_stage(arrival, || Vec::from_iter(batches));
+        let groups = Vec::from_iter(batches.iter().map(Vec::as_slice));
+        let parent_root = proposer.get_finalized_header().compute_root();
+        let (built, _) = measure_stage(build, || {
+            proposer
+                .build_block(Slot(slot), NodeIndex(0), parent_root, usize::MAX, |_| groups.clone())
+                .unwrap()
+        });
+        let executed = measure_stage(rebuild, || {
+            validator.import_candidates(&built.block.header, &groups).unwrap()
+        });
+        assert_eq!(executed.block.payments, payments);
+        measure_stage(storing, || store.stage_block(&executed.block).unwrap());
+        let state_root =
+            measure_stage(hashing, || validator.compute_state_root(&built.root).unwrap());
+        assert_eq!(proposer.compute_state_root(&built.root), Some(state_root));
+        measure_stage(finalization, || validator.finalize_block(&built.root).unwrap());
+        proposer.finalize_block(&built.root).unwrap();
+        let file = fs::read(directory.path().join(format!("staged/{}.block", built.root))).unwrap();
+        store.discard_block(&built.root).unwrap();
+        digest = hash_parts(&[&digest.0, &built.root.0, &state_root.0, &file]);
+    }
+    let [wall_ms, cpu_ms] = genesis_samples[0].map(|time_ns| time_ns / 1e6);
+    println!("digest {digest}\ngenesis: {wall_ms:.0} ms, CPU {cpu_ms:.0} ms");
+    println!("stage        median   worst  median CPU");
+    for (name, samples) in STAGES.into_iter().zip(samples) {
+        let [wall_ns, cpu_ns] = [0, 1].map(|column| {
+            let mut values =
+                Vec::from_iter(samples.iter().map(|row| row[column] / payment_count as f64));
+            values.sort_by(f64::total_cmp);
+            values
+        });
+        let (middle, last) = (samples.len() / 2, samples.len() - 1);
+        println!(
+            "{name:<11} {:>7.0} {:>7.0} {:>11.0}",
+            wall_ns[middle], wall_ns[last], cpu_ns[middle]
+        );
+    }
+}
