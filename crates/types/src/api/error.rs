@@ -1,0 +1,99 @@
+//! Refusals, and the answer to a submission whose outcome is open.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The machine-readable cause of an error.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// 400: the body, a path segment, a query parameter or a header is invalid.
+    Malformed,
+    /// 400: the signature does not verify, or the sender key has small order.
+    BadSignature,
+    /// 404: there is no such route, finalized block or receipt.
+    NotFound,
+    /// 404: the node keeps no account index.
+    NotIndexed,
+    /// 405: the route does not support the method.
+    MethodNotAllowed,
+    /// 408: the request body did not arrive in time.
+    RequestTimeout,
+    /// 410: the node has pruned the history that the answer needs.
+    Pruned,
+    /// 413: the body or the batch exceeds its limit.
+    TooLarge,
+    /// 422: the sender's balance does not cover the amount.
+    InsufficientFunds,
+    /// 422: no future block may hold the payment.
+    Expired,
+    /// 422: `expiry_slot` is more than 150 slots ahead.
+    ExpiryTooFar,
+    /// 422: a change of the validator set is invalid, outdated, or outranked by the pending one.
+    InvalidChange,
+    /// 429: a queue, connection, stream or rate limit is reached.
+    Overloaded,
+    /// 503: the node is not ready, or has not yet fetched the history that the answer needs.
+    Syncing,
+    /// 503: the node sees no finality, so it admits no payments, and its answer may be out of date.
+    NoFinality,
+}
+
+impl ErrorCode {
+    /// The HTTP status of a response with this code.
+    pub fn to_http_status(self) -> u16 {
+        match self {
+            Self::Malformed | Self::BadSignature => 400,
+            Self::NotFound | Self::NotIndexed => 404,
+            Self::MethodNotAllowed => 405,
+            Self::RequestTimeout => 408,
+            Self::Pruned => 410,
+            Self::TooLarge => 413,
+            Self::InsufficientFunds | Self::Expired | Self::ExpiryTooFar | Self::InvalidChange => {
+                422
+            }
+            Self::Overloaded => 429,
+            Self::Syncing | Self::NoFinality => 503,
+        }
+    }
+
+    /// Whether the cause is the node's present state, so that the same request may succeed later
+    /// or at another node. Such responses have a `Retry-After` header.
+    pub fn is_retryable(self) -> bool {
+        matches!(self, Self::Overloaded | Self::Syncing | Self::NoFinality)
+    }
+}
+
+impl std::fmt::Display for ErrorCode {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// An error's code and explanation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{code}: {message}")]
+pub struct ErrorDetail {
+    /// The cause.
+    pub code: ErrorCode,
+    /// Names the offending field and value.
+    pub message: String,
+}
+
+/// The body of a 504. It has no `error` key, because an `error` means that a request had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UndecidedResponse {
+    /// Always `undecided`.
+    pub status: String,
+    /// What happened, and what to do.
+    pub message: String,
+}
+
+/// The body of every response with a 4xx or 5xx status, except 504.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ErrorResponse {
+    /// The error.
+    pub error: ErrorDetail,
+}

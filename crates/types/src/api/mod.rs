@@ -1,0 +1,15 @@
+//! The JSON bodies of the HTTP API, shared by the server and by Rust clients. Their doc comments
+//! are the descriptions in `/openapi.json`.
+
+mod chain;
+mod error;
+mod payment;
+mod status;
+
+pub use chain::{AccountResponse, BlockPayment, BlockResponse, FINALIZED_BLOCK_EVENT};
+pub use error::{ErrorCode, ErrorDetail, ErrorResponse, UndecidedResponse};
+pub use payment::{BatchItem, DeclineReason, MAX_BATCH_PAYMENTS, PaymentResponse, PaymentStatus};
+pub use status::{
+    Diagnosis, FinalizedStatus, HeadStatus, JustifiedStatus, READY_SYNC_STATE, StatusResponse,
+    SyncProgress,
+};

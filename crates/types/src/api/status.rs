@@ -1,0 +1,147 @@
+//! The status of a node.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Epoch, Hash, Height, NodeIndex, ProverProfile, Slot, text::decimal};
+
+/// The `sync_state` of a node that answers data requests.
+pub const READY_SYNC_STATE: &str = "ready";
+
+/// The fork choice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HeadStatus {
+    /// The block's slot.
+    pub slot: Slot,
+    /// The block's height.
+    pub height: Height,
+    /// The block's root.
+    pub root: Hash,
+}
+
+/// The highest justified checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct JustifiedStatus {
+    /// The slot whose votes justified it.
+    pub checkpoint_slot: Slot,
+    /// The root of its block.
+    pub root: Hash,
+}
+
+/// The highest finalized checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FinalizedStatus {
+    /// The epoch whose validators finalized it.
+    #[serde(default)]
+    #[schema(required)]
+    pub epoch: Epoch,
+    /// The slot whose votes justified it.
+    pub checkpoint_slot: Slot,
+    /// The slot of its block, which may be earlier.
+    pub slot: Slot,
+    /// The height of its block.
+    pub height: Height,
+    /// The root of its block.
+    pub root: Hash,
+}
+
+/// What a node is fetching from its peers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SyncProgress {
+    /// `headers`, `blocks`, `snapshot` or `backfill`.
+    pub stage: String,
+    /// The headers, blocks or snapshot chunks that the node has.
+    pub completed_count: u64,
+    /// The headers, blocks or snapshot chunks that the node has at the end of the stage.
+    pub total_count: u64,
+}
+
+impl SyncProgress {
+    /// Whether the node fetches only blocks below its state, which does not delay finality.
+    pub fn is_backfill(&self) -> bool {
+        self.stage == "backfill"
+    }
+}
+
+/// Why a node is not ready or not finalizing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Diagnosis {
+    /// `loading`, `clock_skew`, `clock_behind_chain`, `before_genesis`, `no_quorum_connected`,
+    /// `history_unavailable`, `catching_up`, `data_loss`, `recovering`, `no_live_quorum` or
+    /// `awaiting_finality`.
+    pub code: String,
+    /// The cause with its values, for an operator.
+    pub message: String,
+}
+
+/// The state of a node and of its chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StatusResponse {
+    /// The hash of genesis, which is part of every signed message.
+    pub chain_id: Hash,
+    /// The start of slot 0, in Unix milliseconds.
+    pub genesis_time_ms: u64,
+    /// The duration of a slot.
+    pub slot_duration_ms: u64,
+    /// The current epoch: the number of changes of the validator set.
+    #[serde(default)]
+    #[schema(required)]
+    pub epoch: Epoch,
+    /// The number of validators in that epoch.
+    pub validator_count: usize,
+    /// The number of nodes in that epoch.
+    pub node_count: usize,
+    /// The cost model of proofs.
+    #[schema(value_type = String)]
+    pub prover_profile: ProverProfile,
+    /// The node's clock, in Unix milliseconds.
+    pub time_ms: u64,
+    /// The slot on that clock.
+    pub current_slot: Slot,
+    /// `ready`, or why not: `recovering` or `syncing`.
+    pub sync_state: String,
+    /// Whether the node's clock lag exceeds 3 slots, or it has finalized nothing for 4 slots. It
+    /// then refuses the requests whose answer may be out of date.
+    #[serde(default)]
+    #[schema(required)]
+    pub is_stale: bool,
+    /// Null exactly while the node is ready, is not stale, and reaches two thirds of stake.
+    pub diagnosis: Option<Diagnosis>,
+    /// The height below which the node has pruned blocks; 0 if it has pruned none.
+    #[serde(default)]
+    #[schema(required)]
+    pub first_retained_height: Height,
+    /// Null unless the node is fetching blocks or a snapshot.
+    pub sync_progress: Option<SyncProgress>,
+    /// The fork choice.
+    pub head: HeadStatus,
+    /// The highest justified checkpoint.
+    pub justified: JustifiedStatus,
+    /// The highest finalized checkpoint.
+    pub finalized: FinalizedStatus,
+    /// The node's index; null unless it is a member in the current epoch.
+    pub node_index: Option<NodeIndex>,
+    /// Null while the node signs, otherwise `no_validators`, `recovering`, `data_loss`,
+    /// `no_quorum_connected` or `clock_skew`.
+    pub signing_blocker: Option<String>,
+    /// Null for an intact disk; otherwise `empty`, `corrupt`, `replaced` or `restored`, until the
+    /// node is ready.
+    pub data_loss: Option<String>,
+    /// The stake of the nodes that this one sees as live, in decimal.
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    pub live_stake: u64,
+    /// The stake of all validators, in decimal.
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    pub total_stake: u64,
+    /// The node's clock minus the stake-weighted median of its peers' clocks.
+    pub clock_offset_ms: i64,
+}
+
+impl StatusResponse {
+    /// Whether the node answers data requests.
+    pub fn is_ready(&self) -> bool {
+        self.sync_state == READY_SYNC_STATE
+    }
+}
