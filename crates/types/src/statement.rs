@@ -90,11 +90,14 @@ pub struct PageCursor {
     pub position: Position,
     /// The root of its block.
     pub block_root: Hash,
+    /// The `height` of a descending statement's first page. Later pages search no newer block.
+    pub first_page_height: Option<Height>,
 }
 
 impl fmt::Display for PageCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{}-{}", self.position.height, self.position.index, self.block_root)
+        write!(formatter, "{}-{}-{}", self.position.height, self.position.index, self.block_root)?;
+        self.first_page_height.map_or(Ok(()), |height| write!(formatter, "-{height}"))
     }
 }
 
@@ -102,13 +105,14 @@ impl FromStr for PageCursor {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut fields = text.splitn(3, '-');
+        let mut fields = text.splitn(4, '-');
         let mut parse_fields = || {
             let (height, index) =
                 (Height(fields.next()?.parse().ok()?), fields.next()?.parse().ok()?);
             Some(Self {
                 position: Position { height, index },
                 block_root: fields.next()?.parse().ok()?,
+                first_page_height: fields.next().map(str::parse).transpose().ok()?.map(Height),
             })
         };
         parse_fields().ok_or("expected the next_cursor of the previous page")
@@ -151,6 +155,11 @@ pub struct StatementResponse {
     pub payments: Vec<StatementEntry>,
     /// The `cursor` of the next page, valid at any node; null on the last page.
     pub next_cursor: Option<String>,
-    /// The height of the node's finalized tip. Later blocks were not searched.
+    /// The height of the node's finalized tip; with `order=desc`, at the first page. Later blocks
+    /// were not searched.
     pub height: Height,
+    /// Whether a block above `height` may be within the bounds.
+    #[serde(default)]
+    #[schema(required)]
+    pub is_open_ended: bool,
 }

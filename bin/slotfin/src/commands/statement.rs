@@ -5,7 +5,7 @@ use std::{
     process::ExitCode,
 };
 
-use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
+use jiff::{Timestamp, ZonedDateTime, civil::DateTime, tz::TimeZone};
 use slotfin_client::StatementQuery;
 use slotfin_types::{
     Height, UnixMs,
@@ -23,7 +23,8 @@ const PAGE_PAYMENT_COUNT: usize = 1_000;
 pub struct Args {
     #[command(flatten)]
     owner: Owner,
-    /// Start at this time, such as 2027-01-08 or 2027-01-08T09:00+01:00; UTC without an offset
+    /// Start at this time, such as 2027-01-08, 2027-01-08T09:00+01:00 or
+    /// 2027-01-08T09:00[Europe/Rome]; UTC without an offset or a zone
     #[arg(long = "from", value_name = "TIME", value_parser = parse_time)]
     from_time_ms: Option<UnixMs>,
     /// Stop before this time
@@ -41,7 +42,11 @@ pub struct Args {
 
 fn parse_time(text: &str) -> Result<UnixMs, jiff::Error> {
     let parse_as_utc = |_| TimeZone::UTC.to_timestamp(text.parse::<DateTime>()?);
-    let timestamp = text.parse::<Timestamp>().or_else(parse_as_utc)?;
+    let timestamp = if text.contains('[') {
+        text.parse::<ZonedDateTime>()?.timestamp()
+    } else {
+        text.parse::<Timestamp>().or_else(parse_as_utc)?
+    };
     Ok(timestamp.as_millisecond().try_into().unwrap_or(0))
 }
 
@@ -56,8 +61,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         limit: Some(PAGE_PAYMENT_COUNT),
         ..StatementQuery::default()
     };
+    let start_time_ms = Timestamp::now().as_millisecond().try_into()?;
     args.nodes.run_with_client(async |client| {
         let mut page = client.list_account_payments(account, &query).await?;
+        let has_end_passed = args.before_time_ms.is_some_and(|time_ms| time_ms <= start_time_ms);
+        anyhow::ensure!(
+            !(has_end_passed && page.is_open_ended),
+            "--before has passed by this machine's clock, but not by the node's, so later \
+             payments would be missing; correct the clock, or repeat the command later"
+        );
         let mut output = BufWriter::new(std::io::stdout().lock());
         writeln!(output, "{HEADER}")?;
         loop {
@@ -66,6 +78,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             query.cursor = page.next_cursor;
             if query.cursor.is_none() {
                 eprintln!("complete as of height {}", page.height);
+                if page.is_open_ended {
+                    eprintln!("for later payments, use --from-height {}", page.height + 1);
+                }
                 return Ok(ExitCode::SUCCESS);
             }
             page = client.list_account_payments(account, &query).await?;
@@ -88,4 +103,23 @@ fn write_row(output: &mut impl Write, entry: &StatementEntry) -> anyhow::Result<
         output,
         "{time:.3},{height},{direction},{status},{amount},{change},{counterparty},{address},{reference},{id}"
     )?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_named_zone_sets_the_offset_or_is_refused() {
+        for (text, expected) in [
+            ("2027-01-08T09:00[Europe/Rome]", "2027-01-08T08:00Z"),
+            ("2027-07-08[Europe/Rome]", "2027-07-07T22:00"),
+            ("2027-01-08T09:00+01:00[Europe/Rome]", "2027-01-08T08:00Z"),
+        ] {
+            assert_eq!(parse_time(text).unwrap(), parse_time(expected).unwrap(), "{text}");
+        }
+        for text in ["2027-01-08T09:00[Europe/Roma]", "2027-01-08T09:00+05:00[Europe/Rome]"] {
+            assert!(parse_time(text).is_err(), "{text}");
+        }
+    }
 }

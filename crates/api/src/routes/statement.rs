@@ -1,10 +1,10 @@
 //! An account's debits and credits.
 
-use std::{net::IpAddr, ops::Range};
+use std::{net::IpAddr, ops::Range, time::Duration};
 
 use axum::{Extension, Json, extract::State};
 use slotfin_types::{
-    AccountKey, ChainSpec, Height, UnixMs,
+    AccountKey, BlockHeader, ChainSpec, Height, MAX_CLOCK_SKEW_MS, UnixMs,
     api::{BlockPayment, ErrorCode, ErrorResponse},
     statement::{
         Direction, IncludedPayment, Order, PageCursor, PageRequest, Position, StatementEntry,
@@ -16,11 +16,13 @@ use super::DataRouteErrors;
 use crate::{
     ApiError, ApiResult, Backend,
     parameters::{PathSegment, QueryParameters},
-    state::SharedState,
+    state::{ApiState, SharedState},
 };
 
 const DEFAULT_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 1_000;
+/// Below the clients' request timeout of 5 s.
+const LAST_BLOCK_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A page of the payments from and to an account.
 ///
@@ -36,7 +38,7 @@ const MAX_LIMIT: usize = 1_000;
         ("order" = inline(Option<Order>), Query, description = "The default is `asc`."),
         ("limit" = Option<u32>, Query, minimum = 1, maximum = 1000,
             description = "The size of a page. The default is 100."),
-        ("cursor" = Option<String>, Query, pattern = "^[0-9]{1,19}-[0-9]{1,9}-[0-9a-f]{64}$",
+        ("cursor" = Option<String>, Query, pattern = "^[0-9]{1,19}-[0-9]{1,9}-[0-9a-f]{64}(-[0-9]{1,19})?$",
             description = "The `next_cursor` of the previous page."),
     ),
     responses(
@@ -60,20 +62,31 @@ pub(super) async fn get_statement(
             format!("limit is {limit}, expected 1 to {MAX_LIMIT}"),
         ));
     }
+    let (bounds, cursor) =
+        (Bounds::from_query(&query)?, query.parse_value::<PageCursor>("cursor")?);
+    let first_page_height = cursor.and_then(|cursor| cursor.first_page_height);
     state.check_ready()?;
-    let (freshness, tip_height, backend) =
-        (state.check_current(), state.get_tip().height, state.backend.clone());
+    if first_page_height.is_none() {
+        wait_for_last_block(&state, &bounds).await?;
+    }
+    let (freshness, tip, backend) = (state.check_current(), state.get_tip(), state.backend.clone());
     let read_page = move || {
-        let mut positions = resolve_positions(&*backend, &query, order, tip_height)?;
-        if positions.end > (tip_height + 1).into() {
+        let mut positions = resolve_positions(&*backend, &bounds, cursor, order, tip.height)?;
+        let last_header = match first_page_height {
+            Some(height) if height < tip.height => backend.read_header(height)?,
+            _ => tip,
+        };
+        let is_open_ended = bounds.is_open_after(backend.get_spec(), &last_header);
+        if is_open_ended && positions.end > (tip.height + 1).into() {
             freshness?;
-            positions.end = (tip_height + 1).into();
         }
+        positions.end = positions.end.min((tip.height + 1).into());
         let page =
             backend.read_statement_page(&PageRequest { account, positions, order, limit })?;
-        let next_cursor = page.payments.last().filter(|_| !page.is_last).map(|last| {
-            let position = Position { height: last.header.height, index: last.index };
-            PageCursor { position, block_root: last.header.compute_root() }.to_string()
+        let next_cursor = page.payments.last().filter(|_| !page.is_last).map(|last| PageCursor {
+            position: Position { height: last.header.height, index: last.index },
+            block_root: last.header.compute_root(),
+            first_page_height: (order == Order::Descending).then_some(last_header.height),
         });
         let payments = page
             .payments
@@ -81,41 +94,95 @@ pub(super) async fn get_statement(
             .map(|included| describe_entry(backend.get_spec(), account, included));
         Ok(Json(StatementResponse {
             payments: payments.collect(),
-            next_cursor,
-            height: tip_height,
+            next_cursor: next_cursor.map(|cursor| cursor.to_string()),
+            height: last_header.height,
+            is_open_ended,
         }))
     };
     state.statements.run_read(client, read_page).await
 }
 
-fn parse_bound(query: &QueryParameters, name: &str) -> ApiResult<Option<u64>> {
-    let convert = |value: i64| {
-        let refuse = |_| {
-            ApiError::new(ErrorCode::Malformed, format!("{name} is {value}, expected at least 0"))
-        };
-        value.try_into().map_err(refuse)
-    };
-    query.parse_value(name)?.map(convert).transpose()
+/// The bounds of a statement. An absent one is 0 or `u64::MAX`.
+struct Bounds {
+    heights: Range<u64>,
+    times_ms: Range<UnixMs>,
 }
 
-/// The positions that all bounds of `query` allow. They end above the tip if later blocks may match.
+impl Bounds {
+    fn from_query(query: &QueryParameters) -> ApiResult<Self> {
+        Ok(Self {
+            heights: parse_range(query, "from_height", "before_height")?,
+            times_ms: parse_range(query, "from_time_ms", "before_time_ms")?,
+        })
+    }
+
+    /// Whether a block after `header` may be below both upper bounds.
+    fn is_open_after(&self, spec: &ChainSpec, header: &BlockHeader) -> bool {
+        header.height.0 + 1 < self.heights.end
+            && spec.clock.get_slot_start(header.slot + 1) < self.times_ms.end
+    }
+}
+
+fn parse_range(query: &QueryParameters, start_name: &str, end_name: &str) -> ApiResult<Range<u64>> {
+    let refuse = |message| ApiError::new(ErrorCode::Malformed, message);
+    let parse_bound = |name, default| match query.parse_value::<i64>(name)? {
+        Some(value @ ..0) => Err(refuse(format!("{name} is {value}, expected at least 0"))),
+        value => Ok(value.map_or(default, i64::unsigned_abs)),
+    };
+    let (start, end) = (parse_bound(start_name, 0)?, parse_bound(end_name, u64::MAX)?);
+    if start > end {
+        return Err(refuse(format!(
+            "{start_name} is {start}, expected at most {end_name} ({end})"
+        )));
+    }
+    Ok(start..end)
+}
+
+/// Waits for the last block below an upper bound that has passed, or may have by another clock or
+/// at another node. The statement that starts at that bound would omit the block too.
+async fn wait_for_last_block(state: &ApiState, bounds: &Bounds) -> ApiResult<()> {
+    let (spec, mut changes) = (state.backend.get_spec(), state.subscribe_changes());
+    let latest_time_ms = state.backend.get_time_ms() + MAX_CLOCK_SKEW_MS;
+    let tip = state.get_tip();
+    let highest_height = tip.height.0 + (spec.clock.get_slot(latest_time_ms) - tip.slot.0).0;
+    let bound = if bounds.times_ms.end <= latest_time_ms {
+        format!("before_time_ms {}", bounds.times_ms.end)
+    } else if bounds.heights.end <= highest_height + 1 {
+        format!("before_height {}", bounds.heights.end)
+    } else {
+        return Ok(());
+    };
+    let wait = async {
+        while bounds.is_open_after(spec, &state.get_tip()) {
+            state.check_current()?;
+            let _ = changes.changed().await;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(LAST_BLOCK_TIMEOUT, wait).await.map_err(|_| {
+        let message = format!("the last block below {bound} is not finalized yet");
+        ApiError::new(ErrorCode::Syncing, message)
+    })?
+}
+
+/// The positions that `bounds` and `cursor` allow. They may end above the tip.
 fn resolve_positions(
     backend: &dyn Backend,
-    query: &QueryParameters,
+    bounds: &Bounds,
+    cursor: Option<PageCursor>,
     order: Order,
     tip_height: Height,
 ) -> ApiResult<Range<Position>> {
-    let mut start = Height(parse_bound(query, "from_height")?.unwrap_or(0).max(1));
-    let mut end = Height(parse_bound(query, "before_height")?.unwrap_or(u64::MAX));
-    if let Some(time_ms) = parse_bound(query, "from_time_ms")? {
-        start = start
-            .max(find_first_height_at(backend, time_ms, tip_height)?.unwrap_or(tip_height + 1));
+    let (mut start, mut end) = (Height(bounds.heights.start.max(1)), Height(bounds.heights.end));
+    let find_height = |time_ms| find_first_height_at(backend, time_ms, tip_height);
+    if bounds.times_ms.start > 0 {
+        start = start.max(find_height(bounds.times_ms.start)?.unwrap_or(tip_height + 1));
     }
-    if let Some(time_ms) = parse_bound(query, "before_time_ms")? {
-        end = end.min(find_first_height_at(backend, time_ms, tip_height)?.unwrap_or(end));
+    if bounds.times_ms.end < u64::MAX {
+        end = end.min(find_height(bounds.times_ms.end)?.unwrap_or(end));
     }
     let (start, end) = (Position::from(start), Position::from(end));
-    let Some(PageCursor { position, block_root }) = query.parse_value("cursor")? else {
+    let Some(PageCursor { position, block_root, .. }) = cursor else {
         return Ok(start..end);
     };
     if backend.read_header(position.height)?.compute_root() != block_root {

@@ -77,3 +77,45 @@ async fn a_page_that_could_be_wrong_is_refused() {
         assert_error(server.get(&format_path(query)).await, status, code, &[]).await;
     }
 }
+
+#[tokio::test]
+async fn an_upper_bound_that_may_have_passed_waits_for_its_last_block() {
+    // The tip has slot 10, and the next block has slot 12 and the time 144,000.
+    for query in ["from_height=5&before_time_ms=144001", "from_height=5&before_height=7"] {
+        let server = start_server_with_chain();
+        server.node.state.lock().time_ms = 144_002;
+        let finalize_later = async {
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            server.node.finalize_block(vec![create_payment(61, 0)]);
+        };
+        let (amounts, ()) = tokio::join!(read_amounts(&server, query), finalize_later);
+        assert_eq!(amounts, [51, 52, 61], "{query}");
+    }
+    let server = start_server_with_chain();
+    server.node.state.lock().time_ms = 144_002;
+    assert_eq!(read_amounts(&server, "from_height=5&before_time_ms=132000").await, [51, 52]);
+    let response = server.get(&format_path("before_time_ms=132001")).await;
+    assert_error(response, 503, ErrorCode::Syncing, &["before_time_ms"]).await;
+}
+
+#[tokio::test]
+async fn a_descending_statement_keeps_the_height_of_its_first_page() {
+    let server = start_server_with_chain();
+    let mut cursor = String::new();
+    for _ in 0..3 {
+        let page = server.get_json(&format_path(&format!("order=desc&limit=4{cursor}"))).await;
+        assert_eq!(page["height"], 5);
+        cursor = format!("&cursor={}", page["next_cursor"].as_str().unwrap_or_default());
+        server.node.finalize_block(vec![create_payment(61, 0)]);
+    }
+}
+
+#[tokio::test]
+async fn a_reversed_range_is_refused() {
+    let server = start_server_with_chain();
+    for query in ["from_height=3&before_height=2", "from_time_ms=9&before_time_ms=8"] {
+        let response = server.get(&format_path(query)).await;
+        assert_error(response, 400, ErrorCode::Malformed, &["from_", "before_"]).await;
+    }
+    assert!(read_amounts(&server, "from_height=3&before_height=3").await.is_empty());
+}
