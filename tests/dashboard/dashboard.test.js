@@ -136,8 +136,18 @@ describe("dashboard", () => {
   test("says that no payment was found for a mistyped id", async () => {
     await submitQuery(`${"0".repeat(63)}1`);
     await waitForText("#lookup-result", /No payment with this id was found.*expired after slot 0/);
-    await submitQuery("ab".repeat(32));
+    const { current_slot } = await devnet.fetchJson("/v1/status");
+    await submitQuery((current_slot + 100).toString(16).padStart(8, "0") + "ab".repeat(28));
     await waitForText("#lookup-result", /No payment with this id was found.*can still be included/);
+  });
+
+  test("shows the hex key of an emptied account as an account", async () => {
+    const [{ sender }] = (await waitForNonEmptyBlock()).payments;
+    await editResponses(`/v1/accounts/${sender}`, (account) => {
+      account.balance = "0";
+    });
+    await submitQuery(sender);
+    await waitForText("#lookup-result", "Accountbalance0");
   });
 
   test("reports a look-up's timeout, then updates the result without input", async () => {
@@ -204,6 +214,27 @@ describe("dashboard", () => {
     );
   });
 
+  test("shows the chain's block for a slot that its node missed", async () => {
+    await editResponses("/v1/slots", ({ slots }) => {
+      for (const record of slots) Object.assign(record, { proposer: null, finalized_ms: null });
+    });
+    await waitForText(
+      "#timeline-title",
+      /payments, proposed by node \d; this node missed the slot/,
+    );
+    await page.locator("#history .missed").first().waitFor();
+  });
+
+  test("does not blame its own node for a stall of all nodes in a later epoch", async () => {
+    await editResponses("/v1/status", (status) => {
+      status.current_slot += 10;
+    });
+    await editResponses("/v1/peers", ({ peers }) => {
+      for (const peer of peers) peer.finalized_round += 2 ** 32;
+    });
+    await waitForText("#banner", /Finality is stalled: (?!this node is behind)/);
+  });
+
   test("names its own slow prover", async () => {
     await editResponses("/v1/aggregation", (report) => {
       report.job_time_percent = 450;
@@ -248,6 +279,23 @@ describe("dashboard", () => {
     await waitForText("#validator-summary", "Change ababababab awaits acceptances");
     await waitForText("#validators tr", /node-0.*leaves/);
     await waitForText("#validators tr", "<b>east</b>joins: 25.0%");
+  });
+
+  test("shows a completed change, and a retired node as retired", async () => {
+    await editResponses("/v1/validators", (body) => {
+      const [first, ...others] = body.current_set.nodes;
+      const nodes = [...others, { ...first, node: 9, name: "west" }];
+      const previous_set = { ...body.current_set, nodes };
+      body.last_change = { id: "cd".repeat(32), height: 7, slot: 8, previous_set };
+    });
+    await editResponses("/v1/peers", ({ peers }) => {
+      const retired = { node: 9, name: null, former_name: "west", stake: "0" };
+      peers.push({ ...peers[0], ...retired, is_reachable: false, is_live: false });
+    });
+    await waitForText("#validator-summary", "change cdcdcdcdcd took effect at height 7");
+    await waitForText("#validators tr", /node-0.*joined/);
+    await waitForText("#validators tr", "westleft");
+    await waitForText('#peers li[data-severity="inactive"]', /west.*retired/);
   });
 
   test("fits a narrow screen", async () => {

@@ -16,6 +16,11 @@ export function isSlowProver({ job_time_percent }) {
   return job_time_percent >= SLOW_PROVER_PERCENT;
 }
 
+/** The upper 32 bits of a round are its epoch. @param {Peer} peer */
+export function getFinalizedSlot(peer) {
+  return Math.floor((peer.finalized_round % 2 ** 32) / 2);
+}
+
 /**
  * The stake that counts toward the quorum. Without a reachable quorum no node is live, so the
  * reachable stake is the informative figure then.
@@ -89,8 +94,8 @@ function diagnoseNode(snapshot) {
 /** The first step that failed in the last slot although a quorum is live. @param {Snapshot} snapshot */
 function findFailedStep({ status, slots, peers }) {
   const record = slots.findLast(({ slot }) => slot < status.current_slot);
-  const recentRound = 2 * (status.current_slot - MAX_LAG_SLOTS);
-  if (peers.some((peer) => peer.is_live && peer.finalized_round >= recentRound)) {
+  const recentSlot = status.current_slot - MAX_LAG_SLOTS;
+  if (peers.some((peer) => peer.is_live && getFinalizedSlot(peer) >= recentSlot)) {
     return "this node is behind its peers";
   }
   if (record?.justified_ms != null) return "checkpoints are justified but not confirmed";

@@ -9,12 +9,12 @@ const BAR_WIDTH_FRACTION = 0.78;
 
 /**
  * @param {(timeMs: number) => number} toY @param {number} x @param {number} width
- * @param {SlotRecord} record
+ * @param {SlotRecord} record @param {BlockHeader | undefined} block The slot's finalized block.
  */
-function drawSlot(toY, x, width, record) {
-  const { slot, payment_count, voted_ms, justified_ms, finalized_ms } = record;
+function drawSlot(toY, x, width, record, block) {
+  const { slot, voted_ms, justified_ms, finalized_ms } = record;
   const segments = {
-    failed: finalized_ms === null ? Infinity : null,
+    [block ? "missed" : "failed"]: finalized_ms === null ? Infinity : null,
     confirm: finalized_ms,
     leaf: justified_ms,
     other: voted_ms,
@@ -24,8 +24,9 @@ function drawSlot(toY, x, width, record) {
     const y = toY(timeMs);
     return [createSvg("rect", { class: `bar ${className}`, x, y, width, height: BOTTOM - y })];
   });
-  const outcome = finalized_ms === null ? "not finalized" : `finalized at ${finalized_ms} ms`;
-  const tooltip = `Slot ${slot}: ${formatCount(payment_count)} payments, ${outcome}`;
+  const failure = block ? "finalized without this node" : "not finalized at this node";
+  const outcome = finalized_ms === null ? failure : `finalized at ${finalized_ms} ms`;
+  const tooltip = `Slot ${slot}: ${formatCount((block ?? record).payment_count)} payments, ${outcome}`;
   const group = createSvg("g", {}, createSvg("title", {}, tooltip), ...bars);
   if (slot % LABEL_PERIOD_SLOTS === 0) {
     const position = { x: x + width, y: HEIGHT - 4, "text-anchor": "end" };
@@ -35,7 +36,7 @@ function drawSlot(toY, x, width, record) {
 }
 
 /** @param {Snapshot} snapshot */
-export function renderHistory({ status, slots }) {
+export function renderHistory({ status, slots, blocks }) {
   const chart = findElement("#history");
   // The chart takes its card's width, so that a narrow screen shows every slot without scrolling.
   const width = chart.clientWidth;
@@ -66,6 +67,7 @@ export function renderHistory({ status, slots }) {
         LEFT + (record.slot - firstSlot) * columnWidth,
         BAR_WIDTH_FRACTION * columnWidth,
         record,
+        blocks.find(({ slot }) => slot === record.slot),
       ),
     ),
   );

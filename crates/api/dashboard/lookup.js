@@ -6,6 +6,7 @@ import { createHtml, findElement, formatCount, formatIdentifier } from "./dom.js
 
 const POLL_PERIOD_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
+const MAX_EXPIRY_SLOTS = 150;
 /** The fields whose value is itself a query. */
 const LINKED_FIELDS = ["sender", "recipient", "height"];
 /** The error codes that a repeated request would get again. */
@@ -87,7 +88,7 @@ function describeMissingPayment({ status, expiry_slot }) {
     status === "expired"
       ? `the payment expired after slot ${formatCount(expiry_slot)} and moved no money`
       : `the payment can still be included until slot ${formatCount(expiry_slot)}`;
-  const note = `Check the id. If it is correct, ${outlook}. As an account, it has a balance of 0.`;
+  const note = `Check the id. If it is correct, ${outlook}.`;
   const elements = [
     createHeadline("warning", "No payment with this id was found"),
     createHtml("p", { class: "note" }, note),
@@ -108,8 +109,12 @@ async function resolveQuery(query) {
     const text = "pending: held by this node or in an unfinalized block";
     return { elements: [createHeadline("warning", text)], isFinal: false };
   }
-  const account = await fetchAccount();
-  return account.balance === "0" ? describeMissingPayment(payment) : describeAccount(account);
+  // An id starts with its expiry slot. Hardly any key starts with a slot that a payment can have.
+  const [account, status] = await Promise.all([fetchAccount(), fetchJson("v1/status")]);
+  const isPossibleId = payment.expiry_slot <= status.current_slot + MAX_EXPIRY_SLOTS;
+  return isPossibleId && account.balance === "0"
+    ? describeMissingPayment(payment)
+    : describeAccount(account);
 }
 
 /** @param {Error} error @returns {LookupResult} */

@@ -6,12 +6,14 @@ import { renderHistory } from "./history.js";
 import { attachLookupForm } from "./lookup.js";
 import { MetricsWindow } from "./metrics.js";
 import { renderPeers } from "./peers.js";
-import { renderTiles, THROUGHPUT_SLOT_COUNT } from "./tiles.js";
+import { renderTiles } from "./tiles.js";
 import { attachTimelineControls, renderTimeline } from "./timeline.js";
 import { pollValidators } from "./validators.js";
 
 const POLL_PERIOD_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
+/** As many as the node has slot records. */
+const RECENT_BLOCK_COUNT = 64;
 
 const metrics = new MetricsWindow();
 /** @type {BlockHeader[]} */
@@ -24,19 +26,32 @@ async function fetchText(path) {
   return response.text();
 }
 
+/** @param {number} tipHeight @param {number} count @returns {Promise<BlockHeader[]>} */
+async function fetchHeaders(tipHeight, count) {
+  const length = Math.min(count, RECENT_BLOCK_COUNT, tipHeight + 1);
+  const requests = Array.from({ length }, async (_, index) =>
+    JSON.parse(await fetchText(`v1/blocks/${tipHeight - index}?payments=false`)),
+  );
+  // Older blocks may be pruned, or not yet backfilled.
+  const headers = await Promise.all(requests.map((request) => request.catch(() => null)));
+  return headers.includes(null) ? headers.slice(0, headers.indexOf(null)) : headers;
+}
+
 /**
- * Slot records lack the blocks from while the node was down or cut off, so rates use the chain.
+ * Slot records lack the blocks from while the node was down or cut off, which the chain has.
  * @param {NodeStatus} status
  */
 async function fetchRecentBlocks({ finalized, sync_state }) {
   if (sync_state !== "ready") return [];
-  if (cachedBlocks[0]?.root !== finalized.root) {
-    const length = Math.min(THROUGHPUT_SLOT_COUNT, finalized.height + 1);
-    const requests = Array.from({ length }, async (_, index) =>
-      JSON.parse(await fetchText(`v1/blocks/${finalized.height - index}?payments=false`)),
-    );
-    cachedBlocks = await Promise.all(requests).catch(() => []);
-  }
+  const [newest] = cachedBlocks;
+  if (newest?.root === finalized.root) return cachedBlocks;
+  const added = newest
+    ? await fetchHeaders(finalized.height, finalized.height - newest.height)
+    : [];
+  cachedBlocks =
+    newest && added.at(-1)?.parent_root === newest.root
+      ? [...added, ...cachedBlocks].slice(0, RECENT_BLOCK_COUNT)
+      : await fetchHeaders(finalized.height, RECENT_BLOCK_COUNT);
   return cachedBlocks;
 }
 

@@ -1,24 +1,25 @@
 // The live stake against the quorum, and the state of each node.
 
-import { isSlowProver, measureParticipation } from "./diagnosis.js";
+import { getFinalizedSlot, isSlowProver, measureParticipation } from "./diagnosis.js";
 import { createHtml, findElement, formatIdentifier, formatStakeShare } from "./dom.js";
 
 /** @typedef {{name: string, stake: string, severity: Severity, state: string, tooltip: string}} Entry */
 
-const SEVERITY_ORDER = ["critical", "warning", "healthy"];
+const SEVERITY_ORDER = ["critical", "warning", "healthy", "inactive"];
 
 /** @param {Peer} peer @returns {Entry} */
 function describePeer(peer) {
   const entry = {
-    name: peer.name ?? `observer ${peer.node}`,
+    name: peer.name ?? peer.former_name ?? `node ${peer.node}`,
     stake: peer.stake,
     tooltip:
-      `Node ${peer.node}: finalized slot ${Math.floor((peer.finalized_round % 2 ** 32) / 2)}, ` +
+      `Node ${peer.node}: finalized slot ${getFinalizedSlot(peer)}, ` +
       `clock offset ${peer.clock_offset_ms} ms, proving time ${peer.job_time_percent}% of the model`,
   };
+  if (peer.name === null)
+    return { ...entry, severity: "inactive", state: peer.former_name ? "retired" : "not a member" };
   if (!peer.is_reachable) return { ...entry, severity: "critical", state: "unreachable" };
-  if (!peer.is_live && peer.stake !== "0")
-    return { ...entry, severity: "warning", state: "not voting" };
+  if (!peer.is_live) return { ...entry, severity: "warning", state: "not voting" };
   if (isSlowProver(peer)) return { ...entry, severity: "warning", state: "slow prover" };
   return { ...entry, severity: "healthy", state: `round trip ${peer.round_trip_ms} ms` };
 }

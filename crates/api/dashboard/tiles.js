@@ -4,7 +4,7 @@ import { createHtml, findElement, formatCount, formatIdentifier } from "./dom.js
 
 /** @import { MetricsWindow } from "./metrics.js" */
 
-export const THROUGHPUT_SLOT_COUNT = 5;
+const THROUGHPUT_SLOT_COUNT = 5;
 
 /** @param {string} id @param {string} title @param {string} value @param {string} note */
 function createTile(id, title, value, note) {
@@ -51,7 +51,7 @@ function createLatencyTile(metrics) {
 
 /** @param {Snapshot} snapshot */
 function createThroughputTile({ status, blocks }) {
-  if (blocks.length === 0)
+  if (blocks.length < Math.min(THROUGHPUT_SLOT_COUNT, status.finalized.height + 1))
     return createTile("throughput", "Throughput", "–", "no blocks available");
   // The previous slot may still be finalized by this slot's vote, so it counts only once it is.
   const lastSlot = Math.max(status.finalized.checkpoint_slot, status.current_slot - 2, 1);

@@ -27,7 +27,7 @@ const [JOBS_TOP, PLAN_HEADING_TOP, PLAN_TOP] = [100, 124, 148];
 const [MAX_PLAN_HEIGHT, MAX_ROW_HEIGHT, MIN_LABELED_ROW_HEIGHT] = [208, 22, 11];
 
 /** @typedef {(timeMs: number) => number} TimeScale */
-/** @typedef {{record: SlotRecord, jobs: AggregationReport["recent_jobs"], plans?: AggregationReport}} SlotView */
+/** @typedef {{record: SlotRecord, jobs: AggregationReport["recent_jobs"], plans?: AggregationReport, block?: BlockHeader}} SlotView */
 
 /** A response has only the current plans and the last jobs. @type {Map<number, SlotView>} */
 const viewsBySlot = new Map();
@@ -222,12 +222,18 @@ function renderChart({ record, jobs, plans }) {
 }
 
 /** @param {SlotView} view */
-function renderSummary({ record, jobs }) {
-  const block =
-    record.proposer === null
-      ? "no block"
-      : `${formatCount(record.payment_count)} payments, proposed by node ${record.proposer}`;
-  findElement("#timeline-title").textContent = `Slot ${formatCount(record.slot)}: ${block}`;
+function describeBlock({ record, block }) {
+  const { proposer, payment_count } = block ?? record;
+  if (proposer === null) return "this node has received no block";
+  const note = record.proposer === null ? "; this node missed the slot" : "";
+  return `${formatCount(payment_count)} payments, proposed by node ${proposer}${note}`;
+}
+
+/** @param {SlotView} view */
+function renderSummary(view) {
+  const { record, jobs } = view;
+  const title = `Slot ${formatCount(record.slot)}: ${describeBlock(view)}`;
+  findElement("#timeline-title").textContent = title;
   const [step] = listSteps(record);
   const stepLabel = record.finalized_ms === null ? "Slowest completed step" : "Slowest step";
   const longestJobMs = Math.max(...jobs.map((job) => job.end_ms - job.start_ms));
@@ -267,7 +273,7 @@ function renderSelectedSlot() {
 }
 
 /** Draws the paused slot, or else the last slot that has ended. @param {Snapshot} snapshot */
-export function renderTimeline({ status, slots, aggregation }) {
+export function renderTimeline({ status, slots, aggregation, blocks }) {
   if (status.chain_id !== latestStatus?.chain_id) {
     viewsBySlot.clear();
     pausedSlot = null;
@@ -280,6 +286,8 @@ export function renderTimeline({ status, slots, aggregation }) {
       record,
       jobs: retained && retained.jobs.length > jobs.length ? retained.jobs : jobs,
       plans: aggregation.slot === record.slot ? aggregation : retained?.plans,
+      block:
+        blocks.find(({ slot, height }) => slot === record.slot && height > 0) ?? retained?.block,
     });
   }
   for (const slot of viewsBySlot.keys()) {

@@ -1,6 +1,6 @@
 // The fields of the API's responses that the dashboard reads. Only the type checker uses this file.
 
-type Severity = "healthy" | "warning" | "critical";
+type Severity = "healthy" | "warning" | "critical" | "inactive";
 
 interface NodeStatus {
   chain_id: string;
@@ -40,6 +40,7 @@ interface SlotRecord {
 interface Peer {
   node: number;
   name: string | null;
+  former_name: string | null;
   stake: string;
   is_reachable: boolean;
   is_live: boolean;
@@ -71,7 +72,10 @@ interface AggregationReport {
 
 interface BlockHeader {
   slot: number;
+  height: number;
   root: string;
+  parent_root: string;
+  proposer: number;
   payment_count: number;
 }
 
@@ -107,6 +111,19 @@ interface PendingChange {
   expiry_slot: number;
   is_accepted: boolean;
   next_set: SetSummary;
+}
+
+interface CompletedChange {
+  id: string;
+  height: number;
+  slot: number;
+  previous_set: SetSummary;
+}
+
+interface Validators {
+  current_set: SetSummary;
+  pending_change: PendingChange | null;
+  last_change: CompletedChange | null;
 }
 
 interface Snapshot {

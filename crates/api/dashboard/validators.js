@@ -1,4 +1,4 @@
-// The current validator set, and what a pending change does to each node.
+// The current validator set, and what the last and the pending change do to each node.
 
 import { createHtml, findElement, formatCount } from "./dom.js";
 
@@ -16,51 +16,68 @@ function describeWeight(member, set) {
   return `${percent.toFixed(1)}%, ${formatCount(member.validator_count)} validators`;
 }
 
-/** @param {Member | undefined} member @param {Member | undefined} next @param {SetSummary} nextSet */
-function describeUpdate(member, next, nextSet) {
-  if (!next) return "leaves";
-  const hasNewKeys =
-    member?.identity !== next.identity || member.operator_key !== next.operator_key;
-  const action = member ? (hasNewKeys ? "replaces keys" : "stays") : "joins";
-  return `${action}: ${describeWeight(next, nextSet)}`;
+/**
+ * @param {Member | undefined} member @param {Member | undefined} next
+ * @param {string[]} verbs For a node that leaves, joins, replaces keys or stays.
+ */
+function selectVerb(member, next, [leave, join, rotate, stay]) {
+  if (!next) return member ? leave : "";
+  if (!member) return join;
+  const hasNewKeys = member.identity !== next.identity || member.operator_key !== next.operator_key;
+  return hasNewKeys ? rotate : stay;
 }
 
-/** @param {SetSummary} current @param {PendingChange} pending */
-function describeChange(current, { id, expiry_slot, is_accepted, next_set }) {
-  const parameters = Object.entries(next_set.parameters)
-    .filter(([name, value]) => current.parameters[name] !== value)
-    .map(([name, value]) => `, ${name} ${formatCount(value)}`);
-  const state = is_accepted ? "is accepted and awaits its block" : "awaits acceptances";
-  return (
-    `Change ${id.slice(0, 10)} ${state} until slot ${formatCount(expiry_slot)}. ` +
-    `It leads to ${describeSet(next_set)}${parameters.join("")}.`
-  );
+/** @param {SetSummary} set @param {SetSummary} nextSet */
+function listNewParameters(set, nextSet) {
+  return Object.entries(nextSet.parameters)
+    .filter(([name, value]) => set.parameters[name] !== value)
+    .map(([name, value]) => `, ${name} ${formatCount(value)}`)
+    .join("");
 }
 
-/** @param {string} tag @param {string[]} texts */
+/** @param {Validators} validators */
+function describeChanges({ current_set: current, pending_change: pending, last_change: last }) {
+  const completed = last
+    ? `${listNewParameters(last.previous_set, current)}, since change ${last.id.slice(0, 10)} ` +
+      `took effect at height ${formatCount(last.height)} in slot ${formatCount(last.slot)}`
+    : "";
+  const state = pending?.is_accepted ? "is accepted and awaits its block" : "awaits acceptances";
+  const next = pending
+    ? `Change ${pending.id.slice(0, 10)} ${state} until slot ${formatCount(pending.expiry_slot)}. ` +
+      `It leads to ${describeSet(pending.next_set)}${listNewParameters(current, pending.next_set)}.`
+    : "No change is pending.";
+  return `Now ${describeSet(current)}${completed}. ${next}`;
+}
+
+/** @param {string} tag @param {(string | null)[]} texts A null is a column that is not shown. */
 function createRow(tag, texts) {
-  return createHtml("tr", {}, ...texts.map((text) => createHtml(tag, {}, text)));
+  const cells = texts.flatMap((text) => (text === null ? [] : [createHtml(tag, {}, text)]));
+  return createHtml("tr", {}, ...cells);
 }
 
-/** @param {{current_set: SetSummary, pending_change: PendingChange | null}} response */
-function renderValidators({ current_set: current, pending_change: pending }) {
-  const change = pending ? describeChange(current, pending) : "No change is pending.";
-  findElement("#validator-summary").textContent = `Now ${describeSet(current)}. ${change}`;
-  const [members, nextMembers] = [current.nodes, pending?.next_set.nodes ?? []].map(
-    (nodes) => new Map(nodes.map((member) => [member.node, member])),
+/** @param {Validators} validators */
+function renderValidators(validators) {
+  const { current_set: current, pending_change: pending, last_change: last } = validators;
+  findElement("#validator-summary").textContent = describeChanges(validators);
+  const sets = [last?.previous_set, current, pending?.next_set].map(
+    (set) => new Map(set?.nodes.map((member) => [member.node, member])),
   );
-  const rows = [...new Map([...members, ...nextMembers]).values()].map(({ node, name }) => {
-    const member = members.get(node);
-    const update = pending ? [describeUpdate(member, nextMembers.get(node), pending.next_set)] : [];
+  const rows = [...new Map(sets.flatMap((set) => [...set])).values()].map(({ node, name }) => {
+    const [previous, member, next] = sets.map((set) => set.get(node));
+    const nextWeight = pending && next ? `: ${describeWeight(next, pending.next_set)}` : "";
     return createRow("td", [
       `${node}`,
       name,
       member ? describeWeight(member, current) : "",
-      ...update,
+      last ? selectVerb(previous, member, ["left", "joined", "replaced keys", "stayed"]) : null,
+      pending
+        ? selectVerb(member, next, ["leaves", "joins", "replaces keys", "stays"]) + nextWeight
+        : null,
     ]);
   });
-  const headings = ["Index", "Name", "Stake", ...(pending ? ["After the change"] : [])];
-  findElement("#validators").replaceChildren(createRow("th", headings), ...rows);
+  const headings = [last ? "Last change" : null, pending ? "After the change" : null];
+  const heading = createRow("th", ["Index", "Name", "Stake", ...headings]);
+  findElement("#validators").replaceChildren(heading, ...rows);
 }
 
 export async function pollValidators() {

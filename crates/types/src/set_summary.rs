@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    ChainParameters, Epoch, Hash, Membership, NodeIdentity, NodeIndex, OperatorKey, Slot,
+    ChainParameters, Epoch, Hash, Height, Membership, NodeIdentity, NodeIndex, OperatorKey, Slot,
     ValidatorSet, text::decimal,
 };
 
@@ -86,11 +86,26 @@ pub struct PendingChange {
     pub next_set: SetSummary,
 }
 
-/// The current validator set and its pending change.
+/// The change that started the current epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CompletedChange {
+    /// The change's id.
+    pub id: Hash,
+    /// The height of the block that holds it.
+    pub height: Height,
+    /// The slot of that block.
+    pub slot: Slot,
+    /// The set that it replaced.
+    pub previous_set: SetSummary,
+}
+
+/// The current validator set, with the changes before and after it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ValidatorsResponse {
     /// The set of the latest epoch that the node knows.
     pub current_set: SetSummary,
     /// Null without a pending change.
     pub pending_change: Option<PendingChange>,
+    /// Null in epoch 0.
+    pub last_change: Option<CompletedChange>,
 }

@@ -193,6 +193,13 @@ impl Timeline {
         (0..self.nodes.len() as u32).map(NodeIndex)
     }
 
+    /// The time for which `node` has stake.
+    pub fn get_membership_span(&self, node: NodeIndex) -> Range<UnixMs> {
+        let epochs = self.epochs.iter().filter(|epoch| epoch.node_stakes[node.to_usize()] > 0);
+        let spans = epochs.map(|epoch| epoch.span.clone());
+        spans.reduce(|first, last| first.start..last.end).unwrap_or_default()
+    }
+
     /// Whether the distinct `nodes` hold more than a third of stake in some epoch.
     pub fn exceeds_one_third(&self, nodes: impl Iterator<Item = NodeIndex>) -> bool {
         let nodes: Vec<_> = nodes.collect();

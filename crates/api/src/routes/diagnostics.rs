@@ -5,7 +5,7 @@ use serde::Serialize;
 use slotfin_aggregation::AggregationReport;
 use slotfin_replica::{Equivocation, PeerReport, SlotRecord};
 use slotfin_types::{
-    BlockHeader, BlsSignature, Hash, NodeIndex, PartialCertificate, SignedProposal, Slot,
+    BlockHeader, BlsSignature, Epoch, Hash, NodeIndex, PartialCertificate, SignedProposal, Slot,
     text::decimal,
 };
 use ssz::Encode;
@@ -25,6 +25,8 @@ struct Peer {
     report: PeerReport,
     /// The peer's name; null unless it is a member in the current epoch.
     name: Option<String>,
+    /// The peer's last name as a member; null unless a change has removed it.
+    former_name: Option<String>,
     /// The stake of the peer's validators, in decimal.
     #[serde(with = "decimal")]
     #[schema(value_type = String)]
@@ -81,11 +83,15 @@ pub(super) async fn get_slots(State(state): State<SharedState>) -> Json<SlotsRes
 #[utoipa::path(get, path = "/v1/peers", tag = "node",
     responses((status = 200, description = "The peers.", body = PeersResponse)))]
 pub(super) async fn get_peers(State(state): State<SharedState>) -> Json<PeersResponse> {
-    let spec = state.backend.get_sets().get_latest();
-    let describe_peer = |report: PeerReport| Peer {
-        name: spec.set.get_member(report.node).map(|member| member.name.clone()),
-        stake: spec.membership.get_node_stake(report.node).0,
-        report,
+    let (sets, spec) = (state.backend.get_sets(), state.backend.get_sets().get_latest());
+    let describe_peer = |report: PeerReport| {
+        let get_name = |epoch| {
+            Some(sets.get_for_epoch(Epoch(epoch))?.set.get_member(report.node)?.name.clone())
+        };
+        let name = get_name(spec.epoch.0);
+        let former_name = name.is_none().then(|| (0..spec.epoch.0).rev().find_map(get_name));
+        let stake = spec.membership.get_node_stake(report.node).0;
+        Peer { name, former_name: former_name.flatten(), stake, report }
     };
     let peers = state.backend.get_peer_reports().into_iter().map(describe_peer).collect();
     Json(PeersResponse { peers })

@@ -5,9 +5,9 @@ use std::net::IpAddr;
 use axum::{Extension, Json, extract::State, response::Response};
 use bytes::Bytes;
 use slotfin_types::{
-    ApprovedChange, Epoch, Handover, SignedChange,
+    ApprovedChange, ChainSpec, Epoch, Handover, SignedChange,
     api::{ErrorCode, ErrorResponse},
-    set_summary::{PendingChange, SetSummary, ValidatorsResponse},
+    set_summary::{CompletedChange, PendingChange, SetSummary, ValidatorsResponse},
 };
 
 use super::{DataRouteErrors, submission::parse_body};
@@ -22,6 +22,17 @@ fn describe_change(backend: &dyn Backend, approved: &ApprovedChange) -> PendingC
         next_node_index: backend.holds_keys(next_set).then(|| backend.get_node_index()),
         next_set: SetSummary::new(signed.change.epoch + 1, next_set),
     }
+}
+
+fn describe_last_change(backend: &dyn Backend, spec: &ChainSpec) -> Option<CompletedChange> {
+    let (handover, header) = (spec.handover.as_ref()?, spec.get_anchor_header());
+    let previous = backend.get_sets().get_for_epoch(spec.epoch - 1)?;
+    Some(CompletedChange {
+        id: handover.change.change.compute_id(),
+        height: header.height,
+        slot: header.slot,
+        previous_set: SetSummary::new(previous.epoch, &previous.set),
+    })
 }
 
 pub(super) fn parse_first_epoch(query: &QueryParameters) -> ApiResult<Epoch> {
@@ -44,6 +55,7 @@ pub(super) async fn get_validators(State(state): State<SharedState>) -> Json<Val
     Json(ValidatorsResponse {
         current_set: SetSummary::new(spec.epoch, &spec.set),
         pending_change: pending.map(|approved| describe_change(backend, &approved)),
+        last_change: describe_last_change(backend, &spec),
     })
 }
 

@@ -12,10 +12,10 @@ const MARGIN_SLOTS: u64 = 2;
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(super) struct ChangeReport {
     pub(super) epoch: Epoch,
-    approved_s: f64,
-    accepted_s: f64,
+    pub(super) approved_s: f64,
+    pub(super) accepted_s: f64,
     pub(super) handover_s: f64,
-    first_finality_s: f64,
+    pub(super) first_finality_s: f64,
     pub(super) slots_without_block: usize,
     pub(super) max_finality_interval_ms: u64,
 }

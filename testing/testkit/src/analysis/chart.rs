@@ -1,6 +1,7 @@
 //! Draws the report's charts as inline SVG on one time axis. Colors come from `report.css`.
 
 use crate::{
+    records::ChangeTimes,
     svg::{PlotArea, iter_ticks},
     timeline::Timeline,
 };
@@ -56,12 +57,17 @@ fn render_legend_entry(class: &str, label: &str) -> String {
 
 pub(super) struct Charts<'a> {
     timeline: &'a Timeline,
+    changes: &'a [ChangeTimes],
     duration_s: f64,
 }
 
 impl<'a> Charts<'a> {
-    pub(super) fn new(timeline: &'a Timeline) -> Self {
-        Self { timeline, duration_s: timeline.get_elapsed_s(timeline.run_span.end).max(1.0) }
+    pub(super) fn new(timeline: &'a Timeline, changes: &'a [ChangeTimes]) -> Self {
+        Self {
+            timeline,
+            changes,
+            duration_s: timeline.get_elapsed_s(timeline.run_span.end).max(1.0),
+        }
     }
 
     fn create_area(&self, height: f64, max_y: f64) -> PlotArea {
@@ -73,13 +79,15 @@ impl<'a> Charts<'a> {
         }
     }
 
-    /// Puts `content` over the time axis and the shading of faults and of windows without a quorum.
+    /// Puts `content` over the time axis and the shading of faults, outages and handovers.
     fn render_figure(&self, title: &str, legend: &str, area: &PlotArea, content: &str) -> String {
         let faults = self.timeline.windows.iter().map(|item| ("fault", item.start_ms, item.end_ms));
         let outages =
             self.timeline.get_outages().iter().map(|item| ("no_quorum", item.start, item.end));
+        let handovers =
+            self.changes.iter().map(|item| ("handover", item.handover_ms, item.finality_ms));
         let mut background = String::new();
-        for (class, start_ms, end_ms) in faults.chain(outages) {
+        for (class, start_ms, end_ms) in faults.chain(outages).chain(handovers) {
             let span_s = [start_ms, end_ms].map(|time_ms| self.timeline.get_elapsed_s(time_ms));
             background += &render_span(area, class, span_s.into(), (0.0, area.max_y));
         }

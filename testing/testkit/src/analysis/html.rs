@@ -95,8 +95,20 @@ fn list_bars(history: &History) -> Vec<Bar> {
     let ends = history.timeline.iter_nodes().map(|node| (node, span.end));
     for (node, time_ms) in ready.map(|status| (status.node, status.time_ms)).chain(ends) {
         let previous_ms = ready_times.insert(node, time_ms).unwrap_or(span.start);
-        if time_ms.saturating_sub(previous_ms) > MAX_READY_GAP_MS {
-            add_bar("not_ready", node.to_usize(), [previous_ms, time_ms]);
+        let membership = history.timeline.get_membership_span(node);
+        let gap_ms = [previous_ms.max(membership.start), time_ms.min(membership.end)];
+        if gap_ms[1].saturating_sub(gap_ms[0]) > MAX_READY_GAP_MS {
+            add_bar("not_ready", node.to_usize(), gap_ms);
+        }
+    }
+    for node in history.timeline.iter_nodes() {
+        let membership = history.timeline.get_membership_span(node);
+        let join_ms = if membership.is_empty() { span.end } else { membership.start };
+        if span.start < join_ms {
+            add_bar("not_yet_a_member", node.to_usize(), [span.start, join_ms]);
+        }
+        if join_ms < membership.end && membership.end < span.end {
+            add_bar("retired", node.to_usize(), [membership.end, span.end]);
         }
     }
     for window in &history.timeline.windows {
@@ -129,7 +141,7 @@ fn render_charts(history: &History, periods: &[Period]) -> String {
     let usage = history.observations.usage.iter();
     let memory = usage.map(|sample| (sample.time_ms, sample.rss_bytes / BYTES_PER_MIB));
     let memory = Series { label: "largest node", points: reduce_to_maxima(history, 2_000, memory) };
-    let charts = Charts::new(&history.timeline);
+    let charts = Charts::new(&history.timeline, &history.run.changes);
     [
         charts.render_lines("Finality latency by scheduled send time (ms)", &latencies),
         charts.render_lines("Finality lag (slots)", &list_lag_series(history)),
@@ -225,6 +237,28 @@ fn render_fault_table(report: &RunReport) -> String {
     )
 }
 
+fn render_change_table(report: &RunReport) -> String {
+    if report.changes.is_empty() {
+        return String::new();
+    }
+    let rows = report.changes.iter().map(|change| {
+        let times_s =
+            [change.approved_s, change.accepted_s, change.handover_s, change.first_finality_s];
+        format!(
+            "<tr><td>{}<td>{}<td>{}<td>{}",
+            change.epoch,
+            times_s.map(|time_s| format!("{time_s:.1} s")).join("<td>"),
+            change.slots_without_block,
+            format_seconds(Some(change.max_finality_interval_ms), "")
+        )
+    });
+    format!(
+        "<table><tr><th>Change to epoch<th>Approved<th>Accepted<th>In effect<th>First finality\
+         <th>Slots without a block<th>Longest finality gap{}</table>",
+        rows.collect::<String>()
+    )
+}
+
 pub(super) fn render_page(
     report: &RunReport,
     history: &History,
@@ -243,10 +277,11 @@ pub(super) fn render_page(
 <title>{name}: {verdict}</title>
 <style>{STYLE}</style>
 <h1>{name} <span class="{verdict}">{verdict}</span></h1>
-<p>{} nodes, {} validators, {} wallets, prover profile {}. Grey shading marks a fault, and red
-shading a window without a quorum.</p>
+<p>{} nodes, {} validators, {} wallets, prover profile {}. Grey shading marks a fault, red
+shading a window without a quorum, and green shading a handover to a new validator set.</p>
 <ul class="failed">{violations}</ul>
 <dl>{}</dl>
+{}
 {}
 {}
 {}
@@ -259,6 +294,7 @@ shading a window without a quorum.</p>
         network.profile,
         render_measures(report, history),
         render_charts(history, periods),
+        render_change_table(report),
         render_fault_table(report),
         render_attempt_table(report),
         encode_text(&serde_json::to_string_pretty(report)?)

@@ -13,7 +13,7 @@ use crate::{
         BalanceSample, BlockSample, ChainPayment, PaymentAnswer, PaymentKind, PaymentState,
         SlotSample, Submission, SubmissionOutcome,
     },
-    records::{FORMAT_VERSION, Observation, Recorder, UsageSample},
+    records::{ChangeTimes, FORMAT_VERSION, Observation, Recorder, UsageSample},
     scenario::Scenario,
 };
 
@@ -164,6 +164,28 @@ fn the_page_lists_failed_attempts_and_fault_parameters() {
         "<td>&lt;no_finality&gt;<td>28000",
         "rollback_s = 7.5",
         "p99.9 latency",
+    ] {
+        assert!(page.contains(expected), "{expected}");
+    }
+}
+
+#[test]
+fn the_page_shows_a_completed_change_and_a_retired_node() {
+    let directory = write_run(record_history, |run| {
+        let text = "name = 'change'\nseed = 1\nduration_s = 8\nload = [{ tps = 1 }]\n\
+            network = { nodes = 2, validators = 2, wallets = 2 }\n\
+            change = [{ at_s = 1, remove = 'nodes:1' }]";
+        run.scenario = Scenario::from_toml(text).unwrap();
+        let [approved_ms, accepted_ms, handover_ms, finality_ms] = [1_000, 2_000, 3_000, 5_000];
+        run.changes = vec![ChangeTimes { approved_ms, accepted_ms, handover_ms, finality_ms }];
+    });
+    check_directory(&directory, AuditLogs::Skipped).unwrap();
+    let page = std::fs::read_to_string(directory.path().join(HTML_REPORT_FILE)).unwrap();
+    for expected in [
+        "<td>1<td>1.0 s<td>2.0 s<td>3.0 s<td>5.0 s",
+        "handover: 3.0 s to 5.0 s",
+        "not_ready: 0.0 s to 5.0 s",
+        "retired: 5.0 s to 8.0 s",
     ] {
         assert!(page.contains(expected), "{expected}");
     }
