@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { type Certificate, type Handover, type Receipt, ReceiptVerifier } from "../src/index.js";
 import { hashVote } from "../src/verifier/finality-proof.js";
 import { computeBlockRoot } from "../src/verifier/hashes.js";
+import { verifyIdentitySignature } from "../src/verifier/identity-signature.js";
 import { listMutations, readFixture } from "./fixtures.js";
 
 const genesis = readFixture("version-1/genesis.json");
@@ -82,4 +83,15 @@ test("descendant headers do not let a new set certify itself", async () => {
   }
   // The same signatures count once the old set has really handed over.
   await verifier.verifyPaid(receipt);
+});
+
+test("approvals are valid exactly if the nodes accept them", () => {
+  for (const { name, signature, key, is_valid } of readFixture("identity-signatures.json")) {
+    const [signatureBytes, keyBytes] = [Buffer.from(signature, "hex"), Buffer.from(key, "hex")];
+    assert.equal(
+      verifyIdentitySignature(signatureBytes, new Uint8Array(32), keyBytes),
+      is_valid,
+      name,
+    );
+  }
 });

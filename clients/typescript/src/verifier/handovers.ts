@@ -1,11 +1,11 @@
 // Derives each epoch's validator set from the previous one and a handover proof.
 
-import { ed25519 } from "@noble/curves/ed25519.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { encodeInteger, parseHex, parseInteger } from "../hex.js";
 import type { Change, Genesis, Handover, Hex, NodeSignature, Validator } from "../types.js";
 import { getRoundEpoch, verifyFinalityProof } from "./finality-proof.js";
 import { checkHash, computeBlockRoot, hashParts, verifyBranch } from "./hashes.js";
+import { verifyIdentitySignature } from "./identity-signature.js";
 import { ValidatorSet } from "./validator-set.js";
 
 interface Member {
@@ -95,7 +95,11 @@ function computeQuorumMargin(
     const key = set.members.get(node)?.[keyName];
     if (
       !key ||
-      !ed25519.verify(parseHex("signature", signature, 64), digest, parseHex(keyName, key, 32))
+      !verifyIdentitySignature(
+        parseHex("signature", signature, 64),
+        digest,
+        parseHex(keyName, key, 32),
+      )
     )
       throw new Error(`the signature by the ${keyName} of node ${node} is invalid`);
   }
