@@ -7,8 +7,9 @@ mod support;
 use std::fs::{self, File};
 
 use serde_json::json;
-use slotfin_crypto::NodeSecrets;
+use slotfin_crypto::{NodeSecrets, verify_identity_signature};
 use slotfin_testkit::reserve_ports;
+use slotfin_types::ChangeSignature;
 use support::{
     ChildGuard, assert_output, copy_fixture, create_command, fetch_json, read_json,
     run_json_command, wait_until,
@@ -30,15 +31,12 @@ fn offline_commands_read_every_version_1_file() {
         assert_eq!(report[field], *value, "{field}");
     }
     let watermarks = "source round 10, target round 11, proposal slot 5";
-    // A version 1 directory does not record its node, and the export must be safe for either.
-    let [north_round, south_round] = ["north", "south"].map(|name| {
-        let arguments =
-            format!("watermarks export out.json --config {name}.toml --data-dir data/north");
-        assert_output(directory, &arguments, 0, watermarks);
-        let record = &read_json(directory.join("out.json"))["data"][0]["signed_attestations"][0];
-        record["target_epoch"].as_str().unwrap().parse::<u64>().unwrap()
-    });
-    assert!(north_round == 11 && south_round > 11, "{north_round}, {south_round}");
+    // A version 1 directory does not record its node, so its last proposal identifies it.
+    let export = "watermarks export out.json --data-dir data/north --config";
+    assert_output(directory, &format!("{export} south.toml"), 1, "is by node 0, but key_file");
+    assert_output(directory, &format!("{export} north.toml"), 0, watermarks);
+    let record = &read_json(directory.join("out.json"))["data"][0]["signed_attestations"][0];
+    assert_eq!(record["target_epoch"], "11");
     run_json_command(directory, "receipt verify receipt.json --genesis genesis.json");
     for name in ["south.key.json", "shop.key.json"] {
         NodeSecrets::read_file(&directory.join(name)).unwrap();
@@ -79,4 +77,17 @@ fn a_node_continues_a_version_1_chain_without_an_operator() {
     run_json_command(directory, &format!("pay {payment} --amount 600000 --wait --node {url}"));
     let arguments = format!("balance --key-file payee.wallet.json --node {url}");
     assert_eq!(run_json_command(directory, &arguments)["balance"], "604321");
+}
+
+/// The TypeScript verifier is tested on the same vectors.
+#[test]
+fn the_validity_of_an_approval_does_not_depend_on_the_platform() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/identity-signatures.json");
+    for vector in read_json(path).as_array().unwrap() {
+        let key = serde_json::from_value(vector["key"].clone()).unwrap();
+        let ChangeSignature(signature) =
+            serde_json::from_value(vector["signature"].clone()).unwrap();
+        let is_valid = verify_identity_signature(&key, &Default::default(), &signature);
+        assert_eq!(vector["is_valid"], is_valid, "{}", vector["name"]);
+    }
 }

@@ -82,6 +82,8 @@ fn an_operator_verifies_a_node_and_moves_its_watermarks() {
 
     let stored = "source round 6, target round 7, proposal slot 3";
     assert_command("watermarks export export.json", 0, stored);
+    assert_command("watermarks export export.json", 0, stored);
+    assert_command("watermarks export key.json", 1, "it is not overwritten");
     assert_command("watermarks export --data-dir new", 1, "cannot open new");
     assert_command("watermarks import export.json --data-dir new", 0, stored);
     let export = fs::read_to_string(root.path().join("export.json")).unwrap();

@@ -6,7 +6,7 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
@@ -70,9 +70,9 @@ const file = join(directory, "payroll.csv");
 writeFileSync(file, `recipient,amount\n${recipients.map((address) => `${address},1\n`).join("")}`);
 const payrollDurations: string[] = [];
 for (const quarter of [0, 1, 2, 3]) {
-  rmSync(`${file}.state`, { force: true });
   await waitForSlotQuarter(quarter);
   const args = ["pay", "--devnet-wallet=2", `--file=${file}`, `--node=${url}`];
+  args.push(`--state-dir=${join(directory, "state")}`, `--repeat=${quarter}`);
   payrollDurations.push(await measureSeconds(() => promisify(execFile)(binary, args)));
 }
 console.log(`slotfin pay --file, ${PAYMENT_COUNT} rows: ${payrollDurations.join(", ")}`);

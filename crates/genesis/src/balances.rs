@@ -5,7 +5,7 @@ use std::{collections::HashMap, path::Path};
 use anyhow::{Context as _, bail, ensure};
 use slotfin_types::{AccountKey, text::decode_text};
 
-use crate::{TableFormat, TableRow, describe_line};
+use crate::{TableFormat, TableRow};
 
 const FORMAT: TableFormat = TableFormat {
     account_columns: &["account"],
@@ -38,10 +38,10 @@ impl OpeningBalances {
     }
 
     fn parse_text(text: &str) -> anyhow::Result<Self> {
-        let (mut balances, mut offsets_by_key) = (Self::default(), HashMap::new());
-        FORMAT.parse_rows(text, |TableRow { account, amount, offset, .. }| {
-            if let Some(first_offset) = offsets_by_key.insert(account, offset) {
-                bail!("account {account} is already on {}", describe_line(text, first_offset));
+        let (mut balances, mut line_numbers) = (Self::default(), HashMap::new());
+        FORMAT.parse_rows(text, |TableRow { account, amount, line_number, .. }| {
+            if let Some(previous_number) = line_numbers.insert(account, line_number) {
+                bail!("account {account} is already on line {previous_number}");
             }
             balances.add_account(account, amount)
         })?;

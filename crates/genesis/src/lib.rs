@@ -2,6 +2,7 @@
 //! for each node. It handles public keys only. Read [`create_network`] first.
 
 mod accounts;
+mod ambiguity;
 mod balances;
 mod network;
 mod node_config;
@@ -12,4 +13,4 @@ pub use accounts::write_accounts;
 pub use balances::OpeningBalances;
 pub use network::{NetworkSetup, StakedNode, create_network};
 pub use public_file::{PublicNode, check_name, divide_stake};
-pub use table::{TableFormat, TableRow, describe_line};
+pub use table::{TableFormat, TableRow};

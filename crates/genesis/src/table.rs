@@ -9,7 +9,10 @@ use rayon::prelude::*;
 use slotfin_crypto::check_account;
 use slotfin_types::{AccountKey, text::decode_text};
 
-use crate::accounts::Progress;
+use crate::{
+    accounts::Progress,
+    ambiguity::{Ambiguity, find_ambiguity},
+};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The length of a key in hex. An address is longer.
@@ -18,6 +21,8 @@ const MIN_ACCOUNT_CHARS: usize = 64;
 const MAX_HEADER_BYTES: u64 = 1 << 16;
 /// The keys of this many rows are checked together, on all cores.
 const ROWS_PER_CHUNK: usize = 1 << 14;
+/// Reading stops after this many invalid rows.
+const MAX_LISTED_ERRORS: usize = 1_000;
 
 /// The columns and the size limit of one kind of file. Other columns are ignored.
 #[derive(Clone, Copy, Debug)]
@@ -41,8 +46,8 @@ pub struct TableRow<'a> {
     pub amount: u64,
     /// The value of the optional column, unless it is absent or blank.
     pub optional_field: Option<&'a str>,
-    /// The row's offset in the text, for [`describe_line`].
-    pub offset: usize,
+    /// The line on which the row starts, from 1.
+    pub line_number: usize,
 }
 
 impl TableFormat {
@@ -65,7 +70,8 @@ impl TableFormat {
         Ok(decode_text(&bytes).into_owned())
     }
 
-    /// Calls `add_row` for each row of `text` that is not blank, in order. Errors name the line.
+    /// Calls `add_row` for each row of `text` that is not blank, in order. The error lists each
+    /// invalid row with its line.
     pub fn parse_rows(
         &self,
         text: &str,
@@ -74,24 +80,28 @@ impl TableFormat {
         let (header, body_offset) = self.find_header(text)?;
         let mut reader = create_reader(&text[body_offset..], header.delimiter);
         let (mut record, mut progress) = (StringRecord::new(), Progress::new());
+        let (mut lines, mut errors) = (LineCounter::default(), RowErrors::default());
         let (mut unchecked_keys, mut row_count) = (Vec::new(), 0);
-        while reader.read_record(&mut record)? {
+        while errors.messages.len() < MAX_LISTED_ERRORS && reader.read_record(&mut record)? {
             if record.iter().all(is_blank) {
                 continue;
             }
             let offset = body_offset + record.position().map_or(0, |start| start.byte() as usize);
             let line = &text[offset..body_offset + reader.position().byte() as usize];
-            let account = (header.parse_row(&record, line, offset))
-                .and_then(|row| add_row(row).map(|()| row.account))
-                .with_context(|| describe_line(text, offset))?;
-            unchecked_keys.push((account, offset));
+            let line_number = lines.advance_to(text, offset);
+            let result = header.parse_row(&record, line_number).and_then(|row| {
+                errors.add_ambiguity(line_number, find_ambiguity(&header, &record, line))?;
+                add_row(row).map(|()| unchecked_keys.push((row.account, line_number)))
+            });
+            errors.messages.extend(result.err().map(|error| (line_number, format!("{error:#}"))));
             row_count += 1;
             if unchecked_keys.len() == ROWS_PER_CHUNK {
-                check_keys(text, &std::mem::take(&mut unchecked_keys))?;
+                errors.check_keys(&std::mem::take(&mut unchecked_keys));
                 progress.report_accounts("read", row_count, (100 * offset / text.len()) as u64);
             }
         }
-        check_keys(text, &unchecked_keys)
+        errors.check_keys(&unchecked_keys);
+        errors.into_result()
     }
 
     /// Skips title rows, but never an account. Returns the header and the offset of the next line.
@@ -104,8 +114,8 @@ impl TableFormat {
         for line in text.split_inclusive(['\r', '\n']) {
             ensure!(
                 !contains_account(line),
-                "{}: expected {expected}, each once, above this account",
-                describe_line(text, offset)
+                "line {}: expected {expected}, each once, above this account",
+                LineCounter::default().advance_to(text, offset)
             );
             offset += line.len();
             if let Some(header) = DELIMITERS.iter().find_map(|&byte| self.parse_header(line, byte))
@@ -139,22 +149,20 @@ impl TableFormat {
     }
 }
 
-struct Header {
-    delimiter: u8,
-    names: StringRecord,
-    account_index: usize,
-    amount_index: usize,
-    amount_name: &'static str,
+pub(crate) struct Header {
+    pub(crate) delimiter: u8,
+    pub(crate) names: StringRecord,
+    pub(crate) account_index: usize,
+    pub(crate) amount_index: usize,
+    pub(crate) amount_name: &'static str,
     optional_index: Option<usize>,
 }
 
 impl Header {
-    /// `line` is the text of `record`, with its quotation marks.
     fn parse_row<'a>(
         &self,
         record: &'a StringRecord,
-        line: &str,
-        offset: usize,
+        line_number: usize,
     ) -> anyhow::Result<TableRow<'a>> {
         let amount_name = self.amount_name;
         ensure!(
@@ -171,14 +179,6 @@ impl Header {
             "the column after {amount_name} has a value but no name; name it, or remove the thousands separator"
         );
         let amount = record[self.amount_index].trim();
-        if let Some(number) = join_digit_groups(record.iter().skip(self.amount_index))
-            && line.contains(&number)
-        {
-            bail!(
-                "{amount_name} is ambiguous: {amount} or {number}; remove the thousands separator, \
-                 or write \"{amount}\" in quotation marks"
-            );
-        }
         ensure!(
             !record.iter().any(|field| field.contains(['\r', '\n']) && contains_account(field)),
             "a quoted field spans several lines and contains an account; close its quotation mark"
@@ -188,33 +188,9 @@ impl Header {
             account: record[self.account_index].parse().context("account is invalid")?,
             amount: parse_amount(amount_name, amount)?,
             optional_field: optional_field.filter(|field| !field.is_empty()),
-            offset,
+            line_number,
         })
     }
-}
-
-/// The number with thousands separators as which the first of `fields` can be read: `1,500`,
-/// `1,500.00`, `1,500 EUR` or, with Indian grouping, `1,50,000`.
-fn join_digit_groups<'a>(mut fields: impl Iterator<Item = &'a str>) -> Option<String> {
-    let count_digits = |field: &str| field.bytes().take_while(u8::is_ascii_digit).count();
-    let first_group = fields.next()?.trim_start();
-    if !(1..=3).contains(&first_group.trim_start_matches('+').len()) || first_group.starts_with('0')
-    {
-        return None;
-    }
-    let mut number = first_group.to_owned();
-    for field in fields {
-        let (digits, suffix) = field.split_at(count_digits(field));
-        number.extend([",", digits]);
-        match digits.len() {
-            3 if suffix.starts_with('.') || suffix.trim().chars().count() <= 3 => {
-                return Some(number);
-            }
-            2 if suffix.is_empty() => {}
-            _ => break,
-        }
-    }
-    None
 }
 
 fn parse_amount(name: &str, field: &str) -> anyhow::Result<u64> {
@@ -228,12 +204,53 @@ fn parse_amount(name: &str, field: &str) -> anyhow::Result<u64> {
     })
 }
 
-/// `keys` holds each key with the offset of its row in `text`.
-fn check_keys(text: &str, keys: &[(AccountKey, usize)]) -> anyhow::Result<()> {
-    let find_error = |(key, offset): &(_, usize)| Some((check_account(key).err()?, *offset));
-    match keys.par_iter().find_map_first(find_error) {
-        Some((error, offset)) => Err(error).context(describe_line(text, offset)),
-        None => Ok(()),
+/// The defects of a file, each with its line number.
+#[derive(Default)]
+struct RowErrors {
+    messages: Vec<(usize, String)>,
+    /// The messages of [`Ambiguity::UnlessUniform`].
+    conditional_messages: Vec<(usize, String)>,
+    has_unambiguous_row: bool,
+}
+
+impl RowErrors {
+    fn add_ambiguity(
+        &mut self,
+        line_number: usize,
+        ambiguity: Option<Ambiguity>,
+    ) -> anyhow::Result<()> {
+        match ambiguity {
+            None => self.has_unambiguous_row = true,
+            Some(Ambiguity::Always(message)) => bail!(message),
+            Some(Ambiguity::UnlessUniform(message)) => {
+                self.conditional_messages.push((line_number, message));
+                self.conditional_messages.truncate(MAX_LISTED_ERRORS);
+            }
+        }
+        Ok(())
+    }
+
+    /// `keys` holds each key with its line number.
+    fn check_keys(&mut self, keys: &[(AccountKey, usize)]) {
+        self.messages.par_extend(keys.par_iter().filter_map(|(key, line_number)| {
+            Some((*line_number, check_account(key).err()?.to_string()))
+        }));
+    }
+
+    fn into_result(mut self) -> anyhow::Result<()> {
+        if self.has_unambiguous_row || self.conditional_messages.len() == 1 {
+            self.messages.append(&mut self.conditional_messages);
+        }
+        self.messages.sort_unstable();
+        let messages = self.messages.iter().take(MAX_LISTED_ERRORS);
+        let mut lines: Vec<_> = messages
+            .map(|(line_number, message)| format!("line {line_number}: {message}"))
+            .collect();
+        if lines.len() == MAX_LISTED_ERRORS {
+            lines.push(format!("only the first {MAX_LISTED_ERRORS} invalid rows are listed"));
+        }
+        ensure!(lines.is_empty(), lines.join("\n"));
+        Ok(())
     }
 }
 
@@ -255,8 +272,20 @@ fn contains_account(text: &str) -> bool {
         .any(|word| word.len() >= MIN_ACCOUNT_CHARS)
 }
 
-/// Names the first non-empty line from `offset`. The CSV parser's count omits CR and empty lines.
-pub fn describe_line(text: &str, offset: usize) -> String {
-    let prefix = &text[..text.len() - text[offset..].trim_start_matches(['\r', '\n']).len()];
-    format!("line {}", 1 + prefix.matches(['\r', '\n']).count() - prefix.matches("\r\n").count())
+/// Counts lines, because the CSV parser's count omits CR and empty lines.
+#[derive(Default)]
+struct LineCounter {
+    offset: usize,
+    terminator_count: usize,
+}
+
+impl LineCounter {
+    /// The number of the first non-empty line from `offset`, which must not decrease.
+    fn advance_to(&mut self, text: &str, offset: usize) -> usize {
+        let end = text.len() - text[offset..].trim_start_matches(['\r', '\n']).len();
+        let bytes = &text.as_bytes()[std::mem::replace(&mut self.offset, end)..end];
+        self.terminator_count += bytes.iter().filter(|byte| b"\r\n".contains(byte)).count()
+            - bytes.windows(2).filter(|pair| pair == b"\r\n").count();
+        self.terminator_count + 1
+    }
 }

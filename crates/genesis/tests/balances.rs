@@ -152,3 +152,38 @@ fn an_oversized_or_endless_file_is_refused_without_reading_it() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn an_unquoted_comma_that_may_shift_or_split_the_balance_is_refused() {
+    let header = "account,name,number,balance,note";
+    for (text, expected) in [
+        (format!("{header}\n$1,Rossi, Bob,1042,2500\n$2,Li, Na,1043,2600"), "1042 or 2500"),
+        (format!("{header}\n$1,Rossi,Bob,1042,2500"), "1042 or 2500"),
+        (format!("{header}\n$1,Rossi,Bob,1042,2500\n$2,Li,1043,2600,"), "1042 or 2500"),
+        ("account,street,balance,note\n$1,Via Roma, 14,2500".into(), "14 or 2500"),
+        ("account, balance, note\n$1, 2, 500".into(), "2 or 2, 500"),
+        ("account,balance,note\n$1,12,50\n$2,13,".into(), "12 or 12,50"),
+    ] {
+        assert_refused(&text, &format!("line 2: balance is ambiguous: {expected}"));
+    }
+    for (template, expected) in [
+        (format!("{header}\n$1,\"Rossi, Bob\",1042,2500,7"), 2_500),
+        (format!("{header}\n$1,Rossi, Bob,\"1042\",2500"), 1_042),
+        (
+            "account,first,last,balance,number\n$1,Bob,Rossi,2500,1042\n$2,Na,Li,2600,7".into(),
+            5_100,
+        ),
+        ("account, name, balance, number\n$1, Bob, 2500, 1042".into(), 2_500),
+    ] {
+        let balances = OpeningBalances::parse_csv(expand_keys(&template).as_bytes()).unwrap();
+        assert_eq!(balances.total_balance, expected, "{template}");
+    }
+}
+
+#[test]
+fn all_invalid_rows_are_listed_in_order() {
+    let text = expand_keys(&format!("account,balance\n{:064},1\n$1,x\n\n$2,5\n$2,6\n$1", 0));
+    let message = OpeningBalances::parse_csv(text.as_bytes()).unwrap_err().to_string();
+    let prefixes = Vec::from_iter(message.lines().map(|line| &line[..7]));
+    assert_eq!(prefixes, ["line 2:", "line 3:", "line 6:", "line 7:"], "{message}");
+}

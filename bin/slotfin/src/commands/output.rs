@@ -51,11 +51,18 @@ impl Output {
 
     /// Returns `result`, after printing its error as JSON if that was requested.
     pub fn report_error(self, result: anyhow::Result<ExitCode>) -> anyhow::Result<ExitCode> {
-        if let (true, Err(error)) = (self.json, &result) {
-            let detail = json!({ "code": get_error_code(error), "message": format!("{error:#}") });
-            self.print_result(&json!({ "error": detail }), "")?;
+        if let Err(error) = &result {
+            self.print_json_error(&get_error_code(error), &format!("{error:#}"))?;
         }
         result
+    }
+
+    /// Prints an error object if JSON was requested.
+    pub fn print_json_error(self, code: &str, message: &str) -> anyhow::Result<()> {
+        if self.json {
+            self.print_result(&json!({ "error": { "code": code, "message": message } }), "")?;
+        }
+        Ok(())
     }
 }
 

@@ -9,6 +9,7 @@ use slotfin_types::{AccountKey, Payment, PaymentId, Receipt, Reference};
 use super::{
     client_options::NodeOptions,
     output::Output,
+    output_file::write_output_file,
     trust_options::{TrustOptions, read_json},
 };
 
@@ -33,7 +34,7 @@ enum Action {
 struct FetchArgs {
     /// The payment's id
     id: PaymentId,
-    /// Write the receipt to this file [default: standard output]
+    /// Write the receipt to this new file [default: standard output]
     #[arg(long = "out", value_name = "FILE")]
     output_file: Option<PathBuf>,
     #[command(flatten)]
@@ -71,7 +72,9 @@ fn fetch_receipt(args: &FetchArgs, output: Output) -> anyhow::Result<ExitCode> {
         let text = serde_json::to_string_pretty(&receipt)?;
         let Some(path) = &args.output_file else { return output.print_result(&receipt, &text) };
         let file = path.display().to_string();
-        std::fs::write(path, text + "\n").with_context(|| format!("cannot write {file}"))?;
+        write_output_file(path, &(text + "\n"), "a receipt of this payment", |old_text| {
+            serde_json::from_str(old_text).is_ok_and(|old: Receipt| old.id == args.id)
+        })?;
         output.print_result(&json!({ "id": args.id, "file": file }), &format!("wrote {file}"))
     })
 }

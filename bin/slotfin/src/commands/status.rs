@@ -4,12 +4,13 @@ use std::process::ExitCode;
 
 use slotfin_types::{
     PaymentId,
-    api::{Diagnosis, StatusResponse},
+    api::{Diagnosis, PaymentResponse, PaymentStatus, StatusResponse},
 };
 
 use super::{
     client_options::{NodeOptions, WaitOptions, report_undecided},
-    output::Output,
+    output::{Output, UNDECIDED_EXIT_CODE},
+    state_directory::StateDirectory,
 };
 
 /// The arguments of `slotfin status`.
@@ -19,6 +20,8 @@ pub struct Args {
     #[arg(required_if_eq("wait", "true"))]
     id: Option<PaymentId>,
     #[command(flatten)]
+    state_directory: StateDirectory,
+    #[command(flatten)]
     waiting: WaitOptions,
     #[command(flatten)]
     nodes: NodeOptions,
@@ -27,13 +30,20 @@ pub struct Args {
 }
 
 /// Prints the status.
-pub fn run(Args { id, waiting, nodes, output }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { id, state_directory, waiting, nodes, output }: Args) -> anyhow::Result<ExitCode> {
+    // Nodes answer `expired` for any 32 bytes that start with a past slot.
+    let print_payment = |response: PaymentResponse| match response.status {
+        PaymentStatus::Expired if !state_directory.contains_payment(response.id) => {
+            report_unknown_id(response.id, output)
+        }
+        _ => output.print_payment(&response, waiting.wait),
+    };
     output.report_error(nodes.run_with_client(async |client| match id {
         Some(id) if waiting.wait => {
             let result = waiting.apply_timeout(&client, id, client.wait_for_payment(id)).await;
-            output.print_payment(&result.unwrap_or_else(|cause| report_undecided(id, cause)), true)
+            print_payment(result.unwrap_or_else(|cause| report_undecided(id, cause)))
         }
-        Some(id) => output.print_payment(&client.get_payment_status(id).await?, false),
+        Some(id) => print_payment(client.get_payment_status(id).await?),
         None => {
             let status = client.get_node_status().await?;
             output.print_result(&status, &format_node_status(&status))?;
@@ -44,6 +54,17 @@ pub fn run(Args { id, waiting, nodes, output }: Args) -> anyhow::Result<ExitCode
             })
         }
     }))
+}
+
+fn report_unknown_id(id: PaymentId, output: Output) -> anyhow::Result<ExitCode> {
+    let message = format!(
+        "no payment with the id {id} is in the chain or in --state-dir, and none can still be \
+         finalized. If the id is mistyped, the real payment may be finalized: compare the id with \
+         the payer's record before you pay again"
+    );
+    output.print_json_error("not_found", &message)?;
+    eprintln!("error: {message}");
+    Ok(UNDECIDED_EXIT_CODE.into())
 }
 
 fn format_node_status(status: &StatusResponse) -> String {

@@ -18,7 +18,10 @@ use slotfin_types::{
     text::decode_text,
 };
 
-use super::data_options::{DataOptions, find_node_index, load_sets};
+use super::{
+    data_options::{DataOptions, find_node_index, load_sets},
+    output_file::write_output_file,
+};
 
 /// One hour. Watermarks cannot be lowered, so one far ahead of the clock would disable signing.
 const MAX_SLOTS_AHEAD: u64 = 900;
@@ -76,9 +79,18 @@ fn export_watermarks(path: Option<&Path>, data: DataOptions) -> anyhow::Result<W
     // An otherwise empty directory has watermarks only from an import.
     let may_be_outdated = (directory.get_data_loss())
         .is_some_and(|cause| cause != DataLoss::Empty || watermarks == Watermarks::default());
-    if may_be_outdated
-        || (!has_owner && find_proposer(&directory, watermarks.proposal_slot)? != node)
-    {
+    let owner = if has_owner { node } else { find_proposer(&directory, watermarks.proposal_slot)? };
+    if let Some((owner, node)) = owner.zip(node) {
+        anyhow::ensure!(
+            owner == node,
+            "{} does not record its node, and the block of its last proposal (slot {}) is by node \
+             {owner}, but key_file is that of node {node}; check data_dir or, if it is correct, \
+             start and stop the node once, which records the owner",
+            config.data_dir.display(),
+            watermarks.proposal_slot
+        );
+    }
+    if may_be_outdated || owner.is_none() {
         let slot = Recovery::get_last_unsafe_slot(&spec.clock, Clock::default().read_ms());
         guard.skip_through(watermarks.target_round.to_epoch().max(sets.get_latest().epoch), slot);
         eprintln!(
@@ -90,7 +102,15 @@ fn export_watermarks(path: Option<&Path>, data: DataOptions) -> anyhow::Result<W
         interchange::encode_watermarks(spec.chain_id, &public_keys, guard.get_watermarks())? + "\n";
     match path {
         Some(path) => {
-            fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?
+            let new = guard.get_watermarks();
+            write_output_file(path, &text, "an earlier export of this node", |old_text| {
+                let old = interchange::decode_watermarks(spec.chain_id, &public_keys, old_text);
+                old.map(|old| old.watermarks).is_ok_and(|old| {
+                    old.source_round <= new.source_round
+                        && old.target_round <= new.target_round
+                        && old.proposal_slot <= new.proposal_slot
+                })
+            })?
         }
         None => io::stdout().write_all(text.as_bytes())?,
     }

@@ -5,6 +5,7 @@ mod changes;
 mod fixture_network;
 mod merchant;
 mod network;
+mod payrolls;
 mod runbook;
 mod setup;
 #[path = "../support/mod.rs"]

@@ -46,27 +46,28 @@ fn an_interrupted_payroll_pays_each_row_once() {
         .map(|row| format!("Name {row};{};{row}\r\n", derive_address(row)))
         .collect();
     workspace.write_file("payroll.csv", &format!("Name;Recipient;Amount\r\n{rows}"));
-    workspace.write_file("payroll.csv.state", "");
+    let total = workspace.get_field(&format!("{PAY_COMMAND} --dry-run {observer_flags}"), "total");
+    assert_eq!(total, "720600");
+    let state_entry = std::fs::read_dir(workspace.resolve_path("state")).unwrap().next().unwrap();
+    let state_file = &state_entry.unwrap().path().display().to_string();
 
     let command = format!("{PAY_COMMAND} {observer_flags}");
     let child = ChildGuard::spawn(workspace.build_command(&command).stderr(Stdio::null()));
     // The kill comes once a node has the first payment.
     wait_until(|| {
-        let state = workspace.read_file("payroll.csv.state");
+        let state = workspace.read_file(state_file);
         let id = state.split_once("\"id\":\"").and_then(|(_, suffix)| suffix.get(..64));
         id.is_some_and(|id| {
             workspace.get_field(&format!("status {id} {observer_flags}"), "status") != "unknown"
         })
     });
     drop(child);
-    let torn_state = workspace.read_file("payroll.csv.state") + "{\"row_index\":";
-    workspace.write_file("payroll.csv.state", &torn_state);
+    let torn_state = workspace.read_file(state_file) + "{\"payment\":";
+    workspace.write_file(state_file, &torn_state);
     assert_eq!(workspace.expect_success(&command)["finalized_count"], ROW_COUNT);
     assert_eq!(workspace.expect_success(&command)["previously_finalized_count"], ROW_COUNT);
 
     workspace.write_file("payroll.csv", &format!("to,amount\n{},999999\n", derive_address(0)));
-    workspace.expect_error(&command, "other rows");
-    std::fs::remove_file(workspace.resolve_path("payroll.csv.state")).unwrap();
     workspace.expect_error(&command, "total 999999, but the payer's balance is 279400");
 
     let stored_payment = format!(
@@ -74,7 +75,14 @@ fn an_interrupted_payroll_pays_each_row_once() {
         derive_address(0),
         1
     );
-    assert_eq!(workspace.expect_exit_code(&stored_payment, 1)["status"], "expired");
+    let expired = workspace.expect_exit_code(&stored_payment, 1);
+    assert_eq!(expired["status"], "expired");
+    let status_command = format!("status {} {observer_flags}", expired["id"].as_str().unwrap());
+    assert_eq!(workspace.expect_exit_code(&status_command, 1), expired);
+    for flag in ["", "--wait"] {
+        let mistyped_command = format!("status {:064} {flag} {observer_flags}", 1);
+        assert_eq!(workspace.expect_exit_code(&mistyped_command, 3)["error"]["code"], "not_found");
+    }
     check_statement(&workspace, &observer_flags);
 }
 

@@ -41,6 +41,7 @@ impl Drop for ChildGuard {
 pub fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_slotfin"));
     command.current_dir(directory).args(arguments.split_whitespace());
+    command.env("SLOTFIN_STATE_DIR", "state");
     command
 }
 

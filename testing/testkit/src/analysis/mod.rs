@@ -150,6 +150,11 @@ pub fn read_samples(output_directory: &Path) -> anyhow::Result<RunSamples> {
 /// Removes the reports of an earlier run, so that a run that fails to finish leaves no verdict.
 pub(crate) fn remove_reports(directory: &Path) -> anyhow::Result<()> {
     [JSON_REPORT_FILE, HTML_REPORT_FILE].into_iter().try_for_each(|name| {
+        anyhow::ensure!(
+            directory.join(RECORDS_DIRECTORY).is_dir() || !directory.join(name).exists(),
+            "{} contains {name:?} but no records of a run; choose another directory",
+            directory.display()
+        );
         ignore_not_found(std::fs::remove_file(directory.join(name)))
             .with_context(|| format!("cannot replace {name} in {}", directory.display()))
     })

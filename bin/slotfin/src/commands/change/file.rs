@@ -15,6 +15,7 @@ use slotfin_types::{
 
 use crate::commands::{
     client_options::NodeOptions,
+    output_file::write_output_file,
     trust_options::{TrustOptions, read_json},
 };
 
@@ -101,10 +102,12 @@ pub fn read_change(path: &Path) -> anyhow::Result<SignedChange> {
 
 /// Replaces the file atomically, so that a failure loses no signature.
 pub fn write_change(path: &Path, signed: &SignedChange) -> anyhow::Result<()> {
-    let mut temporary_path = path.as_os_str().to_owned();
-    temporary_path.push(".partial");
-    std::fs::write(&temporary_path, serde_json::to_string_pretty(signed)? + "\n")
-        .and_then(|()| std::fs::File::open(&temporary_path)?.sync_all())
-        .and_then(|()| std::fs::rename(&temporary_path, path))
-        .with_context(|| format!("cannot write {}", path.display()))
+    let text = serde_json::to_string_pretty(signed)? + "\n";
+    write_output_file(path, &text, "this change with a subset of its signatures", |old_text| {
+        serde_json::from_str(old_text).is_ok_and(|old: SignedChange| {
+            old.change == signed.change
+                && old.approvals.iter().all(|entry| signed.approvals.contains(entry))
+                && old.acceptances.iter().all(|entry| signed.acceptances.contains(entry))
+        })
+    })
 }

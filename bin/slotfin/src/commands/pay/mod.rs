@@ -1,8 +1,11 @@
 //! `slotfin pay`: signs and submits one payment, or the payments of a file.
 
+mod payer_log;
 mod payroll;
 mod payroll_file;
-mod payroll_log;
+mod row_matching;
+mod sidecar_files;
+mod summary;
 
 use std::{path::PathBuf, process::ExitCode};
 
@@ -13,6 +16,7 @@ use slotfin_types::{AccountKey, Reference, api::PaymentResponse};
 use super::{
     client_options::{NodeOptions, WaitOptions, report_undecided},
     output::Output,
+    state_directory::StateDirectory,
 };
 
 /// The arguments of `slotfin pay`.
@@ -27,7 +31,7 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..), required_unless_present = "file")]
     amount: Option<u64>,
     /// Pay each row of this CSV file, with the columns recipient, amount and optionally reference,
-    /// and wait. Progress is saved in FILE.state, so a repeated command pays no row twice
+    /// and wait. Payments are recorded in --state-dir, so no row is paid twice, from any file
     #[arg(long, value_name = "FILE", group = "waiting", conflicts_with_all = ["recipient", "amount", "reference"])]
     file: Option<PathBuf>,
     /// The invoice number: 32 hex digits [default: random]
@@ -37,6 +41,10 @@ pub struct Args {
     /// [default: 15 slots from now]
     #[arg(long, value_name = "SLOT", requires = "reference")]
     expiry_slot: Option<u32>,
+    #[command(flatten)]
+    payroll: payroll::PayrollOptions,
+    #[command(flatten)]
+    state_directory: StateDirectory,
     #[command(flatten)]
     waiting: WaitOptions,
     #[command(flatten)]
@@ -87,6 +95,9 @@ async fn pay_recipient(
 ) -> anyhow::Result<ExitCode> {
     let signed = sign_payment(client, wallet, args).await?;
     let recipient = signed.payment.recipient;
+    if let Err(error) = args.state_directory.record_payment(&signed) {
+        eprintln!("warning: `slotfin status` will not know this payment if it expires: {error:#}");
+    }
     // Printed first, so that an interrupted command leaves the id to ask about.
     eprintln!("submitting payment {}\nto {recipient} ({})", signed.id, recipient.to_address());
     let sending = send_payment(client, &signed, args);

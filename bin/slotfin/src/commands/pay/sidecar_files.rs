@@ -1,0 +1,141 @@
+//! The files beside a payroll. `FILE.state` has the payments that commit 6266c6c signed for it, and
+//! is imported into the payer's log. `FILE.paid` names one payment in that log, so that a command
+//! with another state directory, as in a new container, does not pay the file again.
+
+use std::{
+    fs::{self, File},
+    io::{BufReader, Write as _},
+    path::Path,
+};
+
+use anyhow::{Context as _, ensure};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use slotfin_client::SignedPayment;
+use slotfin_types::{Hash, PaymentId, api::PaymentStatus};
+
+use super::payer_log::{LogOwner, PayerLog, RowPayment, Run, read_complete_lines};
+
+const STATE_EXTENSION: &str = "state";
+const MARKER_EXTENSION: &str = "paid";
+
+#[derive(Deserialize)]
+struct StateHeader {
+    #[serde(flatten)]
+    owner: LogOwner,
+    rows_hash: Hash,
+}
+
+#[derive(Deserialize)]
+struct StateEntry {
+    row_index: usize,
+    #[serde(flatten)]
+    signed: SignedPayment,
+    status: PaymentStatus,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Marker {
+    #[serde(flatten)]
+    owner: LogOwner,
+    id: PaymentId,
+    state_file: String,
+}
+
+fn read_first_value<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    let reader = BufReader::new(File::open(path).ok()?);
+    serde_json::Deserializer::from_reader(reader).into_iter().next()?.ok()
+}
+
+/// The hash of the rows for which the state file of `payroll_path` was written.
+pub fn read_state_hash(payroll_path: &Path) -> Option<Hash> {
+    let state_path = payroll_path.with_added_extension(STATE_EXTENSION);
+    read_first_value(&state_path).map(|header: StateHeader| header.rows_hash)
+}
+
+/// Imports each state file of `owner` in the directory of `payroll_path`, which is absolute, and
+/// checks each marker there. Returns the index of the run of that payroll's own state file.
+pub fn load_sidecar_files(
+    payroll_path: &Path,
+    owner: LogOwner,
+    log: &mut PayerLog,
+) -> anyhow::Result<Option<usize>> {
+    let (directory, mut own_run_index) = (payroll_path.parent().unwrap_or(payroll_path), None);
+    let entries = fs::read_dir(directory);
+    for entry in entries.with_context(|| format!("cannot list {}", directory.display()))? {
+        let path = entry?.path();
+        match path.extension().and_then(|extension| extension.to_str()) {
+            Some(STATE_EXTENSION) if path.is_file() => {
+                let run_index = import_state_file(&path, owner, log)
+                    .with_context(|| format!("cannot import the state file {}", path.display()))?;
+                if path.with_extension("") == payroll_path {
+                    ensure!(
+                        read_state_hash(payroll_path).is_some()
+                            || !fs::read(&path)?.contains(&b'\n'),
+                        "the first line of the state file {} is corrupt",
+                        path.display()
+                    );
+                    own_run_index = run_index;
+                }
+            }
+            Some(MARKER_EXTENSION) if path.is_file() => check_marker(&path, owner, log)?,
+            _ => {}
+        }
+    }
+    Ok(own_run_index)
+}
+
+/// Returns the index of the file's run, or `None` if it has no payment of `owner`.
+fn import_state_file(
+    path: &Path,
+    owner: LogOwner,
+    log: &mut PayerLog,
+) -> anyhow::Result<Option<usize>> {
+    let file = File::open(path)?;
+    let header = read_first_value(path).filter(|header: &StateHeader| header.owner == owner);
+    let Some(StateHeader { rows_hash, .. }) = header else { return Ok(None) };
+    let (mut entries, mut is_header) = (Vec::<StateEntry>::new(), true);
+    read_complete_lines(&file, |line| {
+        if !std::mem::take(&mut is_header) {
+            entries.push(serde_json::from_slice(line)?);
+        }
+        Ok(())
+    })?;
+    let import_id @ Some(_) = entries.first().map(|entry| entry.signed.id) else { return Ok(None) };
+    let run_index = match log.get_history().runs.iter().position(|run| run.import_id == import_id) {
+        Some(run_index) => run_index,
+        None => log.append_run(Run {
+            file: path.with_extension("").display().to_string(),
+            rows_hash,
+            unix_time_s: jiff::Timestamp::try_from(file.metadata()?.modified()?)?.as_second(),
+            repeat_name: None,
+            import_id,
+        })?,
+    };
+    for StateEntry { row_index, signed, status } in entries {
+        let (row, row_reference) = (row_index.saturating_add(1), Some(signed.payment.reference));
+        log.record_payment(RowPayment { run_index, row, row_reference, signed, status })?;
+    }
+    Ok(Some(run_index))
+}
+
+fn check_marker(path: &Path, owner: LogOwner, log: &PayerLog) -> anyhow::Result<()> {
+    let marker = read_first_value(path).filter(|marker: &Marker| marker.owner == owner);
+    let Some(Marker { id, state_file, .. }) = marker else { return Ok(()) };
+    ensure!(
+        log.get_history().find_payment(id).is_some(),
+        "{} shows that this payer's payments were recorded in {state_file:?}, but {} lacks them, so \
+         rows could be paid twice; pass that directory as --state-dir or, if it is lost, compare \
+         the payroll with `slotfin statement` and delete the .paid file",
+        path.display(),
+        log.path.display()
+    );
+    Ok(())
+}
+
+/// Writes the marker of `payroll_path` unless it exists. `id` is durable in `log`.
+pub fn write_marker(payroll_path: &Path, owner: LogOwner, id: PaymentId, log: &PayerLog) {
+    let marker = Marker { owner, id, state_file: log.path.display().to_string() };
+    // The log is the record, so a payroll in a read-only directory is paid without a marker.
+    let _ = File::create_new(payroll_path.with_added_extension(MARKER_EXTENSION))
+        .and_then(|mut file| writeln!(file, "{}", serde_json::to_string(&marker)?));
+}

@@ -1,0 +1,68 @@
+//! The directory in which `slotfin pay` records the payments that it signs.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io::{BufRead as _, BufReader, Write as _},
+    os::unix::fs::DirBuilderExt as _,
+    path::PathBuf,
+};
+
+use anyhow::Context as _;
+use slotfin_client::SignedPayment;
+use slotfin_types::PaymentId;
+
+const SINGLE_PAYMENTS_FILE: &str = "payments.jsonl";
+
+/// Selects the state directory.
+#[derive(clap::Args)]
+pub struct StateDirectory {
+    /// Where `slotfin pay` records its payments [default: $XDG_STATE_HOME/slotfin, or
+    /// ~/.local/state/slotfin]
+    #[arg(long, env = "SLOTFIN_STATE_DIR", value_name = "DIRECTORY")]
+    state_dir: Option<PathBuf>,
+}
+
+impl StateDirectory {
+    fn get_path(&self) -> anyhow::Result<PathBuf> {
+        let state_home = (std::env::var_os("XDG_STATE_HOME").map(PathBuf::from))
+            .filter(|path| path.is_absolute())
+            .or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+        (self.state_dir.clone().or(state_home.map(|path| path.join("slotfin"))))
+            .context("this user has no home directory; pass --state-dir")
+    }
+
+    /// Opens the file `name` for reading and appending, after creating it durably if needed.
+    pub fn open_file(&self, name: &str) -> anyhow::Result<(File, PathBuf)> {
+        let directory = std::path::absolute(self.get_path()?)?;
+        let path = directory.join(name);
+        let open_file = || -> std::io::Result<File> {
+            let new_count = directory.ancestors().take_while(|path| !path.exists()).count();
+            DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+            let file = File::options().read(true).append(true).create(true).open(&path)?;
+            let mut changed_directories = directory.ancestors().take(new_count + 1);
+            changed_directories.try_for_each(|path| File::open(path)?.sync_all())?;
+            Ok(file)
+        };
+        let file = open_file()
+            .with_context(|| format!("cannot open {}; check --state-dir", path.display()))?;
+        Ok((file, path))
+    }
+
+    /// Records a payment that is not part of a payroll.
+    pub fn record_payment(&self, signed: &SignedPayment) -> anyhow::Result<()> {
+        let (mut file, path) = self.open_file(SINGLE_PAYMENTS_FILE)?;
+        file.write_all((serde_json::to_string(signed)? + "\n").as_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Whether a readable record has `id`, which shows that it is not mistyped.
+    pub fn contains_payment(&self, id: PaymentId) -> bool {
+        let pattern = format!("\"id\":\"{id}\"");
+        let entries = self.get_path().ok().and_then(|path| fs::read_dir(path).ok());
+        (entries.into_iter().flatten().flatten().map(|entry| entry.path()))
+            .filter(|path| path.extension().is_some_and(|extension| extension == "jsonl"))
+            .filter_map(|path| File::open(path).ok())
+            .flat_map(|file| BufReader::new(file).lines().map_while(Result::ok))
+            .any(|line| line.contains(&pattern))
+    }
+}
