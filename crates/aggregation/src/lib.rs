@@ -22,5 +22,5 @@ pub use config::{AggregationConfig, BackupPolicy, TreeShape};
 pub use interface::*;
 pub use message::encode_counted_partial;
 pub use plan::{Plan, Plans};
-pub use planner::{Planner, compute_max_partial_count};
+pub use planner::{Planner, ViabilityError, check_viability, compute_max_partial_count};
 pub use report::*;

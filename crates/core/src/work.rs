@@ -8,7 +8,7 @@ use slotfin_chain::{ChainExecutor, ChainInput, Job, JobClass};
 use slotfin_consensus::Reputation;
 use slotfin_replica::{Equivocation, ReplicaInput, SignRequest};
 use slotfin_storage::{CertifiedCheckpoint, DataDirectory};
-use slotfin_types::{Prover, SignedProposal, Vote, Watermarks};
+use slotfin_types::{Prover, SignedProposal, Slot, Vote, Watermarks};
 
 use crate::{Effect, EvidenceFile, FinalityConflict, ProposalVerifier, Signer, WorkerQueue};
 
@@ -43,6 +43,18 @@ pub enum Work {
 }
 
 impl Work {
+    /// Whether the item signs for a slot before `current_slot`. A queue skips such an item when its
+    /// turn comes, so that a slow signer continues at the current slot (R13).
+    pub fn is_stale(&self, current_slot: Slot) -> bool {
+        match self {
+            Self::PrepareVotes(vote) | Self::Sign(_, SignRequest::Vote(vote)) => {
+                vote.get_slot() < current_slot
+            }
+            Self::Sign(_, SignRequest::Proposal(proposal)) => proposal.header.slot < current_slot,
+            _ => false,
+        }
+    }
+
     /// The queue in which the item waits.
     pub fn get_queue(&self) -> WorkerQueue {
         match self {

@@ -61,6 +61,7 @@ pub fn create_network(setup: &NetworkSetup, output_directory: &Path) -> anyhow::
         ensure!(!path.exists(), "{} exists; choose another output directory", path.display());
     }
     let draft = ChainSpec::new(draft_genesis(setup)?)?;
+    slotfin_aggregation::check_viability(&draft.genesis, None, &draft.set)?;
     eprintln!("checking {} proofs of possession", draft.genesis.validators.len());
     check_possession(&draft)?;
 

@@ -26,7 +26,11 @@ fn run_queue(context: &DriverContext, workers: &Workers, queue: WorkerQueue) -> 
     if queue == WorkerQueue::Background {
         LowPriority::Background.apply_to_thread()?;
     }
+    let slot_clock = context.sets.get_latest().clock;
     for work in context.executor.get_work_items(queue) {
+        if work.is_stale(slot_clock.get_slot(context.clock.read_ms())) {
+            continue;
+        }
         let prover_slowdown = context.faults.borrow().prover_slowdown;
         if let Some(effect) = workers.run_work(work, prover_slowdown)? {
             context.executor.execute_effect(effect);

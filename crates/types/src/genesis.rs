@@ -227,6 +227,19 @@ impl ChainSpec {
         })
     }
 
+    /// A spec with only what the planner reads. It lists no keys, which would be slow to hash.
+    pub fn for_planning(
+        prover_profile: ProverProfile,
+        slot_duration_ms: u64,
+        membership: Membership,
+    ) -> Result<Self, GenesisError> {
+        let genesis = Genesis::without_keys(1, [(NodeIndex(0), 1)]);
+        Ok(Self {
+            membership,
+            ..Self::new(Genesis { prover_profile, slot_duration_ms, ..genesis })?
+        })
+    }
+
     /// Parses and validates the text of `genesis.json`.
     pub fn from_json(text: &str) -> Result<Self, GenesisError> {
         let genesis = serde_json::from_str(text.trim_start_matches('\u{feff}'));

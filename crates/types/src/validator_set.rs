@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use ssz::Encode as _;
 use utoipa::ToSchema;
 
-use crate::{Genesis, GenesisValidator, Hash, NodeIdentity, NodeIndex, hash_parts};
+use crate::{
+    Genesis, GenesisValidator, Hash, MAX_EXPIRY_SLOTS, NodeIdentity, NodeIndex, hash_parts,
+};
 
 /// An account's index has 32 bits, and a limit may be exceeded slightly.
 const MAX_STATE_LIMIT: u64 = 1 << 31;
@@ -33,6 +35,21 @@ pub struct ChainParameters {
 impl ChainParameters {
     /// The largest value of `max_block_payments`.
     pub const MAX_BLOCK_PAYMENTS: u32 = 1 << 20;
+
+    /// The fewest payments in a slot for which an admitted set of parameters leaves room.
+    const MIN_PAYMENTS_PER_SLOT: u64 = 100;
+
+    /// The name and value of each parameter, with the lowest value that a new genesis or a change may
+    /// give it. A lower value is valid, but stops payments.
+    pub fn list_with_minimums(&self, genesis: &Genesis) -> [(&'static str, u64, u64); 4] {
+        let min_rate = Self::MIN_PAYMENTS_PER_SLOT;
+        [
+            ("max_block_payments", self.max_block_payments.into(), min_rate),
+            ("max_accounts", self.max_accounts, genesis.account_count),
+            ("max_new_accounts_per_slot", self.max_new_accounts_per_slot, min_rate),
+            ("max_unexpired_ids", self.max_unexpired_ids, min_rate * MAX_EXPIRY_SLOTS),
+        ]
+    }
 
     fn from_genesis(genesis: &Genesis) -> Self {
         // Full blocks with the clients' expiry of 15 slots use half of the default for ids.

@@ -1,13 +1,13 @@
 //! Acts as the operators of a scenario's changes: submits each, starts the joining nodes, collects
 //! the acceptances, and stops the nodes that have left.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use anyhow::Context as _;
-use slotfin_chain::ChangeRefusal;
+use slotfin_chain::{ChangeRefusal, EpochRegistry};
 use slotfin_testkit::{
     check::{Check, Violation},
-    scenario::{PlannedChange, convert_to_ms},
+    scenario::PlannedChange,
     timeline::EpochSpan,
 };
 use slotfin_types::{
@@ -81,22 +81,36 @@ fn has_finalized_in(host: &Host, epoch: Epoch) -> bool {
         .is_some_and(|process| process.replica.get_status().finalized.round.to_epoch() >= epoch)
 }
 
-pub(crate) struct ChangeDriver<'a> {
-    context: &'a Context,
+/// The ready hosts whose latest epoch is `epoch`.
+fn iter_ready_hosts(
+    cluster: &Cluster,
+    epoch: Epoch,
+) -> impl Iterator<Item = (&Host, &EpochRegistry)> {
+    (cluster.hosts.iter())
+        .filter_map(|host| Some((host, host.get_ready_process()?.view.get_epochs())))
+        .filter(move |(_, epochs)| epochs.get_sets().get_latest().epoch == epoch)
+}
+
+pub(crate) struct ChangeDriver {
     /// Time 0 of the scenario.
     start_ms: UnixMs,
+    /// The changes that are to take effect, by the epoch that they end.
     planned_changes: Vec<PlannedChange>,
+    /// The changes with `expect_refused` that no node has refused yet.
+    unrefused_changes: VecDeque<PlannedChange>,
     /// The change that ends the latest epoch.
     signed: Option<Arc<SignedChange>>,
     submission_count: usize,
 }
 
-impl<'a> ChangeDriver<'a> {
-    pub fn new(context: &'a Context, start_ms: UnixMs) -> anyhow::Result<Self> {
+impl ChangeDriver {
+    pub fn new(context: &Context, start_ms: UnixMs) -> anyhow::Result<Self> {
+        let (unrefused_changes, planned_changes): (Vec<_>, _) =
+            context.scenario.plan_changes()?.into_iter().partition(|change| change.expect_refused);
         Ok(Self {
-            context,
             start_ms,
-            planned_changes: context.scenario.plan_changes()?,
+            planned_changes,
+            unrefused_changes: unrefused_changes.into(),
             signed: None,
             submission_count: 0,
         })
@@ -108,20 +122,22 @@ impl<'a> ChangeDriver<'a> {
     }
 
     pub fn check_completion(&self, cluster: &Cluster) -> Option<Violation> {
-        let index = self.count_completed(cluster);
-        (index < self.planned_changes.len())
-            .then(|| Violation::new(Check::Run, format!("change[{index}] did not take effect")))
+        let incomplete_change = self.planned_changes.get(self.count_completed(cluster));
+        let change = self.unrefused_changes.front().or(incomplete_change)?;
+        let outcome = if change.expect_refused { "was not refused" } else { "did not take effect" };
+        Some(Violation::new(Check::Run, format!("change[{}] {outcome}", change.index)))
     }
 
     pub fn run_step(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        self.submit_refusable_changes(cluster)?;
         if self.planned_changes.is_empty() {
             return Ok(());
         }
         self.observe_epochs(cluster);
         self.stop_leaving_nodes(cluster);
         let index = self.count_completed(cluster);
-        let is_due = (self.context.scenario.changes.get(index))
-            .is_some_and(|change| cluster.now >= self.start_ms + convert_to_ms(change.at_s));
+        let is_due = (self.planned_changes.get(index))
+            .is_some_and(|change| cluster.now >= self.start_ms + change.at_ms);
         if !is_due || index != cluster.spec.epoch.0 as usize {
             return Ok(());
         }
@@ -148,6 +164,28 @@ impl<'a> ChangeDriver<'a> {
             .with_context(|| format!("cannot submit change[{index}]"))
     }
 
+    /// Submits the due changes with `expect_refused`. Fails unless each is refused as not viable.
+    fn submit_refusable_changes(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
+        while let Some(change) = self.unrefused_changes.front()
+            && change.epoch == cluster.spec.epoch
+            && cluster.now >= self.start_ms + change.at_ms
+            && let Some((host, epochs)) = iter_ready_hosts(cluster, change.epoch).next()
+        {
+            let signed = Arc::new(build_change(&cluster.spec, change, cluster.now));
+            let slot = cluster.spec.clock.get_slot(host.read_clock(cluster.now));
+            match epochs.submit_change(signed, slot) {
+                Err(ChangeRefusal::NotViable(_)) => self.unrefused_changes.pop_front(),
+                Err(error) => return Err(error.into()),
+                Ok(_) => anyhow::bail!(
+                    "node {} admitted change[{}], expected a refusal",
+                    host.node,
+                    change.index
+                ),
+            };
+        }
+        Ok(())
+    }
+
     /// Submits to another node in each slot, because any one may be faulty.
     fn submit_change(
         &mut self,
@@ -159,10 +197,7 @@ impl<'a> ChangeDriver<'a> {
         if offset_ms != crate::simulation::SAMPLE_PERIOD_MS {
             return Ok(());
         }
-        let ready_hosts: Vec<_> = (cluster.hosts.iter())
-            .filter_map(|host| Some((host, host.get_ready_process()?.view.get_epochs())))
-            .filter(|(_, epochs)| epochs.get_sets().get_latest().epoch == signed.change.epoch)
-            .collect();
+        let ready_hosts: Vec<_> = iter_ready_hosts(cluster, signed.change.epoch).collect();
         self.submission_count += 1;
         if let Some((host, epochs)) = ready_hosts.iter().cycle().nth(self.submission_count) {
             epochs.submit_change(signed, clock.get_slot(host.read_clock(cluster.now)))?;

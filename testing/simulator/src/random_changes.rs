@@ -31,7 +31,7 @@ pub(crate) fn draw_changes(
         let rotated_count = choose_item(rng, &[0, 0, 1, 2, members.len()]);
         let rotate_keys = to_target(members.iter().copied().take(rotated_count).collect());
         members.extend(joining_nodes.by_ref().take(add_nodes));
-        ScenarioChange { at_s, add_nodes, validators_per_node: None, remove, rotate_keys }
+        ScenarioChange { at_s, add_nodes, remove, rotate_keys, ..ScenarioChange::default() }
     });
     changes.collect()
 }

@@ -98,7 +98,7 @@ struct Simulation<'a> {
     cluster: Cluster,
     injector: FaultInjector<'a>,
     clients: Clients<'a>,
-    changes: ChangeDriver<'a>,
+    changes: ChangeDriver,
     observer: Observer,
 }
 

@@ -67,3 +67,18 @@ fn random_changes_under_random_faults_keep_every_promise() {
         assert_passes(&draw_scenario(seed, &overrides).unwrap());
     });
 }
+
+#[test]
+fn a_set_that_cannot_justify_a_slot_is_refused_and_a_later_change_takes_effect() {
+    let oversized = "add_nodes = 1, validators_per_node = 32768, expect_refused = true";
+    let changes = format!(
+        "{{ at_s = 4, {oversized} }}, {{ at_s = 4, add_nodes = 2 }}, {{ at_s = 8, {oversized} }}"
+    );
+    assert_eq!(simulate_changes(40, &changes, "").payments.finalized, 400);
+}
+
+#[test]
+#[should_panic(expected = "admitted change[0], expected a refusal")]
+fn the_admission_of_a_change_with_expect_refused_fails_the_run() {
+    simulate_changes(12, "{ at_s = 4, add_nodes = 1, expect_refused = true }", "");
+}

@@ -44,6 +44,7 @@ fn submit_approved_change(network: &FixtureNetwork) {
         ("", "the change is empty"),
         ("--remove west", "no staying node has the name or index \"west\""),
         ("--add east.public.json=1", "at least 1 for each of its 2 validators"),
+        ("--set max_unexpired_ids=1", "max_unexpired_ids is 1, expected at least 15000"),
         ("--set slot_count=1", "\"slot_count\" is unknown"),
     ] {
         network.expect_output(&format!("{propose} {flags}"), 1, expected_text);

@@ -46,6 +46,8 @@ fn invalid_inputs_are_named_and_write_nothing() {
     let command = format!("{GENESIS_COMMAND} --out network");
     workspace.expect_error(&command.replace("east", "north"), "have the same identity");
     workspace.expect_error(&command.replace("=1001", "=15"), "the stake of node west is 15");
+    let tiny_limit = format!("{command} --max-unexpired-ids 1");
+    workspace.expect_error(&tiny_limit, "max_unexpired_ids is 1, expected at least 15000");
     let mut public_file = workspace.read_json("south.public.json");
     let validators = &mut public_file["validators"];
     validators[3]["proof_of_possession"] = validators[4]["proof_of_possession"].clone();

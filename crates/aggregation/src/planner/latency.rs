@@ -90,12 +90,12 @@ impl<'a> LatencyModel<'a> {
         select_hop_ms(self.roster, (1..=job_count).contains(&self.region_count))
     }
 
-    fn predict_transfer_ms(&self, byte_count: usize) -> f64 {
+    pub fn predict_transfer_ms(&self, byte_count: usize) -> f64 {
         byte_count as f64 / self.bytes_per_ms
     }
 
     /// The time until `byte_count` bytes from one node have reached all peers.
-    fn predict_broadcast_ms(&self, byte_count: usize) -> f64 {
+    pub fn predict_broadcast_ms(&self, byte_count: usize) -> f64 {
         let copy_count: usize = self.relay_shapes.iter().map(|shape| shape.fanout).sum();
         let predict_relay_ms = |shape: &RelayShape| {
             f64::from(shape.relay_level_count)

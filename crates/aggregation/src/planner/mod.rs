@@ -11,6 +11,7 @@ mod leaves;
 mod search;
 mod slot;
 mod tree;
+mod viability;
 mod votes;
 
 use std::{collections::VecDeque, sync::Arc};
@@ -18,6 +19,7 @@ use std::{collections::VecDeque, sync::Arc};
 use slotfin_types::{ChainSpec, Packet, Roster, hash_parts};
 use ssz::Encode as _;
 
+pub use self::viability::{ViabilityError, check_viability};
 use self::{slot::SlotPlanner, votes::RankedVotes};
 use crate::{AggregationConfig, Plan, Plans, prover_scheduler::quantize_percent};
 

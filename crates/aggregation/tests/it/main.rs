@@ -9,3 +9,4 @@ mod healthy;
 mod partials;
 mod planner;
 mod slow_provers;
+mod viability;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
+use slotfin_aggregation::{ViabilityError, check_viability};
 use slotfin_storage::{CertifiedCheckpoint, DataDirectory, EpochStore, StorageError};
 use slotfin_types::{
     ApprovedChange, Block, ChainSpec, Change, ChangeError, ChangeVerifier, Handover, Hash,
@@ -20,6 +21,9 @@ pub enum ChangeRefusal {
     /// The change is invalid.
     #[error(transparent)]
     Invalid(#[from] ChangeError),
+    /// The change is valid, but its set would not finalize payments.
+    #[error(transparent)]
+    NotViable(#[from] ViabilityError),
     /// The change's `expiry_slot` and the largest allowed one.
     #[error("expiry_slot is {0}, expected at most {1}, which is 30 days ahead")]
     ExpiryTooLate(Slot, Slot),
@@ -29,6 +33,17 @@ pub enum ChangeRefusal {
     /// The change is not durable. The node must stop.
     #[error(transparent)]
     Storage(#[from] StorageError),
+}
+
+/// Verifies a change that is to become the pending one. A block's change need not be viable.
+fn admit_change(
+    verifier: &dyn ChangeVerifier,
+    spec: &ChainSpec,
+    signed: Arc<SignedChange>,
+    parallelism: Parallelism,
+) -> Result<ApprovedChange, ChangeRefusal> {
+    check_viability(&spec.genesis, Some(&spec.set), &signed.change.compute_next_set(spec)?)?;
+    Ok(verifier.verify_change(spec, signed, parallelism)?)
 }
 
 /// A node's validator sets and its pending change. Methods that verify or save block.
@@ -49,8 +64,12 @@ impl EpochRegistry {
     ) -> Result<Self, StorageError> {
         let store = EpochStore::new(directory);
         let saved_change = store.read_pending_change()?.and_then(|signed| {
-            let verified =
-                verifier.verify_change(&sets.get_latest(), Arc::new(signed), Parallelism::AllCores);
+            let verified = admit_change(
+                &*verifier,
+                &sets.get_latest(),
+                Arc::new(signed),
+                Parallelism::AllCores,
+            );
             verified.ok().map(Arc::new)
         });
         Ok(Self { sets, verifier, store: Mutex::new(store), saved_change: saved_change.into() })
@@ -81,7 +100,7 @@ impl EpochRegistry {
         if signed.change.expiry_slot > max_expiry_slot {
             return Err(ChangeRefusal::ExpiryTooLate(signed.change.expiry_slot, max_expiry_slot));
         }
-        let approved = self.verifier.verify_change(&spec, signed, Parallelism::CallingThread)?;
+        let approved = admit_change(&*self.verifier, &spec, signed, Parallelism::CallingThread)?;
         let mut store = self.store.lock();
         approved.signed.change.check_current(self.sets.get_latest().epoch, slot)?;
         let rank = ChangeRank::from(&approved);

@@ -52,6 +52,12 @@ impl Timing {
         }
     }
 
+    /// The latest predicted justification that a validator set is admitted with. A certificate after
+    /// the slot's end finalizes nothing, and the prediction omits the network's delay.
+    pub const fn max_justification_offset_ms(self) -> u64 {
+        self.scale_to_slot(3_600)
+    }
+
     /// A root proof that is predicted later than this has too little slack for CPU contention.
     pub const fn root_target_ms(self) -> u64 {
         self.scale_to_slot(2_800)

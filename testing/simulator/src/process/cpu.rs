@@ -37,6 +37,12 @@ impl WorkerPool {
         Self { end_times_ms: vec![0.0; thread_count], busy_ms: 0.0, item_count: 0 }
     }
 
+    /// The time from `uptime_ms` until a new item would start.
+    pub fn get_wait_ms(&self, uptime_ms: u64) -> u64 {
+        let end_times_ms = self.end_times_ms.iter().map(|end_ms| *end_ms as u64);
+        end_times_ms.min().unwrap_or(0).saturating_sub(uptime_ms)
+    }
+
     /// Queues work of `duration_ms`, and returns when it ends: always after `uptime_ms`.
     pub fn schedule_work(&mut self, uptime_ms: u64, duration_ms: f64) -> u64 {
         let end_ms = (self.end_times_ms.iter_mut())

@@ -72,6 +72,8 @@ pub(crate) struct Process {
     workers: Workers,
     worker_pools: [WorkerPool; WorkerQueue::ALL.len()],
     running_work: EventQueue<Work>,
+    /// The last vote whose preparation was queued. Its release signs nothing again.
+    prepared_vote: Option<slotfin_types::Vote>,
     /// The uptime at which the replica, the chain and the pool need their next tick.
     tick_times_ms: [u64; 3],
 }

@@ -126,6 +126,7 @@ impl Process {
             audit_entries,
             payments,
             has_payment_input: false,
+            prepared_vote: None,
             running_work: EventQueue::default(),
             tick_times_ms: [0; 3],
         })

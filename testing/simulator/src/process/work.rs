@@ -40,9 +40,12 @@ impl Process {
         let signing_ms = SIGNATURE_MS
             * validator_count.div_ceil(self.context.options.verifier_cores.get()) as f64;
         match work {
-            Work::PrepareVotes(_) => signing_ms,
+            Work::PrepareVotes(vote) => {
+                self.prepared_vote = Some(*vote);
+                signing_ms
+            }
             Work::Sign(watermarks, SignRequest::Vote(vote)) => {
-                let has_prepared = self.workers.signer.lock().has_prepared(vote);
+                let has_prepared = self.prepared_vote == Some(*vote);
                 let has_saved = self.workers.signer.lock().has_saved(*watermarks);
                 let fsync_ms = if has_saved { 0.0 } else { self.sample_fsync_ms() };
                 if has_prepared { fsync_ms } else { fsync_ms.max(signing_ms) }
@@ -81,7 +84,9 @@ impl Process {
     pub(super) fn start_work(&mut self, work: Work) -> anyhow::Result<()> {
         let (queue, duration_ms) = (work.get_queue(), self.sample_duration_ms(&work));
         let pool = &mut self.worker_pools[queue as usize];
-        if queue.admit_item(pool.item_count)? {
+        let start_ms = self.time.clock_ms + pool.get_wait_ms(self.time.uptime_ms);
+        let is_stale = work.is_stale(self.context.spec.clock.get_slot(start_ms));
+        if !is_stale && queue.admit_item(pool.item_count)? {
             pool.item_count += 1;
             self.running_work
                 .push_event(pool.schedule_work(self.time.uptime_ms, duration_ms), work);

@@ -56,9 +56,15 @@ impl MemberKeys {
     }
 }
 
-/// The members of epoch 0 through the epoch after the last change.
+type Members = BTreeMap<NodeIndex, MemberKeys>;
+
 #[derive(Clone, Debug)]
-pub(crate) struct EpochPlan(Vec<BTreeMap<NodeIndex, MemberKeys>>);
+pub(crate) struct EpochPlan {
+    /// The members of epoch 0 through the epoch after the last change.
+    epochs: Vec<Members>,
+    /// For each change, also a refused one: the epoch that it would end, and the members after it.
+    changes: Vec<(Epoch, Members)>,
+}
 
 impl EpochPlan {
     pub(crate) fn new(scenario: &Scenario) -> anyhow::Result<Self> {
@@ -74,9 +80,10 @@ impl EpochPlan {
             let (node, stakes) = (hosted[0].0, hosted.iter().map(|(_, stake)| *stake));
             members.insert(node, create_keys(node, stakes.collect()));
         }
-        let (mut epochs, mut identity_count) =
-            (vec![members.clone()], scenario.get_total_node_count());
+        let (mut epochs, mut identity_count) = (vec![members], scenario.get_total_node_count());
+        let mut changes = Vec::new();
         for change in scenario.plan_changes()? {
+            let mut members = epochs[change.epoch.0 as usize].clone();
             members.retain(|node, _| !change.removed_nodes.contains(node));
             for node in change.rotated_nodes {
                 let stakes = members[&node].stakes.clone();
@@ -89,23 +96,27 @@ impl EpochPlan {
                     create_keys(node, vec![change.validator_stake; change.validators_per_node]),
                 );
             }
-            epochs.push(members.clone());
+            if !change.expect_refused {
+                epochs.push(members.clone());
+            }
+            changes.push((change.epoch, members));
         }
         ensure!(
             identity_count <= Genesis::MAX_NODES,
             "the scenario has {identity_count} nodes and key rotations, expected at most {}",
             Genesis::MAX_NODES
         );
-        Ok(Self(epochs))
+        Ok(Self { epochs, changes })
     }
 
-    pub(crate) fn get_members(&self, epoch: Epoch) -> &BTreeMap<NodeIndex, MemberKeys> {
-        &self.0[epoch.0 as usize]
+    pub(crate) fn get_members(&self, epoch: Epoch) -> &Members {
+        &self.epochs[epoch.0 as usize]
     }
 
-    /// The change that ends `epoch`. Each new validator takes about a millisecond of CPU time.
-    pub(crate) fn build_change(&self, chain_id: Hash, epoch: Epoch, expiry_slot: Slot) -> Change {
-        let (current, next) = (self.get_members(epoch), self.get_members(epoch + 1));
+    /// The scenario's change with `index`. Each new validator takes about a millisecond of CPU time.
+    pub(crate) fn build_change(&self, chain_id: Hash, index: usize, expiry_slot: Slot) -> Change {
+        let (epoch, next) = (self.changes[index].0, &self.changes[index].1);
+        let current = self.get_members(epoch);
         let changed = next.iter().filter(|(node, keys)| current.get(node) != Some(keys));
         Change {
             chain_id,

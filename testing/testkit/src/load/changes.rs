@@ -6,8 +6,7 @@ use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration}
 use futures_util::future::join_all;
 use rand::seq::IndexedRandom as _;
 use slotfin_types::{
-    Change, Epoch, NodeIndex, SignedChange, UnixMs, api::StatusResponse,
-    set_summary::ValidatorsResponse,
+    Change, NodeIndex, SignedChange, UnixMs, api::StatusResponse, set_summary::ValidatorsResponse,
 };
 
 use super::{NodeSet, REQUEST_TIMEOUT, Session};
@@ -33,28 +32,66 @@ const EXPIRY_MARGIN_SLOTS: u64 = 1_000;
 pub(super) async fn execute_changes(session: Arc<Session>, plan: EpochPlan) {
     let run = &session.run;
     let expiry_slot = run.get_clock().get_slot(run.get_load_end_ms()) + EXPIRY_MARGIN_SLOTS;
-    let epochs = (0..run.scenario.changes.len() as u32).map(Epoch);
-    let changes = epochs.map(|epoch| plan.build_change(run.chain_id, epoch, expiry_slot));
+    let indexes = 0..run.scenario.changes.len();
+    let changes = indexes.map(|index| plan.build_change(run.chain_id, index, expiry_slot));
     let changes: Vec<_> = tokio::task::block_in_place(|| changes.collect());
-    for (change, scheduled) in changes.into_iter().zip(&run.scenario.changes) {
+    for (index, (change, scheduled)) in changes.into_iter().zip(&run.scenario.changes).enumerate() {
         sleep_until(run.start_ms + convert_to_ms(scheduled.at_s)).await;
-        let times = execute_change(&session, &plan, change).await;
+        let signed = approve_change(&plan, change);
+        let times = if scheduled.expect_refused {
+            expect_refusal(&session.nodes, index, &signed).await;
+            None
+        } else {
+            Some(execute_change(&session, &plan, signed).await)
+        };
         session.changes.lock().push(times);
     }
 }
 
-/// The times of the changes that have taken effect. Any other change fails the run.
+/// The times of the changes that have taken effect. A change without an outcome fails the run.
 pub(super) fn collect_times(session: &Session) -> Vec<ChangeTimes> {
     let times = session.changes.lock().clone();
-    if times.len() < session.run.scenario.changes.len() {
-        let message = format!("change[{}] did not take effect before the run ended", times.len());
+    if let Some(change) = session.run.scenario.changes.get(times.len()) {
+        let outcome = if change.expect_refused { "was not refused" } else { "did not take effect" };
+        let message = format!("change[{}] {outcome} before the run ended", times.len());
         session.nodes.report_violation(Check::Run, message);
     }
-    times
+    times.into_iter().flatten().collect()
 }
 
-async fn execute_change(session: &Session, plan: &EpochPlan, change: Change) -> ChangeTimes {
-    let (nodes, epoch, id) = (&*session.nodes, change.epoch, change.compute_id());
+/// Adds the approvals of all current members.
+fn approve_change(plan: &EpochPlan, change: Change) -> SignedChange {
+    let digest = Change::compute_approval_digest(&change.compute_id());
+    let members = plan.get_members(change.epoch).iter();
+    let approvals = members.map(|(node, keys)| keys.sign_digest(*node, &digest)).collect();
+    SignedChange { change, approvals, acceptances: Vec::new() }
+}
+
+/// Submits `signed`, the change with `index`, until a node answers. Its admission fails the run.
+async fn expect_refusal(nodes: &NodeSet, index: usize, signed: &SignedChange) {
+    let mut interval = create_interval(POLL_INTERVAL_MS);
+    loop {
+        interval.tick().await;
+        let Some(node) = nodes.list_ready_nodes().choose(&mut rand::rng()).copied() else {
+            continue;
+        };
+        match submit_change(nodes, node, signed).await {
+            Ok(Ok(())) => {
+                let message = format!("node {node} admitted change[{index}], expected a refusal");
+                return nodes.report_violation(Check::Run, message);
+            }
+            Ok(Err(reason)) => return eprintln!("node {node} refused change[{index}]: {reason}"),
+            Err(error) => eprintln!("node {node} did not answer change[{index}]: {error:#}"),
+        }
+    }
+}
+
+async fn execute_change(
+    session: &Session,
+    plan: &EpochPlan,
+    mut signed: SignedChange,
+) -> ChangeTimes {
+    let (nodes, epoch, id) = (&*session.nodes, signed.change.epoch, signed.change.compute_id());
     let (current, next) = (plan.get_members(epoch), plan.get_members(epoch + 1));
     let record_step = |step: &str| {
         let time_ms = read_clock_ms();
@@ -63,9 +100,6 @@ async fn execute_change(session: &Session, plan: &EpochPlan, change: Change) -> 
         time_ms
     };
     let approved_ms = record_step("is approved");
-    let digest = Change::compute_approval_digest(&id);
-    let approvals = current.iter().map(|(node, keys)| keys.sign_digest(*node, &digest)).collect();
-    let mut signed = SignedChange { change, approvals, acceptances: Vec::new() };
     let accepting_nodes = tokio::select! {
         never = submit_repeatedly(session, &signed) => match never {},
         accepting_nodes = wait_for_acceptances(session, plan, &signed.change) => accepting_nodes,
@@ -132,17 +166,21 @@ async fn wait_for_acceptances(
     }
 }
 
+/// The inner error is the response with which `node` refused the change itself.
 async fn submit_change(
     nodes: &NodeSet,
     node: NodeIndex,
     signed: &SignedChange,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Result<(), String>> {
     let request =
         tokio::task::block_in_place(|| nodes.build_post(node, "/v1/changes").json(signed));
     let response = request.timeout(SUBMISSION_TIMEOUT).send().await?;
     let (status, body) = (response.status(), response.text().await?);
+    if status == reqwest::StatusCode::UNPROCESSABLE_ENTITY {
+        return Ok(Err(body));
+    }
     anyhow::ensure!(status.is_success(), "HTTP status {status}: {body}");
-    Ok(())
+    Ok(Ok(()))
 }
 
 async fn submit_repeatedly(session: &Session, signed: &SignedChange) -> Infallible {
@@ -154,7 +192,8 @@ async fn submit_repeatedly(session: &Session, signed: &SignedChange) -> Infallib
             tokio::select! {
                 _ = wait_until(UnixMs::MAX, || nodes.get_status(node).is_none()) => {}
                 result = submit_change(nodes, node, signed) => match result {
-                    Ok(()) => delay_ms = RESUBMISSION_SLOTS * slot_ms,
+                    Ok(Ok(())) => delay_ms = RESUBMISSION_SLOTS * slot_ms,
+                    Ok(Err(reason)) => eprintln!("node {node} refused the change: {reason}"),
                     Err(error) => eprintln!("node {node} did not take the change: {error:#}"),
                 },
             }

@@ -97,8 +97,8 @@ struct Session {
     queue: sender::SendQueue,
     tracker: Mutex<tracker::Tracker>,
     query_targets: Mutex<queries::QueryTargets>,
-    /// The changes that have taken effect.
-    changes: Mutex<Vec<ChangeTimes>>,
+    /// The changes that have ended; `None` for a refused one.
+    changes: Mutex<Vec<Option<ChangeTimes>>>,
 }
 
 impl Session {

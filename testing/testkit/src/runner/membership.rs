@@ -50,7 +50,7 @@ impl Injector<'_> {
     ) -> anyhow::Result<()> {
         let index = node.to_usize();
         let key_path = self.layout.resolve_path(Layout::get_key_file(index));
-        for (epoch, change) in (0..).map(Epoch).zip(&self.scenario.changes) {
+        for (epoch, change) in (0..).map(Epoch).zip(self.scenario.iter_effective_changes()) {
             sleep_until(start_ms + convert_to_ms(change.at_s)).await;
             match [epoch, epoch + 1].map(|epoch| self.epochs.get_members(epoch).get(&node)) {
                 [None, Some(keys)] => {

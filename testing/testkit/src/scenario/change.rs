@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use slotfin_types::{Epoch, Genesis, NodeIndex};
 
-use super::{Scenario, ScenarioError, Target, check_range};
+use super::{Scenario, ScenarioError, Target, check_range, convert_to_ms};
 use crate::fleet::Fleet;
 
 /// The validators that one change may add or rotate.
@@ -24,11 +24,22 @@ pub struct ScenarioChange {
     pub remove: Option<Target>,
     /// The staying nodes that replace all of their keys.
     pub rotate_keys: Option<Target>,
+    /// Whether the nodes must refuse the change. It then starts no node and ends no epoch.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub expect_refused: bool,
 }
 
 /// A [`ScenarioChange`] with its nodes resolved. Each list is in ascending order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PlannedChange {
+    /// The index in the scenario's `changes`.
+    pub index: usize,
+    /// The epoch that the change would end.
+    pub epoch: Epoch,
+    /// `at_s` in milliseconds.
+    pub at_ms: u64,
+    /// Whether the nodes must refuse the change.
+    pub expect_refused: bool,
     /// The joining nodes.
     pub added_nodes: Vec<NodeIndex>,
     /// The number of validators of each joining node.
@@ -44,10 +55,14 @@ pub struct PlannedChange {
 }
 
 impl Scenario {
+    /// The changes that are to take effect. Each ends one epoch.
+    pub fn iter_effective_changes(&self) -> impl Iterator<Item = &ScenarioChange> {
+        self.changes.iter().filter(|change| !change.expect_refused)
+    }
+
     /// The nodes of genesis and those that changes add.
     pub fn get_total_node_count(&self) -> usize {
-        self.changes
-            .iter()
+        self.iter_effective_changes()
             .map(|change| change.add_nodes)
             .fold(self.network.nodes, usize::saturating_add)
     }
@@ -57,16 +72,14 @@ impl Scenario {
         let mut genesis_stakes = Fleet::new(&self.network, self.seed).node_stakes;
         genesis_stakes.resize(self.get_total_node_count(), 0);
         let changes = self.plan_changes().expect("`validate` planned the changes");
-        [genesis_stakes]
-            .into_iter()
-            .chain(changes.into_iter().map(|change| change.node_stakes))
-            .collect()
+        let changes = changes.into_iter().filter(|change| !change.expect_refused);
+        [genesis_stakes].into_iter().chain(changes.map(|change| change.node_stakes)).collect()
     }
 
     /// The epoch after all changes that start before `faults[fault_index]`.
     pub fn get_target_epoch(&self, fault_index: usize) -> Epoch {
         let fault_s = self.faults[fault_index].at_s;
-        Epoch(self.changes.partition_point(|change| change.at_s < fault_s) as u32)
+        Epoch(self.iter_effective_changes().filter(|change| change.at_s < fault_s).count() as u32)
     }
 
     /// Validates and resolves `changes`.
@@ -82,7 +95,9 @@ impl Scenario {
         let mut validator_counts = vec![0; total_count];
         validators.iter().for_each(|(node, _)| validator_counts[node.to_usize()] += 1);
         let (mut next_index, mut previous_s) = (self.network.nodes, 0.0);
-        let mut plan_change = |change: &ScenarioChange| {
+        let mut epoch = Epoch(0);
+        let mut plan_change = |index: usize, change: &ScenarioChange| {
+            let previous_state = (node_stakes.clone(), validator_counts.clone(), next_index);
             check_range(
                 "at_s",
                 change.at_s,
@@ -98,7 +113,10 @@ impl Scenario {
             }
             let rotated_nodes =
                 self.list_members("rotate_keys", change.rotate_keys.as_ref(), &node_stakes)?;
+            check_range("add_nodes", change.add_nodes, 0..=Genesis::MAX_NODES - next_index)?;
             let added = next_index..next_index + change.add_nodes;
+            node_stakes.resize(total_count.max(added.end), 0);
+            validator_counts.resize(node_stakes.len(), 0);
             next_index = added.end;
             node_stakes[added.clone()].fill(validator_stake * validators_per_node as u64);
             validator_counts[added.clone()].fill(validators_per_node);
@@ -118,17 +136,27 @@ impl Scenario {
                 validator_counts.iter().sum(),
                 1..=Genesis::MAX_VALIDATORS,
             )?;
-            Ok(PlannedChange {
+            let planned = PlannedChange {
+                index,
+                epoch,
+                at_ms: convert_to_ms(change.at_s),
+                expect_refused: change.expect_refused,
                 added_nodes,
                 validators_per_node,
                 validator_stake,
                 removed_nodes,
                 rotated_nodes,
                 node_stakes: node_stakes.clone(),
-            })
+            };
+            if change.expect_refused {
+                (node_stakes, validator_counts, next_index) = previous_state;
+            } else {
+                epoch = epoch + 1;
+            }
+            Ok(planned)
         };
         let changes = self.changes.iter().enumerate().map(|(index, change)| {
-            plan_change(change)
+            plan_change(index, change)
                 .map_err(|error: ScenarioError| ScenarioError(format!("change[{index}]: {error}")))
         });
         changes.collect()

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::Context as _;
+use slotfin_aggregation::check_viability;
 use slotfin_client::Client;
 use slotfin_crypto::{EpochKeys, ValidatorKeys};
 use slotfin_types::{
@@ -30,7 +31,7 @@ pub struct FileOptions {
     pub nodes: NodeOptions,
 }
 
-/// A well-formed change whose signatures and proofs of possession are valid. It may lack a quorum.
+/// A change to a viable set, with valid signatures and proofs of possession. It may lack a quorum.
 pub struct VerifiedChange {
     pub signed: SignedChange,
     /// The epoch that the change ends.
@@ -39,15 +40,16 @@ pub struct VerifiedChange {
 }
 
 impl VerifiedChange {
-    pub fn new(signed: SignedChange, keys: &EpochKeys) -> Result<Self, ChangeError> {
+    pub fn new(signed: SignedChange, keys: &EpochKeys) -> anyhow::Result<Self> {
         let sets = keys.get_sets();
         let spec = sets.get_for_epoch(signed.change.epoch).unwrap_or_else(|| sets.get_latest());
         let next_set = signed.change.compute_next_set(&spec)?;
+        check_viability(&spec.genesis, Some(&spec.set), &next_set)?;
         for result in
             [signed.check_approving_stake(&spec.set), signed.check_accepting_stake(&next_set)]
         {
             if let Err(error @ ChangeError::Invalid(_)) = result {
-                return Err(error);
+                return Err(error.into());
             }
         }
         keys.verify_change_signatures(&signed, &spec.set, &next_set, Parallelism::AllCores)?;
