@@ -8,7 +8,7 @@ use slotfin_replica::{Equivocation, PeerReport, ReplicaStatus, SlotRecord};
 use slotfin_types::{
     AccountKey, ApprovedChange, Block, BlockHeader, ChainSpec, Height, NodeIndex, Payment,
     PaymentId, Receipt, SignedChange, UnixMs, ValidatorSet, ValidatorSets,
-    api::{AccountResponse, PaymentResponse, SyncProgress},
+    api::{AccountResponse, PaymentResponse, Retirement, SyncProgress},
     statement::{Page, PageRequest},
 };
 use tokio::sync::watch;
@@ -57,6 +57,10 @@ pub trait Backend: Send + Sync + 'static {
     fn get_first_retained_height(&self) -> Height;
     /// What the node is fetching from peers, if anything.
     fn get_sync_progress(&self) -> Option<SyncProgress>;
+    /// `None` unless a change has removed the node.
+    fn get_retirement(&self) -> Option<Retirement> {
+        None
+    }
 
     /// Offers payments to the pool. The future gives one result for each, in order, after the
     /// admitted ones are durable and replicated.

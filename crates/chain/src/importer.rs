@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc};
 use slotfin_ledger::{BlockError, ExecutedBlock, FinalizedState, Ledger, Snapshot, StateRootCheck};
 use slotfin_mempool::{Candidates, PaymentPool};
 use slotfin_storage::StoredChain;
-use slotfin_types::{ApprovedChange, Block, BlockHeader, ChainEvent, Hash, Membership, Slot};
+use slotfin_types::{ApprovedChange, Block, BlockHeader, ChainEvent, Hash, Slot};
 
 use crate::{
     ChainError,
@@ -75,8 +75,8 @@ impl BlockImporter {
         let spec =
             pending.map(|pending| Arc::new(context.spec.add_joining_nodes(&pending.next_set)));
         let accepted = pending.filter(|pending| pending.is_accepted);
-        let next_membership = accepted.map(|accepted| Membership::new(&accepted.next_set));
-        self.pool.set_spec(spec.unwrap_or_else(|| context.spec.clone()), next_membership.as_ref());
+        let next_set = accepted.map(|accepted| &accepted.next_set);
+        self.pool.set_spec(spec.unwrap_or_else(|| context.spec.clone()), next_set);
         if let Some(accepted) = accepted {
             let time = context.now + context.get_timing().change_inclusion_delay_ms();
             self.ledger

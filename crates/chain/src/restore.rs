@@ -65,7 +65,7 @@ pub fn open_chain(
     let pool = PaymentPool::new(PoolSetup {
         config: setup.pool_config,
         keys: setup.batch_keys.clone(),
-        spec: spec.clone(),
+        sets: setup.sets.clone(),
         node: setup.node,
         state: ledger.get_reader(),
         verifier: setup.verify_payments.clone(),

@@ -89,18 +89,21 @@ impl Sealer {
         now: UnixMs,
         store: &mut BatchStore,
         payment: PreparedPayment,
-    ) {
+    ) -> BatchHandle {
         if self.open_batches.is_empty() {
             self.opening_time = now;
         }
         self.open_payment_count += 1;
         match self.open_batches.last().and_then(|handle| store.get_batch(*handle)) {
             Some(batch) if batch.payments.len() < compute_batch_capacity(&self.spec) => {
-                store.append_payment(batch.handle.key, payment);
+                let handle = batch.handle;
+                store.append_payment(handle.key, payment);
+                handle
             }
             _ => {
                 let handle = store.insert_batch(Owner::Node(self.node), vec![payment], vec![true]);
                 self.open_batches.push(handle);
+                handle
             }
         }
     }

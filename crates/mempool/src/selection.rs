@@ -57,7 +57,6 @@ impl BlockBudget {
     /// the others, so a flood cannot delay an origin within its share. The second half goes to the
     /// oldest batches, so newer traffic cannot delay a busy origin's acknowledged payments for long.
     pub fn select_batches<T>(&self, membership: &Membership, candidates: &mut Vec<Candidate<T>>) {
-        candidates.retain(|candidate| candidate.payment_count > 0);
         let mut is_kept = Vec::from_iter(candidates.iter().map(|item| item.is_widely_held));
         let mut remaining_count = self.get_unconfirmed_limit(candidates);
         for index in self.order_by_share(membership, candidates, &is_kept) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use slotfin_ledger::{Seed, StateReader};
-use slotfin_types::{ChainSpec, Hash, NodeIdentity, NodeIndex, Payment};
+use slotfin_types::{Hash, NodeIdentity, NodeIndex, Payment, ValidatorSets};
 
 /// Returns, for each payment, whether its signature is valid on this chain.
 pub type PaymentVerifier = Arc<dyn Fn(&[Payment]) -> Vec<bool> + Send + Sync>;
@@ -31,8 +31,8 @@ pub struct PoolConfig {
 
 /// The arguments of [`crate::PaymentPool::new`].
 pub struct PoolSetup {
-    /// The chain.
-    pub spec: Arc<ChainSpec>,
+    /// The epochs of the chain. The pool starts in the latest.
+    pub sets: ValidatorSets,
     /// Local settings.
     pub config: PoolConfig,
     /// This node, which may be an observer.

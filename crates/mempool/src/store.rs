@@ -8,14 +8,14 @@ use std::sync::Arc;
 
 use slab::Slab;
 use slotfin_ledger::{CompactIndex, KeyHash, KeyedHasher, KeyedMap, PreparedPayment};
-use slotfin_types::{PaymentId, Slot, UnixMs};
+use slotfin_types::{NodeIndex, PaymentId, Slot, UnixMs};
 
 use crate::availability::Availability;
 use crate::memory::{BATCH_OVERHEAD_BYTES, MemoryQuota, Owner, PAYMENT_BYTES};
 use crate::replication::Holders;
 use crate::wire::{BatchId, BatchMessage, BatchRange, BatchSeal, MAX_BATCH_PAYMENTS, Position};
 
-/// Further copies of one id are stored but not indexed, which bounds a probe sequence.
+/// Peers' further copies of one id are stored but not indexed, which bounds a probe sequence.
 pub(crate) const MAX_INDEXED_COPIES: usize = 8;
 const MAX_RETIRED_POSITIONS: usize = 32_768;
 
@@ -41,6 +41,8 @@ pub(crate) struct BatchStatus {
     pub availability: Availability,
     /// Whether a sender has no finalized account. An honest origin admits no such payment.
     pub has_unknown_sender: bool,
+    /// Whether an acknowledgement may rest on the stake that this node had when it stored the batch.
+    pub needs_handover: bool,
 }
 
 pub(crate) struct Batch {
@@ -70,6 +72,7 @@ impl Batch {
 }
 
 /// The contents of a batch, for use outside the pool's lock.
+#[derive(Clone)]
 pub(crate) struct SealedBatch {
     pub seal: BatchSeal,
     pub payments: Arc<Vec<PreparedPayment>>,
@@ -91,6 +94,7 @@ fn split_index_entry(entry: u32) -> (BatchKey, usize) {
 }
 
 pub(crate) struct BatchStore {
+    node: NodeIndex,
     batches: Slab<Batch>,
     ids: KeyedMap<BatchId, BatchKey>,
     positions: BTreeSet<(Position, BatchKey)>,
@@ -115,8 +119,9 @@ impl std::ops::Index<BatchKey> for BatchStore {
 }
 
 impl BatchStore {
-    pub fn new(hasher: KeyedHasher, memory: MemoryQuota) -> Self {
+    pub fn new(node: NodeIndex, hasher: KeyedHasher, memory: MemoryQuota) -> Self {
         Self {
+            node,
             batches: Slab::new(),
             ids: KeyedMap::with_hasher(hasher.clone()),
             positions: BTreeSet::new(),
@@ -174,6 +179,10 @@ impl BatchStore {
     pub fn iter_at(&self, position: Position) -> impl Iterator<Item = &Batch> {
         let entries = self.positions.range((position, 0)..=(position, BatchKey::MAX));
         entries.map(|(_, key)| &self.batches[*key])
+    }
+
+    pub fn iter_batches(&self) -> impl Iterator<Item = &Batch> {
+        self.batches.iter().map(|(_, batch)| batch)
     }
 
     /// The sealed batches that this node keeps until they are decided, by ascending position.
@@ -255,12 +264,13 @@ impl BatchStore {
 
     fn index_payments(&mut self, key: BatchKey, first_offset: usize) {
         let batch = &mut self.batches[key];
+        let is_own = batch.owner == Owner::Node(self.node);
         let (offsets, mut added_count) = (first_offset..batch.payments.len(), 0);
         self.memory.add_bytes(batch.owner, offsets.len() * PAYMENT_BYTES);
         for offset in offsets.filter(|offset| batch.is_pending[*offset]) {
             let id = &batch.payments[offset].id;
             let (hash, mut sweep_slot) = (KeyHash::new(&self.hasher, &id.0), Slot(0));
-            if self.payment_index.iter_positions(hash).count() < MAX_INDEXED_COPIES {
+            if is_own || self.payment_index.iter_positions(hash).count() < MAX_INDEXED_COPIES {
                 self.payment_index.insert(hash, to_index_entry(key, offset));
                 sweep_slot = id.get_expiry_slot();
             }

@@ -179,12 +179,27 @@ impl BatchRange {
     }
 }
 
-/// A manifest is a list of ascending ranges, and each batch contributes at least one payment.
-pub(crate) fn decode_manifest(manifest: &[u8], payment_count: u32) -> Option<Vec<BatchRange>> {
-    let ranges = Vec::<BatchRange>::from_ssz_bytes(manifest).ok()?;
-    let batch_count: usize = ranges.iter().map(BatchRange::batch_count).sum();
-    (ranges.is_sorted_by(BatchRange::is_before) && batch_count <= payment_count as usize)
-        .then_some(ranges)
+/// The payments of a block: the batches of `ranges`, whole unless `prefixes` names them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Manifest {
+    /// Ascending ranges. Each batch contributes at least one payment.
+    pub ranges: Vec<BatchRange>,
+    /// A batch's index among those of `ranges`, and how many of its first payments are candidates.
+    pub prefixes: Vec<(u32, u16)>,
+}
+
+impl Manifest {
+    /// The manifest of an empty block may also be empty.
+    pub fn decode(bytes: &[u8], payment_count: u32) -> Option<Self> {
+        let manifest =
+            if bytes.is_empty() { Self::default() } else { Self::from_ssz_bytes(bytes).ok()? };
+        let batch_count: usize = manifest.ranges.iter().map(BatchRange::batch_count).sum();
+        (manifest.ranges.is_sorted_by(BatchRange::is_before)
+            && batch_count <= payment_count as usize
+            && manifest.prefixes.is_sorted_by(|left, right| left.0 < right.0)
+            && manifest.prefixes.last().is_none_or(|(index, _)| (*index as usize) < batch_count))
+        .then_some(manifest)
+    }
 }
 
 /// A range in a [`Report`].

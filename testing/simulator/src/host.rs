@@ -89,16 +89,11 @@ impl Host {
             .filter(|process| process.replica.get_status().sync_state == SyncState::Ready)
     }
 
-    /// Whether the node has finalized a checkpoint of an epoch from which it was removed.
+    /// Whether the node was removed, and says that it may be stopped.
     pub fn may_leave(&self) -> bool {
-        self.get_running_process().is_some_and(|process| {
-            let spec = process
-                .view
-                .get_epochs()
-                .get_sets()
-                .get_for_round(process.replica.get_status().finalized.round);
-            spec.is_some_and(|spec| spec.set.nodes.get(self.node.to_usize()) == Some(&None))
-        })
+        let retirement =
+            self.get_running_process().and_then(|process| process.pool.get_retirement());
+        retirement.is_some_and(|retirement| retirement.may_stop)
     }
 
     pub fn set_conditions(&mut self, now: UnixMs, conditions: NodeConditions) {

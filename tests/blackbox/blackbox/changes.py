@@ -129,8 +129,8 @@ class Operators:
             self._retire_keys(node, lines)
             await self._reload_nodes()
         for node in set(current.list_members()) - set(next_set.list_members()):
-            while not await self._has_finalized_last_epoch(node):
-                self.last_error = f"the leaving node {node} has no finality in the new epoch"
+            while not await self._may_stop_node(node):
+                self.last_error = f"the leaving node {node} does not report retirement.may_stop"
                 await asyncio.sleep(RETRY_INTERVAL_S)
             self.cluster.remove_node(node)
 
@@ -214,6 +214,11 @@ class Operators:
         async with open_session(RETRY_INTERVAL_S) as session:
             sample = await fetch_sample(session, self.run, node)
         return sample.status is not None and sample.status.finalized.epoch >= epoch
+
+    async def _may_stop_node(self, node: int) -> bool:
+        async with open_session(RETRY_INTERVAL_S) as session:
+            status = (await fetch_sample(session, self.run, node)).status
+        return status is not None and status.retirement is not None and status.retirement.may_stop
 
     def _list_healthy_nodes(self) -> list[int]:
         """Return the nodes without an active fault in random order, or all if there are none."""

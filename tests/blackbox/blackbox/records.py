@@ -175,6 +175,10 @@ class Tip(Struct, gc=False):
     epoch: int = 0
 
 
+class Retirement(Struct, gc=False):
+    may_stop: bool
+
+
 class NodeStatus(Struct, gc=False):
     sync_state: str
     head: Tip
@@ -182,6 +186,7 @@ class NodeStatus(Struct, gc=False):
     epoch: int
     validator_count: int
     total_stake: str
+    retirement: Retirement | None = None
 
 
 class Sample(Struct, gc=False):

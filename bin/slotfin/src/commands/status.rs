@@ -97,7 +97,16 @@ fn format_node_status(status: &StatusResponse) -> String {
         ("live stake", format!("{} of {}", status.live_stake, status.total_stake)),
         ("clock offset", format!("{} ms", status.clock_offset_ms)),
     ];
-    let text = rows.map(|(label, value)| format!("{label:<14}{}", value.escape_debug())).join("\n");
+    let retirement = status.retirement.map(|retirement| match retirement.may_stop {
+        true => ("removed", "may be stopped".into()),
+        false => {
+            let payment_count = retirement.remaining_payment_count;
+            ("removed", format!("keep it running; {payment_count} payments to hand over"))
+        }
+    });
+    let lines = (rows.into_iter().chain(retirement))
+        .map(|(label, value)| format!("{label:<14}{}", value.escape_debug()));
+    let text = Vec::from_iter(lines).join("\n");
     let Some(Diagnosis { code, message }) = &status.diagnosis else { return text };
     format!("{text}\ndiagnosis     {}: {}", code.escape_debug(), message.escape_debug())
 }

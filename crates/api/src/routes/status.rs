@@ -96,6 +96,7 @@ pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
         },
         node_index: Some(backend.get_node_index())
             .filter(|node| spec.set.get_member(*node).is_some()),
+        retirement: backend.get_retirement(),
         signing_blocker: status.signing_blocker.map(get_variant_name),
         data_loss: status.data_loss.map(get_variant_name),
         live_stake: status.live_stake.0,

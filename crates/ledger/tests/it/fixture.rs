@@ -101,8 +101,15 @@ impl TestChain {
             payments.iter().map(|payment| payment.signature.0[0] != BAD_SIGNATURE).collect()
         });
         let (config, keys) = (Default::default(), Arc::new(self.get_keys(index)));
-        let setup =
-            PoolSetup { spec, config, node, state: ledger.get_reader(), verifier, keys, seed };
+        let setup = PoolSetup {
+            sets: spec.into(),
+            config,
+            node,
+            state: ledger.get_reader(),
+            verifier,
+            keys,
+            seed,
+        };
         TestNode {
             index: node,
             ledger,

@@ -1,10 +1,11 @@
 //! From batches to a block's manifest and back, and what the chain tells the pool about blocks.
 //!
-//! A manifest names whole batches. The body is their concatenation in the order of their positions,
+//! A manifest names batches, or their first payments. The body is their concatenation in the order of their positions,
 //! without the payments that the block may not hold, so duplicates and expired payments need no
 //! encoding.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use parking_lot::MutexGuard;
 use rand::{Rng as _, SeedableRng as _};
@@ -15,9 +16,10 @@ use ssz::Encode as _;
 
 use super::{PaymentPool, PoolParts};
 use crate::availability::Availability;
+use crate::sealer::compute_batch_capacity;
 use crate::selection::{BlockBudget, Candidate};
 use crate::store::{Batch, BatchKey, SealedBatch};
-use crate::wire::{BatchRange, Position, decode_manifest};
+use crate::wire::{BatchRange, Manifest, Position};
 
 /// The expected number of nodes that ask the proposer first for a missing batch.
 const PROPOSER_REQUESTER_COUNT: usize = 64;
@@ -45,12 +47,38 @@ pub enum Resolution {
 }
 
 /// Batches of verified payments, in the order of their positions, from which a body is derived.
-pub struct Candidates(Vec<SealedBatch>);
+pub struct Candidates(Vec<BatchPart>);
+
+/// Consecutive payments of a batch.
+struct BatchPart {
+    batch: SealedBatch,
+    offsets: Range<usize>,
+}
+
+impl BatchPart {
+    fn as_slice(&self) -> &[PreparedPayment] {
+        &self.batch.payments[self.offsets.clone()]
+    }
+}
+
+/// Orders `parts` by position, and joins those of each batch into one that starts at offset 0.
+fn join_prefixes(mut parts: Vec<BatchPart>) -> Vec<BatchPart> {
+    parts.sort_by_cached_key(|part| (part.batch.seal.header.position, part.offsets.start));
+    parts.dedup_by(|next, previous| {
+        let is_same_batch = next.batch.seal.id == previous.batch.seal.id;
+        if is_same_batch && next.offsets.start == previous.offsets.end {
+            previous.offsets.end = next.offsets.end;
+        }
+        is_same_batch
+    });
+    parts.retain(|part| part.offsets.start == 0);
+    parts
+}
 
 impl Candidates {
     /// The payments of each batch, for [`Ledger::import_candidates`].
     pub fn to_groups(&self) -> Vec<&[PreparedPayment]> {
-        self.0.iter().map(|batch| batch.payments.as_slice()).collect()
+        self.0.iter().map(BatchPart::as_slice).collect()
     }
 }
 
@@ -73,26 +101,34 @@ impl PaymentPool {
             if !budget.has_capacity_for(&candidates) {
                 for Candidate { batch, payment_count, .. } in &mut candidates {
                     *payment_count =
-                        batch.payments.iter().filter(|copy| is_includable(copy)).count();
+                        batch.as_slice().iter().filter(|copy| is_includable(copy)).count();
                 }
+                let decided = candidates.extract_if(.., |candidate| candidate.payment_count == 0);
+                selected.0.extend(decided.map(|candidate| candidate.batch));
                 budget.select_batches(&spec.membership, &mut candidates);
             }
             selected.0.extend(candidates.into_iter().map(|candidate| candidate.batch));
-            selected.0.sort_by_cached_key(|batch| batch.seal.header.position);
+            selected.0 = join_prefixes(std::mem::take(&mut selected.0));
             selected.to_groups()
         };
         let (executed, is_used) =
             ledger.build_block(slot, node, parent_root, max_count, select_groups)?;
 
         let used = selected.0.iter().zip(&is_used).filter(|(_, is_used)| **is_used);
-        let (seals, mut pool) = (used.map(|(batch, _)| &batch.seal), self.lock_pool());
+        let prefixes = (0..).zip(used.clone()).filter_map(|(index, (part, _))| {
+            (part.offsets.end < part.batch.payments.len())
+                .then_some((index, part.offsets.end as u16))
+        });
+        let (seals, mut pool) = (used.map(|(part, _)| &part.batch.seal), self.lock_pool());
         pool.block_limit.record_proposal(slot, executed.ids.len());
         for seal in seals.clone() {
             if let Some(key) = pool.store.find_batch(&seal.id).map(|batch| batch.handle.key) {
                 pool.store.mark_proposed(key, slot);
             }
         }
-        Ok((executed, BatchRange::from_seals(seals).as_ssz_bytes()))
+        let manifest =
+            Manifest { ranges: BatchRange::from_seals(seals), prefixes: prefixes.collect() };
+        Ok((executed, manifest.as_ssz_bytes()))
     }
 
     /// Looks up the batches of a proposed block, and requests the missing ones.
@@ -102,7 +138,8 @@ impl PaymentPool {
         header: &BlockHeader,
         manifest: &[u8],
     ) -> Resolution {
-        let Some(ranges) = decode_manifest(manifest, header.payment_count) else {
+        let Some(Manifest { ranges, prefixes }) = Manifest::decode(manifest, header.payment_count)
+        else {
             return Resolution::Malformed;
         };
         let mut pool = self.lock_pool();
@@ -115,7 +152,14 @@ impl PaymentPool {
             .record_proposal(header.slot, held_count.min(header.payment_count as usize));
         keys.iter().for_each(|key| pool.store.mark_proposed(*key, header.slot));
         let batches = keys.into_iter().filter_map(|key| pool.store[key].share_contents());
-        Resolution::Ready(Candidates(batches.collect()))
+        let mut parts = Vec::from_iter(
+            batches.map(|batch| BatchPart { offsets: 0..batch.payments.len(), batch }),
+        );
+        for (index, payment_count) in prefixes {
+            let offsets = &mut parts[index as usize].offsets;
+            offsets.end = offsets.end.min(payment_count.into());
+        }
+        Resolution::Ready(Candidates(parts))
     }
 
     /// Whether an imported block is under half of this node's limit, and yet omits a payment that a
@@ -187,7 +231,7 @@ impl PoolParts {
     /// therefore omitted if an earlier one of its origin never spread, or if it is this node's own
     /// and may still be in the send queue. A replicated one may be acknowledged, so it is kept,
     /// unless this node cannot deliver even its own batches and so could not serve the voters.
-    fn list_candidates(&mut self, now: UnixMs) -> Vec<Candidate<SealedBatch>> {
+    fn list_candidates(&mut self, now: UnixMs) -> Vec<Candidate<BatchPart>> {
         self.retry_unresolved_ranges(now);
         let mut batches = Vec::from_iter(self.store.iter_retained());
         batches.retain(|batch| !batch.status.has_unknown_sender);
@@ -206,18 +250,25 @@ impl PoolParts {
         let is_uplink_stalled =
             self.window.is_stalled(now, self.spec.clock.timing.replication_timeout_ms());
         let stalled_owners = BTreeSet::from_iter(stalled.map(|batch| batch.owner));
-        Vec::from_iter(batches.into_iter().filter_map(|batch| {
+        // A batch may have been sealed under a larger `max_block_payments`.
+        let (part_size, mut candidates) = (compute_batch_capacity(&self.spec), Vec::new());
+        for batch in batches {
             let is_widely_held = self.availability.is_widely_held(now, &batch.status);
             let is_suspect = !self.is_batch_replicated(batch)
                 && (self.is_own(batch) || stalled_owners.contains(&batch.owner));
             let (owner, payment_count) = (batch.owner, batch.payments.len());
-            (is_widely_held || !(is_suspect || is_uplink_stalled)).then_some(Candidate {
-                batch: batch.share_contents()?,
-                owner,
-                payment_count,
-                is_widely_held,
-            })
-        }))
+            if (is_widely_held || !(is_suspect || is_uplink_stalled))
+                && let Some(batch) = batch.share_contents()
+            {
+                candidates.extend((0..payment_count).step_by(part_size).map(|start| {
+                    let offsets = start..payment_count.min(start + part_size);
+                    let payment_count = offsets.len();
+                    let batch = BatchPart { batch: batch.clone(), offsets };
+                    Candidate { batch, owner, payment_count, is_widely_held }
+                }));
+            }
+        }
+        candidates
     }
 
     /// The held batches of `ranges`, and the positions to request. Both ascend.

@@ -61,7 +61,10 @@ impl PaymentPool {
             {
                 receipts.entry(origin).or_default().push(seal.id);
             }
-            pool.store.get_status_mut(handle.key).segment_number = Some(segment_number);
+            let is_retired = pool.is_retired();
+            let status = pool.store.get_status_mut(handle.key);
+            status.segment_number = Some(segment_number);
+            status.needs_handover |= !is_retired;
             pool.add_holder(now, handle.key, node);
         }
         drop(pool);
@@ -104,7 +107,8 @@ impl PaymentPool {
                     && pool.is_position_vacant(position)
                 {
                     let key = pool.insert_sealed(now, state, owner, seal, batch, is_pending).key;
-                    pool.store.get_status_mut(key).segment_number = Some(segment_number);
+                    let status = pool.store.get_status_mut(key);
+                    (status.segment_number, status.needs_handover) = (Some(segment_number), true);
                     pool.add_holder(now, key, pool.node);
                 }
             });

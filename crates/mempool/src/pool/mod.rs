@@ -9,6 +9,7 @@ mod control;
 mod durability;
 mod limits;
 mod reception;
+mod retirement;
 mod submission;
 mod timers;
 
@@ -21,6 +22,7 @@ use rand_chacha::ChaCha8Rng;
 use slotfin_ledger::{FinalizedState, PAYMENTS_PER_LOCK, StateReader, StateSize, create_hasher};
 use slotfin_types::{
     Bitfield, ChainSpec, Hash, Membership, NodeIndex, Payment, PaymentId, Slot, SlotClock, UnixMs,
+    ValidatorSet, ValidatorSets,
 };
 
 pub use blocks::{Candidates, Resolution};
@@ -46,8 +48,10 @@ use crate::{BatchKeys, PaymentVerifier, PoolCounters, PoolSetup, PoolStats};
 /// The parts behind the pool's lock.
 struct PoolParts {
     spec: Arc<ChainSpec>,
-    /// The previous epoch, whose identities signed batches that may still be pending.
-    previous_spec: Option<Arc<ChainSpec>>,
+    /// `max_block_payments` after an accepted change, which the backlog must fit too.
+    next_max_block_payments: usize,
+    /// Whether this node was removed, and has handed over its payments.
+    may_stop: bool,
     node: NodeIndex,
     rng: ChaCha8Rng,
     store: BatchStore,
@@ -82,7 +86,7 @@ struct PoolParts {
 
 impl PoolParts {
     fn new(setup: &PoolSetup) -> Self {
-        let PoolSetup { spec, node, keys, .. } = setup;
+        let (PoolSetup { node, keys, .. }, spec) = (setup, setup.sets.get_latest());
         let (hasher, mut rng) = (create_hasher(&setup.seed), ChaCha8Rng::from_seed(setup.seed));
         let max_block_payments = spec.set.parameters.max_block_payments as usize;
         let memory = MemoryQuota::new(setup.config.max_stored_bytes, max_block_payments);
@@ -95,7 +99,7 @@ impl PoolParts {
             penalties: OriginPenalties::default(),
             links: InboundLinks::default(),
             commit: GroupCommit::default(),
-            store: BatchStore::new(hasher.clone(), memory),
+            store: BatchStore::new(*node, hasher.clone(), memory),
             limiter: StateLimiter::new(hasher.clone()),
             limited_slot: None,
             admission: AdmissionControl::new(hasher, setup.state.get_finalized_header().slot),
@@ -110,7 +114,8 @@ impl PoolParts {
             restored_batches: VecDeque::new(),
             relayed_batches: VecDeque::new(),
             unproposable_count: 0,
-            previous_spec: None,
+            next_max_block_payments: usize::MAX,
+            may_stop: false,
             finalized_slot: Slot(0),
             report_period_index: 0,
             counters: PoolCounters::default(),
@@ -181,6 +186,7 @@ impl PoolParts {
 struct SharedPool {
     chain_id: Hash,
     clock: SlotClock,
+    sets: ValidatorSets,
     node: NodeIndex,
     state: StateReader,
     verifier: PaymentVerifier,
@@ -196,14 +202,15 @@ impl PaymentPool {
     /// An empty pool, which assumes that all members are reachable.
     pub fn new(setup: PoolSetup) -> Self {
         let parts = Mutex::new(PoolParts::new(&setup));
-        let PoolSetup { spec, node, state, verifier, keys, .. } = setup;
+        let PoolSetup { sets, node, state, verifier, keys, .. } = setup;
+        let spec = sets.get_latest();
         let (chain_id, clock) = (spec.chain_id, spec.clock);
-        Self(Arc::new(SharedPool { chain_id, clock, node, state, verifier, keys, parts }))
+        Self(Arc::new(SharedPool { chain_id, clock, sets, node, state, verifier, keys, parts }))
     }
 
     /// Enters the epoch of `spec`. Pending payments stay, and their holders count with the new stakes.
-    /// Acknowledgements also need holders in `next_membership`, the set of an accepted change.
-    pub fn set_spec(&self, spec: Arc<ChainSpec>, next_membership: Option<&Membership>) {
+    /// Acknowledgements also need holders in `next_set`, the set of an accepted change.
+    pub fn set_spec(&self, spec: Arc<ChainSpec>, next_set: Option<&ValidatorSet>) {
         let pool = &mut *self.lock_pool();
         let max_block_payments = spec.set.parameters.max_block_payments as usize;
         if max_block_payments != pool.spec.set.parameters.max_block_payments as usize {
@@ -213,17 +220,18 @@ impl PaymentPool {
             pool.reported = ReportedBatches::new(spec.clock.timing, max_block_payments);
             pool.quotas = PeerQuotas::new(max_block_payments);
         }
-        pool.replication = ReplicationRule::with_next_set(&spec.membership, next_membership);
+        pool.next_max_block_payments =
+            next_set.map_or(usize::MAX, |set| set.parameters.max_block_payments as usize);
+        let next_membership = next_set.map(Membership::new);
+        pool.replication =
+            ReplicationRule::with_next_set(&spec.membership, next_membership.as_ref());
         for key in Vec::from_iter(pool.store.iter_retained().map(|batch| batch.handle.key)) {
             pool.replication.recount_holders(&mut pool.store.get_status_mut(key).holders);
         }
         pool.peers.set_node_count(spec.membership.node_count());
         pool.sealer.set_spec(spec.clone());
         pool.availability = AvailabilityTracker::new(spec.clone(), pool.node);
-        let previous_spec = std::mem::replace(&mut pool.spec, spec);
-        if previous_spec.epoch != pool.spec.epoch {
-            pool.previous_spec = Some(previous_spec);
-        }
+        pool.spec = spec;
     }
 
     /// The chain in the pool's epoch.

@@ -6,10 +6,11 @@ use slotfin_types::{Height, NodeIndex, Packet, Slot, UnixMs};
 use super::{PaymentPool, PoolParts};
 use crate::memory::Owner;
 use crate::penalties::MAX_ADMITTED_BLOCKS;
-use crate::sealer::compute_batch_capacity;
 use crate::store::BatchHandle;
 use crate::validity::is_admissible_by_peer;
-use crate::wire::{BatchMessage, BatchSeal, OBSERVER_ORIGIN, Position, decode_message};
+use crate::wire::{
+    BatchMessage, BatchSeal, MAX_BATCH_PAYMENTS, OBSERVER_ORIGIN, Position, decode_message,
+};
 
 /// Older packets are dropped undecoded, so that a node back from a pause does not verify a backlog
 /// of payments that are already finalized. Repair recovers those that are not.
@@ -97,7 +98,7 @@ impl PaymentPool {
         let (mut delivery, spec) = (pool.check_delivery(slot, source, seal)?, pool.spec.clone());
         drop(pool);
         let latest_slot = slot.max(shared.state.get_finalized_header().slot);
-        if !(1..=compute_batch_capacity(&spec)).contains(&payments.len())
+        if !(1..=MAX_BATCH_PAYMENTS).contains(&payments.len())
             || !payments.iter().all(|payment| is_admissible_by_peer(latest_slot, payment))
         {
             return None;
@@ -111,7 +112,7 @@ impl PaymentPool {
             && origin != source
         {
             let signing_root = seal.id.compute_signing_root(&spec.chain_id);
-            let previous_spec = self.lock_pool().previous_spec.clone();
+            let previous_spec = shared.sets.get_for_epoch(spec.epoch - 1);
             let mut members = std::iter::once(&spec)
                 .chain(&previous_spec)
                 .filter_map(|spec| spec.set.get_member(origin));

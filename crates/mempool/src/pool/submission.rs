@@ -116,6 +116,7 @@ impl PaymentPool {
                     let is_pending = vec![true; payments.len()];
                     let handle =
                         pool.store.insert_batch(Owner::Node(pool.node), payments, is_pending);
+                    pool.store.get_status_mut(handle.key).needs_handover = true;
                     pool.restored_batches.push_back(handle);
                 }
             });
@@ -124,18 +125,19 @@ impl PaymentPool {
 }
 
 impl PoolParts {
-    fn check_finality(&self, now: UnixMs) -> Result<(), FinalityLoss> {
+    pub(super) fn check_finality(&self, now: UnixMs) -> Result<(), FinalityLoss> {
         self.admission.check_finality(now, self.spec.clock.get_slot(now))
     }
 
-    fn get_send_capacity(&self, now: UnixMs) -> usize {
+    pub(super) fn get_send_capacity(&self, now: UnixMs) -> usize {
         self.window.get_capacity(now).saturating_sub(self.sealer.open_payment_count())
     }
 
     fn get_backlog(&self) -> Backlog {
         let owner = Owner::Node(self.node);
         Backlog {
-            block_limit: self.drain_rate.limit_block_size(self.block_limit.get_payment_count()),
+            block_limit: (self.drain_rate.limit_block_size(self.block_limit.get_payment_count()))
+                .min(self.next_max_block_payments),
             pending_count: self.store.pending_count().saturating_sub(self.unproposable_count),
             waiting_count: self.store.waiting_count().saturating_sub(self.unproposable_count),
             own_waiting_count: self.store.get_waiting_count(owner),
@@ -183,15 +185,16 @@ impl PoolParts {
     ) -> Result<Admission, Refusal> {
         let (PreparedPayment { payment, id, .. }, slot) =
             (&prepared, self.spec.clock.get_slot(now));
+        let checks = (self.check_capacity(now, client, payment))
+            .and_then(|()| check_submission(slot, state, payment))
+            .and_then(|()| Ok(self.check_expiry_margin(now, id.get_expiry_slot())?));
         if let Some(admission) = self.find_known_id(state, id) {
-            if self.needs_new_copy(now, id) && !state.is_terminal(id) {
+            if checks.is_ok() && !state.is_terminal(id) && self.needs_new_copy(now, id) {
                 self.sealer.append_payment(now, &mut self.store, prepared);
             }
             return Ok(admission);
         }
-        self.check_capacity(now, client, payment)?;
-        check_submission(slot, state, payment)?;
-        self.check_expiry_margin(now, id.get_expiry_slot())?;
+        checks?;
         self.charge_submission(now, state, &prepared)?;
         self.admission.record_admission(&payment.sender, client);
         self.counters.admitted_payments += 1;
@@ -199,16 +202,9 @@ impl PoolParts {
         Ok(Admission { id: prepared.id, is_included: false })
     }
 
-    /// Whether `batch` is replicated and will be proposed soon. This node controls only its own
-    /// backlog, so a peer's batch qualifies only within that peer's reserved share.
+    /// Only this node's own batch does: a peer may fill its queue, or be restricted, at any time.
     fn supports_acknowledgement(&self, batch: &Batch) -> bool {
-        let may_be_delayed = || {
-            batch.owner == Owner::Proposals
-                || batch.status.has_unknown_sender
-                || self.exceeds_reserved_share(batch.owner)
-        };
-        self.replication.is_replicated_in_all_sets(&batch.status.holders)
-            && (self.is_own(batch) || !may_be_delayed())
+        self.is_own(batch) && self.replication.is_replicated_in_all_sets(&batch.status.holders)
     }
 
     /// Whether a resubmitted payment is broadcast again to obtain receipts for it: no copy supports
@@ -221,10 +217,8 @@ impl PoolParts {
             self.supports_acknowledgement(batch)
                 || (self.is_own(batch) && (is_recent || self.sealer.is_open(batch.handle)))
         });
-        !is_covered
-            && self.store.iter_copies(*id).count() < MAX_INDEXED_COPIES
-            && self.check_finality(now).is_ok()
-            && self.has_memory_for(Owner::Node(self.node))
+        let own_copies = self.store.iter_copies(*id).filter(|(batch, _)| self.is_own(batch));
+        !is_covered && own_copies.count() < MAX_INDEXED_COPIES
     }
 
     /// Moves restored payments into new batches as the send window allows, except those that a

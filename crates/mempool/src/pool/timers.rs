@@ -20,6 +20,7 @@ impl PaymentPool {
         let period_index = pool.get_report_period(now).0;
         if std::mem::replace(&mut pool.report_period_index, period_index) != period_index {
             pool.reopen_restored_batches(now, &self.0.state.lock_state());
+            pool.hand_over_batches(now, &self.0.state.lock_state());
             pool.run_report_period(now, &mut output);
         }
         pool.send_due_batches(now, &mut output);
@@ -101,10 +102,9 @@ impl PoolParts {
         self.retry_unresolved_ranges(now);
         self.assess_batches(now);
         output.extend(self.create_report(now));
-        let node_count = self.spec.membership.node_count();
         let requests =
             self.reported.poll_requests(now, &mut self.rng, |position, peer: NodeIndex| {
-                (self.peers.contains(peer) || peer.to_usize() >= node_count)
+                (self.peers.contains(peer) || self.spec.membership.get_node_stake(peer).0 == 0)
                     && !self.quotas.is_banned(slot, peer)
                     && !self.links.is_request_futile(now, position, peer)
             });
@@ -131,7 +131,11 @@ impl PoolParts {
 
     fn create_report(&self, now: UnixMs) -> Option<Outgoing> {
         let period_index = self.report_period_index;
-        let ranges = self.availability.create_ranges(now, self.store.iter_retained());
+        // A peer in the previous epoch would count a removed node as a holder.
+        let batches = self.store.iter_retained().filter(|batch| {
+            !self.is_retired() || batch.status.needs_handover || self.is_own(batch)
+        });
+        let ranges = self.availability.create_ranges(now, batches);
         if ranges.is_empty() {
             return None;
         }

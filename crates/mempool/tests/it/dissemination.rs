@@ -32,7 +32,7 @@ fn a_manifest_has_one_range_for_each_origin_and_upload_is_bounded() {
         network.advance_clock(network.now + 500);
     }
     let (built, manifest) = network.run_slot(7);
-    assert_eq!((built.ids.len(), manifest.len(), network.full_body_count), (320, 80 * 30, 0));
+    assert_eq!((built.ids.len(), manifest.len(), network.full_body_count), (320, 8 + 80 * 30, 0));
     assert_eq!(network.sum_counter(|counters| counters.requested_batches), 0);
 }
 

@@ -189,3 +189,12 @@ fn a_resubmitted_payment_does_not_wait_in_the_batch_of_a_faulty_origin() {
         assert!(network.run_slot(2).0.ids.contains(&id));
     }
 }
+
+#[test]
+fn a_resubmitted_payment_of_an_unfunded_sender_enters_no_honest_batch() {
+    let (mut network, unfunded) = (TestNetwork::new(4, 1_024), create_payment(5_000, 1, 5, 0));
+    send_batch(&network, 1..4, &seal_batch(&network.chain, 0, 0, [unfunded]));
+    network.nodes[1].submit_payments(0, [unfunded]);
+    let id = network.submit_payment(1, create_payment(0, 1, 5, 0));
+    assert_eq!(*network.run_slot(2).0.ids, [id]);
+}

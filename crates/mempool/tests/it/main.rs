@@ -3,6 +3,7 @@
 
 mod admission;
 mod blocks;
+mod changes;
 mod dissemination;
 mod faulty_origins;
 #[path = "../../../ledger/tests/it/fixture.rs"]

@@ -26,7 +26,7 @@ use slotfin_storage::{InclusionProof, InclusionProver};
 use slotfin_types::{
     AccountKey, ApprovedChange, BlockHeader, ChainSpec, Height, NodeIndex, Payment, PaymentId,
     Receipt, SignedChange, Slot, UnixMs, ValidatorSet, ValidatorSets,
-    api::{AccountResponse, ErrorCode, PaymentResponse, SyncProgress},
+    api::{AccountResponse, ErrorCode, PaymentResponse, Retirement, SyncProgress},
     statement::{Page, PageRequest},
 };
 use tokio::sync::watch;
@@ -147,6 +147,10 @@ impl Backend for NodeBackend {
 
     fn get_sync_progress(&self) -> Option<SyncProgress> {
         queries::get_sync_progress(&self.loaded.get()?.chain)
+    }
+
+    fn get_retirement(&self) -> Option<Retirement> {
+        self.loaded.get()?.payments.get_pool().get_retirement()
     }
 
     fn submit_payments(

@@ -40,7 +40,7 @@ fn start_pipeline() -> TestPipeline {
     let (node, verifier) = (NodeIndex(0), create_verifier(spec.chain_id));
     let (config, keys) =
         (Default::default(), Arc::new(create_batch_keys(NodeSecrets::generate(0))));
-    let setup = PoolSetup { spec: spec.clone(), config, node, state, verifier, keys, seed };
+    let setup = PoolSetup { sets: spec.clone().into(), config, node, state, verifier, keys, seed };
 
     let disk = MemoryDisk::default();
     let directory = DataDirectory::open(Arc::new(disk.clone()), &spec).unwrap();

@@ -121,6 +121,8 @@ pub struct StatusResponse {
     pub finalized: FinalizedStatus,
     /// The node's index; null unless it is a member in the current epoch.
     pub node_index: Option<NodeIndex>,
+    /// Null unless a change has removed the node.
+    pub retirement: Option<Retirement>,
     /// Null while the node signs, otherwise `no_validators`, `recovering`, `data_loss`,
     /// `no_quorum_connected` or `clock_skew`.
     pub signing_blocker: Option<String>,
@@ -137,6 +139,15 @@ pub struct StatusResponse {
     pub total_stake: u64,
     /// The node's clock minus the stake-weighted median of its peers' clocks.
     pub clock_offset_ms: i64,
+}
+
+/// The progress of a node that a change has removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Retirement {
+    /// Whether the node has finalized a block of the new epoch, and has handed over its payments.
+    pub may_stop: bool,
+    /// The pending payments that the new validator set is not yet known to hold.
+    pub remaining_payment_count: usize,
 }
 
 impl StatusResponse {

@@ -19,16 +19,24 @@ const POLL_INTERVAL_MS: u64 = 200;
 /// A node that may stop runs this much longer, so that its clients' requests can end.
 const LEAVING_SLOTS: u64 = 2;
 
-/// Returns once the node at `url` answers, and has finalized a checkpoint of `epoch` or later.
-async fn wait_for_finality(client: &reqwest::Client, url: &str, epoch: Epoch) {
-    let fetch_epoch = async || {
+/// Returns once the node at `url` answers with a status for which `is_reached` holds.
+async fn wait_for_status(
+    client: &reqwest::Client,
+    url: &str,
+    is_reached: impl Fn(StatusResponse) -> bool,
+) {
+    let fetch_status = async || {
         let response = client.get(format!("{url}/v1/status")).timeout(REQUEST_TIMEOUT).send().await;
-        Some(response.ok()?.json::<StatusResponse>().await.ok()?.finalized.epoch)
+        response.ok()?.json::<StatusResponse>().await.ok()
     };
     let mut interval = create_interval(POLL_INTERVAL_MS);
-    while fetch_epoch().await < Some(epoch) {
+    while !fetch_status().await.is_some_and(&is_reached) {
         interval.tick().await;
     }
+}
+
+fn may_stop(status: StatusResponse) -> bool {
+    status.retirement.is_some_and(|retirement| retirement.may_stop)
 }
 
 impl Injector<'_> {
@@ -65,13 +73,13 @@ impl Injector<'_> {
                     )?;
                     self.configure_next_key_file(index)?;
                     // A process that answers has installed its signal handler.
-                    wait_for_finality(client, url, Epoch(0)).await;
+                    wait_for_status(client, url, |_| true).await;
                     self.cluster.borrow().reload_node(index)?;
-                    wait_for_finality(client, url, epoch + 1).await;
+                    wait_for_status(client, url, |status| status.finalized.epoch > epoch).await;
                     replace_key_file(&key_path, &secrets)?;
                 }
                 [Some(_), None] => {
-                    wait_for_finality(client, url, epoch + 1).await;
+                    wait_for_status(client, url, may_stop).await;
                     let leaving_ms = LEAVING_SLOTS * self.scenario.network.slot_duration_ms;
                     tokio::time::sleep(Duration::from_millis(leaving_ms)).await;
                     self.set_presence(node, false)?;
