@@ -11,6 +11,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [status-scaling](status-scaling.md): what all-to-all statuses cost up to 4,096 nodes.
 - [recovery-rule](recovery-rule.md): a fork in R7 on seven nodes, and the rule that replaced it.
 - [data-loss-and-backups](data-loss-and-backups.md): detecting restores, and copying a running node.
+- [first-day-fork](first-day-fork.md): why empty disks may never start a chain by themselves.
 - [validator-set-changes](validator-set-changes.md): epochs, six refuted drafts, and keeping the version 1 formats.
 - [boot-id-guard](boot-id-guard.md): which of two processes with one identity exits.
 

@@ -61,7 +61,7 @@ pub(crate) fn diagnose_status(
         ("catching_up", format!("the node is at height {height} and is syncing from its peers"))
     } else if blocker == Some(SigningBlocker::DataLoss) {
         let message = "too many of the connected nodes have an empty or restored data_dir; start \
-                       the other nodes, or see `slotfin accept-checkpoint --help`";
+                       the other nodes or, also for a new network, see `slotfin accept-checkpoint --help`";
         ("data_loss", message.into())
     } else if blocker == Some(SigningBlocker::Recovering) {
         ("recovering", "the node is waiting for the locks of two thirds of stake".into())

@@ -18,12 +18,6 @@ pub struct DiskReport {
     pub data_loss: Option<DataLoss>,
 }
 
-impl DiskReport {
-    fn has_never_held_lock(self) -> bool {
-        self.lock_round == Round(0) && matches!(self.data_loss, None | Some(DataLoss::Empty))
-    }
-}
-
 /// A peer's answer to a probe of this process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RecoveryAnswer {
@@ -44,8 +38,6 @@ pub enum RecoveryProgress {
     AwaitingIntactStake,
     /// The node may sign.
     Complete,
-    /// The node may sign, because no node has ever held a lock.
-    NewNetwork,
 }
 
 /// The answers of a peer's last known process.
@@ -72,7 +64,6 @@ impl PeerProcess {
 struct AnsweredStake {
     total: u64,
     intact: u64,
-    never_locked: u64,
 }
 
 impl AnsweredStake {
@@ -81,16 +72,10 @@ impl AnsweredStake {
         if report.data_loss.is_none() {
             self.intact = change_stake(self.intact);
         }
-        if report.has_never_held_lock() {
-            self.never_locked = change_stake(self.never_locked);
-        }
     }
 
-    fn get_progress(&self, membership: &Membership, is_genesis_recent: bool) -> RecoveryProgress {
-        let total_stake = membership.total_stake();
-        if is_genesis_recent && Stake(self.never_locked) == total_stake {
-            RecoveryProgress::NewNetwork
-        } else if !membership.is_quorum(Stake(self.total)) {
+    fn get_progress(&self, membership: &Membership) -> RecoveryProgress {
+        if !membership.is_quorum(Stake(self.total)) {
             RecoveryProgress::AwaitingQuorum
         } else if !membership.exceeds_one_third(Stake(self.intact)) {
             RecoveryProgress::AwaitingIntactStake
@@ -171,7 +156,6 @@ impl Recovery {
         &self,
         membership: &Membership,
         own_report: DiskReport,
-        is_genesis_recent: bool,
     ) -> RecoveryProgress {
         // Each answer counts for a range of nonces. This is a sweep over the bounds of the ranges.
         let mut bounds = Vec::new();
@@ -187,7 +171,7 @@ impl Recovery {
         for (_, is_end, node, report) in bounds {
             let stake = membership.get_node_stake(node).0;
             answered.apply_report(report, |sum| if is_end { sum - stake } else { sum + stake });
-            best = best.max(answered.get_progress(membership, is_genesis_recent));
+            best = best.max(answered.get_progress(membership));
         }
         best
     }

@@ -31,8 +31,8 @@ fn a_plain_quorum_is_enough_once_its_first_reported_locks_are_held() {
     let (membership, mut recovery) = start_recovery(3);
     record_answers(&mut recovery, 1, &[0, 1], create_intact_report(4));
     record_answers(&mut recovery, 1, &[2], create_intact_report(6));
-    let [behind, caught_up] = [2, 4]
-        .map(|round| recovery.compute_progress(&membership, create_intact_report(round), true));
+    let [behind, caught_up] =
+        [2, 4].map(|round| recovery.compute_progress(&membership, create_intact_report(round)));
     assert_eq!([behind, caught_up], [AwaitingQuorum, Complete]);
 }
 
@@ -43,13 +43,13 @@ fn answers_count_together_only_with_a_common_nonce_and_unchanged_boot_ids() {
     record_answers(&mut recovery, 1, &[0, 1], report);
     assert_eq!(recovery.list_challenged_peers(&membership, Round(0)), []);
     record_answers(&mut recovery, 2, &[1, 2], report);
-    assert_eq!(recovery.compute_progress(&membership, report, false), AwaitingQuorum);
+    assert_eq!(recovery.compute_progress(&membership, report), AwaitingQuorum);
     assert_eq!(recovery.list_challenged_peers(&membership, Round(0)), [NodeIndex(1)]);
     for (boot_id, expected) in [(1, Complete), (2, AwaitingQuorum)] {
         let (mut recovery, answer) =
             (recovery.clone(), RecoveryAnswer { boot_id, nonce: 2, report });
         recovery.record_answer(NodeIndex(1), answer, 3, Round(0));
-        assert_eq!(recovery.compute_progress(&membership, report, false), expected);
+        assert_eq!(recovery.compute_progress(&membership, report), expected);
     }
 }
 
@@ -64,21 +64,14 @@ fn nodes_without_the_flag_must_hold_more_than_a_third() {
         (4, intact, Complete),
     ] {
         record_answers(&mut recovery, peer, &[0, 1], report);
-        assert_eq!(recovery.compute_progress(&membership, EMPTY, true), expected, "peer {peer}");
+        assert_eq!(recovery.compute_progress(&membership, EMPTY), expected, "peer {peer}");
     }
 }
 
 #[test]
-fn a_new_network_needs_a_recent_genesis_and_no_trace_of_a_lock_on_any_node() {
-    for (last_report, is_genesis_recent, expected) in [
-        (EMPTY, true, NewNetwork),
-        (EMPTY, false, AwaitingIntactStake),
-        (DiskReport { lock_round: Round(2), ..EMPTY }, true, AwaitingIntactStake),
-        (DiskReport { data_loss: Some(DataLoss::Corrupt), ..EMPTY }, true, AwaitingIntactStake),
-    ] {
-        let (membership, mut recovery) = start_recovery(3);
-        record_answers(&mut recovery, 1, &[0, 1], EMPTY);
-        record_answers(&mut recovery, 2, &[0, 1], last_report);
-        assert_eq!(recovery.compute_progress(&membership, EMPTY, is_genesis_recent), expected);
-    }
+fn empty_disks_never_recover_from_each_other() {
+    let (membership, mut recovery) = start_recovery(3);
+    record_answers(&mut recovery, 1, &[0, 1], EMPTY);
+    record_answers(&mut recovery, 2, &[0, 1], EMPTY);
+    assert_eq!(recovery.compute_progress(&membership, EMPTY), AwaitingIntactStake);
 }

@@ -78,6 +78,7 @@ impl Network {
             node,
             start: Instant::now(),
             boot: Boot { start_time_ms: setup.start_time_ms, boot_id: setup.boot_id },
+            finalized_height: Default::default(),
             settings: settings.into(),
             table: Arc::new(table).into(),
             added_peers: peer_sender,
@@ -100,6 +101,11 @@ impl Network {
     /// This node's index.
     pub fn get_node_index(&self) -> NodeIndex {
         self.state.node
+    }
+
+    /// Sets the height that this node reports to [`crate::find_peer_with_history`].
+    pub fn set_finalized_height(&self, height: Height) {
+        self.state.finalized_height.store(height.0, Ordering::Relaxed);
     }
 
     /// Admits the nodes of `peer_set`, and ends the sessions of those that it no longer has.

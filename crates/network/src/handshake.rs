@@ -1,10 +1,10 @@
 //! The exchange that follows TLS. Each side sends its wire version and a hello, then its verdict
 //! on the other's hello.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use slotfin_core::{Boot, Verdict};
-use slotfin_types::{Epoch, Hash};
+use slotfin_types::{Epoch, Hash, Height};
 use ssz::{Decode, Encode};
 use ssz_derive::{Decode, Encode};
 use tokio::{
@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Covers the handshake, the frames and the encodings of all packet bodies.
-const WIRE_VERSION: u32 = 2;
+const WIRE_VERSION: u32 = 3;
 
 /// What a connection is for. The dialer chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -42,6 +42,8 @@ struct Hello {
     is_admitted: bool,
     /// ASCII, padded with zeros. It is used only in metrics.
     program_version: [u8; 32],
+    /// Unverified. It is used only to refuse the start of a new network.
+    finalized_height: Height,
 }
 
 fn encode_version(version: &str) -> [u8; 32] {
@@ -73,6 +75,7 @@ pub(crate) async fn exchange_hellos(
         epoch,
         is_admitted: peer.is_some(),
         program_version: encode_version(env!("CARGO_PKG_VERSION")),
+        finalized_height: Height(state.finalized_height.load(Ordering::Relaxed)),
     };
     write_message(&mut stream, peer, (WIRE_VERSION, local_hello)).await?;
     let hello = read_hello(&mut stream, state.spec.chain_id).await?;
@@ -111,6 +114,24 @@ pub(crate) async fn exchange_hellos(
         round_trip: exchange_start.elapsed(),
     };
     Ok(Connection::new(state.clone(), peer.clone(), stream, info))
+}
+
+/// Exchanges hellos without admitting the other side, which therefore registers no process.
+pub(crate) async fn request_finalized_height(
+    mut stream: TlsStream,
+    chain_id: Hash,
+) -> Result<Height, ConnectionError> {
+    let hello = Hello {
+        chain_id,
+        boot: Boot { start_time_ms: 0, boot_id: 0 },
+        purpose: Purpose { class: TrafficClass::Control, session_id: 0 },
+        epoch: Epoch(0),
+        is_admitted: false,
+        program_version: encode_version(env!("CARGO_PKG_VERSION")),
+        finalized_height: Height(0),
+    };
+    write_message(&mut stream, None, (WIRE_VERSION, hello)).await?;
+    Ok(read_hello(&mut stream, chain_id).await?.finalized_height)
 }
 
 async fn write_message(
@@ -165,6 +186,7 @@ mod tests {
                 epoch: Epoch(random.random()),
                 is_admitted: random.random(),
                 program_version: random.random(),
+                finalized_height: Height(random.random()),
             };
             let mut bytes = (WIRE_VERSION, hello).as_ssz_bytes();
             assert_eq!(read_hello(&mut &bytes[..], hello.chain_id).await.unwrap(), hello);

@@ -101,7 +101,7 @@ impl PeerTable {
         let mut table = Self {
             epoch: settings.peer_set.epoch,
             identity: derive_identity(seed)?,
-            tls: TlsEndpoint::new(seed, known_indexes.keys().copied().collect())?,
+            tls: TlsEndpoint::new(seed, Some(known_indexes.keys().copied().collect()))?,
             timeouts: Timeouts { node_count: indexes.len() as u32 },
             identity_key: Ed25519KeyPair::from_seed_unchecked(seed)?,
             peers: HashMap::new(),

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -127,6 +127,7 @@ pub(crate) struct NetworkState {
     pub sets: ValidatorSets,
     pub node: NodeIndex,
     pub boot: Boot,
+    pub finalized_height: AtomicU64,
     /// Time 0 of the boot registries.
     pub start: Instant,
     /// Its lock orders the replacements of `table`.

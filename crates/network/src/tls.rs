@@ -64,7 +64,11 @@ pub(crate) struct TlsEndpoint {
 
 impl TlsEndpoint {
     /// Sessions are never resumed, so each connection proves possession of the key anew.
-    pub fn new(seed: &[u8; 32], allowed_identities: HashSet<NodeIdentity>) -> Result<Self, Error> {
+    /// Without `allowed_identities`, the other side may prove any identity.
+    pub fn new(
+        seed: &[u8; 32],
+        allowed_identities: Option<HashSet<NodeIdentity>>,
+    ) -> Result<Self, Error> {
         // With the default groups, a dialer also computes a P-384 key share that is never used.
         let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768];
         let provider = Arc::new(CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() });
@@ -99,14 +103,21 @@ impl TlsEndpoint {
 
 #[derive(Debug)]
 struct IdentityVerifier {
-    allowed_identities: HashSet<NodeIdentity>,
+    allowed_identities: Option<HashSet<NodeIdentity>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl IdentityVerifier {
     fn check_identity(&self, public_key: &CertificateDer<'_>) -> Result<(), Error> {
         match parse_identity(public_key) {
-            Some(identity) if self.allowed_identities.contains(&identity) => Ok(()),
+            Some(identity)
+                if self
+                    .allowed_identities
+                    .as_ref()
+                    .is_none_or(|allowed| allowed.contains(&identity)) =>
+            {
+                Ok(())
+            }
             _ => Err(CertificateError::ApplicationVerificationFailure.into()),
         }
     }
@@ -193,8 +204,8 @@ mod tests {
         signing_seed: [u8; 32],
     ) -> Option<NodeIdentity> {
         let allow_seed = |seed| HashSet::from([derive_identity(seed).unwrap()]);
-        let server = TlsEndpoint::new(&SERVER_SEED, allow_seed(&CLIENT_SEED)).unwrap();
-        let mut client = TlsEndpoint::new(&signing_seed, allow_seed(&SERVER_SEED)).unwrap();
+        let server = TlsEndpoint::new(&SERVER_SEED, Some(allow_seed(&CLIENT_SEED))).unwrap();
+        let mut client = TlsEndpoint::new(&signing_seed, Some(allow_seed(&SERVER_SEED))).unwrap();
         let key = CertifiedKey::new(
             load_key(&claimed_seed).unwrap().cert,
             load_key(&signing_seed).unwrap().key,

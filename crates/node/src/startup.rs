@@ -204,8 +204,10 @@ fn start_drivers(
     let signer = open_signer(context, directory, audit_log)?;
     let (evidence, evidence_file) = EvidenceStore::open(directory)?;
     // The API starts before the slow steps, so that `/v1/status` is answered during them.
-    let ((publisher, replica), loaded) =
-        (Publisher::open(directory, &evidence)?, Arc::new(OnceLock::new()));
+    let ((publisher, replica), loaded) = (
+        Publisher::open(directory, &evidence, context.network.clone())?,
+        Arc::new(OnceLock::new()),
+    );
     let api_server = backend::start_api(context, api_listener, replica, loaded.clone())?;
     let keys = load_validator_keys(&context.sets.get_latest(), directory)?;
     let keys = Arc::new(EpochKeys::new(context.sets.clone(), keys));

@@ -185,18 +185,11 @@ impl Readiness {
             return;
         }
         let own_report = DiskReport { lock_round, data_loss: self.data_loss };
-        let genesis_age_ms = now.saturating_sub(spec.clock.genesis_time_ms);
-        let is_genesis_recent =
-            spec.handover.is_none() && genesis_age_ms < spec.clock.timing.max_new_network_age_ms();
-        self.progress = recovery.compute_progress(&spec.membership, own_report, is_genesis_recent);
-        if self.progress >= RecoveryProgress::Complete {
+        self.progress = recovery.compute_progress(&spec.membership, own_report);
+        if self.progress == RecoveryProgress::Complete {
             self.recovery = None;
             guard.skip_through(spec.epoch, Recovery::get_last_unsafe_slot(&spec.clock, now));
             self.first_duty_slot = guard.get_watermarks().target_round.to_slot() + 1;
-        }
-        // Otherwise a power loss between the first lock and the first finality needs an operator.
-        if self.progress == RecoveryProgress::NewNetwork {
-            self.data_loss = None;
         }
     }
 

@@ -196,6 +196,13 @@ impl DataDirectory {
         Err(StorageError::Refused { path: self.disk.resolve_path(""), reason })
     }
 
+    /// Initializes the directory of `node` as intact, for a harness that has just created the chain.
+    pub fn accept_genesis(disk: Arc<dyn Disk>, spec: &ChainSpec, node: NodeIndex) -> Result<()> {
+        let directory = Self::open(disk, spec)?;
+        directory.bind_to_node(Some(node))?;
+        directory.accept_checkpoint(spec.genesis_header.compute_root()).map(drop)
+    }
+
     fn update_record(&self, update: impl FnOnce(&mut NodeRecord)) -> Result<()> {
         let mut record = self.record.lock();
         let mut updated = record.clone();

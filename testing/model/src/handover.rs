@@ -1,5 +1,4 @@
-//! One handover from nodes 0 to 3 to nodes 2 to 5, with rival terminal blocks, and either
-//! unbounded disk losses or one Byzantine node that is in both sets.
+//! One handover with rival terminal blocks, and either unbounded disk losses or one Byzantine node.
 //!
 //! A quorum's votes, R6 and R7 are each one atomic step; the other models have their messages. Any
 //! certificate may reach any node at any time, so stale nodes keep voting in an epoch that has ended.
@@ -9,9 +8,17 @@ use stateright::{Model, Property};
 use crate::{PROGRESS, SAFETY};
 
 const NODE_COUNT: usize = 6;
-const SETS: [[usize; 4]; 2] = [[0, 1, 2, 3], [2, 3, 4, 5]];
-const QUORUM: usize = 3;
 const BYZANTINE_NODE: usize = 3;
+
+/// The two sets, and the disk losses that occur.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SetChange {
+    /// From nodes 0 to 3 to nodes 2 to 5. One node of a set at a time has an undetected disk loss.
+    Replacement,
+    /// Node 0 adds nodes 2 to 5. It may also lose its disk at any time, although it is the whole
+    /// genesis set. Every loss sets the `data_loss` flag.
+    Growth,
+}
 
 /// A simpler design that the model refutes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +35,8 @@ pub enum HandoverDraft {
     RetainedKeys,
     /// R7 completes in the new epoch before the node holds the terminal block.
     RecoveryWithoutAnchor,
+    /// R7 also completes if no node of genesis holds a lock, which was the rule of commit 6266c6c.
+    StartFromEmptyDisks,
 }
 
 /// What must hold in every state.
@@ -84,6 +93,7 @@ struct Node {
     /// The epoch of the watermarks on disk.
     watermark_epoch: u8,
     is_recovering: bool,
+    has_data_loss: bool,
     /// The slot in which the process started, until it is ready.
     start_slot: Option<u8>,
     has_left: bool,
@@ -111,11 +121,11 @@ pub enum Action {
     /// The epoch's set, except `absent_node`, votes for `target` in a new slot.
     Justify {
         target: Checkpoint,
-        absent_node: usize,
+        absent_node: Option<usize>,
     },
     /// The same in the confirm round of the last slot.
     Finalize {
-        absent_node: usize,
+        absent_node: Option<usize>,
     },
     /// One node votes without a quorum.
     VoteAlone(usize),
@@ -133,6 +143,8 @@ pub enum Action {
 /// The bounds and the design of one exploration.
 #[derive(Clone, Debug)]
 pub struct HandoverModel {
+    /// The sets.
+    pub change: SetChange,
     /// The number of slots with a certificate.
     pub slot_count: usize,
     /// Whether the one fault of each set is a Byzantine node, instead of disk losses.
@@ -146,6 +158,25 @@ pub struct HandoverModel {
 }
 
 impl HandoverModel {
+    fn get_set(&self, epoch: u8) -> &'static [usize] {
+        match (self.change, epoch) {
+            (SetChange::Replacement, 0) => &[0, 1, 2, 3],
+            (SetChange::Replacement, _) => &[2, 3, 4, 5],
+            (SetChange::Growth, 0) => &[0],
+            (SetChange::Growth, _) => &[0, 2, 3, 4, 5],
+        }
+    }
+
+    fn is_quorum(&self, epoch: u8, member_count: usize) -> bool {
+        3 * member_count >= 2 * self.get_set(epoch).len()
+    }
+
+    /// Each member that a quorum can lack, or `None` if it needs all.
+    fn iter_absent_nodes(&self, epoch: u8) -> impl Iterator<Item = Option<usize>> {
+        let set = self.get_set(epoch);
+        set.iter().map(move |index| self.is_quorum(epoch, set.len() - 1).then_some(*index))
+    }
+
     fn is_byzantine(&self, index: usize) -> bool {
         self.has_byzantine_node && index == BYZANTINE_NODE
     }
@@ -155,20 +186,34 @@ impl HandoverModel {
         nodes.filter(|(index, node)| !node.has_left && !self.is_byzantine(*index))
     }
 
-    /// Whether a quorum is in `epoch` and satisfies `predicate`. A Byzantine node claims anything.
-    fn has_quorum(&self, state: &State, epoch: u8, predicate: impl Fn(&Node) -> bool) -> bool {
+    /// The members that are in `epoch` and satisfy `predicate`. A Byzantine node claims anything.
+    fn count_members(&self, state: &State, epoch: u8, predicate: impl Fn(&Node) -> bool) -> usize {
         let is_counted = |index: &&usize| {
             let node = &state.nodes[**index];
             self.is_byzantine(**index) || (!node.has_left && node.epoch == epoch && predicate(node))
         };
-        SETS[usize::from(epoch)].iter().filter(is_counted).count() >= QUORUM
+        self.get_set(epoch).iter().filter(is_counted).count()
+    }
+
+    fn has_quorum(&self, state: &State, epoch: u8, predicate: impl Fn(&Node) -> bool) -> bool {
+        self.is_quorum(epoch, self.count_members(state, epoch, predicate))
+    }
+
+    fn can_recover(&self, state: &State, &Node { epoch, lock, .. }: &Node) -> bool {
+        let member_count = self.get_set(epoch).len();
+        let answer_count = self.count_members(state, epoch, |peer| peer.lock <= lock);
+        let intact_count =
+            self.count_members(state, epoch, |peer| peer.lock <= lock && !peer.has_data_loss);
+        let is_new_network = self.draft == Some(HandoverDraft::StartFromEmptyDisks)
+            && (lock, answer_count) == (Checkpoint::default(), member_count);
+        is_new_network || (self.is_quorum(epoch, answer_count) && 3 * intact_count > member_count)
     }
 
     fn can_sign(&self, state: &State, index: usize) -> bool {
         let node @ Node { epoch, lock, .. } = state.nodes[index];
         let needs_witness =
             lock.slot > 0 || (epoch == 1 && self.draft != Some(HandoverDraft::UnwitnessedAnchor));
-        SETS[usize::from(epoch)].contains(&index)
+        self.get_set(epoch).contains(&index)
             && !(node.has_left || node.is_recovering)
             && lock.epoch == epoch
             && node.watermark_epoch <= epoch
@@ -183,7 +228,7 @@ impl HandoverModel {
             let node = &mut state.nodes[index];
             // Only what the invariant depends on is recorded, which keeps the state space small.
             match self.invariant {
-                _ if lock.epoch == 0 || !SETS[0].contains(&index) => {}
+                _ if lock.epoch == 0 || !self.get_set(0).contains(&index) => {}
                 HandoverInvariant::NoFork => {}
                 HandoverInvariant::NoSurroundVote => node.signed_source_slot = lock.slot,
                 HandoverInvariant::NoHalt => node.watermark_epoch = 1,
@@ -191,9 +236,9 @@ impl HandoverModel {
         })
     }
 
-    fn iter_voters(&self, epoch: u8, absent_node: usize) -> impl Iterator<Item = usize> {
-        let members = SETS[usize::from(epoch)].into_iter();
-        members.filter(move |index| *index != absent_node && !self.is_byzantine(*index))
+    fn iter_voters(&self, epoch: u8, absent_node: Option<usize>) -> impl Iterator<Item = usize> {
+        let members = self.get_set(epoch).iter().copied();
+        members.filter(move |index| Some(*index) != absent_node && !self.is_byzantine(*index))
     }
 
     fn is_handover_held(&self, state: &State) -> bool {
@@ -219,9 +264,9 @@ impl HandoverModel {
             }
             HandoverInvariant::NoHalt => {
                 let can_vote = |(index, node): &(usize, &Node)| {
-                    SETS[0].contains(index) && node.watermark_epoch == 0
+                    self.get_set(0).contains(index) && node.watermark_epoch == 0
                 };
-                honest_nodes.filter(can_vote).count() >= QUORUM
+                self.is_quorum(0, honest_nodes.filter(can_vote).count())
             }
         }
     }
@@ -232,22 +277,21 @@ impl HandoverModel {
         let anchor = terminal.map(|terminal| Checkpoint { epoch: 1, slot: 0, ..terminal });
         let locks = (state.certificates.iter().map(|entry| entry.0).chain(anchor))
             .filter(|lock| lock.epoch == node.epoch && *lock > node.lock)
-            .filter(|lock| lock.slot == 0 || SETS[usize::from(lock.epoch)].contains(&index));
+            .filter(|lock| lock.slot == 0 || self.get_set(lock.epoch).contains(&index));
         actions.extend(locks.map(|lock| Action::SaveLock(index, lock)));
         let proofs = state.iter_finalized().filter(|finalized| finalized.epoch + node.epoch == 0);
         actions.extend(proofs.map(|finalized| Action::SaveFinalityProof(index, finalized)));
         actions.push(Action::VoteAlone(index));
         let holds_anchor = node.lock.epoch == node.epoch
             || self.draft == Some(HandoverDraft::RecoveryWithoutAnchor);
-        if node.is_recovering
-            && holds_anchor
-            && self.has_quorum(state, node.epoch, |peer| peer.lock <= node.lock)
-        {
+        if node.is_recovering && holds_anchor && self.can_recover(state, node) {
             actions.push(Action::CompleteRecovery(index));
         }
-        let mut peers = SETS.iter().filter(|set| set.contains(&index)).flatten();
+        let sets = [0, 1].map(|epoch| self.get_set(epoch));
+        let mut peers = sets.into_iter().filter(|set| set.contains(&index)).flatten();
+        let is_founder = self.change == SetChange::Growth && index == 0;
         if !self.has_byzantine_node
-            && peers.all(|peer| *peer == index || !state.nodes[*peer].is_faulty)
+            && (is_founder || peers.all(|peer| *peer == index || !state.nodes[*peer].is_faulty))
         {
             actions.extend(
                 [false, true]
@@ -258,7 +302,7 @@ impl HandoverModel {
             Some(HandoverDraft::LeavingOnReports) => self.has_quorum(state, 1, |_| true),
             _ => state.iter_finalized().any(|finalized| finalized.epoch == 1),
         };
-        if may_leave && !SETS[1].contains(&index) {
+        if may_leave && !self.get_set(1).contains(&index) {
             actions.push(Action::Leave(index));
         }
     }
@@ -269,7 +313,9 @@ impl Model for HandoverModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+        let mut state = State::default();
+        state.nodes[1].has_left = self.change == SetChange::Growth;
+        vec![state]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -283,14 +329,15 @@ impl Model for HandoverModel {
             {
                 let target = Checkpoint { epoch, slot, block };
                 actions.extend(
-                    SETS[usize::from(epoch)]
+                    self.iter_absent_nodes(epoch)
                         .map(|absent_node| Action::Justify { target, absent_node }),
                 );
             }
         }
         if let Some((last, false)) = state.certificates.last() {
             actions.extend(
-                SETS[usize::from(last.epoch)].map(|absent_node| Action::Finalize { absent_node }),
+                self.iter_absent_nodes(last.epoch)
+                    .map(|absent_node| Action::Finalize { absent_node }),
             );
         }
         self.iter_honest(state)
@@ -325,13 +372,15 @@ impl Model for HandoverModel {
                     && node.start_slot < Some(finalized.slot)
                     && (!is_terminal || self.draft == Some(HandoverDraft::RecoveryByClock))
                 {
-                    (node.start_slot, node.is_faulty) = (None, false);
+                    (node.start_slot, node.is_faulty, node.has_data_loss) = (None, false, false);
                 }
                 match is_terminal {
                     true => {
                         (node.epoch, node.is_recovering) = (1, node.start_slot.take().is_some())
                     }
-                    false if SETS[0].contains(&index) => node.lock = node.lock.max(finalized),
+                    false if self.get_set(0).contains(&index) => {
+                        node.lock = node.lock.max(finalized)
+                    }
                     false => {}
                 }
             }
@@ -339,6 +388,7 @@ impl Model for HandoverModel {
                 let is_last = self.draft == Some(HandoverDraft::SingleRecovery);
                 let node = &mut state.nodes[index];
                 node.is_recovering = false;
+                node.has_data_loss &= node.epoch == 0;
                 node.start_slot.take_if(|_| is_last);
                 node.is_faulty &= node.epoch == 0 && self.is_handover_held(previous) && !is_last;
             }
@@ -346,8 +396,9 @@ impl Model for HandoverModel {
                 let Node { signed_source_slot, watermark_epoch, .. } = state.nodes[index];
                 state.nodes[index] = Node {
                     watermark_epoch: if keeps_watermarks { watermark_epoch } else { 0 },
-                    is_recovering: SETS[0].contains(&index),
+                    is_recovering: self.get_set(0).contains(&index),
                     is_faulty: true,
+                    has_data_loss: self.change == SetChange::Growth,
                     start_slot,
                     signed_source_slot,
                     ..Node::default()
@@ -360,7 +411,7 @@ impl Model for HandoverModel {
         }
         // The two nodes of each role are interchangeable, so an index in a trace is a position in this order.
         for (index, pair) in state.nodes.chunks_mut(2).enumerate() {
-            if !self.is_byzantine(2 * index + 1) {
+            if !self.is_byzantine(2 * index + 1) && (index > 0 || self.get_set(0).contains(&1)) {
                 pair.sort_unstable();
             }
         }

@@ -17,7 +17,7 @@ use std::{fmt::Debug, hash::Hash};
 
 pub use early_challenge::EarlyChallengeModel;
 pub use early_proving::{EarlyProvingAblation, EarlyProvingFailure, EarlyProvingModel};
-pub use handover::{HandoverDraft, HandoverInvariant, HandoverModel};
+pub use handover::{HandoverDraft, HandoverInvariant, HandoverModel, SetChange};
 pub use lock_transfer::{LockTransferAblation, LockTransferModel};
 pub use recovery::{DiskFaults, RecoveryAblation, RecoveryModel};
 use slotfin_types::{ChainSpec, Genesis, Membership, NodeIndex};

@@ -265,7 +265,7 @@ impl Model for LockTransferModel {
                 };
                 let own_report = DiskReport { lock_round, data_loss: None };
                 node.recovery.take_if(|recovery| {
-                    recovery.compute_progress(&self.membership, own_report, false)
+                    recovery.compute_progress(&self.membership, own_report)
                         == RecoveryProgress::Complete
                 })?;
             }

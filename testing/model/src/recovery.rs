@@ -198,7 +198,7 @@ impl RecoveryModel {
             build_membership(&Vec::from_iter(state.nodes.iter().map(get_stake)))
         });
         let membership = inflated_membership.as_ref().unwrap_or(&self.membership);
-        if recovery.compute_progress(membership, own_report, false) < RecoveryProgress::Complete {
+        if recovery.compute_progress(membership, own_report) < RecoveryProgress::Complete {
             return None;
         }
         let node = &mut state.nodes[asker.to_usize()];

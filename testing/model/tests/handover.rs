@@ -4,6 +4,7 @@ use slotfin_model::{HandoverDraft::*, HandoverInvariant::*, *};
 
 fn assert_violation(draft: HandoverDraft, invariant: HandoverInvariant, slot_count: usize) {
     let model = HandoverModel {
+        change: SetChange::Replacement,
         slot_count,
         has_byzantine_node: false,
         has_rival_blocks: draft == RetainedKeys,
@@ -18,6 +19,7 @@ fn a_handover_neither_forks_nor_halts() {
     for (slot_count, has_byzantine_node, has_rival_blocks) in [(3, true, true), (2, false, false)] {
         for invariant in [NoFork, NoSurroundVote, NoHalt] {
             let verdict = check_model(HandoverModel {
+                change: SetChange::Replacement,
                 slot_count,
                 has_byzantine_node,
                 has_rival_blocks,
@@ -58,4 +60,20 @@ fn retained_keys_revive_the_first_epoch() {
 #[test]
 fn recovering_without_the_terminal_block_halts() {
     assert_violation(RecoveryWithoutAnchor, NoHalt, 1);
+}
+
+#[test]
+fn wipes_of_an_outgrown_genesis_set_fork_only_if_empty_disks_may_start() {
+    for draft in [None, Some(StartFromEmptyDisks)] {
+        let verdict = check_model(HandoverModel {
+            change: SetChange::Growth,
+            slot_count: 2,
+            has_byzantine_node: false,
+            has_rival_blocks: true,
+            draft,
+            invariant: NoFork,
+        });
+        assert_eq!(verdict.counterexample.is_some(), draft.is_some(), "{verdict:?}");
+        assert!(verdict.has_progress || draft.is_some());
+    }
 }

@@ -53,13 +53,18 @@ pub(crate) fn create_block_sample(
 }
 
 impl Host {
-    /// A machine with an empty disk. Its first step starts the process.
+    /// A machine whose first step starts the process. A node of genesis has accepted it.
     pub fn new(context: Arc<Context>, node: NodeIndex, seed: u64) -> Self {
+        let disk = MemoryDisk::default();
+        if node.to_usize() < context.scenario.network.nodes {
+            DataDirectory::accept_genesis(Arc::new(disk.clone()), &context.spec, node)
+                .expect("an empty MemoryDisk has no faults");
+        }
         Self {
             context,
             node,
             rng: ChaCha8Rng::seed_from_u64(seed),
-            disk: MemoryDisk::default(),
+            disk,
             saved_height: None,
             expects_data_loss: None,
             process: None,

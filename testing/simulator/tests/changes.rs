@@ -42,6 +42,13 @@ fn a_node_rejoins_unaided_after_three_epochs_that_rotated_every_key() {
 }
 
 #[test]
+fn wiped_founders_do_not_start_a_second_chain() {
+    assert_passes(
+        &Scenario::from_toml(include_str!("../../../scenarios/founders-wiped.toml")).unwrap(),
+    );
+}
+
+#[test]
 fn a_rollback_into_an_earlier_epoch_is_repaired() {
     let fault =
         "{ at_s = 40, duration_s = 1, target = 'nodes:2', kind = 'rollback', rollback_s = 39 }";

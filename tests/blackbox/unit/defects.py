@@ -99,6 +99,13 @@ def finalize_in_minority(history: History) -> None:
     add_fault(history, "partition", [0], range(10, 14))
 
 
+@register_defect("isolation")
+def finalize_with_outgrown_genesis_set(history: History) -> None:
+    history.run.validator_sets[0].node_stakes = [9, 1, 1, 1]
+    add_change(history, 4)
+    add_fault(history, "partition", [0], range(10, 14))
+
+
 @register_defect("streams")
 def skip_event(history: History) -> None:
     history.deliveries[20].expected_height -= 1

@@ -7,6 +7,7 @@ use slotfin_genesis::{NetworkSetup, OpeningBalances, PublicNode, StakedNode, cre
 use slotfin_node::Clock;
 use slotfin_types::{ChainSpec, ProverProfile, Stake, Timing};
 
+use super::accept_checkpoint::REPETITION_WARNING;
 use super::output::Output;
 
 /// The arguments of `slotfin genesis`.
@@ -94,7 +95,10 @@ fn write_network(args: &Args) -> anyhow::Result<ExitCode> {
              nodes     {node_count}, with {validator_count} validators and stake {total_stake}\n\
              accounts  {account_count}, with total balance {total_balance}\n\
              wrote     genesis.json, accounts.bin and each node's NAME.toml in {directory}\n\
-             Put NAME.key.json beside them, then run: slotfin node --config NAME.toml"
+             Each operator puts NAME.key.json beside them, and runs:\n  \
+             slotfin accept-checkpoint genesis --config NAME.toml\n  \
+             slotfin node --config NAME.toml\n\
+             {REPETITION_WARNING}"
         ),
     )
 }

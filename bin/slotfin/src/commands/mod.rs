@@ -70,15 +70,16 @@ pub enum Command {
     Restore(backup::RestoreArgs),
     /// Mark the data directory of a stopped node as restored by another tool
     MarkRestored(mark_restored::Args),
-    /// Continue the chain from a named checkpoint after most nodes have lost their data
+    /// Start a new network, or continue from a named checkpoint after most nodes have lost their data
     ///
     /// Nodes sign only while the connected nodes with an intact data directory hold more than a
     /// third of stake. This command makes a stopped node's directory count as intact, once.
     /// Payments that were finalized after the checkpoint can be reversed, so first start every
     /// node that still exists, and follow docs/runbook.md.
     ///
-    /// A new network needs it, with the checkpoint `genesis`, only to start without one of its
-    /// nodes or more than a day after genesis.
+    /// Each node of a new network needs it once, with the checkpoint `genesis`. That is refused if
+    /// checkpoint_file or a reachable peer shows that the network has started. Never repeat it
+    /// after a disk loss, and never put it in a start script: it could start a second chain.
     AcceptCheckpoint(accept_checkpoint::Args),
     /// Export or import signing watermarks in the EIP-3076 format
     Watermarks(watermarks::Args),

@@ -18,6 +18,8 @@ const GROUP_ID: u32 = 54_322;
 #[test]
 fn a_node_runs_from_read_only_mounts_and_ignores_user_signals() {
     let network = TestNetwork::create_files(1);
+    network.new_nodes.lock().unwrap().clear();
+    let accept_arguments = "accept-checkpoint genesis --config 0.toml";
     let set_mode = |name: &str, mode| {
         if geteuid().is_root() {
             chown(network.get_path(name), None, Some(GROUP_ID)).unwrap();
@@ -40,12 +42,14 @@ fn a_node_runs_from_read_only_mounts_and_ignores_user_signals() {
     let shell_setup = if geteuid().is_root() {
         set_mode("0.key", 0o640);
         // The new user may be unable to reach the build directory.
+        let command = format!(
+            "setpriv --reuid {USER_ID} --regid {USER_ID} --groups {GROUP_ID} env -i ./slotfin"
+        );
         format!(
-            "install -m 755 \"$0\" slotfin && exec setpriv --reuid {USER_ID} --regid {USER_ID} \
-             --groups {GROUP_ID} env -i ./slotfin \"$@\""
+            "install -m 755 \"$0\" slotfin && {command} {accept_arguments} && exec {command} \"$@\""
         )
     } else {
-        "unset HOME".into()
+        format!("unset HOME && \"$0\" {accept_arguments}")
     };
     let node = network.start_in_shell(0, &shell_setup);
     node.wait_until_ready();

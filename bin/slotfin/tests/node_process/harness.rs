@@ -1,17 +1,19 @@
 //! Writes the files of a small network as an operator would, and runs its nodes on loopback.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     path::PathBuf,
     process::Command,
-    sync::Mutex,
+    sync::{Arc, Mutex},
 };
 
 use rustix::process::Signal;
 use serde_json::Value;
 use slotfin_crypto::{NodeSecrets, WalletKey};
+use slotfin_storage::{DataDirectory, RealDisk};
 use slotfin_testkit::{ReservedPort, reserve_ports};
-use slotfin_types::{Genesis, NodeIndex, Reference, ValidatorIndex, hash_parts};
+use slotfin_types::{ChainSpec, Genesis, NodeIndex, Reference, ValidatorIndex, hash_parts};
 
 use crate::support::{ChildGuard, fetch_json, wait_until};
 
@@ -28,6 +30,8 @@ pub fn allocate_address() -> String {
 pub struct TestNetwork {
     directory: tempfile::TempDir,
     pub genesis: Genesis,
+    /// The nodes that accept genesis before their next start, which is their first.
+    pub new_nodes: Mutex<BTreeSet<usize>>,
 }
 
 impl TestNetwork {
@@ -47,6 +51,7 @@ impl TestNetwork {
         let network = Self {
             directory: tempfile::tempdir().unwrap(),
             genesis: make_genesis(nodes, &accounts),
+            new_nodes: Mutex::new((0..nodes.len()).collect()),
         };
         network.write_genesis();
         network.write_file("accounts.bin", accounts);
@@ -89,6 +94,11 @@ impl TestNetwork {
 
     /// Starts a node after `shell_setup`, which sets limits or environment overrides.
     pub fn start_in_shell(&self, index: usize, shell_setup: &str) -> NodeProcess {
+        if self.new_nodes.lock().unwrap().remove(&index) {
+            let disk = Arc::new(RealDisk::new(self.get_path(&format!("data-{index}"))));
+            let spec = ChainSpec::new(self.genesis.clone()).unwrap();
+            DataDirectory::accept_genesis(disk, &spec, NodeIndex(index as u32)).unwrap();
+        }
         let api_address = allocate_address();
         let log_path = self.get_path(&format!("{index}-{api_address}.log"));
         let child = Command::new("sh")

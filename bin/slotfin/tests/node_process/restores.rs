@@ -73,7 +73,9 @@ fn a_restore_of_five_of_six_nodes_does_not_reverse_a_finalized_payment() {
     wait_until(|| nodes.iter().all(|node| get_status(node)["finalized"]["root"] == root));
     nodes.truncate(3);
     for index in [3, 4] {
-        assert_command(&network, index, "accept-checkpoint genesis", 1, "its finalized block is");
+        assert_command(&network, index, "accept-checkpoint genesis", 1, "has already started");
+        let other_root = format!("accept-checkpoint {:064}", 1);
+        assert_command(&network, index, &other_root, 1, "its finalized block is");
         let arguments = format!("accept-checkpoint {}", root.as_str().unwrap());
         assert_command(&network, index, &arguments, 0, "accepted checkpoint");
         nodes.push(network.start_node(index));
@@ -119,10 +121,41 @@ fn a_node_that_sees_conflicting_finality_saves_both_proofs_and_stays_stopped() {
 }
 
 #[test]
-fn an_old_genesis_and_a_marked_directory_each_need_an_accepted_checkpoint() {
-    let mut network = TestNetwork::create_files(1);
-    network.genesis.genesis_time_ms -= 25 * 3_600_000;
-    network.write_genesis();
+fn genesis_is_refused_beside_a_peer_with_history() {
+    let network = TestNetwork::create_files(2);
+    network.new_nodes.lock().unwrap().remove(&1);
+    let peer = network.start_node(0);
+    wait_until(|| peer.read_log().contains("started"));
+    assert_command(&network, 1, "accept-checkpoint genesis", 0, "Never repeat");
+    let node = network.start_node(1);
+    peer.wait_until_ready();
+    drop(node);
+    fs::remove_dir_all(network.get_path("data-1")).unwrap();
+    let root = slotfin_types::ChainSpec::new(network.genesis.clone()).unwrap().anchor.root;
+    for checkpoint in ["genesis", &root.to_string()] {
+        let arguments = format!("accept-checkpoint {checkpoint}");
+        assert_command(&network, 1, &arguments, 1, "has finalized height");
+    }
+    assert!(!network.get_path("data-1").exists());
+    network.start_node(1).wait_until_ready();
+}
+
+#[test]
+fn genesis_is_refused_with_a_trusted_checkpoint_of_a_later_epoch() {
+    let network = TestNetwork::create_files(1);
+    let fixtures = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+    let config = fs::read_to_string(network.get_path("0.toml")).unwrap();
+    let setting = format!("checkpoint_file = '{fixtures}/epochs/checkpoint.json'");
+    network.write_file("0.toml", format!("{setting}\n{config}"));
+    fs::copy(format!("{fixtures}/version-1/genesis.json"), network.get_path("genesis.json"))
+        .unwrap();
+    assert_command(&network, 0, "accept-checkpoint genesis", 1, "proves epoch 1");
+}
+
+#[test]
+fn a_new_network_and_a_marked_directory_each_need_an_accepted_checkpoint() {
+    let network = TestNetwork::create_files(1);
+    network.new_nodes.lock().unwrap().clear();
     wait_until_blocked(&network.start_node(0), Some("empty"));
     assert_command(&network, 0, "accept-checkpoint genesis", 0, "accepted checkpoint");
     drop(network.start_ready_nodes(1));

@@ -29,6 +29,7 @@ pub fn start_network(workspace: &Workspace) -> Vec<ChildGuard> {
             .read_file(&file)
             .replace("observers = []", &format!("observers = [{identity:?}]"));
         workspace.write_file(&file, &config);
+        workspace.run_without_json(&format!("accept-checkpoint genesis --config {file}"));
     }
     let names = OPERATORS.into_iter().chain(["shop"]);
     names.enumerate().map(|(index, name)| workspace.start_node(name, index)).collect()

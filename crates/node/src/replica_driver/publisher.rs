@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use slotfin_aggregation::AggregationReport;
 use slotfin_core::{EvidenceStore, ReplicaCore};
+use slotfin_network::Network;
 use slotfin_replica::{
     Equivocation, PeerReport, ReplicaStatus, SigningBlocker, SlotRecord, SyncState,
 };
@@ -54,6 +55,7 @@ pub(crate) struct Publisher {
     status: watch::Sender<ReplicaStatus>,
     reports: watch::Sender<Arc<ReplicaReports>>,
     last_report: UnixMs,
+    network: Network,
 }
 
 impl Publisher {
@@ -61,13 +63,15 @@ impl Publisher {
     pub fn open(
         directory: &DataDirectory,
         evidence: &EvidenceStore,
+        network: Network,
     ) -> anyhow::Result<(Self, ReplicaHandle)> {
         let status = watch::Sender::new(read_stored_status(directory)?);
+        network.set_finalized_height(status.borrow().finalized_header.height);
         let equivocations = evidence.get_equivocations();
         let reports =
             watch::Sender::new(Arc::new(ReplicaReports { equivocations, ..Default::default() }));
         let handle = ReplicaHandle { status: status.subscribe(), reports: reports.subscribe() };
-        Ok((Self { status, reports, last_report: 0 }, handle))
+        Ok((Self { status, reports, last_report: 0, network }, handle))
     }
 
     pub fn publish_state(&mut self, replica: &ReplicaCore, now: UnixMs) {
@@ -82,6 +86,7 @@ impl Publisher {
             self.status.send_replace(status);
         }
         if status.finalized != previous.finalized {
+            self.network.set_finalized_height(status.finalized_header.height);
             log_finality(&status);
         }
     }

@@ -1,11 +1,14 @@
 //! Generates a devnet's genesis and accounts, or reopens them. Equal settings and an equal
 //! genesis time give equal files on every machine.
 
+use std::sync::Arc;
+
 use anyhow::{bail, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use slotfin_crypto::{NodeSecrets, WalletKey, compute_devnet_balance};
 use slotfin_genesis::write_accounts;
+use slotfin_storage::{DataDirectory, RealDisk};
 use slotfin_types::{
     ChainSpec, Genesis, GenesisNode, GenesisValidator, NodeIndex, UnixMs, ValidatorIndex,
 };
@@ -59,11 +62,13 @@ impl ChainSettings {
 }
 
 /// Returns the chain in `layout`, which must match `settings`, or creates it. The default of
-/// `genesis_time_ms` is the time at which the generation ends.
+/// `genesis_time_ms` is the time at which the generation ends. Only the creation accepts genesis,
+/// for the nodes whose index satisfies `is_local`.
 pub(crate) fn open_genesis(
     layout: &Layout,
     settings: &ChainSettings,
     genesis_time_ms: Option<UnixMs>,
+    is_local: impl Fn(usize) -> bool,
 ) -> anyhow::Result<ChainSpec> {
     settings.network.validate()?;
     let genesis_path = layout.resolve_path(Layout::GENESIS_FILE);
@@ -77,7 +82,12 @@ pub(crate) fn open_genesis(
         );
     } else {
         write_json(&layout.resolve_path(Layout::SETTINGS_FILE), settings)?;
-        write_json(&genesis_path, &generate_genesis(layout, settings, genesis_time_ms)?)?;
+        let spec = ChainSpec::new(generate_genesis(layout, settings, genesis_time_ms)?)?;
+        for index in (0..settings.network.nodes).filter(|&index| is_local(index)) {
+            let disk = RealDisk::new(layout.resolve_path(Layout::get_data_directory(index)));
+            DataDirectory::accept_genesis(Arc::new(disk), &spec, NodeIndex(index as u32))?;
+        }
+        write_json(&genesis_path, &spec.genesis)?;
     }
     let genesis: Genesis = read_json(&genesis_path)?;
     if let Some(time_ms) = genesis_time_ms.filter(|&time_ms| time_ms != genesis.genesis_time_ms) {
@@ -142,7 +152,8 @@ mod tests {
         let [first, second] =
             ["first", "second"].map(|name| Layout::open(&directory.path().join(name)).unwrap());
         let open = |layout, wallets, time_ms| {
-            open_genesis(layout, &create_settings(wallets), time_ms).map(|spec| spec.chain_id)
+            open_genesis(layout, &create_settings(wallets), time_ms, |_| true)
+                .map(|spec| spec.chain_id)
         };
         let chain_id = open(&first, 10, Some(7)).unwrap();
         assert_eq!(open(&second, 10, Some(7)).unwrap(), chain_id);
@@ -152,13 +163,26 @@ mod tests {
     }
 
     #[test]
+    fn only_the_creation_of_a_chain_accepts_genesis() {
+        let directory = tempfile::tempdir().unwrap();
+        let layout = Layout::open(directory.path()).unwrap();
+        let path = layout.resolve_path(Layout::get_data_directory(1));
+        for expected in [None, Some(slotfin_types::DataLoss::Empty)] {
+            let spec = open_genesis(&layout, &create_settings(10), None, |_| true).unwrap();
+            let data = DataDirectory::open(Arc::new(RealDisk::new(&path)), &spec).unwrap();
+            assert_eq!(data.get_data_loss(), expected);
+            std::fs::remove_dir_all(&path).unwrap();
+        }
+    }
+
+    #[test]
     fn foreign_files_and_a_second_launcher_are_refused() {
         let directory = tempfile::tempdir().unwrap();
         let layout = Layout::open(directory.path()).unwrap();
         assert!(Layout::open(directory.path()).is_err());
         let accounts_path = layout.resolve_path(Layout::ACCOUNTS_FILE);
         std::fs::write(&accounts_path, "real balances").unwrap();
-        assert!(open_genesis(&layout, &create_settings(10), None).is_err());
+        assert!(open_genesis(&layout, &create_settings(10), None, |_| true).is_err());
         assert_eq!(std::fs::read_to_string(accounts_path).unwrap(), "real balances");
     }
 }

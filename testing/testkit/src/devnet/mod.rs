@@ -125,7 +125,7 @@ pub fn run_devnet(options: &DevnetOptions) -> anyhow::Result<()> {
     )?;
     // The pids of an earlier launch may belong to other processes by now.
     ignore_not_found(std::fs::remove_file(layout.resolve_path(MANIFEST_FILE)))?;
-    let spec = open_genesis(&layout, &settings, options.genesis_time_ms)?;
+    let spec = open_genesis(&layout, &settings, options.genesis_time_ms, |_| true)?;
     let first_api_port = Some(options.api_port).filter(|&port| port > 0);
     let mut cluster = Cluster::new(
         &layout,

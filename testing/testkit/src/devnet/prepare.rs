@@ -71,7 +71,7 @@ pub fn prepare_devnet(options: &DevnetOptions, deployment: &Deployment) -> anyho
     let addresses = (0..node_count).map(|index| deployment.get_addresses(index, options.api_port));
     let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
 
-    let spec = open_genesis(&layout, &settings, options.genesis_time_ms)?;
+    let spec = open_genesis(&layout, &settings, options.genesis_time_ms, |_| true)?;
     writeln!(io::stdout(), "chain id {}", spec.chain_id)?;
     for index in indexes {
         write_node_files(&layout, &spec, &addresses, index, &options.list_overrides())?;

@@ -83,7 +83,8 @@ pub fn run_host(options: &HostOptions) -> anyhow::Result<()> {
     let settings = ChainSettings { seed: scenario.seed, network: scenario.network.clone() };
     let lead_ms = GENESIS_LEAD_MS.next_multiple_of(scenario.network.slot_duration_ms);
     let genesis_time_ms = group.start_time_ms.saturating_sub(lead_ms);
-    let spec = Arc::new(open_genesis(&layout, &settings, Some(genesis_time_ms))?);
+    let is_local = |index| index % group.hosts.len() == host_index;
+    let spec = Arc::new(open_genesis(&layout, &settings, Some(genesis_time_ms), is_local)?);
     let load_end_ms = group.start_time_ms + scenario.get_duration_ms();
     let plan = RunPlan {
         group: group.clone(),

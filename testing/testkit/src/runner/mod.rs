@@ -57,7 +57,7 @@ pub fn run_scenario(options: &RunOptions) -> anyhow::Result<RunReport> {
     let layout = create_layout(output_directory)?;
     remove_reports(output_directory)?;
     let settings = ChainSettings { seed: scenario.seed, network: scenario.network.clone() };
-    let spec = open_genesis(&layout, &settings, None)?;
+    let spec = open_genesis(&layout, &settings, None, |_| true)?;
     let cluster =
         Cluster::new(&layout, &spec, scenario.get_total_node_count(), None, &options.overrides)?;
 

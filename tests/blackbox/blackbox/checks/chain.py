@@ -69,8 +69,13 @@ def check_isolation(analysis: Analysis) -> Iterator[str]:
         if fault.kind != "partition":
             continue
         last_slot = analysis.run.get_slot(fault.start_ms + SLOT_MS)
+        sets = [
+            item
+            for time_ms in (*range(fault.start_ms, fault.end_ms, SLOT_MS), fault.end_ms)
+            for item in analysis.run.find_active_sets(time_ms)
+        ]
         for side in (set(fault.nodes), set(analysis.nodes) - set(fault.nodes)):
-            if any(item.has_quorum(side) for item in analysis.run.validator_sets):
+            if any(item.has_quorum(side) for item in sets):
                 continue
             slots = [
                 sample.status.finalized.checkpoint_slot
