@@ -95,3 +95,12 @@ test("approvals are valid exactly if the nodes accept them", () => {
     );
   }
 });
+
+test("poisoned and oversized proofs get the verdicts of the Rust verifier", async () => {
+  for (const { name, finality_proof, error } of readFixture("altered-proofs.json")) {
+    const receipt = readFixture("6266c6c/receipt.json");
+    receipt.handovers[0].finality_proof = finality_proof;
+    const result = new ReceiptVerifier(readFixture("6266c6c/genesis.json")).verifyPaid(receipt);
+    await (error ? assert.rejects(result, new RegExp(error), name) : result);
+  }
+});

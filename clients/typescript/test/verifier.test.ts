@@ -36,6 +36,7 @@ test("a proof needs two thirds of stake for one finalizing vote", async () => {
   const validators = new ValidatorSet(
     ["1", "1", "1", "3"].map((stake, index) => ({
       stake,
+      node: index,
       public_key: bls12_381.G2.Point.BASE.multiply(BigInt(index + 1)).toHex(),
     })),
   );

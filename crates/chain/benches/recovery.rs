@@ -56,6 +56,7 @@ impl Pair {
             pool_config: Default::default(),
             batch_keys: Arc::new(crate::batch_keys::UncheckedBatchKeys),
             verify_payments: Arc::new(|payments| vec![true; payments.len()]),
+            prover: Arc::new(verifier::RefusingProver),
             verifier: Arc::new(verifier::PredicateVerifier(|_: &_| true)),
         };
         let load_state = || {

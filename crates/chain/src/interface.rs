@@ -7,7 +7,7 @@ use slotfin_mempool::{BatchKeys, PaymentVerifier, PoolConfig};
 use slotfin_storage::{CertifiedCheckpoint, DataDirectory, StorageError};
 use slotfin_types::{
     ChainCommand, ChainEvent, ChangeVerifier, Handover, Hash, Height, NodeIndex, Outgoing, Packet,
-    PeerSet, ValidatorSets,
+    PeerSet, Prover, ValidatorSets,
 };
 
 use crate::{ChainConfig, Job, JobResult};
@@ -33,6 +33,8 @@ pub struct ChainSetup {
     pub verify_payments: PaymentVerifier,
     /// Checks the finality proofs and the changes that peers send.
     pub verifier: Arc<dyn ChangeVerifier>,
+    /// Merges a stored certificate that exceeds the size limits, at start-up.
+    pub prover: Arc<dyn Prover>,
 }
 
 /// An event for the chain.

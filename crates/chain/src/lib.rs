@@ -27,6 +27,7 @@ mod served_states;
 mod serving;
 mod snapshot_schedule;
 mod step;
+mod stored_proofs;
 mod sync;
 mod view;
 
@@ -35,6 +36,7 @@ pub use config::ChainConfig;
 pub use executor::{ChainExecutor, ChangeRefusal, EpochRegistry};
 pub use interface::{ChainError, ChainInput, ChainOutput, ChainSetup};
 pub use job::{Job, JobClass, JobResult, MAX_RUNNING_SERVE_JOBS};
+pub use message::rewrite_attached_proof;
 pub use restore::{OpenedChain, open_chain};
 pub use slotfin_storage::{CertifiedCheckpoint, HistoryError, PaymentLocation, ProofPath};
 pub use view::{ChainProgress, ChainView, FinalizedBlock, PaymentStatus, SyncStage};

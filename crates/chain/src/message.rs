@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use slotfin_storage::CertifiedCheckpoint;
 use slotfin_types::{
-    ApprovedChange, Block, BlockHeader, Change, Epoch, Handover, Hash, Height, Outcome, Packet,
-    Payment, SignedChange, Slot, Topic,
+    ApprovedChange, Block, BlockHeader, Certificate, Change, Epoch, Handover, Hash, Height,
+    Outcome, Packet, Payment, SignedChange, Slot, Topic,
 };
 use ssz::Decode as _;
 use ssz_derive::{Decode, Encode};
@@ -220,6 +220,23 @@ impl Message {
         let wire_bytes = packet.body.len() + proof_bytes;
         packet.pad_to(wire_bytes)
     }
+}
+
+/// For fault injection: applies `rewrite` to the finality proof in a packet of the chain's topics.
+/// `None` if `packet` has no proof.
+pub fn rewrite_attached_proof(
+    packet: &Packet,
+    rewrite: impl FnOnce(&mut Certificate),
+) -> Option<Packet> {
+    let mut message = Message::from_packet(packet)?;
+    rewrite(match &mut message {
+        Message::Body(part) => Arc::make_mut(&mut part.proof.as_mut()?.certificate),
+        Message::EpochUpdate((_, EpochUpdate::Handover(handover))) => {
+            &mut Arc::make_mut(handover).finality_proof
+        }
+        _ => return None,
+    });
+    Some(message.into_packet(packet.topic, packet.slot))
 }
 
 #[cfg(test)]

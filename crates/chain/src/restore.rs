@@ -12,7 +12,7 @@ use slotfin_types::{Hash, Height, RestoredChain};
 
 use crate::{
     Chain, ChainError, ChainExecutor, ChainSetup, ChainView, EpochRegistry,
-    snapshot_schedule::SnapshotSchedule,
+    snapshot_schedule::SnapshotSchedule, stored_proofs::shrink_stored_proofs,
 };
 
 /// A longer replay, in snapshot intervals, is replaced by snapshot sync.
@@ -43,7 +43,8 @@ pub fn open_chain(
         setup.sets.clone(),
         setup.verifier.clone(),
     )?);
-    let (store, stored) = ChainStore::open(&setup.directory)?;
+    let (mut store, mut stored) = ChainStore::open(&setup.directory)?;
+    shrink_stored_proofs(&setup, &mut store, &mut stored)?;
     let (reader, snapshots) = (store.get_reader(), SnapshotStore::open(&setup.directory)?);
     let mut schedule = SnapshotSchedule::new(&setup.config);
     let state = match load_newest_snapshot(&snapshots, &reader, setup.seed)? {
@@ -74,8 +75,8 @@ pub fn open_chain(
     let restored = RestoredChain {
         data_loss: setup.directory.get_data_loss(),
         finalized_header: stored.finalized_header,
-        finality_proof: stored.finality.as_ref().map(|finality| finality.certificate.clone()),
-        lock_certificate: stored.lock.as_ref().map(|lock| lock.certificate.clone()),
+        finality: stored.finality.clone(),
+        lock: stored.lock.clone(),
         unfinalized_headers: stored.unfinalized_blocks.iter().map(|block| block.header).collect(),
     };
     let view = ChainView::new(spec.chain_id, reader, ledger.get_reader(), epochs.clone());

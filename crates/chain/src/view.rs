@@ -13,7 +13,7 @@ use slotfin_storage::{ChainReader, HistoryError, PaymentLocation, PaymentLookup,
 use slotfin_types::{AccountKey, Block, BlockHeader, Hash, Height, PaymentId};
 use tokio::sync::watch;
 
-use crate::EpochRegistry;
+use crate::{EpochRegistry, stored_proofs::select_servable_proof};
 
 /// Limits of the finalized blocks that stay in memory. The tip always does.
 const MAX_RECENT_BLOCK_COUNT: usize = 4;
@@ -178,7 +178,8 @@ impl ChainView {
     /// The nearest finality proof at or above `height`, with the headers up to it.
     pub fn find_proof(&self, height: Height) -> Result<ProofPath, HistoryError> {
         self.check_published(height)?;
-        self.0.reader.find_proof(height)
+        let sets = self.0.epochs.get_sets();
+        self.0.reader.find_map_proof(height, |stored| select_servable_proof(sets, stored))
     }
 
     /// The validator sets and the pending change.

@@ -1,6 +1,6 @@
 //! Counts verified partials, and forms a certificate as soon as one exists (R3, R4).
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use slotfin_types::{
     Bitfield, Certificate, Checkpoint, Membership, PartialCertificate, Round, Stake, Verified, Vote,
@@ -10,16 +10,16 @@ use slotfin_types::{
 struct Coverage {
     signers: Bitfield,
     stake: Stake,
+    is_certified: bool,
 }
 
 impl Coverage {
-    /// Returns whether `signers` completed the quorum.
+    /// Adds `signers`. Returns whether there is a quorum that has no certificate yet.
     fn add_signers(&mut self, membership: &Membership, signers: &Bitfield) -> bool {
-        let had_quorum = membership.is_quorum(self.stake);
         self.stake =
             self.stake + membership.sum_validator_stake(&signers.difference(&self.signers)).0;
         self.signers.insert_all(signers);
-        !had_quorum && membership.is_quorum(self.stake)
+        !self.is_certified && membership.is_quorum(self.stake)
     }
 }
 
@@ -38,28 +38,30 @@ pub struct Tally {
 
 impl Tally {
     /// Counts `partial`. Returns a certificate if the partial justifies its target or finalizes its
-    /// source.
+    /// source. A quorum whose pieces exceed the size limits waits for better ones.
     pub fn add_partial(
         &mut self,
         membership: &Membership,
         partial: Verified<PartialCertificate>,
     ) -> Option<Certificate> {
         let vote = partial.vote;
-        let justifies =
-            self.targets.entry(vote.target).or_default().add_signers(membership, &partial.signers);
+        let target = self.targets.entry(vote.target).or_default();
+        let justifies = target.add_signers(membership, &partial.signers);
         let tally = self.votes.entry(vote).or_default();
-        if partial.signers.is_subset(&tally.coverage.signers) && partial.get_depth().is_none() {
+        let is_covered = partial.signers.is_subset(&tally.coverage.signers);
+        let finalizes =
+            tally.coverage.add_signers(membership, &partial.signers) && vote.is_finalizing();
+        if is_covered && partial.get_depth().is_none() && !justifies && !finalizes {
             return None;
         }
-        let completes_vote = tally.coverage.add_signers(membership, &partial.signers);
         tally.pieces.push(partial.into_inner());
-        if completes_vote && vote.is_finalizing() {
-            return Some(select_certificate(membership, tally.pieces.iter()));
+        if finalizes && let Some(proof) = select_certificate(membership, tally.pieces.iter()) {
+            (tally.coverage.is_certified, target.is_certified) = (true, true);
+            return Some(proof);
         }
         let same_target = self.votes.iter().filter(|(other, _)| other.target == vote.target);
-        justifies.then(|| {
-            select_certificate(membership, same_target.flat_map(|(_, tally)| &tally.pieces))
-        })
+        let pieces = justifies.then(|| same_target.flat_map(|(_, tally)| &tally.pieces))?;
+        select_certificate(membership, pieces).inspect(|_| target.is_certified = true)
     }
 
     /// Whether exactly this partial was counted, so that it needs no second verification.
@@ -92,21 +94,11 @@ fn are_conflicting(first: &Vote, second: &Vote) -> bool {
         || surrounds(second, first)
 }
 
-/// Takes the most merged and largest of `pieces` until they reach a quorum.
+/// `None` if the selection exceeds the size limits.
 fn select_certificate<'a>(
     membership: &Membership,
     pieces: impl Iterator<Item = &'a PartialCertificate>,
-) -> Certificate {
-    let mut candidates: Vec<_> = pieces.collect();
-    candidates.sort_by_cached_key(|partial| Reverse((partial.get_depth(), partial.signers.len())));
-    let (mut certificate, mut coverage) = (Certificate::default(), Coverage::default());
-    for partial in candidates {
-        if !partial.signers.is_subset(&coverage.signers) {
-            certificate.pieces.push(partial.clone());
-            if coverage.add_signers(membership, &partial.signers) {
-                break;
-            }
-        }
-    }
-    certificate
+) -> Option<Certificate> {
+    let certificate = Certificate::select_quorum(membership, pieces);
+    Certificate::check_limits(membership, &certificate.pieces).is_ok().then_some(certificate)
 }

@@ -191,3 +191,19 @@ fn head_follows_the_latest_stake_in_any_arrival_order() {
         assert!(fork_choice.descends_from(second_child.compute_root(), left.compute_root()));
     }
 }
+
+#[test]
+fn a_quorum_of_too_many_pieces_waits_for_a_better_piece() {
+    let membership = &Membership::from_hosts(1, [(NodeIndex(0), 1); 60]);
+    let (mut tally, vote) = (Tally::default(), build_vote(2, 3, ROOT));
+    for signer in 0..40 {
+        let proof = Proof { depth: 0, signature: Default::default(), repeats: Vec::new() };
+        let piece = PartialCertificate {
+            signatures: Signatures::Proof(proof),
+            ..build_partial(vote, &[signer]).into_inner()
+        };
+        assert_eq!(tally.add_partial(membership, Verified::assume_verified(piece)), None);
+    }
+    let certificate = tally.add_partial(membership, build_partial(vote, &Vec::from_iter(0..20)));
+    assert_eq!(certificate.unwrap().get_finalized(membership), Some(vote.source));
+}

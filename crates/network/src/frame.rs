@@ -68,9 +68,12 @@ fn check_sizes(packet: &Packet, relay_bytes: usize, body_bytes: usize) -> Result
     let (max_body_bytes, max_padding_bytes) = match packet.topic {
         Topic::Control => (2 << 20, PROOF_BYTES),
         Topic::PartialControl | Topic::PaymentControl => (1 << 20, 0),
-        // A body carries its finality proof, which may consist of raw votes.
-        Topic::Partials | Topic::Certificates | Topic::Blocks | Topic::Sync => {
+        Topic::Partials | Topic::Certificates => {
             (Packet::MAX_BODY_BYTES, Genesis::MAX_VALIDATORS * RAW_VOTE_BYTES)
+        }
+        // A body carries its finality proof, which may consist of raw votes.
+        Topic::Blocks | Topic::Sync => {
+            (Packet::MAX_CHAIN_BODY_BYTES, Genesis::MAX_VALIDATORS * RAW_VOTE_BYTES)
         }
         Topic::Payments => (Packet::MAX_BODY_BYTES, 0),
     };

@@ -54,7 +54,7 @@ impl HandoverExchange {
         // A peer that sends nothing holds no permit.
         let mut bytes = vec![stream.read_u8().await?];
         let Ok(_permit) = self.downloads.try_acquire() else { return Ok(()) };
-        stream.take(Packet::MAX_BODY_BYTES as u64).read_to_end(&mut bytes).await?;
+        stream.take(Packet::MAX_CHAIN_BODY_BYTES as u64).read_to_end(&mut bytes).await?;
         let handover =
             Handover::from_ssz_bytes(&bytes).map_err(|_| ConnectionError::MalformedHandshake)?;
         self.inbox.try_send(Arc::new(handover)).ok();

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use slotfin_consensus::ForkChoice;
 use slotfin_types::{
-    BlockHeader, Certificate, ChainCommand, Checkpoint, Hash, RestoredChain, Round, UnixMs, Vote,
+    BlockHeader, Certificate, ChainCommand, Checkpoint, Hash, RestoredChain, Round, UnixMs,
 };
 
 use crate::{context::Context, message::Progress};
@@ -41,25 +41,11 @@ impl LockTracker {
     pub fn new(context: &Context, restored: &RestoredChain) -> Self {
         let genesis_root = context.spec().genesis_header.compute_root();
         let genesis = Checkpoint { round: Round(0), root: genesis_root };
-        let certify =
-            |certificate: &Option<Arc<Certificate>>,
-             get_checkpoint: &dyn Fn(&Certificate) -> Option<Checkpoint>| Certified {
-                checkpoint: certificate.as_deref().and_then(get_checkpoint).unwrap_or(genesis),
-                certificate: certificate.clone(),
-            };
-        // The stored certificates were verified, and may be of an earlier epoch.
-        let finalized = certify(&restored.finality_proof, &|proof| {
-            proof
-                .pieces
-                .iter()
-                .map(|partial| partial.vote)
-                .find(Vote::is_finalizing)
-                .map(|vote| vote.source)
-        });
-        let saved_lock = certify(&restored.lock_certificate, &|certificate| {
-            let target = certificate.pieces.first()?.vote.target;
-            Some(Checkpoint { round: target.round.to_vote_round(), ..target })
-        });
+        let [finalized, saved_lock] =
+            [&restored.finality, &restored.lock].map(|stored| Certified {
+                checkpoint: stored.as_ref().map_or(genesis, |stored| stored.checkpoint),
+                certificate: stored.as_ref().map(|stored| stored.certificate.clone()),
+            });
         let mut tracker = Self {
             lock: std::cmp::max_by_key(saved_lock, finalized.clone(), |certified| {
                 certified.checkpoint.round

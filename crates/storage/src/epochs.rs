@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use slotfin_types::{Epoch, Handover, SignedChange, ValidatorSets};
+use slotfin_types::{ChainSpec, Epoch, Handover, SignedChange, ValidatorSets};
 use ssz::{Decode, Encode};
 
 use crate::{
@@ -44,19 +44,36 @@ impl EpochStore {
                 (Some(stored), Some(trusted)) if stored.header != *trusted.get_anchor_header() => {
                     return Err(describe("it contradicts the trusted checkpoint".into()));
                 }
-                (_, Some(_)) => {}
-                (Some(stored), None) => {
-                    let next = sets.get_latest().apply_handover(Arc::new(stored));
-                    sets.append_spec(Arc::new(next.map_err(|error| describe(error.to_string()))?));
+                (None, Some(_)) => {}
+                (Some(stored), _) => {
+                    let Some(spec) = sets.get_for_epoch(epoch) else { break };
+                    let next = spec.apply_handover(Arc::new(stored));
+                    let next = Arc::new(next.map_err(|error| describe(error.to_string()))?);
+                    if !sets.append_spec(next.clone()) {
+                        sets.replace_handover(next);
+                    }
                 }
             }
         }
         Ok(())
     }
 
-    /// Makes the verified `handover` durable.
-    pub fn save_handover(&mut self, handover: &Handover) -> Result<()> {
-        self.write_value(&format_handover_path(handover.change.change.epoch), handover)
+    /// Makes the handover of `spec` durable. It replaces an intact stored one only if it
+    /// [supersedes](Handover::supersedes) it.
+    pub fn save_handover(&mut self, spec: &ChainSpec) -> Result<()> {
+        let Some(handover) = &spec.handover else { return Ok(()) };
+        let path = format_handover_path(handover.change.change.epoch);
+        match self.read_value::<Handover>(&path)? {
+            Some(stored) if stored.header != handover.header => {
+                Err(StorageError::InvalidRequest(format!(
+                    "{path} has the terminal block {}, but another proof finalizes {}",
+                    stored.header.compute_root(),
+                    spec.anchor.root
+                )))
+            }
+            Some(stored) if !handover.supersedes(&stored) => Ok(()),
+            _ => self.write_value(&path, handover),
+        }
     }
 
     /// The last saved pending change, which may have expired or taken effect.

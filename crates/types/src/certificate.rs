@@ -1,14 +1,18 @@
 //! Partial and complete certificates, with the justification and finalization rules (R3, R4).
 
-use std::collections::BTreeMap;
+mod minimal;
 
+use std::{collections::BTreeMap, sync::Arc};
+
+pub use minimal::MinimalCertificate;
 use serde::{Deserialize, Serialize};
+use ssz::Encode as _;
 use ssz_derive::{Decode, Encode};
 use utoipa::ToSchema;
 
 use crate::{
-    Bitfield, BlsSignature, Checkpoint, Epoch, JobShape, Membership, PROOF_BYTES, ProverProfile,
-    RAW_VOTE_BYTES, Stake, ValidatorIndex, Vote,
+    Bitfield, BlsSignature, Checkpoint, Epoch, JobShape, Membership, PROOF_BYTES, Packet,
+    ProverProfile, RAW_VOTE_BYTES, Stake, ValidatorIndex, Vote,
 };
 
 /// A value whose signatures were checked, or that this node produced.
@@ -96,6 +100,14 @@ impl PartialCertificate {
         }
     }
 
+    /// The number of raw signatures or of repeats.
+    fn count_entries(&self) -> usize {
+        match &self.signatures {
+            Signatures::Raw(signatures) => signatures.len(),
+            Signatures::Proof(proof) => proof.repeats.len(),
+        }
+    }
+
     /// The modelled CPU time to verify the partial.
     pub fn estimate_verification_ms(&self, profile: ProverProfile) -> f64 {
         match &self.signatures {
@@ -166,12 +178,23 @@ pub enum CertificateError {
     /// The signers' stake and the total stake.
     #[error("the signers hold stake {0} of {1}, less than two thirds")]
     NoQuorum(Stake, Stake),
+    /// The certificate exceeds a limit of [`Certificate::check_limits`].
+    #[error("the certificate has {count} {unit}, expected at most {limit}")]
+    TooLarge {
+        /// What is counted.
+        unit: &'static str,
+        /// The certificate's count.
+        count: usize,
+        /// The largest valid count.
+        limit: usize,
+    },
 }
 
 /// Partials for one target whose signers reach a quorum; each partial adds a signer to the ones
 /// before it. A certificate that finalizes a checkpoint is a *finality proof*.
 ///
-/// The methods here do not check signatures.
+/// Its pieces may have different sources, so no single piece shows what it finalizes. The methods
+/// here do not check signatures.
 #[derive(
     Clone, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema,
 )]
@@ -186,43 +209,87 @@ impl Certificate {
         Some(self.pieces.first()?.vote.target.round.to_epoch())
     }
 
+    /// Checks that a certificate may consist of all of `pieces`. The largest honest fallback has one
+    /// piece for each host and each 256 validators, and one entry for each validator.
+    pub fn check_limits<'a>(
+        membership: &Membership,
+        pieces: impl IntoIterator<Item = &'a PartialCertificate>,
+    ) -> Result<(), CertificateError> {
+        let [mut piece_count, mut entry_count] = [0; 2];
+        let mut byte_count = ssz::BYTES_PER_LENGTH_OFFSET;
+        for piece in pieces {
+            piece_count += 1;
+            entry_count += piece.count_entries();
+            byte_count += ssz::BYTES_PER_LENGTH_OFFSET + piece.ssz_bytes_len();
+        }
+        let validator_count = membership.validator_count();
+        [
+            ("pieces", piece_count, 32 + 2 * membership.count_hosts() + validator_count / 256),
+            ("raw signatures and repeats", entry_count, 2 * validator_count),
+            ("bytes", byte_count, Packet::MAX_BODY_BYTES),
+        ]
+        .into_iter()
+        .find(|(_, count, limit)| count > limit)
+        .map_or(Ok(()), |(unit, count, limit)| {
+            Err(CertificateError::TooLarge { unit, count, limit })
+        })
+    }
+
     /// The vote-round checkpoint that the certificate justifies (R3). A certificate for
     /// `(B, 2s + 1)` counts as one for `(B, 2s)`.
     pub fn get_justified(&self, membership: &Membership) -> Result<Checkpoint, CertificateError> {
-        let target = self.pieces.first().ok_or(CertificateError::Empty)?.vote.target;
-        let mut signers = Bitfield::default();
-        for (index, partial) in self.pieces.iter().enumerate() {
-            if partial.vote.target != target
-                || !partial.is_well_formed(membership.validator_count())
-                || partial.signers.is_subset(&signers)
-            {
-                return Err(CertificateError::InvalidPartial(index));
-            }
-            signers.insert_all(&partial.signers);
-        }
-        let stake = membership.sum_validator_stake(&signers);
-        if !membership.is_quorum(stake) {
-            return Err(CertificateError::NoQuorum(stake, membership.total_stake()));
-        }
-        Ok(Checkpoint { round: target.round.to_vote_round(), root: target.root })
+        Self::check_limits(membership, &self.pieces)?;
+        self.find_quorum_target(membership).map(Checkpoint::to_vote_round)
     }
 
     /// The checkpoint that the certificate finalizes (R4): the source of one vote message that
     /// has a quorum and a target in the source's successor round.
     pub fn get_finalized(&self, membership: &Membership) -> Option<Checkpoint> {
         self.get_justified(membership).ok()?;
-        let mut signers_by_source = BTreeMap::<Checkpoint, Bitfield>::new();
-        for partial in self.pieces.iter().filter(|partial| partial.vote.is_finalizing()) {
-            signers_by_source.entry(partial.vote.source).or_default().insert_all(&partial.signers);
+        self.find_finalizing_vote(membership).map(|vote| vote.source)
+    }
+
+    fn find_quorum_target(&self, membership: &Membership) -> Result<Checkpoint, CertificateError> {
+        let target = self.pieces.first().ok_or(CertificateError::Empty)?.vote.target;
+        let mut signers = Bitfield::default();
+        for (index, piece) in self.pieces.iter().enumerate() {
+            if piece.vote.target != target
+                || !piece.is_well_formed(membership.validator_count())
+                || piece.signers.is_subset(&signers)
+            {
+                return Err(CertificateError::InvalidPartial(index));
+            }
+            signers.insert_all(&piece.signers);
         }
-        signers_by_source
+        let stake = membership.sum_validator_stake(&signers);
+        if !membership.is_quorum(stake) {
+            return Err(CertificateError::NoQuorum(stake, membership.total_stake()));
+        }
+        Ok(target)
+    }
+
+    fn find_finalizing_vote(&self, membership: &Membership) -> Option<Vote> {
+        let mut signers_by_vote = BTreeMap::<Vote, Bitfield>::new();
+        for piece in self.pieces.iter().filter(|piece| piece.vote.is_finalizing()) {
+            signers_by_vote.entry(piece.vote).or_default().insert_all(&piece.signers);
+        }
+        signers_by_vote
             .into_iter()
             .find(|(_, signers)| membership.is_quorum(membership.sum_validator_stake(signers)))
-            .map(|(source, _)| source)
+            .map(|(vote, _)| vote)
     }
 
     /// The size to which the certificate is padded on the wire.
     pub fn get_wire_bytes(&self) -> usize {
         self.pieces.iter().map(PartialCertificate::get_wire_bytes).sum()
     }
+}
+
+/// A certificate with the checkpoint that it was found to justify (a lock) or finalize (a proof).
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct CertifiedCheckpoint {
+    /// The checkpoint.
+    pub checkpoint: Checkpoint,
+    /// The certificate. It is stored without wire padding.
+    pub certificate: Arc<Certificate>,
 }

@@ -4,11 +4,11 @@
 use std::sync::Arc;
 
 use crate::{
-    Bitfield, BlockHeader, Certificate, ChainSpec, Checkpoint, DataLoss, Epoch, Hash, NodeIndex,
-    Slot,
+    Bitfield, BlockHeader, Certificate, CertifiedCheckpoint, ChainSpec, Checkpoint, DataLoss,
+    Epoch, Hash, NodeIndex, Slot,
 };
 
-/// A request of the replica. Every certificate in it has been verified.
+/// A request of the replica. Every certificate in it has been verified and minimized.
 #[derive(Clone, Debug)]
 pub enum ChainCommand {
     /// Builds this node's block. Answered by `BlockBuilt`, then `BlockImported`; ignored if the
@@ -115,10 +115,10 @@ pub struct RestoredChain {
     pub data_loss: Option<DataLoss>,
     /// The finalized tip; the genesis header on an empty disk.
     pub finalized_header: BlockHeader,
-    /// The finality proof of the highest checkpoint of that block; `None` only at genesis.
-    pub finality_proof: Option<Arc<Certificate>>,
-    /// The certificate of the last saved lock. Its block is the tip or in `unfinalized_headers`.
-    pub lock_certificate: Option<Arc<Certificate>>,
+    /// The highest finalized checkpoint of that block; `None` only at genesis.
+    pub finality: Option<CertifiedCheckpoint>,
+    /// The last saved lock. Its block is the tip or in `unfinalized_headers`.
+    pub lock: Option<CertifiedCheckpoint>,
     /// Validated descendants of the tip, parents first.
     pub unfinalized_headers: Vec<BlockHeader>,
 }

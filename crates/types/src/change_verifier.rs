@@ -68,6 +68,7 @@ pub trait ChangeVerifier: Send + Sync {
         spec: &ChainSpec,
         handover: Arc<Handover>,
     ) -> Result<ChainSpec, HandoverError> {
+        Certificate::check_limits(&spec.membership, &handover.finality_proof.pieces)?;
         let next = spec.apply_handover(handover.clone())?;
         if !self.verify_certificate(&handover.finality_proof) {
             return Err(HandoverError::NotFinalized(spec.epoch));

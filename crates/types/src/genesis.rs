@@ -9,7 +9,7 @@ use ssz_derive::Encode;
 use crate::{
     BlockHeader, BlsPublicKey, BlsSignature, Checkpoint, Epoch, Handover, Hash, MAX_CLOCK_SKEW_MS,
     MAX_EXPIRY_SLOTS, Membership, NodeIdentity, NodeIndex, ProverProfile, Round, SlotClock, Timing,
-    ValidatorSet, hash_parts, text::decimal,
+    ValidatorSet, Vote, hash_parts, text::decimal,
 };
 
 /// A node of the permissioned network. Its address is configuration.
@@ -199,6 +199,8 @@ pub struct ChainSpec {
     pub anchor: Checkpoint,
     /// The proof that started the epoch; `None` in epoch 0.
     pub handover: Option<Arc<Handover>>,
+    /// The vote message with which a quorum finalized the terminal block of `handover`.
+    pub terminal_vote: Option<Vote>,
     /// Stake and hosting.
     pub membership: Membership,
     /// Slot arithmetic.
@@ -221,6 +223,7 @@ impl ChainSpec {
             set,
             anchor: Checkpoint { round: Round(0), root: genesis_header.compute_root() },
             handover: None,
+            terminal_vote: None,
             clock: SlotClock { genesis_time_ms: genesis.genesis_time_ms, timing },
             genesis_header,
             genesis,

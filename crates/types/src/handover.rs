@@ -6,12 +6,14 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use ssz::Encode as _;
 use ssz_derive::{Decode, Encode};
 use utoipa::ToSchema;
 
 use crate::{
-    BlockHeader, Certificate, ChainSpec, Change, ChangeError, Checkpoint, Epoch, Hash, Height,
-    Membership, NodeIdentity, NodeIndex, Round, SignedChange, Slot, ValidatorSet, merkle,
+    BlockHeader, Certificate, CertificateError, CertifiedCheckpoint, ChainSpec, Change,
+    ChangeError, Checkpoint, Epoch, Hash, Height, Membership, NodeIdentity, NodeIndex, Round,
+    SignedChange, Slot, ValidatorSet, merkle,
 };
 
 /// The evidence that an epoch has ended: its validators finalized a block that holds a change.
@@ -27,6 +29,13 @@ pub struct Handover {
     pub finality_proof: Certificate,
 }
 
+impl Handover {
+    /// Whether this handover, once verified, replaces `held`: it proves the same header in fewer bytes.
+    pub fn supersedes(&self, held: &Self) -> bool {
+        self.header == held.header && self.ssz_bytes_len() < held.ssz_bytes_len()
+    }
+}
+
 /// Why a handover proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HandoverError {
@@ -36,15 +45,18 @@ pub enum HandoverError {
     /// The inclusion proof fails.
     #[error("merkle_branch does not make the change the last leaf under header.payments_root")]
     NotIncluded,
+    /// The proof exceeds a size limit.
+    #[error("finality_proof is invalid: {0}")]
+    Proof(#[from] CertificateError),
     /// The validators of this epoch did not finalize the header.
     #[error("finality_proof does not finalize header with two thirds of the stake of epoch {0}")]
     NotFinalized(Epoch),
 }
 
 impl ChainSpec {
-    /// The spec of the epoch that `handover` starts. Checks everything except signatures and proofs
-    /// of possession.
-    pub fn apply_handover(&self, handover: Arc<Handover>) -> Result<Self, HandoverError> {
+    /// The spec of the epoch that `handover` starts, which holds it with a minimized proof. Checks
+    /// everything except the proof's size, signatures and proofs of possession.
+    pub fn apply_handover(&self, mut handover: Arc<Handover>) -> Result<Self, HandoverError> {
         let Handover { change: signed, merkle_branch, header, finality_proof } = &*handover;
         let set = signed.change.compute_next_set(self)?;
         signed.check_approving_stake(&self.set)?;
@@ -56,19 +68,24 @@ impl ChainSpec {
         {
             return Err(HandoverError::NotIncluded);
         }
-        let finalized = finality_proof
-            .get_finalized(&self.membership)
-            .filter(|checkpoint| checkpoint.round.to_epoch() == self.epoch)
-            .filter(|checkpoint| checkpoint.root == header.compute_root())
-            .ok_or(HandoverError::NotFinalized(self.epoch))?;
+        let not_finalized = HandoverError::NotFinalized(self.epoch);
+        let proof = finality_proof.minimize(&self.membership).or(Err(not_finalized.clone()))?;
+        let vote = (proof.get_finalizing_vote())
+            .filter(|vote| vote.source.round.to_epoch() == self.epoch)
+            .filter(|vote| vote.source.root == header.compute_root())
+            .ok_or(not_finalized)?;
+        if **proof.get_certificate() != *finality_proof {
+            Arc::make_mut(&mut handover).finality_proof.clone_from(proof.get_certificate());
+        }
         let epoch = self.epoch + 1;
         Ok(Self {
             genesis: self.genesis.clone(),
             epoch,
             membership: Membership::new(&set),
             set,
-            anchor: Checkpoint { round: epoch.to_anchor_round(), root: finalized.root },
+            anchor: Checkpoint { round: epoch.to_anchor_round(), root: vote.source.root },
             handover: Some(handover),
+            terminal_vote: Some(vote),
             ..*self
         })
     }
@@ -83,9 +100,14 @@ impl ChainSpec {
 
     /// The slot of a lock's `round`. The anchor has the slot of the previous epoch's last vote.
     pub fn get_lock_slot(&self, round: Round) -> Slot {
-        let handover = self.handover.as_ref().filter(|_| round == self.anchor.round);
-        let partial = handover.and_then(|handover| handover.finality_proof.pieces.first());
-        partial.map_or(round.to_slot(), |partial| partial.vote.get_slot())
+        let vote = self.terminal_vote.filter(|_| round == self.anchor.round);
+        vote.map_or(round.to_slot(), |vote| vote.get_slot())
+    }
+
+    /// The proof that finalized the previous epoch's terminal block.
+    pub fn get_terminal_finality(&self) -> Option<CertifiedCheckpoint> {
+        let certificate = Arc::new(self.handover.as_ref()?.finality_proof.clone());
+        Some(CertifiedCheckpoint { checkpoint: self.terminal_vote?.source, certificate })
     }
 
     /// The header of the anchor's block: genesis, or the previous epoch's terminal block.
@@ -158,6 +180,18 @@ impl ValidatorSets {
             .flat_map(|spec| spec.set.iter_members())
             .map(|(node, member)| (member.identity, node))
             .collect()
+    }
+
+    /// Replaces the known spec of the epoch of `spec`, if the verified handover of `spec`
+    /// [supersedes](Handover::supersedes) its handover.
+    pub fn replace_handover(&self, spec: Arc<ChainSpec>) {
+        let mut specs = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        if let Some(known) = specs.get_mut(spec.epoch.0 as usize)
+            && let Some((offered, held)) = spec.handover.as_ref().zip(known.handover.as_ref())
+            && offered.supersedes(held)
+        {
+            *known = spec;
+        }
     }
 
     /// Appends `spec`, whose handover is verified, if its epoch follows the latest one. Returns

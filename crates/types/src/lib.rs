@@ -44,7 +44,8 @@ pub use account::{AccountError, AccountKey};
 pub use bitfield::Bitfield;
 pub use block::{Block, BlockHeader, Proposal, SignedProposal};
 pub use certificate::{
-    Certificate, CertificateError, PartialCertificate, Proof, Repeat, Signatures, Verified,
+    Certificate, CertificateError, CertifiedCheckpoint, MinimalCertificate, PartialCertificate,
+    Proof, Repeat, Signatures, Verified,
 };
 pub use chain_port::{ChainCommand, ChainEvent, RestoredChain};
 pub use change::{

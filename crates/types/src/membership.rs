@@ -51,6 +51,11 @@ impl Membership {
         self.node_stakes.len()
     }
 
+    /// The number of nodes that have validators.
+    pub fn count_hosts(&self) -> usize {
+        self.node_validators.iter().filter(|validators| !validators.is_empty()).count()
+    }
+
     /// The stake of all validators.
     pub fn total_stake(&self) -> Stake {
         self.total_stake

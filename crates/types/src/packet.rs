@@ -36,7 +36,7 @@ pub struct Packet {
     pub slot: Slot,
     /// The sender's epoch in the topics of the replica; otherwise 0.
     pub epoch: Epoch,
-    /// The encoded message, at most [`Packet::MAX_BODY_BYTES`].
+    /// The encoded message.
     pub body: Bytes,
     /// Zero bytes that follow the body on the wire, so that votes and proofs have their real sizes.
     pub padding_bytes: u32,
@@ -45,8 +45,11 @@ pub struct Packet {
 }
 
 impl Packet {
-    /// The largest `body`.
+    /// The largest `body` outside the chain's topics.
     pub const MAX_BODY_BYTES: usize = 8 << 20;
+    /// The largest `body` of `Blocks` and `Sync`. It holds the largest certificate, the largest
+    /// change with all its signatures, and one part of a block.
+    pub const MAX_CHAIN_BODY_BYTES: usize = 15 << 20;
 
     /// A packet without padding that is not relayed.
     pub fn new(topic: Topic, slot: Slot, message: &impl ssz::Encode) -> Self {

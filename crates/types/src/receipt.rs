@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Block, BlockHeader, Certificate, ChainSpec, Handover, Hash, Outcome, Payment, PaymentId, merkle,
+    Block, BlockHeader, Certificate, CertificateError, ChainSpec, Handover, Hash, Outcome, Payment,
+    PaymentId, merkle,
 };
 
 /// A payment with its outcome, its inclusion proof and a finality proof.
@@ -56,6 +57,9 @@ pub enum ReceiptError {
     /// The header at this index is not a child of the one before it.
     #[error("headers[{0}].parent_root is not the root of the preceding header")]
     UnlinkedHeader(usize),
+    /// The proof exceeds a size limit.
+    #[error("finality_proof is invalid: {0}")]
+    Proof(#[from] CertificateError),
     /// The proof has no quorum for a finalizing vote.
     #[error("finality_proof has no finalizing vote by two thirds of stake")]
     NotFinalizing,
@@ -122,6 +126,7 @@ impl Receipt {
             }
             last_root = descendant.compute_root();
         }
+        Certificate::check_limits(&spec.membership, &self.finality_proof.pieces)?;
         match self
             .finality_proof
             .get_finalized(&spec.membership)

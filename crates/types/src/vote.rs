@@ -44,6 +44,13 @@ pub struct Checkpoint {
     pub root: Hash,
 }
 
+impl Checkpoint {
+    /// The checkpoint of the same block in the vote round of the same slot.
+    pub fn to_vote_round(self) -> Self {
+        Self { round: self.round.to_vote_round(), ..self }
+    }
+}
+
 /// The message that validators sign. Its slot is that of the target round, and its head is the
 /// target block.
 #[derive(

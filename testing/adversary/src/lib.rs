@@ -5,6 +5,7 @@
 //! refuses conflicting messages. The same code runs in node processes and in the simulator.
 
 mod adversary;
+mod altered_proofs;
 mod batch_source;
 mod behavior;
 mod censor;

@@ -26,6 +26,11 @@ pub enum Misbehavior {
     ConflictingBatches,
     /// Proposes valid blocks without payments that it should include.
     Censor,
+    /// Serves certificates and handovers whose first vote has an invented source.
+    PoisonProofs,
+    /// Sends each vote as a piece of its own, and serves certificates and handovers with such
+    /// pieces and with empty repeats.
+    InflateProofs,
 }
 
 impl Misbehavior {
@@ -41,6 +46,8 @@ impl Misbehavior {
                 Box::new(crate::conflicting_batches::ConflictingBatches::default())
             }
             Self::Censor => Box::new(crate::censor::Censor::default()),
+            Self::PoisonProofs => Box::new(crate::altered_proofs::PoisonProofs),
+            Self::InflateProofs => Box::new(crate::altered_proofs::InflateProofs),
             Self::FalseStatus => Box::new(crate::false_status::FalseStatus),
         }
     }

@@ -30,6 +30,8 @@ const BEHAVIORS: &[Misbehavior] = &[
     Misbehavior::Flood,
     Misbehavior::ConflictingBatches,
     Misbehavior::Censor,
+    Misbehavior::PoisonProofs,
+    Misbehavior::InflateProofs,
 ];
 const DURATION_S: f64 = 100.0;
 /// Later faults would leave too little time to observe their effect.

@@ -172,18 +172,18 @@ fn a_split_between_two_changes_ends_in_one_epoch() {
 fn all_nodes_continue_after_a_power_loss_between_the_handover_and_its_finalization() {
     let mut cluster = start_ready_cluster(4);
     submit_rotation(&cluster, 0);
-    let (disks, handover) = loop {
+    let (disks, next_spec) = loop {
         let disks: Vec<_> = cluster.hosts.iter().map(|host| host.disk.copy_deep()).collect();
         cluster.run_until(cluster.now + 100);
         let sets = cluster.hosts[0].get_running_process().unwrap().view.get_epochs().get_sets();
-        if let Some(handover) = sets.get_latest().handover.clone() {
-            break (disks, handover);
+        if sets.get_latest().handover.is_some() {
+            break (disks, sets.get_latest());
         }
         assert!(cluster.spec.clock.get_slot(cluster.now).0 < 10, "the change was not finalized");
     };
     for (node, disk) in (0..).zip(disks) {
         let directory = DataDirectory::open(Arc::new(disk.clone()), &cluster.spec).unwrap();
-        EpochStore::new(&directory).save_handover(&handover).unwrap();
+        EpochStore::new(&directory).save_handover(&next_spec).unwrap();
         drop(directory);
         restart_on_disk(&mut cluster, node, disk);
     }

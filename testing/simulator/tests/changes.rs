@@ -89,3 +89,25 @@ fn a_set_that_cannot_justify_a_slot_is_refused_and_a_later_change_takes_effect()
 fn the_admission_of_a_change_with_expect_refused_fails_the_run() {
     simulate_changes(12, "{ at_s = 4, add_nodes = 1, expect_refused = true }", "");
 }
+
+#[test]
+fn a_liars_handover_survives_restarts_and_serves_a_wiped_node() {
+    let cases = ["poison_proofs", "inflate_proofs"]
+        .map(|behavior| (0..4).map(move |liar| (behavior, liar)));
+    Vec::from_iter(cases.into_iter().flatten()).into_par_iter().for_each(|(behavior, liar)| {
+        let text = format!(
+            "name = 'liar'\nseed = 1\nduration_s = 100\nload = [{{ tps = 10 }}]\n\
+             network = {{ nodes = 7, validators = 700, wallets = 100 }}\n\
+             change = [{{ at_s = 4, add_nodes = 1 }}]\nfault = [\
+             {{ at_s = 0, duration_s = 100, target = 'nodes:{liar}', kind = 'byzantine', behavior = '{behavior}' }},\
+             {{ at_s = 8, duration_s = 32, target = 'nodes:6', kind = 'kill' }},\
+             {{ at_s = 41, duration_s = 1, target = 'nodes:6', kind = 'kill' }},\
+             {{ at_s = 70, duration_s = 1, target = 'nodes:5', kind = 'wipe' }}]"
+        );
+        // Only a proof by the next slot's vote round can have several sources.
+        let mut options = Options::default();
+        options.protocol.confirm_round = false;
+        let report = simulate_scenario(&Scenario::from_toml(&text).unwrap(), &options).unwrap().summary;
+        assert!(report.passed, "{text}: {:?}", report.violations);
+    });
+}

@@ -57,8 +57,9 @@ pub fn create_proof_verifier(
         // A running node may have entered an epoch since `sets` were loaded.
         let spec =
             find_spec().or_else(|| store.load_handovers(&sets).ok().and_then(|()| find_spec()));
-        spec.and_then(|spec| proof.certificate.get_finalized(&spec.membership))
-            == Some(proof.checkpoint)
+        // An oversized proof is no defect: a node shrinks it before serving it.
+        spec.and_then(|spec| proof.certificate.minimize(&spec.membership).ok()?.get_finality())
+            .is_some_and(|finality| finality.checkpoint == proof.checkpoint)
             && keys.verify_certificate(&proof.certificate)
     })
 }

@@ -10,22 +10,33 @@ import type { ValidatorSet } from "./validator-set.js";
 const SIGNATURE_DOMAIN = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /** The upper 32 bits of a round are its epoch. */
 const ROUNDS_PER_EPOCH = 2n ** 32n;
+const NO_QUORUM = "finality_proof has no finalizing vote by two thirds of stake";
 const bls = bls12_381.shortSignatures;
 
 export function getRoundEpoch(round: number): number {
   return Number(parseInteger("round", round) / ROUNDS_PER_EPOCH);
 }
 
-/** Whether the target is the source's confirm round, or the next vote round. */
-function isFinalizing({ source, target }: Vote): boolean {
+/** Whether the vote has the form of rule R1 or R2, within one epoch. */
+function isVoteWellFormed({ source, target }: Vote): boolean {
   const [sourceRound, targetRound] = [
     parseInteger("round", source.round),
     parseInteger("round", target.round),
   ];
   if (sourceRound % 2n !== 0n || sourceRound / ROUNDS_PER_EPOCH !== targetRound / ROUNDS_PER_EPOCH)
     return false;
+  if (targetRound % 2n === 0n) return sourceRound < targetRound;
   const isSameBlock = normalizeKey("root", source.root) === normalizeKey("root", target.root);
-  return targetRound === sourceRound + 2n || (targetRound === sourceRound + 1n && isSameBlock);
+  return targetRound === sourceRound + 1n && isSameBlock;
+}
+
+/** Whether the target of a well-formed vote is the source's confirm round, or the next vote round. */
+function isFinalizing({ source, target }: Vote): boolean {
+  return parseInteger("round", target.round) <= parseInteger("round", source.round) + 2n;
+}
+
+function formatCheckpoint({ round, root }: Checkpoint): string {
+  return `${parseInteger("round", round)}/${normalizeKey("root", root)}`;
 }
 
 function computeSigningRoot(chainId: Hex, { source, target }: Vote): Uint8Array {
@@ -53,19 +64,74 @@ function listSigners(partial: PartialCertificate): number[] {
   );
 }
 
+/** The limits on pieces and entries of docs/protocol.md, which bound the work of a verification. */
+function checkLimits({ pieces }: Certificate, { validatorCount, hostCount }: ValidatorSet): void {
+  const entryCount = pieces.reduce(
+    (count, { evidence }) =>
+      count + ("proof" in evidence ? evidence.proof.repeats : evidence.raw).length,
+    0,
+  );
+  for (const [unit, count, limit] of [
+    ["pieces", pieces.length, 32 + 2 * hostCount + Math.floor(validatorCount / 256)],
+    ["raw signatures and repeats", entryCount, 2 * validatorCount],
+  ] as const) {
+    if (count > limit)
+      throw new RangeError(`finality_proof has ${count} ${unit}, expected at most ${limit}`);
+  }
+}
+
+function isPieceWellFormed(piece: PartialCertificate, validatorCount: number): boolean {
+  const { evidence, signers: signersHex, vote } = piece;
+  if (signersHex.length % 16 !== 0 || signersHex.length > 16 * Math.ceil(validatorCount / 64))
+    return false;
+  const signers = listSigners(piece);
+  if (!isVoteWellFormed(vote) || signers.some((signer) => signer >= validatorCount)) return false;
+  if (!("proof" in evidence)) return true;
+  const signerSet = new Set(signers);
+  return evidence.proof.repeats.every(
+    ({ validator, extra_count }, index, repeats) =>
+      extra_count >>> 0 === extra_count &&
+      signerSet.has(validator) &&
+      validator > (repeats[index - 1]?.validator ?? -1),
+  );
+}
+
+/** Pieces may have different sources, so only a quorum for one of them shows what is finalized. */
+function findFinalizedSource(proof: Certificate, validators: ValidatorSet): Checkpoint {
+  const [allSigners, targets] = [new Set<number>(), new Set<string>()];
+  const groups = new Map<string, { source: Checkpoint; signers: Set<number> }>();
+  for (const [index, piece] of proof.pieces.entries()) {
+    const { source, target } = piece.vote;
+    const signers = isPieceWellFormed(piece, validators.validatorCount) ? listSigners(piece) : [];
+    targets.add(formatCheckpoint(target));
+    if (targets.size > 1 || signers.every((signer) => allSigners.has(signer)))
+      throw new Error(
+        `${NO_QUORUM}: piece ${index} is malformed, has another target than piece 0, or adds no signer`,
+      );
+    const group = groups.get(formatCheckpoint(source)) ?? { source, signers: new Set() };
+    if (isFinalizing(piece.vote)) groups.set(formatCheckpoint(source), group);
+    for (const signer of signers) {
+      allSigners.add(signer);
+      group.signers.add(signer);
+    }
+  }
+  const finalized = [...groups.values()].find(({ signers }) => validators.isQuorum(signers));
+  if (!finalized) throw new Error(NO_QUORUM);
+  return finalized.source;
+}
+
 async function checkSignature(
   partial: PartialCertificate,
   chainId: Hex,
   validators: ValidatorSet,
 ): Promise<void> {
   const { evidence } = partial;
-  const signers = new Set(listSigners(partial));
+  const signers = listSigners(partial);
+  if (!("proof" in evidence) && evidence.raw.length !== signers.length)
+    throw new Error(`finality_proof has an invalid signature count, expected ${signers.length}`);
   let keySum = await validators.sumKeys(signers);
-  for (const { validator, extra_count } of "proof" in evidence ? evidence.proof.repeats : []) {
-    if (extra_count >>> 0 !== extra_count || !signers.delete(validator))
-      throw new RangeError(`finality_proof has an invalid repeat of validator ${validator}`);
+  for (const { validator, extra_count } of "proof" in evidence ? evidence.proof.repeats : [])
     keySum = keySum.add(validators.getKey(validator).multiplyUnsafe(BigInt(extra_count)));
-  }
   const signatures = "proof" in evidence ? [evidence.proof.signature] : evidence.raw;
   const signatureSum = bls.aggregateSignatures(
     signatures.map((text) => parseHex("signature", text, 48)),
@@ -80,17 +146,8 @@ export async function verifyFinalityProof(
   chainId: Hex,
   validators: ValidatorSet,
 ): Promise<Checkpoint> {
-  const partialsByVote = new Map<string, PartialCertificate[]>();
-  for (const partial of proof.pieces.filter(({ vote }) => isFinalizing(vote))) {
-    const key = computeSigningRoot(chainId, partial.vote).join();
-    partialsByVote.set(key, [...(partialsByVote.get(key) ?? []), partial]);
-  }
-  const partials = [...partialsByVote.values()].find((group) =>
-    validators.isQuorum(new Set(group.flatMap(listSigners))),
-  );
-  if (!partials?.[0])
-    throw new Error("finality_proof has no finalizing vote by two thirds of stake");
-  for (const partial of partials) await checkSignature(partial, chainId, validators);
-  const { round, root } = partials[0].vote.source;
+  checkLimits(proof, validators);
+  const { round, root } = findFinalizedSource(proof, validators);
+  for (const piece of proof.pieces) await checkSignature(piece, chainId, validators);
   return { round: Number(round), root: normalizeKey("root", root) };
 }

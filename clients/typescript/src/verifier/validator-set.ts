@@ -31,10 +31,15 @@ function decompressKey(bytes: Uint8Array): PublicKey {
 
 /** Proofs of possession are not checked here. Every node checks them before it uses a set. */
 export class ValidatorSet {
+  readonly validatorCount: number;
+  /** The number of nodes that have validators. */
+  readonly hostCount: number;
   readonly #validators: { stake: bigint; encodedKey: Uint8Array; key?: PublicKey }[];
   readonly #totalStake: bigint;
 
-  constructor(validators: readonly Pick<Validator, "public_key" | "stake">[]) {
+  constructor(validators: readonly Pick<Validator, "public_key" | "stake" | "node">[]) {
+    this.validatorCount = validators.length;
+    this.hostCount = new Set(validators.map(({ node }) => node)).size;
     this.#validators = validators.map((validator) => ({
       stake: parseInteger("stake", validator.stake),
       encodedKey: parseHex("public_key", validator.public_key, 96),

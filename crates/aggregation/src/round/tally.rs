@@ -4,7 +4,8 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use slotfin_types::{
-    Bitfield, Checkpoint, Hash, Membership, NodeIndex, PartialCertificate, Stake, Verified, Vote,
+    Bitfield, Certificate, Checkpoint, Hash, Membership, NodeIndex, PartialCertificate, Stake,
+    Verified, Vote,
 };
 
 use super::quota::Quotas;
@@ -74,6 +75,8 @@ pub(super) struct Tally {
     /// The signers that are counted for any message.
     counted_signers: Bitfield,
     has_root: bool,
+    /// The counted partials have a quorum, but may be too many or too large for a certificate.
+    is_oversized: bool,
     /// A demand, and the number of leading candidates that are not worth verifying under it. It is
     /// reset by each change that can affect them, so that a new candidate costs no full scan.
     last_scan: Option<(Demand, usize)>,
@@ -119,9 +122,11 @@ impl Tally {
         self.candidates.push(Candidate { partial, stake, is_root, origin, digest });
     }
 
-    /// Hands `partial` to the replica if it adds a signer or is the round's first root.
+    /// Hands `partial` to the replica if it adds a signer, may replace oversized partials, or is
+    /// the round's first root.
     pub fn count_partial(&mut self, context: &mut Context, partial: Verified<PartialCertificate>) {
         let is_first_root = !self.has_root && context.is_root(&partial);
+        let was_oversized = self.is_oversized;
         self.has_root |= is_first_root;
         self.last_scan = None;
         self.counted_signers.insert_all(&partial.signers);
@@ -132,13 +137,21 @@ impl Tally {
         if has_new_signer || is_first_root {
             context.record_level(&partial, |counters| &mut counters.counted);
         }
-        if has_new_signer {
+        if has_new_signer || was_oversized {
             message.partials.push(partial.clone());
             context.outputs.push_back(AggregatorOutput::Counted(partial.clone()));
+            self.is_oversized =
+                was_oversized || self.has_oversized_quorum(&context.spec.membership);
         }
         if is_first_root {
             context.outputs.push_back(AggregatorOutput::Root(partial));
         }
+    }
+
+    fn has_oversized_quorum(&self, membership: &Membership) -> bool {
+        let partials = self.messages.values().flat_map(|message| &message.partials);
+        Certificate::check_limits(membership, partials.map(|partial| &**partial)).is_err()
+            && membership.is_quorum(membership.sum_validator_stake(&self.counted_signers))
     }
 
     pub fn is_verifying(&self, task_id: u64) -> bool {
@@ -210,6 +223,9 @@ impl Tally {
     ) -> bool {
         if candidate.is_root {
             return !self.has_root && !self.verifying.values().any(|other| other.is_root);
+        }
+        if self.is_oversized && demand.is_quorum_needed {
+            return true;
         }
         let partial = &candidate.partial;
         let expected = &self.messages[&partial.vote].expected;

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use slotfin_storage::CertifiedCheckpoint;
 use slotfin_types::{ChainEvent, ChainSpec, Checkpoint, NodeIndex, PeerSet};
 
 use super::Chain;
@@ -61,14 +60,8 @@ impl Chain {
         &mut self,
         sender: Option<NodeIndex>,
     ) -> Result<(), ChainError> {
-        let Some(handover) = &self.context.spec.handover else { return Ok(()) };
-        let certificate = Arc::new(handover.finality_proof.clone());
-        let previous = self.context.sets.get_for_height(handover.header.height);
-        let Some(checkpoint) = certificate.get_finalized(&previous.membership) else {
-            return Ok(());
-        };
-        self.cancel_sync_to_earlier_anchor(checkpoint);
-        let finality = CertifiedCheckpoint { checkpoint, certificate };
+        let Some(finality) = self.context.spec.get_terminal_finality() else { return Ok(()) };
+        self.cancel_sync_to_earlier_anchor(finality.checkpoint);
         self.finality.add_target(
             finality,
             sender.into_iter().collect(),

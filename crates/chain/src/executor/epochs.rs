@@ -119,8 +119,8 @@ impl EpochRegistry {
         &self,
         handover: Arc<Handover>,
     ) -> Result<Option<Arc<ChainSpec>>, StorageError> {
-        match self.verifier.verify_handover(&self.sets.get_latest(), handover.clone()) {
-            Ok(next) => self.store.lock().save_handover(&handover).map(|()| Some(Arc::new(next))),
+        match self.verifier.verify_handover(&self.sets.get_latest(), handover) {
+            Ok(next) => self.store.lock().save_handover(&next).map(|()| Some(Arc::new(next))),
             Err(error) => {
                 tracing::debug!(%error, "refused a handover proof");
                 Ok(None)
@@ -147,11 +147,11 @@ impl EpochRegistry {
             header: block.header,
             finality_proof: (*finality.certificate).clone(),
         });
-        let next = spec.apply_handover(handover.clone()).map_err(|error| {
+        let next = spec.apply_handover(handover).map_err(|error| {
             let (root, reason) = (finality.checkpoint.root, error.to_string());
             crate::ChainError::InvalidFinalizedBlock { root, reason }
         })?;
-        self.store.lock().save_handover(&handover)?;
+        self.store.lock().save_handover(&next)?;
         Ok(Some(Arc::new(next)))
     }
 

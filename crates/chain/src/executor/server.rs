@@ -13,6 +13,7 @@ use crate::{
         BodyPart, BodyRequest, HeaderRun, HeadersRequest, MAX_HEADER_COUNT, Message, PartLayout,
         Request, SnapshotChunk, SnapshotRequest,
     },
+    stored_proofs::select_servable_proof,
 };
 
 /// What a job, and each header read from disk, count toward a peer's byte quota.
@@ -33,7 +34,9 @@ impl Server {
         let mut read_bytes = 0;
         let message = match task.request {
             Request::Headers(request) => self.read_headers(request, task.headers, &mut read_bytes),
-            Request::Body(request) => self.read_body_part(request, task.block, &mut read_bytes),
+            Request::Body(request) => {
+                self.read_body_part(request, task.block, epochs, &mut read_bytes)
+            }
             Request::Epoch(status) => epochs
                 .find_update(&status, task.slot)
                 .map(|update| Message::EpochUpdate((status, update))),
@@ -73,6 +76,7 @@ impl Server {
         &self,
         request: BodyRequest,
         held_block: Option<Arc<Block>>,
+        epochs: &EpochRegistry,
         read_bytes: &mut usize,
     ) -> Option<Message> {
         let BodyRequest { root, height, part_index, includes_proof } = request;
@@ -101,6 +105,7 @@ impl Server {
         };
         let proof = includes_proof.then(|| self.reader.read_own_proof(height));
         let proof = proof.flatten().filter(|proof| proof.checkpoint.root == root);
+        let proof = proof.and_then(|stored| select_servable_proof(epochs.get_sets(), stored));
         Some(Message::Body(BodyPart { request, payments, outcomes, change, proof }))
     }
 

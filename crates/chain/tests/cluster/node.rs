@@ -100,6 +100,7 @@ impl Node {
                     |payment: &Payment| skips_verification || payment.signature == VALID_SIGNATURE;
                 payments.iter().map(is_valid).collect()
             }),
+            prover: Arc::new(crate::verifier::RefusingProver),
             verifier: Arc::new(crate::verifier::PredicateVerifier(move |proof: &Certificate| {
                 proof.pieces.iter().all(|partial| {
                     partial.signatures == VALID_SIGNATURES

@@ -30,8 +30,8 @@ fn restores_the_chain_and_the_lock_without_peers() {
     let process = cluster.nodes[0].process.as_ref().unwrap();
     let (restored, membership) = (process.restored.clone(), &cluster.spec.membership);
     assert_eq!(restored.unfinalized_headers, [header]);
-    assert_eq!(restored.lock_certificate.unwrap().get_justified(membership), Ok(lock));
-    assert_eq!(restored.finality_proof.unwrap().get_finalized(membership), Some(tip));
+    assert_eq!(restored.lock.unwrap().certificate.get_justified(membership), Ok(lock));
+    assert_eq!(restored.finality.unwrap().certificate.get_finalized(membership), Some(tip));
 
     cluster.send_finalize(0, lock);
     cluster.run_for(50);

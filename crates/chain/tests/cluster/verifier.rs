@@ -1,7 +1,8 @@
 //! A verifier of certificates and changes without cryptography.
 
 use slotfin_types::{
-    Certificate, ChangeError, ChangeVerifier, Parallelism, SignedChange, ValidatorSet,
+    Certificate, ChangeError, ChangeVerifier, Parallelism, PartialCertificate, Prover,
+    SignedChange, ValidatorSet, Verified,
 };
 
 /// Accepts the certificates that satisfy the predicate, and the signatures of any change.
@@ -21,4 +22,23 @@ impl<F: Fn(&Certificate) -> bool + Send + Sync> ChangeVerifier for PredicateVeri
     ) -> Result<(), ChangeError> {
         Ok(())
     }
+}
+
+/// For chains whose stored certificates need no merge.
+pub struct RefusingProver;
+
+impl Prover for RefusingProver {
+    fn verify_partial(&self, _: PartialCertificate) -> Option<Verified<PartialCertificate>> {
+        None
+    }
+
+    fn prove_votes(
+        &self,
+        _: &[Verified<PartialCertificate>],
+        _: f64,
+    ) -> Option<Verified<PartialCertificate>> {
+        None
+    }
+
+    fn prove_proposal(&self, _: f64) {}
 }

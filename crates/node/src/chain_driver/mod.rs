@@ -6,11 +6,12 @@ use anyhow::Context as _;
 use crossbeam_channel::{Receiver, Sender, select_biased};
 use slotfin_chain::{Chain, ChainExecutor, ChainInput, ChainSetup, ChainView, OpenedChain};
 
+use slotfin_crypto::{EpochKeys, StandInProver};
 use slotfin_ledger::{FinalizedState, Seed};
 use slotfin_mempool::{PaymentPool, PoolConfig};
 use slotfin_network::Delivery;
 use slotfin_storage::DataDirectory;
-use slotfin_types::{ChangeVerifier, Handover, RestoredChain};
+use slotfin_types::{Handover, RestoredChain};
 
 use crate::{
     DriverContext,
@@ -33,7 +34,7 @@ pub(crate) struct ChainDriver {
 pub(crate) fn open_chain(
     context: &DriverContext,
     directory: DataDirectory,
-    verifier: Arc<dyn ChangeVerifier>,
+    keys: Arc<EpochKeys>,
 ) -> anyhow::Result<(ChainDriver, RestoredChain)> {
     let seed = rand::random();
     let setup = ChainSetup {
@@ -51,7 +52,8 @@ pub(crate) fn open_chain(
             node: context.node,
         }),
         verify_payments: create_verifier(context.spec.chain_id),
-        verifier,
+        prover: Arc::new(StandInProver::new(keys.clone(), context.spec.genesis.prover_profile)),
+        verifier: keys,
     };
     let OpenedChain { chain, executor, view, pool, restored } =
         slotfin_chain::open_chain(setup, || load_genesis_state(context, seed))

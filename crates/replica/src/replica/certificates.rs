@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use slotfin_aggregation::AggregatorInput;
 use slotfin_types::{
-    BlockHeader, Certificate, ChainCommand, Checkpoint, NodeIndex, Packet, PartialCertificate,
-    Stake, Verified,
+    BlockHeader, Certificate, CertifiedCheckpoint, ChainCommand, Checkpoint, NodeIndex, Packet,
+    PartialCertificate, Stake, Verified,
 };
 
 use super::Replica;
@@ -36,36 +36,35 @@ impl Replica {
     }
 
     pub(super) fn handle_root_proof(&mut self, root: Verified<PartialCertificate>) {
-        let proof = Arc::new(Certificate { pieces: vec![PartialCertificate::clone(&root)] });
-        if proof.get_justified(self.context.membership()).is_ok() {
+        let certificate = Certificate { pieces: vec![PartialCertificate::clone(&root)] };
+        let minimal = certificate.minimize(self.context.membership()).ok();
+        if minimal.is_some() {
             let now = self.context.now();
             self.slot_log.record_time(root.vote.get_slot(), now, |record| &mut record.root_ms);
         }
         self.count_partial(root);
-        if let Some(checkpoint) = proof.get_finalized(self.context.membership()) {
+        if let Some(CertifiedCheckpoint { checkpoint, certificate: proof }) =
+            minimal.and_then(|minimal| minimal.get_finality())
+        {
             self.context.command_chain(ChainCommand::SaveRootProof { checkpoint, proof });
         }
     }
 
     /// Acts on what `certificate` justifies and finalizes. `sender` is the peer it was pulled from.
     fn adopt_certificate(&mut self, certificate: Verified<Certificate>, sender: Option<NodeIndex>) {
-        let certificate = Arc::new(certificate.into_inner());
-        let (Ok(justified), Some(first_partial)) =
-            (certificate.get_justified(self.context.membership()), certificate.pieces.first())
-        else {
-            return;
-        };
-        let (round, slot) = (first_partial.vote.target.round, justified.round.to_slot());
+        let Ok(minimal) = certificate.minimize(self.context.membership()) else { return };
+        let (target, certificate) = (minimal.get_target(), minimal.get_certificate().clone());
+        let (justified, round, slot) =
+            (target.to_vote_round(), target.round, target.round.to_slot());
         tracing::debug!(%round, root = ?justified.root, ?sender, partial_count = certificate.pieces.len(), "certificate");
         self.notify_aggregator(AggregatorInput::RoundCertified(round));
         self.slot_log.record_time(slot, self.context.now(), |record| &mut record.justified_ms);
         self.slot_log.get_record(slot).justified_on.get_or_insert(get_level(&certificate));
 
-        if let Some(checkpoint) = certificate.get_finalized(self.context.membership())
+        if let Some(CertifiedCheckpoint { checkpoint, certificate: proof }) = minimal.get_finality()
             && self.locks.start_finalizing(checkpoint)
         {
-            let (proof, holders) =
-                (certificate.clone(), self.list_holders(&certificate.pieces, sender));
+            let holders = self.list_holders(&proof.pieces, sender);
             self.context.command_chain(ChainCommand::Finalize { checkpoint, proof, holders });
         }
         if self.locks.add_pending_lock(justified, certificate) {

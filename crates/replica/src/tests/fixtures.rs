@@ -70,8 +70,11 @@ pub fn create_lock_tracker(
 ) -> LockTracker {
     let restored = RestoredChain {
         finalized_header: context.spec().genesis_header,
-        finality_proof: None,
-        lock_certificate,
+        finality: None,
+        lock: lock_certificate.map(|certificate| CertifiedCheckpoint {
+            checkpoint: certificate.pieces[0].vote.target,
+            certificate,
+        }),
         data_loss: None,
         unfinalized_headers: Vec::new(),
     };

@@ -18,23 +18,14 @@ pub use history::{HistoryError, MissingRange};
 pub use inclusion::{InclusionProof, InclusionProver};
 pub use lookup::{PaymentLocation, PaymentLookup};
 pub use reader::{ChainReader, ProofPath};
-use slotfin_types::{Block, BlockHeader, Certificate, Checkpoint};
-use ssz_derive::{Decode, Encode};
+pub use slotfin_types::CertifiedCheckpoint;
+use slotfin_types::{Block, BlockHeader};
 pub use store::ChainStore;
 
 /// The name of the double buffer that holds the [`history::History`].
 pub(crate) const TIP_NAME: &str = "tip";
 /// The name of the double buffer that holds the lock.
 pub(crate) const LOCK_NAME: &str = "lock";
-
-/// A checkpoint with the certificate that justifies it (a lock) or finalizes it (a proof).
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct CertifiedCheckpoint {
-    /// The checkpoint.
-    pub checkpoint: Checkpoint,
-    /// The certificate. It is stored without wire padding.
-    pub certificate: Arc<Certificate>,
-}
 
 /// What [`ChainStore::open`] found. All of it is durable.
 #[derive(Clone, Debug)]

@@ -149,11 +149,20 @@ impl ChainReader {
     }
 
     /// The nearest finality proof at or above `height`, with the headers up to it.
-    pub fn find_proof(&self, mut height: Height) -> Result<ProofPath, HistoryError> {
+    pub fn find_proof(&self, height: Height) -> Result<ProofPath, HistoryError> {
+        self.find_map_proof(height, Some)
+    }
+
+    /// Like [`ChainReader::find_proof`], with the first proof that `convert_proof` returns.
+    pub fn find_map_proof(
+        &self,
+        mut height: Height,
+        convert_proof: impl Fn(CertifiedCheckpoint) -> Option<CertifiedCheckpoint>,
+    ) -> Result<ProofPath, HistoryError> {
         let mut headers = Vec::new();
         loop {
             headers.push(self.read_header(height)?);
-            if let Some(finality) = self.read_own_proof(height) {
+            if let Some(finality) = self.read_own_proof(height).and_then(&convert_proof) {
                 return Ok(ProofPath { headers, finality });
             }
             height = height + 1;

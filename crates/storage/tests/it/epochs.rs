@@ -51,7 +51,7 @@ fn handovers_load_up_to_a_corrupt_one_and_never_against_a_checkpoint() {
     let (mut store, mut spec) = (EpochStore::new(&open_directory(&disk).unwrap()), genesis.clone());
     for _ in 0..3 {
         spec = hand_over(&spec, Slot(9));
-        store.save_handover(spec.handover.as_ref().unwrap()).unwrap();
+        store.save_handover(&spec).unwrap();
     }
     let load_epoch =
         |sets: ValidatorSets| store.load_handovers(&sets).map(|()| sets.get_latest().epoch);

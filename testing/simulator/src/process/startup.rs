@@ -72,6 +72,7 @@ impl Process {
             batch_keys: keys.clone(),
             verify_payments: Arc::new(signatures::verify_payments),
             verifier: keys.clone(),
+            prover: keys.clone(),
         };
         let OpenedChain { chain, executor, view, pool, restored } =
             open_chain(chain_setup, || {

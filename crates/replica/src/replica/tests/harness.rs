@@ -47,8 +47,8 @@ impl Harness {
             restored: RestoredChain {
                 data_loss: None,
                 finalized_header: spec.genesis_header,
-                finality_proof: None,
-                lock_certificate: None,
+                finality: None,
+                lock: None,
                 unfinalized_headers: Vec::new(),
             },
             spec,
