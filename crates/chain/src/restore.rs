@@ -17,6 +17,9 @@ use crate::{
 
 /// A longer replay, in snapshot intervals, is replaced by snapshot sync.
 const MAX_REPLAY_INTERVALS: u64 = 3;
+/// These bound the memory of one run of replayed blocks, at up to 64 bytes for a payment.
+const MAX_RUN_PAYMENTS: u32 = 3_000_000;
+const MAX_RUN_BLOCKS: usize = 16_384;
 
 /// The parts of a started chain.
 pub struct OpenedChain {
@@ -47,18 +50,18 @@ pub fn open_chain(
     shrink_stored_proofs(&setup, &mut store, &mut stored)?;
     let (reader, snapshots) = (store.get_reader(), SnapshotStore::open(&setup.directory)?);
     let mut schedule = SnapshotSchedule::new(&setup.config);
-    let state = match load_newest_snapshot(&snapshots, &reader, setup.seed)? {
-        Some(state) => state,
-        None => {
-            schedule.stagger_interval(setup.node);
-            load_genesis_state().map_err(ChainError::GenesisState)?
-        }
-    };
+    let stored_state = load_newest_snapshot(&snapshots, &reader, setup.seed)?;
+    let state =
+        stored_state.map_or_else(load_genesis_state, Ok).map_err(ChainError::GenesisState)?;
     schedule.set_state_size(state.compute_size());
+    if state.get_header().height == Height(0) {
+        schedule.stagger_interval(setup.node);
+    }
     let (first_height, tip_height) = (state.get_header().height, stored.finalized_header.height);
     let mut ledger = Ledger::new(setup.sets.clone(), state);
     if spec.membership.node_count() == 1 || is_replay_short(&reader, first_height, &schedule) {
-        replay_blocks(&mut ledger, &reader, &mut schedule);
+        while replay_outcomes(&mut ledger, &reader, &mut schedule) {}
+        execute_blocks(&mut ledger, &reader, &mut schedule);
     }
     let state_height = ledger.get_finalized_header().height;
     tracing::info!(snapshot_height = %first_height, %state_height, %tip_height, "restored the chain");
@@ -109,10 +112,8 @@ fn load_newest_snapshot(
 fn load_snapshot(snapshots: &SnapshotStore, height: Height, seed: Seed) -> Option<FinalizedState> {
     let snapshot = snapshots.open_snapshot(height)?;
     let state_root = Hash(snapshot.get_metadata().try_into().ok()?);
-    let mut loader = SnapshotLoader::new(state_root, &snapshot.read_chunk(0)?, seed).ok()?;
-    for index in 1..loader.get_chunk_count() {
-        loader.add_chunk(index, &snapshot.read_chunk(index as usize)?).ok()?;
-    }
+    let loader = SnapshotLoader::new(state_root, &snapshot.read_chunk(0)?, seed).ok()?;
+    loader.add_all_chunks(|index| snapshot.read_chunk(index as usize));
     loader.finish().ok()
 }
 
@@ -130,8 +131,34 @@ fn is_replay_short(
     })
 }
 
+/// Sums the outcomes of the next run of blocks, whose result the header after it verifies. Returns
+/// whether the state advanced.
+fn replay_outcomes(
+    ledger: &mut Ledger,
+    reader: &ChainReader,
+    schedule: &mut SnapshotSchedule,
+) -> bool {
+    let (mut headers, mut payment_count) = (Vec::new(), 0);
+    let first_height = ledger.get_finalized_header().height + 1;
+    while let Ok(header) = reader.read_header(first_height + headers.len() as u64) {
+        headers.push(header);
+        if payment_count >= MAX_RUN_PAYMENTS || headers.len() > MAX_RUN_BLOCKS {
+            break;
+        }
+        payment_count += header.payment_count;
+    }
+    let Some(child) = headers.pop() else { return false };
+    let read_part = |height, indexes| reader.read_unverified_part(height, indexes).ok();
+    let has_advanced = ledger.replay_outcomes(&headers, child.parent_state_root, read_part);
+    if has_advanced {
+        headers.iter().for_each(|header| schedule.count_block(header));
+        schedule.set_state_size(ledger.take_snapshot().compute_size());
+    }
+    has_advanced
+}
+
 /// Stops at the tip, or before the first block that is unreadable or does not execute.
-fn replay_blocks(ledger: &mut Ledger, reader: &ChainReader, schedule: &mut SnapshotSchedule) {
+fn execute_blocks(ledger: &mut Ledger, reader: &ChainReader, schedule: &mut SnapshotSchedule) {
     while let Ok(block) = reader.read_block(ledger.get_finalized_header().height + 1) {
         let header = block.header;
         let imported = ledger.import_block(Arc::new(block));

@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 
 use slotfin_ledger::{Snapshot, StateSize};
-use slotfin_types::{NodeIndex, Payment};
+use slotfin_types::{BlockHeader, NodeIndex, Payment};
 
 use crate::ChainConfig;
 
@@ -62,9 +62,13 @@ impl SnapshotSchedule {
 
     /// Counts the last block of `state`.
     pub fn record_block(&mut self, state: &Snapshot) {
-        self.block_count += 1;
-        self.payment_count += u64::from(state.get_header().payment_count);
+        self.count_block(&state.get_header());
         self.set_state_size(state.compute_size());
+    }
+
+    pub fn count_block(&mut self, header: &BlockHeader) {
+        self.block_count += 1;
+        self.payment_count += u64::from(header.payment_count);
     }
 
     /// Whether a run of blocks of this size is at least one interval long.

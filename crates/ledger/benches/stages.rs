@@ -121,7 +121,7 @@ fn measure_snapshot(node: &TestNode) {
         measure_ms(|| Vec::from_iter((0..).map_while(|index| snapshot.encode_chunk(index))));
     let (_, load_ms) = measure_ms(|| {
         let state_root = snapshot.compute_state_root();
-        let mut loader = SnapshotLoader::new(state_root, &chunks[0], [1; 32]).unwrap();
+        let loader = SnapshotLoader::new(state_root, &chunks[0], [1; 32]).unwrap();
         (0..).zip(&chunks).for_each(|(index, chunk)| loader.add_chunk(index, chunk).unwrap());
         loader.finish().unwrap()
     });

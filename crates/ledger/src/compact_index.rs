@@ -19,10 +19,11 @@ pub fn create_hasher(seed: &Seed) -> KeyedHasher {
 
 /// The keyed hash of an account key or a payment id.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct KeyHash(u32);
+pub struct KeyHash(pub(crate) u32);
 
 impl KeyHash {
     /// Hashes `key`.
+    #[inline]
     pub fn new(hasher: &KeyedHasher, key: &[u8; 32]) -> Self {
         Self(hasher.hash_one(key) as u32)
     }

@@ -5,16 +5,25 @@
 
 mod compact_index;
 mod execution;
+mod flat_index;
+mod hashing;
 mod ledger;
 mod prepared;
 mod snapshot;
 mod state;
+mod threads;
+mod working_set;
 
 pub use compact_index::{CompactIndex, KeyHash, KeyedHasher, KeyedMap, create_hasher};
+pub use hashing::compute_ids;
 pub use ledger::{BlockError, ExecutedBlock, Ledger, StateRootCheck};
-pub use prepared::{PAYMENTS_PER_LOCK, PreparedPayment, prepare_payments, resolve_accounts};
+pub use prepared::{
+    PAYMENTS_PER_LOCK, PreparedPayment, has_committed_body, prepare_body, prepare_payments,
+    prepare_with_ids, resolve_accounts,
+};
 pub use snapshot::{Snapshot, SnapshotError, SnapshotLoader};
 pub use state::{AccountsError, FinalizedState, StateReader, StateSize};
+pub use threads::{MIN_PARALLEL_PAYMENTS, start_threads};
 
 /// Secret randomness that differs at each start. It keys the hash tables.
 pub type Seed = [u8; 32];

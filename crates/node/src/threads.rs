@@ -88,8 +88,9 @@ impl ThreadCounts {
         self.core_count.min(verifier_core_count.max(4) as usize)
     }
 
-    /// Starts the global rayon pool, and returns the network's runtime.
+    /// Starts the ledger's threads and the global rayon pool, and returns the network's runtime.
     pub fn start_shared_pools(self) -> anyhow::Result<Runtime> {
+        slotfin_ledger::start_threads();
         rayon::ThreadPoolBuilder::new()
             .num_threads(self.compute)
             .thread_name(|_| "compute".into())

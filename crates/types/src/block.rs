@@ -70,11 +70,16 @@ impl Block {
         self.change.as_ref().map(|signed| Change::compute_leaf(&signed.change.compute_id()))
     }
 
-    /// Whether the body is the one that the header commits to.
-    pub fn has_committed_body(&self) -> bool {
+    /// Whether the numbers of payments and outcomes follow from the header.
+    pub fn has_committed_lengths(&self) -> bool {
         self.payments.len() + usize::from(self.change.is_some())
             == self.header.payment_count as usize
             && self.outcomes.len() == self.payments.len()
+    }
+
+    /// Whether the body is the one that the header commits to.
+    pub fn has_committed_body(&self) -> bool {
+        self.has_committed_lengths()
             && merkle::compute_root(self.compute_leaves()) == self.header.payments_root
     }
 }

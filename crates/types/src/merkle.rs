@@ -2,8 +2,17 @@
 
 use crate::{Hash, hash_parts};
 
+/// The preimage of the parent of two nodes.
+#[inline]
+pub fn encode_children(left: &Hash, right: &Hash) -> [u8; 65] {
+    let mut bytes = [1; 65];
+    bytes[1..33].copy_from_slice(&left.0);
+    bytes[33..].copy_from_slice(&right.0);
+    bytes
+}
+
 fn hash_children(left: &Hash, right: &Hash) -> Hash {
-    hash_parts(&[&[1], &left.0, &right.0])
+    hash_parts(&[&encode_children(left, right)])
 }
 
 fn reduce_level(level: &mut Vec<Hash>) {

@@ -26,16 +26,21 @@ define_bytes! {
 }
 
 impl PaymentId {
+    /// The id of a payment whose signed message has `digest`.
+    #[inline]
+    pub fn new(expiry_slot: u32, digest: &Hash) -> Self {
+        Self(concatenate_parts(&[&expiry_slot.to_be_bytes(), &digest.0[..28]]))
+    }
+
     /// The last slot whose block may hold the payment.
+    #[inline]
     pub fn get_expiry_slot(&self) -> Slot {
         Slot(u32::from_be_bytes(std::array::from_fn(|index| self.0[index])).into())
     }
 }
 
 /// A signed transfer. Its SSZ encoding has [`Payment::ENCODED_BYTES`] bytes.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Payment {
     /// The payer.
     pub sender: AccountKey,
@@ -61,6 +66,7 @@ fn build_amount_schema() -> ObjectBuilder {
         .pattern(Some(r"^\s*\+?0*[1-9][0-9]{0,19}\s*$"))
 }
 
+#[inline(always)]
 fn concatenate_parts<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
     let (mut bytes, mut offset) = ([0; N], 0);
     for part in parts {
@@ -75,6 +81,7 @@ impl Payment {
     pub const ENCODED_BYTES: usize = 156;
 
     /// All fields except the signature.
+    #[inline]
     pub fn encode_body(&self) -> [u8; 92] {
         concatenate_parts(&[
             &self.sender.0,
@@ -86,6 +93,7 @@ impl Payment {
     }
 
     /// The bytes that the sender signs.
+    #[inline]
     pub fn encode_message(&self, chain_id: &Hash) -> [u8; 143] {
         concatenate_parts(&[
             &[PAYMENT_NAMESPACE.len() as u8],
@@ -97,20 +105,71 @@ impl Payment {
 
     /// The id, which does not depend on the signature.
     pub fn compute_id(&self, chain_id: &Hash) -> PaymentId {
-        let digest = hash_parts(&[&self.encode_message(chain_id)]);
-        PaymentId(concatenate_parts(&[&self.expiry_slot.to_be_bytes(), &digest.0[..28]]))
+        PaymentId::new(self.expiry_slot, &hash_parts(&[&self.encode_message(chain_id)]))
+    }
+
+    /// The preimage of [`Payment::compute_leaf`].
+    #[inline]
+    pub fn encode_leaf(&self, outcome: Outcome) -> [u8; 158] {
+        concatenate_parts(&[&[0], &self.encode_body(), &self.signature.0, &[outcome as u8]])
     }
 
     /// The payment's leaf under a block's `payments_root`.
     pub fn compute_leaf(&self, outcome: Outcome) -> Hash {
-        let bytes: [u8; 158] =
-            concatenate_parts(&[&[0], &self.encode_body(), &self.signature.0, &[outcome as u8]]);
-        hash_parts(&[&bytes])
+        hash_parts(&[&self.encode_leaf(outcome)])
     }
 
     /// Whether a block of `slot` may hold the payment.
+    #[inline]
     pub fn is_includable_at(&self, slot: Slot) -> bool {
         (slot..=slot + MAX_EXPIRY_SLOTS).contains(&Slot(self.expiry_slot.into()))
+    }
+}
+
+// The derived SSZ code calls a function for each field, which dominates reading and writing a block.
+impl ssz::Encode for Payment {
+    fn is_ssz_fixed_len() -> bool {
+        true
+    }
+
+    fn ssz_fixed_len() -> usize {
+        Self::ENCODED_BYTES
+    }
+
+    fn ssz_bytes_len(&self) -> usize {
+        Self::ENCODED_BYTES
+    }
+
+    #[inline]
+    fn ssz_append(&self, output: &mut Vec<u8>) {
+        output.extend_from_slice(&self.encode_body());
+        output.extend_from_slice(&self.signature.0);
+    }
+}
+
+impl ssz::Decode for Payment {
+    fn is_ssz_fixed_len() -> bool {
+        true
+    }
+
+    fn ssz_fixed_len() -> usize {
+        Self::ENCODED_BYTES
+    }
+
+    #[inline]
+    fn from_ssz_bytes(bytes: &[u8]) -> Result<Self, ssz::DecodeError> {
+        let (len, expected) = (bytes.len(), Self::ENCODED_BYTES);
+        if len != expected {
+            return Err(ssz::DecodeError::InvalidByteLength { len, expected });
+        }
+        Ok(Self {
+            sender: AccountKey(concatenate_parts(&[&bytes[..32]])),
+            recipient: AccountKey(concatenate_parts(&[&bytes[32..64]])),
+            amount: u64::from_le_bytes(concatenate_parts(&[&bytes[64..72]])),
+            expiry_slot: u32::from_le_bytes(concatenate_parts(&[&bytes[72..76]])),
+            reference: Reference(concatenate_parts(&[&bytes[76..92]])),
+            signature: PaymentSignature(concatenate_parts(&[&bytes[92..]])),
+        })
     }
 }
 

@@ -6,7 +6,7 @@ mod server;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use slotfin_ledger::{Snapshot, StateReader, prepare_payments};
+use slotfin_ledger::{Snapshot, StateReader, has_committed_body, prepare_body};
 use slotfin_mempool::PaymentPool;
 use slotfin_storage::{ChainStore, SnapshotStore, StorageError};
 use slotfin_types::Hash;
@@ -154,7 +154,11 @@ impl Resources {
         mut fetched: FetchedBlock,
         purpose: BodyPurpose,
     ) -> BodyVerdict {
-        if !fetched.block.has_committed_body()
+        let prepared_payments = match purpose {
+            BodyPurpose::Backfill => has_committed_body(&fetched.block).then(Vec::new),
+            _ => prepare_body(&self.chain_id, &self.state, &fetched.block),
+        };
+        if prepared_payments.is_none()
             || fetched.proof.as_ref().is_some_and(|proof| {
                 proof.checkpoint.root != root || !self.epochs.is_finality_proof(proof)
             })
@@ -170,11 +174,7 @@ impl Resources {
         {
             BodyVerdict::InvalidSignature
         } else {
-            if purpose != BodyPurpose::Backfill {
-                let payments =
-                    prepare_payments(&self.chain_id, &self.state, &fetched.block.payments);
-                fetched.prepared_payments = Arc::new(payments);
-            }
+            fetched.prepared_payments = Arc::new(prepared_payments.unwrap_or_default());
             BodyVerdict::Valid(fetched)
         }
     }

@@ -1,17 +1,18 @@
-//! Rebuilds a state from untrusted chunks. Each chunk is verified and indexed when it is added, so
-//! a wrong one identifies its sender and no step takes longer than one chunk.
+//! Rebuilds a state from untrusted chunks. Each chunk is verified when it is added, so a wrong one
+//! identifies its sender. Any number of threads may add chunks at once.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use slotfin_types::{Bitfield, BlockHeader, Hash};
+use rayon::prelude::*;
+use slotfin_types::{BlockHeader, Hash};
 
 use super::summary::{Chunk, StateSummary, hash_summary};
 use crate::Seed;
 use crate::state::{
-    AccountIndex, AccountPage, Accounts, FinalizedState, IdSegment, Indexes, PAGE_ACCOUNTS,
-    StateVersion,
+    AccountPage, Accounts, FinalizedState, IdSegment, Indexes, PAGE_ACCOUNTS, StateVersion,
 };
+use crate::threads::{self, SplitIntoTasks as _};
 
 /// Why a snapshot was not loaded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,14 +28,18 @@ pub enum SnapshotError {
     Incomplete { added_count: u32, chunk_count: u32 },
 }
 
+/// What a verified chunk holds.
+#[derive(Default)]
+struct ChunkContents {
+    page: Option<AccountPage>,
+    segments: Vec<Arc<IdSegment>>,
+}
+
 /// Collects the chunks of one snapshot, in any order.
 pub struct SnapshotLoader {
     summary: StateSummary,
-    chunks: Vec<Chunk>,
-    added_chunks: Bitfield,
-    pages: Vec<Option<AccountPage>>,
-    segments: Vec<Option<Arc<IdSegment>>>,
-    indexes: Indexes,
+    chunks: Vec<(Chunk, OnceLock<ChunkContents>)>,
+    seed: Seed,
 }
 
 impl SnapshotLoader {
@@ -51,14 +56,9 @@ impl SnapshotLoader {
         };
         let summary = StateSummary::decode(first_chunk).filter(is_supported);
         let summary = summary.ok_or(SnapshotError::UnsupportedFormat)?;
-        Ok(Self {
-            chunks: summary.list_chunks(),
-            added_chunks: Bitfield::from_iter([0]),
-            pages: vec![None; summary.page_hashes.len()],
-            segments: vec![None; summary.segments.len()],
-            indexes: Indexes::new(&seed, summary.account_count as usize),
-            summary,
-        })
+        let chunks = summary.list_chunks().into_iter().map(|chunk| (chunk, OnceLock::new()));
+        let loader = Self { chunks: chunks.collect(), summary, seed };
+        loader.add_chunk(0, first_chunk).map(|()| loader)
     }
 
     /// The header of the last block in the state.
@@ -73,67 +73,74 @@ impl SnapshotLoader {
 
     /// Whether the chunk at `index` has been added.
     pub fn has_chunk(&self, index: u32) -> bool {
-        self.added_chunks.contains(index as usize)
+        self.chunks.get(index as usize).is_some_and(|(_, contents)| contents.get().is_some())
     }
 
     /// Whether all chunks have been added.
     pub fn is_complete(&self) -> bool {
-        self.added_chunks.len() == self.chunks.len()
+        self.iter_contents().count() == self.chunks.len()
     }
 
     /// Verifies and adds a chunk. A wrong or repeated chunk has no effect.
-    pub fn add_chunk(&mut self, index: u32, bytes: &[u8]) -> Result<(), SnapshotError> {
+    pub fn add_chunk(&self, index: u32, bytes: &[u8]) -> Result<(), SnapshotError> {
         let chunk_count = self.get_chunk_count();
-        match self.chunks.get(index as usize).cloned() {
-            None => return Err(SnapshotError::UnknownChunk { index, chunk_count }),
-            Some(Chunk::Accounts(page)) if !self.has_chunk(index) => self.add_page(page, bytes),
-            Some(Chunk::Ids(range)) if !self.has_chunk(index) => self.add_segments(range, bytes),
-            Some(_) => Some(()),
-        }
-        .ok_or(SnapshotError::WrongChunk { index, byte_count: bytes.len() })?;
-        self.added_chunks.insert(index as usize);
+        let (chunk, cell) = (self.chunks.get(index as usize))
+            .ok_or(SnapshotError::UnknownChunk { index, chunk_count })?;
+        let contents = match chunk {
+            _ if cell.get().is_some() => return Ok(()),
+            Chunk::Summary => Some(ChunkContents::default()),
+            Chunk::Accounts(page_index) => self.decode_page(*page_index, bytes),
+            Chunk::Ids(range) => self.decode_segments(range.clone(), bytes),
+        };
+        let contents =
+            contents.ok_or(SnapshotError::WrongChunk { index, byte_count: bytes.len() })?;
+        cell.get_or_init(|| contents);
         Ok(())
     }
 
-    /// The state that the chunks encode.
-    pub fn finish(self) -> Result<FinalizedState, SnapshotError> {
+    /// Adds each chunk that `read_chunk` returns for its index, on all threads, until one is absent
+    /// or wrong.
+    pub fn add_all_chunks(&self, read_chunk: impl Fn(u32) -> Option<Vec<u8>> + Sync) {
+        threads::run_work(self.chunks.len() * PAGE_ACCOUNTS / 2, || {
+            let indexes = (1..self.get_chunk_count()).into_par_iter().split_into_tasks(1);
+            indexes.try_for_each(|index| self.add_chunk(index, &read_chunk(index)?).ok())
+        });
+    }
+
+    /// Indexes the state that the chunks encode, on all threads.
+    pub fn finish(&self) -> Result<FinalizedState, SnapshotError> {
         if !self.is_complete() {
-            let added_count = self.added_chunks.len() as u32;
+            let added_count = self.iter_contents().count() as u32;
             let chunk_count = self.get_chunk_count();
             return Err(SnapshotError::Incomplete { added_count, chunk_count });
         }
-        let accounts = Accounts { pages: self.pages.into_iter().flatten().collect() };
-        let segments = self.segments.into_iter().flatten().collect();
-        let version =
-            StateVersion::new(self.summary.header, self.summary.commitment, accounts, segments);
-        Ok(FinalizedState { version, indexes: self.indexes })
+        let pages = self.iter_contents().filter_map(|contents| contents.page.clone()).collect();
+        let segments = self.iter_contents().flat_map(|contents| contents.segments.clone());
+        let StateSummary { header, commitment, .. } = self.summary;
+        let version = StateVersion::new(header, commitment, Accounts { pages }, segments.collect());
+        Ok(FinalizedState { indexes: Indexes::new(&self.seed, &version).0, version })
     }
 
-    fn add_page(&mut self, page_index: usize, bytes: &[u8]) -> Option<()> {
+    fn iter_contents(&self) -> impl Iterator<Item = &ChunkContents> {
+        self.chunks.iter().filter_map(|(_, contents)| contents.get())
+    }
+
+    fn decode_page(&self, page_index: usize, bytes: &[u8]) -> Option<ChunkContents> {
         let (records, []) = bytes.as_chunks() else { return None };
         let page = (records.len() <= PAGE_ACCOUNTS)
             .then(|| AccountPage::from_records(records))
             .filter(|page| page.compute_hash() == self.summary.page_hashes[page_index])?;
-        let first_account = (page_index * PAGE_ACCOUNTS) as AccountIndex;
-        for (account, key) in (first_account..).zip(page.get_keys()) {
-            self.indexes.insert_account(key, account);
-        }
-        self.pages[page_index] = Some(page);
-        Some(())
+        Some(ChunkContents { page: Some(page), segments: Vec::new() })
     }
 
-    fn add_segments(&mut self, range: Range<usize>, bytes: &[u8]) -> Option<()> {
+    fn decode_segments(&self, range: Range<usize>, bytes: &[u8]) -> Option<ChunkContents> {
         let (mut ids, []) = bytes.as_chunks() else { return None };
-        let segments = self.summary.segments[range.clone()].iter().map(|expected| {
+        let segments = self.summary.segments[range].iter().map(|expected| {
             let segment_ids = ids.split_off(..expected.id_count as usize)?;
             Some(IdSegment::new(expected.expiry_slot, segment_ids))
                 .filter(|segment| segment.compute_hash() == expected.hash)
         });
         let segments = segments.collect::<Option<Vec<_>>>().filter(|_| ids.is_empty())?;
-        for (index, segment) in range.zip(segments) {
-            self.indexes.insert_ids(&segment);
-            self.segments[index] = Some(segment);
-        }
-        Some(())
+        Some(ChunkContents { page: None, segments })
     }
 }

@@ -17,7 +17,7 @@ use summary::Chunk;
 /// encode it. Holding it retains only the balances and ids that the ledger has since replaced.
 #[derive(Clone)]
 pub struct Snapshot {
-    version: Arc<StateVersion>,
+    pub(crate) version: Arc<StateVersion>,
     chunks: Arc<OnceLock<Vec<Chunk>>>,
 }
 

@@ -3,11 +3,13 @@
 
 use std::ops::Range;
 
+use rayon::prelude::*;
 use slotfin_types::{BlockHeader, Hash, Slot, hash_parts};
 use ssz::{Decode as _, Encode as _};
 use ssz_derive::{Decode, Encode};
 
 use crate::state::{EpochCommitment, SEGMENT_IDS, StateVersion};
+use crate::threads::{self, SplitIntoTasks as _};
 
 #[derive(Encode, Decode)]
 pub(super) struct SegmentSummary {
@@ -43,6 +45,7 @@ impl StateSummary {
     const COMMITMENT_TAG: u8 = 2;
 
     pub fn new(version: &StateVersion) -> Self {
+        let page_hashes = hash_changed_parts(version);
         let segments = version.id_segments.iter().map(|segment| SegmentSummary {
             expiry_slot: segment.expiry_slot,
             id_count: segment.ids.len() as u32,
@@ -52,7 +55,7 @@ impl StateSummary {
             format_version: Self::FORMAT_VERSION,
             header: version.header,
             account_count: version.accounts.get_count() as u64,
-            page_hashes: version.accounts.compute_page_hashes(),
+            page_hashes,
             segments: segments.collect(),
             commitment: version.commitment,
         }
@@ -96,6 +99,18 @@ impl StateSummary {
         }
         chunks
     }
+}
+
+/// Hashes the new id segments and the changed pages, and returns the hash of each page.
+fn hash_changed_parts(version: &StateVersion) -> Vec<Hash> {
+    let segments =
+        Vec::from_iter(version.id_segments.iter().filter(|segment| !segment.is_hashed()));
+    let page_work = version.accounts.pages.iter().map(|page| page.estimate_hashing_work());
+    let work = page_work.chain(segments.iter().map(|segment| segment.ids.len())).sum();
+    threads::run_work(work, || {
+        segments.par_iter().split_into_tasks(1).for_each(|segment| _ = segment.compute_hash());
+        version.accounts.compute_page_hashes()
+    })
 }
 
 pub(super) fn hash_summary(encoded_summary: &[u8]) -> Hash {

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use slotfin_types::{AccountKey, Hash, hash_parts};
 
 use super::balance_tree::{BalancePage, Subtree as _};
+use crate::threads::SplitIntoTasks as _;
 
 /// An account's position in order of creation: the accounts file first, then new recipients.
 pub(crate) type AccountIndex = u32;
@@ -14,8 +15,6 @@ pub(crate) type AccountIndex = u32;
 pub(crate) const PAGE_ACCOUNTS: usize = BalancePage::CAPACITY;
 /// The size of a key (32 bytes) with its balance (u64 LE).
 pub(crate) const RECORD_BYTES: usize = 40;
-/// A state of fewer than twice this many pages (4 million accounts) is updated on one thread.
-const MIN_PAGES_PER_THREAD: usize = 128;
 
 #[derive(Clone, Default)]
 struct KeyPage {
@@ -52,6 +51,15 @@ impl AccountPage {
 
     pub fn get_keys(&self) -> &[[u8; 32]] {
         &self.keys.keys
+    }
+
+    /// The work of [`Self::compute_hash`] in payments, of which a changed page has at least a few.
+    pub fn estimate_hashing_work(&self) -> usize {
+        match (self.keys.hash.get(), self.balances.get_hash()) {
+            (None, _) => self.get_keys().len() / 4,
+            (_, None) => 32,
+            _ => 0,
+        }
     }
 
     pub fn compute_hash(&self) -> Hash {
@@ -95,7 +103,7 @@ impl Accounts {
             page.keys.push(key.0);
             page.hash.take();
         }
-        let pages = self.pages.par_iter_mut().with_min_len(MIN_PAGES_PER_THREAD);
+        let pages = self.pages.par_iter_mut().split_into_tasks(1);
         pages.enumerate().for_each(|(page_index, page)| {
             let find_start = |page_index| {
                 changes.partition_point(|change| (change.0 as usize) < page_index * PAGE_ACCOUNTS)
@@ -108,10 +116,6 @@ impl Accounts {
     }
 
     pub fn compute_page_hashes(&self) -> Vec<Hash> {
-        self.pages
-            .par_iter()
-            .with_min_len(MIN_PAGES_PER_THREAD)
-            .map(AccountPage::compute_hash)
-            .collect()
+        self.pages.par_iter().split_into_tasks(1).map(AccountPage::compute_hash).collect()
     }
 }

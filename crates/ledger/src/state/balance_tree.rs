@@ -3,10 +3,14 @@
 
 use std::sync::{Arc, OnceLock};
 
-use slotfin_types::{Hash, hash_parts};
+use slotfin_types::Hash;
+
+use crate::hashing::hash_messages;
 
 const LEAF_BALANCES: usize = 64;
 const BRANCH_CHILDREN: usize = 16;
+/// The size of the preimage of a leaf, and of a branch.
+const NODE_BYTES: usize = 512;
 
 pub(super) type BalancePage = Branch<Branch<Leaf>>;
 
@@ -19,7 +23,26 @@ pub(super) trait Subtree: Clone + Default {
     /// `changes` are pairs of an offset and a balance, sorted by offset.
     fn set_balances(&mut self, changes: &[(u32, u64)]);
 
-    fn compute_hash(&self) -> Hash;
+    /// `None` until [`Subtree::hash_nodes`] has had this node since its last change.
+    fn get_hash(&self) -> Option<Hash>;
+
+    /// Hashes `nodes` and their changed descendants, all nodes of a level together.
+    fn hash_nodes(nodes: &[&Self]);
+
+    fn compute_hash(&self) -> Hash {
+        self.get_hash().unwrap_or_else(|| {
+            Self::hash_nodes(&[self]);
+            self.compute_hash()
+        })
+    }
+}
+
+fn hash_preimages(count: usize, encode_node: impl Fn(usize, &mut [u8])) -> Vec<Hash> {
+    hash_messages::<NODE_BYTES, { NODE_BYTES + 64 }>(count, |index| {
+        let mut bytes = [0; NODE_BYTES];
+        encode_node(index, &mut bytes);
+        bytes
+    })
 }
 
 #[derive(Clone)]
@@ -48,8 +71,15 @@ impl Subtree for Leaf {
         }
     }
 
-    fn compute_hash(&self) -> Hash {
-        *self.hash.get_or_init(|| hash_parts(&[self.balances.as_flattened()]))
+    fn get_hash(&self) -> Option<Hash> {
+        self.hash.get().copied()
+    }
+
+    fn hash_nodes(nodes: &[&Self]) {
+        let hashes = hash_preimages(nodes.len(), |index, bytes| {
+            bytes.copy_from_slice(nodes[index].balances.as_flattened());
+        });
+        nodes.iter().zip(hashes).for_each(|(node, hash)| _ = node.hash.set(hash));
     }
 }
 
@@ -82,14 +112,19 @@ impl<Child: Subtree> Subtree for Branch<Child> {
         }
     }
 
-    fn compute_hash(&self) -> Hash {
-        *self.hash.get_or_init(|| {
-            let hashes = self
-                .children
-                .each_ref()
-                .map(|child| child.as_ref().map_or([0; 32], |child| child.compute_hash().0));
-            hash_parts(&[hashes.as_flattened()])
-        })
+    fn get_hash(&self) -> Option<Hash> {
+        self.hash.get().copied()
+    }
+
+    fn hash_nodes(nodes: &[&Self]) {
+        let children = nodes.iter().flat_map(|node| &node.children).flatten().map(Arc::as_ref);
+        Child::hash_nodes(&Vec::from_iter(children.filter(|child| child.get_hash().is_none())));
+        let hashes = hash_preimages(nodes.len(), |index, bytes| {
+            for (child, bytes) in nodes[index].children.iter().zip(bytes.as_chunks_mut().0) {
+                *bytes = child.as_ref().map_or([0; 32], |child| child.compute_hash().0);
+            }
+        });
+        nodes.iter().zip(hashes).for_each(|(node, hash)| _ = node.hash.set(hash));
     }
 }
 

@@ -1,7 +1,8 @@
-//! Reads the accounts file into the state at height 0, one page at a time.
+//! Reads the accounts file into the state at height 0.
 
 use std::io::{self, Read};
 
+use rayon::prelude::*;
 use sha2::{Digest as _, Sha256};
 use slotfin_types::{AccountKey, ChainSpec, Hash};
 
@@ -11,6 +12,10 @@ use super::{
     StateVersion,
 };
 use crate::Seed;
+use crate::threads::{self, SplitIntoTasks as _};
+
+/// The pages of one read are built while its bytes are hashed.
+const BYTES_PER_READ: usize = 32 * PAGE_ACCOUNTS * RECORD_BYTES;
 
 /// An accounts file that cannot start the chain. Records are counted from 0.
 #[derive(Debug, thiserror::Error)]
@@ -40,23 +45,32 @@ impl FinalizedState {
     ) -> Result<Self, AccountsError> {
         let accounts = read_accounts(spec, accounts_file)?;
         let version = StateVersion::new(spec.genesis_header, None, accounts, Vec::new());
-        // Hashing all accounts now keeps it out of the first block's propose interval.
-        let (indexes, _) =
-            rayon::join(|| index_accounts(&version.accounts, &seed), || version.compute_root());
-        Ok(Self { indexes: indexes?, version })
+        let (indexes, are_keys_distinct) = Indexes::new(&seed, &version);
+        if !are_keys_distinct {
+            check_keys(&version.accounts, &indexes)?;
+        }
+        Ok(Self { indexes, version })
     }
 }
 
-fn index_accounts(accounts: &Accounts, seed: &Seed) -> Result<Indexes, AccountsError> {
-    let mut indexes = Indexes::new(seed, accounts.get_count());
+/// Fails at the first record that repeats a key. `indexes` holds any one record of each key.
+fn check_keys(accounts: &Accounts, indexes: &Indexes) -> Result<(), AccountsError> {
+    let mut first_records = vec![None; accounts.get_count()];
     for record in 0..accounts.get_count() as AccountIndex {
         let key = AccountKey(*accounts.get_key(record));
-        if let Some(first_record) = indexes.find_account(accounts, &key) {
+        let indexed = indexes.find_account(accounts, &key).unwrap_or(record);
+        if let Some(first_record) = first_records[indexed as usize].replace(record) {
             return Err(AccountsError::DuplicateKey { record, first_record, key });
         }
-        indexes.insert_account(&key.0, record);
     }
-    Ok(indexes)
+    Ok(())
+}
+
+/// Hashing each page now keeps it out of the first block's propose interval.
+fn create_page(records: &[[u8; RECORD_BYTES]]) -> (AccountPage, u128) {
+    let page = AccountPage::from_records(records);
+    page.compute_hash();
+    (page, records.iter().map(|record| u128::from(read_balance(record))).sum())
 }
 
 fn read_accounts(spec: &ChainSpec, mut file: impl Read) -> Result<Accounts, AccountsError> {
@@ -66,15 +80,19 @@ fn read_accounts(spec: &ChainSpec, mut file: impl Read) -> Result<Accounts, Acco
     let (mut byte_count, mut total) = (0u64, 0u128);
     loop {
         bytes.clear();
-        let page_bytes = (expected_bytes - byte_count).min((PAGE_ACCOUNTS * RECORD_BYTES) as u64);
-        if file.by_ref().take(page_bytes).read_to_end(&mut bytes)? == 0 {
+        let read_bytes = (expected_bytes - byte_count).min(BYTES_PER_READ as u64);
+        if file.by_ref().take(read_bytes).read_to_end(&mut bytes)? == 0 {
             break;
         }
         byte_count += bytes.len() as u64;
-        hasher.update(&bytes);
         let records = bytes.as_chunks().0;
-        total += records.iter().map(|record| u128::from(read_balance(record))).sum::<u128>();
-        accounts.pages.push(AccountPage::from_records(records));
+        let ((), (pages, totals)): ((), (Vec<_>, Vec<_>)) =
+            threads::run_work(records.len(), || {
+                let pages = records.par_chunks(PAGE_ACCOUNTS).split_into_tasks(1);
+                threads::join(|| hasher.update(&bytes), || pages.map(create_page).unzip())
+            });
+        accounts.pages.extend(pages);
+        total += totals.iter().sum::<u128>();
     }
     byte_count += io::copy(&mut file, &mut io::sink())?;
     if byte_count != expected_bytes {

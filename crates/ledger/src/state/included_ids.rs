@@ -4,9 +4,12 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use rayon::prelude::*;
 use slotfin_types::{Hash, PaymentId, Slot, hash_parts};
 
-use crate::compact_index::{CompactIndex, KeyHash, KeyedHasher};
+use crate::compact_index::{KeyHash, KeyedHasher};
+use crate::flat_index::FlatIndex;
+use crate::threads::SplitIntoTasks as _;
 
 /// The largest number of ids in a segment.
 pub(crate) const SEGMENT_IDS: usize = 1 << 15;
@@ -23,16 +26,32 @@ impl IdSegment {
         Arc::new(Self { expiry_slot, ids: ids.to_vec(), hash: OnceLock::new() })
     }
 
-    /// The segments of a block of `slot`. Ids that no descendant may hold are omitted.
-    pub fn split_block(slot: Slot, ids: &[PaymentId]) -> Vec<Arc<Self>> {
-        let mut groups = BTreeMap::<Slot, Vec<[u8; 32]>>::new();
-        for run in ids.chunk_by(|left, right| left.get_expiry_slot() == right.get_expiry_slot()) {
-            groups.entry(run[0].get_expiry_slot()).or_default().extend(run.iter().map(|id| id.0));
+    /// The segments of a block whose ids are `parts`, without the ids that expire by `slot`.
+    pub fn split_block<'a>(
+        slot: Slot,
+        parts: impl IntoIterator<Item = &'a [PaymentId]>,
+    ) -> Vec<Arc<Self>> {
+        let mut groups = BTreeMap::<Slot, Vec<&[PaymentId]>>::new();
+        let is_same_group =
+            |left: &PaymentId, right: &PaymentId| left.get_expiry_slot() == right.get_expiry_slot();
+        for run in parts.into_iter().flat_map(|ids| ids.chunk_by(is_same_group)) {
+            groups.entry(run[0].get_expiry_slot()).or_default().push(run);
         }
-        groups
-            .range(slot + 1..)
-            .flat_map(|(expiry, ids)| ids.chunks(SEGMENT_IDS).map(|ids| Self::new(*expiry, ids)))
-            .collect()
+        let mut segments = Vec::new();
+        for (expiry_slot, runs) in groups.split_off(&(slot + 1)) {
+            let id_count: usize = runs.iter().map(|run| run.len()).sum();
+            let mut remaining_ids = runs.into_iter().flatten().map(|id| id.0);
+            for start in (0..id_count).step_by(SEGMENT_IDS) {
+                let mut ids = Vec::with_capacity(SEGMENT_IDS.min(id_count - start));
+                ids.extend(remaining_ids.by_ref().take(SEGMENT_IDS));
+                segments.push(Arc::new(Self { expiry_slot, ids, hash: OnceLock::new() }));
+            }
+        }
+        segments
+    }
+
+    pub fn is_hashed(&self) -> bool {
+        self.hash.get().is_some()
     }
 
     pub fn compute_hash(&self) -> Hash {
@@ -43,7 +62,8 @@ impl IdSegment {
 #[derive(Default)]
 struct ExpiryGroup {
     segments: Vec<Arc<IdSegment>>,
-    index: CompactIndex,
+    id_count: usize,
+    index: FlatIndex,
 }
 
 /// A lookup structure over segments, with one table for each expiry slot, which expires whole.
@@ -53,14 +73,31 @@ pub(crate) struct IdSet {
 }
 
 impl IdSet {
-    pub fn insert_segment(&mut self, hasher: &KeyedHasher, segment: &Arc<IdSegment>) {
-        let group = self.groups.entry(segment.expiry_slot).or_default();
-        group.index.reserve(segment.ids.len());
-        let first_position = (group.segments.len() * SEGMENT_IDS) as u32;
-        for (position, id) in (first_position..).zip(&segment.ids) {
-            group.index.insert(KeyHash::new(hasher, id), position);
+    pub fn insert_segments(&mut self, hasher: &KeyedHasher, segments: &[Arc<IdSegment>]) {
+        let first_positions = Vec::from_iter(segments.iter().map(|segment| {
+            let group = self.groups.entry(segment.expiry_slot).or_default();
+            group.id_count += segment.ids.len();
+            group.segments.push(segment.clone());
+            ((group.segments.len() - 1) * SEGMENT_IDS) as u32
+        }));
+        self.groups.values_mut().for_each(|group| group.index.reserve_total(group.id_count));
+        let runs = segments.par_iter().zip(first_positions).split_into_tasks(1);
+        runs.for_each(|(segment, first_position)| {
+            let hashes = Vec::from_iter(segment.ids.iter().map(|id| KeyHash::new(hasher, id)));
+            self.groups[&segment.expiry_slot]
+                .index
+                .insert_run(first_position, &hashes, |_, _| false);
+        });
+    }
+
+    /// Loads what [`Self::contains`] reads for the ids with `expiry_slots` and `hashes`.
+    pub fn prefetch_cells(&self, expiry_slots: &[Slot], mut hashes: &[KeyHash]) {
+        for run in expiry_slots.chunk_by(Slot::eq) {
+            let run_hashes = hashes.split_off(..run.len()).unwrap_or_default();
+            if let Some(group) = self.groups.get(&run[0]) {
+                group.index.prefetch_cells(run_hashes);
+            }
         }
-        group.segments.push(segment.clone());
     }
 
     pub fn contains(&self, hash: KeyHash, id: &PaymentId) -> bool {
@@ -73,8 +110,9 @@ impl IdSet {
         })
     }
 
-    /// Removes the ids with `expiry_slot <= slot`.
-    pub fn remove_expired(&mut self, slot: Slot) {
-        self.groups = self.groups.split_off(&(slot + 1));
+    /// Removes and returns the ids with `expiry_slot <= slot`.
+    pub fn take_expired(&mut self, slot: Slot) -> Self {
+        let groups = self.groups.split_off(&(slot + 1));
+        std::mem::replace(self, Self { groups })
     }
 }

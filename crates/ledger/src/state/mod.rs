@@ -4,24 +4,26 @@ mod accounts;
 mod balance_tree;
 mod genesis;
 mod included_ids;
+mod indexes;
 mod overlay;
 mod size;
 
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
-use slotfin_types::{AccountKey, BlockHeader, Epoch, Hash, Height, PaymentId};
+use slotfin_types::{AccountKey, BlockHeader, ChainSpec, Epoch, Hash, Height, PaymentId};
 
 pub(crate) use accounts::{AccountIndex, AccountPage, Accounts, PAGE_ACCOUNTS, RECORD_BYTES};
 pub use genesis::AccountsError;
 pub(crate) use included_ids::{IdSegment, SEGMENT_IDS};
+pub(crate) use indexes::Indexes;
 pub(crate) use overlay::{BlockEffects, Overlay};
 pub use size::StateSize;
 
-use crate::compact_index::{CompactIndex, KeyHash, KeyedHasher, create_hasher};
+use crate::compact_index::KeyHash;
 use crate::snapshot::StateSummary;
-use crate::{PreparedPayment, Seed};
-use included_ids::IdSet;
+use crate::working_set::WorkingSet;
+use crate::{PreparedPayment, threads};
 
 /// What a state root from epoch 1 on commits to besides the accounts and ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
@@ -29,6 +31,16 @@ pub(crate) struct EpochCommitment {
     /// The epoch of the state's last block.
     pub epoch: Epoch,
     pub set_hash: Hash,
+}
+
+impl EpochCommitment {
+    /// The commitment after a block of the epoch of `spec` that descends from `ancestor`.
+    pub fn for_block(ancestor: &StateVersion, spec: &ChainSpec) -> Option<Self> {
+        match spec.epoch == ancestor.get_epoch() {
+            true => ancestor.commitment,
+            false => Some(Self { epoch: spec.epoch, set_hash: spec.set.compute_hash() }),
+        }
+    }
 }
 
 /// The immutable state after the block with `header`. Versions share what did not change.
@@ -52,39 +64,31 @@ impl StateVersion {
         Arc::new(Self { header, commitment, accounts, id_segments: ids, root: OnceLock::new() })
     }
 
+    /// The state after the descendant with `header`. The blocks up to it changed the accounts in
+    /// `changes`, and included the ids that `list_new_segments` returns.
+    pub fn derive_descendant(
+        &self,
+        header: BlockHeader,
+        commitment: Option<EpochCommitment>,
+        changes: &WorkingSet,
+        list_new_segments: impl FnOnce() -> Vec<Arc<IdSegment>> + Send,
+    ) -> Arc<Self> {
+        let mut accounts = self.accounts.clone();
+        let (new_segments, ()) = threads::run_work(changes.balances.len(), || {
+            threads::join(list_new_segments, || {
+                accounts.apply_changes(&changes.new_keys, &changes.balances)
+            })
+        });
+        let retained = self.id_segments.iter().filter(|segment| segment.expiry_slot > header.slot);
+        Self::new(header, commitment, accounts, retained.cloned().chain(new_segments).collect())
+    }
+
     pub fn get_epoch(&self) -> Epoch {
         self.commitment.map_or(Epoch(0), |commitment| commitment.epoch)
     }
 
     pub fn compute_root(&self) -> Hash {
         *self.root.get_or_init(|| StateSummary::new(self).compute_state_root())
-    }
-}
-
-/// Lookups by account key and by payment id. They are local, and no root commits to them.
-pub(crate) struct Indexes {
-    pub hasher: KeyedHasher,
-    accounts: CompactIndex,
-    pub ids: IdSet,
-}
-
-impl Indexes {
-    pub fn new(seed: &Seed, account_count: usize) -> Self {
-        let accounts = CompactIndex::with_capacity(account_count + account_count / 8);
-        Self { hasher: create_hasher(seed), accounts, ids: IdSet::default() }
-    }
-
-    pub fn insert_account(&mut self, key: &[u8; 32], account: AccountIndex) {
-        self.accounts.insert(KeyHash::new(&self.hasher, key), account);
-    }
-
-    pub fn insert_ids(&mut self, segment: &Arc<IdSegment>) {
-        self.ids.insert_segment(&self.hasher, segment);
-    }
-
-    fn find_account(&self, accounts: &Accounts, key: &AccountKey) -> Option<AccountIndex> {
-        let hash = KeyHash::new(&self.hasher, &key.0);
-        self.accounts.find_position(hash, |account| *accounts.get_key(account) == key.0)
     }
 }
 
@@ -104,18 +108,8 @@ impl FinalizedState {
         self.indexes.find_account(&self.version.accounts, key)
     }
 
-    /// Looks up many keys. Each stage is its own loop, so that their cache misses overlap.
     pub(crate) fn find_accounts(&self, keys: &[&AccountKey]) -> Vec<Option<AccountIndex>> {
-        let hashes: Vec<_> =
-            keys.iter().map(|key| KeyHash::new(&self.indexes.hasher, &key.0)).collect();
-        let find_candidate = |hash| self.indexes.accounts.find_position(hash, |_| true);
-        let mut accounts: Vec<_> = hashes.into_iter().map(find_candidate).collect();
-        for (account, key) in accounts.iter_mut().zip(keys) {
-            if account.is_some_and(|candidate| *self.version.accounts.get_key(candidate) != key.0) {
-                *account = self.find_account(key);
-            }
-        }
-        accounts
+        self.indexes.find_accounts(&self.version.accounts, keys)
     }
 
     /// The balance of `key`, or 0 without an account.
@@ -138,15 +132,10 @@ impl FinalizedState {
         id.get_expiry_slot() <= self.version.header.slot || self.is_included(id)
     }
 
-    /// Advances to a child block. Returns the previous version, to be dropped outside the lock.
-    pub(crate) fn apply_overlay(&mut self, overlay: &Overlay) -> Arc<StateVersion> {
-        let first_account = self.version.accounts.get_count() as AccountIndex;
-        for (account, key) in (first_account..).zip(&overlay.effects.new_keys) {
-            self.indexes.insert_account(&key.0, account);
-        }
-        self.indexes.ids.remove_expired(overlay.header.slot);
-        overlay.get_new_segments().iter().for_each(|segment| self.indexes.insert_ids(segment));
-        std::mem::replace(&mut self.version, overlay.get_version().clone())
+    /// Advances to a descendant. Returns the replaced data, to be dropped outside the lock.
+    pub(crate) fn advance_to(&mut self, version: Arc<StateVersion>) -> impl Sized + use<> {
+        let expired_ids = self.indexes.advance_to(&self.version, &version);
+        (expired_ids, std::mem::replace(&mut self.version, version))
     }
 }
 

@@ -3,20 +3,19 @@
 
 use std::sync::{Arc, OnceLock};
 
-use slotfin_types::{AccountKey, Block, BlockHeader, PaymentId};
+use slotfin_types::{Block, BlockHeader, PaymentId};
 
-use super::{AccountIndex, EpochCommitment, IdSegment, StateVersion};
-use crate::compact_index::{CompactIndex, KeyHash, KeyedMap};
+use super::{EpochCommitment, IdSegment, StateVersion};
+use crate::compact_index::KeyHash;
+use crate::flat_index::FlatIndex;
+use crate::working_set::WorkingSet;
 
 pub(crate) struct BlockEffects {
     /// The ids in execution order, and their positions.
     pub ids: Arc<Vec<PaymentId>>,
-    pub id_index: CompactIndex,
-    /// The accounts that the block created, in order of creation, and their indexes.
-    pub new_keys: Vec<AccountKey>,
-    pub new_accounts: KeyedMap<AccountKey, AccountIndex>,
-    /// The final balance of each account that the block used.
-    pub balances: Vec<(AccountIndex, u64)>,
+    pub id_index: FlatIndex,
+    /// The final balance of each account that the block used or created.
+    pub accounts: WorkingSet,
 }
 
 impl BlockEffects {
@@ -32,7 +31,6 @@ pub(crate) struct Overlay {
     pub is_terminal: bool,
     commitment: Option<EpochCommitment>,
     parent: Arc<StateVersion>,
-    new_segments: OnceLock<Vec<Arc<IdSegment>>>,
     version: OnceLock<Arc<StateVersion>>,
 }
 
@@ -49,25 +47,15 @@ impl Overlay {
             commitment,
             effects,
             parent,
-            new_segments: OnceLock::new(),
             version: OnceLock::new(),
         }
     }
 
-    pub fn get_new_segments(&self) -> &[Arc<IdSegment>] {
-        self.new_segments
-            .get_or_init(|| IdSegment::split_block(self.header.slot, &self.effects.ids))
-    }
-
     pub fn get_version(&self) -> &Arc<StateVersion> {
+        let Self { header, commitment, effects, parent, .. } = self;
+        let list_segments = || IdSegment::split_block(header.slot, [effects.ids.as_slice()]);
         self.version.get_or_init(|| {
-            let mut changes = self.effects.balances.clone();
-            changes.sort_unstable_by_key(|(account, _)| *account);
-            let mut accounts = self.parent.accounts.clone();
-            accounts.apply_changes(&self.effects.new_keys, &changes);
-            let segments = self.parent.id_segments.iter().chain(self.get_new_segments());
-            let segments = segments.filter(|segment| segment.expiry_slot > self.header.slot);
-            StateVersion::new(self.header, self.commitment, accounts, segments.cloned().collect())
+            parent.derive_descendant(*header, *commitment, &effects.accounts, list_segments)
         })
     }
 }

@@ -7,5 +7,6 @@ mod fixture;
 mod genesis;
 #[path = "../../../storage/tests/it/handovers.rs"]
 mod handovers;
+mod large_blocks;
 mod mutation;
 mod snapshots;

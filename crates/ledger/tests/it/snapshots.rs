@@ -13,7 +13,7 @@ fn create_loader(snapshot: &Snapshot) -> SnapshotLoader {
 }
 
 pub fn reload_snapshot(snapshot: &Snapshot) -> FinalizedState {
-    let mut loader = create_loader(snapshot);
+    let loader = create_loader(snapshot);
     for index in (0..loader.get_chunk_count()).rev().chain([1]) {
         loader.add_chunk(index, &snapshot.encode_chunk(index).unwrap()).unwrap();
     }
@@ -64,7 +64,7 @@ fn every_modified_chunk_is_refused_without_effect() {
     let state_root = snapshot.compute_state_root();
     let error = create_loader(&snapshot).finish().err();
     assert_eq!(error, Some(SnapshotError::Incomplete { added_count: 1, chunk_count: 3 }));
-    let mut loader = create_loader(&snapshot);
+    let loader = create_loader(&snapshot);
     assert!(matches!(loader.add_chunk(3, &[]), Err(SnapshotError::UnknownChunk { .. })));
     for index in 0..3 {
         let chunk = snapshot.encode_chunk(index).unwrap();

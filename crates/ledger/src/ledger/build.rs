@@ -1,0 +1,98 @@
+//! Builds this node's blocks, and tells whether another node's block could have held more.
+
+use std::sync::Arc;
+
+use slotfin_types::{BlockHeader, Hash, NodeIndex, SignedChange, Slot};
+
+use super::import::check_change;
+use super::{BlockError, ExecutedBlock, Ledger, StateRootCheck};
+use crate::execution::{ParentState, execute_candidates};
+use crate::prepared::PreparedPayment;
+
+const MAX_UNFINALIZED_NONEMPTY_BLOCKS: usize = 3;
+
+impl Ledger {
+    /// Sets the verified, accepted change with which proposed blocks are rebuilt. This node's own
+    /// blocks hold it from `first_slot` on.
+    pub fn set_pending_change(&mut self, signed: Arc<SignedChange>, first_slot: Slot) {
+        self.pending_change = Some((signed, first_slot));
+    }
+
+    /// Keeps the pending change out of this node's own blocks through `slot`.
+    pub fn defer_change(&mut self, slot: Slot) {
+        if let Some((_, first_slot)) = &mut self.pending_change {
+            *first_slot = slot + 1;
+        }
+    }
+
+    /// Builds and imports a block of at most `max_count` payments from the groups that
+    /// `select_groups` returns. Its argument tells whether the block may hold a payment. Returns the
+    /// block and, for each group, whether the block holds any of its payments.
+    pub fn build_block<'a>(
+        &mut self,
+        slot: Slot,
+        proposer: NodeIndex,
+        parent_root: Hash,
+        max_count: usize,
+        select_groups: impl FnOnce(&dyn Fn(&PreparedPayment) -> bool) -> Vec<&'a [PreparedPayment]>,
+    ) -> Result<(ExecutedBlock, Vec<bool>), BlockError> {
+        let version = self.get_version(&parent_root)?;
+        let header = BlockHeader {
+            slot,
+            height: version.header.height + 1,
+            parent_root,
+            proposer,
+            parent_state_root: version.compute_root(),
+            ..BlockHeader::default()
+        };
+        let parent = self.check_header(&header, StateRootCheck::Immediate)?;
+        let change = (self.pending_change.clone())
+            .filter(|(signed, first_slot)| {
+                *first_slot <= slot && check_change(signed, slot, &parent).is_ok()
+            })
+            .map(|(signed, _)| signed);
+        let change_count = u32::from(change.is_some());
+        let max_count =
+            max_count.min((parent.spec.set.parameters.max_block_payments - change_count) as usize);
+        let has_backlog = self.has_unfinalized_backlog(&parent_root);
+        let mut execution = self.with_parent_state(&header, &parent.version, |state| {
+            let groups = match has_backlog {
+                true => Vec::new(),
+                false => select_groups(&|prepared| state.is_includable(slot, prepared)),
+            };
+            execute_candidates(state, slot, &groups, max_count, change)
+        });
+        let used_groups = std::mem::take(&mut execution.used_groups);
+        let header = BlockHeader {
+            payment_count: execution.count_leaves(),
+            payments_root: execution.tree.root,
+            ..header
+        };
+        Ok((self.insert_overlay(execution.assemble_block(header), execution, parent), used_groups))
+    }
+
+    /// Whether a child of `parent_root` is proposed empty (R15): without finality, more payments
+    /// would only grow the unfinalized chain.
+    fn has_unfinalized_backlog(&self, parent_root: &Hash) -> bool {
+        self.iter_nonempty_overlays(parent_root).count() >= MAX_UNFINALIZED_NONEMPTY_BLOCKS
+    }
+
+    /// Whether the imported block `root` could have held one of `payments`, and does not.
+    pub fn omits_any_payment<'a>(
+        &self,
+        root: &Hash,
+        mut payments: impl Iterator<Item = &'a PreparedPayment>,
+    ) -> bool {
+        let Some(BlockHeader { slot, parent_root, .. }) =
+            self.overlays.get(root).map(|overlay| overlay.header)
+        else {
+            return false;
+        };
+        let Ok(version) = self.get_version(&parent_root) else { return false };
+        let (finalized, overlays) =
+            (self.finalized.lock_state(), self.iter_nonempty_overlays(root).collect());
+        let state = ParentState { version: &version, finalized: &finalized, overlays };
+        !self.has_unfinalized_backlog(&parent_root)
+            && payments.any(|prepared| state.is_includable(slot, prepared))
+    }
+}

@@ -1,0 +1,202 @@
+//! The tree of executed blocks above the finalized tip.
+
+mod build;
+mod import;
+mod replay;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use slotfin_types::{
+    Block, BlockHeader, ChainSpec, Hash, PaymentId, SignedChange, Slot, ValidatorSets,
+};
+
+use crate::execution::{Execution, ParentState};
+use crate::snapshot::Snapshot;
+use crate::state::{EpochCommitment, FinalizedState, Overlay, StateReader, StateVersion};
+
+/// A valid block whose overlay the ledger holds.
+#[derive(Clone, Debug)]
+pub struct ExecutedBlock {
+    /// The root of the header.
+    pub root: Hash,
+    /// The header and the body.
+    pub block: Arc<Block>,
+    /// The id of each payment.
+    pub ids: Arc<Vec<PaymentId>>,
+    /// The nodes of the tree of `payments_root` over each 32 consecutive leaves.
+    pub chunk_roots: Arc<Vec<Hash>>,
+}
+
+/// Why a block was not executed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BlockError {
+    /// The ledger does not hold the block's parent.
+    #[error("parent_root is neither the finalized tip nor an imported block")]
+    UnknownParent,
+    /// The parent is a terminal block that is not known to be finalized.
+    #[error("parent_root ends its epoch, and no handover proof for it is known")]
+    UnknownEpoch,
+    /// The supplied payments are wrong. The block itself may be valid.
+    #[error("the payments do not match payment_count and payments_root")]
+    BodyMismatch,
+    /// No body makes this header valid.
+    #[error("invalid block: {0}")]
+    Invalid(String),
+}
+
+/// When a block's `parent_state_root` is compared with this node's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StateRootCheck {
+    /// Before the block is executed.
+    Immediate,
+    /// With a finalized descendant that the caller imports next, so that a run of finalized blocks
+    /// hashes each changed balance once.
+    Deferred,
+}
+
+/// The state on which a block executes, with the block's epoch.
+struct Parent {
+    version: Arc<StateVersion>,
+    spec: Arc<ChainSpec>,
+}
+
+/// The finalized state, and an overlay for each imported descendant of the finalized tip.
+pub struct Ledger {
+    sets: ValidatorSets,
+    /// An accepted change, and the first slot in which this node's own block holds it.
+    pending_change: Option<(Arc<SignedChange>, Slot)>,
+    finalized: StateReader,
+    finalized_root: Hash,
+    overlays: BTreeMap<Hash, Overlay>,
+}
+
+impl Ledger {
+    /// A ledger without unfinalized blocks.
+    pub fn new(sets: impl Into<ValidatorSets>, state: FinalizedState) -> Self {
+        let finalized_root = state.get_header().compute_root();
+        Self {
+            sets: sets.into(),
+            pending_change: None,
+            finalized: StateReader::new(state),
+            finalized_root,
+            overlays: BTreeMap::new(),
+        }
+    }
+
+    /// Replaces the finalized state with a later one, and drops all unfinalized blocks.
+    pub fn install_state(&mut self, state: FinalizedState) {
+        self.overlays.clear();
+        self.finalized_root = state.get_header().compute_root();
+        let previous_state = std::mem::replace(&mut *self.finalized.lock_state_mut(), state);
+        drop(previous_state);
+    }
+
+    /// A reader that follows the finalized tip.
+    pub fn get_reader(&self) -> StateReader {
+        self.finalized.clone()
+    }
+
+    /// The header of the finalized tip.
+    pub fn get_finalized_header(&self) -> BlockHeader {
+        self.finalized.get_finalized_header()
+    }
+
+    /// The state at the finalized tip. Takes constant time.
+    pub fn take_snapshot(&self) -> Snapshot {
+        Snapshot::new(self.finalized.lock_state().version.clone())
+    }
+
+    /// The state root after the finalized tip or an imported block. The result is cached.
+    pub fn compute_state_root(&self, root: &Hash) -> Option<Hash> {
+        self.get_version(root).ok().map(|version| version.compute_root())
+    }
+
+    /// The number of accounts that the imported block `root` creates.
+    pub fn count_new_accounts(&self, root: &Hash) -> usize {
+        self.overlays.get(root).map_or(0, |overlay| overlay.effects.accounts.new_keys.len())
+    }
+
+    /// Drops an imported block, and its descendants if it has any.
+    pub fn remove_block(&mut self, root: &Hash) {
+        self.overlays.remove(root);
+        self.remove_detached_overlays();
+    }
+
+    /// Makes an imported child of the finalized tip the new tip, and drops the other forks.
+    pub fn finalize_block(&mut self, root: &Hash) -> Result<(), BlockError> {
+        let is_child = |overlay: &&Overlay| overlay.header.parent_root == self.finalized_root;
+        let overlay = self.overlays.get(root).filter(is_child).ok_or(BlockError::UnknownParent)?;
+        self.move_tip(overlay.get_version().clone());
+        self.remove_block(root);
+        Ok(())
+    }
+
+    /// Advances the finalized state to `descendant`, the verified state after a finalized descendant
+    /// of the tip, and drops all unfinalized blocks. It indexes only the new accounts and ids.
+    pub fn advance_state(&mut self, descendant: Snapshot) {
+        self.overlays.clear();
+        self.move_tip(descendant.version);
+    }
+
+    fn move_tip(&mut self, descendant: Arc<StateVersion>) {
+        self.finalized_root = descendant.header.compute_root();
+        let replaced_data = self.finalized.lock_state_mut().advance_to(descendant);
+        drop(replaced_data);
+    }
+
+    fn remove_detached_overlays(&mut self) {
+        let mut links: Vec<_> = self
+            .overlays
+            .iter()
+            .map(|(root, overlay)| (overlay.header.height, *root, overlay.header.parent_root))
+            .collect();
+        links.sort_unstable();
+        for (_, root, parent_root) in links {
+            if parent_root != self.finalized_root && !self.overlays.contains_key(&parent_root) {
+                self.overlays.remove(&root);
+            }
+        }
+    }
+
+    fn get_version(&self, root: &Hash) -> Result<Arc<StateVersion>, BlockError> {
+        if *root == self.finalized_root {
+            return Ok(self.finalized.lock_state().version.clone());
+        }
+        let overlay = self.overlays.get(root).ok_or(BlockError::UnknownParent)?;
+        Ok(overlay.get_version().clone())
+    }
+
+    /// The overlays with payments among `root` and its ancestors.
+    fn iter_nonempty_overlays(&self, root: &Hash) -> impl Iterator<Item = &Overlay> {
+        let get_parent = |overlay: &&Overlay| self.overlays.get(&overlay.header.parent_root);
+        std::iter::successors(self.overlays.get(root), get_parent)
+            .filter(|overlay| overlay.header.payment_count > 0)
+    }
+
+    fn with_parent_state<T>(
+        &self,
+        header: &BlockHeader,
+        version: &StateVersion,
+        action: impl FnOnce(&ParentState) -> T,
+    ) -> T {
+        // Only the ledger writes the state, so holding the read lock delays no other thread.
+        let finalized = self.finalized.lock_state();
+        let overlays = self.iter_nonempty_overlays(&header.parent_root).collect();
+        action(&ParentState { version, finalized: &finalized, overlays })
+    }
+
+    fn insert_overlay(
+        &mut self,
+        block: Arc<Block>,
+        Execution { effects, tree, .. }: Execution,
+        Parent { version, spec }: Parent,
+    ) -> ExecutedBlock {
+        let (root, ids) = (block.header.compute_root(), effects.ids.clone());
+        let commitment = EpochCommitment::for_block(&version, &spec);
+        self.overlays
+            .entry(root)
+            .or_insert_with(|| Overlay::new(&block, commitment, effects, version));
+        ExecutedBlock { root, block, ids, chunk_roots: Arc::new(tree.chunk_roots) }
+    }
+}
