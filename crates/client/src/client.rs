@@ -8,18 +8,21 @@ use std::{
     time::Duration,
 };
 
+use futures_util::{StreamExt as _, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use slotfin_types::{
     AccountKey, Epoch, Hash, PaymentId, Receipt, Slot, Timing,
     api::{AccountResponse, PaymentResponse, StatusResponse},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{ClientError, endpoint::Endpoint, node::Node, normalize_url};
 
 /// The bound on finality lag.
 const STALL_SLOT_COUNT: u32 = 3;
+/// A request also goes to the next node after this fraction of a slot without an answer.
+const REQUESTS_PER_SLOT: u32 = 4;
 /// Signing asks a node for the current slot at most this often.
 const MAX_CLOCK_SAMPLE_AGE: Duration = Duration::from_millis(500);
 
@@ -34,7 +37,7 @@ pub struct ClientOptions {
     pub retry_timeout: Duration,
     /// The delay between two passes. Default: 1 s.
     pub retry_delay: Duration,
-    /// The time without a block or a terminal status after which the next node is asked.
+    /// The time without a block or a terminal status after which a node is given up.
     /// Default: zero, which means 3 of the chain's slots.
     pub stall_timeout: Duration,
 }
@@ -57,6 +60,8 @@ pub(crate) struct ClockSample {
     pub(crate) chain_id: Hash,
     pub(crate) current_slot: Slot,
     slot_duration: Duration,
+    /// The time since genesis at `time`.
+    chain_age: Duration,
     time: Instant,
 }
 
@@ -64,20 +69,37 @@ impl ClockSample {
     fn new(status: &StatusResponse) -> Self {
         // A node with a wrong clock would otherwise give an expiry slot that all others refuse.
         let offset_slots = status.clock_offset_ms / (status.slot_duration_ms as i64).max(1);
+        let time_ms = status.time_ms.saturating_sub_signed(status.clock_offset_ms);
         Self {
+            chain_age: Duration::from_millis(time_ms.saturating_sub(status.genesis_time_ms)),
             chain_id: status.chain_id,
             current_slot: Slot(status.current_slot.0.saturating_sub_signed(offset_slots)),
             slot_duration: Duration::from_millis(status.slot_duration_ms),
             time: Instant::now(),
         }
     }
+
+    pub(crate) fn compute_slot(&self, time: Instant) -> Slot {
+        let chain_age = (self.chain_age + time.duration_since(self.time))
+            .saturating_sub(self.time.duration_since(time));
+        Slot((chain_age.as_millis() / self.slot_duration.as_millis().max(1)) as u64)
+    }
+
+    /// The middle of `slot`, or the time of this sample if that is later.
+    pub(crate) fn compute_slot_middle(&self, slot: Slot) -> Instant {
+        let start_ms = slot.0.saturating_mul(self.slot_duration.as_millis() as u64);
+        let middle = Duration::from_millis(start_ms) + self.slot_duration / 2;
+        self.time + middle.saturating_sub(self.chain_age)
+    }
 }
 
-/// Sends each request to the node that last worked, and to the others in turn if that fails.
-/// Clones share their connections. It needs a Tokio runtime.
+/// Sends each request to the node that last worked, and to the others in turn if that fails or is
+/// late. Clones share their connections. It needs a Tokio runtime.
 #[derive(Clone, Debug)]
 pub struct Client {
     pub(crate) options: ClientOptions,
+    /// Whether concurrent waits share requests.
+    pub(crate) batches_waits: bool,
     nodes: Arc<[Node]>,
     preferred_index: Arc<AtomicUsize>,
     chain_id: Arc<OnceLock<Hash>>,
@@ -106,11 +128,19 @@ impl Client {
         let chain_id = Arc::new(options.chain_id.map(OnceLock::from).unwrap_or_default());
         Ok(Self {
             options,
+            batches_waits: true,
             nodes,
             preferred_index: Arc::default(),
             chain_id,
             clock_sample: Arc::default(),
         })
+    }
+
+    /// A client that shares this one's connections and clock, but fails over by itself from the URL
+    /// at `first_index`, and sends each wait as a request of its own.
+    pub fn detach(&self, first_index: usize) -> Self {
+        let preferred_index = Arc::new((first_index % self.nodes.len()).into());
+        Self { preferred_index, batches_waits: false, ..self.clone() }
     }
 
     /// The status of the first node that answers, ready or not.
@@ -125,7 +155,7 @@ impl Client {
 
     /// The current status of a payment.
     pub async fn get_payment_status(&self, id: PaymentId) -> Result<PaymentResponse, ClientError> {
-        self.try_nodes(|node| node.wait_for_status(id, Duration::ZERO)).await
+        self.try_nodes(|node| node.wait_for_status(id, Duration::ZERO, self.batches_waits)).await
     }
 
     /// The receipt of a finalized or declined payment. Nodes that have yet to finalize it get the
@@ -175,16 +205,23 @@ impl Client {
         }
     }
 
+    pub(crate) fn get_clock_sample(&self) -> Option<ClockSample> {
+        *self.clock_sample.lock()
+    }
+
     pub(crate) async fn read_clock(&self) -> Result<ClockSample, ClientError> {
-        let sample = *self.clock_sample.lock();
-        match sample.filter(|sample| sample.time.elapsed() < MAX_CLOCK_SAMPLE_AGE) {
+        match self.get_clock_sample().filter(|sample| sample.time.elapsed() < MAX_CLOCK_SAMPLE_AGE)
+        {
             Some(sample) => Ok(sample),
             None => Ok(ClockSample::new(&self.get_node_status().await?)),
         }
     }
 
     /// A node of another chain would report this chain's finalized payments as `expired`.
-    async fn fetch_checked_status(&self, node: &Node) -> Result<StatusResponse, ClientError> {
+    pub(crate) async fn fetch_checked_status(
+        &self,
+        node: &Node,
+    ) -> Result<StatusResponse, ClientError> {
         let status = node.fetch_status().await?;
         let (actual, expected) = (status.chain_id, *self.chain_id.get_or_init(|| status.chain_id));
         if actual != expected {
@@ -199,33 +236,65 @@ impl Client {
         Ok(status)
     }
 
-    pub(crate) fn get_preferred_index(&self) -> usize {
+    /// The index of the URL that answered last, which the next request tries first.
+    pub fn get_preferred_index(&self) -> usize {
         self.preferred_index.load(Relaxed)
+    }
+
+    pub(crate) fn set_preferred_index(&self, index: usize) {
+        self.preferred_index.store(index, Relaxed);
+    }
+
+    /// Each node once, from `first_index` modulo their number.
+    pub(crate) fn iter_nodes_from(
+        &self,
+        first_index: usize,
+    ) -> impl Iterator<Item = &Node> + Clone {
+        let (earlier_nodes, later_nodes) = self.nodes.split_at(first_index % self.nodes.len());
+        later_nodes.iter().chain(earlier_nodes)
+    }
+
+    pub(crate) fn get_hedge_delay(&self) -> Option<Duration> {
+        Some(self.get_slot_duration() / REQUESTS_PER_SLOT)
     }
 
     pub(crate) async fn try_nodes<'a, T, F: Future<Output = Result<T, ClientError>>>(
         &'a self,
         send_request: impl Fn(&'a Node) -> F,
     ) -> Result<T, ClientError> {
-        Ok(self.try_nodes_from(self.get_preferred_index(), send_request).await?.1)
+        Ok(self
+            .try_nodes_from(self.get_preferred_index(), self.get_hedge_delay(), send_request)
+            .await?
+            .1)
     }
 
     /// Makes passes over all nodes from `first_index`, and returns the index of the node that
     /// succeeded with its answer. Even a refusal ends the call only after its pass, because a node
-    /// that lags refuses what the others accept.
+    /// that lags refuses what the others accept. After `hedge_delay` without an answer, the next
+    /// node is asked as well.
     pub(crate) async fn try_nodes_from<'a, T, F: Future<Output = Result<T, ClientError>>>(
         &'a self,
         first_index: usize,
+        hedge_delay: Option<Duration>,
         send_request: impl Fn(&'a Node) -> F,
     ) -> Result<(usize, T), ClientError> {
         let start = Instant::now();
         loop {
-            let mut errors = Vec::new();
-            for offset in 0..self.nodes.len() {
-                let node = &self.nodes[(first_index + offset) % self.nodes.len()];
-                match self.run_on_checked_node(node, send_request(node)).await {
-                    Ok(answer) => return Ok((node.index, answer)),
-                    Err(error) => errors.push(error),
+            let (mut errors, mut requests) = (Vec::new(), FuturesUnordered::new());
+            let mut untried_nodes = self.iter_nodes_from(first_index);
+            while errors.len() < self.nodes.len() {
+                if let Some(node) = untried_nodes.next() {
+                    let request = self.run_on_checked_node(node, send_request(node));
+                    requests
+                        .push(async move { Ok::<_, ClientError>((node.index, request.await?)) });
+                }
+                match timeout(hedge_delay.unwrap_or(Duration::MAX), requests.next()).await {
+                    Ok(Some(Ok((index, answer)))) => {
+                        self.set_preferred_index(index);
+                        return Ok((index, answer));
+                    }
+                    Ok(Some(Err(error))) => errors.push(error),
+                    Ok(None) | Err(_) => {}
                 }
             }
             let error = (errors.into_iter())
@@ -238,7 +307,7 @@ impl Client {
         }
     }
 
-    async fn run_on_checked_node<T>(
+    pub(crate) async fn run_on_checked_node<T>(
         &self,
         node: &Node,
         request: impl Future<Output = Result<T, ClientError>>,
@@ -246,8 +315,6 @@ impl Client {
         if !node.is_chain_checked.load(Relaxed) {
             self.fetch_checked_status(node).await?;
         }
-        (request.await)
-            .inspect(|_| self.preferred_index.store(node.index, Relaxed))
-            .inspect_err(|_| node.is_chain_checked.store(false, Relaxed))
+        request.await.inspect_err(|_| node.is_chain_checked.store(false, Relaxed))
     }
 }

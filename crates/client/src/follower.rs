@@ -2,9 +2,13 @@
 //! continue where another one stopped, and each block must name the previous one as its parent.
 
 use bytes::Bytes;
+use futures_util::{
+    FutureExt as _,
+    future::{BoxFuture, Shared},
+};
 use reqwest::Response;
 use serde::{Deserialize, Serialize};
-use slotfin_types::{AccountKey, Hash, Height, api::BlockResponse};
+use slotfin_types::{AccountKey, Hash, Height, Slot, api::BlockResponse};
 use tokio::time::{Duration, Instant, sleep_until, timeout_at};
 
 use crate::{Client, ClientError, EventParser};
@@ -20,11 +24,14 @@ pub struct Cursor {
 
 struct EventStream {
     node: String,
+    node_index: usize,
     response: Response,
     parser: EventParser,
     unparsed_bytes: Bytes,
     /// Kept across cancelled calls, so that frequent cancellation does not hide a stall.
     stall_deadline: Option<Instant>,
+    /// Gives the index of another node that has the next block. Kept for the same reason.
+    search: Shared<BoxFuture<'static, usize>>,
 }
 
 /// Delivers every finalized block once and in order, with the payments to one recipient.
@@ -76,6 +83,9 @@ impl PaymentFollower {
             let Cursor { from_height, parent_root } = self.cursor;
             let block = stream.read_block(self.client.get_stall_timeout()).await;
             let Some(block) = block.filter(|block| block.height == from_height) else {
+                if let Some(&index) = stream.search.peek() {
+                    self.next_node_index = index;
+                }
                 self.stream = None;
                 continue;
             };
@@ -85,6 +95,8 @@ impl PaymentFollower {
                 return Err(ClientError::Fork { node, height: from_height - 1, expected });
             }
             self.cursor = Cursor { from_height: from_height + 1, parent_root: Some(block.root) };
+            stream.search =
+                search_block(&self.client, stream.node_index, from_height + 1, block.slot + 1);
             return Ok(block);
         }
     }
@@ -93,13 +105,16 @@ impl PaymentFollower {
         sleep_until(self.next_connection_time).await;
         let from_height = self.cursor.from_height;
         let path = &format!("/v1/events?from_height={from_height}&recipient={}", self.recipient);
-        let connection = self.client.try_nodes_from(self.next_node_index, |node| async move {
+        let (client, delay) = (&self.client, self.client.get_hedge_delay());
+        let connection = client.try_nodes_from(self.next_node_index, delay, |node| async move {
             Ok(EventStream {
                 node: node.endpoint.to_string(),
                 response: node.endpoint.open_stream(path).await?,
                 parser: EventParser::default(),
                 unparsed_bytes: Bytes::new(),
                 stall_deadline: None,
+                node_index: node.index,
+                search: search_block(client, node.index, from_height, Slot(0)),
             })
         });
         let (index, stream) = connection.await?;
@@ -110,8 +125,33 @@ impl PaymentFollower {
     }
 }
 
+/// From when the block of `slot` is overdue, looks for a node other than `followed_index` that has
+/// finalized `height`.
+fn search_block(
+    client: &Client,
+    followed_index: usize,
+    height: Height,
+    slot: Slot,
+) -> Shared<BoxFuture<'static, usize>> {
+    let client = client.clone();
+    let search = async move {
+        let client = &client;
+        client.wait_until_overdue(slot).await;
+        let polls = client.poll_other_nodes(followed_index, |node, _| async move {
+            let status = client.fetch_checked_status(node).await?;
+            Ok((status.is_ready() && status.finalized.height >= height).then_some(()))
+        });
+        let (index, ()) = polls.await;
+        // The followed node may be only a few milliseconds behind.
+        tokio::time::sleep(client.get_hedge_interval()).await;
+        index
+    };
+    search.boxed().shared()
+}
+
 impl EventStream {
-    /// `None` if the stream ends, is malformed, or has no event data for `stall_timeout`.
+    /// `None` if the stream ends, is malformed, has no event data for `stall_timeout`, or has not
+    /// begun a block that another node has.
     async fn read_block(&mut self, stall_timeout: Duration) -> Option<BlockResponse> {
         loop {
             let has_new_bytes = !self.unparsed_bytes.is_empty();
@@ -126,8 +166,11 @@ impl EventStream {
             }
             let deadline =
                 *self.stall_deadline.get_or_insert_with(|| Instant::now() + stall_timeout);
-            self.unparsed_bytes =
-                timeout_at(deadline, self.response.chunk()).await.ok()?.ok()??;
+            self.unparsed_bytes = tokio::select! {
+                biased;
+                chunk = timeout_at(deadline, self.response.chunk()) => chunk.ok()?.ok()??,
+                _ = self.search.clone(), if !self.parser.is_inside_data() => return None,
+            };
         }
     }
 }

@@ -25,6 +25,7 @@ mod endpoint;
 mod error;
 mod events;
 mod follower;
+mod hedging;
 mod node;
 mod payments;
 mod receipts;

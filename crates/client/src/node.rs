@@ -73,8 +73,13 @@ impl Node {
         &self,
         id: PaymentId,
         duration: Duration,
+        is_batched: bool,
     ) -> Result<PaymentResponse, ClientError> {
         let start = Instant::now();
+        if !is_batched {
+            let waits = vec![Wait { id, start, duration }];
+            return self.select_item(&Box::pin(send_waits(self.endpoint.clone(), waits)).await, 0);
+        }
         let batcher = if duration.is_zero() { &self.lookups } else { &self.waits };
         loop {
             // A batch ends as soon as any of its waits does.

@@ -144,11 +144,36 @@ impl Client {
         id: PaymentId,
         signed: Option<&SignedPayment>,
     ) -> Result<PaymentResponse, ClientError> {
-        let mut first_index = self.get_preferred_index();
+        let first_index = self.get_preferred_index();
+        let hedged_polls = async {
+            // With the default expiry, this is the first slot after the signature.
+            self.wait_until_overdue(id.get_expiry_slot() + 1 - EXPIRY_SLOT_COUNT).await;
+            let polls = self.poll_other_nodes(first_index, |node, duration| async move {
+                let response = node.wait_for_status(id, duration, self.batches_waits).await?;
+                Ok(response.status.is_terminal().then_some(response))
+            });
+            polls.await
+        };
+        tokio::select! {
+            biased;
+            result = self.poll_nodes_in_turn(first_index, id, signed) => result,
+            (index, response) = hedged_polls => {
+                self.set_preferred_index(index);
+                Ok(response)
+            }
+        }
+    }
+
+    async fn poll_nodes_in_turn(
+        &self,
+        mut first_index: usize,
+        id: PaymentId,
+        signed: Option<&SignedPayment>,
+    ) -> Result<PaymentResponse, ClientError> {
         loop {
             let min_interval = sleep(self.options.retry_delay);
-            let poll = self.try_nodes_from(first_index, |node| async move {
-                node.wait_for_status(id, self.get_stall_timeout()).await
+            let poll = self.try_nodes_from(first_index, None, |node| async move {
+                node.wait_for_status(id, self.get_stall_timeout(), self.batches_waits).await
             });
             let (index, response) = match poll.await {
                 // Every node is stale while finality is stalled.

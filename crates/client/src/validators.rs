@@ -21,18 +21,18 @@ impl Client {
     /// The handovers that end `first_epoch` and the later epochs. They are not verified.
     pub async fn fetch_handovers(&self, first_epoch: Epoch) -> Result<Vec<Handover>, ClientError> {
         let path = &format!("/v1/handovers?from_epoch={first_epoch}");
-        self.try_nodes(|node| async {
+        let request = self.try_nodes_from(self.get_preferred_index(), None, |node| async {
             node.endpoint.extend_timeout(CHANGE_TIMEOUT).get_json(path, Duration::ZERO).await
-        })
-        .await
+        });
+        Ok(request.await?.1)
     }
 
     /// Makes `signed` the pending change of a node, which passes it to all others.
     pub async fn submit_change(&self, signed: &SignedChange) -> Result<PendingChange, ClientError> {
-        self.try_nodes(|node| async {
+        let request = self.try_nodes_from(self.get_preferred_index(), None, |node| async {
             let endpoint = node.endpoint.extend_timeout(CHANGE_TIMEOUT);
             endpoint.post_json("/v1/changes", signed, Duration::ZERO).await
-        })
-        .await
+        });
+        Ok(request.await?.1)
     }
 }

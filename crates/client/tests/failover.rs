@@ -357,3 +357,40 @@ async fn many_payments_share_few_requests_and_keep_their_own_results() {
         assert!(request_count.swap(0, Relaxed) < 100);
     }
 }
+
+/// No timeout ends within the test, so only a hedged request reaches the last of `routers`.
+async fn start_nodes_without_timeouts(routers: [Router; 3]) -> Client {
+    let urls = stream::iter(routers).then(|router| start_node(CHAIN_ID, router));
+    let (request_timeout, stall_timeout) = (Duration::from_secs(100), Duration::from_secs(100));
+    let options = ClientOptions { request_timeout, stall_timeout, ..ClientOptions::default() };
+    Client::new(urls.collect::<Vec<_>>().await, options).unwrap()
+}
+
+#[tokio::test]
+async fn an_overdue_answer_or_block_is_requested_from_other_nodes() {
+    let silent = Router::new().fallback(std::future::pending::<()>);
+    let routers = [silent.clone(), silent.clone(), mock_status(PaymentStatus::Finalized)];
+    let (client, id) = (start_nodes_without_timeouts(routers).await, PaymentId([0xff; 32]));
+    let stalled = mock_stream(|_| String::new(), usize::MAX);
+    let mut follower = (start_nodes_without_timeouts([stalled.clone(), silent, stalled]).await)
+        .follow_payments(AccountKey::default(), Height(1));
+    let requests = async {
+        assert!(client.detach(0).get_payment_status(id).await.unwrap().status.is_terminal());
+        assert!(client.wait_for_payment(id).await.unwrap().status.is_terminal());
+        assert_eq!(client.get_preferred_index(), 2);
+        for height in [1, 2] {
+            assert_eq!(follower.receive_block().await.unwrap().height, Height(height));
+        }
+    };
+    timeout(Duration::from_secs(60), requests).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_wait_stays_at_one_node_until_its_block_is_due() {
+    let silent = Router::new().fallback(std::future::pending::<()>);
+    let routers = [silent.clone(), mock_status(PaymentStatus::Finalized), silent];
+    let (client, start) = (start_nodes_without_timeouts(routers).await, std::time::Instant::now());
+    client.wait_for_payment(PaymentId([0xff; 32])).await.unwrap();
+    // The mock's clock is at the start of a slot, so the next slot's middle is 6 s away.
+    assert!(start.elapsed() >= Duration::from_secs(6));
+}
