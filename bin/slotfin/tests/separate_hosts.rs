@@ -27,7 +27,7 @@ fault = [
     { at_s = 10, duration_s = 1, kind = "rollback", rollback_s = 6, target = "nodes:3" },
 ]
 "#;
-/// Three hosts and up to five nodes.
+/// Three hosts, and five nodes or four nodes and two generators.
 const PORT_COUNT: usize = 3 + 2 * 5;
 /// Nodes need up to four slots to become ready.
 const START_DELAY_MS: u128 = 30_000;
@@ -36,6 +36,8 @@ struct Run {
     directory: tempfile::TempDir,
     ports: Vec<ReservedPort>,
     shared_arguments: String,
+    /// For the client and the generators.
+    load_flags: &'static str,
 }
 
 impl Run {
@@ -52,13 +54,21 @@ impl Run {
             "run.toml --hosts 127.0.0.1,127.0.0.1,127.0.0.1 --base-port {} --start-time-ms {start_ms}",
             ports[0].port
         );
-        Self { directory, ports, shared_arguments }
+        Self { directory, ports, shared_arguments, load_flags: "" }
     }
 
     fn start_host(&self, index: usize, flags: &str) -> ChildGuard {
         let arguments = format!(
             "scenario host {} --host-index {index} --dir host-{index} --listen-ip 127.0.0.1 {flags}",
             self.shared_arguments
+        );
+        ChildGuard::spawn(&mut create_command(self.directory.path(), &arguments))
+    }
+
+    fn start_generator(&self, index: usize) -> ChildGuard {
+        let arguments = format!(
+            "scenario generator {} {} --generator-index {index} --dir generator-{index} --listen-ip 127.0.0.1",
+            self.shared_arguments, self.load_flags
         );
         ChildGuard::spawn(&mut create_command(self.directory.path(), &arguments))
     }
@@ -70,7 +80,8 @@ impl Run {
 
     #[track_caller]
     fn assert_client_output(&self, expected_code: i32, expected_text: &str) {
-        let arguments = format!("scenario run {} --out out", self.shared_arguments);
+        let arguments =
+            format!("scenario run {} {} --out out", self.shared_arguments, self.load_flags);
         assert_output(self.directory.path(), &arguments, expected_code, expected_text);
     }
 
@@ -103,6 +114,38 @@ fn hosts_inject_the_faults_and_the_client_applies_every_check() {
     });
     assert_eq!(start_counts, [1, 0, 2]);
     assert_output(run.directory.path(), "check out", 0, "wrote report.json");
+}
+
+#[test]
+fn generators_share_the_wallets_and_every_merchant_learns_of_finality() {
+    let _guard = reserve_cores();
+    let fault = "{ at_s = 1, duration_s = 6, kind = 'pause', target = 'nodes:3' }";
+    let mut run = Run::new(&format!("duration_s = 8\nfault = [{fault}]"), START_DELAY_MS);
+    run.load_flags = "--generators 127.0.0.1,127.0.0.1 --clients wallets";
+    let _hosts = [0, 1, 2].map(|index| run.start_host(index, ""));
+    let _generators = [0, 1].map(|index| run.start_generator(index));
+    run.assert_client_output(0, "wrote report.json");
+    let report = run.read_report();
+    for pointer in ["/payments/offered", "/payments/finalized", "/merchants/wait_count"] {
+        assert_eq!(report.pointer(pointer).unwrap(), 400, "{pointer}");
+    }
+    assert!(report["finality_latency_ms"]["max"].is_u64());
+    assert!(report["failed_attempts"]["no_answer"].is_u64());
+}
+
+#[test]
+fn a_generator_without_records_fails_the_run() {
+    let _guard = reserve_cores();
+    let mut run = Run::new("duration_s = 1", START_DELAY_MS);
+    run.load_flags = "--generators 127.0.0.1,127.0.0.1";
+    let _hosts = [0, 1, 2].map(|index| run.start_host(index, "--linger-s 20"));
+    let [_first, second] = [0, 1].map(|index| run.start_generator(index));
+    std::thread::scope(|scope| {
+        scope.spawn(|| run.assert_client_output(1, "generator 1 "));
+        run.fetch_resource(PORT_COUNT - 1, "/v1/results");
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        drop(second);
+    });
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! The clock, the async runtime and the signal handling that the commands share.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::atomic::{AtomicI64, Ordering::Relaxed},
+    time::{Duration, SystemTime},
+};
 
 use anyhow::Context as _;
 use slotfin_types::UnixMs;
@@ -10,8 +13,16 @@ use tokio::signal::unix::{SignalKind, signal};
 const MAX_WORKER_THREADS: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// What this process adds to the system's clock.
+static CLOCK_OFFSET_MS: AtomicI64 = AtomicI64::new(0);
+
 pub(crate) fn read_clock_ms() -> UnixMs {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    let system_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    system_ms.saturating_add_signed(CLOCK_OFFSET_MS.load(Relaxed))
+}
+
+pub(crate) fn adjust_clock(offset_ms: i64) {
+    CLOCK_OFFSET_MS.fetch_add(offset_ms, Relaxed);
 }
 
 pub(crate) fn compute_timeout(deadline_ms: UnixMs) -> Duration {
@@ -44,11 +55,8 @@ pub(crate) fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-pub(crate) fn create_runtime() -> std::io::Result<tokio::runtime::Runtime> {
-    tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(count_cores().min(MAX_WORKER_THREADS))
-        .enable_all()
-        .build()
+pub(crate) fn create_runtime(thread_count: usize) -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
 }
 
 /// Polls `future` on the calling thread. Returns `None` if SIGINT or SIGTERM cancels it. The
@@ -56,7 +64,21 @@ pub(crate) fn create_runtime() -> std::io::Result<tokio::runtime::Runtime> {
 pub(crate) fn run_until_signal<T>(
     future: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<Option<T>> {
-    let runtime = create_runtime().context("cannot start the async runtime")?;
+    run_on_threads(count_cores().min(MAX_WORKER_THREADS), future)
+}
+
+/// [`run_until_signal`] for a machine without nodes.
+pub(crate) fn run_on_all_cores<T>(
+    future: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<Option<T>> {
+    run_on_threads(count_cores(), future)
+}
+
+fn run_on_threads<T>(
+    thread_count: usize,
+    future: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<Option<T>> {
+    let runtime = create_runtime(thread_count).context("cannot start the async runtime")?;
     runtime.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;

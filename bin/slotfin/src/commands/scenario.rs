@@ -5,12 +5,12 @@ use std::{net::IpAddr, path::PathBuf, process::ExitCode};
 use anyhow::{Context as _, ensure};
 use slotfin_testkit::{
     Override,
-    load::DEFAULT_CAPACITY_TPS,
+    load::{DEFAULT_CAPACITY_TPS, LoadShare},
     runner::{
-        DEFAULT_BASE_PORT, DEFAULT_LINGER_S, HostGroup, HostOptions, MIN_LINGER_S, RunOptions,
-        run_client, run_host, run_scenario,
+        DEFAULT_BASE_PORT, DEFAULT_LINGER_S, GeneratorOptions, HostGroup, HostOptions,
+        MIN_LINGER_S, RunOptions, run_client, run_generator, run_host, run_scenario,
     },
-    scenario::Scenario,
+    scenario::{ClientKind, Scenario},
 };
 use slotfin_types::ProverProfile;
 
@@ -29,6 +29,8 @@ enum Action {
     Run(RunArgs),
     /// Run one machine's share of the nodes and faults, for `scenario run --hosts`
     Host(HostArgs),
+    /// Send one machine's share of the payments, for `scenario run --generators`
+    Generator(GeneratorArgs),
 }
 
 #[derive(clap::Args)]
@@ -44,6 +46,9 @@ struct ScenarioArgs {
     /// Seed, in place of the file's
     #[arg(long)]
     seed: Option<u64>,
+    /// Clients, in place of the file's: batches, or wallets with a connection and a merchant each
+    #[arg(long, value_name = "KIND")]
+    clients: Option<ClientKind>,
 }
 
 impl ScenarioArgs {
@@ -51,6 +56,7 @@ impl ScenarioArgs {
         let mut scenario = Scenario::from_file(&self.file)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.network.profile = self.profile.unwrap_or(scenario.network.profile);
+        scenario.traffic.clients = self.clients.unwrap_or(scenario.traffic.clients);
         Ok(scenario)
     }
 }
@@ -64,7 +70,7 @@ struct GroupArgs {
     /// Time 0 in Unix milliseconds; every node must be ready by then
     #[arg(long, value_name = "MS", requires = "hosts")]
     start_time_ms: Option<u64>,
-    /// First of the consecutive ports: one for each host, then two for each node
+    /// First of the consecutive ports: one for each host, two for each node, one for each generator
     #[arg(long, value_name = "P", requires = "hosts", default_value_t = DEFAULT_BASE_PORT)]
     base_port: u16,
 }
@@ -89,6 +95,32 @@ struct RunArgs {
     /// Keep the nodes' data directories even if the run passes
     #[arg(long, conflicts_with = "hosts")]
     keep_data: bool,
+    /// Comma-separated machines that run `scenario generator`, and send the payments in place of this one
+    #[arg(long, value_delimiter = ',', requires = "hosts")]
+    generators: Vec<String>,
+    #[command(flatten)]
+    group: GroupArgs,
+}
+
+#[derive(clap::Args)]
+struct GeneratorArgs {
+    #[command(flatten)]
+    scenario: ScenarioArgs,
+    /// Comma-separated machines that run this command, as for `scenario run`
+    #[arg(long, value_delimiter = ',', requires = "hosts", required = true)]
+    generators: Vec<String>,
+    /// Index of this machine in --generators, from 0
+    #[arg(long, value_name = "I")]
+    generator_index: usize,
+    /// Directory for the records; replaces an earlier run's
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// Address that the read-only records bind
+    #[arg(long, value_name = "IP", default_value = "0.0.0.0")]
+    listen_ip: IpAddr,
+    /// As for `scenario run`
+    #[arg(long, value_name = "R", default_value_t = DEFAULT_CAPACITY_TPS)]
+    capacity_tps: u32,
     #[command(flatten)]
     group: GroupArgs,
 }
@@ -117,11 +149,12 @@ struct HostArgs {
     group: GroupArgs,
 }
 
-/// Runs the scenario, or one host of it.
+/// Runs the scenario, or one machine of it.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args.action {
         Action::Run(args) => execute_run(args),
         Action::Host(args) => execute_host(args),
+        Action::Generator(args) => execute_generator(args),
     }
 }
 
@@ -139,7 +172,7 @@ fn execute_run(args: RunArgs) -> anyhow::Result<ExitCode> {
                 options.overrides.is_empty(),
                 "with --hosts, pass --set to each `scenario host`"
             );
-            run_client(&options, &group)?
+            run_client(&options, &group, &args.generators)?
         }
         None => run_scenario(&options)?,
     };
@@ -156,6 +189,18 @@ fn execute_host(args: HostArgs) -> anyhow::Result<ExitCode> {
         overrides: args.scenario.overrides,
         linger_s: args.linger_s,
         keeps_data: args.keep_data,
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn execute_generator(args: GeneratorArgs) -> anyhow::Result<ExitCode> {
+    run_generator(&GeneratorOptions {
+        scenario: args.scenario.read_scenario()?,
+        group: args.group.into_group().context("--hosts and --start-time-ms are required")?,
+        share: LoadShare { index: args.generator_index, count: args.generators.len() },
+        listen_ip: args.listen_ip,
+        directory: args.directory,
+        capacity_tps: args.capacity_tps,
     })?;
     Ok(ExitCode::SUCCESS)
 }

@@ -266,9 +266,14 @@ pub(super) fn render_page(
 ) -> serde_json::Result<String> {
     let (name, network) = (encode_text(&report.summary.name), &report.network);
     let verdict = if report.summary.passed { "passed" } else { "failed" };
-    let violations = report.summary.violations.iter();
+    let violations = report
+        .summary
+        .violations
+        .iter()
+        .map(ToString::to_string)
+        .chain(report.generator.fell_behind.then(|| report.generator.to_string()));
     let violations: String =
-        violations.map(|item| format!("<li>{}</li>", encode_text(&item.to_string()))).collect();
+        violations.map(|item| format!("<li>{}</li>", encode_text(&item))).collect();
     Ok(format!(
         r#"<!doctype html>
 <html lang="en">

@@ -2,13 +2,14 @@
 //!
 //! Each payment has one merchant, who asks one healthy node other than the entry node. The id
 //! selects that node, so the measure is that of a typical node and not of the fastest.
+//! With wallets, the recorded wait of a real merchant replaces that.
 
 use std::collections::BTreeMap;
 
 use serde::Serialize;
 use slotfin_types::{Height, NodeIndex, UnixMs};
 
-use super::History;
+use super::{History, clients::MerchantTimes};
 use crate::{
     check::{Inclusion, Liveness, PaymentResult},
     history::{BlockSample, PaymentKind, PaymentState, Submission, SubmissionOutcome},
@@ -177,12 +178,16 @@ fn iter_measured_payments<'a>(
     run: &'a RunDescription,
     reports: &'a BTreeMap<Height, BlockReports>,
     results: &'a [PaymentResult],
+    merchant_times: Option<&'a MerchantTimes>,
 ) -> impl Iterator<Item = MeasuredPayment<'a>> {
-    results.iter().filter(|result| !is_invalid(result)).map(|result| {
+    results.iter().filter(|result| !is_invalid(result)).map(move |result| {
         let Submission { outcome, scheduled_ms, .. } = result.submission;
         let is_acknowledged = outcome == SubmissionOutcome::Acknowledged;
         let block = reports.get(&result.height).filter(|_| result.height > Height(0));
-        let finalized_ms = block.and_then(|block| block.find_merchant_time(result));
+        let finalized_ms = block.and_then(|block| match merchant_times {
+            Some(times) => times.get(&result.submission.id).copied(),
+            None => block.find_merchant_time(result),
+        });
         MeasuredPayment {
             result,
             is_acknowledged,
@@ -204,6 +209,15 @@ pub fn summarize_payments(
     inclusion: &Inclusion,
     liveness: &Liveness,
 ) -> PaymentSummary {
+    let reports = index_reports(blocks, timeline, liveness);
+    summarize_measures(iter_measured_payments(run, &reports, results, None), timeline, inclusion)
+}
+
+fn summarize_measures<'a>(
+    payments: impl Iterator<Item = MeasuredPayment<'a>>,
+    timeline: &Timeline,
+    inclusion: &Inclusion,
+) -> PaymentSummary {
     let first_fault_ms = timeline.windows.iter().map(|window| window.start_ms).min().unwrap_or(0);
     let pre_fault_end_ms =
         first_fault_ms.saturating_sub(PRE_FAULT_MARGIN_SLOTS * timeline.get_slot_ms());
@@ -211,8 +225,7 @@ pub fn summarize_payments(
     let [mut admitted, mut acknowledgements, mut after_acknowledgement] =
         <[Histogram; 3]>::default();
     let [mut counts, mut honest_counts] = [PaymentCounts::default(); 2];
-    for payment in iter_measured_payments(run, &index_reports(blocks, timeline, liveness), results)
-    {
+    for payment in payments {
         let MeasuredPayment { result, is_acknowledged, latency_ms, has_latency, .. } = payment;
         let has_honest_entry =
             !is_acknowledged || result.find_honest_acknowledgement(timeline).is_some();
@@ -257,11 +270,12 @@ pub(super) fn measure_payments(
     results: &[PaymentResult],
     inclusion: &Inclusion,
     liveness: &Liveness,
+    merchant_times: Option<&MerchantTimes>,
 ) -> PaymentMeasures {
     let History { run, timeline, observations, .. } = history;
-    let summary =
-        summarize_payments(run, timeline, &observations.blocks, results, inclusion, liveness);
     let reports = index_reports(&observations.blocks, timeline, liveness);
+    let iter_payments = || iter_measured_payments(run, &reports, results, merchant_times);
+    let summary = summarize_measures(iter_payments(), timeline, inclusion);
     let load_ms = run.scenario.get_duration_ms();
     let run_ms = run.end_ms.saturating_sub(run.start_ms).max(load_ms);
     let period_ms = run_ms.div_ceil(MAX_PERIODS).next_multiple_of(timeline.get_slot_ms());
@@ -270,7 +284,7 @@ pub(super) fn measure_payments(
     let [mut refusals, mut send_delays] = <[Histogram; 2]>::default();
     let mut quarters: [Histogram; 4] = Default::default();
     let mut refused_above_capacity = 0;
-    for payment in iter_measured_payments(run, &reports, results) {
+    for payment in iter_payments() {
         let Submission { scheduled_ms, send_delay_ms, answer_delay_ms, .. } =
             payment.result.submission;
         send_delays.add_values(Some(send_delay_ms.into()), 1);

@@ -3,6 +3,7 @@
 mod audit;
 mod changes;
 mod chart;
+mod clients;
 mod html;
 mod latency;
 mod recovery;
@@ -34,7 +35,6 @@ pub use latency::{PaymentSummary, summarize_payments};
 
 const JSON_REPORT_FILE: &str = "report.json";
 const HTML_REPORT_FILE: &str = "report.html";
-const MIN_REPORTED_SEND_DELAY_MS: u64 = 100;
 
 /// The arguments of [`check_run`].
 #[derive(Clone, Debug)]
@@ -57,6 +57,8 @@ pub struct RunReport {
     overrides: Vec<String>,
     #[serde(flatten)]
     clients: latency::ClientMeasures,
+    generator: clients::GeneratorReport,
+    merchants: Option<clients::MerchantReport>,
     failed_attempts: BTreeMap<String, u64>,
     slot_stages_ms: StageTimings,
     longest_job_ms: Option<u64>,
@@ -84,8 +86,8 @@ impl fmt::Display for RunReport {
         if self.checked.audit_entries.is_none() {
             writeln!(formatter, "check 5 (signatures) was skipped")?;
         }
-        if let Some(delay_ms @ MIN_REPORTED_SEND_DELAY_MS..) = self.clients.send_delay_ms.p99 {
-            writeln!(formatter, "the load generator lacked CPU: it was {delay_ms} ms late at p99")?;
+        if self.generator.fell_behind {
+            writeln!(formatter, "{}", self.generator)?;
         }
         for change in &self.changes {
             writeln!(
@@ -180,7 +182,14 @@ fn build_report(
     let payments = verdict::check_payments(history)?;
     let liveness = check_liveness(statuses, timeline);
     let inclusion = check_inclusion(&payments.results, &observations.blocks, timeline);
-    let latency = latency::measure_payments(history, &payments.results, &inclusion, &liveness);
+    let (mut merchants, merchant_times) = clients::read_merchant_waits(history)?.unzip();
+    let (blocks, results) = (&observations.blocks, &payments.results);
+    if let Some(merchants) = &mut merchants {
+        merchants.stream_latency_ms =
+            summarize_payments(run, timeline, blocks, results, &inclusion, &liveness).finality;
+    }
+    let latency =
+        latency::measure_payments(history, results, &inclusion, &liveness, merchant_times.as_ref());
     let PaymentSummary { counts, finality, latencies } = latency.summary;
     let [first_slot, last_slot] =
         [run.start_ms, run.get_load_end_ms() - 1].map(|time_ms| timeline.clock.get_slot(time_ms));
@@ -222,6 +231,8 @@ fn build_report(
         network: run.scenario.network.clone(),
         overrides: run.overrides.clone(),
         clients: latency.clients,
+        generator: clients::GeneratorReport::new(history, latency.clients.send_delay_ms),
+        merchants,
         failed_attempts: run.failed_attempts.clone(),
         slot_stages_ms: slots.stages,
         longest_job_ms: observations.jobs.iter().map(|job| job.longest_job_ms).max(),

@@ -1,21 +1,26 @@
 //! Samples what the nodes say about themselves: resource use, slot timings and proving jobs.
 //! These feed the report's measures, and none of the checks.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use serde::Deserialize;
 use slotfin_types::{NodeIndex, Slot};
 
 use super::{
-    NodeSet,
+    NodeSet, Session,
     nodes::{REQUEST_TIMEOUT, send_request},
 };
 use crate::{
     history::SlotSample,
     records::{LongestJob, Observation, UsageSample},
-    runtime::{create_interval, read_clock_ms},
+    runtime::{create_interval, read_clock_ms, sleep_until},
 };
 
+const STALL_PROBE_INTERVAL: Duration = Duration::from_millis(20);
+const MIN_STALL_MS: u64 = 100;
 const USAGE_INTERVAL_MS: u64 = 1_000;
 /// The shortest slot, so that the last record is sampled in the shortest drain phase.
 const SLOT_RECORD_INTERVAL_MS: u64 = *slotfin_types::Timing::SLOT_MS_RANGE.start();
@@ -38,7 +43,25 @@ fn sum_metric(text: &str, name: &str) -> f64 {
     values.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).sum()
 }
 
-pub(super) async fn sample_usage(nodes: Arc<NodeSet>, node: NodeIndex) {
+/// Records when a timer of the calling runtime is late during the load, as its requests then are.
+pub(super) async fn record_stalls(session: Arc<Session>) {
+    sleep_until(session.run.start_ms).await;
+    while read_clock_ms() < session.run.get_load_end_ms() {
+        let due_time = Instant::now() + STALL_PROBE_INTERVAL;
+        tokio::time::sleep_until(due_time.into()).await;
+        if let delay_ms @ MIN_STALL_MS.. = due_time.elapsed().as_millis() as u64 {
+            session.get_recorder().append_observation(Observation::GeneratorStall { delay_ms });
+        }
+    }
+}
+
+/// Starts to record the resource use of `node`, and its slots from `first_slot`.
+pub(crate) fn start_diagnostics(nodes: &Arc<NodeSet>, node: NodeIndex, first_slot: Slot) {
+    tokio::spawn(sample_usage(nodes.clone(), node));
+    tokio::spawn(sample_slots(nodes.clone(), node, first_slot));
+}
+
+async fn sample_usage(nodes: Arc<NodeSet>, node: NodeIndex) {
     let mut interval = create_interval(USAGE_INTERVAL_MS);
     loop {
         interval.tick().await;
@@ -57,7 +80,7 @@ pub(super) async fn sample_usage(nodes: Arc<NodeSet>, node: NodeIndex) {
 }
 
 /// Records each slot record from `first_slot` on whenever it has changed.
-pub(super) async fn sample_slots(nodes: Arc<NodeSet>, node: NodeIndex, first_slot: Slot) {
+async fn sample_slots(nodes: Arc<NodeSet>, node: NodeIndex, first_slot: Slot) {
     let mut interval = create_interval(SLOT_RECORD_INTERVAL_MS);
     let (mut previous_slots, mut previous_job) = (Vec::new(), LongestJob::default());
     loop {

@@ -1,17 +1,19 @@
 //! The end of a run: waits until every payment is decided, then reads each node's chain, a sample
 //! of statuses and the balances.
 
-use futures_util::{StreamExt as _, future::join_all, stream};
+use std::time::Duration;
+
+use futures_util::{StreamExt as _, stream};
 use slotfin_crypto::WalletKey;
 use slotfin_types::{
     AccountKey, Height, NodeIndex, PaymentId, UnixMs,
-    api::{AccountResponse, BlockResponse},
+    api::{AccountResponse, BatchItem, BlockResponse},
 };
 
 use super::{
     NodeSet, Session,
-    nodes::{REQUEST_TIMEOUT, STATUS_INTERVAL_MS, create_block_sample},
-    queries::query_payment,
+    nodes::{REQUEST_TIMEOUT, RequestError, create_block_sample, send_request},
+    queries::{create_answer, query_payment},
     workload::EXPIRY_SLOTS,
 };
 use crate::{
@@ -27,6 +29,11 @@ const MIN_DRAIN_SLOTS: u64 = 2;
 /// Every node reports this many of the busiest accounts. One node reports each other account.
 const SHARED_ACCOUNT_COUNT: u64 = 100;
 const REQUESTS_PER_NODE: usize = 8;
+/// More requests at once would time out in the generator's own queues.
+const MAX_CONCURRENT_NODES: usize = 128;
+const STATUSES_PATH: &str = "/v1/payments/statuses";
+/// A node may have to read a block for each sampled id.
+const STATUSES_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest wait for one more payment list.
 const LISTING_TIMEOUT_MS: u64 = 100_000;
 
@@ -46,10 +53,10 @@ pub(super) async fn drain_payments(session: &Session) {
     .await;
     let expiry_deadline_ms = load_end_ms + (EXPIRY_SLOTS + 2 * MAX_RECOVERY_SLOTS) * slot_ms;
     let is_drained =
-        || session.queue.is_finished() && session.tracker.lock().count_undecided() == 0;
+        || session.get_progress().is_finished && session.tracker.lock().count_undecided() == 0;
     wait_until(expiry_deadline_ms, is_drained).await;
-    if !session.queue.is_finished() {
-        let message = "the load generator did not send all scheduled payments".to_owned();
+    if !session.get_progress().is_finished {
+        let message = "the load generator did not send and await all scheduled payments".to_owned();
         session.nodes.report_violation(Check::Run, message);
     }
 }
@@ -81,12 +88,14 @@ pub(super) async fn read_final_state(session: &Session) {
     let reads = ready_nodes.iter().enumerate().map(|(index, &node)| {
         let own_accounts = accounts.iter().skip(index).step_by(ready_nodes.len());
         let accounts = shared_accounts.iter().chain(own_accounts).copied().collect();
-        read_node(nodes, node, &ids, accounts)
+        let own_ids = ids.iter().skip(index).step_by(ready_nodes.len()).copied().collect();
+        read_node(nodes, node, &ids, own_ids, accounts)
     });
-    let answer_heights = join_all(reads).await;
+    let answer_heights: Vec<_> =
+        stream::iter(reads).buffer_unordered(MAX_CONCURRENT_NODES).collect().await;
 
     // The recorded chain must reach every height on which an answer was based.
-    sleep_until(read_clock_ms() + 3 * STATUS_INTERVAL_MS).await;
+    sleep_until(read_clock_ms() + 3 * nodes.get_status_interval_ms()).await;
     let tips = nodes.iter_nodes().filter_map(|node| nodes.get_ready_height(node));
     let tip_height = tips.chain(answer_heights).max().unwrap_or_default();
     for height in (1..=tip_height.0).map(Height) {
@@ -104,21 +113,58 @@ enum Resource {
     Account(AccountKey),
 }
 
+/// Records the statuses of all `ids` with one request, and returns the heights that they name.
+async fn read_statuses(
+    nodes: &NodeSet,
+    node: NodeIndex,
+    ids: &[PaymentId],
+) -> Result<Vec<Height>, RequestError> {
+    let node_height = nodes.get_ready_height(node).unwrap_or_default();
+    let request = nodes.build_post(node, STATUSES_PATH).json(ids).timeout(STATUSES_TIMEOUT);
+    let items: Vec<BatchItem> =
+        serde_json::from_slice(&send_request(request).await?.bytes().await?)?;
+    if items.len() != ids.len() {
+        return Err(RequestError::Body(serde::de::Error::invalid_length(
+            items.len(),
+            &"one item for each id",
+        )));
+    }
+    let mut heights = Vec::new();
+    for (&id, item) in ids.iter().zip(items) {
+        match item {
+            BatchItem::Accepted(response) => {
+                heights.extend(response.height);
+                nodes.recorder.append_records([create_answer(id, node, node_height, &response)]);
+            }
+            BatchItem::Refused(body) => {
+                let status = body.error.code.to_http_status().try_into().unwrap_or_default();
+                nodes.report_error(node, STATUSES_PATH, &RequestError::Status(status));
+            }
+        }
+    }
+    Ok(heights)
+}
+
+/// Asks for `ids` together, and for each of `single_ids` by itself.
 /// Returns the largest height in an answer. Stops if the node is no longer ready.
 async fn read_node(
     nodes: &NodeSet,
     node: NodeIndex,
     ids: &[PaymentId],
+    single_ids: Vec<PaymentId>,
     accounts: Vec<AccountKey>,
 ) -> Height {
+    let statuses =
+        if ids.is_empty() { Ok(Vec::new()) } else { read_statuses(nodes, node, ids).await };
+    let statuses = statuses.inspect_err(|error| nodes.report_error(node, STATUSES_PATH, error));
     let resources = (0..=nodes.get_ready_height(node).unwrap_or_default().0)
         .map(Resource::Block)
-        .chain(ids.iter().copied().map(Resource::Payment))
+        .chain(single_ids.into_iter().map(Resource::Payment))
         .chain(accounts.into_iter().map(Resource::Account))
         .take_while(|_| nodes.get_ready_height(node).is_some());
     let reads = stream::iter(resources).map(|resource| read_resource(nodes, node, resource));
     let heights: Vec<_> = reads.buffer_unordered(REQUESTS_PER_NODE).collect().await;
-    heights.into_iter().flatten().max().unwrap_or_default()
+    heights.into_iter().flatten().chain(statuses.unwrap_or_default()).max().unwrap_or_default()
 }
 
 /// Records the answer, and returns the height that it names.

@@ -4,6 +4,7 @@ mod attempt;
 mod changes;
 mod diagnostics;
 mod drain;
+mod merchants;
 mod nodes;
 mod queries;
 mod sender;
@@ -22,15 +23,19 @@ use slotfin_types::{NodeIndex, UnixMs, api::AccountResponse};
 pub use crate::records::RunDescription;
 use crate::{
     analysis::remove_reports,
+    check::Check,
     cluster::EpochPlan,
     fleet::Fleet,
+    history::Submission,
     records::{ChangeTimes, FORMAT_VERSION, RECORDS_DIRECTORY, Recorder},
     runtime::{read_clock_ms, run_until_signal, sleep_until},
-    scenario::Scenario,
+    scenario::{ClientKind, Scenario},
 };
 pub use attempt::{Attempt, AttemptResult};
-pub(crate) use diagnostics::SlotsResponse;
-pub(crate) use nodes::{NodeSet, REQUEST_TIMEOUT, create_client};
+pub(crate) use diagnostics::{SlotsResponse, start_diagnostics};
+pub(crate) use nodes::{NodeSet, REQUEST_TIMEOUT, Sampling, create_client};
+pub use sender::LoadShare;
+pub(crate) use sender::SendProgress;
 use streams::EventFollower;
 pub use workload::Workload;
 
@@ -40,6 +45,8 @@ pub const DEFAULT_CAPACITY_TPS: u32 = 50_000;
 const READY_TIMEOUT_MS: u64 = 300_000;
 pub(crate) const MAX_START_DELAY_MS: u64 = 86_400_000;
 const PROGRESS_INTERVAL_MS: u64 = 20_000;
+/// About the size of a batch, of which one payment becomes a target of queries.
+const SUBMISSIONS_PER_SAMPLE: usize = 8;
 /// The recipients, by rank, that a merchant follows with a filtered event stream.
 const FOLLOWED_RANKS: [u64; 4] = [10, 20, 100, 1_000];
 
@@ -76,7 +83,7 @@ pub fn run_load(options: LoadOptions) -> anyhow::Result<()> {
         let LoadOptions { scenario, capacity_tps, start_time_ms, .. } = options;
         let scenario = Scenario { changes: Vec::new(), ..scenario };
         let run = prepare_run(&nodes, scenario, capacity_tps, start_time_ms).await?;
-        record_run(nodes, run, None).await
+        record_run(nodes, run).await
     })?;
     let mut run = run.context("the load was interrupted by a signal")?;
     run.write_file(&records_directory)?;
@@ -89,12 +96,15 @@ pub fn run_load(options: LoadOptions) -> anyhow::Result<()> {
 }
 
 /// The state that the tasks of one run share.
-struct Session {
+pub(crate) struct Session {
     run: RunDescription,
     nodes: Arc<NodeSet>,
     observer_runtime: tokio::runtime::Handle,
     workload: workload::Workload,
     queue: sender::SendQueue,
+    /// The state of the generators, if they send the payments instead of this process.
+    remote_progress: Option<Mutex<SendProgress>>,
+    merchants: Option<Arc<merchants::Merchants>>,
     tracker: Mutex<tracker::Tracker>,
     query_targets: Mutex<queries::QueryTargets>,
     /// The changes that have ended; `None` for a refused one.
@@ -102,20 +112,64 @@ struct Session {
 }
 
 impl Session {
-    /// Starts to send the payments of `run`.
-    fn start(nodes: Arc<NodeSet>, run: RunDescription) -> anyhow::Result<Arc<Self>> {
+    /// Starts to send `share` of the payments of `run`. It is `None` if generators send them.
+    pub(crate) fn start(
+        nodes: Arc<NodeSet>,
+        run: RunDescription,
+        share: Option<LoadShare>,
+    ) -> anyhow::Result<Arc<Self>> {
+        let has_merchants = run.scenario.traffic.clients == ClientKind::Wallets;
+        let merchants = has_merchants.then(|| merchants::Merchants::new(&nodes, run.chain_id));
         let session = Arc::new(Self {
+            merchants: merchants.transpose()?.map(Arc::new),
+            remote_progress: share.is_none().then(Mutex::default),
             workload: workload::Workload::new(&run)?,
             run,
             nodes,
             observer_runtime: tokio::runtime::Handle::current(),
             queue: sender::SendQueue::default(),
-            tracker: Mutex::default(),
+            tracker: share
+                .map_or_else(tracker::Tracker::for_generators, |_| Default::default())
+                .into(),
             query_targets: Mutex::default(),
             changes: Mutex::default(),
         });
-        sender::start_sending(&session).context("cannot start the signing threads")?;
+        if let Some(share) = share {
+            sender::start_sending(&session, share).context("cannot start the signing threads")?;
+        }
         Ok(session)
+    }
+
+    pub(crate) fn get_progress(&self) -> SendProgress {
+        if let Some(progress) = &self.remote_progress {
+            return progress.lock().clone();
+        }
+        let mut progress = self.queue.get_progress();
+        progress.is_finished &=
+            self.merchants.as_ref().is_none_or(|merchants| merchants.is_finished());
+        progress
+    }
+
+    pub(crate) fn set_remote_progress(&self, progress: SendProgress) {
+        if let Some(remote_progress) = &self.remote_progress {
+            *remote_progress.lock() = progress;
+        }
+    }
+
+    /// Makes the drain phase and the queries cover `submissions`, which a generator has recorded.
+    pub(crate) fn add_remote_submissions(self: &Arc<Self>, submissions: &[Submission]) {
+        for chunk in submissions.chunks(SUBMISSIONS_PER_SAMPLE) {
+            self.tracker.lock().add_remote_submissions(chunk);
+            queries::sample_submissions(self, chunk);
+        }
+    }
+
+    pub(crate) fn get_recorder(&self) -> &Recorder {
+        &self.nodes.recorder
+    }
+
+    pub(crate) fn report_violation(&self, check: Check, message: String) {
+        self.nodes.report_violation(check, message);
     }
 
     /// A random one of `ready_nodes` other than `node`, or else the node after `node`.
@@ -131,14 +185,15 @@ impl Session {
     fn observe_node(&self, node: NodeIndex) {
         let first_slot = self.run.get_clock().get_slot(self.run.start_ms);
         EventFollower::start(&self.nodes, node, None);
-        tokio::spawn(diagnostics::sample_usage(self.nodes.clone(), node));
-        tokio::spawn(diagnostics::sample_slots(self.nodes.clone(), node, first_slot));
+        if self.nodes.sampling == Sampling::All {
+            start_diagnostics(&self.nodes, node, first_slot);
+        }
     }
 }
 
 /// Sends the payments of `run` in the background, and observes nothing.
 pub(crate) fn start_traffic(nodes: Arc<NodeSet>, run: RunDescription) -> anyhow::Result<()> {
-    Session::start(nodes, run).map(drop)
+    Session::start(nodes, run, Some(LoadShare::WHOLE)).map(drop)
 }
 
 /// Waits until every node is ready, checks that they are the scenario's network, and sets time 0.
@@ -198,16 +253,27 @@ pub(crate) async fn prepare_run(
 }
 
 /// Runs the load, the drain phase and the final reads. The caller writes the returned description.
-///
-/// A drain phase that has not ended at `drain_deadline_ms` fails the run.
 pub(crate) async fn record_run(
     nodes: Arc<NodeSet>,
-    mut run: RunDescription,
+    run: RunDescription,
+) -> anyhow::Result<RunDescription> {
+    let run =
+        observe_run(Session::start(nodes.clone(), run, Some(LoadShare::WHOLE))?, None).await?;
+    nodes.recorder.finish()?;
+    Ok(run)
+}
+
+/// The part of [`record_run`] that sends no payment. The caller finishes the recorder.
+///
+/// A drain phase that has not ended at `drain_deadline_ms` fails the run.
+pub(crate) async fn observe_run(
+    session: Arc<Session>,
     drain_deadline_ms: Option<UnixMs>,
 ) -> anyhow::Result<RunDescription> {
+    let (nodes, mut run) = (session.nodes.clone(), session.run.clone());
     let first_slot = run.get_clock().get_slot(run.start_ms);
     eprintln!("every node is ready; time 0 is {} ms, in slot {first_slot}", run.start_ms);
-    let session = Session::start(nodes.clone(), run.clone())?;
+    tokio::spawn(diagnostics::record_stalls(session.clone()));
     let genesis_nodes = nodes.get_entry_nodes();
     genesis_nodes.iter().for_each(|&node| session.observe_node(node));
     tokio::spawn(changes::execute_changes(session.clone(), EpochPlan::new(&run.scenario)?));
@@ -225,9 +291,9 @@ pub(crate) async fn record_run(
     run.end_ms = read_clock_ms();
     run.changes = changes::collect_times(&session);
     drain::read_final_state(&session).await;
-    run.failed_attempts = session.queue.count_failed_attempts();
-    run.failed_attempts_by_second = session.queue.failure_counts_by_second.lock().clone();
-    nodes.recorder.finish()?;
+    let progress = session.get_progress();
+    run.failed_attempts = progress.failures_by_result;
+    run.failed_attempts_by_second = progress.failures_by_second;
     Ok(run)
 }
 

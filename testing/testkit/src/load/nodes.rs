@@ -19,7 +19,9 @@ use crate::{
     runtime::{create_interval, read_clock_ms, wait_until},
 };
 
-pub(super) const STATUS_INTERVAL_MS: u64 = 100;
+const STATUS_INTERVAL_MS: u64 = 100;
+/// The limit over all nodes, for statuses that only steer requests.
+const MAX_UNRECORDED_STATUSES_PER_S: u64 = 1_000;
 /// After this long without an answer, a client tries another node.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Below the server's idle timeout, so that no request races with the closing of its connection.
@@ -47,17 +49,33 @@ impl RequestError {
     }
 }
 
+/// Whose statuses, metrics and slots a process records.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) enum Sampling {
+    /// Those of all nodes.
+    All,
+    /// Those of a host's own nodes. It asks no others.
+    Local(Vec<NodeIndex>),
+    /// None, because the hosts do. It reads statuses at a bounded rate, to choose nodes.
+    Delegated,
+}
+
 /// The nodes of a network, as a client sees them.
 pub(crate) struct NodeSet {
-    pub(super) recorder: Recorder,
+    pub(super) recorder: Arc<Recorder>,
+    pub(super) sampling: Sampling,
     client: reqwest::Client,
     /// Its connections belong to the sender's runtime.
     submission_client: reqwest::Client,
-    urls: Vec<String>,
+    pub(super) urls: Vec<String>,
     /// The nodes that clients use now, in ascending order. It is never empty.
     entry_nodes: Mutex<Arc<[NodeIndex]>>,
     /// `None` if the last request failed.
     statuses: Vec<Mutex<Option<Arc<StatusResponse>>>>,
+    /// The last height on each node's event stream.
+    streamed_heights: Vec<Mutex<Height>>,
+    /// The result of [`NodeSet::list_ready_nodes`], until a change invalidates it.
+    ready_nodes: Mutex<Option<Arc<[NodeIndex]>>>,
 }
 
 pub(super) fn create_block_sample(node: NodeIndex, block: &BlockResponse) -> BlockSample {
@@ -96,8 +114,21 @@ impl NodeSet {
         genesis_count: usize,
         recorder: Recorder,
     ) -> anyhow::Result<Arc<Self>> {
+        Self::with_sampling(urls, genesis_count, Arc::new(recorder), Sampling::All)
+    }
+
+    /// [`NodeSet::start`] for one of several machines.
+    pub(crate) fn with_sampling(
+        urls: &[String],
+        genesis_count: usize,
+        recorder: Arc<Recorder>,
+        sampling: Sampling,
+    ) -> anyhow::Result<Arc<Self>> {
         let nodes = Arc::new(Self {
             recorder,
+            sampling,
+            streamed_heights: urls.iter().map(|_| Mutex::default()).collect(),
+            ready_nodes: Mutex::default(),
             client: create_client()?,
             submission_client: create_client()?,
             urls: urls.iter().map(|url| normalize_url(url)).collect::<Result<_, _>>()?,
@@ -105,13 +136,24 @@ impl NodeSet {
             statuses: urls.iter().map(|_| Mutex::default()).collect(),
         });
         for node in nodes.iter_nodes() {
-            tokio::spawn(nodes.clone().sample_status(node));
+            if !matches!(&nodes.sampling, Sampling::Local(local) if !local.contains(&node)) {
+                tokio::spawn(nodes.clone().sample_status(node));
+            }
         }
         Ok(nodes)
     }
 
+    pub(super) fn get_status_interval_ms(&self) -> u64 {
+        let paced_count = if self.sampling == Sampling::Delegated { self.urls.len() } else { 0 };
+        STATUS_INTERVAL_MS.max(paced_count as u64 * 1_000 / MAX_UNRECORDED_STATUSES_PER_S)
+    }
+
     async fn sample_status(self: Arc<Self>, node: NodeIndex) {
-        let mut interval = create_interval(STATUS_INTERVAL_MS);
+        let interval_ms = self.get_status_interval_ms();
+        // The requests of a large network would otherwise delay the payments of one tick.
+        let phase_ms = interval_ms * u64::from(node.0) / self.urls.len() as u64;
+        tokio::time::sleep(Duration::from_millis(phase_ms)).await;
+        let mut interval = create_interval(interval_ms);
         loop {
             interval.tick().await;
             let status = self.get_json(node, "/v1/status", REQUEST_TIMEOUT).await;
@@ -126,8 +168,13 @@ impl NodeSet {
                 finalized_height: status.finalized.height,
                 finalized_root: status.finalized.root,
             });
-            self.recorder.append_records(sample);
+            self.recorder.append_records(sample.filter(|_| self.sampling != Sampling::Delegated));
+            let was_ready = self.get_ready_height(node).is_some();
             *self.statuses[node.to_usize()].lock() = status.map(Arc::new);
+            if was_ready != self.get_ready_height(node).is_some() {
+                self.set_streamed_height(node, Height(0));
+                *self.ready_nodes.lock() = None;
+            }
         }
     }
 
@@ -141,6 +188,11 @@ impl NodeSet {
 
     pub(super) fn set_entry_nodes(&self, nodes: Arc<[NodeIndex]>) {
         *self.entry_nodes.lock() = nodes;
+        *self.ready_nodes.lock() = None;
+    }
+
+    pub(super) fn set_streamed_height(&self, node: NodeIndex, height: Height) {
+        *self.streamed_heights[node.to_usize()].lock() = height;
     }
 
     pub(crate) fn get_status(&self, node: NodeIndex) -> Option<Arc<StatusResponse>> {
@@ -149,16 +201,15 @@ impl NodeSet {
 
     /// The finalized height of `node`, if it is ready.
     pub(super) fn get_ready_height(&self, node: NodeIndex) -> Option<Height> {
-        self.get_status(node).filter(|status| status.is_ready()).map(|item| item.finalized.height)
+        let status = self.get_status(node).filter(|status| status.is_ready())?;
+        Some(status.finalized.height.max(*self.streamed_heights[node.to_usize()].lock()))
     }
 
     /// The entry nodes that are ready.
-    pub(crate) fn list_ready_nodes(&self) -> Vec<NodeIndex> {
-        self.get_entry_nodes()
-            .iter()
-            .copied()
-            .filter(|&node| self.get_ready_height(node).is_some())
-            .collect()
+    pub(crate) fn list_ready_nodes(&self) -> Arc<[NodeIndex]> {
+        let is_ready = |node: &NodeIndex| self.get_ready_height(*node).is_some();
+        let list_nodes = || self.get_entry_nodes().iter().copied().filter(is_ready).collect();
+        self.ready_nodes.lock().get_or_insert_with(list_nodes).clone()
     }
 
     pub(super) fn are_all_ready(&self) -> bool {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use rand::seq::IndexedRandom as _;
 use slotfin_types::{
-    NodeIndex, PaymentId, UnixMs,
+    Height, NodeIndex, PaymentId, UnixMs,
     api::{PaymentResponse, PaymentStatus},
 };
 use tokio::sync::Semaphore;
@@ -43,8 +43,20 @@ pub(super) async fn query_payment(
     let timeout = REQUEST_TIMEOUT + Duration::from_millis(wait_ms.unwrap_or(0));
     let response: PaymentResponse =
         nodes.get_json(node, &format!("/v1/payments/{id}{query}"), timeout).await?;
+    let answer = create_answer(id, node, node_height, &response);
+    nodes.recorder.append_records([answer]);
+    Some(answer)
+}
+
+/// `node_height` is a finalized height that `node` had reported before the request for `id`.
+pub(super) fn create_answer(
+    id: PaymentId,
+    node: NodeIndex,
+    node_height: Height,
+    response: &PaymentResponse,
+) -> PaymentAnswer {
     let block_root = response.block_root.unwrap_or_default();
-    let answer = PaymentAnswer {
+    PaymentAnswer {
         id,
         node,
         node_height,
@@ -56,9 +68,7 @@ pub(super) async fn query_payment(
         },
         height: response.height.unwrap_or_default(),
         root_prefix: std::array::from_fn(|index| block_root.0[index]),
-    };
-    nodes.recorder.append_records([answer]);
-    Some(answer)
+    }
 }
 
 /// Makes one of a batch's payments a target of queries, and at intervals of a long poll.

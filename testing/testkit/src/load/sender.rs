@@ -1,10 +1,11 @@
 //! Sends payments at their scheduled times, whatever the nodes answer: the load is open-loop.
 //!
 //! Threads sign ahead of the schedule into one timer queue, which also holds the retries. Each
-//! tick sends what is due as one batch for each node.
+//! tick sends what is due as one batch for each node or, for wallets, one request for each payment.
 
 use std::{
     collections::BTreeMap,
+    net::Ipv4Addr,
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
@@ -12,16 +13,18 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reqwest::StatusCode;
-use serde::Deserialize;
+use reqwest::{StatusCode, header::CONNECTION};
+use serde::{Deserialize, Serialize};
 use slotfin_types::{
-    NodeIndex, PaymentId, UnixMs,
+    AccountKey, NodeIndex, PaymentId, UnixMs,
     api::{ErrorCode, MAX_BATCH_PAYMENTS},
 };
 
 use super::{
     Session,
     attempt::{Attempt, AttemptResult},
+    diagnostics::record_stalls,
+    merchants,
     nodes::REQUEST_TIMEOUT,
     queries,
 };
@@ -42,61 +45,97 @@ const MAX_SIGNERS: usize = 8;
 /// which counts toward the latency.
 const MAX_OPEN_SUBMISSIONS: usize = 1_000_000;
 
+/// The ticks that one process sends: those whose number is `index` modulo `count`. All shares
+/// together send exactly the requests of a single process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadShare {
+    /// From 0.
+    pub index: usize,
+    /// The number of shares.
+    pub count: usize,
+}
+
+impl LoadShare {
+    /// All payments.
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+}
+
+/// The state of the senders, and the failed attempts of valid payments.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct SendProgress {
+    /// Whether every scheduled payment has a complete submission, and no merchant waits.
+    pub(crate) is_finished: bool,
+    pub(crate) failures_by_result: BTreeMap<String, u64>,
+    pub(crate) failures_by_second: BTreeMap<u64, u64>,
+}
+
+impl SendProgress {
+    pub(crate) fn add_failures(&mut self, other: &Self) {
+        for (name, count) in &other.failures_by_result {
+            *self.failures_by_result.entry(name.clone()).or_default() += count;
+        }
+        for (&second, count) in &other.failures_by_second {
+            *self.failures_by_second.entry(second).or_default() += count;
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct SendQueue {
     /// By the tick in which they are due.
     attempts: Mutex<BTreeMap<u64, Vec<Attempt>>>,
-    next_unsigned_tick: AtomicU64,
+    signed_tick_count: AtomicU64,
     signer_count: AtomicUsize,
     open_count: AtomicUsize,
     failure_counts: Mutex<BTreeMap<AttemptResult, u64>>,
-    pub(super) failure_counts_by_second: Mutex<BTreeMap<u64, u64>>,
+    failure_counts_by_second: Mutex<BTreeMap<u64, u64>>,
 }
 
 impl SendQueue {
-    /// Whether every scheduled payment has a complete submission.
-    pub(super) fn is_finished(&self) -> bool {
-        self.signer_count.load(SeqCst) == 0 && self.open_count.load(SeqCst) == 0
-    }
-
-    pub(super) fn count_failed_attempts(&self) -> BTreeMap<String, u64> {
-        self.failure_counts
-            .lock()
-            .iter()
-            .map(|(result, &count)| (result.get_name(), count))
-            .collect()
+    pub(super) fn get_progress(&self) -> SendProgress {
+        SendProgress {
+            is_finished: self.signer_count.load(SeqCst) == 0 && self.open_count.load(SeqCst) == 0,
+            failures_by_result: (self.failure_counts.lock().iter())
+                .map(|(result, &count)| (result.get_name(), count))
+                .collect(),
+            failures_by_second: self.failure_counts_by_second.lock().clone(),
+        }
     }
 }
 
 /// Starts the signing threads and the dispatcher. They end with the caller's async runtime.
 ///
 /// Sending has a runtime of its own, so that a backlog of batches never delays an observation.
-pub(super) fn start_sending(session: &Arc<Session>) -> std::io::Result<()> {
+pub(super) fn start_sending(session: &Arc<Session>, share: LoadShare) -> std::io::Result<()> {
     let max_tps = session.run.scenario.load_steps.iter().map(|step| step.tps).fold(0, u32::max);
-    let signer_count =
-        count_cores().min(MAX_SIGNERS).min(max_tps.div_ceil(TPS_PER_SIGNER) as usize);
+    let signer_count = count_cores()
+        .min(MAX_SIGNERS)
+        .min((max_tps.div_ceil(TPS_PER_SIGNER) as usize).div_ceil(share.count));
     session.queue.signer_count.store(signer_count, SeqCst);
     let shutdown = tokio::spawn(std::future::pending::<()>());
     for _ in 0..signer_count {
         let (session, shutdown) = (session.clone(), shutdown.abort_handle());
         let builder = std::thread::Builder::new().name("signer".to_owned());
-        builder.spawn(move || sign_ticks(&session, &shutdown))?;
+        builder.spawn(move || sign_ticks(&session, share, &shutdown))?;
     }
-    let (runtime, session) = (create_runtime()?, session.clone());
+    let thread_count = session.observer_runtime.metrics().num_workers();
+    let (runtime, session) = (create_runtime(thread_count)?, session.clone());
+    runtime.spawn(record_stalls(session.clone()));
     std::thread::Builder::new().name("dispatcher".to_owned()).spawn(move || {
         runtime.block_on(futures_util::future::select(Box::pin(dispatch_ticks(session)), shutdown));
     })?;
     Ok(())
 }
 
-fn sign_ticks(session: &Session, shutdown: &tokio::task::AbortHandle) {
+fn sign_ticks(session: &Session, share: LoadShare, shutdown: &tokio::task::AbortHandle) {
     let Session { run, queue, .. } = session;
     while !shutdown.is_finished() {
         if queue.open_count.load(SeqCst) > MAX_OPEN_SUBMISSIONS {
             std::thread::sleep(std::time::Duration::from_millis(TICK_MS));
             continue;
         }
-        let tick = queue.next_unsigned_tick.fetch_add(1, SeqCst);
+        let tick =
+            queue.signed_tick_count.fetch_add(1, SeqCst) * share.count as u64 + share.index as u64;
         let span_ms = tick * TICK_MS..(tick + 1) * TICK_MS;
         if span_ms.start >= run.scenario.get_duration_ms() {
             queue.signer_count.fetch_sub(1, SeqCst);
@@ -124,6 +163,7 @@ fn get_tick(session: &Session, time_ms: UnixMs) -> u64 {
 }
 
 async fn dispatch_ticks(session: Arc<Session>) {
+    let max_batch_length = if session.merchants.is_some() { 1 } else { MAX_BATCH_PAYMENTS };
     loop {
         let now_ms = read_clock_ms();
         let tick = get_tick(&session, now_ms);
@@ -132,14 +172,13 @@ async fn dispatch_ticks(session: Arc<Session>) {
             let later_attempts = attempts.split_off(&tick);
             std::mem::replace(&mut *attempts, later_attempts)
         };
-        let (entry_nodes, mut ready_nodes) = (session.nodes.get_entry_nodes(), None);
+        let (entry_nodes, ready_nodes) =
+            (session.nodes.get_entry_nodes(), session.nodes.list_ready_nodes());
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for mut attempt in due_attempts.into_values().flatten() {
             let node = &mut attempt.submission.entry_node;
             if attempt.failure_count > 0 {
-                let ready_nodes =
-                    ready_nodes.get_or_insert_with(|| session.nodes.list_ready_nodes());
-                *node = session.choose_other_node(*node, ready_nodes);
+                *node = session.choose_other_node(*node, &ready_nodes);
             } else {
                 // The workload drew a rank among the nodes of genesis. Each rank has an equal part
                 // of the entry nodes, within which the payment's id selects.
@@ -151,7 +190,7 @@ async fn dispatch_ticks(session: Arc<Session>) {
             let node = *node;
             let batch = batches.entry(node).or_default();
             batch.push(attempt);
-            if batch.len() == MAX_BATCH_PAYMENTS {
+            if batch.len() == max_batch_length {
                 tokio::spawn(send_batch(session.clone(), node, std::mem::take(batch)));
             }
         }
@@ -200,16 +239,29 @@ fn parse_response(
         .collect()
 }
 
+/// The address of a wallet, for nodes that have the generator in `api.trusted_proxies`.
+fn derive_address(AccountKey(key): AccountKey) -> Ipv4Addr {
+    Ipv4Addr::new(240, key[0], key[1], key[2])
+}
+
 async fn post_batch(
     session: &Session,
     node: NodeIndex,
     batch: &[Attempt],
 ) -> reqwest::Result<Vec<AttemptResult>> {
     let payments: Vec<_> = batch.iter().map(|attempt| &attempt.payment).collect();
-    let request = session.nodes.build_post(node, "/v1/payments/batch").json(&payments);
+    let request = match session.merchants {
+        Some(_) => (session.nodes.build_post(node, "/v1/payments").json(payments[0]))
+            .header(CONNECTION, "close")
+            .header("x-forwarded-for", derive_address(payments[0].sender).to_string()),
+        None => session.nodes.build_post(node, "/v1/payments/batch").json(&payments),
+    };
     let response = request.timeout(REQUEST_TIMEOUT).send().await?;
     let status = response.status();
-    let body = response.bytes().await?;
+    let mut body = response.bytes().await?;
+    if session.merchants.is_some() && status.is_success() {
+        body = [b"[", &body[..], b"]"].concat().into();
+    }
     Ok(parse_response(&body, status, batch).unwrap_or_else(|| {
         let text = String::from_utf8_lossy(&body[..body.len().min(200)]);
         let message = format!("node {node} answered a batch with status {status} and {text:?}");
@@ -233,6 +285,7 @@ async fn send_batch(session: Arc<Session>, node: NodeIndex, mut batch: Vec<Attem
         session.tracker.lock().complete_submissions(&submissions);
         queries::sample_submissions(&session, &submissions);
     }
+    merchants::start_waits(&session, &submissions);
     let submission_count = submissions.len();
     session.nodes.recorder.append_records(submissions);
     session.queue.open_count.fetch_sub(submission_count, SeqCst);

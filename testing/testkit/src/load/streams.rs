@@ -3,6 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::{StreamExt as _, stream};
 use rand::seq::IteratorRandom as _;
 use slotfin_client::EventParser;
 use slotfin_types::{
@@ -30,6 +31,8 @@ const MAX_REFUSALS: u32 = 20;
 /// The timeouts of successive reads of one block, in a cycle. The first is short in case the node
 /// is paused; a full block is about 90 MB.
 const BLOCK_TIMEOUTS_S: [u64; 3] = [10, 30, 60];
+/// One core parses a full block more slowly than the chain finalizes one.
+const CONCURRENT_BLOCK_READS: usize = 4;
 /// The senders share the tracker's lock, so it is held for this many payments at a time.
 const PAYMENTS_PER_LOCK: usize = 1_024;
 
@@ -94,6 +97,7 @@ impl EventFollower {
             self.nodes.report_violation(Check::Agreement, message);
         }
         self.next_height = block.height + 1;
+        self.nodes.set_streamed_height(self.node, block.height);
         let payment_count = event.payments.as_ref().map_or(0, Vec::len);
         self.nodes.recorder.append_observation(match self.recipient {
             Some(recipient) => {
@@ -106,21 +110,27 @@ impl EventFollower {
 
 /// Records the payment list of every block from height 1, each from a random node that has it.
 pub(super) async fn list_blocks(session: Arc<Session>) {
-    let nodes = &session.nodes;
-    for height in (1..).map(Height) {
-        let path = format!("/v1/blocks/{height}");
-        for timeout in BLOCK_TIMEOUTS_S.map(Duration::from_secs).into_iter().cycle() {
-            let holders =
-                nodes.iter_nodes().filter(|&node| nodes.get_ready_height(node) >= Some(height));
-            let node = holders.choose(&mut rand::rng());
-            if let Some(node) = node
-                && let Some(block) = nodes.get_json(node, &path, timeout).await
-            {
-                tokio::task::block_in_place(|| record_list(&session, node, block));
-                break;
+    let reads = (1..).map(|height| tokio::spawn(fetch_list(session.nodes.clone(), Height(height))));
+    let mut lists = stream::iter(reads).buffered(CONCURRENT_BLOCK_READS);
+    while let Some(Ok((node, block))) = lists.next().await {
+        tokio::task::block_in_place(|| record_list(&session, node, block));
+    }
+}
+
+async fn fetch_list(nodes: Arc<NodeSet>, height: Height) -> (NodeIndex, BlockResponse) {
+    let (path, mut timeouts) =
+        (format!("/v1/blocks/{height}"), BLOCK_TIMEOUTS_S.map(Duration::from_secs));
+    loop {
+        let holders =
+            nodes.iter_nodes().filter(|&node| nodes.get_ready_height(node) >= Some(height));
+        let node = holders.choose(&mut rand::rng());
+        if let Some(node) = node {
+            if let Some(block) = nodes.get_json(node, &path, timeouts[0]).await {
+                return (node, block);
             }
-            tokio::time::sleep(RETRY_INTERVAL).await;
+            timeouts.rotate_left(1);
         }
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
 }
 

@@ -34,6 +34,9 @@ impl Reservoir {
 pub(super) struct Tracker {
     /// By expiry slot, with the number of each id's submissions that are open or acknowledged.
     undecided: BTreeMap<Slot, HashMap<PaymentId, u8>>,
+    /// By expiry slot, the included ids, with whether each was paid. It
+    /// is `None` unless generators report their submissions, which may be after the block.
+    included: Option<BTreeMap<Slot, HashMap<PaymentId, bool>>>,
     finalized: Reservoir,
     declined: Reservoir,
     expired: Reservoir,
@@ -43,6 +46,26 @@ pub(super) struct Tracker {
 }
 
 impl Tracker {
+    /// A tracker that takes [`Tracker::add_remote_submissions`].
+    pub(super) fn for_generators() -> Self {
+        Self { included: Some(BTreeMap::new()), ..Self::default() }
+    }
+
+    /// Takes complete submissions of a generator, before or after their blocks.
+    pub(super) fn add_remote_submissions(&mut self, submissions: &[Submission]) {
+        for &Submission { id, outcome, .. } in submissions {
+            let slot = id.get_expiry_slot();
+            match self.included.as_ref().and_then(|included| included.get(&slot)?.get(&id)) {
+                Some(true) => self.finalized.add_id(id),
+                Some(false) => self.declined.add_id(id),
+                None if outcome == SubmissionOutcome::Acknowledged => {
+                    self.add_payments([id].into_iter())
+                }
+                None => {}
+            }
+        }
+    }
+
     /// Must precede the first attempt of each submission.
     pub(super) fn add_payments(&mut self, ids: impl Iterator<Item = PaymentId>) {
         for id in ids {
@@ -72,6 +95,12 @@ impl Tracker {
                 let sample = if payment.is_paid { &mut self.finalized } else { &mut self.declined };
                 sample.add_id(payment.id);
             }
+            if let Some(included) = &mut self.included {
+                included
+                    .entry(payment.id.get_expiry_slot())
+                    .or_default()
+                    .insert(payment.id, payment.is_paid);
+            }
             if self.accounts.len() < MAX_SAMPLED_ACCOUNTS {
                 self.accounts.extend([payment.sender, payment.recipient]);
             }
@@ -80,6 +109,9 @@ impl Tracker {
 
     pub(super) fn complete_block(&mut self, block: &BlockSample) {
         self.listed_height = block.height;
+        if let Some(included) = &mut self.included {
+            included.retain(|expiry_slot, _| *expiry_slot > block.slot);
+        }
         let unexpired = self.undecided.split_off(&(block.slot + 1));
         for ids in std::mem::replace(&mut self.undecided, unexpired).into_values() {
             ids.into_keys().for_each(|id| self.expired.add_id(id));

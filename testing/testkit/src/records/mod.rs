@@ -4,13 +4,14 @@
 //! `run.json` is written last, so its presence shows that the others are complete.
 
 mod reader;
+mod remote;
 mod writer;
 
 use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context as _, ensure};
 use serde::{Deserialize, Serialize};
-use slotfin_types::{AccountKey, Hash, Height, NodeIndex, SlotClock, UnixMs};
+use slotfin_types::{AccountKey, Hash, Height, NodeIndex, PaymentId, SlotClock, UnixMs};
 
 use crate::{
     check::Violation,
@@ -24,6 +25,7 @@ use crate::{
     timeline::{EpochSpan, Timeline},
 };
 pub(crate) use reader::{Observations, iter_records, read_records};
+pub(crate) use remote::{RecordCopier, create_record_routes};
 pub(crate) use writer::Recorder;
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
@@ -32,7 +34,8 @@ pub(crate) const RECORDS_DIRECTORY: &str = "records";
 const RUN_FILE: &str = "run.json";
 const OBSERVATIONS_FILE: &str = "observations.jsonl";
 const BINARY_HEADER: &[u8; 19] = b"slotfin-records-v1\n";
-const BINARY_FILES: [&str; 5] = [
+const BINARY_FILES: [&str; 6] = [
+    MerchantWait::FILE_NAME,
     StatusSample::FILE_NAME,
     Submission::FILE_NAME,
     ChainPayment::FILE_NAME,
@@ -61,6 +64,18 @@ impl Record for BalanceSample {
     const FILE_NAME: &str = "balances.bin";
 }
 
+impl Record for MerchantWait {
+    const FILE_NAME: &str = "waits.bin";
+}
+
+/// A merchant's wait for the terminal status of a payment.
+#[derive(Clone, Copy, Debug, ssz_derive::Encode, ssz_derive::Decode)]
+pub(crate) struct MerchantWait {
+    pub(crate) id: PaymentId,
+    pub(crate) end_ms: UnixMs,
+    pub(crate) has_failed: bool,
+}
+
 /// A line of `observations.jsonl`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -77,6 +92,10 @@ pub(crate) enum Observation {
     Slot(SlotSample),
     Usage(UsageSample),
     LongestJob(LongestJob),
+    /// A timer of the load generator fired this late.
+    GeneratorStall {
+        delay_ms: u64,
+    },
     /// An answer that breaks the public interface by itself.
     Violation(Violation),
 }

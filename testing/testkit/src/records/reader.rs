@@ -65,6 +65,7 @@ pub(crate) struct Observations {
     pub(crate) slots: Vec<SlotSample>,
     pub(crate) usage: Vec<UsageSample>,
     pub(crate) jobs: Vec<LongestJob>,
+    pub(crate) generator_stalled_ms: u64,
     pub(crate) violations: Vec<Violation>,
 }
 
@@ -87,6 +88,7 @@ impl Observations {
                 Observation::Slot(sample) => all.slots.push(sample),
                 Observation::Usage(sample) => all.usage.push(sample),
                 Observation::LongestJob(job) => all.jobs.push(job),
+                Observation::GeneratorStall { delay_ms } => all.generator_stalled_ms += delay_ms,
                 Observation::Violation(violation) => all.violations.push(violation),
             }
         }

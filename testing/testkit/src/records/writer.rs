@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     fs::File,
-    io::{self, BufWriter, Write as _},
+    io::{self, BufWriter, Read as _, Seek as _, SeekFrom, Write as _},
     path::Path,
     thread::JoinHandle,
 };
@@ -21,7 +21,17 @@ const BUFFER_BYTES: usize = 1 << 20;
 
 enum Message {
     Append(&'static str, Vec<u8>),
+    /// Asks for the bytes of a file after an offset.
+    Read(&'static str, u64, Sender<Vec<u8>>),
     Finish,
+}
+
+/// The bytes of `file` after `offset`. Its position stays at its end.
+fn read_suffix(file: &mut BufWriter<File>, offset: u64) -> io::Result<Vec<u8>> {
+    let (length, mut bytes) = (file.stream_position()?, Vec::new());
+    file.seek(SeekFrom::Start(offset.min(length)))?;
+    file.get_mut().read_to_end(&mut bytes)?;
+    Ok(bytes)
 }
 
 /// Writes the record files. The default value discards everything.
@@ -46,13 +56,28 @@ impl Recorder {
         ignore_not_found(std::fs::remove_file(directory.join(RUN_FILE)))?;
         let mut files = HashMap::new();
         for name in BINARY_FILES.into_iter().chain([OBSERVATIONS_FILE]) {
-            let file = File::create(directory.join(name))?;
+            let file = File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(true)
+                .open(directory.join(name))?;
             files.insert(name, BufWriter::with_capacity(BUFFER_BYTES, file));
         }
         let (sender, receiver) = crossbeam_channel::bounded(QUEUE_CAPACITY);
         let thread = std::thread::Builder::new().name("recorder".to_owned()).spawn(move || {
-            while let Ok(Message::Append(name, bytes)) = receiver.recv() {
-                files.get_mut(name).expect("each record type has a file").write_all(&bytes)?;
+            const INVARIANT: &str = "each record type has a file";
+            for message in receiver {
+                match message {
+                    Message::Append(name, bytes) => {
+                        files.get_mut(name).expect(INVARIANT).write_all(&bytes)?
+                    }
+                    Message::Read(name, offset, reply) => {
+                        let _ =
+                            reply.send(read_suffix(files.get_mut(name).expect(INVARIANT), offset)?);
+                    }
+                    Message::Finish => break,
+                }
             }
             files.values_mut().try_for_each(BufWriter::flush)
         })?;
@@ -67,7 +92,21 @@ impl Recorder {
         self.sender.is_some()
     }
 
-    fn append_bytes(&self, file_name: &'static str, bytes: Vec<u8>) {
+    /// The records in `file_name` after the first `offset` bytes of records.
+    pub(super) fn read_bytes(
+        &self,
+        file_name: &'static str,
+        offset: u64,
+    ) -> anyhow::Result<Vec<u8>> {
+        let header_bytes = if file_name == OBSERVATIONS_FILE { 0 } else { BINARY_HEADER.len() };
+        let (reply_sender, reply) = crossbeam_channel::bounded(1);
+        let message =
+            Message::Read(file_name, offset.saturating_add(header_bytes as u64), reply_sender);
+        let sent = self.sender.as_ref().and_then(|sender| sender.send(message).ok());
+        sent.and_then(|()| reply.recv().ok()).context("cannot write the records")
+    }
+
+    pub(super) fn append_bytes(&self, file_name: &'static str, bytes: Vec<u8>) {
         if let Some(sender) = self.sender.as_ref().filter(|_| !bytes.is_empty()) {
             // The thread ends at `finish`, or at a write error, which `finish` returns.
             let _ = sender.send(Message::Append(file_name, bytes));

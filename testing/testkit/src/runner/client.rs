@@ -1,91 +1,125 @@
 //! `slotfin scenario run --hosts`: sends the load to the nodes of `slotfin scenario host`, collects
 //! the hosts' results, and checks the run.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
-use futures_util::future::{join_all, try_join_all};
-use slotfin_types::UnixMs;
+use futures_util::future::{join, join_all, try_join_all};
 
 use super::{
     RunOptions, add_injection_record, check_records, create_layout,
-    host_interface::{
-        DESCRIPTION_PATH, HostDescription, HostGroup, HostResults, RESULTS_PATH, RunPlan,
-        get_audit_path,
-    },
+    generator::{follow_generators, get_generator_port, wait_for_generators},
+    host_interface::{HostGroup, HostResults, RESULTS_PATH, RunPlan, get_audit_path},
     injector::InjectionRecord,
+    machine::{MAX_CLOCK_OFFSET_MS, Machine, retry_until},
     validate_scenario,
 };
 use crate::{
     analysis::{RunReport, remove_reports},
-    cluster::{ChainSettings, Layout, NodeAddresses},
+    cluster::{ChainSettings, Layout},
     conditions::FaultWindow,
     files::{create_directory, write_json},
-    load::{NodeSet, create_client, prepare_run, record_run},
+    load::{LoadShare, NodeSet, Sampling, Session, create_client, observe_run, prepare_run},
     records::{RECORDS_DIRECTORY, Recorder, RunDescription},
-    runtime::{read_clock_ms, run_until_signal},
+    runtime::{read_clock_ms, run_on_all_cores},
     scenario::Scenario,
 };
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Above the audit log of a week with 256 validators.
-const MAX_RESPONSE_BYTES: u64 = 1 << 30;
-/// Fault times are on the hosts' clocks, and the observations on the client's.
-const MAX_CLOCK_OFFSET_MS: u64 = 250;
 /// The drain phase leaves this long for the final reads and the results before the hosts stop.
 const COLLECTION_MS: u64 = 10_000;
 
 /// Runs and checks a scenario whose nodes and faults [`super::run_host`] provides on each host of
 /// `group`. The hosts' own arguments take the place of `overrides` and `keeps_data`.
-pub fn run_client(options: &RunOptions, group: &HostGroup) -> anyhow::Result<RunReport> {
+/// The machines `generators` send the payments with [`super::run_generator`], or else this one does.
+pub fn run_client(
+    options: &RunOptions,
+    group: &HostGroup,
+    generators: &[String],
+) -> anyhow::Result<RunReport> {
     let RunOptions { scenario, output_directory, .. } = options;
     validate_scenario(scenario)?;
     group.validate(scenario.get_total_node_count())?;
+    if let Some(last_index) = generators.len().checked_sub(1) {
+        get_generator_port(scenario, group, last_index)?;
+    }
     let layout = create_layout(output_directory)?;
     remove_reports(output_directory)?;
     let settings = ChainSettings { seed: scenario.seed, network: scenario.network.clone() };
     write_json(&layout.resolve_path(Layout::SETTINGS_FILE), &settings)?;
     create_directory(&layout.resolve_path(Layout::AUDIT_DIRECTORY))?;
-    check_records(run_until_signal(execute_run(options, group, &layout))?, output_directory)
+    check_records(
+        run_on_all_cores(execute_run(options, group, generators, &layout))?,
+        output_directory,
+    )
 }
 
 async fn execute_run(
     options: &RunOptions,
     group: &HostGroup,
+    generator_names: &[String],
     layout: &Layout,
 ) -> anyhow::Result<RunDescription> {
-    let (scenario, start_ms) = (&options.scenario, group.start_time_ms);
+    let scenario = &options.scenario;
     let client = create_client()?;
     let host_indexes = 0..group.hosts.len().min(scenario.get_total_node_count());
-    let hosts = Vec::from_iter(host_indexes.map(|index| Host { client: &client, group, index }));
+    let hosts = Vec::from_iter(host_indexes.map(|index| Machine::from_host(&client, group, index)));
     eprintln!("waiting for {} hosts", hosts.len());
     // Nodes are sampled only after this, so no answer of an earlier run's node is recorded.
-    let plans = try_join_all(hosts.iter().map(Host::wait_for_plan)).await?;
+    let plans = try_join_all(
+        hosts.iter().enumerate().map(|(index, host)| host.wait_for_plan(group, index)),
+    )
+    .await?;
     let plan = find_common_plan(&plans, scenario)?;
 
-    let addresses = group.list_addresses(scenario.get_total_node_count(), None)?;
-    let urls: Vec<_> = addresses.iter().map(NodeAddresses::get_api_url).collect();
-    let recorder = Recorder::create(&options.output_directory.join(RECORDS_DIRECTORY))?;
-    let nodes = NodeSet::start(&urls, scenario.network.nodes, recorder)?;
+    let recorder = Arc::new(Recorder::create(&options.output_directory.join(RECORDS_DIRECTORY))?);
+    let (nodes, run) =
+        connect_to_nodes(&hosts[0], plan, scenario, options.capacity_tps, recorder.clone()).await?;
+    let generators = wait_for_generators(generator_names, group, &run).await?;
+    let session = Session::start(nodes, run, generators.is_empty().then_some(LoadShare::WHOLE))?;
+    let drain_deadline_ms = plan.stop_time_ms.saturating_sub(COLLECTION_MS);
+    let (run, ()) = join(
+        observe_run(session.clone(), Some(drain_deadline_ms)),
+        follow_generators(&generators, &session, drain_deadline_ms),
+    )
+    .await;
+    let run = collect_results(&hosts, &recorder, plan, layout, run?).await;
+    recorder.finish()?;
+    Ok(run)
+}
+
+/// Waits until the nodes of `plan` are ready, and adopts the clock of `first_host`.
+pub(super) async fn connect_to_nodes(
+    first_host: &Machine,
+    plan: &RunPlan,
+    scenario: &Scenario,
+    capacity_tps: u32,
+    recorder: Arc<Recorder>,
+) -> anyhow::Result<(Arc<NodeSet>, RunDescription)> {
+    let (urls, start_ms) =
+        (plan.group.list_api_urls(scenario.get_total_node_count())?, plan.group.start_time_ms);
+    let nodes =
+        NodeSet::with_sampling(&urls, scenario.network.nodes, recorder, Sampling::Delegated)?;
     let readiness = nodes.wait_until_ready(start_ms.saturating_sub(read_clock_ms())).await;
     readiness.context("not every node was ready at time 0; choose a later --start-time-ms")?;
+    retry_until(start_ms, || first_host.adopt_clock()).await?;
     eprintln!("{:.1} s remain until time 0", start_ms.saturating_sub(read_clock_ms()) as f64 / 1e3);
-    let run = prepare_run(&nodes, scenario.clone(), options.capacity_tps, Some(start_ms)).await?;
+    let run = prepare_run(&nodes, scenario.clone(), capacity_tps, Some(start_ms)).await?;
     let (actual, expected) = (run.chain_id, plan.chain_id);
     ensure!(actual == expected, "the nodes have chain id {actual}, but their hosts {expected}");
-
-    let drain_deadline_ms = plan.stop_time_ms.saturating_sub(COLLECTION_MS);
-    let run = record_run(nodes, run, Some(drain_deadline_ms)).await?;
-    Ok(collect_results(&hosts, plan, layout, run).await)
+    Ok((nodes, run))
 }
 
 /// Fails unless every one of `plans`, which is not empty, is the same plan for `scenario`.
-fn find_common_plan<'a>(plans: &'a [RunPlan], scenario: &Scenario) -> anyhow::Result<&'a RunPlan> {
+pub(super) fn find_common_plan<'a>(
+    plans: &'a [RunPlan],
+    scenario: &Scenario,
+) -> anyhow::Result<&'a RunPlan> {
     // Parsing JSON can change the last bit of a float, so both sides are parsed.
-    let scenario: Scenario = serde_json::from_str(&serde_json::to_string(scenario)?)?;
+    let mut scenario: Scenario = serde_json::from_str(&serde_json::to_string(scenario)?)?;
     let first = &plans[0];
     for (index, plan) in plans.iter().enumerate() {
+        // It has no effect on a host.
+        scenario.traffic.clients = plan.scenario.traffic.clients;
         for (is_equal, difference) in [
             (plan.scenario == scenario, "the client in its scenario file, --seed or --profile"),
             (plan.overrides == first.overrides, "host 0 in --set"),
@@ -100,7 +134,8 @@ fn find_common_plan<'a>(plans: &'a [RunPlan], scenario: &Scenario) -> anyhow::Re
 
 /// Adds the hosts' results to `run`. Each missing result becomes a message that fails the run.
 async fn collect_results(
-    hosts: &[Host<'_>],
+    hosts: &[Machine],
+    recorder: &Recorder,
     plan: &RunPlan,
     layout: &Layout,
     mut run: RunDescription,
@@ -110,13 +145,15 @@ async fn collect_results(
             "the nodes stopped during the final reads; the hosts need a larger --linger-s";
         run.exit_messages.push(message.to_owned());
     }
-    let downloads = hosts
-        .iter()
-        .map(|host| retry_until(plan.stop_time_ms, || host.download_results(plan, layout)));
+    let downloads = hosts.iter().enumerate().map(|(index, host)| {
+        retry_until(plan.stop_time_ms, move || {
+            download_results(host, index, plan, layout, recorder)
+        })
+    });
     let mut records = Vec::new();
-    for (host, result) in hosts.iter().zip(join_all(downloads).await) {
+    for (index, result) in join_all(downloads).await.into_iter().enumerate() {
         let (record, messages) = result.unwrap_or_else(|error| {
-            let message = format!("host {} delivered no complete results: {error:#}", host.index);
+            let message = format!("host {index} delivered no complete results: {error:#}");
             (InjectionRecord::default(), vec![message])
         });
         records.push(record);
@@ -150,74 +187,24 @@ fn merge_records(planned_windows: &[FaultWindow], records: &[InjectionRecord]) -
     InjectionRecord { fault_windows: windows.collect(), disk_sizes }
 }
 
-/// Returns the first success of `attempt`, or its last error before `deadline_ms`.
-async fn retry_until<T, F: Future<Output = anyhow::Result<T>>>(
-    deadline_ms: UnixMs,
-    attempt: impl Fn() -> F,
-) -> anyhow::Result<T> {
-    loop {
-        match attempt().await {
-            Err(_) if read_clock_ms() < deadline_ms => tokio::time::sleep(RETRY_INTERVAL).await,
-            result => return result,
-        }
+/// Writes the audit logs of `host` into `layout`, and its samples into `recorder`. Returns its record
+/// of the faults and its exit messages.
+async fn download_results(
+    host: &Machine,
+    host_index: usize,
+    plan: &RunPlan,
+    layout: &Layout,
+    recorder: &Recorder,
+) -> anyhow::Result<(InjectionRecord, Vec<String>)> {
+    for index in plan.group.iter_node_indexes(host_index, plan.scenario.get_total_node_count()) {
+        let log = host.fetch_bytes(&get_audit_path(index)).await?;
+        let path = layout.resolve_path(Layout::get_audit_file(index));
+        let result = tokio::fs::write(&path, log).await;
+        result.with_context(|| format!("cannot write {}", path.display()))?;
     }
-}
-
-/// A host, as the client sees it.
-struct Host<'a> {
-    client: &'a reqwest::Client,
-    group: &'a HostGroup,
-    index: usize,
-}
-
-impl Host<'_> {
-    async fn fetch_resource(&self, path: &str) -> anyhow::Result<reqwest::Response> {
-        let (name, port) = (&self.group.hosts[self.index], self.group.get_results_port(self.index));
-        let url = format!("http://{}:{port}{path}", name.trim());
-        let request = self.client.get(&url).timeout(RESPONSE_TIMEOUT);
-        let response = request.send().await?.error_for_status()?;
-        ensure!(
-            response.content_length().is_some_and(|length| length <= MAX_RESPONSE_BYTES),
-            "{url} has no Content-Length of at most {MAX_RESPONSE_BYTES}"
-        );
-        Ok(response)
-    }
-
-    async fn wait_for_plan(&self) -> anyhow::Result<RunPlan> {
-        let plan = retry_until(self.group.start_time_ms, || self.fetch_plan()).await;
-        plan.with_context(|| format!("host {} was not ready at time 0", self.index))
-    }
-
-    async fn fetch_plan(&self) -> anyhow::Result<RunPlan> {
-        let request_ms = read_clock_ms();
-        let HostDescription { time_ms, plan } =
-            self.fetch_resource(DESCRIPTION_PATH).await?.json().await?;
-        ensure!(plan.group == *self.group, "it runs {:?}, expected {:?}", plan.group, self.group);
-        let offset_ms =
-            request_ms.saturating_sub(time_ms).max(time_ms.saturating_sub(read_clock_ms()));
-        ensure!(
-            offset_ms <= MAX_CLOCK_OFFSET_MS,
-            "its clock differs from the client's by {offset_ms} ms, limit {MAX_CLOCK_OFFSET_MS}"
-        );
-        Ok(plan)
-    }
-
-    /// Writes the host's audit logs into `layout`. Returns its record and its exit messages.
-    async fn download_results(
-        &self,
-        plan: &RunPlan,
-        layout: &Layout,
-    ) -> anyhow::Result<(InjectionRecord, Vec<String>)> {
-        for index in self.group.iter_node_indexes(self.index, plan.scenario.get_total_node_count())
-        {
-            let log = self.fetch_resource(&get_audit_path(index)).await?.bytes().await?;
-            let path = layout.resolve_path(Layout::get_audit_file(index));
-            let result = tokio::fs::write(&path, log).await;
-            result.with_context(|| format!("cannot write {}", path.display()))?;
-        }
-        let results: HostResults = self.fetch_resource(RESULTS_PATH).await?.json().await?;
-        Ok((results.injection.context("its faults have not ended")?, results.exit_messages))
-    }
+    host.copy_all_records(recorder).await?;
+    let results: HostResults = host.fetch_json(RESULTS_PATH).await?;
+    Ok((results.injection.context("its faults have not ended")?, results.exit_messages))
 }
 
 #[cfg(test)]

@@ -60,7 +60,7 @@ pub(super) async fn list_duty_holders(
     if duty == Duty::Proposer {
         return list_next_proposers(spec, read_clock_ms());
     }
-    let mut ready_nodes = nodes.list_ready_nodes();
+    let mut ready_nodes = nodes.list_ready_nodes().to_vec();
     // A node outside the quorum has an outdated tree.
     ready_nodes
         .sort_by_cached_key(|&node| nodes.get_status(node).map(|status| status.finalized.height));

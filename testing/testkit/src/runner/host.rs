@@ -11,6 +11,7 @@ use std::{
 use anyhow::{Context as _, bail, ensure};
 use axum::{Json, Router, http::StatusCode, routing::get};
 use parking_lot::Mutex;
+use slotfin_types::{NodeIndex, Slot};
 
 use super::{
     create_layout,
@@ -24,6 +25,8 @@ use super::{
 };
 use crate::{
     cluster::{ChainSettings, Cluster, Layout, Override, open_genesis},
+    load::{NodeSet, Sampling, start_diagnostics},
+    records::{RECORDS_DIRECTORY, Recorder, create_record_routes},
     runtime::{read_clock_ms, run_until_signal, sleep_until},
     scenario::Scenario,
 };
@@ -99,11 +102,14 @@ pub fn run_host(options: &HostOptions) -> anyhow::Result<()> {
     let cluster = Cluster::with_addresses(&layout, &spec, addresses, node_indexes, overrides)?;
 
     let results = Arc::<Mutex<HostResults>>::default();
-    let router = create_router(&plan, host_index, &layout, results.clone());
+    let recorder = Arc::new(Recorder::create(&layout.resolve_path(RECORDS_DIRECTORY))?);
+    let router = create_router(&plan, host_index, &layout, results.clone())
+        .merge(create_record_routes(&recorder));
     let outcome = run_until_signal(async {
         let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
         tokio::spawn(axum::serve(listener, router).into_future());
         sleep_until(genesis_time_ms).await;
+        tokio::spawn(sample_nodes(plan.clone(), host_index, recorder));
         let targets = TargetSource::Planned(&plan.fault_windows);
         execute_plan(&Injector::start(cluster, scenario, &spec, targets)?, &plan, &results).await
     })?;
@@ -112,6 +118,26 @@ pub fn run_host(options: &HostOptions) -> anyhow::Result<()> {
     if !options.keeps_data {
         remove_data_directories(&layout)?;
     }
+    Ok(())
+}
+
+/// Records the statuses, metrics and slots of this host's nodes, from one slot before time 0. The
+/// client's cost would otherwise grow with the number of nodes.
+async fn sample_nodes(
+    plan: RunPlan,
+    host_index: usize,
+    recorder: Arc<Recorder>,
+) -> anyhow::Result<()> {
+    let RunPlan { group, scenario, .. } = plan;
+    let (node_count, slot_ms) =
+        (scenario.get_total_node_count(), scenario.network.slot_duration_ms);
+    sleep_until(group.start_time_ms.saturating_sub(slot_ms)).await;
+    let indexes = group.iter_node_indexes(host_index, node_count);
+    let local_nodes = Vec::from_iter(indexes.map(|index| NodeIndex(index as u32)));
+    let (urls, sampling) = (group.list_api_urls(node_count)?, Sampling::Local(local_nodes.clone()));
+    let nodes = NodeSet::with_sampling(&urls, scenario.network.nodes, recorder, sampling)?;
+    let first_slot = Slot(GENESIS_LEAD_MS.div_ceil(slot_ms));
+    local_nodes.into_iter().for_each(|node| start_diagnostics(&nodes, node, first_slot));
     Ok(())
 }
 

@@ -33,7 +33,8 @@ pub(super) fn get_audit_path(node_index: usize) -> String {
 pub struct HostGroup {
     /// Node `i` runs on `hosts[i mod hosts.len()]`. Hosts beyond the number of nodes are unused.
     pub hosts: Vec<String>,
-    /// The first of consecutive ports: each host's results, each node's API, each node's peers.
+    /// The first of consecutive ports: each host's results, each node's API, each node's peers,
+    /// each generator's results.
     pub base_port: u16,
     /// Time 0.
     pub start_time_ms: UnixMs,
@@ -70,6 +71,23 @@ impl HostGroup {
 
     pub(super) fn get_results_port(&self, host_index: usize) -> u16 {
         self.base_port + host_index as u16
+    }
+
+    pub(super) fn get_generator_port(
+        &self,
+        node_count: usize,
+        index: usize,
+    ) -> anyhow::Result<u16> {
+        let port = usize::from(self.base_port) + self.hosts.len() + 2 * node_count + index;
+        ensure!(
+            port < PORT_LIMIT,
+            "generator {index} needs port {port}, expected less than {PORT_LIMIT}; lower --base-port"
+        );
+        Ok(port as u16)
+    }
+
+    pub(super) fn list_api_urls(&self, node_count: usize) -> anyhow::Result<Vec<String>> {
+        Ok(self.list_addresses(node_count, None)?.iter().map(NodeAddresses::get_api_url).collect())
     }
 
     pub(super) fn list_addresses(

@@ -6,9 +6,11 @@
 mod client;
 mod disk_loss;
 mod duties;
+mod generator;
 mod host;
 mod host_interface;
 mod injector;
+mod machine;
 mod membership;
 
 use std::{
@@ -28,6 +30,7 @@ use crate::{
     scenario::Scenario,
 };
 pub use client::run_client;
+pub use generator::{GeneratorOptions, run_generator};
 pub use host::{DEFAULT_LINGER_S, HostOptions, MIN_LINGER_S, run_host};
 pub use host_interface::{DEFAULT_BASE_PORT, HostGroup};
 use injector::{InjectionRecord, Injector, TargetSource};
@@ -139,7 +142,7 @@ async fn execute_run(
     };
     let (faults, changes) =
         (injector.inject_faults(run.start_ms), injector.follow_changes(run.start_ms));
-    let work = futures_util::future::try_join(record_run(nodes.clone(), run, None), faults);
+    let work = futures_util::future::try_join(record_run(nodes.clone(), run), faults);
     let mut exit_messages = Vec::new();
     let (run, record) = tokio::select! {
         biased;

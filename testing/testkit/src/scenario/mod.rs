@@ -129,6 +129,33 @@ pub struct TrafficSettings {
     pub invalid_fraction: f64,
     /// The rate of payment status queries, over all nodes.
     pub status_queries_per_s: u32,
+    /// How the clients of real processes send and wait.
+    #[serde(skip_serializing_if = "ClientKind::is_default")]
+    pub clients: ClientKind,
+}
+
+/// The value of `traffic.clients`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClientKind {
+    /// Batches on a few connections. Latency ends on the stream of a healthy node.
+    #[default]
+    Batches,
+    /// One connection and one merchant for each payment. Latency ends when the merchant knows.
+    Wallets,
+}
+
+impl ClientKind {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl std::str::FromStr for ClientKind {
+    type Err = serde_json::Error;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        serde_json::from_value(text.trim().to_lowercase().into())
+    }
 }
 
 impl Default for TrafficSettings {
@@ -141,6 +168,7 @@ impl Default for TrafficSettings {
             double_spend_fraction: 0.0,
             invalid_fraction: 0.0,
             status_queries_per_s: 0,
+            clients: ClientKind::Batches,
         }
     }
 }
