@@ -37,6 +37,24 @@ export function sleep(durationMs: number, signal?: AbortSignal): Promise<void> {
   });
 }
 
+/** Created once, because an error's stack trace costs more than a batched request. */
+const SCOPE_ENDED = new Error("another request has answered");
+
+/** Runs `operation` with a signal that aborts when `parent` does, or when `operation` has ended. */
+export async function runInScope<T>(
+  parent: AbortSignal | undefined,
+  operation: (signal: AbortSignal) => Promise<T>,
+): Promise<T> {
+  const controller = new AbortController();
+  const unsubscribe = subscribeToAbort(parent, () => controller.abort(parent?.reason));
+  try {
+    return await operation(controller.signal);
+  } finally {
+    unsubscribe();
+    controller.abort(SCOPE_ENDED);
+  }
+}
+
 /** Aborts a request when `parent` does, or when its timeout elapses. Always call `close`. */
 export class Deadline {
   readonly #controller = new AbortController();
@@ -61,9 +79,9 @@ export class Deadline {
     clearTimeout(this.#timer);
   }
 
-  close(): void {
+  close(reason?: Error): void {
     this.stopTimer();
     this.#unsubscribe();
-    this.#controller.abort();
+    this.#controller.abort(reason);
   }
 }

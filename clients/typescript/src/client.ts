@@ -2,8 +2,10 @@
 // money at most once; nothing here signs a replacement.
 
 import { normalizeAccount } from "./account.js";
+import { runInScope } from "./cancellation.js";
 import { NodeError, NotAcceptedError, UndecidedError } from "./errors.js";
 import { type Cursor, followBlocks } from "./follower.js";
+import { pollOtherNodes, waitUntilOverdue } from "./hedging.js";
 import { normalizeKey } from "./hex.js";
 import { isTerminal, type Node } from "./node.js";
 import { type ClientOptions, convertError, isConclusive, NodePool } from "./node-pool.js";
@@ -56,7 +58,7 @@ export class Client {
 
   /** The status of the first node that answers, ready or not. */
   getNodeStatus(signal?: AbortSignal): Promise<NodeStatus> {
-    return this.#pool.tryNodes((node) => this.#pool.fetchCheckedStatus(node, signal), signal);
+    return this.#pool.fetchAnyStatus(signal);
   }
 
   /** The balance at the finalized tip. */
@@ -74,7 +76,10 @@ export class Client {
 
   async getPaymentStatus(id: Hex, signal?: AbortSignal): Promise<PaymentStatus> {
     const normalizedId = normalizeKey("id", id);
-    return this.#pool.tryNodes((node) => node.waitForStatus(normalizedId, 0, signal), signal);
+    return this.#pool.tryNodes(
+      (node, signal) => node.waitForStatus(normalizedId, 0, signal),
+      signal,
+    );
   }
 
   /**
@@ -84,7 +89,7 @@ export class Client {
    */
   async fetchReceipt(id: Hex, signal?: AbortSignal, knownEpoch = 0): Promise<Receipt> {
     const expectedId = normalizeKey("id", id);
-    return this.#pool.tryNodes(async (node) => {
+    return this.#pool.tryNodes(async (node, signal) => {
       const waitMs = this.#pool.stallTimeoutMs / this.#pool.nodes.length;
       const query = knownEpoch > 0 ? `?from_epoch=${knownEpoch}` : "";
       const receipt = await node.fetchJson<Receipt>(`/v1/payments/${expectedId}/receipt${query}`, {
@@ -122,7 +127,7 @@ export class Client {
    */
   async submitPayment(signed: SignedPayment, signal?: AbortSignal): Promise<PaymentStatus> {
     let isUndecided = false;
-    const submitToNode = (node: Node) =>
+    const submitToNode = (node: Node, signal?: AbortSignal) =>
       node.submitPayment(signed.payment, signal).catch((error) => {
         // The request may have had an effect, or a pruned block may hold the payment.
         isUndecided ||= ["no_response", "pruned"].includes(convertError(node.url, error).code);
@@ -217,7 +222,7 @@ export class Client {
   }
 
   #getJson<T>(path: string, signal?: AbortSignal): Promise<T> {
-    return this.#pool.tryNodes((node) => node.fetchJson<T>(path, { signal }), signal);
+    return this.#pool.tryNodes((node, signal) => node.fetchJson<T>(path, { signal }), signal);
   }
 
   async #pollStatus(
@@ -226,15 +231,44 @@ export class Client {
     signal?: AbortSignal,
   ): Promise<TerminalStatus> {
     const normalizedId = normalizeKey("id", id);
+    if (this.#pool.nodes.length === 1) return this.#pollNodesInTurn(normalizedId, signed, signal);
+    return runInScope(signal, (signal) =>
+      Promise.race([
+        this.#pollNodesInTurn(normalizedId, signed, signal),
+        this.#sendHedgedPolls(normalizedId, signal),
+      ]),
+    );
+  }
+
+  async #sendHedgedPolls(id: Hex, signal: AbortSignal): Promise<TerminalStatus> {
+    const awaitedNode = this.#pool.preferredNode;
+    // With the default expiry, this is the first slot after the signature.
+    const slot = Number.parseInt(id.slice(0, 8), 16) + 1 - EXPIRY_SLOT_COUNT;
+    await waitUntilOverdue(this.#pool, slot, signal);
+    const pollNode = async (node: Node, intervalMs: number) => {
+      const response = await node.waitForStatus(id, intervalMs, signal);
+      return isTerminal(response) ? response : undefined;
+    };
+    const [node, response] = await pollOtherNodes(this.#pool, awaitedNode, pollNode, signal);
+    this.#pool.preferredNode = node;
+    return response;
+  }
+
+  async #pollNodesInTurn(
+    id: Hex,
+    signed?: SignedPayment,
+    signal?: AbortSignal,
+  ): Promise<TerminalStatus> {
     // Each poll goes to the next node, which shows whether the payment has left the previous one.
     let previousNode: Node | undefined;
     const pollNode = (node: Node) => {
       previousNode = node;
-      return node.waitForStatus(normalizedId, this.#pool.stallTimeoutMs, signal);
+      return node.waitForStatus(id, this.#pool.stallTimeoutMs, signal);
     };
     for (;;) {
       const startMs = performance.now();
-      const response = await this.#pool.tryNodes(pollNode, signal, previousNode).catch((error) => {
+      const options = { previousNode, isLongPoll: true };
+      const response = await this.#pool.tryNodes(pollNode, signal, options).catch((error) => {
         // Every node is stale while finality is stalled.
         if (!(error instanceof NodeError && error.code === "no_finality")) throw error;
       });

@@ -1,9 +1,10 @@
 // Follows a recipient's payments block by block. Heights are the same on all nodes, so any node can
 // continue where another one stopped, and each block must name the previous one as its parent.
 
-import { Deadline } from "./cancellation.js";
+import { Deadline, runInScope, sleep, subscribeToAbort } from "./cancellation.js";
 import { ForkError } from "./errors.js";
 import { parseBlocks } from "./events.js";
+import { getHedgeIntervalMs, pollOtherNodes, waitUntilOverdue } from "./hedging.js";
 import { normalizeKey } from "./hex.js";
 import type { Node } from "./node.js";
 import type { NodePool } from "./node-pool.js";
@@ -21,7 +22,15 @@ export function getCursorAfter(block: Block): Required<Cursor> {
   return { fromHeight: block.height + 1, parentRoot: block.root };
 }
 
-async function openStream(pool: NodePool, node: Node, path: string, signal?: AbortSignal) {
+/** `attemptSignal` applies only until the stream is open. */
+async function openStream(
+  pool: NodePool,
+  node: Node,
+  path: string,
+  signal?: AbortSignal,
+  attemptSignal?: AbortSignal,
+) {
+  const unsubscribe = subscribeToAbort(attemptSignal, () => deadline.close());
   const deadline = new Deadline(signal, pool.options.requestTimeoutMs);
   try {
     const response = await node.sendRequest(path, { signal: deadline.signal });
@@ -29,7 +38,30 @@ async function openStream(pool: NodePool, node: Node, path: string, signal?: Abo
   } catch (error) {
     deadline.close();
     throw error;
+  } finally {
+    unsubscribe();
   }
+}
+
+/** From when the block of `slot` is overdue, looks for another node that has finalized `height`. */
+async function searchBlock(
+  pool: NodePool,
+  followedNode: Node,
+  height: number,
+  slot: number,
+  signal: AbortSignal,
+): Promise<Node> {
+  await waitUntilOverdue(pool, slot, signal);
+  const checkNode = async (node: Node) => {
+    const status = await pool.fetchCheckedStatus(node, signal);
+    return status.sync_state === "ready" && status.finalized.height >= height ? status : undefined;
+  };
+  const [node] = await runInScope(signal, (signal) =>
+    pollOtherNodes(pool, followedNode, checkNode, signal),
+  );
+  // The followed node may be only a few milliseconds behind.
+  await sleep(getHedgeIntervalMs(pool), signal);
+  return node;
 }
 
 /** Not every browser can iterate over a body. */
@@ -57,16 +89,33 @@ export async function* followBlocks(
     const startMs = performance.now();
     const path = `/v1/events?from_height=${cursor.fromHeight}&recipient=${recipient}`;
     const { node, deadline, response } = await pool.tryNodes(
-      (candidate) => openStream(pool, candidate, path, signal),
+      (candidate, attemptSignal) => openStream(pool, candidate, path, signal, attemptSignal),
       signal,
-      previousNode,
+      { previousNode },
     );
+    previousNode = node;
+    let [hasEventData, nextSlot] = [false, 0];
     // A large block may take long on a slow link. Keep-alive comments do not extend the deadline,
     // because a partitioned node sends them too.
     const extendDeadline = () => deadline.restartTimer(pool.stallTimeoutMs);
     try {
       extendDeadline();
-      for await (const block of parseBlocks(readChunks(response), extendDeadline)) {
+      const blocks = parseBlocks(readChunks(response), () => {
+        hasEventData = true;
+        extendDeadline();
+      });
+      const switchNode = (holder: Node) => {
+        if (hasEventData) return;
+        [pool.preferredNode, previousNode] = [holder, undefined];
+        deadline.close(new Error(`block ${cursor.fromHeight} is overdue, and another node has it`));
+      };
+      for (;;) {
+        const { done, value: block } = await runInScope(deadline.signal, (signal) => {
+          searchBlock(pool, node, cursor.fromHeight, nextSlot, signal).then(switchNode, () => {});
+          return blocks.next();
+        });
+        if (done) break;
+        [hasEventData, nextSlot] = [false, block.slot + 1];
         if (block.height !== cursor.fromHeight)
           throw new Error(`height is ${block.height}, expected ${cursor.fromHeight}`);
         if (cursor.parentRoot && block.parent_root !== cursor.parentRoot)
@@ -85,7 +134,6 @@ export async function* followBlocks(
     } finally {
       deadline.close();
     }
-    previousNode = node;
     await pool.delayRetry(startMs, signal);
   }
 }

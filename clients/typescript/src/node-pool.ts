@@ -1,6 +1,7 @@
-// Failover: each request goes to the node that last worked, and to the others in turn if it fails.
+// Failover: each request goes to the node that last worked, and to the others in turn if it fails
+// or is late.
 
-import { sleep } from "./cancellation.js";
+import { runInScope, sleep } from "./cancellation.js";
 import { NodeError } from "./errors.js";
 import { normalizeKey } from "./hex.js";
 import { Node } from "./node.js";
@@ -15,7 +16,7 @@ export interface ClientOptions {
   retryTimeoutMs?: number;
   /** The delay between two passes. Default: 1,000. */
   retryDelayMs?: number;
-  /** The time without a block or a terminal status after which the next node is asked. Default: 3 slots. */
+  /** The time without a block or a terminal status after which a node is given up. Default: 3 slots. */
   stallTimeoutMs?: number;
   /** Called for each failed attempt, for logging. */
   onFailure?: (error: NodeError) => void;
@@ -23,6 +24,19 @@ export interface ClientOptions {
 
 /** The bound on finality lag. */
 const STALL_SLOT_COUNT = 3;
+/** A request also goes to the next node after this fraction of a slot without an answer. */
+const REQUESTS_PER_SLOT = 4;
+const DEFAULT_SLOT_DURATION_MS = 4_000;
+
+/** A request to one node. `signal` also aborts it when another node has answered. */
+type Attempt<T> = (node: Node, signal?: AbortSignal) => Promise<T>;
+
+interface PassOptions {
+  /** Each pass starts after this node. Default: at the preferred node. */
+  previousNode?: Node | undefined;
+  /** Set for a request that is expected to take long. */
+  isLongPoll?: boolean;
+}
 
 const TRANSIENT_CODES = [
   "unreachable",
@@ -63,7 +77,8 @@ export class NodePool {
   lastStatus: { status: NodeStatus; timeMs: number } | undefined;
   readonly #stallTimeoutMs: number | undefined;
   #chainId: Hex | undefined;
-  #preferredIndex = 0;
+  /** The node that answered last, which the next request tries first. */
+  preferredNode: Node;
   /** All calls of a batch fail with one cause, which is reported once. */
   #lastFailure: { cause: unknown; error: NodeError } | undefined;
 
@@ -79,13 +94,26 @@ export class NodePool {
       onFailure: options.onFailure ?? (() => {}),
     };
     this.nodes = urls.map((url) => new Node(url, this.options.requestTimeoutMs));
+    this.preferredNode = this.nodes[0] as Node;
   }
 
-  /** The default is known inside an attempt, which always follows a status of its node. */
+  /** The default one until a node has answered. */
+  get slotDurationMs(): number {
+    return this.lastStatus?.status.slot_duration_ms ?? DEFAULT_SLOT_DURATION_MS;
+  }
+
   get stallTimeoutMs(): number {
-    return (
-      this.#stallTimeoutMs ?? STALL_SLOT_COUNT * (this.lastStatus?.status.slot_duration_ms ?? 0)
-    );
+    return this.#stallTimeoutMs ?? STALL_SLOT_COUNT * this.slotDurationMs;
+  }
+
+  /** Each node once, ending with `node`. */
+  listNodesAfter(node: Node): Node[] {
+    const index = this.nodes.indexOf(node) + 1;
+    return [...this.nodes.slice(index), ...this.nodes.slice(0, index)];
+  }
+
+  fetchAnyStatus(signal?: AbortSignal): Promise<NodeStatus> {
+    return this.tryNodes((node, signal) => this.fetchCheckedStatus(node, signal), signal);
   }
 
   /** A node of another chain would report this chain's finalized payments as `expired`. */
@@ -104,32 +132,57 @@ export class NodePool {
     return status;
   }
 
+  async runOnCheckedNode<T>(node: Node, attempt: Attempt<T>, signal?: AbortSignal): Promise<T> {
+    if (!node.isChainChecked) await this.fetchCheckedStatus(node, signal);
+    return attempt(node, signal);
+  }
+
+  /** Resolves to the first answer, or to the errors of all `nodes`. */
+  #runPass<T>(nodes: Node[], attempt: Attempt<T>, isHedged: boolean, signal?: AbortSignal) {
+    const [errors, untriedNodes] = [[] as NodeError[], nodes.values()];
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    return new Promise<{ answer: T } | NodeError[]>((resolve, reject) => {
+      const tryNextNode = () => {
+        clearTimeout(timer);
+        const node = untriedNodes.next().value;
+        if (!node) return;
+        if (isHedged) timer = setTimeout(tryNextNode, this.slotDurationMs / REQUESTS_PER_SLOT);
+        const request = this.runOnCheckedNode(node, attempt, signal).then(
+          (answer) => {
+            this.preferredNode = node;
+            resolve({ answer });
+          },
+          (error) => {
+            signal?.throwIfAborted();
+            if (errors.push(this.recordFailure(node, error)) === nodes.length) resolve(errors);
+            else tryNextNode();
+          },
+        );
+        request.catch(reject);
+      };
+      tryNextNode();
+    }).finally(() => clearTimeout(timer));
+  }
+
   /**
-   * Makes passes over all nodes, starting after `previousNode` if it is given. Even a refusal ends
-   * the call only after its pass, because a node that lags refuses what the others accept.
+   * Makes passes over all nodes. Even a refusal ends the call only after its pass, because a node
+   * that lags refuses what the others accept.
    */
   async tryNodes<T>(
-    attempt: (node: Node) => Promise<T>,
+    attempt: Attempt<T>,
     signal?: AbortSignal,
-    previousNode?: Node,
+    { previousNode, isLongPoll }: PassOptions = {},
   ): Promise<T> {
     const deadlineMs = performance.now() + this.options.retryTimeoutMs;
-    const firstIndex = previousNode ? this.nodes.indexOf(previousNode) + 1 : this.#preferredIndex;
-    const nodes = [...this.nodes.slice(firstIndex), ...this.nodes.slice(0, firstIndex)];
+    const nodes = previousNode
+      ? this.listNodesAfter(previousNode)
+      : [this.preferredNode, ...this.listNodesAfter(this.preferredNode).slice(0, -1)];
     for (;;) {
-      const errors: NodeError[] = [];
-      for (const node of nodes) {
-        try {
-          if (!node.isChainChecked) await this.fetchCheckedStatus(node, signal);
-          const answer = await attempt(node);
-          this.#preferredIndex = this.nodes.indexOf(node);
-          return answer;
-        } catch (error) {
-          signal?.throwIfAborted();
-          errors.push(this.recordFailure(node, error));
-        }
-      }
-      const error = errors.reduce((best, next) =>
+      const result = await (isLongPoll || nodes.length === 1
+        ? this.#runPass(nodes, attempt, false, signal)
+        : runInScope(signal, (signal) => this.#runPass(nodes, attempt, true, signal)));
+      if ("answer" in result) return result.answer;
+      const error = result.reduce((best, next) =>
         rankError(next) > rankError(best) ? next : best,
       );
       if (!TRANSIENT_CODES.includes(error.code) || performance.now() >= deadlineMs) throw error;

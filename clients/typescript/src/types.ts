@@ -68,6 +68,8 @@ export interface StatementPage {
 
 export interface NodeStatus {
   chain_id: Hex;
+  genesis_time_ms: number;
+  time_ms: number;
   current_slot: number;
   slot_duration_ms: number;
   clock_offset_ms: number;

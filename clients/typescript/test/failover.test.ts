@@ -148,3 +148,30 @@ test("a receipt is awaited at a node that lags", async (context) => {
   );
   assert.equal((await client.fetchReceipt(signed.id)).id, signed.id);
 });
+
+test("an overdue answer or block is requested from other nodes", {
+  timeout: 60_000,
+}, async (context) => {
+  // No timeout ends within the test, so only a hedged request reaches the last node.
+  const startNodes = async (...handlers: RequestListener[]) => {
+    const urls = await Promise.all(handlers.map((handler) => startNode(context, handler)));
+    return new Client(urls, { requestTimeoutMs: 100_000, stallTimeoutMs: 100_000 });
+  };
+  const staySilent = () => {};
+  const startPaymentNodes = () =>
+    startNodes(staySilent, staySilent, (_, response) => sendStatus(response, "finalized"));
+  assert.equal((await (await startPaymentNodes()).getPaymentStatus(signed.id)).status, "finalized");
+  const startMs = performance.now();
+  assert.equal((await (await startPaymentNodes()).waitForPayment(signed.id)).status, "finalized");
+  // The mock's clock is at the start of a slot, so the next slot's middle is 6 s away.
+  assert(performance.now() - startMs >= 6_000);
+
+  const client = await startNodes(
+    (_, response) => response.write(formatEvent(1, { slot: 0 })),
+    staySilent,
+    (_, response) => response.write(formatEvent(2, { slot: 1 })),
+  );
+  for await (const block of client.followPayments(wallet.account, { fromHeight: 1 })) {
+    if (block.height === 2) break;
+  }
+});

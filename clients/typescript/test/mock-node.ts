@@ -9,6 +9,7 @@ import { Client, Wallet } from "../src/index.js";
 export const CHAIN_ID = "11".repeat(32);
 /** One hour ahead of slot 0. */
 const FAST_CLOCK = { current_slot: 900, slot_duration_ms: 4_000, clock_offset_ms: 3_600_000 };
+const PROGRESS = { time_ms: 0, genesis_time_ms: 0, sync_state: "ready", finalized: { height: 2 } };
 export const OPTIONS = { chainId: CHAIN_ID, retryDelayMs: 1, stallTimeoutMs: 300 };
 export const wallet = Wallet.deriveDevnet(0);
 export const signed = wallet.signPayment(CHAIN_ID, { recipient: wallet.account, amount: 1n }, 15);
@@ -20,7 +21,9 @@ export async function startNode(
 ) {
   const server = createServer((request, response) => {
     if (request.url === "/v1/status")
-      response.end(JSON.stringify({ chain_id: chainId, first_retained_height: 9, ...FAST_CLOCK }));
+      response.end(
+        JSON.stringify({ chain_id: chainId, first_retained_height: 9, ...FAST_CLOCK, ...PROGRESS }),
+      );
     else handleRequest(request, response);
   });
   context.after(() => server.close().closeAllConnections());
@@ -45,5 +48,5 @@ export function createRefusal(status: number, code: string): RequestListener {
 }
 
 export function formatEvent(height: number, fields = {}) {
-  return `event: finalized_block\nid: ${height}\ndata: ${JSON.stringify({ height, payments: [], ...fields })}\n\n`;
+  return `event: finalized_block\nid: ${height}\ndata: ${JSON.stringify({ height, slot: height, payments: [], ...fields })}\n\n`;
 }
