@@ -42,26 +42,35 @@ async function waitForSlotQuarter(quarter: number): Promise<void> {
 }
 
 let payments: SignedPayment[] = [];
-const methods: Record<string, () => Promise<SettlementResult[]>> = {
-  settlePayments: () => client.settlePayments(payments),
-  settlePayment: () => Promise.all(payments.map((signed) => client.settlePayment(signed))),
+const transfers = recipients.map((recipient) => ({ recipient, amount: 1n }));
+const methods = {
+  "signPayments and settlePayments": {
+    sign: () => client.signPayments(payer, transfers),
+    settle: () => client.settlePayments(payments),
+  },
+  "signPayment and settlePayment": {
+    sign: () => Promise.all(transfers.map((transfer) => client.signPayment(payer, transfer))),
+    settle: () => Promise.all(payments.map((signed) => client.settlePayment(signed))),
+  },
 };
-for (const [name, settle] of Object.entries(methods)) {
-  const durations: string[] = [];
-  let signingTime = "";
+const checkResults = (results: SettlementResult[]) =>
+  assert(results.every((result) => "status" in result && result.status === "finalized"));
+for (const [name, { sign, settle }] of Object.entries(methods)) {
+  const [durations, signingDurations]: [string[], string[]] = [[], []];
   for (const quarter of [0, 1, 2, 3]) {
-    signingTime = await measureSeconds(async () => {
-      payments = await Promise.all(
-        recipients.map((recipient) => client.signPayment(payer, { recipient, amount: 1n })),
-      );
-    });
     await waitForSlotQuarter(quarter);
-    const checkResults = (results: SettlementResult[]) =>
-      assert(results.every((result) => "status" in result && result.status === "finalized"));
-    durations.push(await measureSeconds(() => settle().then(checkResults)));
+    const duration = await measureSeconds(async () => {
+      signingDurations.push(
+        await measureSeconds(async () => {
+          payments = await sign();
+        }),
+      );
+      checkResults(await settle());
+    });
+    durations.push(duration);
   }
   console.log(
-    `TypeScript ${name}, ${PAYMENT_COUNT} payments: ${durations.join(", ")}; signing ${signingTime}`,
+    `TypeScript ${name}, ${PAYMENT_COUNT} payments: ${durations.join(", ")}; of that, signing: ${signingDurations.join(", ")}`,
   );
 }
 console.log(`TypeScript peak RSS: ${process.resourceUsage().maxRSS >> 10} MiB`);

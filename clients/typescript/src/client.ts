@@ -112,12 +112,27 @@ export class Client {
     transfer: Transfer,
     signal?: AbortSignal,
   ): Promise<SignedPayment> {
+    const [chainId, expirySlot] = await this.#chooseExpirySlot(signal);
+    return wallet.signPayment(chainId, transfer, expirySlot);
+  }
+
+  /** `signPayment` for each of `transfers`, but faster. Rejects if any one is invalid. */
+  async signPayments(
+    wallet: Wallet,
+    transfers: readonly Transfer[],
+    signal?: AbortSignal,
+  ): Promise<SignedPayment[]> {
+    const [chainId, expirySlot] = await this.#chooseExpirySlot(signal);
+    return wallet.signPayments(chainId, transfers, expirySlot);
+  }
+
+  async #chooseExpirySlot(signal?: AbortSignal): Promise<[chainId: Hex, expirySlot: number]> {
     const sample = this.#pool.lastStatus;
     const isRecent = sample && performance.now() - sample.timeMs < MAX_STATUS_AGE_MS;
     const status = isRecent ? sample.status : await this.getNodeStatus(signal);
     // A node with a wrong clock would otherwise give an expiry slot that all others refuse.
     const slot = status.current_slot - Math.trunc(status.clock_offset_ms / status.slot_duration_ms);
-    return wallet.signPayment(status.chain_id, transfer, slot + EXPIRY_SLOT_COUNT);
+    return [status.chain_id, slot + EXPIRY_SLOT_COUNT];
   }
 
   /**

@@ -34,10 +34,10 @@ export function encodeInteger(
   value: number | string | bigint,
   byteCount: 4 | 8,
 ): Uint8Array {
-  const [integer, bytes] = [parseInteger(name, value), new Uint8Array(8)];
+  const integer = parseInteger(name, value);
   if (integer >> BigInt(8 * byteCount) !== 0n) {
     throw new RangeError(`${name} is ${value}, expected less than 2^${8 * byteCount}`);
   }
-  new DataView(bytes.buffer).setBigUint64(0, integer, true);
-  return bytes.subarray(0, byteCount);
+  // A view would move the array off the heap, which costs more than this loop.
+  return new Uint8Array(byteCount).map((_, index) => Number((integer >> BigInt(8 * index)) & 255n));
 }

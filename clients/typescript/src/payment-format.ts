@@ -24,5 +24,5 @@ export function encodeMessage(chainId: Hex, payment: PaymentBody): Uint8Array {
 
 export function computeId(message: Uint8Array): Hex {
   const expirySlot = message.slice(-20, -16).reverse();
-  return bytesToHex(concatBytes(expirySlot, sha256(message).subarray(0, 28)));
+  return bytesToHex(concatBytes(expirySlot, sha256(message).slice(0, 28)));
 }

@@ -1,13 +1,39 @@
 // Wallet keys.
 
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { createSigningKey, isValidPublicKey } from "#platform";
+import {
+  bytesToHex,
+  concatBytes,
+  hexToBytes,
+  randomBytes,
+  utf8ToBytes,
+} from "@noble/hashes/utils.js";
+import { checkPublicKeys, createSigningKey } from "#platform";
 import { formatAddress, parseAccount } from "./account.js";
 import { encodeInteger, parseHex } from "./hex.js";
 import { computeId, encodeMessage } from "./payment-format.js";
 import type { SigningKey } from "./platform/portable.js";
-import type { Hex, SignedPayment, Transfer } from "./types.js";
+import type { Hex, PaymentBody, SignedPayment, Transfer } from "./types.js";
+
+interface UnsignedPayment {
+  body: PaymentBody;
+  message: Uint8Array;
+}
+
+function checkRecipients(payments: UnsignedPayment[]): void {
+  const index = checkPublicKeys(payments.map(({ body }) => hexToBytes(body.recipient))).indexOf(
+    false,
+  );
+  if (index >= 0) {
+    throw new RangeError(
+      `recipient is not a valid Ed25519 public key, so no wallet has it; look for a typo in ${payments[index]?.body.recipient}`,
+    );
+  }
+}
+
+function attachSignature({ body, message }: UnsignedPayment, signature: Uint8Array): SignedPayment {
+  return { id: computeId(message), payment: { ...body, signature: bytesToHex(signature) } };
+}
 
 export class Wallet {
   /** The public key. */
@@ -31,6 +57,31 @@ export class Wallet {
 
   /** Signs offline. `Client.signPayment` takes `chainId` and `expirySlot` from a node. */
   signPayment(chainId: Hex, transfer: Transfer, expirySlot: number): SignedPayment {
+    const unsigned = this.#preparePayment(chainId, transfer, expirySlot);
+    checkRecipients([unsigned]);
+    return attachSignature(unsigned, this.#key.signMessage(unsigned.message));
+  }
+
+  /** `signPayment` for each of `transfers`, but faster. Rejects if any one is invalid. */
+  async signPayments(
+    chainId: Hex,
+    transfers: readonly Transfer[],
+    expirySlot: number,
+  ): Promise<SignedPayment[]> {
+    const payments = transfers.map((transfer) =>
+      this.#preparePayment(chainId, transfer, expirySlot),
+    );
+    const signing = Promise.all(
+      payments.map(async (unsigned) =>
+        attachSignature(unsigned, await this.#key.signInBackground(unsigned.message)),
+      ),
+    );
+    // Other threads sign meanwhile.
+    checkRecipients(payments);
+    return signing;
+  }
+
+  #preparePayment(chainId: Hex, transfer: Transfer, expirySlot: number): UnsignedPayment {
     const { amount } = transfer;
     if (typeof amount !== "bigint" || amount < 1n || amount >= 2n ** 64n) {
       throw new RangeError(`amount is ${amount}, expected a bigint from 1 to 2^64 - 1`);
@@ -39,11 +90,6 @@ export class Wallet {
       throw new RangeError(`expirySlot is ${expirySlot}, expected an integer from 0 to 2^32 - 1`);
     }
     const recipient = parseAccount("recipient", transfer.recipient);
-    if (!isValidPublicKey(recipient)) {
-      throw new RangeError(
-        "recipient is not a valid Ed25519 public key, so no wallet has it; look for a typo",
-      );
-    }
     const reference = transfer.reference ?? bytesToHex(randomBytes(16));
     const body = {
       sender: this.account,
@@ -52,8 +98,6 @@ export class Wallet {
       expiry_slot: expirySlot,
       reference: bytesToHex(parseHex("reference", reference, 16)),
     };
-    const message = encodeMessage(chainId, body);
-    const signature = bytesToHex(this.#key.signMessage(message));
-    return { id: computeId(message), payment: { ...body, signature } };
+    return { body, message: encodeMessage(chainId, body) };
   }
 }

@@ -72,8 +72,8 @@ test("both platforms sign alike and accept the same public keys", () => {
       Buffer.from([0xed + y, ...Array(31).fill(0xff)]),
     );
   }
-  const validKeys = keys.filter(native.isValidPublicKey);
-  assert.deepEqual(validKeys, keys.filter(portable.isValidPublicKey));
+  const validKeys = native.checkPublicKeys(keys).filter(Boolean);
+  assert.deepEqual(native.checkPublicKeys(keys), portable.checkPublicKeys(keys));
   assert(validKeys.length > 10 && validKeys.length < 40, `${validKeys.length} keys are valid`);
 
   const [first, second] = [native, portable].map((platform) => {
@@ -81,4 +81,18 @@ test("both platforms sign alike and accept the same public keys", () => {
     return Buffer.concat([key.publicKey, key.signMessage(Uint8Array.of(1))]);
   });
   assert.deepEqual(first, second);
+});
+
+test("signing many payments equals signing each, and refuses any invalid recipient", async () => {
+  const transfers = [1, 2, 3].map((index) => ({
+    recipient: Wallet.deriveDevnet(index).address,
+    amount: 2n ** 64n - BigInt(index),
+    reference: "07".repeat(16),
+  }));
+  assert.deepEqual(
+    await wallet.signPayments(CHAIN_ID, transfers, 9),
+    transfers.map((item) => wallet.signPayment(CHAIN_ID, item, 9)),
+  );
+  const invalid = { recipient: "01".padEnd(64, "0"), amount: 1n };
+  await assert.rejects(wallet.signPayments(CHAIN_ID, [...transfers, invalid], 9), /typo in 0100/);
 });

@@ -3,11 +3,13 @@
 
 import { createPrivateKey, createPublicKey, diffieHellman, sign } from "node:crypto";
 import { readFile } from "node:fs/promises";
+import { promisify } from "node:util";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";
 import type { SigningKey } from "./portable.js";
 
 const { Fp, Fn } = ed25519.Point;
+const signOnThreadPool = promisify(sign);
 
 /** `algorithm` is the last byte of its object identifier (RFC 8410). */
 function importPrivateKey(algorithm: "6e" | "70", secret: Uint8Array) {
@@ -26,20 +28,28 @@ export function createSigningKey(seed: Uint8Array): SigningKey {
   return {
     publicKey: createPublicKey(key).export({ format: "der", type: "spki" }).subarray(-32),
     signMessage: (message) => sign(null, message, key),
+    signInBackground: (message) => signOnThreadPool(null, message, key),
   };
 }
 
-export function isValidPublicKey(key: Uint8Array): boolean {
-  const y = Fp.create(BigInt.asUintN(255, bytesToNumberLE(key)));
+/** Whether `u` is the Montgomery coordinate of a point of prime order. */
+function hasPrimeOrder(u: bigint): boolean {
+  const bytes = Buffer.from(u.toString(16).padStart(64, "0"), "hex").reverse();
+  const jwk = { kty: "OKP", crv: "X25519", x: bytes.toString("base64url") };
   try {
-    const u = Buffer.from(numberToBytesLE(Fp.div(Fp.add(1n, y), Fp.sub(1n, y)), 32));
-    const jwk = { kty: "OKP", crv: "X25519", x: u.toString("base64url") };
     const publicKey = createPublicKey({ key: jwk, format: "jwk" });
-    return diffieHellman({ privateKey: SUBGROUP_TEST_KEY, publicKey }).equals(u);
+    return diffieHellman({ privateKey: SUBGROUP_TEST_KEY, publicKey }).equals(bytes);
   } catch {
-    // The division and X25519 both refuse points of small order.
+    // X25519 refuses points of small order.
     return false;
   }
+}
+
+export function checkPublicKeys(keys: Uint8Array[]): boolean[] {
+  const coordinates = keys.map((key) => Fp.create(BigInt.asUintN(255, bytesToNumberLE(key))));
+  // One inversion serves all keys. The identity has no inverse, and gets the coordinate 0.
+  const inverses = Fp.invertBatch(coordinates.map((y) => Fp.sub(1n, y)));
+  return coordinates.map((y, index) => hasPrimeOrder(Fp.mul(1n + y, inverses[index] ?? 0n)));
 }
 
 /** The text of a UTF-8 file, or of a UTF-16 file with a byte order mark. */
