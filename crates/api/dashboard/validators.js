@@ -62,7 +62,9 @@ function renderValidators(validators) {
   const sets = [last?.previous_set, current, pending?.next_set].map(
     (set) => new Map(set?.nodes.map((member) => [member.node, member])),
   );
-  const rows = [...new Map(sets.flatMap((set) => [...set])).values()].map(({ node, name }) => {
+  const members = [...new Map(sets.flatMap((set) => [...set])).values()];
+  members.sort((left, right) => left.node - right.node);
+  const rows = members.map(({ node, name }) => {
     const [previous, member, next] = sets.map((set) => set.get(node));
     const nextWeight = pending && next ? `: ${describeWeight(next, pending.next_set)}` : "";
     return createRow("td", [

@@ -83,6 +83,8 @@ pub trait Backend: Send + Sync + 'static {
     fn get_account(&self, key: &AccountKey) -> ApiResult<AccountResponse>;
     /// The header of a finalized block.
     fn read_header(&self, height: Height) -> ApiResult<BlockHeader>;
+    /// A finalized block, if it is one of the last few.
+    fn get_recent_block(&self, height: Height) -> Option<FinalizedBlock>;
     /// A finalized block.
     fn read_block(&self, height: Height) -> ApiResult<FinalizedBlock>;
 

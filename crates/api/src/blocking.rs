@@ -84,16 +84,15 @@ impl FairQueue {
         Ok((client_queue.acquire_units(1).await?, client_queue))
     }
 
-    /// Runs `read`, which must not wait for the disk, on the calling thread in the turn of `client`.
-    pub(crate) async fn run_inline<T>(
+    /// [`FairQueue::admit_client`] for work on the calling thread.
+    pub(crate) async fn wait_for_turn(
         &self,
         client: IpAddr,
-        read: impl FnOnce() -> ApiResult<T>,
-    ) -> ApiResult<T> {
-        let _permit = self.admit_client(client).await?;
+    ) -> ApiResult<(OwnedSemaphorePermit, Arc<ReadQueue>)> {
+        let permit = self.admit_client(client).await?;
         // Moves the client's backlog from the run queue, which all clients share, to its own queue.
         tokio::task::yield_now().await;
-        read()
+        Ok(permit)
     }
 
     fn get_client_queue(&self, client: IpAddr) -> Arc<ReadQueue> {

@@ -8,9 +8,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::CorsOrigin;
+use crate::{CorsOrigin, TrustedProxy};
 
-/// The address and the limits of the HTTP server. A client is one IP address.
+/// The address and the limits of the HTTP server. A client is one IPv4 address or IPv6 /64.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
@@ -19,6 +19,8 @@ pub struct ApiConfig {
     /// The origins whose pages may call the API. There are none by default, because a page in an
     /// operator's browser could otherwise read a node on a private address.
     pub cors_origins: Vec<CorsOrigin>,
+    /// The proxies whose `X-Forwarded-For` header names the client.
+    pub trusted_proxies: Vec<TrustedProxy>,
     /// Whether to keep the index for account statements. By default only an observer does, because
     /// its compaction competes with a validator's fsyncs. See `journal/account-index.md`.
     pub account_index: Option<bool>,
@@ -26,7 +28,7 @@ pub struct ApiConfig {
     pub max_threads: NonZeroU32,
     /// Open connections of all clients.
     pub max_connections: NonZeroU32,
-    /// Open connections of one client.
+    /// Open connections of one client that is no trusted proxy.
     pub max_connections_per_client: NonZeroU32,
     /// Open event streams of all clients.
     pub max_event_streams: u32,
@@ -49,6 +51,7 @@ impl Default for ApiConfig {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 8100).into(),
             cors_origins: Vec::new(),
+            trusted_proxies: Vec::new(),
             account_index: None,
             max_threads: to_nonzero(4),
             max_connections: to_nonzero(16_384),

@@ -1,17 +1,13 @@
 //! Cross-origin access for browsers. It wraps the limits as well as the router, so that a page can
 //! read a 413 or a 429, which it would otherwise have to treat as a lost response.
 
-use axum::{
-    http::{HeaderName, HeaderValue, Method, Request, StatusCode, Uri, header},
-    response::{IntoResponse, Response},
-};
-use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
-const PREFLIGHT_HEADERS: [(HeaderName, &str); 3] = [
-    (header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST"),
-    (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, last-event-id"),
-    (header::ACCESS_CONTROL_MAX_AGE, "7200"),
-];
+use axum::http::{HeaderName, Method, Uri, header};
+use serde::{Deserialize, Serialize};
+use tower_http::cors::{AllowOrigin, CorsLayer};
+
+const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7_200);
 
 /// `*`, or an origin in the form that browsers send, such as `https://shop.example`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,28 +30,20 @@ impl TryFrom<String> for CorsOrigin {
     }
 }
 
-/// Answers the preflight request of an allowed origin, and passes any other to `handle_request`.
-pub(crate) async fn apply_cors<B, F: Future<Output = Response>>(
-    allowed_origins: &[CorsOrigin],
-    request: Request<B>,
-    handle_request: impl FnOnce(Request<B>) -> F,
-) -> Response {
-    let origin = (request.headers().get(header::ORIGIN).cloned()).filter(|origin| {
-        allowed_origins.iter().any(|allowed| allowed.0 == "*" || allowed.0 == *origin)
-    });
-    let mut response = if origin.is_some() && request.method() == Method::OPTIONS {
-        (StatusCode::NO_CONTENT, PREFLIGHT_HEADERS).into_response()
-    } else {
-        handle_request(request).await
-    };
-    let headers = response.headers_mut();
-    if !allowed_origins.is_empty() {
-        headers.insert(header::VARY, header::ORIGIN.into());
-    }
-    if let Some(origin) = origin {
-        headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-        headers
-            .insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from(header::RETRY_AFTER));
-    }
-    response
+/// `None` without `origins`.
+pub(crate) fn build_cors_layer(origins: &[CorsOrigin]) -> Option<CorsLayer> {
+    let origins = Some(origins.to_vec()).filter(|origins| !origins.is_empty())?;
+    let layer = CorsLayer::new()
+        .allow_origin(AllowOrigin::predicate(move |origin, _| {
+            origins.iter().any(|allowed| allowed.0 == "*" || allowed.0 == *origin)
+        }))
+        .allow_methods([Method::GET, Method::POST])
+        .allow_headers([
+            header::AUTHORIZATION,
+            header::CONTENT_TYPE,
+            HeaderName::from_static("last-event-id"),
+        ])
+        .expose_headers([header::RETRY_AFTER])
+        .vary([header::ORIGIN]);
+    Some(layer.max_age(PREFLIGHT_MAX_AGE))
 }

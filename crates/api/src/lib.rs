@@ -2,14 +2,16 @@
 //! and the dashboard.
 //!
 //! [`ApiServer`] runs on its own threads and reaches the node only through [`Backend`], so HTTP
-//! load never runs on a consensus thread. A request passes `connection` (socket limits), `limits`
-//! (body size and rate) and then a handler in `routes`.
+//! load never runs on a consensus thread. A request passes `connection` (socket limits), `request`
+//! (the limits of its client) and then a handler in `routes`.
 
+mod acceptor;
 mod backend;
 mod block_cache;
 mod block_json;
 mod block_reader;
 mod blocking;
+mod client_address;
 mod config;
 mod connection;
 mod connection_table;
@@ -17,11 +19,14 @@ mod cors;
 mod diagnosis;
 mod error;
 mod handover_json;
+mod json_body;
 mod latency;
 mod limits;
 mod memory;
 mod metrics;
 mod parameters;
+mod quota;
+mod request;
 mod routes;
 mod samples;
 mod server;
@@ -30,9 +35,11 @@ mod staleness;
 mod state;
 mod streaming;
 mod sync_stall;
+mod waits;
 mod workers;
 
 pub use backend::{Admission, Backend, FinalizedBlock};
+pub use client_address::TrustedProxy;
 pub use config::ApiConfig;
 pub use cors::CorsOrigin;
 pub use error::{ApiError, ApiResult, Undecided};

@@ -1,6 +1,6 @@
-//! The limits that apply to every route: connections, request rate and request bodies.
+//! The limits that apply to every route: request rate, open requests and request bodies.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{net::IpAddr, num::NonZeroU32, sync::Arc};
 
 use axum::body::Body;
 use bytes::Bytes;
@@ -8,13 +8,14 @@ use futures_util::StreamExt;
 use governor::{DefaultKeyedRateLimiter, Quota};
 use hyper::body::Body as _;
 use slotfin_types::api::ErrorCode;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, Semaphore};
 
 use crate::{
     ApiConfig, ApiError, ApiResult,
     config::to_duration,
-    connection_table::{ConnectionPermit, ConnectionTable},
-    memory::MemoryLimits,
+    connection_table::ConnectionTable,
+    memory::{CONNECTION_BYTES, MemoryLimits, attach_guard},
+    quota::{FairQuota, Lease},
 };
 
 /// The largest body of a batch. 1,000 payments take about 400 KB.
@@ -24,19 +25,18 @@ const MAX_CHANGE_BODY_BYTES: usize = 16 << 20;
 /// The largest body of a single payment. Bodies up to this size are bounded by the connection
 /// limit alone, so that batches cannot crowd them out.
 pub(crate) const MAX_PAYMENT_BODY_BYTES: usize = 8 << 10;
-
-/// A request body. It counts toward the memory for bodies until it is dropped.
-#[derive(Default)]
-pub(crate) struct BufferedBody<'a> {
-    pub(crate) bytes: Bytes,
-    _permit: Option<[SemaphorePermit<'a>; 2]>,
-}
+/// The rate of large bodies that uses up a client's request rate.
+const CLIENT_BODY_BYTES_PER_SECOND: u64 = 64 << 20;
+/// An awaited id, in its request and in the index.
+const AWAITED_ID_BYTES: usize = 112;
 
 pub(crate) struct Limits {
     config: ApiConfig,
-    connections: ConnectionTable,
+    memory: MemoryLimits,
+    pub(crate) connections: ConnectionTable,
     request_rates: DefaultKeyedRateLimiter<IpAddr>,
-    body_bytes: Semaphore,
+    requests: FairQuota,
+    bodies: FairQuota,
     /// The unused bytes for large response chunks and large request heads.
     pub(crate) buffer_quota: Arc<Semaphore>,
 }
@@ -47,98 +47,134 @@ impl Limits {
         let memory = MemoryLimits::new(config.memory_bytes);
         Self {
             config: config.clone(),
+            memory,
             connections: ConnectionTable::new(config),
             request_rates: DefaultKeyedRateLimiter::keyed(quota),
-            body_bytes: Semaphore::new(memory.body_bytes),
+            requests: FairQuota::default(),
+            bodies: FairQuota::default(),
             buffer_quota: Arc::new(Semaphore::new(memory.buffer_bytes)),
         }
     }
 
-    pub(crate) fn admit_connection(&self, client: IpAddr) -> ApiResult<ConnectionPermit> {
-        self.connections.admit_connection(client)
-    }
-
-    pub(crate) fn get_connection_count(&self) -> u32 {
-        self.connections.get_connection_count()
-    }
-
     pub(crate) fn get_buffered_body_bytes(&self) -> usize {
-        MemoryLimits::new(self.config.memory_bytes).body_bytes - self.body_bytes.available_permits()
+        self.bodies.get_used_bytes()
     }
 
-    pub(crate) fn check_request_rate(&self, client: IpAddr) -> ApiResult<()> {
-        self.request_rates.check_key(&client).map_err(|_| {
-            let max_rate = self.config.max_requests_per_second_per_client;
-            let message = format!(
-                "client {client} exceeds api.max_requests_per_second_per_client ({max_rate})"
-            );
-            ApiError::new(ErrorCode::Overloaded, message)
-        })
+    pub(crate) fn get_request_bytes(&self) -> usize {
+        self.requests.get_used_bytes()
+    }
+
+    /// Leases memory that connections do not use, and the reserve too if `may_use_reserve`.
+    pub(crate) fn lease_request_memory(
+        &self,
+        client: IpAddr,
+        byte_count: usize,
+        may_use_reserve: bool,
+        eviction_signal: &Arc<Notify>,
+    ) -> ApiResult<Lease> {
+        let connection_bytes = self.connections.get_connection_count() as usize * CONNECTION_BYTES;
+        let reserve_bytes = if may_use_reserve { self.memory.reserve_bytes } else { 0 };
+        let capacity_bytes = self.memory.request_bytes - connection_bytes + reserve_bytes;
+        (self.requests.acquire_lease(client, byte_count, capacity_bytes, Some(eviction_signal)))
+            .ok_or_else(|| create_memory_refusal(client))
+    }
+
+    /// A request's own memory covers one id.
+    pub(crate) fn lease_wait_memory(
+        &self,
+        client: IpAddr,
+        id_count: usize,
+        eviction_signal: &Arc<Notify>,
+    ) -> ApiResult<Option<Lease>> {
+        let lease = || {
+            self.lease_request_memory(client, id_count * AWAITED_ID_BYTES, false, eviction_signal)
+        };
+        (id_count > 1).then(lease).transpose()
+    }
+
+    /// Counts a request, which counts as several if it has many `body_bytes`.
+    pub(crate) fn check_request_rate(&self, client: IpAddr, body_bytes: usize) -> ApiResult<()> {
+        let max_rate = self.config.max_requests_per_second_per_client;
+        let weight = u64::from(max_rate.get()) * body_bytes as u64 / CLIENT_BODY_BYTES_PER_SECOND;
+        let weight = NonZeroU32::new(weight as u32).unwrap_or(NonZeroU32::MIN);
+        if let Ok(Ok(())) = self.request_rates.check_key_n(&client, weight) {
+            return Ok(());
+        }
+        let message = format!(
+            "client {client} exceeds api.max_requests_per_second_per_client ({max_rate}), or \
+             {CLIENT_BODY_BYTES_PER_SECOND} body bytes a second"
+        );
+        Err(ApiError::new(ErrorCode::Overloaded, message))
     }
 
     pub(crate) fn remove_idle_clients(&self) {
         self.request_rates.retain_recent();
     }
 
-    /// Reads a whole body, within the limits on its size, its time and the memory of all bodies.
-    pub(crate) async fn read_body<'a>(
-        &'a self,
-        connection: &'a ConnectionPermit,
+    /// Reads a whole body, within the limits on its size, its time, the client's rate and the memory
+    /// of all bodies, toward which it counts until it is dropped.
+    pub(crate) async fn read_body(
+        &self,
+        client: IpAddr,
         path: &str,
         body: Body,
-    ) -> ApiResult<BufferedBody<'a>> {
+    ) -> ApiResult<Bytes> {
         if body.is_end_stream() {
-            return Ok(BufferedBody::default());
+            return Ok(Bytes::new());
         }
         let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
         let max_bytes = if path == "/v1/changes" { MAX_CHANGE_BODY_BYTES } else { MAX_BODY_BYTES };
         check_body_size(declared_bytes, max_bytes)?;
         let timeout_ms = self.config.body_timeout_ms;
-        let buffered = self.buffer_chunks(connection, body, declared_bytes, max_bytes);
+        let buffered = self.buffer_chunks(client, body, declared_bytes, max_bytes);
         tokio::time::timeout(to_duration(timeout_ms), buffered).await.map_err(|_| {
             let message = format!("body did not arrive within api.body_timeout_ms ({timeout_ms})");
             ApiError::new(ErrorCode::RequestTimeout, message)
         })?
     }
 
-    async fn buffer_chunks<'a>(
-        &'a self,
-        connection: &'a ConnectionPermit,
+    async fn buffer_chunks(
+        &self,
+        client: IpAddr,
         body: Body,
         declared_bytes: usize,
         max_bytes: usize,
-    ) -> ApiResult<BufferedBody<'a>> {
-        let (mut chunks, mut bytes, mut permit) = (body.into_data_stream(), Vec::new(), None);
+    ) -> ApiResult<Bytes> {
+        let (mut chunks, mut bytes, mut lease) = (body.into_data_stream(), Vec::new(), None);
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|cause| {
                 ApiError::new(ErrorCode::Malformed, format!("body is incomplete: {cause}"))
             })?;
             let byte_count = bytes.len() + chunk.len();
             check_body_size(byte_count, max_bytes)?;
-            if byte_count > MAX_PAYMENT_BODY_BYTES && permit.is_none() {
+            if byte_count > MAX_PAYMENT_BODY_BYTES && lease.is_none() {
                 // A chunked body declares no length.
                 let reserved_bytes = if declared_bytes == 0 { max_bytes } else { declared_bytes };
-                permit = Some([
-                    reserve_body_bytes(&connection.body_quota, "this client", reserved_bytes)?,
-                    reserve_body_bytes(&self.body_bytes, "all clients", reserved_bytes)?,
-                ]);
+                lease = Some(self.lease_body_memory(client, reserved_bytes)?);
                 bytes.reserve(declared_bytes.saturating_sub(bytes.len()));
             }
             bytes.extend_from_slice(&chunk);
         }
-        Ok(BufferedBody { bytes: bytes.into(), _permit: permit })
+        Ok(if lease.is_some() { attach_guard(bytes, lease) } else { bytes.into() })
+    }
+
+    fn lease_body_memory(&self, client: IpAddr, byte_count: usize) -> ApiResult<Lease> {
+        self.check_request_rate(client, byte_count)?;
+        self.bodies.acquire_lease(client, byte_count, self.memory.body_bytes, None).ok_or_else(
+            || {
+                let message = format!(
+                    "body of {byte_count} bytes exceeds the free buffer of client {client}"
+                );
+                ApiError::new(ErrorCode::Overloaded, message)
+            },
+        )
     }
 }
 
-fn reserve_body_bytes<'a>(
-    quota: &'a Semaphore,
-    owner: &str,
-    byte_count: usize,
-) -> ApiResult<SemaphorePermit<'a>> {
-    quota.try_acquire_many(byte_count as u32).map_err(|_| {
-        let message = format!("body of {byte_count} bytes exceeds the free buffer of {owner}");
-        ApiError::new(ErrorCode::Overloaded, message)
-    })
+pub(crate) fn create_memory_refusal(client: IpAddr) -> ApiError {
+    let message =
+        format!("the open requests of client {client} exceed its share of memory.budget_mib");
+    ApiError::new(ErrorCode::Overloaded, message)
 }
 
 pub(crate) fn check_body_size(byte_count: usize, max_bytes: usize) -> ApiResult<()> {
@@ -156,17 +192,25 @@ mod tests {
     #[tokio::test]
     async fn one_client_cannot_hold_all_body_memory() {
         let (limits, bytes) = (Limits::new(&ApiConfig::default()), Bytes::from(vec![0; 1 << 20]));
-        let connections =
-            [1, 1, 2].map(|host| limits.admit_connection([127, 0, 0, host].into()).unwrap());
         let mut bodies = Vec::new();
-        for (connection, expected_count) in connections.iter().zip([48, 48, 64]) {
-            while let Ok(body) = limits.read_body(connection, "/", bytes.clone().into()).await {
+        for (host, expected_count) in [(1, 48), (1, 48), (2, 64)] {
+            let client = [127, 0, 0, host].into();
+            while let Ok(body) = limits.read_body(client, "/", bytes.clone().into()).await {
                 bodies.push(body);
             }
             assert_eq!(bodies.len(), expected_count);
         }
         drop(bodies);
-        drop(connections);
-        assert_eq!(limits.connections.get_client_count(), 0);
+        assert_eq!(limits.get_buffered_body_bytes(), 0);
+    }
+
+    #[test]
+    fn large_bodies_use_up_the_rate_of_their_own_client() {
+        let limits = Limits::new(&ApiConfig::default());
+        let is_admitted =
+            |host| limits.check_request_rate([10, 0, 0, host].into(), 16 << 20).is_ok();
+        assert!((0..4).all(|_| is_admitted(1)));
+        assert!(!(0..1_000).all(|_| is_admitted(1)));
+        assert!(is_admitted(2));
     }
 }

@@ -1,13 +1,19 @@
 //! Divides the server's memory between its uses, so that none can starve another.
 
+use bytes::Bytes;
+
 /// The buffers and tasks of one connection, with one small request body or response chunk.
-const CONNECTION_BYTES: usize = 32 << 10;
+pub(crate) const CONNECTION_BYTES: usize = 32 << 10;
 /// More memory for request bodies or for response chunks would not raise throughput.
 const MAX_BUFFER_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy)]
 pub(crate) struct MemoryLimits {
     pub(crate) connection_count: u32,
+    /// For connections, the requests that share one, and awaited ids.
+    pub(crate) request_bytes: usize,
+    /// Beyond `request_bytes`, for responses and for monitoring.
+    pub(crate) reserve_bytes: usize,
     /// For the bodies of batches.
     pub(crate) body_bytes: usize,
     /// For large response chunks and large request heads.
@@ -22,9 +28,25 @@ impl MemoryLimits {
         let connection_count = 10 * sixteenth_bytes / CONNECTION_BYTES;
         Self {
             connection_count: connection_count.try_into().unwrap_or(u32::MAX),
+            request_bytes: 21 * sixteenth_bytes / 2,
+            reserve_bytes: sixteenth_bytes / 2,
             body_bytes: (2 * sixteenth_bytes).min(MAX_BUFFER_BYTES),
             buffer_bytes: sixteenth_bytes.min(MAX_BUFFER_BYTES),
-            block_bytes: 3 * sixteenth_bytes,
+            block_bytes: 2 * sixteenth_bytes,
         }
     }
+}
+
+/// `data` as [`Bytes`] that hold `guard` until their last clone is dropped.
+pub(crate) fn attach_guard(
+    data: impl AsRef<[u8]> + Send + 'static,
+    guard: impl Send + 'static,
+) -> Bytes {
+    struct Guarded<D, G>(D, G);
+    impl<D: AsRef<[u8]>, G> AsRef<[u8]> for Guarded<D, G> {
+        fn as_ref(&self) -> &[u8] {
+            self.0.as_ref()
+        }
+    }
+    Bytes::from_owner(Guarded(data, guard))
 }

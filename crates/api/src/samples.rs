@@ -54,9 +54,19 @@ fn collect_node_samples(state: &ApiState, status: &StatusResponse) -> Vec<Sample
         Sample::new(
             "slotfin_http_connections",
             "Open HTTP connections",
-            state.limits.get_connection_count().into(),
+            state.limits.connections.get_connection_count().into(),
         ),
         Sample::new("slotfin_http_event_streams", "Open event streams", stream_count as u64),
+        Sample::new(
+            "slotfin_http_waits",
+            "Requests that wait for payments",
+            state.waits.get_wait_count() as u64,
+        ),
+        Sample::new(
+            "slotfin_http_request_bytes",
+            "Memory of open HTTP/2 requests and of awaited ids",
+            state.limits.get_request_bytes() as u64,
+        ),
         Sample::new("slotfin_http_buffered_body_bytes", "Bytes of batches in progress", body_bytes),
     ]
 }

@@ -6,10 +6,11 @@ use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 
 use crate::{
     ApiConfig, Backend,
-    connection::accept_connections,
+    acceptor::accept_connections,
     diagnosis::log_diagnoses,
     latency::observe_latencies,
     state::{ApiState, SharedState},
+    waits::wake_waits,
     workers::{ThreadHooks, start_worker},
 };
 
@@ -80,6 +81,7 @@ async fn run_server(state: SharedState, listener: TcpListener, workers: Vec<Hand
         _ = is_stopping.wait_for(|is_stopping| *is_stopping) => {}
         () = accept_connections(&state, listener, &workers) => {}
         () = state.publish_changes() => {}
+        () = wake_waits(&state) => {}
         () = observe_latencies(&state) => {}
         () = log_diagnoses(&state) => {}
         () = remove_idle_clients => {}

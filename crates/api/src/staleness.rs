@@ -8,7 +8,7 @@ use slotfin_types::{Slot, Timing};
 /// The largest clock lag that the protocol promises with a connected quorum.
 const MAX_CLOCK_LAG_SLOTS: u64 = 3;
 /// Measured in monotonic time, so it also applies when the clock has stepped back.
-const MAX_SLOTS_WITHOUT_FINALITY: u64 = 4;
+const MAX_SLOTS_WITHOUT_FINALITY: u32 = 4;
 
 /// Why a node is stale.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,7 +20,9 @@ pub(crate) enum Staleness {
 }
 
 pub(crate) struct StalenessMonitor {
-    timeout: Duration,
+    slot_duration: Duration,
+    /// Since when the node reaches no quorum.
+    isolation_start: Mutex<Option<Instant>>,
     /// The slot of the last finalized checkpoint, and when it was first observed.
     last_finality: Mutex<(Slot, Instant)>,
 }
@@ -28,7 +30,8 @@ pub(crate) struct StalenessMonitor {
 impl StalenessMonitor {
     pub(crate) fn new(timing: Timing, now: Instant) -> Self {
         Self {
-            timeout: Duration::from_millis(MAX_SLOTS_WITHOUT_FINALITY * timing.slot_ms()),
+            slot_duration: Duration::from_millis(timing.slot_ms()),
+            isolation_start: Mutex::default(),
             last_finality: Mutex::new((Slot(0), now)),
         }
     }
@@ -48,13 +51,46 @@ impl StalenessMonitor {
         if clock_lag > MAX_CLOCK_LAG_SLOTS {
             return Some(Staleness::ClockLag(clock_lag));
         }
-        (elapsed >= self.timeout).then_some(Staleness::NoProgress(elapsed))
+        (elapsed >= MAX_SLOTS_WITHOUT_FINALITY * self.slot_duration)
+            .then_some(Staleness::NoProgress(elapsed))
+    }
+
+    /// Whether the node has reached no quorum for a slot, and a block is overdue: an observer with few
+    /// peers still finalizes. It must also be called periodically.
+    pub(crate) fn detect_isolation(&self, is_quorum_reachable: bool, now: Instant) -> bool {
+        let mut start = self.isolation_start.lock();
+        *start = (!is_quorum_reachable).then(|| start.unwrap_or(now));
+        start.is_some_and(|start| now - start >= self.slot_duration)
+            && now - self.last_finality.lock().1 >= self.slot_duration * 5 / 4
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_is_isolated_after_a_slot_without_a_quorum_unless_it_finalizes() {
+        let start = Instant::now();
+        let monitor = StalenessMonitor::new(Timing::DEFAULT, start);
+        for (elapsed_ms, slot, is_quorum_reachable, expected) in [
+            (2_000, 0, false, false),
+            (5_999, 0, false, false),
+            (6_000, 0, false, true),
+            (7_000, 1, false, false),
+            (12_000, 1, false, true),
+            (12_001, 1, true, false),
+            (13_000, 1, false, false),
+        ] {
+            let now = start + Duration::from_millis(elapsed_ms);
+            monitor.detect_staleness(Slot(slot), Slot(slot), now);
+            assert_eq!(
+                monitor.detect_isolation(is_quorum_reachable, now),
+                expected,
+                "{elapsed_ms}"
+            );
+        }
+    }
 
     #[test]
     fn a_clock_that_stepped_back_does_not_hide_four_slots_without_finality() {

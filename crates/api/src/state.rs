@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, watch};
 use crate::{
     ApiConfig, ApiError, ApiResult, Backend,
     block_cache::BlockCache,
-    blocking::{FairQueue, ReadQueue},
+    blocking::FairQueue,
     handover_json::HandoverJson,
     latency::LatencySampler,
     limits::Limits,
@@ -25,6 +25,7 @@ use crate::{
     metrics::Metrics,
     staleness::{Staleness, StalenessMonitor},
     sync_stall::SyncStallMonitor,
+    waits::WaitIndex,
 };
 
 const MAX_CONCURRENT_LOOKUPS: usize = 8;
@@ -34,6 +35,8 @@ const MAX_CONCURRENT_INLINE_RECEIPTS: usize = 128;
 /// Each of these hashes a whole block.
 const MAX_CONCURRENT_UNCACHED_RECEIPTS: usize = 2;
 const MAX_CONCURRENT_STATEMENTS: usize = 4;
+/// For each client.
+const MAX_CONCURRENT_STATUS_BATCHES: usize = 2;
 const STALENESS_POLL_PERIOD: Duration = Duration::from_millis(100);
 
 pub(crate) type SharedState = Arc<ApiState>;
@@ -47,10 +50,12 @@ pub(crate) struct ApiState {
     pub(crate) receipts: FairQueue,
     pub(crate) inline_receipts: FairQueue,
     pub(crate) uncached_receipts: FairQueue,
+    pub(crate) waits: WaitIndex,
+    pub(crate) status_batches: FairQueue,
     pub(crate) statements: FairQueue,
     pub(crate) change_submissions: FairQueue,
     pub(crate) handovers: HandoverJson,
-    pub(crate) scrapes: ReadQueue,
+    pub(crate) scrapes: FairQueue,
     pub(crate) stream_permits: Arc<Semaphore>,
     pub(crate) limits: Limits,
     pub(crate) metrics: Metrics,
@@ -73,10 +78,12 @@ impl ApiState {
                 "receipts of old blocks",
                 MAX_CONCURRENT_UNCACHED_RECEIPTS,
             ),
+            waits: WaitIndex::default(),
+            status_batches: FairQueue::new("batches of statuses", MAX_CONCURRENT_STATUS_BATCHES),
             statements: FairQueue::new("statements", MAX_CONCURRENT_STATEMENTS),
             change_submissions: FairQueue::new("changes", 1),
             handovers: HandoverJson::new(backend.get_sets().clone()),
-            scrapes: ReadQueue::new("metrics scrapes", 1),
+            scrapes: FairQueue::new("metrics scrapes", 1),
             stream_permits: Arc::new(Semaphore::new(config.max_event_streams as usize)),
             limits: Limits::new(&config),
             metrics: Metrics::new(backend.get_time_ms())?,
@@ -128,11 +135,21 @@ impl ApiState {
         })
     }
 
+    /// Refuses with 503 if another node is more likely to end a wait.
+    pub(crate) fn check_quorum(&self) -> ApiResult<()> {
+        let is_quorum_reachable = self.status.borrow().is_quorum_reachable;
+        if !self.staleness.detect_isolation(is_quorum_reachable, Instant::now()) {
+            return Ok(());
+        }
+        let message = "the node has reached no quorum for a slot, so wait at another";
+        Err(ApiError::new(ErrorCode::NoFinality, message.to_owned()))
+    }
+
     pub(crate) fn get_tip(&self) -> BlockHeader {
         *self.backend.subscribe_tip().borrow()
     }
 
-    /// Fires when the tip or the result of `check_current` changes. Subscribe before the check.
+    /// Fires when the tip or the result of a `check_*` method changes. Subscribe before the check.
     pub(crate) fn subscribe_changes(&self) -> watch::Receiver<()> {
         self.changes.subscribe()
     }
@@ -144,9 +161,10 @@ impl ApiState {
         loop {
             let sync_state = status.borrow_and_update().sync_state;
             let mut tip = self.backend.subscribe_tip();
-            let was_stale = self.detect_staleness().is_some();
+            let get_condition = || (self.detect_staleness().is_some(), self.check_quorum().is_ok());
+            let condition = get_condition();
             let wait_for_staleness_change = async {
-                while self.detect_staleness().is_some() == was_stale {
+                while get_condition() == condition {
                     tokio::time::sleep(STALENESS_POLL_PERIOD).await;
                 }
             };
@@ -165,6 +183,7 @@ impl ApiState {
     /// Ends streams and waits, and refuses further data requests.
     pub(crate) fn begin_shutdown(&self) {
         self.is_stopping.send_replace(true);
+        self.waits.wake_all();
         self.changes.send_replace(());
     }
 

@@ -10,13 +10,13 @@ use bytes::Bytes;
 use futures_util::{StreamExt, future::ready, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::{config::to_duration, state::ApiState};
+use crate::{config::to_duration, memory::attach_guard, state::ApiState};
 
 /// The size of a chunk while the server's shared buffer has capacity.
 const LARGE_CHUNK_BYTES: usize = 96 << 10;
 /// The size of a chunk otherwise. It is part of the connection's own memory, so stalled clients
 /// cannot stop another client's response.
-const SMALL_CHUNK_BYTES: usize = 8 << 10;
+pub(crate) const SMALL_CHUNK_BYTES: usize = 8 << 10;
 /// A body's unwritten chunks are at most this many large ones, or one small one.
 const WINDOW_CHUNK_COUNT: u32 = 4;
 
@@ -29,17 +29,6 @@ pub(crate) struct ChunkPermit {
 impl ChunkPermit {
     pub(crate) fn get_capacity_bytes(&self) -> usize {
         if self.buffer_permit.is_some() { LARGE_CHUNK_BYTES } else { SMALL_CHUNK_BYTES }
-    }
-}
-
-struct Chunk {
-    text: String,
-    _permit: ChunkPermit,
-}
-
-impl AsRef<[u8]> for Chunk {
-    fn as_ref(&self) -> &[u8] {
-        self.text.as_bytes()
     }
 }
 
@@ -67,7 +56,7 @@ impl BodySender {
     }
 
     pub(crate) fn send_chunk(&self, text: String, permit: ChunkPermit) -> io::Result<()> {
-        let chunk = Bytes::from_owner(Chunk { text, _permit: permit });
+        let chunk = attach_guard(text, permit);
         Ok(self.chunks.send(chunk).map_err(|_| io::ErrorKind::BrokenPipe)?)
     }
 

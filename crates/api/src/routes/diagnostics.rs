@@ -1,6 +1,8 @@
 //! The routes for operators. All are answered while the node is not ready, too.
 
-use axum::{Json, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use std::net::IpAddr;
+
+use axum::{Extension, Json, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use serde::Serialize;
 use slotfin_aggregation::AggregationReport;
 use slotfin_replica::{Equivocation, PeerReport, SlotRecord};
@@ -65,10 +67,14 @@ pub(super) struct EvidenceResponse {
 /// Prometheus metrics.
 #[utoipa::path(get, path = "/metrics", tag = "node",
     responses((status = 200, description = "The text exposition format.", body = String)))]
-pub(super) async fn get_metrics(State(state): State<SharedState>) -> ApiResult<impl IntoResponse> {
+pub(super) async fn get_metrics(
+    State(state): State<SharedState>,
+    Extension(client): Extension<IpAddr>,
+) -> ApiResult<impl IntoResponse> {
     let scraped = state.clone();
     let encode = move || Ok(scraped.metrics.encode_text(collect_samples(&scraped)));
-    let text = state.scrapes.run_read(encode).await?.expect("metric names are valid and distinct");
+    let text =
+        state.scrapes.run_read(client, encode).await?.expect("metric names are valid and distinct");
     Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
 }
 

@@ -1,6 +1,6 @@
 //! The statuses and the receipts of payments.
 
-use std::{net::IpAddr, ops::ControlFlow, time::Duration};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json,
@@ -20,11 +20,13 @@ use utoipa::{
 
 use super::{
     DataRouteErrors,
-    submission::{check_batch_size, convert_to_item, parse_body},
+    submission::{check_batch_size, convert_to_item},
 };
 use crate::{
     ApiError, ApiResult,
     block_cache::LIVE_BLOCK_COUNT,
+    json_body::{MAX_SPECIAL_BYTES, parse_body},
+    limits::create_memory_refusal,
     parameters::{PathSegment, QueryParameters},
     state::{ApiState, SharedState},
 };
@@ -46,28 +48,69 @@ impl PartialSchema for WaitMs {
 
 impl ToSchema for WaitMs {}
 
-/// Repeats `read_answer` after each new block, until its answer is final (`Break`) or the query's
-/// `wait_ms` has passed.
-async fn wait_for_answer<T, F: Future<Output = ApiResult<ControlFlow<T, T>>>>(
+fn parse_wait_duration(query: QueryParameters) -> ApiResult<Duration> {
+    Ok(Duration::from_millis(query.parse_value("wait_ms")?.unwrap_or(0).min(MAX_WAIT_MS)))
+}
+
+/// The statuses of `ids`, once one is terminal or an error, or after `duration`.
+async fn wait_for_statuses(
     state: &ApiState,
-    query: &QueryParameters,
-    read_answer: impl Fn() -> F,
-) -> ApiResult<T> {
-    let wait_ms = query.parse_value("wait_ms")?.unwrap_or(0).min(MAX_WAIT_MS);
-    let deadline = Instant::now() + Duration::from_millis(wait_ms);
-    let mut changes = state.subscribe_changes();
+    client: IpAddr,
+    ids: &[PaymentId],
+    duration: Duration,
+) -> ApiResult<Vec<ApiResult<PaymentResponse>>> {
+    let (deadline, mut answers) = (Instant::now() + duration, Vec::new());
+    let is_undecided = |result: &ApiResult<PaymentResponse>| {
+        result.as_ref().is_ok_and(|payment| !payment.status.is_terminal())
+    };
     loop {
+        let generation = state.waits.get_generation();
         state.check_ready()?;
-        match read_answer().await? {
-            ControlFlow::Continue(_) if Instant::now() < deadline => {}
-            ControlFlow::Continue(answer) | ControlFlow::Break(answer) => return Ok(answer),
+        // Boxed, so that it takes no memory during the wait.
+        let mut results = Box::pin(read_statuses(state, client, ids, answers)).await?;
+        if duration.is_zero() || ids.is_empty() || !results.iter().all(is_undecided) {
+            return Ok(results);
+        } else if let Err(error) = state.check_quorum() {
+            results.fill(Err(error));
+            return Ok(results);
+        } else if Instant::now() >= deadline {
+            return Ok(results);
         }
-        let _ = timeout_at(deadline, changes.changed()).await;
+        drop(results);
+        let signal = Arc::default();
+        let lease = state.limits.lease_wait_memory(client, ids.len(), &signal)?;
+        answers = match state.waits.register_wait(ids, generation, signal.clone()) {
+            Some(mut wait) => {
+                let _ = timeout_at(deadline, signal.notified()).await;
+                wait.take_answers()
+            }
+            None => Vec::new(),
+        };
+        if lease.is_some_and(|lease| lease.is_evicted()) {
+            return Err(create_memory_refusal(client));
+        }
     }
 }
 
-fn classify_answer<T>(is_final: bool, answer: T) -> ControlFlow<T, T> {
-    if is_final { ControlFlow::Break(answer) } else { ControlFlow::Continue(answer) }
+/// Looks up those of `ids` that are not among the sorted `answers`.
+async fn read_statuses(
+    state: &ApiState,
+    client: IpAddr,
+    ids: &[PaymentId],
+    answers: Vec<PaymentResponse>,
+) -> ApiResult<Vec<ApiResult<PaymentResponse>>> {
+    let is_batch = ids.len() > answers.len() + 1;
+    let _turn =
+        if is_batch { Some(state.status_batches.wait_for_turn(client).await?) } else { None };
+    let mut results = Vec::with_capacity(ids.len());
+    for id in ids {
+        results.push(match answers.binary_search_by_key(id, |answer| answer.id) {
+            Ok(index) => Ok(answers[index]),
+            Err(_) => state.find_payment(client, *id).await,
+        });
+        tokio::task::consume_budget().await;
+    }
+    Ok(results)
 }
 
 /// The status of a payment.
@@ -87,11 +130,8 @@ pub(super) async fn get_payment(
     PathSegment(id): PathSegment<PaymentId>,
     query: QueryParameters,
 ) -> ApiResult<Json<PaymentResponse>> {
-    let read_status = || async {
-        let payment = state.find_payment(client, id).await?;
-        Ok(classify_answer(payment.status.is_terminal(), payment))
-    };
-    wait_for_answer(&state, &query, read_status).await.map(Json)
+    let duration = parse_wait_duration(query)?;
+    wait_for_statuses(&state, client, &[id], duration).await?.remove(0).map(Json)
 }
 
 /// The statuses of up to 1,000 payments.
@@ -111,19 +151,12 @@ pub(super) async fn get_payments(
     query: QueryParameters,
     body: Bytes,
 ) -> ApiResult<Json<Vec<BatchItem>>> {
-    let ids: Vec<PaymentId> = parse_body(&body, "a JSON array of payment ids")?;
+    let ids: Vec<PaymentId> = parse_body(&body, MAX_SPECIAL_BYTES, "a JSON array of payment ids")?;
+    // A wait must not hold the memory that submissions need.
+    drop(body);
     check_batch_size(ids.len())?;
-    let read_statuses = || async {
-        let (mut items, mut is_final) = (Vec::with_capacity(ids.len()), ids.is_empty());
-        for id in &ids {
-            let result = state.find_payment(client, *id).await;
-            is_final |= result.as_ref().ok().is_none_or(|payment| payment.status.is_terminal());
-            items.push(convert_to_item(result));
-            tokio::task::consume_budget().await;
-        }
-        Ok(classify_answer(is_final, items))
-    };
-    wait_for_answer(&state, &query, read_statuses).await.map(Json)
+    let results = wait_for_statuses(&state, client, &ids, parse_wait_duration(query)?).await?;
+    Ok(Json(results.into_iter().map(convert_to_item).collect()))
 }
 
 /// The receipt of a finalized or declined payment.
@@ -164,7 +197,9 @@ pub(super) async fn get_receipt(
     let read_receipt = move || backend.read_receipt(&id, height);
     let receipt = match (is_new, is_cached) {
         // The block is in the page cache, and a change of threads would cost more than the receipt.
-        (true, true) => state.inline_receipts.run_inline(client, read_receipt).await,
+        (true, true) => {
+            state.inline_receipts.wait_for_turn(client).await.and_then(|_turn| read_receipt())
+        }
         (false, false) => state.uncached_receipts.run_read(client, read_receipt).await,
         _ => state.receipts.run_read(client, read_receipt).await,
     }?;

@@ -4,7 +4,6 @@ use std::{net::IpAddr, time::Instant};
 
 use axum::{Extension, Json, extract::State, http::StatusCode, response};
 use bytes::Bytes;
-use serde::Deserialize;
 use serde_json::value::RawValue;
 use slotfin_types::{
     Payment,
@@ -17,6 +16,7 @@ use slotfin_types::{
 use super::DataRouteErrors;
 use crate::{
     Admission, ApiError, ApiResult, Undecided,
+    json_body::{MAX_SPECIAL_BYTES, parse_body},
     limits::{MAX_PAYMENT_BODY_BYTES, check_body_size},
     state::{ApiState, SharedState},
 };
@@ -42,7 +42,7 @@ pub(super) async fn submit_payment(
     let payment = state
         .check_ready()
         .and_then(|()| check_body_size(body.len(), MAX_PAYMENT_BODY_BYTES))
-        .and_then(|()| parse_body(&body, "a JSON object"))
+        .and_then(|()| parse_body(&body, MAX_SPECIAL_BYTES, "a JSON object"))
         .and_then(parse_payment);
     let result = submit_items(&state, client, vec![payment]).await?.remove(0);
     Ok((StatusCode::ACCEPTED, Json(result?)))
@@ -65,7 +65,7 @@ pub(super) async fn submit_batch(
     Extension(client): Extension<IpAddr>,
     body: Bytes,
 ) -> response::Result<Json<Vec<BatchItem>>> {
-    let items = parse_body::<Vec<&RawValue>>(&body, "a JSON array of payments");
+    let items = parse_body::<Vec<&RawValue>>(&body, MAX_SPECIAL_BYTES, "a JSON array of payments");
     let item_count = items.as_ref().map_or(1, Vec::len);
     let items = state
         .check_ready()
@@ -87,18 +87,6 @@ pub(super) fn check_batch_size(item_count: usize) -> ApiResult<()> {
     }
     let message = format!("body has {item_count} payments, expected at most {MAX_BATCH_PAYMENTS}");
     Err(ApiError::new(ErrorCode::TooLarge, message))
-}
-
-pub(super) fn parse_body<'a, T: Deserialize<'a>>(
-    body: &'a [u8],
-    expected_form: &str,
-) -> ApiResult<T> {
-    let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-    serde_json::from_slice(json).map_err(|cause| {
-        let start = String::from_utf8_lossy(&json[..json.len().min(40)]);
-        let message = format!("body starting with {start:?} is not {expected_form}: {cause}");
-        ApiError::new(ErrorCode::Malformed, message)
-    })
 }
 
 fn parse_payment(item: &RawValue) -> ApiResult<Payment> {

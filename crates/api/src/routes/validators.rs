@@ -10,8 +10,14 @@ use slotfin_types::{
     set_summary::{CompletedChange, PendingChange, SetSummary, ValidatorsResponse},
 };
 
-use super::{DataRouteErrors, submission::parse_body};
-use crate::{ApiError, ApiResult, Backend, parameters::QueryParameters, state::SharedState};
+use super::DataRouteErrors;
+use crate::{
+    ApiError, ApiResult, Backend, json_body::parse_body, parameters::QueryParameters,
+    state::SharedState,
+};
+
+/// Names may be in any script.
+const MAX_SPECIAL_BYTES: usize = 512 << 10;
 
 fn describe_change(backend: &dyn Backend, approved: &ApprovedChange) -> PendingChange {
     let ApprovedChange { signed, id, next_set, is_accepted, .. } = approved;
@@ -98,7 +104,8 @@ pub(super) async fn submit_change(
     state.check_ready()?;
     let backend = state.backend.clone();
     let submit = move || {
-        let approved = backend.submit_change(parse_body(&body, "a signed change")?)?;
+        let approved =
+            backend.submit_change(parse_body(&body, MAX_SPECIAL_BYTES, "a signed change")?)?;
         Ok(Json(describe_change(&*backend, &approved)))
     };
     state.change_submissions.run_read(client, submit).await

@@ -60,6 +60,10 @@ impl TestServer {
         self.get("/metrics").await.text().await.unwrap().lines().any(|line| line == expected_line)
     }
 
+    pub async fn wait_for_metric(&self, name: &str, expected_value: usize) {
+        wait_until(async || self.has_metric_line(&format!("{name} {expected_value}")).await).await;
+    }
+
     pub fn set_sync_state(&self, sync_state: SyncState) {
         self.node.status.send_modify(|status| status.sync_state = sync_state);
     }

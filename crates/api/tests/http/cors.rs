@@ -21,7 +21,7 @@ async fn only_a_configured_origin_may_read_answers_and_refusals() {
         for (method, path, body_bytes, expected_status) in [
             (Method::GET, "/v1/status", 0, 200),
             (Method::POST, "/v1/payments/batch", (1 << 20) + 1, 413),
-            (Method::OPTIONS, "/v1/payments", 0, if is_allowed { 204 } else { 405 }),
+            (Method::OPTIONS, "/v1/payments", 0, if configured.is_some() { 200 } else { 405 }),
         ] {
             let request = server.build_request(method, path).body(vec![b' '; body_bytes]);
             let response = request.header("origin", ORIGIN).send().await.unwrap();

@@ -23,6 +23,7 @@ pub struct FakeState {
     pub unavailable_heights: HashMap<Height, ErrorCode>,
     pub equivocations: Vec<Equivocation>,
     pub is_replication_stalled: bool,
+    pub has_no_recent_blocks: bool,
     pub time_ms: UnixMs,
     pub block_read_count: usize,
     pub payment_read_count: usize,
@@ -210,6 +211,9 @@ impl Backend for FakeNode {
         if let Some(code) = state.unavailable_heights.values().next() {
             return Err(create_error(*code));
         }
+        if id.get_expiry_slot() <= self.tip.borrow().slot && id.get_expiry_slot() > Slot(0) {
+            return Ok(PaymentResponse::without_block(*id, PaymentStatus::Expired));
+        }
         let is_pending = state.pending_ids.contains(id);
         let status = if is_pending { PaymentStatus::Pending } else { PaymentStatus::Unknown };
         Ok(PaymentResponse::without_block(*id, status))
@@ -266,6 +270,10 @@ impl Backend for FakeNode {
 
     fn read_header(&self, height: Height) -> ApiResult<BlockHeader> {
         Ok(self.get_block(height)?.block.header)
+    }
+
+    fn get_recent_block(&self, height: Height) -> Option<FinalizedBlock> {
+        self.get_block(height).ok().filter(|_| !self.state.lock().has_no_recent_blocks)
     }
 
     fn read_block(&self, height: Height) -> ApiResult<FinalizedBlock> {

@@ -23,7 +23,7 @@ pub async fn send_bytes(server: &TestServer, request: &[u8]) -> TcpStream {
     socket
 }
 
-async fn read_until_closed(mut socket: TcpStream) -> String {
+pub async fn read_until_closed(mut socket: TcpStream) -> String {
     let mut response = String::new();
     socket.read_to_string(&mut response).await.unwrap();
     response
@@ -92,10 +92,11 @@ async fn refuses_a_client_over_its_request_rate() {
     let config =
         ApiConfig { max_requests_per_second_per_client: NonZeroU32::MIN, ..ApiConfig::default() };
     let server = TestServer::with_config(config);
-    let requests = "GET /health HTTP/1.1\r\n\r\n".repeat(50) + "GET /health HTTP/1.0\r\n\r\n";
+    let requests = "GET /v1/status HTTP/1.1\r\n\r\n".repeat(50) + "GET /health HTTP/1.0\r\n\r\n";
     let responses = read_until_closed(send_bytes(&server, requests.as_bytes()).await).await;
     assert!(responses.starts_with("HTTP/1.1 200"), "{responses}");
     assert!(responses.contains("api.max_requests_per_second_per_client (1)"), "{responses}");
+    assert!(responses.ends_with(r#"{"status":"ready"}"#), "{responses}");
 }
 
 #[tokio::test]
@@ -113,12 +114,29 @@ async fn drops_a_stream_whose_client_reads_nothing() {
 }
 
 #[tokio::test]
-async fn a_refused_connection_gets_its_429_only_after_its_request() {
+async fn over_the_connection_limit_only_monitoring_routes_are_served() {
     let config = ApiConfig { max_connections: NonZeroU32::MIN, ..ApiConfig::default() };
     let server = TestServer::with_config(config);
     let _stream = server.get("/v1/events").await;
-    assert_eq!(read_until_closed(send_bytes(&server, b"").await).await, "");
-    assert_eq!(server.get("/health").await.status(), 429);
+    let oldest_socket = send_bytes(&server, b"").await;
+    let _silent_sockets = join_all((0..200).map(|_| send_bytes(&server, b""))).await;
+    // A client discards a response that arrives before its request has left.
+    assert_eq!(read_until_closed(oldest_socket).await, "");
+    for (path, expected_status) in
+        [("/v1/status", 429), ("/health", 200), ("/health/live", 200), ("/metrics", 200)]
+    {
+        assert_eq!(server.get(path).await.status(), expected_status, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn a_body_of_unprintable_bytes_is_refused_before_it_is_parsed() {
+    let server = TestServer::start();
+    let text = format!("\"{}\"", "\x7f".repeat(600_000));
+    for path in ["/v1/payments/batch", "/v1/payments/statuses", "/v1/changes"] {
+        let response = server.post(path, format!("[{{\"expiry_slot\":{text}}}]")).await;
+        assert_error(response, 400, ErrorCode::Malformed, &["600000 escapes"]).await;
+    }
 }
 
 #[tokio::test]

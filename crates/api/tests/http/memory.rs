@@ -42,8 +42,7 @@ async fn a_new_connection_replaces_a_stalled_one() {
         for _ in 0..MAX_CONNECTIONS {
             sockets.push(send_bytes(&server, request.as_bytes()).await);
         }
-        let expected_line = format!("slotfin_http_connections {MAX_CONNECTIONS}");
-        wait_until(async || server.has_metric_line(&expected_line).await).await;
+        wait_until(async || server.get("/v1/status").await.status() == 200).await;
     }
 }
 
@@ -55,7 +54,7 @@ async fn a_working_stream_is_not_replaced() {
     }
     tokio::time::sleep(std::time::Duration::from_millis(1_200)).await;
     let expected = ["memory.budget_mib (60)"];
-    assert_error(server.get("/health").await, 429, ErrorCode::Overloaded, &expected).await;
+    assert_error(server.get("/v1/status").await, 429, ErrorCode::Overloaded, &expected).await;
 }
 
 #[tokio::test]

@@ -238,6 +238,11 @@ impl Backend for NodeBackend {
             .map_err(|error| convert_history_error(error, "height", height))
     }
 
+    fn get_recent_block(&self, height: Height) -> Option<FinalizedBlock> {
+        let recent = self.loaded.get()?.chain.get_recent_block(height)?;
+        Some(FinalizedBlock { block: recent.block, payment_ids: recent.payment_ids })
+    }
+
     fn read_block(&self, height: Height) -> ApiResult<FinalizedBlock> {
         let slotfin_chain::FinalizedBlock { block, payment_ids, .. } = self
             .get_loaded()?

@@ -1,0 +1,179 @@
+//! Applies a client's limits to a request, passes it to the router, and accounts for its response.
+
+use std::{
+    io,
+    net::IpAddr,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use axum::{
+    Router,
+    body::Body,
+    http::{HeaderValue, Method, Request, Version, header::CONNECTION},
+    response::{IntoResponse as _, Response},
+};
+use bytes::Bytes;
+use hyper::body::{Body as _, Frame, Incoming, SizeHint};
+use hyper_util::service::TowerToHyperService;
+use slotfin_types::api::ErrorCode;
+use tokio::sync::Notify;
+use tower::{Service as _, ServiceBuilder, util::BoxCloneSyncService};
+
+use crate::{
+    ApiResult,
+    client_address::identify_client,
+    connection::Connection,
+    cors::build_cors_layer,
+    limits::{MAX_PAYMENT_BODY_BYTES, create_memory_refusal},
+    memory::attach_guard,
+    quota::Lease,
+    routes::build_router,
+    socket::OpenRequest,
+    state::{ApiState, SharedState},
+    streaming::SMALL_CHUNK_BYTES,
+};
+
+/// These routes are exempt from the limits on connections and on the request rate.
+const MONITORING_PATHS: [&str; 3] = ["/health", "/health/live", "/metrics"];
+/// The stream, the task and the handler of a request.
+const REQUEST_BYTES: usize = 4 << 10;
+const HEADER_OVERHEAD_BYTES: usize = 64;
+
+/// An error aborts the request without a response.
+pub(crate) type ApiService =
+    TowerToHyperService<BoxCloneSyncService<Request<Incoming>, Response<ResponseBody>, io::Error>>;
+
+/// A service for requests that have their [`Connection`] as an extension.
+pub(crate) fn build_service(state: &SharedState) -> ApiService {
+    let cors = build_cors_layer(&state.config.cors_origins);
+    let (state, router) = (state.clone(), build_router(state.clone()));
+    let serve = move |request| serve_request(state.clone(), router.clone(), Box::new(request));
+    let service = ServiceBuilder::new().option_layer(cors).service_fn(serve);
+    TowerToHyperService::new(BoxCloneSyncService::new(service))
+}
+
+/// `request` is boxed, because a future keeps the space of its arguments during a wait.
+async fn serve_request(
+    state: SharedState,
+    mut router: Router,
+    mut request: Box<Request<Incoming>>,
+) -> io::Result<Response<ResponseBody>> {
+    let connection: Arc<Connection> =
+        request.extensions_mut().remove().expect("serve_connection adds the extension");
+    let client = identify_client(&state.config.trusted_proxies, connection.peer, request.headers());
+    let is_http2 = request.version() == Version::HTTP_2;
+    let is_monitoring = MONITORING_PATHS.contains(&request.uri().path());
+    let has_effect =
+        request.method() == Method::POST && request.uri().path() != "/v1/payments/statuses";
+    let mut open_request = OpenRequest::new(connection.activity.clone(), is_http2);
+    let eviction_signal = Arc::<Notify>::default();
+    let respond = async {
+        if let Some(refusal) = connection.refusal.as_ref().filter(|_| !is_monitoring) {
+            return Err(refusal.clone());
+        }
+        // Otherwise the request counts as its client's connection.
+        let _lease = (is_http2 || connection.is_proxy)
+            .then(|| {
+                state.limits.lease_request_memory(
+                    client,
+                    estimate_bytes(&request),
+                    is_monitoring,
+                    &eviction_signal,
+                )
+            })
+            .transpose()?;
+        let read =
+            Box::pin(read_request(&state, client, is_monitoring, request, &mut open_request));
+        let response = router.call(read.await?);
+        Ok(response.await.into_response())
+    };
+    let mut response = tokio::select! {
+        biased;
+        result = respond => result.into_response(),
+        () = eviction_signal.notified() => match has_effect {
+            true => return Err(io::ErrorKind::OutOfMemory.into()),
+            false => create_memory_refusal(client).into_response(),
+        },
+    };
+    open_request.record_response();
+    state.metrics.count_response(response.extensions().get::<ErrorCode>().copied());
+    if connection.refusal.is_some() && is_http2 {
+        connection.activity.close_signal.notify_one();
+    } else if connection.refusal.is_some() || !(is_http2 || open_request.is_complete()) {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    // A client can leave the responses of all its streams unread, which only a reset frees.
+    let lease = (is_http2 && !connection.is_proxy).then(|| {
+        let body_bytes =
+            response.size_hint().exact().map_or(SMALL_CHUNK_BYTES, |size| size as usize);
+        let signal = &connection.activity.eviction_signal;
+        let lease =
+            state.limits.lease_request_memory(client, REQUEST_BYTES + body_bytes, true, signal);
+        lease.map(Arc::new).or(Err(io::ErrorKind::OutOfMemory))
+    });
+    let lease = lease.transpose()?;
+    Ok(response.map(|body| ResponseBody { body, lease, _request: Some(open_request) }))
+}
+
+/// The memory of `request` without a large body, which has its own lease.
+fn estimate_bytes(request: &Request<Incoming>) -> usize {
+    let header_bytes = (request.headers().iter())
+        .map(|(name, value)| HEADER_OVERHEAD_BYTES + name.as_str().len() + value.len());
+    let target_bytes = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    let body_bytes =
+        request.size_hint().upper().unwrap_or(u64::MAX).min(MAX_PAYMENT_BODY_BYTES as u64);
+    REQUEST_BYTES + header_bytes.sum::<usize>() + target_bytes + body_bytes as usize
+}
+
+/// Buffers the body, and adds `client` as an extension.
+async fn read_request(
+    state: &ApiState,
+    client: IpAddr,
+    is_monitoring: bool,
+    request: Box<Request<Incoming>>,
+    open_request: &mut OpenRequest,
+) -> ApiResult<Request<Body>> {
+    let (mut parts, body) = request.into_parts();
+    // The body is read before any other refusal, so that the connection stays usable after one.
+    let body = state.limits.read_body(client, parts.uri.path(), Body::new(body)).await?;
+    open_request.record_body();
+    if !is_monitoring && body.len() <= MAX_PAYMENT_BODY_BYTES {
+        // `read_body` has counted a larger one.
+        state.limits.check_request_rate(client, body.len())?;
+    }
+    parts.extensions.insert(client);
+    Ok(Request::from_parts(parts, Body::from(body)))
+}
+
+/// Keeps its request open until it has ended, and its lease until its data is written.
+#[derive(Default)]
+pub(crate) struct ResponseBody {
+    body: Body,
+    lease: Option<Arc<Lease>>,
+    _request: Option<OpenRequest>,
+}
+
+impl hyper::body::Body for ResponseBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        Pin::new(&mut self.body).poll_frame(context).map_ok(|frame| match &self.lease {
+            Some(lease) => frame.map_data(|data| attach_guard(data, lease.clone())),
+            None => frame,
+        })
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}

@@ -1,0 +1,89 @@
+//! HTTP/2, and the clients behind a trusted proxy.
+
+use futures_util::{StreamExt as _, future::join_all, stream::FuturesUnordered};
+use reqwest::{Client, Response};
+use slotfin_api::ApiConfig;
+use slotfin_types::api::{BlockResponse, ErrorCode, PaymentResponse};
+
+use crate::{
+    client::{TestServer, assert_error},
+    fake_node::create_payment,
+    waits::format_wait_path,
+};
+
+fn create_client() -> Client {
+    Client::builder().no_proxy().http2_prior_knowledge().build().unwrap()
+}
+
+async fn forward_request(client: &Client, server: &TestServer, host: u8, path: &str) -> Response {
+    let request = client.get(format!("http://{}{path}", server.address));
+    request.header("x-forwarded-for", format!("192.0.2.{host}")).send().await.unwrap()
+}
+
+fn trust_loopback(config: ApiConfig) -> ApiConfig {
+    ApiConfig { trusted_proxies: vec!["127.0.0.1".to_owned().try_into().unwrap()], ..config }
+}
+
+#[tokio::test]
+async fn one_connection_carries_waits_batches_and_blocks() {
+    let config = ApiConfig { max_connections: 1.try_into().unwrap(), ..ApiConfig::default() };
+    let (server, client) = (TestServer::with_config(config), create_client());
+    let payments: Vec<_> = (1..=1_000).map(|amount| create_payment(amount, 0)).collect();
+    let batch = client.post(format!("http://{}/v1/payments/batch", server.address)).json(&payments);
+    assert_eq!(
+        batch.send().await.unwrap().json::<Vec<PaymentResponse>>().await.unwrap().len(),
+        1_000
+    );
+    let wait_for_payment = async |payment| {
+        let id = server.node.compute_id(payment);
+        let response = forward_request(&client, &server, 1, &format_wait_path(id)).await;
+        let status: PaymentResponse = response.json().await.unwrap();
+        assert!(status.id == id && status.status.is_terminal());
+    };
+    tokio::select! {
+        _ = join_all(payments[..50].iter().map(wait_for_payment)) => panic!("a wait ended early"),
+        () = server.wait_for_metric("slotfin_http_waits", 50) => {}
+    }
+    server.wait_for_metric("slotfin_http_waits", 0).await;
+    tokio::join!(join_all(payments[..200].iter().map(wait_for_payment)), async {
+        server.wait_for_metric("slotfin_http_waits", 200).await;
+        server.node.finalize_block(payments.clone());
+    });
+    let block = forward_request(&client, &server, 1, "/v1/blocks/1").await;
+    assert_eq!(block.json::<BlockResponse>().await.unwrap().payments.unwrap().len(), 1_000);
+    server.wait_for_metric("slotfin_http_request_bytes", 0).await;
+}
+
+#[tokio::test]
+async fn only_the_clients_of_a_trusted_proxy_have_their_own_rates() {
+    let max_requests_per_second_per_client = 1.try_into().unwrap();
+    let config = ApiConfig { max_requests_per_second_per_client, ..ApiConfig::default() };
+    for (config, client_name) in
+        [(trust_loopback(config.clone()), "192.0.2.1"), (config, "127.0.0.1")]
+    {
+        let (server, client) = (TestServer::with_config(config), create_client());
+        let responses =
+            join_all((0..50).map(|_| forward_request(&client, &server, 1, "/v1/status")));
+        let refusal = responses.await.into_iter().find(|response| response.status() != 200);
+        assert_error(refusal.unwrap(), 429, ErrorCode::Overloaded, &[client_name]).await;
+    }
+}
+
+#[tokio::test]
+async fn clients_that_fill_the_memory_with_waits_give_way_to_another() {
+    // The memory holds about 150 waits.
+    let config = trust_loopback(ApiConfig { memory_bytes: 1 << 20, ..ApiConfig::default() });
+    let (server, client, payment) =
+        (TestServer::with_config(config), create_client(), create_payment(1, 0));
+    let path = format_wait_path(Default::default());
+    let mut flood: FuturesUnordered<_> =
+        (0..240).map(|index| forward_request(&client, &server, index % 2, &path)).collect();
+    assert_error(flood.next().await.unwrap(), 429, ErrorCode::Overloaded, &["its share"]).await;
+    let path = format_wait_path(server.node.compute_id(&payment));
+    let waits = join_all((0..10).map(|_| forward_request(&client, &server, 9, &path)));
+    let (responses, ()) = tokio::join!(waits, async {
+        assert_eq!(forward_request(&client, &server, 0, "/health").await.status(), 200);
+        server.node.finalize_block(vec![payment]);
+    });
+    assert!(responses.iter().all(|response| response.status() == 200));
+}
