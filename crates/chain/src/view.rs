@@ -28,6 +28,8 @@ pub struct FinalizedBlock {
     pub block: Arc<Block>,
     /// The id of each payment.
     pub payment_ids: Arc<Vec<PaymentId>>,
+    /// The Merkle roots of its chunks of payments; `None` if it was read from the disk.
+    pub chunk_roots: Option<Arc<Vec<Hash>>>,
 }
 
 /// What the chain knows about a payment id (R14).
@@ -139,7 +141,12 @@ impl ChainView {
         let block = Arc::new(self.0.reader.read_block(height)?);
         let ids = block.payments.iter().map(|payment| payment.compute_id(&self.0.chain_id));
         let payment_ids = Arc::new(ids.collect());
-        Ok(FinalizedBlock { root: block.header.compute_root(), block, payment_ids })
+        Ok(FinalizedBlock {
+            root: block.header.compute_root(),
+            block,
+            payment_ids,
+            chunk_roots: None,
+        })
     }
 
     /// The header of the finalized block at `height`.
@@ -207,8 +214,13 @@ impl ChainView {
         apply_blocks();
         (published.tip, published.is_state_at_tip) = (tip, true);
         let recent_blocks = &mut published.recent_blocks;
-        for ExecutedBlock { root, block, ids, .. } in blocks.iter().cloned() {
-            recent_blocks.push_front(FinalizedBlock { root, block, payment_ids: ids });
+        for ExecutedBlock { root, block, ids, chunk_roots } in blocks.iter().cloned() {
+            recent_blocks.push_front(FinalizedBlock {
+                root,
+                block,
+                payment_ids: ids,
+                chunk_roots: Some(chunk_roots),
+            });
         }
         let mut payment_count = 0;
         let retained = recent_blocks.iter().take(MAX_RECENT_BLOCK_COUNT).take_while(|recent| {

@@ -12,8 +12,6 @@ use crate::threads::SplitIntoTasks as _;
 
 /// The number of messages that the widest kernel hashes at once.
 const LANE_COUNT: usize = 16;
-/// A chunk is a subtree of `payments_root` with this many levels, so it has up to 32 leaves.
-const CHUNK_DEPTH: u32 = 5;
 /// A multiple of the chunk size.
 const LEAVES_PER_TASK: usize = 2_048;
 
@@ -81,7 +79,7 @@ impl PaymentsTree {
             let (start, end) = (task * LEAVES_PER_TASK, (task + 1) * LEAVES_PER_TASK);
             let mut leaves = list_leaves(start..end.min(payment_count));
             leaves.extend(change_leaf.filter(|_| payment_count < end));
-            hash_levels(leaves, CHUNK_DEPTH)
+            hash_levels(leaves, slotfin_types::merkle::CHUNK_DEPTH)
         };
         let tasks = (0..payment_count / LEAVES_PER_TASK + 1).into_par_iter().split_into_tasks(1);
         let chunk_roots = tasks.map(hash_task).collect::<Vec<_>>().concat();

@@ -11,6 +11,9 @@ pub fn encode_children(left: &Hash, right: &Hash) -> [u8; 65] {
     bytes
 }
 
+/// The level of the subtrees whose roots execution passes on to receipts.
+pub const CHUNK_DEPTH: u32 = 5;
+
 fn hash_children(left: &Hash, right: &Hash) -> Hash {
     hash_parts(&[&encode_children(left, right)])
 }

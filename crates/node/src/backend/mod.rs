@@ -185,12 +185,20 @@ impl Backend for NodeBackend {
     }
 
     fn are_receipts_cached(&self, height: Height) -> bool {
-        self.loaded.get().is_some_and(|loaded| loaded.inclusion_prover.is_cached(height))
+        self.loaded.get().is_some_and(|loaded| {
+            loaded.inclusion_prover.is_cached(height)
+                || loaded.chain.get_recent_block(height).is_some()
+        })
     }
 
     fn read_receipt(&self, id: &PaymentId, height: Height) -> ApiResult<Option<Receipt>> {
         let LoadedState { chain, inclusion_prover, .. } = self.get_loaded()?;
         let convert_error = |error| convert_history_error(error, "id", id);
+        if !inclusion_prover.is_cached(height)
+            && let Some(roots) = chain.get_recent_block(height).and_then(|block| block.chunk_roots)
+        {
+            inclusion_prover.insert_tree(height, &roots).map_err(convert_error)?;
+        }
         let Some(InclusionProof { payment, outcome, payment_index, merkle_branch }) =
             inclusion_prover.prove_inclusion(id, height).map_err(convert_error)?
         else {

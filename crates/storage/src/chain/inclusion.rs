@@ -1,7 +1,8 @@
 //! Merkle branches for receipts, at a cost that does not depend on the size of the block.
 //!
-//! A block is hashed once. Only the tree above its chunks of 32 payments stays in memory, 2 bytes for
-//! each payment. A branch then costs one chunk's read and hashes.
+//! Only the tree above a block's chunks of 32 payments stays in memory, 2 bytes for each payment. It
+//! comes from the execution of a new block, or from one pass over an old one.
+//! A branch then costs one chunk's read and hashes.
 
 use std::{ops::Range, sync::Arc};
 
@@ -14,8 +15,7 @@ use slotfin_types::{
 use super::{ChainReader, HistoryError, block_file::BlockFile};
 use crate::{Result, StorageError};
 
-/// A power of two, so that each chunk is a subtree.
-const CHUNK_PAYMENT_COUNT: u32 = 32;
+const CHUNK_PAYMENT_COUNT: u32 = 1 << merkle::CHUNK_DEPTH;
 /// A larger block is hashed on several threads, so that its first receipt waits no longer.
 const MAX_CHUNKS_PER_THREAD: u32 = 1_024;
 /// Three hours of blocks at 3,000 payments a second.
@@ -73,6 +73,17 @@ impl InclusionProver {
         self.trees.contains_key(&height)
     }
 
+    /// Caches the tree of the block at `height` from the `chunk_roots` of its execution, unless they
+    /// are of another block.
+    pub fn insert_tree(&self, height: Height, chunk_roots: &[Hash]) -> Result<(), HistoryError> {
+        self.reader.read_file(height, |file| {
+            if let Some(tree) = assemble_tree(file, chunk_roots.to_vec())? {
+                self.trees.insert(height, Arc::new(tree));
+            }
+            Ok(())
+        })
+    }
+
     /// The proof for `id`; `None` unless the block at `height` holds that payment.
     pub fn prove_inclusion(
         &self,
@@ -127,12 +138,17 @@ fn build_tree(file: &BlockFile) -> Result<BlockTree> {
             .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
             .collect::<Result<Vec<_>>>()
     })?;
-    let upper_tree = MerkleTree::new(chunk_roots.concat());
+    assemble_tree(file, chunk_roots.concat())?.ok_or_else(|| create_mismatch_error(file))
+}
+
+/// `None` unless `chunk_roots` lead to the block's `payments_root`.
+fn assemble_tree(file: &BlockFile, chunk_roots: Vec<Hash>) -> Result<Option<BlockTree>> {
+    let (chunk_count, upper_tree) = (chunk_roots.len() as u32, MerkleTree::new(chunk_roots));
     if upper_tree.get_root() != file.summary.header.payments_root {
-        return Err(create_mismatch_error(file));
+        return Ok(None);
     }
     let page_keys = file.summary.get_run_layout().read_page_keys(&*file.file)?;
-    Ok(BlockTree { upper_tree, chunk_count, page_keys })
+    Ok(Some(BlockTree { upper_tree, chunk_count, page_keys }))
 }
 
 fn build_proof(file: &BlockFile, tree: &BlockTree, payment_index: u32) -> Result<InclusionProof> {

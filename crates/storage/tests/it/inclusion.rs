@@ -14,7 +14,14 @@ fn each_branch_equals_that_of_the_whole_tree() {
         let block = make_child(&mut make_random(1), &reader.get_tip(), 1, payment_count);
         finalize_each(&mut store, std::slice::from_ref(&block));
         let (height, tree) = (block.header.height, merkle::MerkleTree::new(block.compute_leaves()));
+        prover.insert_tree(height, &[Hash::default()]).unwrap();
         assert!(!prover.is_cached(height));
+        if [2, 33, 96].contains(&payment_count) {
+            let leaves = block.compute_leaves();
+            let roots = leaves.chunks(32).map(|chunk| merkle::compute_root(chunk.to_vec()));
+            prover.insert_tree(height, &Vec::from_iter(roots)).unwrap();
+            assert!(prover.is_cached(height));
+        }
         for index in (0..block.payments.len()).rev().take(200) {
             let (payment, outcome) = (block.payments[index], block.outcomes[index]);
             let expected = InclusionProof {
