@@ -15,6 +15,7 @@ mod guard;
 mod pre_vote;
 mod ranking;
 mod recovery;
+mod recovery_wait;
 mod reputation;
 mod tally;
 mod witness;
@@ -26,6 +27,7 @@ pub use pre_vote::{
 };
 pub use ranking::{rank_proposers, rerank_proposers};
 pub use recovery::{DiskReport, Recovery, RecoveryAnswer, RecoveryProgress};
+pub use recovery_wait::RecoveryWait;
 pub use reputation::{DEMOTION_SLOTS, Reputation};
 pub use tally::Tally;
 pub use witness::Witness;

@@ -1,6 +1,8 @@
 //! Whether the node may sign (R7, R9) and whether it may answer data requests (R8).
 
-use slotfin_consensus::{DiskReport, Recovery, RecoveryAnswer, RecoveryProgress, SigningGuard};
+use slotfin_consensus::{
+    DiskReport, Recovery, RecoveryAnswer, RecoveryProgress, RecoveryWait, SigningGuard,
+};
 use slotfin_types::{ChainSpec, DataLoss, MAX_CLOCK_SKEW_MS, NodeIndex, Round, Slot, UnixMs};
 
 use crate::{ReplicaOutput, SigningBlocker, SyncState, context::Context, message::Answer};
@@ -10,10 +12,12 @@ use crate::{ReplicaOutput, SigningBlocker, SyncState, context::Context, message:
 const MAX_READY_LAG_SLOTS: u64 = 2;
 
 pub(crate) struct Readiness {
+    node: NodeIndex,
     has_validators: bool,
     /// `None` once recovery is complete.
     recovery: Option<Recovery>,
     progress: RecoveryProgress,
+    wait: RecoveryWait,
     challenged_at: UnixMs,
     data_loss: Option<DataLoss>,
     /// Whether the disk has the `data_loss` flag.
@@ -36,9 +40,11 @@ impl Readiness {
     ) -> Self {
         let has_validators = !spec.membership.get_validators(node).is_empty();
         Self {
+            node,
             has_validators,
             recovery: has_validators.then(|| Recovery::new(&spec.membership, node)),
             progress: RecoveryProgress::AwaitingQuorum,
+            wait: RecoveryWait::default(),
             challenged_at: 0,
             data_loss,
             is_flag_stored: data_loss.is_some(),
@@ -107,6 +113,13 @@ impl Readiness {
         }
     }
 
+    /// Records that the process `boot_id` of `peer` has answered a probe, in any epoch.
+    pub fn record_contact(&mut self, now: UnixMs, peer: NodeIndex, boot_id: u64) {
+        if !self.is_ready {
+            self.wait.record_answer(now, peer, boot_id);
+        }
+    }
+
     /// `next_nonce` is that of this process's next probe, and `lock_round` that of its lock.
     pub fn record_answer(
         &mut self,
@@ -156,8 +169,12 @@ impl Readiness {
 
     /// Replaces a start slot that was read from a wrong clock.
     pub fn restart_at(&mut self, slot: Slot) {
-        self.start_slot = slot;
+        self.discard_times(slot);
         self.median_offset_ms = None;
+    }
+
+    fn discard_times(&mut self, current_slot: Slot) {
+        (self.start_slot, self.wait) = (current_slot, RecoveryWait::default());
     }
 
     fn check_ready(&mut self, current_slot: Slot) {
@@ -188,7 +205,8 @@ impl Readiness {
         self.progress = recovery.compute_progress(&spec.membership, own_report);
         if self.progress == RecoveryProgress::Complete {
             self.recovery = None;
-            guard.skip_through(spec.epoch, Recovery::get_last_unsafe_slot(&spec.clock, now));
+            let wait_start = self.wait.complete_recovery(now, &spec.membership, self.node);
+            guard.skip_through(spec.epoch, Recovery::get_last_unsafe_slot(&spec.clock, wait_start));
             self.first_duty_slot = guard.get_watermarks().target_round.to_slot() + 1;
         }
     }
@@ -205,7 +223,7 @@ impl Readiness {
         let previous_blocker = self.get_blocker();
         self.median_offset_ms = median_offset_ms;
         match self.get_clock_blocker() {
-            Some(SigningBlocker::ClockSkew) => self.start_slot = spec.clock.get_slot(now),
+            Some(SigningBlocker::ClockSkew) => self.discard_times(spec.clock.get_slot(now)),
             None => self.advance_recovery(spec, now, lock_round, guard),
             _ => {}
         }
