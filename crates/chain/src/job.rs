@@ -12,7 +12,7 @@ use crate::{
     ChainError,
     download::BodyPurpose,
     epoch_sync::UpdateKind,
-    message::{EpochStatus, EpochUpdate, Request},
+    message::{BodyPart, EpochStatus, EpochUpdate, Request},
 };
 
 /// Each class has a worker queue of its own, so that none waits for another.
@@ -55,10 +55,12 @@ pub(crate) enum Task {
     Backfill(Vec<FetchedBlock>),
     PruneBelow(Height),
     WriteSnapshot(Snapshot),
-    CheckBody {
-        fetched: FetchedBlock,
+    CheckBodyPart {
+        sender: NodeIndex,
+        part: BodyPart,
         purpose: BodyPurpose,
     },
+    AssembleBody(BlockHeader, Vec<Arc<CheckedPart>>),
     Serve(ServeTask),
     /// `request` is the status that `update` should raise.
     VerifyUpdate {
@@ -74,8 +76,54 @@ pub(crate) enum Task {
 pub(crate) struct FetchedBlock {
     pub block: Arc<Block>,
     pub proof: Option<CertifiedCheckpoint>,
-    /// Added by the job that checks the body, unless it is for backfill.
+    /// Empty for backfill.
     pub prepared_payments: Arc<Vec<PreparedPayment>>,
+}
+
+impl FetchedBlock {
+    /// `parts` are all parts of the body of `header`, in order.
+    pub fn from_parts(header: BlockHeader, parts: &[Arc<CheckedPart>]) -> Self {
+        fn concatenate<T: Copy>(
+            parts: &[Arc<CheckedPart>],
+            get_items: fn(&CheckedPart) -> &[T],
+        ) -> Vec<T> {
+            Vec::from_iter(parts.iter().map(|checked| get_items(checked))).concat()
+        }
+        let block = Block {
+            header,
+            payments: concatenate(parts, |checked| &checked.part.payments),
+            outcomes: concatenate(parts, |checked| &checked.part.outcomes),
+            change: parts.last().and_then(|checked| checked.part.change.clone()),
+        };
+        Self {
+            block: Arc::new(block),
+            proof: parts.first().and_then(|checked| checked.part.proof.clone()),
+            prepared_payments: Arc::new(concatenate(parts, |checked| &checked.prepared_payments)),
+        }
+    }
+}
+
+/// A downloaded part of a body, with the results of its job.
+#[derive(Debug)]
+pub(crate) struct CheckedPart {
+    pub part: BodyPart,
+    pub purpose: BodyPurpose,
+    /// The Merkle root of its leaves; `None` if its change or its proof is invalid.
+    pub root: Option<Hash>,
+    /// Also true if `purpose` needs no signature check.
+    pub has_valid_signatures: bool,
+    /// Empty for backfill.
+    pub prepared_payments: Vec<PreparedPayment>,
+}
+
+/// What the core holds of an answer in memory.
+pub(crate) enum HeldData {
+    /// The first of the requested headers.
+    Headers(Vec<BlockHeader>),
+    /// A block, and its own finality proof if that is not stored yet.
+    Block(Arc<Block>, Option<CertifiedCheckpoint>),
+    BodyPart(Arc<CheckedPart>),
+    State(Snapshot),
 }
 
 /// A peer's request, with what the core holds of the answer in memory.
@@ -84,10 +132,7 @@ pub(crate) struct ServeTask {
     pub topic: Topic,
     pub slot: Slot,
     pub request: Request,
-    /// The first of the requested headers.
-    pub headers: Vec<BlockHeader>,
-    pub block: Option<Arc<Block>>,
-    pub snapshot: Option<Snapshot>,
+    pub held_data: Option<HeldData>,
 }
 
 #[derive(Debug)]
@@ -108,22 +153,19 @@ pub(crate) enum TaskOutput {
     },
     Backfilled,
     SnapshotWritten,
-    BodyChecked(Hash, BodyVerdict),
-    Served {
-        peer: NodeIndex,
-        response: Packet,
-        cost_bytes: u64,
-    },
+    BodyPartChecked(NodeIndex, Box<CheckedPart>),
+    BodyAssembled(FetchedBlock, BodyPurpose),
+    Served(Response),
 }
 
 #[derive(Debug)]
-pub(crate) enum BodyVerdict {
-    /// The body is the header's, and an attached proof finalizes the block.
-    Valid(FetchedBlock),
-    /// A peer sent wrong data. The block itself may be valid.
-    Forged(Arc<Block>),
-    /// The body is the header's, and has an invalid payment signature.
-    InvalidSignature,
+pub(crate) struct Response {
+    pub peer: NodeIndex,
+    pub packet: Packet,
+    /// The size of `packet` on the link.
+    pub upload_bytes: u64,
+    /// What the job counts toward the quota of `peer`.
+    pub cost_bytes: u64,
 }
 
 impl Job {
@@ -148,10 +190,11 @@ impl Job {
             Task::VerifyUpdate { .. } => 10.0 * FSYNC_MS,
             Task::DiscardBlock(_) | Task::SaveRootProof(_) | Task::Serve(_) => 1.0,
             Task::WriteSnapshot(snapshot) => 3.0 * f64::from(snapshot.get_chunk_count()),
-            Task::CheckBody { fetched, purpose } => {
+            Task::CheckBodyPart { part, purpose, .. } => {
                 let payment_ms = if *purpose == BodyPurpose::Import { 0.002 } else { 0.0004 };
-                payment_ms * fetched.block.payments.len() as f64
+                payment_ms * part.payments.len() as f64
             }
+            Task::AssembleBody(header, _) => 0.0001 * f64::from(header.payment_count),
         }
     }
 }
@@ -160,7 +203,7 @@ impl From<Task> for Job {
     fn from(task: Task) -> Self {
         let class = match task {
             Task::WriteSnapshot(_) => JobClass::Background,
-            Task::CheckBody { .. } => JobClass::Verify,
+            Task::CheckBodyPart { .. } | Task::AssembleBody(..) => JobClass::Verify,
             Task::Serve(_) => JobClass::Serve,
             Task::VerifyUpdate { update: EpochUpdate::Change(_), .. } => JobClass::Background,
             Task::VerifyUpdate { .. } => JobClass::Verify,

@@ -21,6 +21,7 @@ mod interface;
 mod job;
 mod message;
 mod proposals;
+mod redirects;
 mod request_queue;
 mod restore;
 mod served_states;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use slotfin_storage::CertifiedCheckpoint;
 use slotfin_types::{
     ApprovedChange, Block, BlockHeader, Certificate, Change, Epoch, Handover, Hash, Height,
-    Outcome, Packet, Payment, SignedChange, Slot, Topic,
+    NodeIndex, Outcome, Packet, Payment, SignedChange, Slot, Topic, merkle,
 };
 use ssz::Decode as _;
 use ssz_derive::{Decode, Encode};
@@ -30,8 +30,21 @@ impl PartLayout {
         Self { payment_scale: config.payment_scale.get() }
     }
 
+    /// A power of two, so that each part is a subtree under `payments_root`.
     fn get_part_length(self) -> u32 {
-        PART_PAYMENT_COUNT.div_ceil(self.payment_scale)
+        1 << PART_PAYMENT_COUNT.div_ceil(self.payment_scale).ilog2()
+    }
+
+    /// The number of payments that `payment_count` sampled ones stand for.
+    pub fn scale_count(self, payment_count: u64) -> u64 {
+        payment_count * u64::from(self.payment_scale)
+    }
+
+    /// The Merkle root of each part of `block`.
+    pub fn compute_part_roots(self, block: &Block) -> Vec<Hash> {
+        let leaves = block.compute_leaves();
+        let parts = leaves.chunks(self.get_part_length() as usize);
+        parts.map(|leaves| merkle::compute_root(leaves.to_vec())).collect()
     }
 
     /// The number of parts of the body of `header`, at least 1.
@@ -67,7 +80,7 @@ impl PartLayout {
 }
 
 /// Asks for the header of `root`, then those of its ancestors.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub(crate) struct HeadersRequest {
     pub root: Hash,
     /// The height of `root`. Without it, only unfinalized and recent blocks are found.
@@ -77,7 +90,7 @@ pub(crate) struct HeadersRequest {
 }
 
 /// Asks for one part of a body.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub(crate) struct BodyRequest {
     pub root: Hash,
     pub height: Height,
@@ -87,14 +100,14 @@ pub(crate) struct BodyRequest {
 }
 
 /// Asks for one chunk of the highest snapshot in `min_height..=max_height`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub(crate) struct SnapshotRequest {
     pub min_height: Height,
     pub max_height: Height,
     pub chunk_index: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[ssz(enum_behaviour = "union")]
 pub(crate) enum Request {
     Headers(HeadersRequest),
@@ -166,7 +179,18 @@ pub(crate) struct BodyPart {
     pub outcomes: Vec<Outcome>,
     /// Replaces the last payment in the last part of a terminal block.
     pub change: Option<Arc<SignedChange>>,
+    /// In part 0 of a body with several parts: the Merkle root of each part.
+    pub part_roots: Vec<Hash>,
     pub proof: Option<CertifiedCheckpoint>,
+}
+
+/// The answer of a holder with a full uplink: it has served or redirected `request` of `peer` before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Redirect {
+    pub request: Request,
+    pub peer: NodeIndex,
+    /// The time by which `peer` should hold the data. The holder serves a repeated request itself.
+    pub timeout_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -182,6 +206,7 @@ pub(crate) enum Message {
     Request(Request),
     /// The sender lacks the data, or its queue is full.
     Unavailable(Request),
+    Redirect(Redirect),
     Headers(HeaderRun),
     Body(BodyPart),
     Snapshot(SnapshotChunk),
@@ -201,6 +226,7 @@ impl Message {
         match self {
             Self::Request(_) | Self::EpochStatus(_) | Self::EpochUpdate(_) => None,
             Self::Unavailable(request) => Some(*request),
+            Self::Redirect(redirect) => Some(redirect.request),
             Self::Headers(run) => Some(Request::Headers(run.request)),
             Self::Body(part) => Some(Request::Body(part.request)),
             Self::Snapshot(chunk) => Some(Request::Snapshot(chunk.request)),
@@ -264,6 +290,11 @@ mod tests {
         vec![
             Message::Request(Request::Headers(headers)),
             Message::Request(Request::Body(body)),
+            Message::Redirect(Redirect {
+                request: Request::Body(body),
+                peer: NodeIndex(rng.random()),
+                timeout_ms: rng.random(),
+            }),
             Message::Unavailable(Request::Snapshot(snapshot)),
             Message::Headers(HeaderRun {
                 request: headers,
@@ -274,6 +305,7 @@ mod tests {
                 payments: vec![Payment { amount: rng.random(), ..Default::default() }; count],
                 outcomes: vec![Outcome::InsufficientFunds; count],
                 change: None,
+                part_roots: vec![root; count],
                 proof: body.includes_proof.then_some(proof),
             }),
             Message::Snapshot(SnapshotChunk {

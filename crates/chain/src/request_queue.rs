@@ -11,10 +11,11 @@ use crate::{MAX_RUNNING_SERVE_JOBS, message::Request};
 const MAX_RUNNING_COUNT: usize = MAX_RUNNING_SERVE_JOBS / 2;
 const MAX_QUEUED_COUNT: usize = 1_024;
 const MAX_QUEUED_COUNT_PER_PEER: usize = 128;
-/// 64 MB/s, about half of a 1 Gbit/s link.
-const PEER_BYTES_PER_MS: u64 = 64_000;
-/// Half of the transport's send queue for a peer.
-const PEER_BURST_BYTES: u64 = 16 << 20;
+/// The bytes that are read and encoded for one peer, which bounds its CPU time to about half a core.
+/// The transport shares the uplink.
+const PEER_BYTES_PER_MS: u64 = 250_000;
+/// More than the largest block, which is read whole for its first part.
+const PEER_BURST_BYTES: u64 = 64 << 20;
 
 #[derive(Default)]
 pub(crate) struct RequestQueue {
@@ -92,7 +93,7 @@ mod tests {
             (0..1_000).filter(|index| queue.push_request(flooder, create_request(*index)));
         assert_eq!(accepted.count(), MAX_QUEUED_COUNT_PER_PEER);
         let mut served_megabytes = 0;
-        for now in 0..=500 {
+        for now in 0..=200 {
             while queue.start_request(now).is_some() {
                 queue.complete_request(flooder, 1_000_000);
                 served_megabytes += 1;
@@ -100,9 +101,9 @@ mod tests {
         }
         assert_eq!(
             served_megabytes,
-            (PEER_BURST_BYTES + 500 * PEER_BYTES_PER_MS).div_ceil(1_000_000)
+            (PEER_BURST_BYTES + 200 * PEER_BYTES_PER_MS).div_ceil(1_000_000)
         );
         assert!(queue.push_request(other, create_request(0)));
-        assert_eq!(queue.start_request(500), Some((other, create_request(0))));
+        assert_eq!(queue.start_request(200), Some((other, create_request(0))));
     }
 }

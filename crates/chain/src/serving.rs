@@ -1,14 +1,18 @@
 //! Turns peers' requests into serving jobs, with what the chain holds of each answer in memory.
 
+use std::num::NonZeroU32;
+
 use slotfin_ledger::Snapshot;
-use slotfin_types::{BlockHeader, NodeIndex, Outgoing, Packet, Topic};
+use slotfin_types::{BlockHeader, NodeIndex, Outgoing, Topic};
 
 use crate::{
     ChainOutput, ChainView,
     block_tree::BlockTree,
     context::Context,
-    job::{ServeTask, Task},
+    download::BodyDownloads,
+    job::{HeldData, Response, ServeTask, Task},
     message::{HeadersRequest, MAX_HEADER_COUNT, Message, Request},
+    redirects::RedirectTable,
     request_queue::RequestQueue,
     served_states::ServedStates,
 };
@@ -18,11 +22,16 @@ pub(crate) struct RequestDispatcher {
     block_requests: RequestQueue,
     sync_requests: RequestQueue,
     states: ServedStates,
+    redirects: RedirectTable,
 }
 
 impl RequestDispatcher {
     pub fn is_idle(&self) -> bool {
         self.block_requests.is_empty() && self.sync_requests.is_empty()
+    }
+
+    pub fn set_upload_rate(&mut self, mbit_s: Option<NonZeroU32>) {
+        self.redirects.set_upload_rate(mbit_s);
     }
 
     pub fn add_finalized_state(&mut self, snapshot: Snapshot) {
@@ -41,49 +50,62 @@ impl RequestDispatcher {
         }
     }
 
-    pub fn start_jobs(&mut self, context: &mut Context, tree: &BlockTree, view: &ChainView) {
-        let (now, slot) = (context.now, context.get_slot());
-        self.states.expire_pins(now, context.get_timing());
+    pub fn start_jobs(
+        &mut self,
+        context: &mut Context,
+        tree: &BlockTree,
+        view: &ChainView,
+        bodies: &BodyDownloads,
+    ) {
+        let (now, slot, timing) = (context.now, context.get_slot(), context.get_timing());
+        self.states.expire_pins(now, timing);
         for topic in [Topic::Blocks, Topic::Sync] {
             while let Some((peer, request)) = self.get_queue(topic).start_request(now) {
-                let mut task = ServeTask {
-                    peer,
-                    topic,
-                    slot,
-                    request,
-                    headers: Vec::new(),
-                    block: None,
-                    snapshot: None,
-                };
-                match request {
-                    Request::Headers(request) => task.headers = list_held_headers(tree, &request),
+                // Only a holder redirects. A node that is downloading the data is in a holder's tree.
+                let (held_data, is_holder) = match request {
+                    Request::Headers(request) => {
+                        (Some(HeldData::Headers(list_held_headers(tree, &request))), false)
+                    }
                     Request::Body(request) => {
-                        task.block = match tree.get_block(&request.root) {
-                            Some(executed) => Some(executed.block.clone()),
-                            None => {
-                                view.get_recent_block(request.height).map(|recent| recent.block)
+                        let block =
+                            (tree.get_block(&request.root).map(|executed| executed.block.clone()))
+                                .or_else(|| Some(view.get_recent_block(request.height)?.block));
+                        match (block, bodies.get_download(&request.root)) {
+                            (Some(block), _) => (Some(HeldData::Block(block, None)), true),
+                            (None, Some(download)) => {
+                                (download.get_held_part(request.part_index), false)
                             }
-                        };
+                            (None, None) => (None, view.get_reader().is_stored(request.height)),
+                        }
                     }
-                    Request::Epoch(_) => {}
+                    Request::Epoch(_) => (None, false),
                     Request::Snapshot(request) => {
-                        task.snapshot = self.states.pin_state(now, &request)
+                        (self.states.pin_state(now, &request).map(HeldData::State), false)
                     }
+                };
+                if is_holder
+                    && let Some(redirect) = self.redirects.route_request(now, timing, peer, request)
+                {
+                    self.get_queue(topic).complete_request(peer, 0);
+                    context.send_message(peer, topic, Message::Redirect(redirect));
+                } else {
+                    context.start_task(Task::Serve(ServeTask {
+                        peer,
+                        topic,
+                        slot,
+                        request,
+                        held_data,
+                    }));
                 }
-                context.start_task(Task::Serve(task));
             }
         }
     }
 
-    pub fn send_response(
-        &mut self,
-        context: &mut Context,
-        peer: NodeIndex,
-        response: Packet,
-        cost_bytes: u64,
-    ) {
-        self.get_queue(response.topic).complete_request(peer, cost_bytes);
-        context.outputs.push_back(ChainOutput::Send(Outgoing::to_node(peer, response)));
+    pub fn send_response(&mut self, context: &mut Context, response: Response) {
+        let Response { peer, packet, upload_bytes, cost_bytes } = response;
+        self.get_queue(packet.topic).complete_request(peer, cost_bytes);
+        self.redirects.record_upload(context.now, upload_bytes);
+        context.outputs.push_back(ChainOutput::Send(Outgoing::to_node(peer, packet)));
     }
 
     fn get_queue(&mut self, topic: Topic) -> &mut RequestQueue {

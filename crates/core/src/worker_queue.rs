@@ -52,8 +52,7 @@ impl WorkerQueue {
     /// The number of items that run at once on a node with `verifier_count` verifier threads.
     pub fn get_thread_count(self, verifier_count: usize) -> usize {
         match self {
-            Self::Verifier => verifier_count,
-            Self::Bodies => 2,
+            Self::Verifier | Self::Bodies => verifier_count,
             Self::Serve => slotfin_chain::MAX_RUNNING_SERVE_JOBS,
             _ => 1,
         }

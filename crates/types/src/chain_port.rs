@@ -69,6 +69,8 @@ pub enum ChainCommand {
     SetHead(Hash),
     /// The set of peers that answer probes changed. It includes observers, and not this node.
     SetReachablePeers(Bitfield),
+    /// The measured rate of the uplink in Mbit/s; `None` if it has never been full.
+    SetUploadRate(Option<std::num::NonZeroU32>),
 }
 
 /// A notification from the chain.

@@ -56,7 +56,7 @@ impl Chain {
         }
         bodies.send_requests(context, &windows);
         self.epoch_sync.send_requests(context);
-        self.dispatcher.start_jobs(context, tree, &self.view);
+        self.dispatcher.start_jobs(context, tree, &self.view, bodies);
         self.view.set_progress(self.sync.compute_progress(tree));
         true
     }

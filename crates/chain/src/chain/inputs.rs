@@ -7,7 +7,7 @@ use super::Chain;
 use crate::{
     ChainError,
     job::{Task, TaskOutput},
-    message::{EpochStatus, Message},
+    message::{EpochStatus, Message, Request},
 };
 
 impl Chain {
@@ -47,6 +47,7 @@ impl Chain {
                 peer,
                 EpochStatus { epoch, change: None },
             ),
+            ChainCommand::SetUploadRate(mbit_s) => self.dispatcher.set_upload_rate(mbit_s),
             ChainCommand::SetHead(root) => self.importer.pin_head(root),
             ChainCommand::SetReachablePeers(peers) => {
                 self.epoch_sync.set_reachable_peers(&mut self.context, &peers);
@@ -69,8 +70,17 @@ impl Chain {
             context.peers.record_fault(context.now, sender);
             return Ok(());
         };
-        if let Some(request) = message.get_answered_request() {
-            context.peers.record_answer(context.now, context.spec.clock.timing, sender, &request);
+        match (message.get_answered_request(), &message) {
+            (Some(request), Message::Unavailable(_) | Message::Redirect(_)) => {
+                context.peers.cancel_request(sender, &request)
+            }
+            (Some(request), _) => context.peers.record_answer(
+                context.now,
+                context.spec.clock.timing,
+                sender,
+                &request,
+            ),
+            (None, _) => {}
         }
         match message {
             Message::Request(request) => {
@@ -81,7 +91,18 @@ impl Chain {
                 self.sync.handle_unavailable(sender, &request);
                 self.backfill.handle_unavailable(sender, &request);
                 self.epoch_sync.handle_unavailable(context.now, sender, &request);
-                self.bodies.handle_unavailable(sender, &request);
+                if let Request::Body(request) = request {
+                    self.bodies.update_download(request.root, |download| {
+                        download.handle_unavailable(sender, request.part_index)
+                    });
+                }
+            }
+            Message::Redirect(redirect) => {
+                if let Request::Body(request) = redirect.request {
+                    self.bodies.update_download(request.root, |download| {
+                        download.handle_redirect(context, sender, request.part_index, &redirect)
+                    });
+                }
             }
             Message::Headers(run) => {
                 self.sync.handle_headers(context, tree, &self.snapshot_schedule, sender, &run)?;
@@ -94,7 +115,9 @@ impl Chain {
             Message::EpochUpdate((request, update)) => {
                 self.epoch_sync.handle_update(context, sender, request, update)
             }
-            Message::Body(part) => self.bodies.handle_part(context, sender, part),
+            Message::Body(part) => self.bodies.update_download(part.request.root, |download| {
+                download.handle_part(context, sender, part)
+            }),
             Message::Snapshot(chunk) => self.sync.handle_chunk(context, sender, &chunk),
         }
         Ok(())
@@ -130,11 +153,18 @@ impl Chain {
             }
             TaskOutput::Backfilled => self.backfill.complete_write(),
             TaskOutput::SnapshotWritten => self.snapshot_schedule.record_end(),
-            TaskOutput::BodyChecked(root, verdict) => {
-                self.bodies.handle_verdict(&mut self.context, &root, verdict);
+            TaskOutput::BodyPartChecked(sender, checked) => {
+                self.bodies.update_download(checked.part.request.root, |download| {
+                    download.handle_checked_part(&mut self.context, sender, *checked)
+                });
             }
-            TaskOutput::Served { peer, response, cost_bytes } => {
-                self.dispatcher.send_response(&mut self.context, peer, response, cost_bytes);
+            TaskOutput::BodyAssembled(fetched, purpose) => {
+                self.bodies.update_download(fetched.block.header.compute_root(), |download| {
+                    download.complete_download(fetched, purpose)
+                });
+            }
+            TaskOutput::Served(response) => {
+                self.dispatcher.send_response(&mut self.context, response)
             }
         }
         Ok(())

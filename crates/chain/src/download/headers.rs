@@ -104,7 +104,7 @@ impl HeaderChain {
 
     pub fn handle_unavailable(&mut self, sender: NodeIndex, request: &Request) {
         if matches!(request, Request::Headers(request) if request.root == self.next_root) {
-            self.transfer.skip_peer(sender);
+            self.transfer.handle_unavailable(sender, 0);
         }
     }
 
@@ -129,11 +129,10 @@ impl HeaderChain {
         let has_progress = run.request.root != self.next_root;
         if has_progress {
             // The next run comes from another peer, so one that sends short runs delays only once.
-            self.transfer.record_part(0);
+            self.transfer.record_progress();
             self.transfer.discard_parts();
         } else {
-            context.peers.record_fault(context.now, sender);
-            self.transfer.skip_peer(sender);
+            self.transfer.exclude_peer(context, sender);
         }
         Ok(has_progress)
     }

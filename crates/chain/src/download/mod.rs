@@ -2,12 +2,14 @@
 //! silent, lack the data or lie. Nothing here decides what to download.
 
 mod bodies;
+mod body;
 mod headers;
 mod peers;
 mod snapshot;
 mod transfer;
 
-pub(crate) use bodies::{BodyDownloads, BodyPurpose, BodyStatus, BodyWindow};
+pub(crate) use bodies::{BodyDownloads, BodyPurpose, BodyWindow};
+pub(crate) use body::BodyStatus;
 pub(crate) use headers::{HeaderChain, check_header_limits};
 pub(crate) use peers::PeerTable;
 pub(crate) use snapshot::SnapshotDownload;

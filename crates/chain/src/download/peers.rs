@@ -117,6 +117,14 @@ impl PeerTable {
         };
     }
 
+    /// Frees the window of `peer` after a refusal or a redirect. These overtake queued data, so they
+    /// show nothing about its latency.
+    pub fn cancel_request(&mut self, peer: NodeIndex, request: &Request) {
+        if let Some(window) = self.windows.get_mut(&peer) {
+            window.open_requests.retain(|open| open.request != *request);
+        }
+    }
+
     pub fn expire_requests(&mut self, now: UnixMs, timing: Timing) {
         let now = self.advance_clock(now, timing);
         for window in self.windows.values_mut() {
@@ -147,6 +155,10 @@ impl PeerTable {
     pub(super) fn record_request(&mut self, peer: NodeIndex, open: OpenRequest) {
         self.windows.entry(peer).or_insert_with(Window::new).open_requests.push(open);
         self.rotation += 1;
+    }
+
+    pub(super) fn is_reachable(&self, peer: NodeIndex) -> bool {
+        self.reachable_peers.binary_search(&peer).is_ok()
     }
 
     pub(super) fn is_penalized(&self, now: UnixMs, peer: NodeIndex) -> bool {
@@ -188,9 +200,7 @@ impl PeerTable {
         holders: &[NodeIndex],
     ) -> impl Iterator<Item = NodeIndex> + Clone {
         holders.iter().copied().filter(|peer| {
-            *peer != self.node
-                && (holders.first() == Some(peer)
-                    || self.reachable_peers.binary_search(peer).is_ok())
+            *peer != self.node && (holders.first() == Some(peer) || self.is_reachable(*peer))
         })
     }
 

@@ -74,7 +74,7 @@ impl SnapshotDownload {
 
     pub fn handle_unavailable(&mut self, sender: NodeIndex, request: &SnapshotRequest) {
         if self.is_own_request(request) {
-            self.transfer.skip_peer(sender);
+            self.transfer.handle_unavailable(sender, request.chunk_index);
         }
     }
 
@@ -96,10 +96,10 @@ impl SnapshotDownload {
         };
         if result.is_some() {
             self.transfer.record_part(index);
+            self.transfer.record_progress();
         } else {
             tracing::warn!(%sender, height = %chunk.height, index, "received a forged snapshot chunk");
-            context.peers.record_fault(context.now, sender);
-            self.transfer.skip_peer(sender);
+            self.transfer.exclude_peer(context, sender);
         }
     }
 

@@ -1,11 +1,15 @@
 //! The request logic of every download. Numbered parts are striped over several peers, up to each
 //! peer's window. An overdue part is also requested from an idle peer, and a timeout, a refusal or
-//! a wrong answer excludes a peer until all have failed.
+//! a wrong answer excludes a peer until all have failed. A part that a busy holder has redirected is
+//! requested from the named peer until that peer has it.
 
 use slotfin_types::{Bitfield, NodeIndex, Topic, UnixMs};
 
 use super::peers::OpenRequest;
-use crate::{context::Context, message::Request};
+use crate::{
+    context::Context,
+    message::{Redirect, Request},
+};
 
 /// A pass takes no new peers once this many have failed.
 const MAX_PEERS_PER_PASS: usize = 16;
@@ -27,6 +31,15 @@ impl PartRequest {
     }
 }
 
+/// Until it ends, `holder` is not asked for the part at `index`, and `peer` is, even if it has failed.
+struct PartRedirect {
+    index: u32,
+    holder: NodeIndex,
+    peer: NodeIndex,
+    retry_time: u64,
+    end_time: u64,
+}
+
 pub(super) struct Transfer {
     holders: Vec<NodeIndex>,
     part_count: u32,
@@ -41,7 +54,7 @@ pub(super) struct Transfer {
     /// Consecutive passes without progress.
     failed_pass_count: u32,
     backoff_start: Option<UnixMs>,
-    is_single_sender: bool,
+    redirects: Vec<PartRedirect>,
 }
 
 impl Transfer {
@@ -57,7 +70,7 @@ impl Transfer {
             has_progress_in_pass: false,
             failed_pass_count: 0,
             backoff_start: None,
-            is_single_sender: false,
+            redirects: Vec::new(),
         }
     }
 
@@ -93,20 +106,24 @@ impl Transfer {
         index < self.part_count
             && !self.received_parts.contains(index as usize)
             && self.asked_peers.contains(&sender)
-            && !(self.is_single_sender && self.failed_peers.contains(&sender))
     }
 
+    /// Stops requesting the part at `index`, which may still fail its verification.
     pub fn record_part(&mut self, index: u32) {
         self.received_parts.insert(index as usize);
         self.requests.retain(|request| request.index != index);
+        self.redirects.retain(|redirect| redirect.index != index);
+    }
+
+    /// Records that a part has passed its verification.
+    pub fn record_progress(&mut self) {
         (self.has_progress_in_pass, self.failed_pass_count) = (true, 0);
     }
 
-    /// Starts again after the parts failed a check together. From now on all of them must come from
-    /// one peer, so that a liar cannot add a wrong part to those of an honest peer.
-    pub fn reject_parts(&mut self) {
-        (self.is_single_sender, self.has_progress_in_pass) = (true, false);
-        self.discard_parts();
+    /// Requests the part at `index` again, because `sender` forged it.
+    pub fn reject_part(&mut self, context: &mut Context, index: u32, sender: NodeIndex) {
+        self.received_parts.remove(index as usize);
+        self.exclude_peer(context, sender);
     }
 
     /// Requests all parts again, from other peers.
@@ -115,14 +132,69 @@ impl Transfer {
         self.failed_peers.clone_from(&self.asked_peers);
     }
 
-    /// Moves the requests of `peer`, if it has any, to other peers.
-    pub fn skip_peer(&mut self, peer: NodeIndex) {
-        if self.requests.extract_if(.., |request| request.peer == peer).count() > 0 {
+    /// Penalizes `peer`, and moves its requests to other peers.
+    pub fn exclude_peer(&mut self, context: &mut Context, peer: NodeIndex) {
+        context.peers.record_fault(context.now, peer);
+        self.requests.retain(|request| request.peer != peer);
+        self.redirects.retain(|redirect| redirect.peer != peer);
+        self.record_failure(peer);
+    }
+
+    fn record_failure(&mut self, peer: NodeIndex) {
+        if self.asked_peers.contains(&peer) && !self.failed_peers.contains(&peer) {
             self.failed_peers.push(peer);
-            if self.is_single_sender {
-                self.received_parts = Bitfield::default();
-            }
         }
+    }
+
+    /// Returns whether `peer` was asked for the part at `index`.
+    fn remove_request(&mut self, peer: NodeIndex, index: u32) -> bool {
+        let is_match = |request: &mut PartRequest| (request.peer, request.index) == (peer, index);
+        self.requests.extract_if(.., is_match).count() > 0
+    }
+
+    pub fn handle_unavailable(&mut self, sender: NodeIndex, index: u32) {
+        if self.remove_request(sender, index) {
+            self.record_failure(sender);
+        }
+    }
+
+    /// A holder redirects each request once, and delays it by at most a slot.
+    pub fn handle_redirect(
+        &mut self,
+        context: &mut Context,
+        sender: NodeIndex,
+        index: u32,
+        redirect: &Redirect,
+    ) {
+        if !self.remove_request(sender, index) {
+            return;
+        }
+        if self.redirects.iter().any(|known| (known.index, known.holder) == (index, sender)) {
+            return self.exclude_peer(context, sender);
+        }
+        let (now, peer) = (context.peers.get_clock_ms(), redirect.peer);
+        let is_usable =
+            context.peers.is_reachable(peer) && !context.peers.is_penalized(context.now, peer);
+        let max_timeout_ms = if is_usable { context.get_timing().slot_ms() } else { 0 };
+        let end_time = now + redirect.timeout_ms.min(max_timeout_ms);
+        self.redirects.push(PartRedirect {
+            index,
+            holder: sender,
+            peer,
+            retry_time: now,
+            end_time,
+        });
+    }
+
+    fn iter_redirects(&self, context: &Context, index: u32) -> impl Iterator<Item = &PartRedirect> {
+        let now = context.peers.get_clock_ms();
+        self.redirects
+            .iter()
+            .filter(move |redirect| redirect.index == index && now < redirect.end_time)
+    }
+
+    fn has_redirected(&self, context: &Context, holder: NodeIndex, index: u32) -> bool {
+        self.iter_redirects(context, index).any(|redirect| redirect.holder == holder)
     }
 
     /// Handles timeouts, and sends `create_request(index)` for each part that is due.
@@ -141,12 +213,19 @@ impl Transfer {
         self.requests.iter().for_each(|request| _ = requested_parts.insert(request.index as usize));
         for index in (0..self.part_count).filter(|index| !requested_parts.contains(*index as usize))
         {
-            let peers = &context.peers;
-            let available =
-                candidates.iter().filter(|peer| peers.has_capacity(**peer, topic, self.part_bytes));
-            let Some(&peer) = available.min_by_key(|peer| peers.count_queued_bytes(**peer, topic))
-            else {
-                break;
+            let (peers, now) = (&context.peers, context.peers.get_clock_ms());
+            let due_redirects =
+                self.iter_redirects(context, index).filter(|redirect| redirect.retry_time <= now);
+            let others = candidates
+                .iter()
+                .copied()
+                .filter(|peer| !self.has_redirected(context, *peer, index));
+            let available = (due_redirects.map(|redirect| redirect.peer).chain(others))
+                .filter(|peer| peers.has_capacity(*peer, topic, self.part_bytes));
+            let peer = match available.min_by_key(|peer| peers.count_queued_bytes(*peer, topic)) {
+                Some(peer) => peer,
+                None if self.redirects.iter().any(|redirect| redirect.index >= index) => continue,
+                None => break,
             };
             self.send_request(context, peer, topic, index, create_request(index));
         }
@@ -168,6 +247,13 @@ impl Transfer {
         let (send_time, byte_count) = (context.peers.get_clock_ms(), self.part_bytes);
         let queued_bytes = context.peers.count_queued_bytes(peer, topic) + byte_count;
         self.requests.push(PartRequest { index, peer, send_time, queued_bytes });
+        for redirect in self
+            .redirects
+            .iter_mut()
+            .filter(|redirect| (redirect.index, redirect.peer) == (index, peer))
+        {
+            redirect.retry_time = send_time + context.get_timing().redirect_retry_ms();
+        }
         if !self.asked_peers.contains(&peer) {
             self.asked_peers.push(peer);
         }
@@ -181,7 +267,7 @@ impl Transfer {
     /// The part that `peer` should send as well. Only an idle peer is asked, so these copies stop
     /// by themselves on a full link.
     fn find_overdue_part(&self, context: &Context, peer: NodeIndex, topic: Topic) -> Option<u32> {
-        if self.is_single_sender || context.peers.count_queued_bytes(peer, topic) > 0 {
+        if context.peers.count_queued_bytes(peer, topic) > 0 {
             return None;
         }
         let hedge_ms = context.get_timing().download_hedge_ms(context.peers.get_latency_ms(peer));
@@ -189,7 +275,9 @@ impl Transfer {
         let overdue = self.requests.iter().take_while(|request| is_overdue(request));
         overdue.map(|request| request.index).find(|index| {
             let mut copies = self.requests.iter().filter(|request| request.index == *index);
-            copies.clone().count() < MAX_COPY_COUNT && copies.all(is_overdue)
+            copies.clone().count() < MAX_COPY_COUNT
+                && copies.all(is_overdue)
+                && !self.has_redirected(context, peer, *index)
         })
     }
 
@@ -203,8 +291,7 @@ impl Transfer {
             )
         }) {
             tracing::debug!(%peer, "a sync request timed out");
-            context.peers.record_fault(context.now, peer);
-            self.skip_peer(peer);
+            self.exclude_peer(context, peer);
         }
     }
 
@@ -245,11 +332,6 @@ impl Transfer {
                 && (self.failed_peers.len() < MAX_PEERS_PER_PASS || self.asked_peers.contains(peer))
         };
         let asked_peers = self.asked_peers.iter().copied().filter(is_usable);
-        if self.is_single_sender
-            && let Some(sender) = asked_peers.clone().next()
-        {
-            return vec![sender];
-        }
         let mut candidates = Vec::new();
         for (includes_others, includes_penalized) in
             [(topic == Topic::Sync, false), (true, false), (true, true)]
@@ -273,9 +355,6 @@ impl Transfer {
         candidates.sort_by_cached_key(|peer| {
             (!self.asked_peers.contains(peer), peers.count_queued_bytes(*peer, topic))
         });
-        if self.is_single_sender {
-            candidates.truncate(1);
-        }
         candidates
     }
 }

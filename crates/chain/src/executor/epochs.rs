@@ -164,12 +164,15 @@ impl EpochRegistry {
         })
     }
 
-    /// Whether the validators of the epoch of `proof` finalized its checkpoint.
-    pub(crate) fn is_finality_proof(&self, proof: &CertifiedCheckpoint) -> bool {
-        self.sets.get_for_round(proof.checkpoint.round).is_some_and(|spec| {
-            proof.certificate.get_finalized(&spec.membership) == Some(proof.checkpoint)
-                && self.verifier.verify_certificate(&proof.certificate)
-        })
+    /// The minimized `proof`, if the validators of its epoch finalized its checkpoint.
+    pub(crate) fn verify_finality_proof(
+        &self,
+        proof: &CertifiedCheckpoint,
+    ) -> Option<CertifiedCheckpoint> {
+        let membership = &self.sets.get_for_round(proof.checkpoint.round)?.membership;
+        let is_valid = proof.certificate.get_finalized(membership) == Some(proof.checkpoint)
+            && self.verifier.verify_certificate(&proof.certificate);
+        is_valid.then(|| proof.certificate.minimize(membership).ok()?.get_finality())?
     }
 
     /// What a peer with `status` lacks next. The change is left empty if the peer holds it.

@@ -1,20 +1,20 @@
 //! Runs the core's jobs. The node's worker threads and the simulator call the same function.
 
+mod body_parts;
 mod epochs;
 mod server;
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use slotfin_ledger::{Snapshot, StateReader, has_committed_body, prepare_body};
+use slotfin_ledger::{Snapshot, StateReader};
 use slotfin_mempool::PaymentPool;
 use slotfin_storage::{ChainStore, SnapshotStore, StorageError};
 use slotfin_types::Hash;
 
 use crate::{
     ChainError, ChainSetup, Job, JobResult,
-    download::BodyPurpose,
-    job::{BodyVerdict, FetchedBlock, Task, TaskOutput},
+    job::{FetchedBlock, Task, TaskOutput},
     message::{EpochUpdate, PartLayout},
 };
 pub use epochs::{ChangeRefusal, EpochRegistry};
@@ -97,10 +97,13 @@ impl Resources {
                 self.write_snapshot(&snapshot)?;
                 return Ok(TaskOutput::SnapshotWritten);
             }
-            Task::CheckBody { fetched, purpose } => {
-                let root = fetched.block.header.compute_root();
-                let verdict = self.check_body(root, fetched, purpose);
-                return Ok(TaskOutput::BodyChecked(root, verdict));
+            Task::CheckBodyPart { sender, part, purpose } => {
+                let checked = Box::new(self.check_body_part(part, purpose));
+                return Ok(TaskOutput::BodyPartChecked(sender, checked));
+            }
+            Task::AssembleBody(header, parts) => {
+                let fetched = FetchedBlock::from_parts(header, &parts);
+                return Ok(TaskOutput::BodyAssembled(fetched, parts[0].purpose));
             }
             Task::Serve(task) => return Ok(self.server.serve_request(task, &self.epochs)),
             Task::VerifyUpdate { sender, request, slot, update } => {
@@ -146,36 +149,5 @@ impl Resources {
         writer.commit(&snapshot.compute_state_root().0)?;
         tracing::info!(%height, chunk_count = snapshot.get_chunk_count(), "wrote a snapshot");
         Ok(())
-    }
-
-    fn check_body(
-        &self,
-        root: Hash,
-        mut fetched: FetchedBlock,
-        purpose: BodyPurpose,
-    ) -> BodyVerdict {
-        let prepared_payments = match purpose {
-            BodyPurpose::Backfill => has_committed_body(&fetched.block).then(Vec::new),
-            _ => prepare_body(&self.chain_id, &self.state, &fetched.block),
-        };
-        if prepared_payments.is_none()
-            || fetched.proof.as_ref().is_some_and(|proof| {
-                proof.checkpoint.root != root || !self.epochs.is_finality_proof(proof)
-            })
-            || fetched
-                .block
-                .change
-                .as_ref()
-                .is_some_and(|signed| !self.epochs.is_valid_change(signed))
-        {
-            BodyVerdict::Forged(fetched.block)
-        } else if purpose == BodyPurpose::Import
-            && !self.pool.has_valid_signatures(&fetched.block.payments)
-        {
-            BodyVerdict::InvalidSignature
-        } else {
-            fetched.prepared_payments = Arc::new(prepared_payments.unwrap_or_default());
-            BodyVerdict::Valid(fetched)
-        }
     }
 }

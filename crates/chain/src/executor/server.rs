@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use quick_cache::sync::Cache;
 use slotfin_ledger::Snapshot;
 use slotfin_storage::{ChainReader, SnapshotStore};
-use slotfin_types::{Block, BlockHeader, Height};
+use slotfin_types::{Block, BlockHeader, CertifiedCheckpoint, Hash, Height, Payment};
 
 use crate::{
     EpochRegistry,
-    job::{ServeTask, TaskOutput},
+    job::{HeldData, Response, ServeTask, TaskOutput},
     message::{
         BodyPart, BodyRequest, HeaderRun, HeadersRequest, MAX_HEADER_COUNT, Message, PartLayout,
         Request, SnapshotChunk, SnapshotRequest,
@@ -19,33 +20,57 @@ use crate::{
 /// What a job, and each header read from disk, count toward a peer's byte quota.
 const OPERATION_COST_BYTES: usize = 4_096;
 
+/// The blocks whose part roots are kept for further requests.
+const CACHED_BLOCK_COUNT: usize = 256;
+
 pub(super) struct Server {
     reader: ChainReader,
     snapshots: SnapshotStore,
     layout: PartLayout,
+    /// By block root.
+    part_roots: Cache<Hash, Vec<Hash>>,
 }
 
 impl Server {
     pub fn new(reader: ChainReader, snapshots: SnapshotStore, layout: PartLayout) -> Self {
-        Self { reader, snapshots, layout }
+        Self { reader, snapshots, layout, part_roots: Cache::new(CACHED_BLOCK_COUNT) }
     }
 
     pub fn serve_request(&self, task: ServeTask, epochs: &EpochRegistry) -> TaskOutput {
         let mut read_bytes = 0;
-        let message = match task.request {
-            Request::Headers(request) => self.read_headers(request, task.headers, &mut read_bytes),
-            Request::Body(request) => {
-                self.read_body_part(request, task.block, epochs, &mut read_bytes)
+        let message = match (task.request, task.held_data) {
+            (Request::Headers(request), Some(HeldData::Headers(headers))) => {
+                self.read_headers(request, headers, &mut read_bytes)
             }
-            Request::Epoch(status) => epochs
+            (Request::Body(request), Some(HeldData::BodyPart(checked))) => {
+                let proof = checked.part.proof.clone().filter(|_| request.includes_proof);
+                Some(Message::Body(BodyPart { request, proof, ..checked.part.clone() }))
+            }
+            (Request::Body(request), Some(HeldData::Block(block, proof))) => {
+                self.read_body_part(request, Some(block), proof, epochs, &mut read_bytes)
+            }
+            (Request::Body(request), _) => {
+                self.read_body_part(request, None, None, epochs, &mut read_bytes)
+            }
+            (Request::Epoch(status), _) => epochs
                 .find_update(&status, task.slot)
                 .map(|update| Message::EpochUpdate((status, update))),
-            Request::Snapshot(request) => self.read_snapshot_chunk(request, task.snapshot),
+            (Request::Snapshot(request), Some(HeldData::State(state))) => {
+                self.read_snapshot_chunk(request, Some(state))
+            }
+            (Request::Snapshot(request), _) => self.read_snapshot_chunk(request, None),
+            (Request::Headers(_), _) => None,
         };
         let message = message.unwrap_or(Message::Unavailable(task.request));
-        let response = message.into_packet(task.topic, task.slot);
-        let cost_bytes = (OPERATION_COST_BYTES + response.get_wire_bytes().max(read_bytes)) as u64;
-        TaskOutput::Served { peer: task.peer, response, cost_bytes }
+        let sampled_bytes = match &message {
+            Message::Body(part) => (part.payments.len() * Payment::ENCODED_BYTES) as u64,
+            _ => 0,
+        };
+        let packet = message.into_packet(task.topic, task.slot);
+        let upload_bytes =
+            packet.get_wire_bytes() as u64 + self.layout.scale_count(sampled_bytes) - sampled_bytes;
+        let cost_bytes = (OPERATION_COST_BYTES + packet.body.len().max(read_bytes)) as u64;
+        TaskOutput::Served(Response { peer: task.peer, packet, upload_bytes, cost_bytes })
     }
 
     /// Continues `headers` with finalized ones.
@@ -76,6 +101,7 @@ impl Server {
         &self,
         request: BodyRequest,
         held_block: Option<Arc<Block>>,
+        held_proof: Option<CertifiedCheckpoint>,
         epochs: &EpochRegistry,
         read_bytes: &mut usize,
     ) -> Option<Message> {
@@ -87,26 +113,38 @@ impl Server {
         if header.compute_root() != root || part_index >= self.layout.count_parts(&header) {
             return None;
         }
+        // The requester verifies the body. A whole read is checked for this node, which repairs a
+        // corrupt block instead of serving it for ever.
+        let held_block = match held_block {
+            None if part_index == 0 => {
+                *read_bytes += header.payment_count as usize * Payment::ENCODED_BYTES;
+                Some(Arc::new(self.reader.read_block(height).ok()?))
+            }
+            held_block => held_block,
+        };
+        let mut part_roots = Vec::new();
         let (payments, outcomes, change) = match held_block {
             Some(block) => {
+                if part_index == 0 && self.layout.count_parts(&header) > 1 {
+                    let compute_roots = || Ok::<_, ()>(self.layout.compute_part_roots(&block));
+                    part_roots = self.part_roots.get_or_insert_with(&root, compute_roots).ok()?;
+                }
                 let (payments, outcomes, change) = self.layout.get_part(&block, part_index);
                 (payments.to_vec(), outcomes.to_vec(), change)
             }
             None => {
-                // The requester verifies the body. The checksum is for this node, which repairs a
-                // corrupt block instead of serving it for ever.
-                if part_index == 0 {
-                    *read_bytes += self.reader.read_block_bytes(height).ok()?.len();
-                }
                 let indexes = self.layout.compute_part_range(&header, part_index);
                 let part = self.reader.read_unverified_part(height, indexes).ok()?;
                 (part.payments, part.outcomes, part.change)
             }
         };
-        let proof = includes_proof.then(|| self.reader.read_own_proof(height));
-        let proof = proof.flatten().filter(|proof| proof.checkpoint.root == root);
-        let proof = proof.and_then(|stored| select_servable_proof(epochs.get_sets(), stored));
-        Some(Message::Body(BodyPart { request, payments, outcomes, change, proof }))
+        let read_proof = || {
+            let stored =
+                self.reader.read_own_proof(height).filter(|proof| proof.checkpoint.root == root);
+            select_servable_proof(epochs.get_sets(), stored?)
+        };
+        let proof = includes_proof.then(|| held_proof.or_else(read_proof)).flatten();
+        Some(Message::Body(BodyPart { request, payments, outcomes, change, part_roots, proof }))
     }
 
     fn read_snapshot_chunk(

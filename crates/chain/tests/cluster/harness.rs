@@ -309,11 +309,20 @@ impl Cluster {
             }
             _ => {}
         }
+        let (node, mut send_time) = (&mut self.nodes[index], self.now);
+        if !is_batch && packet.get_wire_bytes() > 2_048 {
+            node.sent_bytes += packet.get_wire_bytes();
+            if let Some(mbit_s) = node.upload_mbit_s {
+                let duration_ms = packet.get_wire_bytes() as u64 / (125 * u64::from(mbit_s.get()));
+                send_time = node.uplink_idle_time.max(self.now) + duration_ms;
+                node.uplink_idle_time = send_time;
+            }
+        }
         for recipient in recipients.into_iter().map(NodeIndex::to_usize) {
             if self.nodes[recipient].partition == self.nodes[index].partition
                 && !self.rng.random_bool(self.loss_probability)
             {
-                let time = self.now + self.rng.random_range(5..25);
+                let time = send_time + self.rng.random_range(5..25);
                 self.schedule_event(
                     time,
                     recipient,

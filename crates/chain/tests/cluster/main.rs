@@ -9,6 +9,7 @@ mod import;
 mod node;
 mod overload;
 mod random_faults;
+mod redirects;
 mod relays;
 mod restart;
 mod sync;

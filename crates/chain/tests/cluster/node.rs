@@ -76,6 +76,10 @@ pub struct Node {
     pub wakeup_time: UnixMs,
     pub store_idle_time: UnixMs,
     pub sent_packet_count: usize,
+    pub sent_bytes: usize,
+    /// Limits the packets of the chain above 2 KiB, which leave one at a time.
+    pub upload_mbit_s: Option<std::num::NonZeroU32>,
+    pub uplink_idle_time: UnixMs,
     verified_count: Arc<AtomicUsize>,
 }
 

@@ -161,7 +161,10 @@ impl Replica {
             ReplicaInput::PeerDisconnected(peer) => {
                 self.detector.record_disconnection(&mut self.context, peer)
             }
-            ReplicaInput::UploadRate(mbit_s) => self.upload_mbit_s = mbit_s,
+            ReplicaInput::UploadRate(mbit_s) => {
+                self.upload_mbit_s = mbit_s;
+                self.context.command_chain(ChainCommand::SetUploadRate(mbit_s));
+            }
             ReplicaInput::Chain(event) => self.handle_chain_event(event),
             ReplicaInput::VotesPrepared(votes) => {
                 self.notify_aggregator(AggregatorInput::PreparedVotes(votes))

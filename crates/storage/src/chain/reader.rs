@@ -75,6 +75,11 @@ impl ChainReader {
         self.view.read().history.missing_ranges.clone()
     }
 
+    /// Whether the finalized block at `height` is expected on disk.
+    pub fn is_stored(&self, height: Height) -> bool {
+        self.view.read().history.check_stored(height).is_ok()
+    }
+
     /// The header of the finalized block at `height`.
     pub fn read_header(&self, height: Height) -> Result<BlockHeader, HistoryError> {
         let known_headers = [self.directory.genesis_header, self.get_tip()];

@@ -47,6 +47,21 @@ impl Timing {
         50 + 2 * latency_ms
     }
 
+    /// The upload time of queued answers from which a holder redirects repeated requests.
+    pub const fn redirect_backlog_ms(self) -> u64 {
+        200
+    }
+
+    /// The time within which a peer receives a part from a holder with `backlog_ms`, also through others.
+    pub const fn redirect_timeout_ms(self, backlog_ms: u64) -> u64 {
+        1_500 + 2 * backlog_ms
+    }
+
+    /// The interval between requests to the peer of a redirect, until it holds the part.
+    pub const fn redirect_retry_ms(self) -> u64 {
+        100
+    }
+
     /// The delay after `failed_pass_count` passes over the peers without progress.
     pub fn download_backoff_ms(self, failed_pass_count: u32) -> u64 {
         50 << failed_pass_count.saturating_sub(1).min(4)
