@@ -33,7 +33,7 @@ const CHAIN_ID: Hash = Hash([0x11; 32]);
 
 /// The clock is one hour ahead of slot 1027, at which the test vector is signed.
 fn create_status(chain_id: Hash) -> Value {
-    let block = json!({ "checkpoint_slot": 0, "slot": 0, "height": 0, "root": chain_id });
+    let block = json!({ "checkpoint_slot": 0, "slot": 0, "height": 2, "root": chain_id });
     json!({
         "chain_id": chain_id, "genesis_time_ms": 0, "slot_duration_ms": 4000, "validator_count": 4,
         "node_count": 4, "prover_profile": "test", "time_ms": 0, "current_slot": 1927,

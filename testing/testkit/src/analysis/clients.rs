@@ -8,7 +8,7 @@ use slotfin_types::{PaymentId, UnixMs};
 
 use super::History;
 use crate::{
-    records::{MerchantWait, iter_records},
+    records::{MerchantWait, Record as _, iter_records},
     report::Percentiles,
     scenario::ClientKind,
 };
@@ -62,7 +62,9 @@ pub(super) type MerchantTimes = HashMap<PaymentId, UnixMs>;
 pub(super) fn read_merchant_waits(
     history: &History,
 ) -> anyhow::Result<Option<(MerchantReport, MerchantTimes)>> {
-    if history.run.scenario.traffic.clients != ClientKind::Wallets {
+    let has_wallets = history.run.scenario.traffic.clients == ClientKind::Wallets;
+    // The records of commit 6266c6c lack the file.
+    if !has_wallets && !history.directory.join(MerchantWait::FILE_NAME).exists() {
         return Ok(None);
     }
     let (mut report, mut times) = (MerchantReport::default(), MerchantTimes::new());
@@ -74,5 +76,5 @@ pub(super) fn read_merchant_waits(
             times.entry(id).and_modify(|time_ms| *time_ms = end_ms.max(*time_ms)).or_insert(end_ms);
         }
     }
-    Ok(Some((report, times)))
+    Ok(has_wallets.then_some((report, times)))
 }
