@@ -195,7 +195,8 @@ impl Timeline {
 
     /// The time for which `node` has stake.
     pub fn get_membership_span(&self, node: NodeIndex) -> Range<UnixMs> {
-        let epochs = self.epochs.iter().filter(|epoch| epoch.node_stakes[node.to_usize()] > 0);
+        let epochs =
+            self.epochs.iter().filter(|epoch| epoch.node_stakes.get(node.to_usize()) > Some(&0));
         let spans = epochs.map(|epoch| epoch.span.clone());
         spans.reduce(|first, last| first.start..last.end).unwrap_or_default()
     }
