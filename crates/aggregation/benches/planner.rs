@@ -26,6 +26,7 @@ fn main() -> Result<(), GenesisError> {
                     job_time_percents: vec![100; node_count as usize],
                     regions: (0..node_count).map(|index| (1 + index % 5) as u8).collect(),
                     verifier_core_count: 2,
+                    upload_mbit_s: Vec::new(),
                 };
                 roster.job_time_percents[dead_index] = 0;
                 let start = Instant::now();

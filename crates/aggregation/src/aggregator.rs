@@ -3,7 +3,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use slotfin_types::{Bitfield, ChainSpec, NodeIndex, Packet, Roster, Round, Slot, UnixMs};
+use slotfin_types::{
+    Bitfield, ChainSpec, NodeIndex, Packet, Roster, Round, Shedding, Slot, UnixMs,
+};
 
 use crate::{
     AggregationConfig, AggregationReport, AggregatorInput, AggregatorOutput, JobClass, Planner,
@@ -66,6 +68,7 @@ impl Aggregator {
     pub fn handle_input(&mut self, now: UnixMs, input: AggregatorInput) {
         let previous_time = std::mem::replace(&mut self.context.now, now);
         self.context.next_wakeup = UnixMs::MAX;
+        self.context.drain_uploads(now.abs_diff(previous_time));
         self.prover.advance_time(&mut self.context, previous_time);
         self.drop_stale_rounds();
         match input {
@@ -78,6 +81,7 @@ impl Aggregator {
                     state.handle_liveness_change(&mut self.context);
                 }
             }
+            AggregatorInput::Uplinks(uplinks) => self.context.uplinks = uplinks,
             AggregatorInput::ReserveProposal(slot) => self.reserved_slot = Some(slot),
             AggregatorInput::Proposed(slot) => self.proposed_slot = Some(slot),
             AggregatorInput::PreparedVotes(votes) => {
@@ -141,6 +145,11 @@ impl Aggregator {
     /// This node's measured job time as a percentage of the modelled time, in coarse steps.
     pub fn get_job_time_percent(&self) -> u16 {
         quantize_percent(self.prover.get_measured_cost().job_time_percent)
+    }
+
+    /// What the current plans give up to fit the uplinks.
+    pub fn get_shedding(&self) -> Shedding {
+        self.plans.shedding
     }
 
     /// The current plans, recent jobs and counters.
@@ -215,6 +224,7 @@ impl Aggregator {
             self.context.counters.stale_packet_count += 1;
             return;
         }
+        self.context.record_relayed_copies(packet);
         let membership = &self.context.spec.membership;
         let origin = packet.get_origin(sender);
         let message = Some(packet)

@@ -49,19 +49,13 @@ pub struct AggregationConfig {
     pub backups: BackupPolicy,
     /// Which votes a tree proves.
     pub tree_shape: TreeShape,
-    /// The upload rate of a node that the planner assumes.
+    /// A ceiling on this node's upload rate.
     pub link_mbit_s: NonZeroU32,
     /// The number of proofs that this node verifies at once, if it has that many cores. Plans use
     /// the number that a quorum reports, so this setting may differ between nodes. 12 finalizes
     /// about 0.1 s sooner at 4,096 validators. It is not the default because nodes that share a
     /// machine gain nothing; use it on 16 dedicated cores. See `journal/slot-critical-path.md`.
     pub verifier_core_count: NonZeroU32,
-}
-
-impl AggregationConfig {
-    pub(crate) fn get_link_bytes_per_ms(&self) -> usize {
-        self.link_mbit_s.get() as usize * 125
-    }
 }
 
 impl Default for AggregationConfig {

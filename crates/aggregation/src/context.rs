@@ -3,7 +3,9 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use slotfin_types::{Bitfield, ChainSpec, NodeIndex, Outgoing, Packet, PartialCertificate, UnixMs};
+use slotfin_types::{
+    Bitfield, ChainSpec, NodeIndex, Outgoing, Packet, PartialCertificate, UnixMs, Uplinks,
+};
 
 use crate::{AggregationConfig, AggregationCounters, AggregatorOutput, LevelCounts, Task};
 
@@ -12,6 +14,10 @@ pub(crate) struct Context {
     pub node: NodeIndex,
     pub config: AggregationConfig,
     pub live_nodes: Bitfield,
+    /// What the nodes report to this one. A plan has its proposer's view instead.
+    pub uplinks: Uplinks,
+    /// The bytes of partials, own or relayed, that have not left yet at this node's rate.
+    queued_bytes: usize,
     pub now: UnixMs,
     /// The earliest pending deadline that `poll_deadline` saw during the latest input.
     pub next_wakeup: UnixMs,
@@ -27,6 +33,8 @@ impl Context {
             spec,
             node,
             config,
+            uplinks: Uplinks::default(),
+            queued_bytes: 0,
             now: 0,
             next_wakeup: UnixMs::MAX,
             outputs: VecDeque::new(),
@@ -55,12 +63,37 @@ impl Context {
             && membership.is_quorum(membership.sum_validator_stake(&partial.signers))
     }
 
+    /// Drains the upload queue for `elapsed_ms`. The transport drops what is two slots old (R13).
+    pub fn drain_uploads(&mut self, elapsed_ms: u64) {
+        let bytes_per_ms = 125 * usize::from(self.uplinks.get_mbit_s(self.node));
+        let max_bytes = 2 * self.spec.clock.timing.slot_ms() as usize * bytes_per_ms;
+        let sent_bytes = (elapsed_ms as usize).saturating_mul(bytes_per_ms);
+        self.queued_bytes = self.queued_bytes.min(max_bytes).saturating_sub(sent_bytes);
+    }
+
+    /// Records the copies of a received `packet` that the transport relays.
+    pub fn record_relayed_copies(&mut self, packet: &Packet) {
+        let copy_count = packet.relay.as_ref().map_or(0, |tree| tree.get_children(self.node).len());
+        self.queued_bytes += copy_count * packet.get_wire_bytes();
+    }
+
+    /// The time until the upload queue and `byte_count` further bytes have left.
+    pub fn predict_upload_ms(&self, byte_count: usize) -> u64 {
+        self.uplinks.predict_upload_ms(self.node, self.queued_bytes + byte_count) as u64
+    }
+
+    /// Whether partials occupy the link for more than an interval. It then repeats none.
+    pub fn is_uplink_full(&self) -> bool {
+        self.predict_upload_ms(0) > self.spec.clock.timing.interval_ms()
+    }
+
     pub fn send_packet(&mut self, recipient: NodeIndex, packet: Packet) {
         self.send_outgoing(Outgoing::to_node(recipient, packet));
     }
 
     pub fn send_outgoing(&mut self, outgoing: Outgoing) {
         if !outgoing.recipients.is_empty() {
+            self.queued_bytes += outgoing.recipients.len() * outgoing.packet.get_wire_bytes();
             self.outputs.push_back(AggregatorOutput::Send(outgoing));
         }
     }

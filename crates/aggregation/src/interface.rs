@@ -2,7 +2,7 @@
 
 use slotfin_types::{
     Bitfield, ChainSpec, NodeIndex, Outgoing, Packet, PartialCertificate, PreparedPartial, Roster,
-    Round, Slot, Verified,
+    Round, Slot, Uplinks, Verified,
 };
 
 /// CPU work that the driver runs outside the core. Each task gets exactly one result.
@@ -60,6 +60,8 @@ pub enum AggregatorInput {
     Roster(Slot, Roster),
     /// The set of live nodes changed. It contains this node while it is able to do its duties.
     LiveNodes(Bitfield),
+    /// The upload rates that the nodes report changed.
+    Uplinks(Uplinks),
     /// This node expects to propose at the start of this slot, so the lane is reserved (R12).
     ReserveProposal(Slot),
     /// This node proposed in this slot, which costs one small job.

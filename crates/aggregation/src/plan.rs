@@ -5,7 +5,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use slotfin_types::{Bitfield, JobShape, NodeIndex, Regions, Round, Stake, Timing};
+use slotfin_types::{Bitfield, JobShape, NodeIndex, Regions, Round, Shedding, Stake, Timing};
 
 use crate::{PlanReport, PositionReport, job::RootJob};
 
@@ -71,11 +71,13 @@ pub struct Plan {
     /// Equal on all nodes that derived this plan.
     pub(crate) id: u64,
     pub(crate) hop_ms: u64,
+    /// The time of one proof on the typical link, if that is limited.
+    pub(crate) proof_transfer_ms: u64,
     pub(crate) regions: Regions,
     pub(crate) is_shed: bool,
     /// Children precede their parents.
     pub(crate) positions: Vec<Position>,
-    /// The usable provers, in ascending order of stake.
+    /// The usable provers, in ascending order of stake, and those with slow uplinks last.
     pub(crate) provers: Vec<NodeIndex>,
     /// The indexes of the top positions that are predicted to make the certificate.
     pub(crate) certificate_positions: Vec<usize>,
@@ -90,6 +92,10 @@ pub struct Plans {
     pub vote: Arc<Plan>,
     /// The tree of the confirm round.
     pub confirm: Arc<Plan>,
+    /// What both give up to fit the uplinks.
+    pub shedding: Shedding,
+    /// The bytes of votes and proofs that the mean node uploads in a slot.
+    pub upload_bytes: usize,
 }
 
 impl Plans {
@@ -121,7 +127,20 @@ impl Plan {
 
     /// How long a position waits for a live input beyond its planned arrival.
     pub(crate) fn get_input_timeout_ms(&self) -> u64 {
-        Timing::input_timeout_ms(self.hop_ms)
+        Timing::input_timeout_ms(self.get_transit_ms())
+    }
+
+    /// The time of one proof from one node to another.
+    pub(crate) fn get_transit_ms(&self) -> u64 {
+        self.hop_ms + self.proof_transfer_ms
+    }
+
+    pub(crate) fn get_tree_timeout_ms(&self) -> u64 {
+        Timing::tree_timeout_ms(self.certificate_ms as u64, self.get_transit_ms())
+    }
+
+    pub(crate) fn get_fallback_step_ms(&self) -> u64 {
+        Timing::fallback_step_ms(self.hop_ms, self.proof_transfer_ms)
     }
 
     pub(crate) fn get_input(&self, route: Route) -> Option<&PlannedInput> {
@@ -137,7 +156,7 @@ impl Plan {
 
     /// The positions whose proofs are broadcast.
     pub(crate) fn iter_tops(&self) -> impl Iterator<Item = &Position> {
-        self.positions.iter().rev().take_while(|position| position.output == Output::Broadcast)
+        self.positions.iter().rev().filter(|position| position.output == Output::Broadcast)
     }
 
     pub(crate) fn iter_sources(&self) -> impl Iterator<Item = (Route, &Source)> {
@@ -182,7 +201,10 @@ impl Plan {
 
     /// The planned end of the last job that the certificate needs.
     pub(crate) fn get_last_job_end_ms(&self) -> f64 {
-        self.certificate_positions.last().map_or(0.0, |index| self.positions[*index].end_ms)
+        self.certificate_positions
+            .iter()
+            .map(|index| self.positions[*index].end_ms)
+            .fold(0.0, f64::max)
     }
 
     /// The planned end of the last job of `node`; `None` if it has no job.

@@ -12,7 +12,7 @@ use ssz::{Decode as _, Encode as _};
 pub(crate) const HEADER_BYTES: usize = 25;
 
 const SIGNATURE_BYTES: usize = 64;
-const MAX_RELAY_BYTES: usize = 64 + Genesis::MAX_NODES / 8 + SIGNATURE_BYTES;
+const MAX_RELAY_BYTES: usize = 64 + 2 * Genesis::MAX_NODES / 8 + SIGNATURE_BYTES;
 /// Bounds the upload that one received packet can cause.
 const MAX_RELAY_FANOUT: u32 = 128;
 
@@ -148,6 +148,7 @@ pub(crate) fn decode_relay_tree(bytes: &[u8], node_count: usize) -> Result<Relay
         .map(|tree| RelayTree { signature: Some(*signature), ..tree })
         .filter(|tree| {
             (1..=MAX_RELAY_FANOUT).contains(&tree.fanout)
+                && (1..=MAX_RELAY_FANOUT).contains(&tree.origin_fanout)
                 && tree.origin.to_usize() < node_count
                 && !tree.members.contains(tree.origin.to_usize())
                 && tree.members.iter().all(|member| member < node_count)
@@ -170,7 +171,9 @@ mod tests {
         let topic = TOPICS[random.random_range(0..TOPICS.len())];
         let tree = RelayTree {
             origin: NodeIndex(0),
+            origin_fanout: random.random_range(1..9),
             fanout: random.random_range(1..9),
+            spared: (1..NODE_COUNT).filter(|_| random.random()).collect(),
             rotation: random.random(),
             members: (1..NODE_COUNT).filter(|_| random.random()).collect(),
             signature: Some(random.random()),

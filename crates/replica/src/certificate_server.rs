@@ -10,8 +10,8 @@ use slotfin_types::{NodeIndex, Outgoing, Packet, Topic, UnixMs};
 
 use crate::{ReplicaOutput, context::Context, lock_tracker::LockTracker, message::Progress};
 
-/// 100 Mbit/s, half of the smallest upload that a node is expected to have.
-const BYTES_PER_MS: u64 = 12_500;
+/// Answers take at most the inverse of this as their share of the node's upload rate.
+const UPLINK_SHARE_DIVISOR: usize = 4;
 /// Answers may run this far ahead of that rate.
 const BURST_MS: u64 = 200;
 
@@ -24,7 +24,7 @@ pub(crate) struct CertificateServer {
     /// What each peer was sent in this slot on its current connection. A repeated request only
     /// means that the answer is still in transit.
     sent: BTreeMap<NodeIndex, Progress>,
-    /// When the answers so far will have left at `BYTES_PER_MS`.
+    /// When the answers so far will have left at that share.
     busy_until: UnixMs,
 }
 
@@ -95,7 +95,9 @@ impl CertificateServer {
             {
                 let packet = Packet::new(Topic::Certificates, context.slot(), certificate)
                     .pad_to(certificate.get_wire_bytes());
-                let duration_ms = (packet.get_wire_bytes() as u64).div_ceil(BYTES_PER_MS);
+                let byte_count = packet.get_wire_bytes() * UPLINK_SHARE_DIVISOR;
+                let duration_ms =
+                    context.uplinks().predict_upload_ms(context.node(), byte_count).ceil() as u64;
                 self.busy_until = self.busy_until.max(context.now()) + duration_ms;
                 context.push_output(ReplicaOutput::Send(Outgoing::to_node(peer, packet)));
             }

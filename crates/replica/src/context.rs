@@ -4,14 +4,16 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use slotfin_types::{
-    ChainCommand, ChainSpec, Membership, NodeIndex, Outgoing, Packet, Round, Slot, Timing, Topic,
-    UnixMs,
+    ChainCommand, ChainSpec, Membership, NodeIndex, Outgoing, PROOF_BYTES, Packet, Round, Slot,
+    Timing, Topic, UnixMs, Uplinks,
 };
 
 use crate::{ReplicaOutput, message::ControlMessage};
 
 /// A requested scan waits 1 ms for this many nodes, so that a burst of changes shares one.
 const NODES_PER_SCAN_DELAY_MS: u64 = 32;
+/// The usual number of proofs in the answer to a pull on limited links.
+const PROOFS_PER_ANSWER: usize = 8;
 
 pub(crate) struct Context {
     spec: Arc<ChainSpec>,
@@ -20,13 +22,23 @@ pub(crate) struct Context {
     slot: Slot,
     next_scan: UnixMs,
     next_wakeup: UnixMs,
+    uplinks: Uplinks,
     outputs: VecDeque<ReplicaOutput>,
 }
 
 impl Context {
     pub fn new(spec: Arc<ChainSpec>, node: NodeIndex, now: UnixMs) -> Self {
         let slot = spec.clock.get_slot(now);
-        Self { spec, node, now, slot, next_scan: now, next_wakeup: now, outputs: VecDeque::new() }
+        Self {
+            spec,
+            node,
+            now,
+            slot,
+            next_scan: now,
+            next_wakeup: now,
+            uplinks: Uplinks::default(),
+            outputs: VecDeque::new(),
+        }
     }
 
     pub fn spec(&self) -> &ChainSpec {
@@ -40,6 +52,21 @@ impl Context {
     /// The validator set of the current rounds. The replica reads it nowhere else.
     pub fn membership(&self) -> &Membership {
         &self.spec.membership
+    }
+
+    /// The upload rates as of the last scan.
+    pub fn uplinks(&self) -> &Uplinks {
+        &self.uplinks
+    }
+
+    pub fn set_uplinks(&mut self, uplinks: Uplinks) {
+        self.uplinks = uplinks;
+    }
+
+    /// The time that limited links add to the timeouts of certificate pulls.
+    pub fn predict_certificate_transfer_ms(&self) -> u64 {
+        let transfer_ms = self.uplinks.predict_transfer_ms(PROOFS_PER_ANSWER * PROOF_BYTES);
+        if self.uplinks.are_limited() { transfer_ms as u64 } else { 0 }
     }
 
     pub fn timing(&self) -> Timing {

@@ -4,8 +4,9 @@ use slotfin_types::{Bitfield, NodeIndex, Outgoing, Packet, SignedProposal, Topic
 
 use crate::{ReplicaOutput, context::Context, message::ControlMessage};
 
-/// A proposal goes over relay trees once sending it directly would upload more than this.
+/// A proposal goes over relay trees once sending it directly would exceed either of these.
 const DIRECT_UPLOAD_BYTES: usize = 512 * 1024;
+const DIRECT_UPLOAD_MS: usize = 40;
 const MIN_FANOUT: usize = 4;
 /// A node echoes a proposal to the peers whose distance in the ranking is a power of this.
 const ECHO_DISTANCE_BASE: usize = 3;
@@ -19,7 +20,9 @@ pub(crate) fn broadcast_proposal(
     let (slot, regions) = (signed.proposal.header.slot, signed.proposal.roster.regions.clone());
     let packet = Packet::new(Topic::Control, slot, &ControlMessage::Proposal(signed));
     let node_count = context.membership().node_count();
-    let fanout = (DIRECT_UPLOAD_BYTES / packet.get_wire_bytes()).max(MIN_FANOUT);
+    let bytes_per_ms = 125 * usize::from(context.uplinks().get_mbit_s(context.node()));
+    let max_bytes = DIRECT_UPLOAD_BYTES.min(DIRECT_UPLOAD_MS * bytes_per_ms);
+    let fanout = (max_bytes / packet.get_wire_bytes()).max(MIN_FANOUT);
     let is_direct = node_count <= fanout;
     let members: Bitfield =
         (0..node_count).filter(|node| is_direct || reachable_peers.contains(*node)).collect();
@@ -34,7 +37,9 @@ pub(crate) fn broadcast_proposal(
             rotation,
             packet.clone(),
         ) {
-            context.push_output(ReplicaOutput::Send(outgoing));
+            context.push_output(ReplicaOutput::Send(
+                outgoing.avoid_relays(context.uplinks().slow_nodes()),
+            ));
         }
     }
 }

@@ -47,6 +47,8 @@ pub struct Status {
     pub verifier_core_count: u8,
     /// The lowest index among the sender and the peers of its region.
     pub region_anchor: NodeIndex,
+    /// The sender's measured upload rate; 0 if its link has limited nothing.
+    pub upload_mbit_s: u16,
 }
 
 /// The sender's pre-votes for one slot.

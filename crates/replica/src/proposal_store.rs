@@ -111,6 +111,7 @@ impl ProposalStore {
         let slot_start = context.spec().clock.get_slot_start(header.slot);
         let is_plausible = slot_start <= context.now() + 2 * MAX_CLOCK_SKEW_MS
             && signed.proposal.roster.job_time_percents.len() == membership.node_count()
+            && signed.proposal.roster.upload_mbit_s.len() <= membership.node_count()
             && !membership.get_validators(header.proposer).is_empty();
         let Some(proposals) = self.slots.get_mut(&header.slot).filter(|_| is_plausible) else {
             return false;

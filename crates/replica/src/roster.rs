@@ -20,11 +20,14 @@ pub(crate) fn build_roster(
         if *status == Status::default() { node } else { status.region_anchor }
     };
     let anchors: Vec<_> = membership.iter_nodes().zip(statuses).map(get_anchor).collect();
+    let rate_count =
+        statuses.iter().rposition(|status| status.upload_mbit_s > 0).map_or(0, |last| last + 1);
     Roster {
         hop_ms: hop_ms as u16,
         job_time_percents: statuses.iter().enumerate().map(get_job_time_percent).collect(),
         regions: Regions::from_anchors(&anchors),
         verifier_core_count: find_quorum_core_count(membership, statuses),
+        upload_mbit_s: statuses[..rate_count].iter().map(|status| status.upload_mbit_s).collect(),
     }
 }
 
@@ -57,12 +60,14 @@ mod tests {
         };
         let mut statuses = [(8, 0), (1, 1), (4, 0), (255, 1), (4, 0)].map(make_status).to_vec();
         statuses.push(Status::default());
+        statuses[1].upload_mbit_s = 30;
         let spec = ChainSpec::new(genesis).unwrap();
         let expected = Roster {
             hop_ms: 61,
             job_time_percents: vec![100, 100, 100, 100, 0, 0],
             regions: [1, 2, 1, 2, 1, 0].into_iter().collect(),
             verifier_core_count: 4,
+            upload_mbit_s: vec![0, 30],
         };
         assert_eq!(build_roster(&spec.membership, &statuses, &(0..4).collect(), 61), expected);
     }

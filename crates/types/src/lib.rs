@@ -37,6 +37,7 @@ pub mod set_summary;
 pub mod statement;
 pub mod text;
 mod timing;
+mod uplinks;
 mod validator_set;
 mod vote;
 
@@ -74,5 +75,6 @@ pub use relay::RelayTree;
 pub use request_scheduler::{PeerPenalties, RequestScheduler, RetryPolicy};
 pub use roster::Roster;
 pub use timing::Timing;
+pub use uplinks::{Shedding, Uplinks};
 pub use validator_set::{ChainParameters, Member, OperatorKey, ValidatorSet};
 pub use vote::{BlsPublicKey, BlsSignature, Checkpoint, NodeIdentity, Vote, Watermarks};

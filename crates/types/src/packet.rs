@@ -116,16 +116,29 @@ impl Outgoing {
         members: &Bitfield,
         fanout: u32,
         rotation: u32,
-        mut packet: Packet,
+        packet: Packet,
     ) -> Self {
         let mut members = members.clone();
         members.remove(origin.to_usize());
-        let tree = RelayTree { origin, fanout, rotation, members, signature: None };
-        let recipients = tree.get_children(origin);
-        if recipients.len() < tree.members.len() {
-            packet.relay = Some(Arc::new(tree));
+        let (origin_fanout, spared, signature) = (fanout, Bitfield::default(), None);
+        let tree =
+            RelayTree { origin, origin_fanout, fanout, rotation, members, spared, signature };
+        Self::to_tree(tree, packet)
+    }
+
+    /// Addresses `packet` to the members of `tree`. It carries the tree only if a member relays.
+    pub fn to_tree(tree: RelayTree, packet: Packet) -> Self {
+        let recipients = tree.get_children(tree.origin);
+        let relay = (recipients.len() < tree.members.len()).then(|| Arc::new(tree));
+        Self { recipients, packet: Packet { relay, ..packet } }
+    }
+
+    /// Moves `nodes` to the last positions of the packet's relay tree, if it has one.
+    pub fn avoid_relays(self, nodes: &Bitfield) -> Self {
+        match self.packet.relay.as_deref().filter(|_| !nodes.is_empty()).cloned() {
+            Some(tree) => Self::to_tree(RelayTree { spared: nodes.clone(), ..tree }, self.packet),
+            None => self,
         }
-        Self { recipients, packet }
     }
 
     /// [`Outgoing::to_members`] with one relay tree in each of `regions`. The origin's own region

@@ -16,9 +16,11 @@ pub struct Roster {
     pub regions: Regions,
     /// The number of proofs that the nodes of a quorum can each verify at once; 0 if unknown.
     pub verifier_core_count: u8,
+    /// For each node, its measured upload rate; 0, or no entry, if its link has limited nothing.
+    pub upload_mbit_s: Vec<u16>,
 }
 
-/// `regions` and `verifier_core_count` are omitted if both are the default. Evidence files hold
+/// The last field, or the last three, are omitted if they are the default. Evidence files hold
 /// proposals that were signed without them.
 impl Encode for Roster {
     fn is_ssz_fixed_len() -> bool {
@@ -26,8 +28,12 @@ impl Encode for Roster {
     }
 
     fn ssz_append(&self, buffer: &mut Vec<u8>) {
-        let Self { hop_ms, job_time_percents, regions, verifier_core_count } = self.clone();
-        if regions == Regions::default() && verifier_core_count == 0 {
+        let Self { hop_ms, job_time_percents, regions, verifier_core_count, upload_mbit_s } =
+            self.clone();
+        if !upload_mbit_s.is_empty() {
+            (hop_ms, job_time_percents, regions, verifier_core_count, upload_mbit_s)
+                .ssz_append(buffer);
+        } else if regions == Regions::default() && verifier_core_count == 0 {
             (hop_ms, job_time_percents).ssz_append(buffer);
         } else {
             (hop_ms, job_time_percents, regions, verifier_core_count).ssz_append(buffer);
@@ -50,9 +56,12 @@ impl Decode for Roster {
         if let Ok((hop_ms, job_time_percents)) = Decode::from_ssz_bytes(bytes) {
             return Ok(Self { hop_ms, job_time_percents, ..Self::default() });
         }
-        let (hop_ms, job_time_percents, regions, verifier_core_count) =
-            Decode::from_ssz_bytes(bytes)?;
-        Ok(Self { hop_ms, job_time_percents, regions, verifier_core_count })
+        let (hop_ms, job_time_percents, regions, verifier_core_count, upload_mbit_s) =
+            Decode::from_ssz_bytes(bytes).or_else(|_| {
+                let (hop_ms, percents, regions, core_count) = Decode::from_ssz_bytes(bytes)?;
+                Ok((hop_ms, percents, regions, core_count, Vec::new()))
+            })?;
+        Ok(Self { hop_ms, job_time_percents, regions, verifier_core_count, upload_mbit_s })
     }
 }
 
@@ -61,11 +70,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn both_encodings_round_trip() {
+    fn all_encodings_round_trip() {
         let short = Roster { hop_ms: 10, job_time_percents: vec![100, 0], ..Roster::default() };
         assert_eq!(short.as_ssz_bytes(), [10, 0, 6, 0, 0, 0, 100, 0, 0, 0]);
         let with_regions = Roster { regions: [1, 1].into_iter().collect(), ..short.clone() };
-        for roster in [Roster { verifier_core_count: 4, ..short.clone() }, with_regions, short] {
+        let with_cores = Roster { verifier_core_count: 4, ..short.clone() };
+        assert_eq!(with_cores.as_ssz_bytes(), [10, 0, 11, 0, 0, 0, 15, 0, 0, 0, 4, 100, 0, 0, 0]);
+        let with_rates = Roster { upload_mbit_s: vec![0, 30], ..short.clone() };
+        for roster in [with_rates, with_cores, with_regions, short] {
             assert_eq!(Roster::from_ssz_bytes(&roster.as_ssz_bytes()), Ok(roster));
         }
     }

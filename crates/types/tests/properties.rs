@@ -55,7 +55,9 @@ fn relay_tree_reaches_each_member_once() {
         let tree = RelayTree {
             signature: None,
             origin: NodeIndex(0),
+            origin_fanout: random.random_range(1..6),
             fanout: random.random_range(1..6),
+            spared: (0..200).filter(|_| random.random_bool(0.3)).collect(),
             rotation: random.random(),
             members,
         };
@@ -65,6 +67,8 @@ fn relay_tree_reaches_each_member_once() {
                 assert_eq!(tree.get_parent(child), Some(sender));
                 assert!(reached.insert(child.to_usize()));
                 senders.push(child);
+                let is_spared = |node: NodeIndex| tree.spared.contains(node.to_usize());
+                assert!(sender == tree.origin || !is_spared(sender) || is_spared(child));
             }
         }
         assert_eq!(reached, tree.members);

@@ -45,6 +45,7 @@ impl Aggregation for SwitchingAggregator {
         let is_baseline_only = match &input {
             AggregatorInput::Tick => self.is_tree_suspended(now),
             AggregatorInput::LiveNodes(_)
+            | AggregatorInput::Uplinks(_)
             | AggregatorInput::EnterEpoch(_)
             | AggregatorInput::PreparedProof(..) => false,
             AggregatorInput::PreparedVotes(votes) => {

@@ -147,7 +147,6 @@ fn predict_slot(args: &Args, prover_count: u32) -> anyhow::Result<Prediction> {
     spec.membership = membership;
     let timing = spec.clock.timing;
     let config = AggregationConfig {
-        link_mbit_s: args.link_mbit_s,
         vote_piece_limit: args.vote_piece_limit as usize,
         ..AggregationConfig::default()
     };
@@ -157,6 +156,10 @@ fn predict_slot(args: &Args, prover_count: u32) -> anyhow::Result<Prediction> {
         hop_ms: args.rtt_ms / 2,
         regions: Regions::from_anchors(&anchors),
         verifier_core_count: args.verifier_cores,
+        upload_mbit_s: vec![
+            args.link_mbit_s.get().try_into().unwrap_or(u16::MAX);
+            prover_count as usize
+        ],
         ..Roster::default()
     };
     let mut planner = Planner::new(Arc::new(spec), config);

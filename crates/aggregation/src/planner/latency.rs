@@ -1,11 +1,15 @@
 //! The planner's model of everything between jobs: hops, transfers and verification.
 
 use slotfin_types::{
-    Bitfield, NodeIndex, PROOF_BYTES, ProverProfile, RAW_VOTE_BYTES, Regions, Roster, Stake,
+    Bitfield, ChainSpec, NodeIndex, PROOF_BYTES, ProverProfile, RAW_VOTE_BYTES, Regions, Roster,
+    Stake, Uplinks,
 };
 
 use super::votes::LiveVotes;
-use crate::{AggregationConfig, plan::Position, round::choose_fanout};
+use crate::{
+    plan::Position,
+    round::{choose_fanout, choose_limited_fanout, predict_tree_ms},
+};
 
 /// The assumed one-way delay inside a region.
 const REGIONAL_HOP_MS: f64 = Regions::MAX_ROUND_TRIP_MS as f64 / 4.0;
@@ -22,7 +26,9 @@ struct RelayShape {
 pub(super) struct LatencyModel<'a> {
     roster: &'a Roster,
     profile: ProverProfile,
-    bytes_per_ms: f64,
+    uplinks: Uplinks,
+    /// The live nodes that are not slow.
+    sender_count: usize,
     peer_count: usize,
     region_count: usize,
     relay_shapes: Vec<RelayShape>,
@@ -34,10 +40,13 @@ fn select_hop_ms(roster: &Roster, is_regional: bool) -> f64 {
 }
 
 impl<'a> LatencyModel<'a> {
-    pub fn new(profile: ProverProfile, config: &AggregationConfig, roster: &'a Roster) -> Self {
+    pub fn new(spec: &ChainSpec, roster: &'a Roster) -> Self {
+        let uplinks = Uplinks::new(&spec.membership, &roster.upload_mbit_s);
         let percents = &roster.job_time_percents;
-        let live_nodes: Bitfield =
-            (0..percents.len()).filter(|index| percents[*index] > 0).collect();
+        // Slow nodes receive the proofs also if their votes are in reserve.
+        let live_nodes: Bitfield = (0..percents.len())
+            .filter(|index| percents[*index] > 0 || uplinks.slow_nodes().contains(*index))
+            .collect();
         let peer_count = live_nodes.len().saturating_sub(1);
         let fanout = choose_fanout(peer_count);
         let trees = roster.regions.split_relay_members(&live_nodes, fanout);
@@ -57,8 +66,9 @@ impl<'a> LatencyModel<'a> {
         };
         Self {
             roster,
-            profile,
-            bytes_per_ms: config.get_link_bytes_per_ms() as f64,
+            profile: spec.genesis.prover_profile,
+            sender_count: live_nodes.difference(uplinks.slow_nodes()).len(),
+            uplinks,
             peer_count,
             region_count: trees.iter().filter(|(region, ..)| *region != 0).count(),
             relay_shapes,
@@ -77,6 +87,10 @@ impl<'a> LatencyModel<'a> {
         &self.roster.regions
     }
 
+    pub fn uplinks(&self) -> &Uplinks {
+        &self.uplinks
+    }
+
     pub fn has_regions(&self) -> bool {
         self.region_count > 0
     }
@@ -91,7 +105,27 @@ impl<'a> LatencyModel<'a> {
     }
 
     pub fn predict_transfer_ms(&self, byte_count: usize) -> f64 {
-        byte_count as f64 / self.bytes_per_ms
+        self.uplinks.predict_transfer_ms(byte_count)
+    }
+
+    /// The time that `byte_count` bytes of `sender` take beyond that on the typical link.
+    pub fn predict_slow_upload_ms(&self, sender: NodeIndex, byte_count: usize) -> f64 {
+        self.uplinks.predict_upload_ms(sender, byte_count) - self.predict_transfer_ms(byte_count)
+    }
+
+    /// The time from which the proof of `position` travels as if its node had the typical link.
+    pub fn predict_departure_ms(&self, position: &Position) -> f64 {
+        position.end_ms + self.predict_slow_upload_ms(position.node, PROOF_BYTES)
+    }
+
+    /// The time until one of a round's `top_count` proofs has reached all peers.
+    fn predict_proof_broadcast_ms(&self, top_count: usize) -> f64 {
+        if !self.uplinks.are_limited() {
+            return self.predict_broadcast_ms(PROOF_BYTES);
+        }
+        let fanout = choose_limited_fanout(self.peer_count, self.sender_count, top_count);
+        let copy_ms = self.predict_transfer_ms(PROOF_BYTES);
+        predict_tree_ms(self.peer_count, fanout, copy_ms, self.hop_ms() as f64)
     }
 
     /// The time until `byte_count` bytes from one node have reached all peers.
@@ -123,11 +157,16 @@ impl<'a> LatencyModel<'a> {
             + self.predict_verification_ms(proof_count, depth)
     }
 
-    /// The time until all peers have verified `proof_count` new proofs of `depth`.
-    pub fn predict_publication_ms(&self, proof_count: usize, depth: u8) -> f64 {
-        let download_ms = self.predict_transfer_ms((proof_count - 1) * PROOF_BYTES);
-        self.predict_broadcast_ms(PROOF_BYTES)
+    /// The time until all peers have verified `proof_count` of `top_count` new proofs of `depth`.
+    pub fn predict_publication_ms(&self, proof_count: usize, top_count: usize, depth: u8) -> f64 {
+        let download_ms = (proof_count - 1) as f64 * self.predict_download_gap_ms();
+        self.predict_proof_broadcast_ms(top_count)
             + self.predict_verification_ms(proof_count, depth).max(download_ms)
+    }
+
+    /// The time between two proofs' arrivals. On limited links, the broadcast time includes it.
+    fn predict_download_gap_ms(&self) -> f64 {
+        if self.uplinks.are_limited() { 0.0 } else { self.predict_transfer_ms(PROOF_BYTES) }
     }
 
     /// The time to a certificate if every host broadcasts its votes.
@@ -144,15 +183,15 @@ impl<'a> LatencyModel<'a> {
     /// certificate, and the time at which it is done.
     pub fn predict_certificate<'b>(
         &self,
-        tops: impl Iterator<Item = &'b Position>,
+        tops: impl ExactSizeIterator<Item = &'b Position>,
         votes: &LiveVotes,
     ) -> (usize, f64) {
-        let broadcast_ms = self.predict_broadcast_ms(PROOF_BYTES);
+        let broadcast_ms = self.predict_proof_broadcast_ms(tops.len());
         let mut verified_times: Vec<f64> = Vec::new();
         let (mut stake, mut arrival_ms) = (Stake(0), 0.0);
         for top in tops {
-            let download_end_ms = arrival_ms + self.predict_transfer_ms(PROOF_BYTES);
-            arrival_ms = f64::max(top.end_ms + broadcast_ms, download_end_ms);
+            let download_end_ms = arrival_ms + self.predict_download_gap_ms();
+            arrival_ms = f64::max(self.predict_departure_ms(top) + broadcast_ms, download_end_ms);
             let core_free_ms =
                 verified_times.iter().nth_back(self.core_count() - 1).unwrap_or(&0.0);
             let verification_ms = self.profile.estimate_proof_verification_ms(top.shape.depth);

@@ -3,7 +3,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 
-use slotfin_types::{NodeIndex, Regions};
+use slotfin_types::{NodeIndex, Regions, Uplinks};
 
 use crate::job::JobCost;
 
@@ -44,7 +44,7 @@ pub(super) struct Layout {
 /// The votes to prove, and the provers that are available for them.
 pub(super) struct Workload {
     pub cost: JobCost,
-    /// In ascending order of stake.
+    /// In ascending order of stake, and those with slow uplinks last.
     pub provers: Vec<NodeIndex>,
     /// The number of votes of each host. At least one is above 0.
     pub host_counts: Vec<usize>,
@@ -60,6 +60,7 @@ impl Workload {
         provers: Vec<NodeIndex>,
         host_counts: Vec<usize>,
         regions: &Regions,
+        uplinks: &Uplinks,
     ) -> Self {
         let mut region_votes = [0; Regions::MAX_COUNT as usize + 1];
         for (host, count) in (0..).map(NodeIndex).zip(&host_counts) {
@@ -76,7 +77,8 @@ impl Workload {
                 (region_votes[region] << 16) / (2 * region_ranks[region] + 1);
             region_ranks[region] += 1;
         }
-        leaf_provers.sort_by_key(|node| Reverse(quotients[node.to_usize()]));
+        leaf_provers
+            .sort_by_key(|node| (uplinks.is_slow(*node), Reverse(quotients[node.to_usize()])));
         Self { cost, provers, vote_count: host_counts.iter().sum(), host_counts, leaf_provers }
     }
 

@@ -4,8 +4,9 @@
 //! It selects the votes to prove ([`votes`]), tries several ways to cut them into leaves
 //! ([`leaves`]), searches the fan-ins above each ([`search`]), and keeps the [`tree`] that is
 //! predicted ([`latency`]) to reach a quorum first. [`slot`] fits both rounds and the root onto the
-//! provers.
+//! provers, and [`budget`] onto the uplinks.
 
+mod budget;
 mod latency;
 mod leaves;
 mod search;
@@ -16,11 +17,11 @@ mod votes;
 
 use std::{collections::VecDeque, sync::Arc};
 
-use slotfin_types::{ChainSpec, Packet, Roster, hash_parts};
+use slotfin_types::{ChainSpec, Packet, Roster, Uplinks, hash_parts};
 use ssz::Encode as _;
 
 pub use self::viability::{ViabilityError, check_viability};
-use self::{slot::SlotPlanner, votes::RankedVotes};
+use self::{budget::BudgetPlanner, slot::SlotPlanner, votes::RankedVotes};
 use crate::{AggregationConfig, Plan, Plans, prover_scheduler::quantize_percent};
 
 /// The number of rosters whose plans are kept.
@@ -59,13 +60,8 @@ impl Planner {
         let plans = match cached_index.and_then(|index| self.cache.remove(index)) {
             Some((_, plans)) => plans,
             None => {
-                let (vote, confirm) =
-                    SlotPlanner::new(&self.spec, &self.config, &self.votes, &roster).plan_slot();
                 let id = self.compute_plan_id(&roster);
-                Plans {
-                    vote: Arc::new(Plan { id, ..vote }),
-                    confirm: Arc::new(Plan { id, ..confirm }),
-                }
+                BudgetPlanner::new(&self.spec, &self.config, &self.votes, &roster).plan_slot(id)
             }
         };
         self.cache.push_front((roster, plans.clone()));
@@ -87,7 +83,12 @@ impl Planner {
     /// Rounds the measurements in `roster`, so that their noise does not change the plan.
     fn normalize_roster(&self, roster: &Roster) -> Roster {
         let percents = roster.job_time_percents.iter().copied().chain(std::iter::repeat(100));
+        let uplinks = Uplinks::new(&self.spec.membership, &roster.upload_mbit_s);
+        let get_planned_mbit_s = |node| {
+            if uplinks.is_slow(node) { uplinks.get_mbit_s(node) } else { uplinks.typical_mbit_s() }
+        };
         Roster {
+            upload_mbit_s: self.spec.membership.iter_nodes().map(get_planned_mbit_s).collect(),
             hop_ms: ((roster.hop_ms.min(MAX_HOP_MS) + 10) / 20 * 20).max(2),
             job_time_percents: percents
                 .take(self.spec.membership.node_count())
@@ -112,7 +113,6 @@ impl Planner {
             config.vote_piece_limit as u64,
             config.confirm_piece_limit as u64,
             config.tree_shape as u64,
-            config.link_mbit_s.get().into(),
             config.pacing as u64,
         ];
         let digest = hash_parts(&[&settings.as_ssz_bytes(), &roster.as_ssz_bytes()]);

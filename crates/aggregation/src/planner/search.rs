@@ -135,7 +135,8 @@ impl<'a> TreeSearch<'a> {
         let Workload { cost, vote_count, .. } = *candidate.workload;
         let depth = candidate.levels.len() as u8;
         let partial_count = (top_count * self.required_count).div_ceil(vote_count);
-        let certificate_ms = end_ms + self.latency.predict_publication_ms(partial_count, depth);
+        let certificate_ms =
+            end_ms + self.latency.predict_publication_ms(partial_count, top_count, depth);
         let estimate = self.compute_score(&candidate, partial_count, certificate_ms, 0.0);
 
         let mut levels = BTreeSet::new();

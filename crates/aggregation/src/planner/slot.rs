@@ -2,7 +2,9 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use slotfin_types::{ChainSpec, NodeIndex, PROOF_BYTES, Pacing, RAW_VOTE_BYTES, Roster, Timing};
+use slotfin_types::{
+    ChainSpec, NodeIndex, PROOF_BYTES, Pacing, RAW_VOTE_BYTES, Roster, Timing, Uplinks,
+};
 
 use super::{
     latency::LatencyModel,
@@ -14,7 +16,7 @@ use crate::{
     AggregationConfig, Plan,
     job::{JobCost, make_parent_shape},
     plan::RootPlan,
-    round::MAX_RAW_FALLBACK_VOTES,
+    round::can_carry_raw_votes,
 };
 
 /// A prover whose largest leaf is smaller than this saves too few bytes to be worth a job.
@@ -56,8 +58,8 @@ impl<'a> SlotPlanner<'a> {
         roster: &'a Roster,
     ) -> Self {
         let votes = LiveVotes::new(&spec.membership, ranked_votes, roster);
-        let workloads = list_workloads(spec, config, roster, &votes);
-        let latency = LatencyModel::new(spec.genesis.prover_profile, config, roster);
+        let latency = LatencyModel::new(spec, roster);
+        let workloads = list_workloads(spec, config, roster, &votes, latency.uplinks());
         let raw_plan = Plan {
             hop_ms: roster.hop_ms.into(),
             certificate_ms: latency.predict_raw_certificate_ms(&votes),
@@ -76,6 +78,10 @@ impl<'a> SlotPlanner<'a> {
             raw_plan,
             signing_delay_ms,
         }
+    }
+
+    pub fn raw_plan(&self) -> &Plan {
+        &self.raw_plan
     }
 
     /// The trees of the vote round and the confirm round. More partials justify sooner but take
@@ -114,13 +120,28 @@ impl<'a> SlotPlanner<'a> {
         }
     }
 
+    /// The confirm interval is kept for raw votes, unless limited links cannot carry them.
+    fn get_vote_deadline_ms(&self) -> f64 {
+        let uplinks = self.latency.uplinks();
+        let has_whole_slot = uplinks.are_limited() && !can_carry_raw_votes(self.spec, uplinks);
+        let end_ms =
+            if has_whole_slot { self.timing.slot_ms() } else { self.timing.merge_deadline_ms() };
+        end_ms as f64 - self.signing_delay_ms
+    }
+
     /// The best tree for the vote round, even if it misses the deadline.
     pub fn plan_vote_tree(&self, partial_limit: usize) -> Option<Plan> {
+        let deadline_ms = self.get_vote_deadline_ms();
+        let is_limited = self.latency.uplinks().are_limited();
         self.plan_round(Goal {
             partial_limit,
             min_depth: 1,
-            budget_ms: 3.0 * self.timing.interval_ms() as f64,
-            deadline_ms: self.timing.merge_deadline_ms() as f64 - self.signing_delay_ms,
+            budget_ms: if is_limited {
+                deadline_ms
+            } else {
+                3.0 * self.timing.interval_ms() as f64
+            },
+            deadline_ms,
             // Early leaves start with the pre-vote, one hop before the votes are released.
             idle_times_ms: vec![-f64::from(self.roster.hop_ms); self.spec.membership.node_count()],
             allows_early_leaves: self.config.pacing == Pacing::Eager,
@@ -139,7 +160,7 @@ impl<'a> SlotPlanner<'a> {
         // the next slot's leaves need the verifiers.
         let job_budget_ms = self.timing.slot_ms() as f64 - start_ms;
         let budget_ms = job_budget_ms - self.signing_delay_ms;
-        let is_raw_allowed = self.spec.membership.validator_count() <= MAX_RAW_FALLBACK_VOTES;
+        let is_raw_allowed = can_carry_raw_votes(self.spec, self.latency.uplinks());
         let deadline_ms = if is_raw_allowed {
             budget_ms
         } else {
@@ -163,11 +184,8 @@ impl<'a> SlotPlanner<'a> {
         Some(Plan { is_shed, ..plan })
     }
 
-    fn plan_rounds(&self, vote_piece_limit: usize) -> (Plan, Plan) {
-        let max_certificate_ms = self
-            .raw_plan
-            .certificate_ms
-            .max(self.timing.merge_deadline_ms() as f64 - self.signing_delay_ms);
+    pub fn plan_rounds(&self, vote_piece_limit: usize) -> (Plan, Plan) {
+        let max_certificate_ms = self.raw_plan.certificate_ms.max(self.get_vote_deadline_ms());
         let mut vote = self
             .plan_vote_tree(vote_piece_limit)
             .filter(|plan| plan.certificate_ms <= max_certificate_ms)
@@ -217,7 +235,9 @@ impl<'a> SlotPlanner<'a> {
             return Some(RootPlan { jobs, start_ms, verified_ms: vote.certificate_ms });
         };
         let end_ms = start_ms + jobs.iter().map(|job| job.duration_ms).sum::<f64>();
-        let verified_ms = end_ms + self.latency.predict_publication_ms(1, last_job.shape.depth);
+        let verified_ms = end_ms + self.latency.predict_publication_ms(1, 1, last_job.shape.depth);
+        // On limited links, its broadcast must not delay the next slot either.
+        let end_ms = if self.latency.uplinks().are_limited() { verified_ms } else { end_ms };
         (self.signing_delay_ms + end_ms <= self.timing.slot_ms() as f64).then_some(RootPlan {
             jobs,
             start_ms,
@@ -233,6 +253,7 @@ fn list_workloads(
     config: &AggregationConfig,
     roster: &Roster,
     votes: &LiveVotes,
+    uplinks: &Uplinks,
 ) -> Vec<Workload> {
     let membership = &spec.membership;
     let required_count = votes.count_required();
@@ -248,11 +269,13 @@ fn list_workloads(
             (1..=job_time_percent).contains(&roster.job_time_percents[node.to_usize()])
         };
         let mut provers: Vec<_> = membership.iter_nodes().filter(is_usable).collect();
-        provers.sort_by_key(|node| (membership.get_node_stake(*node), Reverse(*node)));
+        provers.sort_by_key(|node| {
+            (uplinks.is_slow(*node), membership.get_node_stake(*node), Reverse(*node))
+        });
         // A prover runs several leaves in turn only if the quorum needs that.
         let capacity = required_count.next_multiple_of(provers.len() * max_leaf_size);
         let host_counts = votes.count_by_host(preferred_count.min(capacity));
-        Some(Workload::new(cost, provers, host_counts, &roster.regions))
+        Some(Workload::new(cost, provers, host_counts, &roster.regions, uplinks))
     };
     percents.range(1..).map_while(make_workload).collect()
 }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use slotfin_types::NodeIndex;
+use slotfin_types::{NodeIndex, PROOF_BYTES, RAW_VOTE_BYTES};
 
 use super::{
     latency::LatencyModel,
@@ -53,7 +53,7 @@ impl<'a> TreeBuilder<'a> {
     }
 
     /// The positions of the highest level, in the order of their ends.
-    pub fn iter_tops(&self) -> impl Iterator<Item = &Position> {
+    pub fn iter_tops(&self) -> impl ExactSizeIterator<Item = &Position> {
         self.tops.iter().map(|index| &self.positions[*index])
     }
 
@@ -96,7 +96,7 @@ impl<'a> TreeBuilder<'a> {
         self.tops = (first_index..self.positions.len()).collect();
         self.tops.sort_by_key(|index| {
             let top = &self.positions[*index];
-            (top.end_ms as u64, Reverse(top.stake))
+            (self.latency.predict_departure_ms(top) as u64, Reverse(top.stake))
         });
     }
 
@@ -109,7 +109,12 @@ impl<'a> TreeBuilder<'a> {
             .into_iter()
             .map(|(host, ranks)| {
                 let stake = votes.sum_stake(host, ranks.clone());
-                let arrival_ms = self.predict_delivery_ms(host, node, reception_ms);
+                let arrival_ms = self.predict_delivery_ms(
+                    host,
+                    node,
+                    ranks.len() * RAW_VOTE_BYTES,
+                    reception_ms,
+                );
                 (stake, PlannedInput { source: Source::Votes { host, ranks, stake }, arrival_ms })
             })
             .unzip();
@@ -140,14 +145,14 @@ impl<'a> TreeBuilder<'a> {
         let shape = (children.clone().map(|child| make_parent_shape(child.shape)))
             .reduce(combine_shapes)
             .filter(|shape| shape.children > 1 && self.workload.cost.is_within_limit(*shape))?;
-        let mut nodes = children.clone().rev().map(|child| child.node);
+        let mut nodes = self.list_mergers(children.clone()).into_iter();
         let tree = &*self;
         let iter_arrivals = |node: NodeIndex| {
             let remote_count = children.clone().filter(|child| child.node != node).count();
             let reception_ms =
                 tree.latency.predict_proof_reception_ms(remote_count, shape.depth - 1);
             (children.clone()).map(move |child| {
-                child.end_ms + tree.predict_delivery_ms(child.node, node, reception_ms)
+                child.end_ms + tree.predict_delivery_ms(child.node, node, PROOF_BYTES, reception_ms)
             })
         };
         let (node, start_ms) = (nodes.clone())
@@ -179,7 +184,35 @@ impl<'a> TreeBuilder<'a> {
         Some(())
     }
 
-    fn predict_delivery_ms(&self, sender: NodeIndex, node: NodeIndex, reception_ms: f64) -> f64 {
-        if sender == node { 0.0 } else { self.latency.get_hop_ms(sender, node) + reception_ms }
+    fn predict_delivery_ms(
+        &self,
+        sender: NodeIndex,
+        node: NodeIndex,
+        byte_count: usize,
+        reception_ms: f64,
+    ) -> f64 {
+        if sender == node {
+            return 0.0;
+        }
+        self.latency.predict_slow_upload_ms(sender, byte_count)
+            + self.latency.get_hop_ms(sender, node)
+            + reception_ms
+    }
+
+    /// The provers of `children` that may merge them, last first. If all have slow uplinks, the
+    /// other prover that is idle first.
+    fn list_mergers<'b>(
+        &self,
+        children: impl DoubleEndedIterator<Item = &'b Position>,
+    ) -> Vec<NodeIndex> {
+        let is_slow = |node: &NodeIndex| self.latency.uplinks().is_slow(*node);
+        let mut nodes =
+            Vec::from_iter(children.rev().map(|child| child.node).filter(|node| !is_slow(node)));
+        if nodes.is_empty() {
+            let get_rank =
+                |node: &NodeIndex| (is_slow(node), self.idle_times_ms[node.to_usize()] as i64);
+            nodes.extend(self.workload.provers.iter().copied().min_by_key(get_rank));
+        }
+        nodes
     }
 }

@@ -93,7 +93,7 @@ fn check_vote_round(genesis: &Genesis, set: &ValidatorSet) -> Result<(), Viabili
     let plan = planner.get_plans(&roster).vote;
     let ChainSpec { membership, clock, .. } = &*planner.spec;
 
-    let latency = LatencyModel::new(genesis.prover_profile, &planner.config, &roster);
+    let latency = LatencyModel::new(&planner.spec, &roster);
     let sent_counts = count_sent_votes(&plan, membership.node_count());
     let member_count = set.iter_members().count();
     let predict_host_ms = |node: NodeIndex| {

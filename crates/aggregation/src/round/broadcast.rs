@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 
 use slotfin_types::{
     Bitfield, Hash, NodeIndex, Outgoing, Packet, PartialCertificate, Stake, Timing, UnixMs,
-    Verified, hash_parts,
+    Uplinks, Verified, hash_parts,
 };
 
 use super::{
     Schedule,
     quota::Quotas,
     repair::Repair,
-    shedding::{SLOW_LINK_BYTES_PER_MS, is_partial_shed},
+    routes::{MAX_DIRECT_PEERS, address_broadcast, bound_relay_ms},
+    shedding::is_partial_shed,
     tally::{Demand, Tally},
 };
 use crate::{
@@ -22,64 +23,19 @@ use crate::{
     plan::Position,
 };
 
-/// Up to this many peers, sending each its own copy is faster than a second hop.
-const MAX_DIRECT_PEERS: usize = 20;
-/// Up to this many peers, fallback partials avoid relays: the nodes that made the tree fail may be
-/// among them, and little time is left for a repair.
-const MAX_DIRECT_FALLBACK_PEERS: usize = 64;
-const RELAY_FANOUT: usize = 8;
 /// The number of nodes that may pull one partial. The others pull the certificate from those.
 const MAX_PULLS_PER_PARTIAL: usize = 32;
-/// The size of all answers to the pulls of one round. Nodes that are catching up would otherwise
-/// each pull all raw votes of a large host, and leave it no upload for the blocks that they need.
-const MAX_PULLED_BYTES: usize = 8 << 20;
 /// A relayed partial is sent again if more than one in this many of its recipients turn out to be
 /// dead. Pulls repair smaller losses.
 const REBROADCAST_DIVISOR: usize = 8;
 /// The hops that a pull timeout allows for a relay tree.
 const RELAY_HOP_COUNT: u64 = 3;
 
-/// The number of nodes to which one node sends a partial that is broadcast to `peer_count` peers.
-pub(crate) fn choose_fanout(peer_count: usize) -> usize {
-    if peer_count <= MAX_DIRECT_PEERS { peer_count } else { RELAY_FANOUT }
-}
-
 /// The broadcast packet of `partial`, and the digest that names it.
 fn encode_broadcast(partial: &PartialCertificate) -> (Packet, Hash) {
     let packet = Message::Broadcast(partial.clone()).to_packet();
     let digest = hash_parts(&[&packet.body]);
     (packet, digest)
-}
-
-/// Addresses the `packet` of `partial` to the live nodes; `digest` selects the relay tree.
-fn address_broadcast(
-    context: &Context,
-    schedule: &Schedule,
-    partial: &PartialCertificate,
-    packet: Packet,
-    digest: Hash,
-) -> Vec<Outgoing> {
-    let peer_count = context.live_nodes.len() - usize::from(context.is_live(context.node));
-    let is_fallback = partial.get_depth() < schedule.plan().get_certificate_depth().or(Some(0));
-    let fanout = if is_fallback && peer_count <= MAX_DIRECT_FALLBACK_PEERS {
-        peer_count
-    } else {
-        choose_fanout(peer_count)
-    };
-    let rotation = u32::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
-    let regions = &schedule.plan().regions;
-    let mut outgoings =
-        Outgoing::to_regions(context.node, &context.live_nodes, regions, fanout, rotation, packet);
-    // A node that is catching up would otherwise pull the same proofs later, as a certificate.
-    let membership = &context.spec.membership;
-    if partial.get_depth().is_some()
-        && membership.node_count() <= MAX_DIRECT_PEERS
-        && let [outgoing] = &mut outgoings[..]
-    {
-        let others = membership.iter_nodes().filter(|node| *node != context.node);
-        outgoing.recipients.extend(others.filter(|node| !context.is_live(*node)));
-    }
-    outgoings
 }
 
 #[derive(Default)]
@@ -89,7 +45,6 @@ pub(super) struct Broadcasts {
     /// The partials that this node sent over relays, each with the nodes that were live then.
     relayed: Vec<(Verified<PartialCertificate>, Bitfield)>,
     sent_bytes: usize,
-    pulled_bytes: usize,
     /// The peers that broadcast a partial. Where a relay can lose it, its announcement counts too.
     origins: Bitfield,
     /// For each node that broadcast a proof, the stake of its largest one of the planned depth.
@@ -165,12 +120,11 @@ impl Broadcasts {
         let inferred_vote_time =
             self.first_proof_time.map(|time| time.saturating_sub(first_end_ms));
         let vote_time = schedule.vote_time().into_iter().chain(inferred_vote_time).min()?;
-        let (planned_ms, hop_ms) = (plan.certificate_ms as u64, plan.hop_ms);
-        if !context.poll_deadline(vote_time + planned_ms + Timing::fallback_step_ms(hop_ms)) {
+        let planned_ms = plan.certificate_ms as u64;
+        if !context.poll_deadline(vote_time + planned_ms + plan.get_fallback_step_ms()) {
             return plan.get_certificate_depth();
         }
-        (!context.poll_deadline(vote_time + Timing::tree_timeout_ms(planned_ms, hop_ms)))
-            .then_some(0)
+        (!context.poll_deadline(vote_time + plan.get_tree_timeout_ms())).then_some(0)
     }
 
     pub fn handle_announcement(
@@ -188,10 +142,9 @@ impl Broadcasts {
     pub fn serve_pull(&mut self, context: &mut Context, peer: NodeIndex, digest: Hash) {
         if let Some((packet, served_peers)) = self.sent.get_mut(&digest)
             && served_peers.len() < MAX_PULLS_PER_PARTIAL
-            && self.pulled_bytes < MAX_PULLED_BYTES
+            && !context.is_uplink_full()
             && served_peers.insert(peer.to_usize())
         {
-            self.pulled_bytes += packet.get_wire_bytes();
             context.send_packet(peer, packet.clone());
         }
     }
@@ -224,14 +177,16 @@ impl Broadcasts {
         partial: Verified<PartialCertificate>,
     ) {
         let (packet, digest) = encode_broadcast(&partial);
-        let outgoings = address_broadcast(context, schedule, &partial, packet.clone(), digest);
+        let outgoings =
+            address_broadcast(context, schedule.plan(), &partial, packet.clone(), digest);
         let copy_count: usize = outgoings.iter().map(|outgoing| outgoing.recipients.len()).sum();
-        let sent_bytes = self.sent_bytes + packet.get_wire_bytes() * copy_count;
+        let upload_bytes = packet.get_wire_bytes() * copy_count;
         let claimed_count = self.tally.count_claimed_signers(&partial.vote.target);
-        if is_partial_shed(context, schedule, &partial, claimed_count, sent_bytes) {
+        if is_partial_shed(context, schedule, &partial, claimed_count, upload_bytes) {
             return;
         }
-        self.sent_bytes = sent_bytes;
+        self.sent_bytes += upload_bytes;
+        let relay_ms = bound_relay_ms(context, schedule.plan(), &outgoings);
         let is_relayed = outgoings.iter().any(|outgoing| outgoing.packet.relay.is_some());
         let hop_count = if is_relayed { RELAY_HOP_COUNT } else { 1 };
         outgoings.into_iter().for_each(|outgoing| context.send_outgoing(outgoing));
@@ -240,7 +195,7 @@ impl Broadcasts {
             &partial,
             packet,
             digest,
-            hop_count * schedule.plan().hop_ms,
+            relay_ms.max(hop_count * schedule.plan().hop_ms),
         );
         if is_relayed {
             self.relayed.push((partial.clone(), context.live_nodes.clone()));
@@ -253,6 +208,7 @@ impl Broadcasts {
     pub fn replace_dead_relays(&mut self, context: &mut Context, schedule: &Schedule) {
         let membership = &context.spec.membership;
         if context.now >= schedule.get_slot_end(context)
+            || context.is_uplink_full()
             || !membership.is_quorum(membership.sum_node_stake(&context.live_nodes))
         {
             return;
@@ -286,7 +242,7 @@ impl Broadcasts {
     ) {
         let (packet, digest) = encode_broadcast(partial);
         if !self.sent.contains_key(&digest) {
-            let delay_ms = RELAY_HOP_COUNT * schedule.plan().hop_ms;
+            let delay_ms = RELAY_HOP_COUNT * schedule.plan().get_transit_ms();
             self.announce_partial(context, partial, packet, digest, delay_ms);
         }
     }
@@ -302,8 +258,11 @@ impl Broadcasts {
     ) {
         self.sent.insert(digest, (packet, Bitfield::default()));
         self.repair.add_copy(digest, context.node);
-        // The timeout assumes a slow link, so that a partial that is only queued is not pulled.
-        let transfer_ms = (self.sent_bytes / SLOW_LINK_BYTES_PER_MS) as u64;
+        // The announcement overtakes the partial, which must not be pulled while it is only queued.
+        let transfer_ms = (context.predict_upload_ms(0) * 3 / 2)
+            .max(
+                Uplinks::compute_transfer_ms(self.sent_bytes, Uplinks::LIMITED_BELOW_MBIT_S) as u64
+            );
         let timeout_ms = Timing::partial_loss_timeout_ms(delay_ms + transfer_ms);
         let announcement = Message::Announce(Announcement {
             id: PartialId { round: partial.vote.target.round, digest },

@@ -2,7 +2,7 @@
 //!
 //! A partial travels up the tree as a *submission* ([`submission`]) to the node that holds the parent
 //! *position* ([`input_queue`], [`position`]). Top partials and fallback partials are broadcast
-//! ([`broadcast`], [`repair`]); each node verifies as many of them as a quorum needs ([`tally`]),
+//! ([`broadcast`], [`routes`], [`repair`]); each node verifies as many of them as a quorum needs ([`tally`]),
 //! and one node merges those into the root proof ([`root`]). [`quota`] bounds what a peer can cost,
 //! and [`shedding`] what a fallback can cost. Each part owns its state and reads the round's
 //! [`schedule`]; [`RoundState`] moves partials between them. [`early_leaves`] proves this node's
@@ -15,6 +15,7 @@ mod position;
 mod quota;
 mod repair;
 mod root;
+mod routes;
 mod schedule;
 mod shedding;
 mod submission;
@@ -37,7 +38,10 @@ use self::{
     submission::{Destination, Submissions},
     tally::Demand,
 };
-pub(crate) use self::{broadcast::choose_fanout, shedding::MAX_RAW_FALLBACK_VOTES};
+pub(crate) use self::{
+    routes::{choose_fanout, choose_limited_fanout, predict_tree_ms},
+    shedding::can_carry_raw_votes,
+};
 use crate::{
     Plan, Planner, TaskResult,
     context::Context,

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use slotfin_types::{Hash, NodeIndex, RequestScheduler, Timing, UnixMs};
+use slotfin_types::{Hash, NodeIndex, PROOF_BYTES, RequestScheduler, Timing, UnixMs};
 
 use super::Schedule;
 use crate::{
@@ -65,7 +65,8 @@ impl Repair {
         announcer: NodeIndex,
         Announcement { id, is_root, timeout_ms }: Announcement,
     ) {
-        let max_timeout_ms = context.spec.clock.timing.max_partial_loss_timeout_ms();
+        let proof_ms = context.uplinks.predict_transfer_ms(PROOF_BYTES) as u64;
+        let max_timeout_ms = context.spec.clock.timing.max_partial_loss_timeout_ms(proof_ms);
         let due_time = context.now + max_timeout_ms.min(timeout_ms.into());
         let partial = AnnouncedPartial { digest: id.digest, is_root };
         let availability = self.partials.entry(id.digest).or_default();
@@ -81,7 +82,7 @@ impl Repair {
         self.requests.retain_items(|partial| {
             if partial.is_root { !has_root } else { !schedule.is_certified() }
         });
-        let policy = Timing::partial_pull_policy(schedule.plan().hop_ms);
+        let policy = Timing::partial_pull_policy(schedule.plan().get_transit_ms());
         let pulls = self.requests.poll_requests(context.now, &policy, |partial, announcer| {
             self.sent_pulls.insert((partial.digest, announcer))
         });

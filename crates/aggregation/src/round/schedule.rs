@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use slotfin_types::{Interval, Pacing, Round, Timing, UnixMs};
+use slotfin_types::{Interval, Pacing, Round, UnixMs};
 
 use super::shedding::has_raw_fallback;
 use crate::{Plan, context::Context};
@@ -85,7 +85,7 @@ impl Schedule {
         } else {
             self.get_slot_end(context)
         };
-        let timeout_ms = Timing::tree_timeout_ms(self.plan.certificate_ms as u64, self.plan.hop_ms);
+        let timeout_ms = self.plan.get_tree_timeout_ms();
         match self.vote_time {
             Some(vote_time) if self.round.is_confirm() => vote_time + timeout_ms,
             Some(vote_time) if context.config.pacing == Pacing::Eager => {

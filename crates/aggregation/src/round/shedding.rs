@@ -1,18 +1,24 @@
 //! The limit of R11. Overload costs bytes, but bytes that cannot arrive within the slot only delay
 //! the next vote round, which then falls back too. This module decides what is dropped instead.
 
-use slotfin_types::{PartialCertificate, RAW_VOTE_BYTES, Timing};
+use slotfin_types::{ChainSpec, PartialCertificate, RAW_VOTE_BYTES, Timing, Uplinks};
 
 use super::Schedule;
 use crate::context::Context;
 
-/// Up to this many validators, raw votes can always replace a tree.
-pub(crate) const MAX_RAW_FALLBACK_VOTES: usize = 8_192;
-/// The rate of a slow link, 200 Mbit/s.
-pub(super) const SLOW_LINK_BYTES_PER_MS: usize = 25_000;
+/// Up to this many validators, nodes can verify raw votes in place of a tree.
+const MAX_RAW_FALLBACK_VOTES: usize = 8_192;
 
+/// Whether raw votes can replace a tree within one interval.
+pub(crate) fn can_carry_raw_votes(spec: &ChainSpec, uplinks: &Uplinks) -> bool {
+    let vote_count = spec.membership.validator_count();
+    let transfer_ms = uplinks.predict_transfer_ms(vote_count * RAW_VOTE_BYTES);
+    vote_count <= MAX_RAW_FALLBACK_VOTES && transfer_ms as u64 <= spec.clock.timing.max_job_ms()
+}
+
+/// This follows the rates that peers report to this node, so a proposer's roster cannot change it.
 pub(super) fn has_raw_fallback(context: &Context) -> bool {
-    context.spec.membership.validator_count() <= MAX_RAW_FALLBACK_VOTES
+    can_carry_raw_votes(&context.spec, &context.uplinks)
 }
 
 /// Whether this is a confirm round that is too large for raw votes, and starts too late for its
@@ -20,11 +26,11 @@ pub(super) fn has_raw_fallback(context: &Context) -> bool {
 pub(super) fn is_round_shed(context: &Context, schedule: &Schedule) -> bool {
     let plan = schedule.plan();
     schedule.round().is_confirm()
-        && !has_raw_fallback(context)
-        && !plan.positions.is_empty()
+        && (!has_raw_fallback(context) || plan.is_shed && context.uplinks.are_limited())
         && (plan.is_shed
-            || context.now + plan.get_last_job_end_ms() as u64
-                > schedule.get_job_deadline(context, false))
+            || !plan.positions.is_empty()
+                && context.now + plan.get_last_job_end_ms() as u64
+                    > schedule.get_job_deadline(context, false))
 }
 
 /// Whether `partial` consists of raw confirm votes whose slot has ended.
@@ -34,8 +40,8 @@ pub(super) fn is_expired(context: &Context, partial: &PartialCertificate) -> boo
         && context.spec.clock.get_slot(context.now) > partial.vote.get_slot()
 }
 
-/// Whether to drop `partial`, whose broadcast would bring this node's upload in the round to
-/// `upload_bytes`. It assumes that all but `claimed_count` votes still travel in the same form.
+/// Whether to drop `partial`, whose broadcast would add `upload_bytes` to this node's upload
+/// queue. It assumes that all but `claimed_count` votes still travel in the same form.
 pub(super) fn is_partial_shed(
     context: &Context,
     schedule: &Schedule,
@@ -47,13 +53,20 @@ pub(super) fn is_partial_shed(
     let validator_count = context.spec.membership.validator_count();
     let vote_bytes = (partial.get_wire_bytes() / partial.signers.len()).min(RAW_VOTE_BYTES);
     let download_bytes = (validator_count - claimed_count) * vote_bytes;
-    let slot_end = schedule.get_slot_end(context);
+    // A confirm round is optional, so it does not rely on a rate that no link may have shown.
+    let max_mbit_s =
+        if schedule.round().is_confirm() { Uplinks::LIMITED_BELOW_MBIT_S } else { u16::MAX };
+    let mbit_s = context.uplinks.typical_mbit_s().min(max_mbit_s);
+    let transfer_ms = (Uplinks::compute_transfer_ms(download_bytes, mbit_s) as u64)
+        .max(context.predict_upload_ms(upload_bytes));
+    let overrun_ms = (context.now + transfer_ms).saturating_sub(schedule.get_slot_end(context));
     if schedule.round().is_confirm() {
-        let transfer_ms = (download_bytes.max(upload_bytes) / SLOW_LINK_BYTES_PER_MS) as u64;
-        let is_late = context.now + transfer_ms > slot_end + Timing::MAX_CONFIRM_OVERRUN_MS;
+        let is_late = overrun_ms > Timing::MAX_CONFIRM_OVERRUN_MS;
         is_late && (!is_planned || partial.get_depth().is_none()) || is_expired(context, partial)
     } else {
-        let transfer_ms = (download_bytes / context.config.get_link_bytes_per_ms()) as u64;
-        !is_planned && !has_raw_fallback(context) && context.now + transfer_ms > slot_end
+        // A late certificate still finalizes its source, unless its verification delays the next.
+        let max_overrun_ms = context.spec.clock.timing.last_proposal_offset_ms()
+            * u64::from(validator_count <= MAX_RAW_FALLBACK_VOTES);
+        !is_planned && overrun_ms > max_overrun_ms
     }
 }

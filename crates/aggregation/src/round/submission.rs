@@ -5,7 +5,7 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use slotfin_types::{NodeIndex, PartialCertificate, Timing, ValidatorIndex, Verified};
+use slotfin_types::{NodeIndex, PartialCertificate, ValidatorIndex, Verified};
 
 use super::{Schedule, broadcast::Broadcasts, shedding::is_expired};
 use crate::{
@@ -243,7 +243,7 @@ impl Submissions {
         is_job_input: impl Fn(&Verified<PartialCertificate>) -> bool,
     ) {
         let cutoff_time = schedule.get_cutoff_time(context);
-        let step_ms = Timing::fallback_step_ms(schedule.plan().hop_ms);
+        let step_ms = schedule.plan().get_fallback_step_ms();
         let top_depth = schedule.plan().get_certificate_depth().unwrap_or(0);
         self.submissions.sort_by_key(|submission| Reverse(submission.partial.get_depth()));
         for submission in std::mem::take(&mut self.submissions) {

@@ -34,8 +34,15 @@ fn encode_broadcast(partial: &PartialCertificate) -> Packet {
 /// A broadcast as the last node of a relay tree receives it.
 fn encode_relayed_broadcast(origin: usize, partial: &PartialCertificate) -> Packet {
     let origin = NodeIndex(origin as u32);
-    let tree =
-        RelayTree { origin, fanout: 8, rotation: 0, members: Bitfield::default(), signature: None };
+    let tree = RelayTree {
+        origin,
+        origin_fanout: 8,
+        fanout: 8,
+        rotation: 0,
+        spared: Bitfield::default(),
+        members: Bitfield::default(),
+        signature: None,
+    };
     Packet { relay: Some(Arc::new(tree)), ..encode_broadcast(partial) }
 }
 

@@ -8,7 +8,7 @@ use slotfin_aggregation::{
 };
 use slotfin_types::{
     Bitfield, ChainSpec, Checkpoint, JobShape, NodeIndex, Outgoing, Packet, PartialCertificate,
-    PreparedPartial, Roster, Round, Slot, Topic, UnixMs,
+    PreparedPartial, Roster, Round, Slot, Topic, UnixMs, Uplinks,
 };
 
 use crate::partials::{make_even_spec, make_vote, merge_partials, sign_votes, verify_partial};
@@ -50,6 +50,7 @@ pub struct Node {
     pub root_times_ms: BTreeMap<Slot, u64>,
     pub blamed_peers: Bitfield,
     pub sent_bytes: usize,
+    upload_mbit_s: u16,
     wakeup: UnixMs,
     upload_end_ms: f64,
     verifier_ends: [UnixMs; 2],
@@ -88,6 +89,7 @@ impl Cluster {
             root_times_ms: BTreeMap::new(),
             blamed_peers: Bitfield::default(),
             sent_bytes: 0,
+            upload_mbit_s: 1_000,
             wakeup: 0,
             upload_end_ms: 0.0,
             verifier_ends: [0; 2],
@@ -108,6 +110,15 @@ impl Cluster {
     pub fn schedule_input(&mut self, time: UnixMs, node_index: usize, input: AggregatorInput) {
         self.event_count += 1;
         self.events.insert((time, self.event_count), (node_index, input));
+    }
+
+    /// Sets the rate of each node's link, and tells all nodes.
+    pub fn set_uplinks(&mut self, rates_mbit_s: &[u16]) {
+        let uplinks = Uplinks::new(&self.spec.membership, rates_mbit_s);
+        for (index, mbit_s) in rates_mbit_s.iter().enumerate() {
+            self.nodes[index].upload_mbit_s = *mbit_s;
+            self.schedule_input(self.now, index, AggregatorInput::Uplinks(uplinks.clone()));
+        }
     }
 
     /// Stops `node_indexes` now. The others notice after `detection_ms`.
@@ -178,6 +189,7 @@ impl Cluster {
         let roster = Roster {
             hop_ms: self.hop_ms as u16,
             job_time_percents: percents.collect(),
+            upload_mbit_s: self.nodes.iter().map(|node| node.upload_mbit_s).collect(),
             ..Roster::default()
         };
         let proposer = slot.0 as usize % self.nodes.len();
@@ -245,7 +257,6 @@ impl Cluster {
         }
     }
 
-    /// Links carry 1 Gbit/s.
     fn send_packet(&mut self, sender: usize, Outgoing { recipients, packet }: &Outgoing) {
         if self.nodes[sender].faults.is_withholding && packet.topic == Topic::Partials {
             return;
@@ -257,7 +268,8 @@ impl Cluster {
             node.sent_bytes += packet.get_wire_bytes();
             let mut sent_ms = self.now as f64;
             if packet.topic == Topic::Partials {
-                sent_ms = sent_ms.max(node.upload_end_ms) + packet.get_wire_bytes() as f64 / 125e3;
+                sent_ms = sent_ms.max(node.upload_end_ms)
+                    + Uplinks::compute_transfer_ms(packet.get_wire_bytes(), node.upload_mbit_s);
                 node.upload_end_ms = sent_ms;
             }
             let input = AggregatorInput::Packet(NodeIndex(sender as u32), packet.clone());

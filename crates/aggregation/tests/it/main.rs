@@ -9,4 +9,5 @@ mod healthy;
 mod partials;
 mod planner;
 mod slow_provers;
+mod uplinks;
 mod viability;

@@ -45,11 +45,18 @@ fn plans_use_live_lanes_one_short_job_at_a_time() {
                 .map(|_| random.random_range(0..=seed as u8 % 12))
                 .collect(),
             verifier_core_count: random.random::<u8>() >> random.random_range(0..8),
+            upload_mbit_s: Vec::new(),
         };
-        let plans = Planner::new(spec.clone(), Default::default()).get_plans(&roster);
-        check_plan(&plans.vote.to_report(), &roster, seed);
-        check_plan(&plans.confirm.to_report(), &roster, seed);
-        assert!(plans == Planner::new(spec, Default::default()).get_plans(&roster), "seed {seed}");
+        let upload_mbit_s = (0..random.random_range(0..4 * node_count))
+            .map(|_| random.random::<u16>() >> random.random_range(5..16))
+            .collect();
+        for roster in [Roster { upload_mbit_s, ..roster.clone() }, roster] {
+            let make_plans = || Planner::new(spec.clone(), Default::default()).get_plans(&roster);
+            let plans = make_plans();
+            check_plan(&plans.vote.to_report(), &roster, seed);
+            check_plan(&plans.confirm.to_report(), &roster, seed);
+            assert!(plans == make_plans(), "seed {seed}");
+        }
     }
 }
 

@@ -36,7 +36,15 @@ fn create_flood(batch_index: u32) -> impl Iterator<Item = Payment> {
 /// Delivers `packet` of `origin` from `relay`, and returns the answers.
 fn relay_packet(node: &TestNode, origin: u32, relay: u32, packet: &Packet) -> Vec<Outgoing> {
     let (origin, members) = (NodeIndex(origin), Bitfield::default());
-    let tree = RelayTree { origin, fanout: 1, rotation: 0, members, signature: None };
+    let tree = RelayTree {
+        origin,
+        origin_fanout: 1,
+        fanout: 1,
+        rotation: 0,
+        members,
+        spared: Default::default(),
+        signature: None,
+    };
     let packet = Packet { relay: Some(Arc::new(tree)), ..packet.clone() };
     node.handle_packet(10, NodeIndex(relay), &packet)
 }

@@ -81,7 +81,8 @@ impl Requests {
                 }
             }
         }
-        let initial_timeout_ms = context.timing().pull_timeout_ms(hop_ms);
+        let initial_timeout_ms =
+            context.timing().pull_timeout_ms(hop_ms) + context.predict_certificate_transfer_ms();
         let policy = RetryPolicy {
             initial_timeout_ms,
             max_timeout_ms: initial_timeout_ms,

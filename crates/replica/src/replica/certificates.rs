@@ -163,10 +163,15 @@ impl Replica {
     pub(super) fn record_claim(&mut self, peer: NodeIndex, claim: Progress) {
         let (slot, verified) = (self.context.slot(), self.locks.get_verified_progress());
         // A validator that is not behind gets the current slot's partials without a request.
+        // On limited links they may still be in transit after its end.
+        let transfer_ms = self.context.predict_certificate_transfer_ms();
+        let slot = slot - u64::from(self.context.get_slot_offset_ms() < transfer_ms);
         let is_counting = self.can_sign()
             && claim.lock_round.to_slot() >= slot
-            && verified.lock_round.to_slot() + 1 >= slot;
-        let delay_ms = if is_counting { self.context.timing().pull_delay_ms() } else { 0 };
+            && (verified.lock_round.to_slot() + 1 >= slot
+                || self.get_duties(slot).has_voted && transfer_ms > 0);
+        let delay_ms =
+            u64::from(is_counting) * (self.context.timing().pull_delay_ms() + transfer_ms);
         self.certificate_sync.record_claim(&mut self.context, peer, claim, verified, delay_ms);
     }
 

@@ -9,6 +9,7 @@ mod probes;
 mod proposals;
 #[cfg(test)]
 mod tests;
+mod uplinks;
 mod votes;
 
 use std::collections::BTreeMap;

@@ -16,12 +16,15 @@ impl Replica {
             data_loss: self.readiness.get_data_loss(),
             verifier_core_count: self.verifier_core_count,
             region_anchor: self.detector.region_anchor(),
+            upload_mbit_s: self.get_reported_mbit_s(),
         }
     }
 
     /// Sends the status to every peer if it changed.
     pub(super) fn announce_status(&mut self) {
         let status = self.build_status();
+        // A new rate travels with the next status or answer.
+        self.announced_status.upload_mbit_s = status.upload_mbit_s;
         if status != self.announced_status {
             self.announced_status = status;
             self.context.send_control(self.detector.list_peers(), &ControlMessage::Status(status));
@@ -79,6 +82,7 @@ impl Replica {
 
     /// The work that is linear in the number of peers. It runs on a timer, not for each input.
     pub(super) fn scan_peers(&mut self) {
+        self.update_uplinks();
         if self.detector.update_reachability(&self.context) {
             let reachable_peers = self.detector.reachable_peers().clone();
             self.context.push_output(crate::ReplicaOutput::SetPoolPeers(reachable_peers.clone()));

@@ -26,9 +26,10 @@ impl Timing {
         predicted_ms * 135 / 100 + Self::input_timeout_ms(hop_ms)
     }
 
-    /// The time between fallback levels, in which the previous level is sent and verified.
-    pub const fn fallback_step_ms(hop_ms: u64) -> u64 {
-        200 + hop_ms
+    /// The time between fallback levels, in which the previous level is sent and verified. A relay
+    /// tree takes about eight times `proof_ms`, the time of one copy.
+    pub const fn fallback_step_ms(hop_ms: u64, proof_ms: u64) -> u64 {
+        200 + hop_ms + 8 * proof_ms
     }
 
     /// The time after which an announced partial that needs `transit_ms` counts as lost.
@@ -36,9 +37,10 @@ impl Timing {
         150 + transit_ms
     }
 
-    /// The longest loss timeout that a receiver accepts from an announcer.
-    pub const fn max_partial_loss_timeout_ms(self) -> u64 {
-        self.slot_ms() / 2
+    /// The longest loss timeout that a receiver accepts from an announcer, if one copy of a proof
+    /// takes `proof_ms`.
+    pub const fn max_partial_loss_timeout_ms(self, proof_ms: u64) -> u64 {
+        self.slot_ms() / 2 + 3 * proof_ms
     }
 
     /// The pulls of a lost partial: one announcer at first, and twice as many after each timeout.

@@ -95,6 +95,9 @@ fn predict_roster(spec: &ChainSpec, network: &NetworkSettings, conditions: &Cond
         job_time_percents: percents.collect(),
         regions: Regions::from_anchors(&anchors),
         verifier_core_count: AggregationConfig::default().verifier_core_count.get() as u8,
+        upload_mbit_s: (nodes().map(|node| conditions.get_node(node).get_upload_mbit_s(network)))
+            .map(|mbit_s| mbit_s.try_into().unwrap_or(u16::MAX))
+            .collect(),
     }
 }
 

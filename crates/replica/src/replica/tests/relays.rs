@@ -13,8 +13,15 @@ use crate::{
 /// Delivers `packet` from the last-ranked node through the node with `relay_rank`.
 fn pass_relayed_packet(harness: &mut Harness, relay_rank: usize, mut packet: Packet) {
     let (relay, origin) = (harness.ranking[relay_rank], harness.ranking[3]);
-    let tree =
-        RelayTree { origin, fanout: 1, rotation: 0, members: Bitfield::default(), signature: None };
+    let tree = RelayTree {
+        origin,
+        origin_fanout: 1,
+        fanout: 1,
+        rotation: 0,
+        spared: Bitfield::default(),
+        members: Bitfield::default(),
+        signature: None,
+    };
     packet.relay = Some(Arc::new(tree));
     harness.pass_input(ReplicaInput::Packet(relay, packet));
 }
