@@ -243,6 +243,18 @@ describe("dashboard", () => {
     await waitForText("#peers li", /this node.*slow prover/);
   });
 
+  test("shows slow uplinks and the active shedding", async () => {
+    await editResponses("/v1/status", (status) => {
+      const rates = { measured_mbit_s: 4, typical_mbit_s: 10 };
+      status.uplink = { ...rates, is_slow: true, shedding: "no_confirm_round" };
+    });
+    await editResponses("/v1/peers", ({ peers }) => {
+      Object.assign(peers[0], { upload_mbit_s: 3, has_slow_uplink: true });
+    });
+    await waitForText("#banner", /shed for uplinks of 10 Mbit\/s: no confirm round/);
+    await waitForText("#peers", /this node.*4 Mbit\/s.*slow uplink · 3 Mbit\/s/);
+  });
+
   test("shows the cause that the node reports", async () => {
     await editResponses("/v1/status", (status) => {
       status.sync_state = "syncing";

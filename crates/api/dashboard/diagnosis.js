@@ -117,6 +117,18 @@ function diagnoseStall(snapshot) {
   };
 }
 
+/** Empty unless an uplink changes the plan. @param {Snapshot} snapshot */
+function describeUplinks({ status: { uplink }, peers }) {
+  const typicalRate = uplink.typical_mbit_s ? ` of ${uplink.typical_mbit_s} Mbit/s` : "";
+  const shedding =
+    uplink.shedding === "none"
+      ? ""
+      : ` Aggregation is shed for uplinks${typicalRate}: ${formatIdentifier(uplink.shedding)}.`;
+  const ownLink = uplink.is_slow ? ` This node uploads ${uplink.measured_mbit_s} Mbit/s.` : "";
+  const slowPeers = peers.filter((peer) => peer.has_slow_uplink);
+  return shedding + ownLink + listPeers("Spared merges and relays", slowPeers);
+}
+
 /** @param {Snapshot} snapshot @returns {Diagnosis} */
 function diagnoseProgress(snapshot) {
   const { status, slots, peers, aggregation } = snapshot;
@@ -125,11 +137,12 @@ function diagnoseProgress(snapshot) {
     : "";
   const slowProvers =
     ownProver + listPeers("Proving at half speed or less", peers.filter(isSlowProver));
+  const slowUplinks = describeUplinks(snapshot);
   if (status.live_stake !== status.total_stake) {
     return {
       severity: "warning",
       title: "Finalizing with reduced stake",
-      detail: describeParticipation(snapshot) + slowProvers,
+      detail: describeParticipation(snapshot) + slowProvers + slowUplinks,
     };
   }
   const record = slots.findLast((candidate) => candidate.finalized_ms !== null);
@@ -137,8 +150,9 @@ function diagnoseProgress(snapshot) {
     ? `Slot ${formatCount(record.slot)} was justified on ${formatIdentifier(record.justified_on)} ` +
       `and finalized ${formatCount(record.finalized_ms ?? 0)} ms after its start.`
     : "";
-  return slowProvers
-    ? { severity: "warning", title: "Finalizing with slow provers", detail: detail + slowProvers }
+  const title = `Finalizing with slow ${slowProvers ? "provers" : "uplinks"}`;
+  return slowProvers || slowUplinks
+    ? { severity: "warning", title, detail: detail + slowProvers + slowUplinks }
     : { severity: "healthy", title: "Finalizing normally", detail };
 }
 

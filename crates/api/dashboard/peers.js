@@ -21,18 +21,25 @@ function describePeer(peer) {
   if (!peer.is_reachable) return { ...entry, severity: "critical", state: "unreachable" };
   if (!peer.is_live) return { ...entry, severity: "warning", state: "not voting" };
   if (isSlowProver(peer)) return { ...entry, severity: "warning", state: "slow prover" };
+  if (peer.has_slow_uplink)
+    return { ...entry, severity: "warning", state: `slow uplink · ${peer.upload_mbit_s} Mbit/s` };
   return { ...entry, severity: "healthy", state: `round trip ${peer.round_trip_ms} ms` };
 }
 
 /** @param {Snapshot} snapshot @returns {Entry} */
 function describeOwnNode({ status, peers, aggregation }) {
   const stake = peers.reduce((rest, peer) => rest - BigInt(peer.stake), BigInt(status.total_stake));
-  const condition = status.signing_blocker ?? (isSlowProver(aggregation) ? "slow_prover" : null);
+  const { is_slow, measured_mbit_s } = status.uplink;
+  const condition =
+    status.signing_blocker ??
+    (isSlowProver(aggregation) ? "slow_prover" : null) ??
+    (is_slow ? "slow_uplink" : null);
+  const rate = measured_mbit_s === null ? "" : ` · ${measured_mbit_s} Mbit/s`;
   return {
     name: "this node",
     stake: `${stake}`,
     severity: condition === null || condition === "no_validators" ? "healthy" : "warning",
-    state: formatIdentifier(condition ?? "voting"),
+    state: formatIdentifier(condition ?? "voting") + rate,
     tooltip: `Clock offset ${status.clock_offset_ms} ms`,
   };
 }

@@ -22,6 +22,12 @@ interface NodeStatus {
   live_stake: string;
   total_stake: string;
   clock_offset_ms: number;
+  uplink: {
+    measured_mbit_s: number | null;
+    typical_mbit_s: number | null;
+    is_slow: boolean;
+    shedding: string;
+  };
 }
 
 interface SlotRecord {
@@ -48,6 +54,8 @@ interface Peer {
   clock_offset_ms: number;
   finalized_round: number;
   job_time_percent: number;
+  upload_mbit_s: number | null;
+  has_slow_uplink: boolean;
 }
 
 interface ProvingJob {

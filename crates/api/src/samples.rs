@@ -76,6 +76,7 @@ fn collect_consensus_samples(status: &StatusResponse) -> Vec<Sample> {
     let lag = head.slot - finalized.slot.0;
     let clock_lag = *current_slot - finalized.checkpoint_slot.0;
     let live_ratio = status.live_stake as f64 / status.total_stake as f64;
+    let to_bytes_per_second = |mbit_s: Option<u32>| u64::from(mbit_s.unwrap_or(0)) * 125_000;
     let clock_offset = status.clock_offset_ms as f64 / 1e3;
     vec![
         Sample::new("lean_current_slot", "Slot on this node's clock", current_slot.0),
@@ -93,6 +94,26 @@ fn collect_consensus_samples(status: &StatusResponse) -> Vec<Sample> {
         Sample::new("slotfin_stale", "1 if the node is stale", status.is_stale.into()),
         Sample::from_float("slotfin_live_stake_ratio", "Share of stake that is live", live_ratio),
         Sample::from_float("slotfin_clock_offset_seconds", "Clock minus peer median", clock_offset),
+        Sample::new(
+            "slotfin_uplink_measured_bytes_per_second",
+            "Measured upload rate; 0 if the link has limited nothing",
+            to_bytes_per_second(status.uplink.measured_mbit_s),
+        ),
+        Sample::new(
+            "slotfin_uplink_typical_bytes_per_second",
+            "Median upload rate by stake; 0 if it limits no plan",
+            to_bytes_per_second(status.uplink.typical_mbit_s.map(u32::from)),
+        ),
+        Sample::new(
+            "slotfin_uplink_slow",
+            "1 if it is spared merges and relays",
+            status.uplink.is_slow.into(),
+        ),
+        Sample::new(
+            "slotfin_shedding_level",
+            "0 none, 1 fewer proofs, 2 no confirm round, 3 root only",
+            status.uplink.shedding as u64,
+        ),
     ]
 }
 

@@ -4,7 +4,7 @@
 use std::{fmt, sync::Arc};
 
 use slotfin_aggregation::{AggregationReport, Aggregator, AggregatorInput, AggregatorOutput};
-use slotfin_types::{Bitfield, UnixMs};
+use slotfin_types::{Bitfield, Shedding, UnixMs};
 
 use crate::ReplicaSetup;
 
@@ -20,6 +20,10 @@ pub trait Aggregation: Send {
     fn get_watched_peers(&self) -> Bitfield;
     /// See [`Aggregator::get_job_time_percent`].
     fn get_job_time_percent(&self) -> u16;
+    /// See [`Aggregator::get_shedding`].
+    fn get_shedding(&self) -> Shedding {
+        Shedding::None
+    }
     /// See [`Aggregator::get_report`].
     fn get_report(&self) -> AggregationReport;
 }
@@ -43,6 +47,10 @@ impl Aggregation for Aggregator {
 
     fn get_job_time_percent(&self) -> u16 {
         Aggregator::get_job_time_percent(self)
+    }
+
+    fn get_shedding(&self) -> Shedding {
+        Aggregator::get_shedding(self)
     }
 
     fn get_report(&self) -> AggregationReport {

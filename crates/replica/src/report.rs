@@ -3,7 +3,7 @@
 use serde::Serialize;
 use slotfin_types::{
     BlockHeader, Checkpoint, DataLoss, NodeIndex, PartialCertificate, Round, SignedProposal, Slot,
-    Stake,
+    Stake, api::UplinkStatus,
 };
 use utoipa::ToSchema;
 
@@ -59,6 +59,8 @@ pub struct ReplicaStatus {
     pub is_quorum_reachable: bool,
     /// The local clock minus the stake-weighted median.
     pub clock_offset_ms: i64,
+    /// The upload rates, and what the current plan gives up for them.
+    pub uplink: UplinkStatus,
 }
 
 /// The least merged kind of partial in a certificate: its fallback level (R11).
@@ -123,6 +125,10 @@ pub struct PeerReport {
     pub data_loss: Option<DataLoss>,
     /// Its job time as a percentage of the modelled time.
     pub job_time_percent: u16,
+    /// The upload rate that it claims; `None` if its link has limited nothing.
+    pub upload_mbit_s: Option<u16>,
+    /// Whether that rate spares it merges and relays.
+    pub has_slow_uplink: bool,
 }
 
 /// Two verified messages that no honest signer signs both of.

@@ -1,12 +1,14 @@
 //! The upload rates that the nodes report, as plans, relay trees and timeouts use them.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{Bitfield, Membership, NodeIndex};
 
 /// What a slot's plan gives up to fit the uplinks. Each step includes the earlier ones.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Shedding {
     /// The plan is the fastest one.
@@ -18,6 +20,12 @@ pub enum Shedding {
     NoConfirmRound,
     /// One root proof is all that the slot broadcasts.
     RootOnly,
+}
+
+impl std::fmt::Display for Shedding {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 /// The upload rate of each node, in Mbit/s.

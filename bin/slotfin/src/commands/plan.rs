@@ -1,10 +1,9 @@
-//! `slotfin plan`: which proof tree a network would use, how long it takes, and how many provers
-//! would be enough. It runs the planner that the nodes run.
+//! `slotfin plan`: which proof tree a network would use, how long it takes, how many provers
+//! would be enough, and which load its uplinks carry. It runs the planner that the nodes run.
 
 use std::{
     collections::BTreeMap,
     io::{self, Write},
-    num::NonZeroU32,
     process::ExitCode,
     sync::Arc,
 };
@@ -20,8 +19,15 @@ use slotfin_testkit::{
     scenario::NetworkSettings,
 };
 use slotfin_types::{
-    ChainSpec, Genesis, Membership, NodeIndex, ProverProfile, Regions, Roster, Timing,
+    ChainSpec, Genesis, Membership, NodeIndex, Payment, ProverProfile, Regions, Roster, Shedding,
+    Timing, Uplinks,
 };
+
+/// What a node uploads for probes, statuses, and the headers, receipts and reports of batches. Their
+/// periods grow with the node count, so this hardly does.
+const CONTROL_BYTES_PER_S: u64 = 125_000;
+/// The share of the remaining uplink that batches fill. They yield to each burst of proofs.
+const BATCH_UTILIZATION_PERCENT: u64 = 85;
 
 /// The network to plan for.
 #[derive(clap::Args)]
@@ -56,9 +62,10 @@ pub struct Args {
     #[arg(long, default_value_t = Timing::DEFAULT.slot_ms())]
     #[arg(value_parser = value_parser!(u64).range(Timing::SLOT_MS_RANGE))]
     slot_duration_ms: u64,
-    /// Upload rate of a node
-    #[arg(long, default_value_t = AggregationConfig::default().link_mbit_s)]
-    link_mbit_s: NonZeroU32,
+    /// Upload rate of each node
+    #[arg(long, default_value_t = Uplinks::UNMEASURED_MBIT_S.into())]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    link_mbit_s: u32,
     /// Most partials in a vote round's certificate
     #[arg(long, default_value_t = AggregationConfig::default().vote_piece_limit as u32)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
@@ -85,6 +92,11 @@ struct Prediction {
     justified_at_ms: u64,
     finalized_at_ms: u64,
     root_at_ms: Option<u64>,
+    shedding: Shedding,
+    /// The mean node's upload of votes and proofs.
+    aggregation_mbit_s: f64,
+    /// The payments a second that the rest of the uplinks carries. Nodes refuse any more.
+    max_uplink_tps: u64,
     vote_tree: PlanReport,
     confirm_tree: PlanReport,
 }
@@ -156,10 +168,7 @@ fn predict_slot(args: &Args, prover_count: u32) -> anyhow::Result<Prediction> {
         hop_ms: args.rtt_ms / 2,
         regions: Regions::from_anchors(&anchors),
         verifier_core_count: args.verifier_cores,
-        upload_mbit_s: vec![
-            args.link_mbit_s.get().try_into().unwrap_or(u16::MAX);
-            prover_count as usize
-        ],
+        upload_mbit_s: vec![args.link_mbit_s.try_into().unwrap_or(u16::MAX); prover_count as usize],
         ..Roster::default()
     };
     let mut planner = Planner::new(Arc::new(spec), config);
@@ -173,6 +182,7 @@ fn predict_slot(args: &Args, prover_count: u32) -> anyhow::Result<Prediction> {
     let signing_ms = plans.vote.get_signing_delay_ms();
     let justified_at_ms = signing_ms + vote_tree.predicted_certificate_ms;
     let slack_ms = timing.merge_deadline_ms() as i64 - (signing_ms + certificate_ms) as i64;
+    let aggregation_bytes_per_s = plans.upload_bytes as u64 * 1_000 / timing.slot_ms();
     Ok(Prediction {
         predicted_certificate_ms: certificate_ms,
         predicted_root_ms: vote_tree.predicted_root_ms,
@@ -188,9 +198,22 @@ fn predict_slot(args: &Args, prover_count: u32) -> anyhow::Result<Prediction> {
                 signing_ms + confirm_tree.predicted_certificate_ms
             },
         root_at_ms: vote_tree.predicted_root_ms.map(|root_ms| signing_ms + root_ms),
+        shedding: plans.shedding,
+        aggregation_mbit_s: (aggregation_bytes_per_s / 12_500) as f64 / 10.0,
+        max_uplink_tps: u64::from(justified_at_ms <= timing.slot_ms())
+            * predict_max_tps(args.link_mbit_s, aggregation_bytes_per_s, prover_count.into()),
         vote_tree,
         confirm_tree,
     })
+}
+
+/// Each payment crosses an uplink once for each other node. Clients leave a node that refuses them,
+/// which spreads those copies over all uplinks.
+fn predict_max_tps(link_mbit_s: u32, aggregation_bytes_per_s: u64, node_count: u64) -> u64 {
+    let free_bytes_per_s = (u64::from(link_mbit_s) * 125_000)
+        .saturating_sub(aggregation_bytes_per_s + CONTROL_BYTES_PER_S);
+    let network_bytes_per_s = free_bytes_per_s * BATCH_UTILIZATION_PERCENT / 100 * node_count;
+    network_bytes_per_s / (Payment::ENCODED_BYTES as u64 * (node_count - 1).max(1))
 }
 
 /// The predictions for 1, 2, 4 and so on provers.
@@ -224,7 +247,9 @@ fn write_text(writer: &mut impl Write, output: &Output, timing: Timing) -> io::R
     let Output { validators, provers, profile, prediction, .. } = output;
     writeln!(writer, "{validators} validators on {provers} provers, profile {profile}")?;
     write_tree(writer, "Vote round", &prediction.vote_tree)?;
-    write_tree(writer, "Confirm round", &prediction.confirm_tree)?;
+    if prediction.shedding < Shedding::NoConfirmRound {
+        write_tree(writer, "Confirm round", &prediction.confirm_tree)?;
+    }
 
     writeln!(writer, "\nAfter the slot's start   time   deadline      slack")?;
     for (event, time_ms, deadline_ms) in [
@@ -257,7 +282,12 @@ fn write_text(writer: &mut impl Write, output: &Output, timing: Timing) -> io::R
         let count = count.map_or("no number is enough".to_owned(), |count| count.to_string());
         writeln!(writer, "Provers needed {purpose}: {count}")?;
     }
-    Ok(())
+    let Prediction { shedding, aggregation_mbit_s, max_uplink_tps, .. } = prediction;
+    writeln!(
+        writer,
+        "\nVotes and proofs: {aggregation_mbit_s} Mbit/s a node. Shedding: {shedding}"
+    )?;
+    writeln!(writer, "Load that the uplinks carry: {max_uplink_tps} tx/s")
 }
 
 /// Writes one row for each level of `tree`.

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use slotfin_types::{
     PaymentId,
-    api::{Diagnosis, PaymentResponse, PaymentStatus, StatusResponse},
+    api::{Diagnosis, PaymentResponse, PaymentStatus, StatusResponse, UplinkStatus},
 };
 
 use super::{
@@ -67,6 +67,13 @@ fn report_unknown_id(id: PaymentId, output: Output) -> anyhow::Result<ExitCode> 
     Ok(UNDECIDED_EXIT_CODE.into())
 }
 
+fn format_uplink(uplink: UplinkStatus) -> String {
+    let rate =
+        uplink.measured_mbit_s.map_or("not limiting".into(), |rate| format!("{rate} Mbit/s"));
+    let class = if uplink.is_slow { ", slow" } else { "" };
+    format!("{rate}{class}; shedding: {}", uplink.shedding)
+}
+
 fn format_node_status(status: &StatusResponse) -> String {
     let progress = status.sync_progress.as_ref().map(|progress| {
         format!(" ({}: {} of {})", progress.stage, progress.completed_count, progress.total_count)
@@ -96,6 +103,7 @@ fn format_node_status(status: &StatusResponse) -> String {
         ("checkpoint", finalized.root.to_string()),
         ("live stake", format!("{} of {}", status.live_stake, status.total_stake)),
         ("clock offset", format!("{} ms", status.clock_offset_ms)),
+        ("uplink", format_uplink(status.uplink)),
     ];
     let retirement = status.retirement.map(|retirement| match retirement.may_stop {
         true => ("removed", "may be stopped".into()),

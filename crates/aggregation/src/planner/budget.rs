@@ -21,7 +21,7 @@ use crate::{
 /// The share of the typical link that votes and proofs may take.
 const UPLOAD_BUDGET_PERCENT: usize = 30;
 /// The limits on a certificate's proofs that are tried in turn, down to a root proof.
-const PIECE_LIMITS: [usize; 7] = [16, 8, 6, 4, 3, 2, 1];
+const PIECE_LIMITS: [usize; 6] = [16, 8, 6, 4, 3, 1];
 
 /// The plans of a vote round and of its confirm round.
 type Rounds = (Plan, Plan);
@@ -115,15 +115,18 @@ impl<'a> BudgetPlanner<'a> {
             return (Shedding::FewerProofs, raw_rounds);
         }
 
-        // The first vote round within the budget, or else the smallest. None is planned to be late
-        // for the sake of its size: finality comes first, and payments get what remains.
+        // The first vote round within its half of the budget, or else the smallest. None is made
+        // late for the sake of its size: finality comes first, and payments get what remains.
         let no_round = Plan { is_shed: true, ..raw_rounds.1.clone() };
-        let slot_ms = self.spec.clock.timing.slot_ms();
+        let deadline_ms = self.spec.clock.timing.merge_deadline_ms();
         let rounds = (candidates.into_iter().chain([raw_rounds]))
             .map(|(vote, _)| (Plan { root: None, ..vote }, no_round.clone()))
             .min_by_key(|rounds| {
                 let justified_ms = rounds.0.get_signing_delay_ms() + rounds.0.certificate_ms as u64;
-                (justified_ms.max(slot_ms), self.predict_upload_bytes(rounds).max(budget_bytes))
+                (
+                    justified_ms.max(deadline_ms),
+                    self.predict_upload_bytes(rounds).max(budget_bytes / 2),
+                )
             })
             .unwrap_or_default();
         let is_root_only = rounds.0.iter_tops().count() == 1;

@@ -1,7 +1,7 @@
 //! Plans, relay trees and fallbacks on limited and slow uplinks.
 
 use slotfin_aggregation::{Planner, Plans};
-use slotfin_types::{NodeIndex, PROOF_BYTES, Roster, Shedding, Slot};
+use slotfin_types::{ChainSpec, NodeIndex, PROOF_BYTES, ProverProfile, Roster, Shedding, Slot};
 
 use crate::{
     cluster::{list_mergers, make_cluster},
@@ -34,13 +34,15 @@ fn shrinking_uplinks_take_the_steps_of_shedding_in_order() {
         assert!(plans.vote.get_certificate_depth() >= Some(1));
         assert!(plans.upload_bytes <= usize::from(mbit_s) * 500_000 * 3 / 10);
     }
-    let mut steps =
-        Vec::from_iter((3..=60).rev().map(|mbit_s| plan_slot(1_024, &[mbit_s; 4]).shedding));
-    steps.dedup();
-    assert_eq!(
-        steps,
-        [Shedding::None, Shedding::FewerProofs, Shedding::NoConfirmRound, Shedding::RootOnly]
-    );
+    assert!((1..=60).rev().is_sorted_by_key(|mbit_s| plan_slot(4_096, &[mbit_s; 16]).shedding));
+
+    // A root proof crosses more links in turn than a 4 s slot has time for.
+    let membership = make_even_spec(3_072, 12).membership.clone();
+    let spec = ChainSpec::for_planning(ProverProfile::Reference, 12_000, membership).unwrap();
+    let mut planner = Planner::new(spec.into(), Default::default());
+    let plans = planner.get_plans(&Roster { upload_mbit_s: vec![3; 16], ..Roster::default() });
+    assert_eq!((plans.shedding, plans.vote.get_partial_count()), (Shedding::RootOnly, 1));
+    assert!(plans.upload_bytes <= 5 * PROOF_BYTES / 2);
 }
 
 #[test]

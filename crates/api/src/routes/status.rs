@@ -102,6 +102,7 @@ pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
         live_stake: status.live_stake.0,
         total_stake: spec.membership.total_stake().0,
         clock_offset_ms: status.clock_offset_ms,
+        uplink: status.uplink,
     };
     let diagnosis = diagnose_status(state, &response, &status);
     StatusResponse { diagnosis, ..response }

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 use slotfin_replica::{SigningBlocker, SyncState};
-use slotfin_types::{Slot, Stake};
+use slotfin_types::{Shedding, Slot, Stake, api::UplinkStatus};
 
 use crate::client::TestServer;
 
@@ -36,4 +36,29 @@ async fn the_status_names_the_most_specific_cause() {
     assert_eq!(get_code().await, "clock_behind_chain");
     node.status.send_modify(|status| status.clock_offset_ms = -9_000);
     assert_eq!(get_code().await, "clock_skew");
+}
+
+#[tokio::test]
+async fn the_status_and_the_metrics_show_the_upload_rate_and_the_shedding() {
+    let server = TestServer::start();
+    let uplink = UplinkStatus {
+        measured_mbit_s: Some(4),
+        typical_mbit_s: Some(10),
+        is_slow: true,
+        shedding: Shedding::NoConfirmRound,
+    };
+    server.node.status.send_modify(|status| status.uplink = uplink);
+    let expected = serde_json::json!({
+        "measured_mbit_s": 4, "typical_mbit_s": 10, "is_slow": true, "shedding": "no_confirm_round",
+    });
+    assert_eq!(server.get_json("/v1/status").await["uplink"], expected);
+    let metrics = server.get("/metrics").await.text().await.unwrap();
+    for expected_line in [
+        "slotfin_uplink_measured_bytes_per_second 500000",
+        "slotfin_uplink_typical_bytes_per_second 1250000",
+        "slotfin_uplink_slow 1",
+        "slotfin_shedding_level 2",
+    ] {
+        assert!(metrics.lines().any(|line| line == expected_line), "{expected_line}");
+    }
 }

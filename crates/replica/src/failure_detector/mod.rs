@@ -145,7 +145,7 @@ impl FailureDetector {
         context.membership().sum_node_stake(&peers)
     }
 
-    pub fn list_reports(&self) -> Vec<PeerReport> {
+    pub fn list_reports(&self, context: &Context) -> Vec<PeerReport> {
         (self.iter_peers())
             .map(|(node, peer)| PeerReport {
                 node,
@@ -157,6 +157,8 @@ impl FailureDetector {
                 finalized_round: peer.status.progress.finalized_round,
                 data_loss: peer.status.data_loss,
                 job_time_percent: peer.status.job_time_percent,
+                upload_mbit_s: Some(peer.status.upload_mbit_s).filter(|mbit_s| *mbit_s > 0),
+                has_slow_uplink: context.uplinks().is_slow(node),
             })
             .collect()
     }

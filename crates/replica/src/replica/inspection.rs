@@ -18,6 +18,7 @@ impl Replica {
             live_stake: self.detector.live_stake(),
             is_quorum_reachable: self.detector.is_quorum_reachable(),
             clock_offset_ms: self.readiness.get_clock_offset_ms(),
+            uplink: self.get_uplink_status(),
         }
     }
 
@@ -33,7 +34,7 @@ impl Replica {
 
     /// What this node knows of each peer.
     pub fn get_peer_reports(&self) -> Vec<PeerReport> {
-        self.detector.list_reports()
+        self.detector.list_reports(&self.context)
     }
 
     /// The equivocations seen since the start. The list only grows.

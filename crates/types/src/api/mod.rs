@@ -11,5 +11,5 @@ pub use error::{ErrorCode, ErrorDetail, ErrorResponse, UndecidedResponse};
 pub use payment::{BatchItem, DeclineReason, MAX_BATCH_PAYMENTS, PaymentResponse, PaymentStatus};
 pub use status::{
     Diagnosis, FinalizedStatus, HeadStatus, JustifiedStatus, READY_SYNC_STATE, Retirement,
-    StatusResponse, SyncProgress,
+    StatusResponse, SyncProgress, UplinkStatus,
 };

@@ -139,6 +139,23 @@ pub struct StatusResponse {
     pub total_stake: u64,
     /// The node's clock minus the stake-weighted median of its peers' clocks.
     pub clock_offset_ms: i64,
+    /// The upload rates, and what aggregation gives up for them.
+    #[serde(default)]
+    #[schema(required)]
+    pub uplink: UplinkStatus,
+}
+
+/// A node's upload rate and that of its network.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UplinkStatus {
+    /// The node's measured upload rate; null if its link has limited nothing.
+    pub measured_mbit_s: Option<u32>,
+    /// The members' median rate by stake, rounded down; null from 500 Mbit/s.
+    pub typical_mbit_s: Option<u16>,
+    /// Whether the node's rate spares it merges and relays.
+    pub is_slow: bool,
+    /// What the current slot's plan gives up.
+    pub shedding: crate::Shedding,
 }
 
 /// The progress of a node that a change has removed.
