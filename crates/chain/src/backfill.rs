@@ -1,4 +1,4 @@
-//! Fetches the finalized blocks that storage lacks, after snapshot sync or corruption. It works
+//! Fetches the finalized blocks that storage lacks, after state sync or corruption. It works
 //! from the newest down: those decide payment statuses, and each block names its parent's root.
 
 use slotfin_types::{Height, NodeIndex, Topic};

@@ -5,7 +5,7 @@
 //! state hashing and the pool cleanup that follow it.
 //!
 //! Normally the ledger's finalized state, the base of the block tree, is at the durable tip. It is
-//! below the tip after a restart with lost files, and above it after snapshot sync. Until the two
+//! below the tip after a restart with lost files, and above it after state sync. Until the two
 //! meet again, only finalized blocks are imported and the replica is told nothing.
 
 mod catch_up;
@@ -71,7 +71,7 @@ impl Chain {
             snapshot_schedule,
             proposals: PendingProposals::default(),
             fetches: Fetches::default(),
-            sync: StateSync::new(setup.seed),
+            sync: StateSync::new(&setup.config),
             backfill: Backfill::default(),
             bodies: BodyDownloads::new(&setup.config),
             dispatcher: RequestDispatcher::default(),

@@ -3,7 +3,9 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use slotfin_ledger::{BlockError, ExecutedBlock, FinalizedState, Ledger, Snapshot, StateRootCheck};
+use slotfin_ledger::{
+    BlockError, ExecutedBlock, Ledger, Snapshot, StateDifference, StateRootCheck,
+};
 use slotfin_mempool::{Candidates, PaymentPool};
 use slotfin_storage::StoredChain;
 use slotfin_types::{ApprovedChange, Block, BlockHeader, ChainEvent, Hash, Slot};
@@ -221,10 +223,10 @@ impl BlockImporter {
         Ok(())
     }
 
-    /// Replaces the finalized state with a later one, and drops all unfinalized blocks.
-    pub fn install_state(&mut self, state: FinalizedState) {
-        self.tree = BlockTree::new(state.get_header());
-        self.ledger.install_state(state);
+    /// Advances the finalized state, and drops all unfinalized blocks.
+    pub fn apply_difference(&mut self, difference: &StateDifference) {
+        self.tree = BlockTree::new(difference.get_header());
+        self.ledger.apply_difference(difference);
         self.pool.rescan_state();
     }
 

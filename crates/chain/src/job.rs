@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
-use slotfin_ledger::{PreparedPayment, Snapshot};
+use slotfin_ledger::{DifferenceVerifier, PreparedPayment, Snapshot, VerifiedPart};
 use slotfin_storage::CertifiedCheckpoint;
 use slotfin_types::{
     Block, BlockHeader, ChainSpec, Checkpoint, Hash, Height, NodeIndex, Packet, Slot, Topic, UnixMs,
@@ -12,7 +12,7 @@ use crate::{
     ChainError,
     download::BodyPurpose,
     epoch_sync::UpdateKind,
-    message::{BodyPart, EpochStatus, EpochUpdate, Request},
+    message::{BodyPart, EpochStatus, EpochUpdate, Request, StatePart},
 };
 
 /// Each class has a worker queue of its own, so that none waits for another.
@@ -20,7 +20,7 @@ use crate::{
 pub enum JobClass {
     /// Writes of the chain. They run one at a time, and their results return, in FIFO order.
     Store,
-    /// Checks of downloaded bodies, in any order.
+    /// Checks of downloaded bodies and states, in any order.
     Verify,
     /// Answers to peers, in any order.
     Serve,
@@ -61,6 +61,12 @@ pub(crate) enum Task {
         purpose: BodyPurpose,
     },
     AssembleBody(BlockHeader, Vec<Arc<CheckedPart>>),
+    VerifyStatePart {
+        sender: NodeIndex,
+        part: Arc<StatePart>,
+        index: u32,
+        verifier: Arc<DifferenceVerifier>,
+    },
     Serve(ServeTask),
     /// `request` is the status that `update` should raise.
     VerifyUpdate {
@@ -124,6 +130,7 @@ pub(crate) enum HeldData {
     Block(Arc<Block>, Option<CertifiedCheckpoint>),
     BodyPart(Arc<CheckedPart>),
     State(Snapshot),
+    StatePart(Arc<StatePart>),
 }
 
 /// A peer's request, with what the core holds of the answer in memory.
@@ -155,6 +162,11 @@ pub(crate) enum TaskOutput {
     SnapshotWritten,
     BodyPartChecked(NodeIndex, Box<CheckedPart>),
     BodyAssembled(FetchedBlock, BodyPurpose),
+    StatePartVerified {
+        sender: NodeIndex,
+        part: Arc<StatePart>,
+        verified: Option<VerifiedPart>,
+    },
     Served(Response),
 }
 
@@ -194,6 +206,7 @@ impl Job {
                 let payment_ms = if *purpose == BodyPurpose::Import { 0.002 } else { 0.0004 };
                 payment_ms * part.payments.len() as f64
             }
+            Task::VerifyStatePart { part, .. } => 0.5 * part.chunks.len() as f64,
             Task::AssembleBody(header, _) => 0.0001 * f64::from(header.payment_count),
         }
     }
@@ -203,7 +216,9 @@ impl From<Task> for Job {
     fn from(task: Task) -> Self {
         let class = match task {
             Task::WriteSnapshot(_) => JobClass::Background,
-            Task::CheckBodyPart { .. } | Task::AssembleBody(..) => JobClass::Verify,
+            Task::CheckBodyPart { .. } | Task::AssembleBody(..) | Task::VerifyStatePart { .. } => {
+                JobClass::Verify
+            }
             Task::Serve(_) => JobClass::Serve,
             Task::VerifyUpdate { update: EpochUpdate::Change(_), .. } => JobClass::Background,
             Task::VerifyUpdate { .. } => JobClass::Verify,

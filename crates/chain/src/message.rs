@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use slotfin_ledger::DifferencePart;
 use slotfin_storage::CertifiedCheckpoint;
 use slotfin_types::{
     ApprovedChange, Block, BlockHeader, Certificate, Change, Epoch, Handover, Hash, Height,
@@ -99,12 +100,14 @@ pub(crate) struct BodyRequest {
     pub includes_proof: bool,
 }
 
-/// Asks for one chunk of the highest snapshot in `min_height..=max_height`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
-pub(crate) struct SnapshotRequest {
+/// Asks for one part of the difference to the highest state in `min_height..=max_height`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub(crate) struct StateRequest {
     pub min_height: Height,
     pub max_height: Height,
-    pub chunk_index: u32,
+    pub part: DifferencePart,
+    /// Whether a peer that does not know which balances have changed may send all of them.
+    pub accepts_all_balances: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -112,7 +115,7 @@ pub(crate) struct SnapshotRequest {
 pub(crate) enum Request {
     Headers(HeadersRequest),
     Body(BodyRequest),
-    Snapshot(SnapshotRequest),
+    State(StateRequest),
     /// Asks for what follows the sender's status.
     Epoch(EpochStatus),
 }
@@ -194,10 +197,10 @@ pub(crate) struct Redirect {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub(crate) struct SnapshotChunk {
-    pub request: SnapshotRequest,
+pub(crate) struct StatePart {
+    pub request: StateRequest,
     pub height: Height,
-    pub bytes: Vec<u8>,
+    pub chunks: Vec<Vec<u8>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -209,7 +212,7 @@ pub(crate) enum Message {
     Redirect(Redirect),
     Headers(HeaderRun),
     Body(BodyPart),
-    Snapshot(SnapshotChunk),
+    State(Arc<StatePart>),
     EpochStatus(EpochStatus),
     /// The answer to `Request::Epoch` with this status.
     EpochUpdate((EpochStatus, EpochUpdate)),
@@ -229,7 +232,7 @@ impl Message {
             Self::Redirect(redirect) => Some(redirect.request),
             Self::Headers(run) => Some(Request::Headers(run.request)),
             Self::Body(part) => Some(Request::Body(part.request)),
-            Self::Snapshot(chunk) => Some(Request::Snapshot(chunk.request)),
+            Self::State(part) => Some(Request::State(part.request)),
         }
     }
 
@@ -283,8 +286,13 @@ mod tests {
         };
         let body =
             BodyRequest { root, height, part_index: rng.random(), includes_proof: rng.random() };
-        let snapshot =
-            SnapshotRequest { min_height: height, max_height: height, chunk_index: rng.random() };
+        let part = DifferencePart { first_chunk: rng.random(), ..Default::default() };
+        let state = StateRequest {
+            min_height: height,
+            max_height: height,
+            part,
+            accepts_all_balances: rng.random(),
+        };
         let proof =
             CertifiedCheckpoint { checkpoint: Default::default(), certificate: Default::default() };
         vec![
@@ -295,7 +303,7 @@ mod tests {
                 peer: NodeIndex(rng.random()),
                 timeout_ms: rng.random(),
             }),
-            Message::Unavailable(Request::Snapshot(snapshot)),
+            Message::Unavailable(Request::State(state)),
             Message::Headers(HeaderRun {
                 request: headers,
                 headers: vec![BlockHeader { height, ..Default::default() }; count],
@@ -308,11 +316,11 @@ mod tests {
                 part_roots: vec![root; count],
                 proof: body.includes_proof.then_some(proof),
             }),
-            Message::Snapshot(SnapshotChunk {
-                request: snapshot,
+            Message::State(Arc::new(StatePart {
+                request: state,
                 height,
-                bytes: vec![rng.random(); count],
-            }),
+                chunks: vec![vec![rng.random(); count]; count],
+            })),
         ]
     }
 

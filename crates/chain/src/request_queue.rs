@@ -73,17 +73,14 @@ impl RequestQueue {
 
 #[cfg(test)]
 mod tests {
-    use slotfin_types::Height;
+    use slotfin_ledger::DifferencePart;
 
     use super::*;
-    use crate::message::SnapshotRequest;
+    use crate::message::StateRequest;
 
-    fn create_request(chunk_index: u32) -> Request {
-        Request::Snapshot(SnapshotRequest {
-            min_height: Height(0),
-            max_height: Height(0),
-            chunk_index,
-        })
+    fn create_request(first_chunk: u32) -> Request {
+        let part = DifferencePart { first_chunk, ..Default::default() };
+        Request::State(StateRequest { part, ..Default::default() })
     }
 
     #[test]

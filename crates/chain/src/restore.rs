@@ -15,7 +15,7 @@ use crate::{
     snapshot_schedule::SnapshotSchedule, stored_proofs::shrink_stored_proofs,
 };
 
-/// A longer replay, in snapshot intervals, is replaced by snapshot sync.
+/// A longer replay, in snapshot intervals, is replaced by state sync.
 const MAX_REPLAY_INTERVALS: u64 = 3;
 /// These bound the memory of one run of replayed blocks, at up to 64 bytes for a payment.
 const MAX_RUN_PAYMENTS: u32 = 3_000_000;
@@ -90,7 +90,7 @@ pub fn open_chain(
 }
 
 /// Also removes the snapshots that it skips: corrupt ones, and those above the tip, which an
-/// interrupted snapshot sync leaves.
+/// interrupted state sync leaves.
 fn load_newest_snapshot(
     snapshots: &SnapshotStore,
     reader: &ChainReader,

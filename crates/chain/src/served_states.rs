@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use slotfin_ledger::Snapshot;
 use slotfin_types::{Timing, UnixMs};
 
-use crate::message::SnapshotRequest;
+use crate::message::StateRequest;
 
 /// The tip's state cannot be verified before its child is finalized. A requester whose proof is one
 /// slot old needs the state two blocks below the tip.
@@ -40,23 +40,39 @@ impl ServedStates {
         });
     }
 
-    /// The highest state that `request` accepts, which stays pinned while it is requested. A pinned
-    /// one is preferred, and none is returned if it cannot be pinned.
-    pub fn pin_state(&mut self, now: UnixMs, request: &SnapshotRequest) -> Option<Snapshot> {
-        let is_accepted = |snapshot: &Snapshot| {
-            (request.min_height..=request.max_height).contains(&snapshot.get_header().height)
-        };
-        if let Some(pinned) = self.pinned.iter_mut().rfind(|pinned| is_accepted(&pinned.snapshot)) {
+    /// The highest state that `request` accepts. It stays pinned while it is requested, unless all
+    /// pins are in use.
+    pub fn pin_state(
+        &mut self,
+        now: UnixMs,
+        timing: Timing,
+        request: &StateRequest,
+    ) -> Option<Snapshot> {
+        let get_height = |snapshot: &Snapshot| snapshot.get_header().height;
+        let snapshot =
+            (self.recent.iter().chain(self.pinned.iter().map(|pinned| &pinned.snapshot)))
+                .filter(|snapshot| {
+                    (request.min_height..=request.max_height).contains(&get_height(snapshot))
+                })
+                .max_by_key(|snapshot| get_height(snapshot))?
+                .clone();
+        let mut pins = self.pinned.iter_mut();
+        if let Some(pinned) =
+            pins.find(|pinned| get_height(&pinned.snapshot) == get_height(&snapshot))
+        {
             pinned.request_time = now;
-            return Some(pinned.snapshot.clone());
+            return Some(snapshot);
         }
-        let snapshot = self.recent.iter().find(|snapshot| is_accepted(snapshot));
-        let snapshot = snapshot.filter(|_| self.pinned.len() < MAX_PINNED_COUNT)?.clone();
-        self.pinned.push(PinnedState {
-            snapshot: snapshot.clone(),
-            pin_time: now,
-            request_time: now,
-        });
+        if self.pinned.len() == MAX_PINNED_COUNT {
+            self.pinned.retain(|pinned| now.abs_diff(pinned.request_time) < timing.slot_ms());
+        }
+        if self.pinned.len() < MAX_PINNED_COUNT {
+            self.pinned.push(PinnedState {
+                snapshot: snapshot.clone(),
+                pin_time: now,
+                request_time: now,
+            });
+        }
         Some(snapshot)
     }
 }

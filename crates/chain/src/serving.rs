@@ -9,7 +9,7 @@ use crate::{
     ChainOutput, ChainView,
     block_tree::BlockTree,
     context::Context,
-    download::BodyDownloads,
+    download::{BodyDownloads, StateDownload},
     job::{HeldData, Response, ServeTask, Task},
     message::{HeadersRequest, MAX_HEADER_COUNT, Message, Request},
     redirects::RedirectTable,
@@ -56,6 +56,7 @@ impl RequestDispatcher {
         tree: &BlockTree,
         view: &ChainView,
         bodies: &BodyDownloads,
+        state_download: Option<&StateDownload>,
     ) {
         let (now, slot, timing) = (context.now, context.get_slot(), context.get_timing());
         self.states.expire_pins(now, timing);
@@ -79,9 +80,14 @@ impl RequestDispatcher {
                         }
                     }
                     Request::Epoch(_) => (None, false),
-                    Request::Snapshot(request) => {
-                        (self.states.pin_state(now, &request).map(HeldData::State), false)
-                    }
+                    Request::State(request) => match self.states.pin_state(now, timing, &request) {
+                        Some(state) => (Some(HeldData::State(state)), request.part.first_chunk > 0),
+                        None => {
+                            let part = state_download
+                                .and_then(|download| download.get_served_part(&request));
+                            (part.map(HeldData::StatePart), false)
+                        }
+                    },
                 };
                 if is_holder
                     && let Some(redirect) = self.redirects.route_request(now, timing, peer, request)

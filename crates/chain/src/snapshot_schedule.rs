@@ -20,6 +20,7 @@ pub(crate) struct SnapshotSchedule {
     /// Finalized since the last snapshot.
     block_count: u64,
     payment_count: u64,
+    has_gap: bool,
     running_count: usize,
 }
 
@@ -31,6 +32,7 @@ impl SnapshotSchedule {
             snapshot_bytes: 0,
             block_count: 0,
             payment_count: 0,
+            has_gap: false,
             running_count: 0,
         }
     }
@@ -76,19 +78,18 @@ impl SnapshotSchedule {
         block_count >= self.get_interval_blocks() || payment_count >= self.get_interval_payments()
     }
 
-    /// Whether a state is downloaded faster than a run of blocks of this size. Unlike a replay, a
-    /// download of blocks costs round trips, however small they are.
-    pub fn prefers_state_download(&self, block_count: u64, payment_count: u64) -> bool {
-        block_count >= self.configured_blocks.map_or(MIN_DEFAULT_INTERVAL_BLOCKS, u64::from)
-            || payment_count >= self.get_interval_payments()
+    /// Makes a snapshot due, because blocks that a replay would need are missing.
+    pub fn record_gap(&mut self) {
+        self.has_gap = true;
     }
 
     pub fn is_due(&self) -> bool {
-        self.running_count == 0 && self.spans_interval(self.block_count, self.payment_count)
+        self.running_count == 0
+            && (self.has_gap || self.spans_interval(self.block_count, self.payment_count))
     }
 
     pub fn record_start(&mut self) {
-        (self.block_count, self.payment_count) = (0, 0);
+        (self.block_count, self.payment_count, self.has_gap) = (0, 0, false);
         self.running_count += 1;
     }
 

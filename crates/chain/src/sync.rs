@@ -1,23 +1,30 @@
 //! Syncs the state to a finalized block that the node does not hold: by its headers and bodies, or,
-//! from a snapshot interval behind, by a snapshot first.
+//! from far behind, by a state difference first.
 //!
 //! A sync keeps its target while it makes progress. The headers and bodies of a later target are
 //! downloaded behind it, so the next sync starts without a round trip.
 
-use slotfin_ledger::{FinalizedState, Seed, StateRootCheck};
-use slotfin_types::{Hash, Height, NodeIndex, Topic};
+use std::sync::Arc;
+
+use slotfin_ledger::{StateDifference, StateRootCheck};
+use slotfin_types::{Hash, Height, NodeIndex, Payment, Topic};
 
 use crate::{
-    ChainError, ChainProgress, ChainView, SyncStage,
+    ChainConfig, ChainError, ChainProgress, ChainView, SyncStage,
     block_tree::BlockTree,
     context::Context,
-    download::{BodyDownloads, BodyPurpose, BodyStatus, BodyWindow, HeaderChain, SnapshotDownload},
+    download::{BodyDownloads, BodyPurpose, BodyStatus, BodyWindow, HeaderChain, StateDownload},
     fetch::{Linkage, WINDOW_BLOCK_COUNT, WINDOW_PAYMENT_COUNT, link_chain},
     finality::Finality,
+    importer::BlockImporter,
     job::FetchedBlock,
-    message::{HeaderRun, MAX_HEADER_COUNT, Request, SnapshotChunk},
-    snapshot_schedule::SnapshotSchedule,
+    message::{HeaderRun, MAX_HEADER_COUNT, PartLayout, Request, StatePart},
 };
+
+/// A state difference costs two more round trips than blocks, and leaves a gap in the history until
+/// backfill ends. It is used if it skips this many payments (10 MB), or this many downloads.
+const MIN_SKIPPED_PAYMENT_COUNT: u64 = 1 << 16;
+const MIN_SKIPPED_BLOCK_COUNT: u64 = 512;
 
 /// What a step of the sync achieved.
 pub(crate) enum SyncStep {
@@ -26,7 +33,7 @@ pub(crate) enum SyncStep {
     /// A finalized block whose parent the tree holds.
     Block(FetchedBlock, StateRootCheck),
     /// A finalized state above the base of the tree.
-    State(Box<FinalizedState>),
+    State(StateDifference),
 }
 
 struct ActiveSync {
@@ -35,21 +42,33 @@ struct ActiveSync {
     chain: HeaderChain,
     /// A later target, and its headers down to `root`.
     successor: Option<(Hash, HeaderChain)>,
-    snapshot: Option<SnapshotDownload>,
+    state: Option<StateDownload>,
     holders: Vec<NodeIndex>,
     start_height: Height,
-    /// Whether peers were asked for a snapshot since the last new headers.
-    has_tried_snapshot: bool,
+    /// Whether peers were asked for a state since the last new headers.
+    has_tried_state: bool,
 }
 
 pub(crate) struct StateSync {
     active: Option<ActiveSync>,
-    seed: Seed,
+    layout: PartLayout,
+    min_skipped_block_count: u64,
 }
 
 impl StateSync {
-    pub fn new(seed: Seed) -> Self {
-        Self { active: None, seed }
+    pub fn new(config: &ChainConfig) -> Self {
+        let min_skipped_block_count =
+            config.snapshot_interval_blocks.map_or(MIN_SKIPPED_BLOCK_COUNT, u64::from);
+        Self { active: None, layout: PartLayout::new(config), min_skipped_block_count }
+    }
+
+    pub fn get_state_download(&self) -> Option<&StateDownload> {
+        self.active.as_ref()?.state.as_ref()
+    }
+
+    /// Applies `update` to the download of a state difference, if there is one.
+    pub fn update_state_download(&mut self, update: impl FnOnce(&mut StateDownload)) {
+        self.active.as_mut().and_then(|sync| sync.state.as_mut()).map(update);
     }
 
     pub fn get_target_root(&self) -> Option<Hash> {
@@ -69,8 +88,7 @@ impl StateSync {
         view: &ChainView,
     ) -> Result<Option<SyncStep>, ChainError> {
         let Some(sync) = &mut self.active else { return Ok(self.start_sync(tree, finality)) };
-        let is_snapshot_complete =
-            sync.snapshot.as_ref().is_some_and(SnapshotDownload::is_complete);
+        let is_state_complete = sync.state.as_ref().is_some_and(StateDownload::is_complete);
         // The store queue must catch up before more blocks are held in memory.
         let is_tree_full =
             finality.is_writing() && tree.get_payment_count() >= WINDOW_PAYMENT_COUNT as usize;
@@ -92,15 +110,15 @@ impl StateSync {
                 finality.remove_targets(root);
                 self.active = None;
             }
-            _ if is_snapshot_complete && !finality.is_writing() => {
-                if let Some(state) = sync.snapshot.take().and_then(SnapshotDownload::into_state)
+            _ if is_state_complete && !finality.is_writing() => {
+                if let Some(state) = sync.state.take().and_then(StateDownload::into_difference)
                     && state.get_header().height > tree.get_base_header().height
                 {
                     sync.start_height = state.get_header().height;
-                    return Ok(Some(SyncStep::State(Box::new(state))));
+                    return Ok(Some(SyncStep::State(state)));
                 }
             }
-            Linkage::Linked(root, header) if sync.snapshot.is_none() && !is_tree_full => {
+            Linkage::Linked(root, header) if sync.state.is_none() && !is_tree_full => {
                 return match bodies.get_status(&root, &header, BodyPurpose::Sync) {
                     BodyStatus::Pending => Ok(None),
                     BodyStatus::Valid(fetched) => {
@@ -141,26 +159,21 @@ impl StateSync {
                 holders.to_vec(),
             ),
             successor: None,
-            snapshot: None,
+            state: None,
             holders: holders.to_vec(),
             start_height,
-            has_tried_snapshot: false,
+            has_tried_state: false,
         });
         Some(SyncStep::Advanced)
     }
 
     /// Continues from the headers that a fetch of the target has downloaded.
-    pub fn adopt_headers(
-        &mut self,
-        chain: HeaderChain,
-        tree: &BlockTree,
-        schedule: &SnapshotSchedule,
-    ) {
+    pub fn adopt_headers(&mut self, chain: HeaderChain, importer: &BlockImporter) {
         if let Some(sync) = self.active.as_mut().filter(|sync| sync.chain.next_root == sync.root)
             && !chain.headers.is_empty()
         {
             sync.chain = chain;
-            sync.start_snapshot_if_far(tree, schedule, self.seed);
+            self.start_state_download_if_far(importer);
         }
     }
 
@@ -168,17 +181,16 @@ impl StateSync {
         self.active = None;
     }
 
-    /// Peers find a recent root, and have snapshots below it, where an old one may fail. So a sync
+    /// Peers find a recent root, and have states below it, where an old one may fail. So a sync
     /// that no peer serves is replaced by one to the newest target.
     pub fn abandon_if_stalled(&mut self, bodies: &BodyDownloads) {
-        self.active.take_if(|sync| sync.snapshot.is_none() && sync.is_stalled(bodies));
+        self.active.take_if(|sync| sync.state.is_none() && sync.is_stalled(bodies));
     }
 
     pub fn handle_headers(
         &mut self,
         context: &mut Context,
-        tree: &BlockTree,
-        schedule: &SnapshotSchedule,
+        importer: &BlockImporter,
         sender: NodeIndex,
         run: &HeaderRun,
     ) -> Result<(), ChainError> {
@@ -190,59 +202,78 @@ impl StateSync {
         }
         if sync
             .chain
-            .handle_run(context, sender, run, |root| tree.contains(root))
+            .handle_run(context, sender, run, |root| importer.tree().contains(root))
             .map_err(to_error)?
         {
-            sync.has_tried_snapshot = false;
-            sync.start_snapshot_if_far(tree, schedule, self.seed);
+            sync.has_tried_state = false;
+            self.start_state_download_if_far(importer);
         }
         Ok(())
     }
 
-    pub fn handle_chunk(
+    fn start_state_download_if_far(&mut self, importer: &BlockImporter) {
+        let Some(sync) = self.active.as_mut().filter(|sync| sync.state.is_none()) else { return };
+        let (Some((_, last)), tree) = (sync.chain.headers.back(), importer.tree()) else { return };
+        let counts = sync.chain.headers.iter().map(|(_, header)| u64::from(header.payment_count));
+        let skipped_count = self.layout.scale_count(counts.clone().rev().skip(1).sum());
+        // Empty blocks whose headers are here cost almost nothing.
+        let block_count = match tree.contains(&sync.chain.next_root) {
+            true => counts.filter(|payment_count| *payment_count > 0).count() as u64,
+            false => (last.height - tree.get_base_header().height.0).0,
+        };
+        if block_count >= self.min_skipped_block_count {
+            sync.start_state_download(importer, u64::MAX);
+        } else if skipped_count >= MIN_SKIPPED_PAYMENT_COUNT {
+            sync.start_state_download(importer, skipped_count * Payment::ENCODED_BYTES as u64);
+        }
+    }
+
+    pub fn handle_state_part(
         &mut self,
         context: &mut Context,
         sender: NodeIndex,
-        chunk: &SnapshotChunk,
+        part: Arc<StatePart>,
     ) {
-        if let Some(ActiveSync { chain, snapshot: Some(snapshot), .. }) = &mut self.active {
-            snapshot.handle_chunk(context, sender, chunk, chain);
+        if let Some(ActiveSync { chain, state: Some(state), .. }) = &mut self.active {
+            state.handle_part(context, sender, part, chain);
         }
     }
 
     pub fn handle_unavailable(&mut self, sender: NodeIndex, request: &Request) {
-        let Some(ActiveSync { chain, successor, snapshot, .. }) = &mut self.active else { return };
+        let Some(ActiveSync { chain, successor, state, .. }) = &mut self.active else { return };
         chain.handle_unavailable(sender, request);
         if let Some((_, chain)) = successor {
             chain.handle_unavailable(sender, request);
         }
-        if let (Some(snapshot), Request::Snapshot(request)) = (snapshot, request) {
-            snapshot.handle_unavailable(sender, request);
+        if let (Some(state), Request::State(request)) = (state, request) {
+            state.handle_unavailable(sender, request);
         }
     }
 
     pub fn send_requests(
         &mut self,
         context: &mut Context,
-        tree: &BlockTree,
+        importer: &BlockImporter,
         finality: &Finality,
         bodies: &mut BodyDownloads,
     ) -> BodyWindow {
+        let tree = importer.tree();
         let mut window = BodyWindow::new(WINDOW_BLOCK_COUNT, WINDOW_PAYMENT_COUNT);
         let Some(sync) = &mut self.active else { return window };
         link_chain(&mut sync.chain, tree);
-        // Falls back from a snapshot that no peer serves to blocks, and the reverse.
-        sync.snapshot.take_if(|snapshot| snapshot.has_failed());
-        if sync.snapshot.is_none() && !sync.has_tried_snapshot && sync.is_stalled(bodies) {
-            sync.start_snapshot(self.seed);
+        // Falls back from a state that no peer serves to blocks, and the reverse.
+        sync.state.take_if(|state| state.has_failed());
+        if sync.state.is_none() && !sync.has_tried_state && sync.is_stalled(bodies) {
+            sync.start_state_download(importer, u64::MAX);
         }
-        if let Some(snapshot) = &mut sync.snapshot {
-            snapshot.send_requests(context);
-        } else if tree.contains(&sync.chain.next_root) {
+        let state_height = sync.state.as_ref().map(StateDownload::get_height);
+        if state_height.is_some() || tree.contains(&sync.chain.next_root) {
             sync.request_successor_headers(context, finality);
+            sync.state.iter_mut().for_each(|state| state.send_requests(context));
             let successor = sync.successor.iter().filter(|(_, chain)| chain.next_root == sync.root);
             let headers =
                 sync.chain.headers.iter().chain(successor.flat_map(|(_, chain)| &chain.headers));
+            let headers = headers.skip_while(|(_, header)| Some(header.height) <= state_height);
             bodies.start_downloads(&mut window, headers, &sync.holders, BodyPurpose::Sync);
         } else {
             let min_height = tree.get_base_header().height + 1;
@@ -254,16 +285,16 @@ impl StateSync {
     pub fn compute_progress(&self, tree: &BlockTree) -> ChainProgress {
         let unfinalized_block_count = tree.get_block_count() as u64;
         let idle = ChainProgress { unfinalized_block_count, ..ChainProgress::default() };
-        let Some(ActiveSync { chain, snapshot, start_height, .. }) = &self.active else {
+        let Some(ActiveSync { chain, state, start_height, .. }) = &self.active else {
             return idle;
         };
         let target_height = chain.headers.back().map(|(_, header)| header.height);
         let block_count = target_height.map_or(0, |height| (height - start_height.0).0);
         let header_count = chain.headers.len() as u64;
-        let (sync, completed_count, total_count) = match snapshot {
-            Some(snapshot) => {
-                let (received_count, chunk_count) = snapshot.count_chunks();
-                (SyncStage::Snapshot, received_count.into(), chunk_count.into())
+        let (sync, completed_count, total_count) = match state {
+            Some(state) => {
+                let [verified_count, part_count] = state.count_parts();
+                (SyncStage::Snapshot, verified_count as u64, part_count as u64)
             }
             None if tree.contains(&chain.next_root) => {
                 (SyncStage::Blocks, block_count.saturating_sub(header_count), block_count)
@@ -296,29 +327,13 @@ impl ActiveSync {
         }
     }
 
-    fn start_snapshot_if_far(&mut self, tree: &BlockTree, schedule: &SnapshotSchedule, seed: Seed) {
-        let Some((_, last)) = self.chain.headers.back().filter(|_| self.snapshot.is_none()) else {
-            return;
-        };
-        let headers = self.chain.headers.iter().map(|(_, header)| u64::from(header.payment_count));
-        let payment_count = headers.clone().sum();
-        // Empty blocks whose headers are here cost almost nothing.
-        let block_count = match tree.contains(&self.chain.next_root) {
-            true => headers.filter(|payment_count| *payment_count > 0).count() as u64,
-            false => (last.height - tree.get_base_header().height.0).0,
-        };
-        if schedule.prefers_state_download(block_count, payment_count) {
-            self.start_snapshot(seed);
-        }
-    }
-
-    /// A snapshot can be verified if the header of its block's child is known.
-    fn start_snapshot(&mut self, seed: Seed) {
-        self.has_tried_snapshot = true;
+    /// A state can be verified if the header of its block's child is known.
+    fn start_state_download(&mut self, importer: &BlockImporter, max_balance_bytes: u64) {
+        self.has_tried_state = true;
         let bounds = self.chain.headers.front().zip(self.chain.headers.back());
-        self.snapshot = bounds.and_then(|((_, first), (_, last))| {
-            (first.height < last.height)
-                .then(|| SnapshotDownload::new(first.height, last.height - 1, seed))
+        let heights = bounds.map(|((_, first), (_, last))| first.height..=last.height - 1);
+        self.state = (heights.filter(|heights| !heights.is_empty())).map(|heights| {
+            StateDownload::new(importer.take_snapshot(), heights, max_balance_bytes)
         });
     }
 }

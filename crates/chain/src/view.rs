@@ -167,7 +167,10 @@ impl ChainView {
 
     /// The status of `id`. Fails if it is not found and a block that could hold it is unavailable.
     pub fn find_payment(&self, id: &PaymentId) -> Result<PaymentStatus, HistoryError> {
-        let lookup = self.0.reader.find_payment(id)?;
+        let lookup = match self.0.reader.find_payment(id) {
+            Err(_) if self.is_undecided(id) => return Ok(PaymentStatus::Undecided),
+            lookup => lookup?,
+        };
         let Published { tip, is_state_at_tip, .. } = *self.0.published.read();
         match lookup {
             PaymentLookup::Included(location) if location.height <= tip.height => {
@@ -180,6 +183,12 @@ impl ChainView {
             _ if is_state_at_tip => Ok(PaymentStatus::Undecided),
             _ => Err(HistoryError::Missing),
         }
+    }
+
+    /// The state lists every included id that has not expired, so this needs no block.
+    fn is_undecided(&self, id: &PaymentId) -> bool {
+        let published = self.0.published.read();
+        published.is_state_at_tip && !self.0.state.lock_state().is_terminal(id)
     }
 
     /// The nearest finality proof at or above `height`, with the headers up to it.

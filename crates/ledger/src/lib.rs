@@ -21,7 +21,10 @@ pub use prepared::{
     PAYMENTS_PER_LOCK, PreparedPayment, has_committed_body, prepare_body, prepare_payments,
     prepare_with_ids, resolve_accounts,
 };
-pub use snapshot::{Snapshot, SnapshotError, SnapshotLoader};
+pub use snapshot::{
+    DifferencePart, DifferenceVerifier, Snapshot, SnapshotError, SnapshotLoader, StateDifference,
+    VerifiedPart,
+};
 pub use state::{AccountsError, FinalizedState, StateReader, StateSize};
 pub use threads::{MIN_PARALLEL_PAYMENTS, start_threads};
 

@@ -1,13 +1,9 @@
 //! Sends the due requests, and applies the finalized blocks and states that sync delivers.
 
-use slotfin_ledger::{FinalizedState, StateRootCheck};
+use slotfin_ledger::{StateDifference, StateRootCheck};
 
 use super::Chain;
-use crate::{
-    ChainError, ChainOutput, Job, JobClass,
-    job::{FetchedBlock, Task},
-    sync::SyncStep,
-};
+use crate::{ChainError, job::FetchedBlock, sync::SyncStep};
 
 impl Chain {
     pub(super) fn advance_sync(&mut self) -> Result<bool, ChainError> {
@@ -22,7 +18,7 @@ impl Chain {
                 if let Some(chain) =
                     self.sync.get_target_root().and_then(|root| self.fetches.take_headers(&root))
                 {
-                    self.sync.adopt_headers(chain, tree, &self.snapshot_schedule);
+                    self.sync.adopt_headers(chain, &self.importer);
                 }
             }
             Some(SyncStep::Block(fetched, root_check)) => {
@@ -31,7 +27,7 @@ impl Chain {
                 self.are_requests_due = true;
                 self.send_due_requests();
             }
-            Some(SyncStep::State(state)) => self.install_state(*state)?,
+            Some(SyncStep::State(state)) => self.install_state(state)?,
         }
         Ok(true)
     }
@@ -43,20 +39,32 @@ impl Chain {
         let is_syncing = self.are_fetches_paused();
         let (context, tree, bodies) = (&mut self.context, self.importer.tree(), &mut self.bodies);
         context.peers.expire_requests(context.now, context.get_timing());
-        let mut windows = vec![self.sync.send_requests(context, tree, &self.finality, bodies)];
+        let mut windows =
+            vec![self.sync.send_requests(context, &self.importer, &self.finality, bodies)];
         if !is_syncing {
             windows.push(self.fetches.send_requests(context, tree, bodies));
         }
-        // Backfill leaves the bandwidth to a sync that must first restore the state.
         if self.finality.is_state_at_tip(tree) {
             for window in &mut windows {
                 window.remove_roots(|root| self.proposals.is_assembling(root));
             }
-            windows.push(self.backfill.send_requests(context, bodies));
+        }
+        // A sync below the tip executes blocks that backfill would only store.
+        if tree.get_base_header().height >= self.finality.get_tip_height() {
+            let mut window = self.backfill.send_requests(context, bodies);
+            // Backfill leaves the bandwidth to what the next vote needs.
+            window.is_paused = is_syncing || self.fetches.iter_pinned_roots().next().is_some();
+            windows.push(window);
         }
         bodies.send_requests(context, &windows);
         self.epoch_sync.send_requests(context);
-        self.dispatcher.start_jobs(context, tree, &self.view, bodies);
+        self.dispatcher.start_jobs(
+            context,
+            tree,
+            &self.view,
+            bodies,
+            self.sync.get_state_download(),
+        );
         self.view.set_progress(self.sync.compute_progress(tree));
         true
     }
@@ -82,15 +90,12 @@ impl Chain {
         fetched.proof.map_or(Ok(()), |proof| self.finality.add_target(proof, Vec::new(), sync_root))
     }
 
-    fn install_state(&mut self, state: FinalizedState) -> Result<(), ChainError> {
-        tracing::info!(height = %state.get_header().height, "installed a snapshot");
+    fn install_state(&mut self, difference: StateDifference) -> Result<(), ChainError> {
         self.view.set_state_at_tip(false);
-        self.importer.install_state(state);
-        self.snapshot_schedule.record_start();
-        self.snapshot_schedule.stagger_interval(self.context.node);
-        // On the store queue, the snapshot is durable before the tip that can only be replayed from it.
-        let task = Task::WriteSnapshot(self.importer.take_snapshot());
-        self.context.outputs.push_back(ChainOutput::Run(Job { class: JobClass::Store, task }));
+        self.importer.apply_difference(&difference);
+        tracing::info!(height = %difference.get_header().height, "applied a state difference");
+        self.dispatcher.add_finalized_state(self.importer.take_snapshot());
+        self.snapshot_schedule.record_gap();
         self.compare_state_with_tip()
     }
 

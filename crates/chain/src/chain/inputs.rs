@@ -97,15 +97,17 @@ impl Chain {
                     });
                 }
             }
-            Message::Redirect(redirect) => {
-                if let Request::Body(request) = redirect.request {
-                    self.bodies.update_download(request.root, |download| {
-                        download.handle_redirect(context, sender, request.part_index, &redirect)
-                    });
-                }
-            }
+            Message::Redirect(redirect) => match redirect.request {
+                Request::Body(request) => self.bodies.update_download(request.root, |download| {
+                    download.handle_redirect(context, sender, request.part_index, &redirect)
+                }),
+                Request::State(request) => self.sync.update_state_download(|download| {
+                    download.handle_redirect(context, sender, &request, &redirect)
+                }),
+                Request::Headers(_) | Request::Epoch(_) => {}
+            },
             Message::Headers(run) => {
-                self.sync.handle_headers(context, tree, &self.snapshot_schedule, sender, &run)?;
+                self.sync.handle_headers(context, &self.importer, sender, &run)?;
                 self.backfill.handle_headers(context, sender, &run)?;
                 for (root, reason) in self.fetches.handle_headers(context, tree, sender, &run) {
                     self.reject_block(root, &reason);
@@ -118,7 +120,7 @@ impl Chain {
             Message::Body(part) => self.bodies.update_download(part.request.root, |download| {
                 download.handle_part(context, sender, part)
             }),
-            Message::Snapshot(chunk) => self.sync.handle_chunk(context, sender, &chunk),
+            Message::State(part) => self.sync.handle_state_part(context, sender, part),
         }
         Ok(())
     }
@@ -161,6 +163,11 @@ impl Chain {
             TaskOutput::BodyAssembled(fetched, purpose) => {
                 self.bodies.update_download(fetched.block.header.compute_root(), |download| {
                     download.complete_download(fetched, purpose)
+                });
+            }
+            TaskOutput::StatePartVerified { sender, part, verified } => {
+                self.sync.update_state_download(|download| {
+                    download.handle_verdict(&mut self.context, sender, part, verified)
                 });
             }
             TaskOutput::Served(response) => {

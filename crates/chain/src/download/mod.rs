@@ -5,11 +5,11 @@ mod bodies;
 mod body;
 mod headers;
 mod peers;
-mod snapshot;
+mod state;
 mod transfer;
 
 pub(crate) use bodies::{BodyDownloads, BodyPurpose, BodyWindow};
 pub(crate) use body::BodyStatus;
 pub(crate) use headers::{HeaderChain, check_header_limits};
 pub(crate) use peers::PeerTable;
-pub(crate) use snapshot::SnapshotDownload;
+pub(crate) use state::StateDownload;

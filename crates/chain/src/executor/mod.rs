@@ -49,6 +49,7 @@ impl ChainExecutor {
             server: Server::new(
                 store.get_reader(),
                 snapshots.clone(),
+                state.clone(),
                 PartLayout::new(&setup.config),
             ),
             store: Mutex::new(store),
@@ -105,6 +106,10 @@ impl Resources {
                 let fetched = FetchedBlock::from_parts(header, &parts);
                 return Ok(TaskOutput::BodyAssembled(fetched, parts[0].purpose));
             }
+            Task::VerifyStatePart { sender, part, index, verifier } => {
+                let verified = verifier.verify_part(index as usize, &part.chunks);
+                return Ok(TaskOutput::StatePartVerified { sender, part, verified });
+            }
             Task::Serve(task) => return Ok(self.server.serve_request(task, &self.epochs)),
             Task::VerifyUpdate { sender, request, slot, update } => {
                 let kind = update.get_kind();
@@ -121,7 +126,7 @@ impl Resources {
         Ok(TaskOutput::None)
     }
 
-    /// Snapshot sync skips the link to the old finalized chain, so it is checked here.
+    /// State sync skips the link to the old finalized chain, so it is checked here.
     fn backfill_block(&self, fetched: &FetchedBlock) -> Result<(), ChainError> {
         let (mut store, header) = (self.store.lock(), fetched.block.header);
         if let Ok(parent) = store.get_reader().read_header(header.height - 1)

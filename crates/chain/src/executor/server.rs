@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quick_cache::sync::Cache;
-use slotfin_ledger::Snapshot;
+use slotfin_ledger::{Snapshot, StateReader};
 use slotfin_storage::{ChainReader, SnapshotStore};
 use slotfin_types::{Block, BlockHeader, CertifiedCheckpoint, Hash, Height, Payment};
 
@@ -12,7 +12,7 @@ use crate::{
     job::{HeldData, Response, ServeTask, TaskOutput},
     message::{
         BodyPart, BodyRequest, HeaderRun, HeadersRequest, MAX_HEADER_COUNT, Message, PartLayout,
-        Request, SnapshotChunk, SnapshotRequest,
+        Request, StatePart, StateRequest,
     },
     stored_proofs::select_servable_proof,
 };
@@ -26,14 +26,20 @@ const CACHED_BLOCK_COUNT: usize = 256;
 pub(super) struct Server {
     reader: ChainReader,
     snapshots: SnapshotStore,
+    state: StateReader,
     layout: PartLayout,
     /// By block root.
     part_roots: Cache<Hash, Vec<Hash>>,
 }
 
 impl Server {
-    pub fn new(reader: ChainReader, snapshots: SnapshotStore, layout: PartLayout) -> Self {
-        Self { reader, snapshots, layout, part_roots: Cache::new(CACHED_BLOCK_COUNT) }
+    pub fn new(
+        reader: ChainReader,
+        snapshots: SnapshotStore,
+        state: StateReader,
+        layout: PartLayout,
+    ) -> Self {
+        Self { reader, snapshots, state, layout, part_roots: Cache::new(CACHED_BLOCK_COUNT) }
     }
 
     pub fn serve_request(&self, task: ServeTask, epochs: &EpochRegistry) -> TaskOutput {
@@ -55,20 +61,27 @@ impl Server {
             (Request::Epoch(status), _) => epochs
                 .find_update(&status, task.slot)
                 .map(|update| Message::EpochUpdate((status, update))),
-            (Request::Snapshot(request), Some(HeldData::State(state))) => {
-                self.read_snapshot_chunk(request, Some(state))
+            (Request::State(_), Some(HeldData::StatePart(part))) => Some(Message::State(part)),
+            (Request::State(request), Some(HeldData::State(snapshot))) => {
+                self.encode_state_part(request, &snapshot)
             }
-            (Request::Snapshot(request), _) => self.read_snapshot_chunk(request, None),
+            (Request::State(request), _) => self.read_state_part(request),
             (Request::Headers(_), _) => None,
         };
         let message = message.unwrap_or(Message::Unavailable(task.request));
         let sampled_bytes = match &message {
             Message::Body(part) => (part.payments.len() * Payment::ENCODED_BYTES) as u64,
+            Message::State(part) if part.request.part.first_chunk > 0 => {
+                part.chunks.iter().map(|chunk| chunk.len() as u64).sum()
+            }
             _ => 0,
         };
+        let is_state = matches!(message, Message::State(_));
         let packet = message.into_packet(task.topic, task.slot);
         let upload_bytes =
             packet.get_wire_bytes() as u64 + self.layout.scale_count(sampled_bytes) - sampled_bytes;
+        // A simulator scales the payments that it finds in a packet, and a state has none.
+        let packet = if is_state { packet.pad_to(upload_bytes as usize) } else { packet };
         let cost_bytes = (OPERATION_COST_BYTES + packet.body.len().max(read_bytes)) as u64;
         TaskOutput::Served(Response { peer: task.peer, packet, upload_bytes, cost_bytes })
     }
@@ -147,21 +160,26 @@ impl Server {
         Some(Message::Body(BodyPart { request, payments, outcomes, change, part_roots, proof }))
     }
 
-    fn read_snapshot_chunk(
-        &self,
-        request: SnapshotRequest,
-        held_state: Option<Snapshot>,
-    ) -> Option<Message> {
-        if let Some(state) = held_state {
-            let (height, bytes) =
-                (state.get_header().height, state.encode_chunk(request.chunk_index)?);
-            return Some(Message::Snapshot(SnapshotChunk { request, height, bytes }));
+    fn encode_state_part(&self, request: StateRequest, snapshot: &Snapshot) -> Option<Message> {
+        let height = snapshot.get_header().height;
+        if !request.accepts_all_balances
+            && !self.state.tracks_changes(request.part.base_height, height)
+        {
+            return None;
         }
-        let is_requested =
-            |height: &Height| (request.min_height..=request.max_height).contains(height);
+        let chunks = request.part.encode_from_state(snapshot, &self.state)?;
+        Some(Message::State(Arc::new(StatePart { request, height, chunks })))
+    }
+
+    fn read_state_part(&self, request: StateRequest) -> Option<Message> {
+        let is_requested = |height: &Height| {
+            request.accepts_all_balances
+                && (request.min_height..=request.max_height).contains(height)
+        };
         let height = self.snapshots.list_heights().ok()?.into_iter().find(is_requested)?;
-        let bytes =
-            self.snapshots.open_snapshot(height)?.read_chunk(request.chunk_index as usize)?;
-        Some(Message::Snapshot(SnapshotChunk { request, height, bytes }))
+        let snapshot = self.snapshots.open_snapshot(height)?;
+        let chunks =
+            request.part.encode_from_chunks(|index| snapshot.read_chunk(index as usize))?;
+        Some(Message::State(Arc::new(StatePart { request, height, chunks })))
     }
 }

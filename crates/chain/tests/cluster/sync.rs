@@ -37,10 +37,8 @@ fn syncs_a_wiped_node_by_snapshot_and_backfills_its_history() {
         cluster.run_for(1);
     }
     stages.dedup();
-    assert_eq!(
-        stages,
-        [SyncStage::Headers, SyncStage::Snapshot, SyncStage::Blocks, SyncStage::Idle]
-    );
+    // The block after the state is downloaded with it.
+    assert_eq!(stages, [SyncStage::Headers, SyncStage::Snapshot, SyncStage::Idle]);
     assert!(cluster.nodes[2].has_finalized(checkpoint));
     assert_eq!(cluster.nodes[2].get_view().find_payment(&id), Err(HistoryError::Missing));
 

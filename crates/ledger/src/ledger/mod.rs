@@ -13,7 +13,10 @@ use slotfin_types::{
 
 use crate::execution::{Execution, ParentState};
 use crate::snapshot::Snapshot;
-use crate::state::{EpochCommitment, FinalizedState, Overlay, StateReader, StateVersion};
+use crate::snapshot::StateDifference;
+use crate::state::{
+    AccountIndex, EpochCommitment, FinalizedState, Overlay, StateReader, StateVersion,
+};
 
 /// A valid block whose overlay the ledger holds.
 #[derive(Clone, Debug)]
@@ -84,14 +87,6 @@ impl Ledger {
         }
     }
 
-    /// Replaces the finalized state with a later one, and drops all unfinalized blocks.
-    pub fn install_state(&mut self, state: FinalizedState) {
-        self.overlays.clear();
-        self.finalized_root = state.get_header().compute_root();
-        let previous_state = std::mem::replace(&mut *self.finalized.lock_state_mut(), state);
-        drop(previous_state);
-    }
-
     /// A reader that follows the finalized tip.
     pub fn get_reader(&self) -> StateReader {
         self.finalized.clone()
@@ -127,22 +122,29 @@ impl Ledger {
     pub fn finalize_block(&mut self, root: &Hash) -> Result<(), BlockError> {
         let is_child = |overlay: &&Overlay| overlay.header.parent_root == self.finalized_root;
         let overlay = self.overlays.get(root).filter(is_child).ok_or(BlockError::UnknownParent)?;
-        self.move_tip(overlay.get_version().clone());
+        let changed_accounts =
+            overlay.effects.accounts.balances.iter().map(|(account, _)| *account);
+        self.finalized.advance_to(overlay.get_version().clone(), changed_accounts);
+        self.finalized_root = *root;
         self.remove_block(root);
         Ok(())
     }
 
-    /// Advances the finalized state to `descendant`, the verified state after a finalized descendant
-    /// of the tip, and drops all unfinalized blocks. It indexes only the new accounts and ids.
-    pub fn advance_state(&mut self, descendant: Snapshot) {
-        self.overlays.clear();
-        self.move_tip(descendant.version);
+    /// Advances the finalized state by a `difference` from it or from an ancestor, and drops all
+    /// unfinalized blocks. It indexes only the new accounts and ids.
+    pub fn apply_difference(&mut self, difference: &StateDifference) {
+        self.advance_state(difference.target.version.clone(), difference.iter_changed_accounts());
     }
 
-    fn move_tip(&mut self, descendant: Arc<StateVersion>) {
+    /// `descendant` is the verified state after a finalized descendant of the tip.
+    fn advance_state(
+        &mut self,
+        descendant: Arc<StateVersion>,
+        changed_accounts: impl Iterator<Item = AccountIndex>,
+    ) {
+        self.overlays.clear();
         self.finalized_root = descendant.header.compute_root();
-        let replaced_data = self.finalized.lock_state_mut().advance_to(descendant);
-        drop(replaced_data);
+        self.finalized.advance_to(descendant, changed_accounts);
     }
 
     fn remove_detached_overlays(&mut self) {

@@ -2,14 +2,14 @@
 //! so its effect on a balance is a sum, and one state root verifies the whole run.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use rayon::prelude::*;
 use slotfin_types::{AccountKey, Block, BlockHeader, Hash, Height, Outcome, PaymentId, Slot};
 
 use super::Ledger;
 use crate::hashing::compute_ids;
-use crate::snapshot::Snapshot;
-use crate::state::{EpochCommitment, FinalizedState, IdSegment};
+use crate::state::{EpochCommitment, FinalizedState, IdSegment, StateVersion};
 use crate::threads::{self, SplitIntoTasks as _};
 use crate::working_set::{NO_ACCOUNT, Transfer, WorkingSet};
 
@@ -74,16 +74,21 @@ impl Ledger {
         state_root: Hash,
         read_part: impl Fn(Height, Range<usize>) -> Option<Block> + Sync,
     ) -> bool {
-        let snapshot = self.sum_outcomes(headers, &read_part);
-        let verified = snapshot.filter(|snapshot| snapshot.compute_state_root() == state_root);
-        verified.map(|snapshot| self.advance_state(snapshot)).is_some()
+        let Some((version, accounts)) = self.sum_outcomes(headers, &read_part) else {
+            return false;
+        };
+        let is_verified = version.compute_root() == state_root;
+        if is_verified {
+            self.advance_state(version, accounts.balances.iter().map(|(account, _)| *account));
+        }
+        is_verified
     }
 
     fn sum_outcomes(
         &self,
         headers: &[BlockHeader],
         read_part: &(impl Fn(Height, Range<usize>) -> Option<Block> + Sync),
-    ) -> Option<Snapshot> {
+    ) -> Option<(Arc<StateVersion>, WorkingSet)> {
         let (last, state) = (*headers.last()?, &*self.finalized.lock_state());
         let spec = self.sets.get_for_height(last.height);
         let starts = Vec::from_iter(headers.iter().flat_map(|header| {
@@ -107,12 +112,8 @@ impl Ledger {
             });
             let segments = segments.collect::<Vec<_>>().concat();
             let commitment = EpochCommitment::for_block(&state.version, &spec);
-            Some(Snapshot::new(state.version.derive_descendant(
-                last,
-                commitment,
-                &accounts,
-                || segments,
-            )))
+            let version = state.version.derive_descendant(last, commitment, &accounts, || segments);
+            Some((version, accounts))
         })
     }
 }

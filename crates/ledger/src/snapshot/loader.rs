@@ -1,13 +1,12 @@
 //! Rebuilds a state from untrusted chunks. Each chunk is verified when it is added, so a wrong one
 //! identifies its sender. Any number of threads may add chunks at once.
 
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use rayon::prelude::*;
 use slotfin_types::{BlockHeader, Hash};
 
-use super::summary::{Chunk, StateSummary, hash_summary};
+use super::summary::{Chunk, StateSummary};
 use crate::Seed;
 use crate::state::{
     AccountPage, Accounts, FinalizedState, IdSegment, Indexes, PAGE_ACCOUNTS, StateVersion,
@@ -46,16 +45,7 @@ impl SnapshotLoader {
     /// Starts from chunk 0. `state_root` must be trusted, such as a finalized block's
     /// `parent_state_root`.
     pub fn new(state_root: Hash, first_chunk: &[u8], seed: Seed) -> Result<Self, SnapshotError> {
-        if hash_summary(first_chunk) != state_root {
-            return Err(SnapshotError::WrongChunk { index: 0, byte_count: first_chunk.len() });
-        }
-        let is_supported = |summary: &StateSummary| {
-            let page_count = summary.account_count.div_ceil(PAGE_ACCOUNTS as u64);
-            summary.format_version == StateSummary::FORMAT_VERSION
-                && summary.page_hashes.len() as u64 == page_count
-        };
-        let summary = StateSummary::decode(first_chunk).filter(is_supported);
-        let summary = summary.ok_or(SnapshotError::UnsupportedFormat)?;
+        let summary = StateSummary::decode_verified(state_root, first_chunk)?;
         let chunks = summary.list_chunks().into_iter().map(|chunk| (chunk, OnceLock::new()));
         let loader = Self { chunks: chunks.collect(), summary, seed };
         loader.add_chunk(0, first_chunk).map(|()| loader)
@@ -90,7 +80,10 @@ impl SnapshotLoader {
             _ if cell.get().is_some() => return Ok(()),
             Chunk::Summary => Some(ChunkContents::default()),
             Chunk::Accounts(page_index) => self.decode_page(*page_index, bytes),
-            Chunk::Ids(range) => self.decode_segments(range.clone(), bytes),
+            Chunk::Ids(range) => self
+                .summary
+                .decode_segments(range.clone(), bytes)
+                .map(|segments| ChunkContents { page: None, segments }),
         };
         let contents =
             contents.ok_or(SnapshotError::WrongChunk { index, byte_count: bytes.len() })?;
@@ -131,16 +124,5 @@ impl SnapshotLoader {
             .then(|| AccountPage::from_records(records))
             .filter(|page| page.compute_hash() == self.summary.page_hashes[page_index])?;
         Some(ChunkContents { page: Some(page), segments: Vec::new() })
-    }
-
-    fn decode_segments(&self, range: Range<usize>, bytes: &[u8]) -> Option<ChunkContents> {
-        let (mut ids, []) = bytes.as_chunks() else { return None };
-        let segments = self.summary.segments[range].iter().map(|expected| {
-            let segment_ids = ids.split_off(..expected.id_count as usize)?;
-            Some(IdSegment::new(expected.expiry_slot, segment_ids))
-                .filter(|segment| segment.compute_hash() == expected.hash)
-        });
-        let segments = segments.collect::<Option<Vec<_>>>().filter(|_| ids.is_empty())?;
-        Some(ChunkContents { page: None, segments })
     }
 }

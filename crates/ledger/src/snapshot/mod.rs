@@ -1,5 +1,7 @@
 //! The state at one finalized block as a list of chunks, for the disk and for syncing peers.
 
+mod difference;
+mod difference_verifier;
 mod loader;
 mod summary;
 
@@ -7,6 +9,8 @@ use std::sync::{Arc, OnceLock};
 
 use slotfin_types::{BlockHeader, Hash};
 
+pub use difference::DifferencePart;
+pub use difference_verifier::{DifferenceVerifier, StateDifference, VerifiedPart};
 pub use loader::{SnapshotError, SnapshotLoader};
 pub(crate) use summary::StateSummary;
 

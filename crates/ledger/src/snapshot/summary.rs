@@ -2,13 +2,15 @@
 //! chunk can be verified by itself.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use rayon::prelude::*;
 use slotfin_types::{BlockHeader, Hash, Slot, hash_parts};
 use ssz::{Decode as _, Encode as _};
 use ssz_derive::{Decode, Encode};
 
-use crate::state::{EpochCommitment, SEGMENT_IDS, StateVersion};
+use super::SnapshotError;
+use crate::state::{EpochCommitment, IdSegment, PAGE_ACCOUNTS, SEGMENT_IDS, StateVersion};
 use crate::threads::{self, SplitIntoTasks as _};
 
 #[derive(Encode, Decode)]
@@ -68,7 +70,37 @@ impl StateSummary {
         bytes
     }
 
-    pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
+    pub(super) fn decode_verified(
+        state_root: Hash,
+        first_chunk: &[u8],
+    ) -> Result<Self, SnapshotError> {
+        if hash_summary(first_chunk) != state_root {
+            return Err(SnapshotError::WrongChunk { index: 0, byte_count: first_chunk.len() });
+        }
+        let is_supported = |summary: &StateSummary| {
+            let page_count = summary.account_count.div_ceil(PAGE_ACCOUNTS as u64);
+            summary.format_version == StateSummary::FORMAT_VERSION
+                && summary.page_hashes.len() as u64 == page_count
+        };
+        Self::decode(first_chunk).filter(is_supported).ok_or(SnapshotError::UnsupportedFormat)
+    }
+
+    /// `None` unless `bytes` are the ids of the segments in `range`.
+    pub(super) fn decode_segments(
+        &self,
+        range: Range<usize>,
+        bytes: &[u8],
+    ) -> Option<Vec<Arc<IdSegment>>> {
+        let (mut ids, []) = bytes.as_chunks() else { return None };
+        let segments = self.segments[range].iter().map(|expected| {
+            let segment_ids = ids.split_off(..expected.id_count as usize)?;
+            Some(IdSegment::new(expected.expiry_slot, segment_ids))
+                .filter(|segment| segment.compute_hash() == expected.hash)
+        });
+        segments.collect::<Option<Vec<_>>>().filter(|_| ids.is_empty())
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
         let Some(tagged) = bytes.strip_prefix(&[Self::COMMITMENT_TAG]) else {
             return Self::from_ssz_bytes(bytes).ok();
         };
@@ -113,6 +145,6 @@ fn hash_changed_parts(version: &StateVersion) -> Vec<Hash> {
     })
 }
 
-pub(super) fn hash_summary(encoded_summary: &[u8]) -> Hash {
+fn hash_summary(encoded_summary: &[u8]) -> Hash {
     hash_parts(&[b"slotfin/state/v1", encoded_summary])
 }

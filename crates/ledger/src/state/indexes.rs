@@ -3,6 +3,7 @@
 use rayon::prelude::*;
 use slotfin_types::AccountKey;
 
+use super::change_stamps::ChangeStamps;
 use super::included_ids::IdSet;
 use super::{AccountIndex, Accounts, StateVersion};
 use crate::Seed;
@@ -16,6 +17,7 @@ pub(crate) struct Indexes {
     pub hasher: KeyedHasher,
     accounts: FlatIndex,
     pub ids: IdSet,
+    pub change_stamps: ChangeStamps,
 }
 
 impl Indexes {
@@ -23,7 +25,12 @@ impl Indexes {
     pub fn new(seed: &Seed, version: &StateVersion) -> (Self, bool) {
         let account_count = version.accounts.get_count();
         let accounts = threads::run_work(account_count, || FlatIndex::with_capacity(account_count));
-        let mut indexes = Self { hasher: create_hasher(seed), accounts, ids: IdSet::default() };
+        let mut indexes = Self {
+            hasher: create_hasher(seed),
+            accounts,
+            ids: IdSet::default(),
+            change_stamps: ChangeStamps::default(),
+        };
         let are_keys_distinct = indexes.insert_entries(version, 0, 0);
         (indexes, are_keys_distinct)
     }

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod balance_tree;
+mod change_stamps;
 mod genesis;
 mod included_ids;
 mod indexes;
@@ -10,7 +11,7 @@ mod size;
 
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::{RwLock, RwLockReadGuard};
 use slotfin_types::{AccountKey, BlockHeader, ChainSpec, Epoch, Hash, Height, PaymentId};
 
 pub(crate) use accounts::{AccountIndex, AccountPage, Accounts, PAGE_ACCOUNTS, RECORD_BYTES};
@@ -131,12 +132,6 @@ impl FinalizedState {
     pub fn is_terminal(&self, id: &PaymentId) -> bool {
         id.get_expiry_slot() <= self.version.header.slot || self.is_included(id)
     }
-
-    /// Advances to a descendant. Returns the replaced data, to be dropped outside the lock.
-    pub(crate) fn advance_to(&mut self, version: Arc<StateVersion>) -> impl Sized + use<> {
-        let expired_ids = self.indexes.advance_to(&self.version, &version);
-        (expired_ids, std::mem::replace(&mut self.version, version))
-    }
 }
 
 /// Reads the finalized state from any thread.
@@ -169,7 +164,23 @@ impl StateReader {
         self.0.read()
     }
 
-    pub(crate) fn lock_state_mut(&self) -> RwLockWriteGuard<'_, FinalizedState> {
-        self.0.write()
+    /// Advances to a descendant, whose blocks changed at most `changed_accounts`.
+    pub(crate) fn advance_to(
+        &self,
+        version: Arc<StateVersion>,
+        changed_accounts: impl Iterator<Item = AccountIndex>,
+    ) {
+        let mut guard = self.0.write();
+        let FinalizedState { version: current, indexes } = &mut *guard;
+        indexes.change_stamps.record_changes(
+            current.header.height,
+            version.header.height,
+            changed_accounts,
+        );
+        let replaced_data =
+            (indexes.advance_to(current, &version), std::mem::replace(current, version));
+        // Freeing the replaced data takes time, so the lock is released first.
+        drop(guard);
+        drop(replaced_data);
     }
 }

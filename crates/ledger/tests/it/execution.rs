@@ -4,7 +4,7 @@ use std::sync::Arc;
 use rand::seq::IteratorRandom as _;
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_ledger::{BlockError, ExecutedBlock};
+use slotfin_ledger::{BlockError, ExecutedBlock, Ledger};
 use slotfin_types::{AccountKey, Block, BlockHeader, Hash, Outcome, Payment, Slot, merkle};
 
 use crate::fixture::{
@@ -91,7 +91,8 @@ fn random_forks_match_a_naive_model() {
             node.ledger.finalize_block(root).unwrap();
             if rng.random_bool(0.2) {
                 let state_root = node.ledger.compute_state_root(root);
-                node.ledger.install_state(reload_snapshot(&node.ledger.take_snapshot()));
+                node.ledger =
+                    Ledger::new(chain.spec.clone(), reload_snapshot(&node.ledger.take_snapshot()));
                 assert_eq!(node.ledger.compute_state_root(root), state_root, "seed {seed}");
             }
             for key in WALLETS.map(derive_key) {
@@ -173,7 +174,8 @@ fn wrong_headers_are_invalid_and_wrong_bodies_only_mismatch() {
 
 #[test]
 fn an_id_is_valid_once_on_each_chain() {
-    let mut node = TestChain::new(1, 10, 3).start_node(0, 0);
+    let chain = TestChain::new(1, 10, 3);
+    let mut node = chain.start_node(0, 0);
     let body = vec![(create_payment(0, 1, 5, 0), Outcome::Paid)];
     let [first, sibling] = [1, 2].map(|slot| {
         let genesis = node.ledger.get_finalized_header();
@@ -185,7 +187,7 @@ fn an_id_is_valid_once_on_each_chain() {
     node.finalize_block(&first);
     assert_invalid(&mut node, replay.clone(), "repeats");
     assert_eq!(node.ledger.finalize_block(&sibling.root), Err(BlockError::UnknownParent));
-    node.ledger.install_state(reload_snapshot(&node.ledger.take_snapshot()));
+    node.ledger = Ledger::new(chain.spec.clone(), reload_snapshot(&node.ledger.take_snapshot()));
     assert_invalid(&mut node, replay, "repeats");
 }
 

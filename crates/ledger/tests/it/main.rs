@@ -1,6 +1,7 @@
 //! Tests of the ledger through its public interface.
 #![allow(clippy::unwrap_used, reason = "a failed step must fail the test")]
 
+mod differences;
 mod epochs;
 mod execution;
 mod fixture;

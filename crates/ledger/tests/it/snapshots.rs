@@ -58,7 +58,8 @@ fn a_snapshot_keeps_its_balances_and_ids_while_the_ledger_advances() {
 
 #[test]
 fn every_modified_chunk_is_refused_without_effect() {
-    let mut node = TestChain::new(1, 70, 1_000).start_node(0, 0);
+    let chain = TestChain::new(1, 70, 1_000);
+    let mut node = chain.start_node(0, 0);
     finalize_payments(&mut node, 1, 130);
     let (snapshot, mut rng) = (node.ledger.take_snapshot(), ChaCha8Rng::seed_from_u64(1));
     let state_root = snapshot.compute_state_root();
@@ -80,19 +81,19 @@ fn every_modified_chunk_is_refused_without_effect() {
         }
         loader.add_chunk(index, &chunk).unwrap();
     }
-    node.ledger.install_state(loader.finish().unwrap());
+    node.ledger = Ledger::new(chain.spec.clone(), loader.finish().unwrap());
     assert_eq!(node.ledger.take_snapshot().compute_state_root(), state_root);
 }
 
 #[test]
-fn installing_a_snapshot_removes_decided_payments_from_the_pool() {
+fn applying_a_difference_removes_decided_payments_from_the_pool() {
     let chain = TestChain::new(2, 10, 100);
     let [mut leader, mut follower] = [0, 1].map(|index| chain.start_node(index, 0));
     let undecided = create_payment(3, 4, 1, 0);
     let expired = Payment { expiry_slot: 5, ..undecided };
     let results =
         follower.submit_payments(0, [finalize_payments(&mut leader, 5, 1)[0], expired, undecided]);
-    follower.ledger.install_state(reload_snapshot(&leader.ledger.take_snapshot()));
+    crate::differences::sync_ledger(&leader.ledger, &mut follower.ledger);
     follower.pool.rescan_state();
     let pending = results.iter().map(|result| follower.pool.is_pending(&result.unwrap().id));
     assert_eq!(Vec::from_iter(pending), [false, false, true]);

@@ -194,7 +194,7 @@ impl PaymentPool {
         pool.record_finalized_block(executed.block.header.slot, executed.ids.len());
     }
 
-    /// Removes the payments that the finalized state has decided, after `Ledger::install_state`.
+    /// Removes the payments that the finalized state has decided, after `Ledger::apply_difference`.
     pub fn rescan_state(&self) {
         self.with_pool_and_state(|pool, state| {
             pool.store.remove_terminal(|id| state.is_terminal(id));

@@ -70,7 +70,7 @@ impl ChainReader {
         self.view.read().history.first_retained_height
     }
 
-    /// The gaps left by snapshot sync and the corruption that reads have found, ascending.
+    /// The gaps left by state sync and the corruption that reads have found, ascending.
     pub fn get_missing_ranges(&self) -> Vec<MissingRange> {
         self.view.read().history.missing_ranges.clone()
     }

@@ -112,7 +112,7 @@ impl ChainStore {
         self.commit_chain(finality, &chain)
     }
 
-    /// Like [`ChainStore::finalize`], for snapshot sync: the heights between the tip and the first
+    /// Like [`ChainStore::finalize`], for state sync: the heights between the tip and the first
     /// of `blocks` become a [`MissingRange`].
     pub fn finalize_after_gap(
         &mut self,

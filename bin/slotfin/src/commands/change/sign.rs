@@ -79,5 +79,11 @@ async fn check_readiness(client: &Client, id: Hash, node: NodeIndex) -> anyhow::
         status.sync_state,
         status.is_stale
     );
+    // Otherwise the leaving nodes could be the last holders of the blocks that it lacks.
+    ensure!(
+        status.sync_progress.is_none(),
+        "node {node} is still downloading finalized blocks; accept once its sync_progress is null, \
+         or set its chain.retained_blocks if its peers have pruned them"
+    );
     Ok(())
 }

@@ -1,0 +1,86 @@
+//! When each account last changed, so that a node can serve a state difference from a height whose
+//! state it no longer holds. No root commits to this, and it may report too many accounts.
+
+use slotfin_types::Height;
+
+use super::{AccountIndex, PAGE_ACCOUNTS};
+
+/// A stamp is one more than a height modulo this. 0 marks an account without a recorded change.
+const STAMP_PERIOD: u64 = u16::MAX as u64;
+
+/// Two bytes for each account of a page that has changed.
+#[derive(Default)]
+pub(crate) struct ChangeStamps {
+    /// The changes of the blocks in `first_height + 1..=last_height` are recorded.
+    first_height: Height,
+    last_height: Height,
+    pages: Vec<Vec<u16>>,
+}
+
+fn compute_stamp(height: Height) -> u16 {
+    (height.0 % STAMP_PERIOD) as u16 + 1
+}
+
+impl ChangeStamps {
+    /// Records that the blocks above `base_height`, through `height`, changed at most `accounts`.
+    pub fn record_changes(
+        &mut self,
+        base_height: Height,
+        height: Height,
+        accounts: impl Iterator<Item = AccountIndex>,
+    ) {
+        if std::mem::replace(&mut self.last_height, height) != base_height {
+            self.first_height = base_height;
+        }
+        let stamp = compute_stamp(height);
+        accounts.for_each(|account| {
+            let page_index = account as usize / PAGE_ACCOUNTS;
+            if self.pages.len() <= page_index {
+                self.pages.resize_with(page_index + 1, Vec::new);
+            }
+            let page = &mut self.pages[page_index];
+            if page.is_empty() {
+                *page = vec![0; PAGE_ACCOUNTS];
+            }
+            page[account as usize % PAGE_ACCOUNTS] = stamp;
+        });
+    }
+
+    /// Whether all changes above `base_height`, through `height`, are recorded.
+    pub fn covers_heights(&self, base_height: Height, height: Height) -> bool {
+        self.first_height <= base_height && base_height <= height && height <= self.last_height
+    }
+
+    /// The offsets in a page of the accounts that may have changed above the covered `base_height`.
+    pub fn list_changed_offsets(&self, base_height: Height, page_index: usize) -> Vec<usize> {
+        let block_count = (self.last_height - base_height.0).0.min(STAMP_PERIOD) as u16;
+        let last_stamp = compute_stamp(self.last_height);
+        let get_age = |stamp: u16| last_stamp.wrapping_sub(stamp) - u16::from(stamp > last_stamp);
+        let stamps = self.pages.get(page_index).into_iter().flatten().enumerate();
+        let changed = stamps.filter(|(_, stamp)| **stamp != 0 && get_age(**stamp) < block_count);
+        changed.map(|(offset, _)| offset).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_change_is_omitted_when_stamps_wrap_around() {
+        let (mut stamps, mut base_height) = (ChangeStamps::default(), Height(0));
+        let heights = [1, 65_533, 65_534, 65_535, 65_536, 65_537, 200_000].map(Height);
+        for (index, height) in heights.into_iter().enumerate() {
+            stamps.record_changes(base_height, height, std::iter::once(index as u32));
+            base_height = height;
+            for (first_index, first_height) in heights[..=index].iter().enumerate() {
+                let offsets = stamps.list_changed_offsets(*first_height - 1, 0);
+                assert!(offsets.ends_with(&Vec::from_iter(first_index..=index)), "{height}");
+            }
+        }
+        assert_eq!(stamps.list_changed_offsets(Height(199_999), 0), [6]);
+        assert!(stamps.covers_heights(Height(0), Height(200_000)));
+        stamps.record_changes(Height(200_001), Height(200_002), std::iter::empty());
+        assert!(!stamps.covers_heights(Height(200_000), Height(200_002)));
+    }
+}
