@@ -18,8 +18,7 @@ pub use compact_index::{CompactIndex, KeyHash, KeyedHasher, KeyedMap, create_has
 pub use hashing::compute_ids;
 pub use ledger::{BlockError, ExecutedBlock, Ledger, StateRootCheck};
 pub use prepared::{
-    PAYMENTS_PER_LOCK, PreparedPayment, has_committed_body, prepare_body, prepare_payments,
-    prepare_with_ids, resolve_accounts,
+    PAYMENTS_PER_LOCK, PreparedPayment, prepare_payments, prepare_with_ids, resolve_accounts,
 };
 pub use snapshot::{
     DifferencePart, DifferenceVerifier, Snapshot, SnapshotError, SnapshotLoader, StateDifference,

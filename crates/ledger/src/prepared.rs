@@ -1,12 +1,10 @@
 //! The work on a payment that does not depend on its block. It is done on arrival, so that
 //! building and validating a block hashes no payment and looks up almost no account key.
 
-use std::ops::Range;
-
 use rayon::prelude::*;
-use slotfin_types::{Block, Hash, Outcome, Payment, PaymentId};
+use slotfin_types::{Hash, Outcome, Payment, PaymentId};
 
-use crate::hashing::{PaymentsTree, compute_ids, compute_leaves};
+use crate::hashing::{compute_ids, compute_leaves};
 use crate::state::{AccountIndex, FinalizedState, StateReader};
 use crate::threads::{self, MIN_PARALLEL_PAYMENTS, SplitIntoTasks as _};
 
@@ -93,32 +91,6 @@ pub fn prepare_with_ids(
     });
     resolve_accounts(state, &mut prepared);
     prepared
-}
-
-/// The prepared payments of `block`; `None` unless its header commits to its body.
-pub fn prepare_body(
-    chain_id: &Hash,
-    state: &StateReader,
-    block: &Block,
-) -> Option<Vec<PreparedPayment>> {
-    let prepared = prepare_payments(chain_id, state, &block.payments);
-    let get_leaf = |index: usize| prepared[index].get_leaf(block.outcomes[index]);
-    matches_header(block, |range| range.map(get_leaf).collect()).then_some(prepared)
-}
-
-/// Has the result of `Block::has_committed_body`, and uses all threads for a large block.
-pub fn has_committed_body(block: &Block) -> bool {
-    matches_header(block, |range| {
-        let outcomes = &block.outcomes[range.clone()];
-        compute_leaves(&block.payments[range], |index| outcomes[index])
-    })
-}
-
-fn matches_header(block: &Block, list_leaves: impl Fn(Range<usize>) -> Vec<Hash> + Sync) -> bool {
-    let (count, change_leaf) = (block.payments.len(), block.compute_change_leaf());
-    block.has_committed_lengths()
-        && threads::run_work(count, || PaymentsTree::new(count, change_leaf, &list_leaves)).root
-            == block.header.payments_root
 }
 
 /// The concatenated results of `map_chunk` for consecutive chunks of `payments`.

@@ -11,7 +11,7 @@ use crate::threads::SplitIntoTasks as _;
 /// In place of an account that the state does not have.
 pub(crate) const NO_ACCOUNT: u32 = u32::MAX;
 /// With more accounts than this for each transfer, a sort is faster than a scan of the bitmap.
-const MAX_BITMAP_ACCOUNTS_PER_TRANSFER: usize = 1_024;
+const MAX_BITMAP_ACCOUNTS_PER_TRANSFER: usize = 256;
 const ITEMS_PER_TASK: usize = 8_192;
 
 /// What a balance update needs of a payment.

@@ -7,10 +7,7 @@ use std::sync::Arc;
 use rand::seq::IndexedRandom as _;
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_ledger::{
-    FinalizedState, Ledger, MIN_PARALLEL_PAYMENTS, has_committed_body, prepare_body,
-    prepare_payments,
-};
+use slotfin_ledger::{FinalizedState, Ledger, MIN_PARALLEL_PAYMENTS, prepare_payments};
 use slotfin_types::{Block, Hash, Height, NodeIndex, Outcome, Payment, Slot};
 
 use crate::fixture::{OPENING_BALANCE, TestChain, create_payment, derive_key};
@@ -125,25 +122,6 @@ fn all_threads_and_one_thread_execute_as_a_naive_model_does() {
             );
         }
     }
-}
-
-#[test]
-fn a_large_body_is_accepted_only_if_its_header_commits_to_it() {
-    let chain = TestChain::new(1, WALLET_COUNT, 100_000);
-    let (block, mut ledger) = (build_chain(&chain, 3).0.remove(0), create_ledger(&chain, 0));
-    let modifications: [fn(&mut Block); 4] = [
-        |_| {},
-        |block| block.payments[MIN_PARALLEL_PAYMENTS - 1].signature.0[63] ^= 1,
-        |block| block.outcomes.reverse(),
-        |block| block.outcomes.truncate(5),
-    ];
-    for (index, modify_block) in modifications.into_iter().enumerate() {
-        let mut block = Block::clone(&block);
-        modify_block(&mut block);
-        let prepared = prepare_body(&chain.spec.chain_id, &ledger.get_reader(), &block);
-        assert_eq!([has_committed_body(&block), prepared.is_some()], [index == 0; 2]);
-    }
-    ledger.import_block(block).unwrap();
 }
 
 #[test]
