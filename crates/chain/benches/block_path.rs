@@ -96,7 +96,9 @@ fn main() {
             validator.import_candidates(&built.block.header, &groups).unwrap()
         });
         assert_eq!(executed.block.payments, payments);
-        measure_stage(storing, || store.stage_block(&executed.block).unwrap());
+        measure_stage(storing, || {
+            store.stage_executed_block(&executed.block, &executed.ids).unwrap()
+        });
         let state_root =
             measure_stage(hashing, || validator.compute_state_root(&built.root).unwrap());
         assert_eq!(proposer.compute_state_root(&built.root), Some(state_root));

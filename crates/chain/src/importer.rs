@@ -152,7 +152,7 @@ impl BlockImporter {
         if (header.payment_count > 0 || is_current)
             && std::mem::replace(&mut self.staged_slot, header.slot) != header.slot
         {
-            context.start_task(Task::StageBlock(executed.block.clone(), context.now));
+            context.start_task(Task::StageBlock(executed.clone(), context.now));
             self.deferred_steps
                 .extend(is_current.then_some(DeferredStep::ComputeStateRoot(executed.root)));
         }

@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
-use slotfin_ledger::{DifferenceVerifier, PreparedPayment, Snapshot, VerifiedPart};
+use slotfin_ledger::{DifferenceVerifier, ExecutedBlock, PreparedPayment, Snapshot, VerifiedPart};
 use slotfin_storage::CertifiedCheckpoint;
 use slotfin_types::{
     Block, BlockHeader, ChainSpec, Checkpoint, Hash, Height, NodeIndex, Packet, Slot, Topic, UnixMs,
@@ -43,7 +43,7 @@ pub struct JobResult(pub(crate) Result<TaskOutput, ChainError>);
 
 pub(crate) enum Task {
     /// The block, and when its execution started.
-    StageBlock(Arc<Block>, UnixMs),
+    StageBlock(ExecutedBlock, UnixMs),
     DiscardBlock(Hash),
     SaveLock(CertifiedCheckpoint, Vec<Arc<Block>>),
     Finalize {
@@ -193,7 +193,7 @@ impl Job {
         const LISTED_BLOCK_MS: f64 = 0.5;
         let estimate_write_ms = |block: &Block| FSYNC_MS + 0.0005 * block.payments.len() as f64;
         match &self.task {
-            Task::StageBlock(block, _) => estimate_write_ms(block),
+            Task::StageBlock(executed, _) => estimate_write_ms(&executed.block),
             Task::Backfill(run) => run.iter().map(|entry| estimate_write_ms(&entry.block)).sum(),
             Task::SaveLock(_, blocks) | Task::Finalize { blocks, .. } => {
                 FSYNC_MS + LISTED_BLOCK_MS * blocks.len() as f64

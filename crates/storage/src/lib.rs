@@ -1,8 +1,8 @@
 //! Everything that a node keeps on disk: signing watermarks (R5), the lock, the finalized chain
 //! (R8) with its payment index (R14), state snapshots and the intake log.
 //!
-//! Start with [`DataDirectory`]. All calls block and no thread is started, so the simulator runs
-//! the same code on a [`MemoryDisk`]. `docs/storage.md` describes the formats.
+//! Start with [`DataDirectory`]. All calls block, and only the calling thread uses the disk, so the
+//! simulator runs the same code on a [`MemoryDisk`]. `docs/storage.md` describes the formats.
 
 mod backup;
 mod chain;

@@ -10,6 +10,7 @@ use crate::{
     chain::{
         LOCK_NAME, TIP_NAME,
         block_file::{self, BlockFile, STAGED_DIRECTORY},
+        block_writer::BlockContents,
         history::{History, check_commit_record},
     },
     data_directory::read_format_version,
@@ -225,7 +226,11 @@ impl Verifier<'_> {
         }
         self.report.block_count += 1;
         self.report.payment_count += block.payments.len() as u64;
-        let expected = block_file::encode_block_file(block, &self.directory.chain_id)?;
+        let mut expected = Vec::new();
+        BlockContents::from(block).encode_file(&self.directory.chain_id, |bytes| {
+            expected.extend_from_slice(bytes);
+            Ok(())
+        })?;
         let stored = self.record_data_loss(file.file.read_at(0, expected.len()))?;
         if stored.is_some_and(|stored| stored != expected) {
             self.add_defect_at(path, "the payment index does not match the payments");

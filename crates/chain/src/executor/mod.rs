@@ -7,7 +7,7 @@ mod server;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use slotfin_ledger::{Snapshot, StateReader};
+use slotfin_ledger::{ExecutedBlock, Snapshot, StateReader};
 use slotfin_mempool::PaymentPool;
 use slotfin_storage::{ChainStore, SnapshotStore, StorageError};
 use slotfin_types::Hash;
@@ -69,8 +69,8 @@ impl ChainExecutor {
 impl Resources {
     fn run_task(&self, task: Task) -> Result<TaskOutput, ChainError> {
         match task {
-            Task::StageBlock(block, start_time) => {
-                self.store.lock().stage_block(&block)?;
+            Task::StageBlock(ExecutedBlock { block, ids, .. }, start_time) => {
+                self.store.lock().stage_executed_block(&block, &ids)?;
                 return Ok(TaskOutput::Staged { payment_count: block.payments.len(), start_time });
             }
             Task::DiscardBlock(root) => self.store.lock().discard_block(&root)?,

@@ -14,9 +14,10 @@ use ssz_derive::{Decode, Encode};
 
 use super::{
     CertifiedCheckpoint,
+    block_writer::BlockContents,
     payment_index::{self, RunLayout},
 };
-use crate::{Disk, DiskFile, OpenMode, Result, StorageError, disk::parse_numbered_name, record};
+use crate::{Disk, DiskFile, OpenMode, Result, disk::parse_numbered_name, record};
 
 pub(crate) const STAGED_DIRECTORY: &str = "staged";
 pub(crate) const BLOCK_SUFFIX: &str = ".block";
@@ -66,13 +67,20 @@ pub(crate) struct BlockSummary {
 }
 
 impl BlockSummary {
-    fn new(block: &Block) -> Self {
+    pub(super) fn new(block: &Block) -> Self {
         let mut expiry_bits = [0; 32];
         for payment in &block.payments {
             expiry_bits[payment.expiry_slot as usize / 8 % 32] |= 1 << (payment.expiry_slot % 8);
         }
         let change_bytes = block.change.as_ref().map(|signed| signed.ssz_bytes_len() as u32);
         Self { header: block.header, expiry_bits, change_bytes }
+    }
+
+    pub(super) fn encode_record(&self) -> Vec<u8> {
+        match self.change_bytes {
+            Some(change_bytes) => record::encode_value(&(self, change_bytes)),
+            None => record::encode_value(self),
+        }
     }
 
     fn read_record(file: &dyn DiskFile) -> Result<Self> {
@@ -103,14 +111,14 @@ impl BlockSummary {
     }
 
     /// The offset in the SSZ block, which starts with the header and two list offsets.
-    fn get_payment_offset(payment_index: u32) -> usize {
+    pub(super) fn get_payment_offset(payment_index: u32) -> usize {
         <BlockHeader as Encode>::ssz_fixed_len()
             + 2 * ssz::BYTES_PER_LENGTH_OFFSET
             + payment_index as usize * Payment::ENCODED_BYTES
     }
 
     /// The size of the SSZ block, which ends with one byte for each outcome.
-    fn get_block_bytes(&self) -> usize {
+    pub(super) fn get_block_bytes(&self) -> usize {
         Self::get_payment_offset(self.get_payment_count()) + self.get_payment_count() as usize
     }
 
@@ -120,28 +128,6 @@ impl BlockSummary {
             entry_count: self.get_payment_count() as usize,
         }
     }
-}
-
-/// The content of the file of `block`, without a proof.
-pub(crate) fn encode_block_file(block: &Block, chain_id: &Hash) -> Result<Vec<u8>> {
-    let BlockHeader { height, payment_count, .. } = block.header;
-    let lengths = [block.payments.len(), block.outcomes.len()];
-    let summary = BlockSummary::new(block);
-    if lengths != [summary.get_payment_count() as usize; 2] {
-        return Err(StorageError::InvalidRequest(format!(
-            "block {height} has payment_count {payment_count} but {lengths:?} payments and outcomes"
-        )));
-    }
-
-    let mut bytes = Vec::with_capacity(summary.get_run_layout().get_end_offset() as usize);
-    record::append_record(&mut bytes, |output| {
-        summary.ssz_append(output);
-        output.extend(summary.change_bytes.iter().flat_map(|count| count.to_le_bytes()));
-    });
-    record::append_record(&mut bytes, |output| block.ssz_append(output));
-    payment_index::append_run(&mut bytes, block, chain_id);
-    bytes.extend(block.change.iter().flat_map(record::encode_value));
-    Ok(bytes)
 }
 
 /// An open block file. Every read of a whole record is verified.
@@ -247,8 +233,8 @@ impl BlockFile {
 
     /// Recomputes the payment index from the block, fsyncs the file and returns the block.
     pub(crate) fn rebuild_index(&self, chain_id: &Hash) -> Result<Block> {
-        let (block, mut bytes) = (self.read_block()?, Vec::new());
-        payment_index::append_run(&mut bytes, &block, chain_id);
+        let block = self.read_block()?;
+        let bytes = BlockContents::from(&block).encode_index(chain_id);
         self.file.write_at(self.summary.get_run_layout().offset, &bytes)?;
         self.file.sync_data()?;
         Ok(block)

@@ -4,6 +4,7 @@
 //! finalizing then fsyncs one small record, and finalization renames the file into `blocks/`.
 
 pub(crate) mod block_file;
+pub(crate) mod block_writer;
 pub(crate) mod history;
 mod inclusion;
 mod lookup;

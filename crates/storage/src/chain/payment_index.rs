@@ -6,7 +6,7 @@
 //! A run is these records: a Bloom filter, the first key of each page, and the pages. A key is
 //! only 8 bytes of the id, so the reader confirms a match against the payment itself.
 
-use slotfin_types::{Block, Hash, Outcome, PaymentId};
+use slotfin_types::{Outcome, PaymentId};
 use ssz::Encode as _;
 
 use crate::{DiskFile, Result, record};
@@ -41,36 +41,40 @@ impl BloomFilter {
     }
 }
 
-/// Appends the run of `block` to `output`.
-pub(crate) fn append_run(output: &mut Vec<u8>, block: &Block, chain_id: &Hash) {
-    let mut entries: Vec<(u64, u32)> = (block.payments.iter().zip(&block.outcomes).zip(0u32..))
-        .map(|((payment, outcome), index)| {
+/// The run of a block with `outcomes`. `get_id` gives the id of the payment at an index.
+pub(crate) fn encode_run(outcomes: &[Outcome], get_id: impl Fn(usize) -> PaymentId) -> Vec<u8> {
+    let mut entries: Vec<(u64, u32)> = (outcomes.iter().zip(0u32..))
+        .map(|(outcome, index)| {
             let outcome_bit = match outcome {
                 Outcome::Paid => 0,
                 Outcome::InsufficientFunds => 1,
             };
-            (get_key(&payment.compute_id(chain_id)), 2 * index + outcome_bit)
+            (get_key(&get_id(index as usize)), 2 * index + outcome_bit)
         })
         .collect();
-    entries.sort_by_key(|(key, _)| *key);
+    entries.sort_unstable_by_key(|(key, _)| *key);
+    entries.chunk_by_mut(|left, right| left.0 == right.0).for_each(<[_]>::sort_unstable);
+    let layout = RunLayout { offset: 0, entry_count: entries.len() };
+    let mut run = Vec::with_capacity(layout.get_end_offset() as usize);
 
     let mut filter = BloomFilter(vec![0; BloomFilter::get_word_count(entries.len())]);
     for (key, _) in &entries {
         let (word_index, mask) = filter.locate_key(*key);
         filter.0[word_index] |= mask;
     }
-    record::append_record(output, |output| filter.0.ssz_append(output));
-    record::append_record(output, |output| {
+    record::append_record(&mut run, |output| filter.0.ssz_append(output));
+    record::append_record(&mut run, |output| {
         output.extend(entries.chunks(PAGE_ENTRY_COUNT).flat_map(|page| page[0].0.to_le_bytes()));
     });
     for page in entries.chunks(PAGE_ENTRY_COUNT) {
-        record::append_record(output, |output| {
+        record::append_record(&mut run, |output| {
             for (key, value) in page {
                 output.extend(key.to_le_bytes());
                 output.extend(value.to_le_bytes());
             }
         });
     }
+    run
 }
 
 /// The position of a run in a file. All sizes follow from `entry_count`.

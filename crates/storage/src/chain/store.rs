@@ -5,11 +5,12 @@ use std::{
     sync::Arc,
 };
 
-use slotfin_types::{Block, BlockHeader, DataLoss, Hash, Height, MAX_EXPIRY_SLOTS};
+use slotfin_types::{Block, BlockHeader, DataLoss, Hash, Height, MAX_EXPIRY_SLOTS, PaymentId};
 
 use super::{
     CertifiedCheckpoint, ChainReader, LOCK_NAME, MissingRange, StoredChain, TIP_NAME,
     block_file::{self, BLOCK_SUFFIX, BlockFile, SEGMENT_HEIGHT_COUNT, STAGED_DIRECTORY},
+    block_writer::BlockContents,
     history::History,
     recovery,
 };
@@ -79,7 +80,13 @@ impl ChainStore {
     /// and `finalize` each cost one small fsync. Idempotent. Being off the critical path, it also
     /// calls [`ChainStore::rebuild_indexes`].
     pub fn stage_block(&mut self, block: &Block) -> Result<()> {
-        self.ensure_staged([block])?;
+        self.ensure_staged([block.into()])?;
+        self.rebuild_indexes()
+    }
+
+    /// Like [`ChainStore::stage_block`], with the id of each payment, which it need not hash again.
+    pub fn stage_executed_block(&mut self, block: &Block, ids: &[PaymentId]) -> Result<()> {
+        self.ensure_staged([BlockContents { block, ids: Some(ids) }])?;
         self.rebuild_indexes()
     }
 
@@ -150,7 +157,7 @@ impl ChainStore {
         if !ranges.iter().any(|range| (range.last_root, range.last) == (root, height)) {
             return Ok(false);
         }
-        self.write_staged_files(&[(root, block)])?;
+        self.write_staged_files(&[(root, block.into())])?;
         block_file::move_to_segment(&*self.disk, &root, height)?;
         // The next finalization makes this durable; until then a restart fetches the block again.
         self.reader.update_history(|history| history.mark_backfilled(&block.header));
@@ -205,14 +212,13 @@ impl ChainStore {
 
     /// A group's writes precede its fsyncs, and the directory is synced once, because a lock on a
     /// long fork waits for all of its blocks.
-    fn write_staged_files(&self, blocks: &[(Hash, &Block)]) -> Result<()> {
+    fn write_staged_files(&self, blocks: &[(Hash, BlockContents)]) -> Result<()> {
         for group in blocks.chunks(MAX_OPEN_STAGED_FILES) {
             let mut files = Vec::new();
-            for (root, block) in group {
-                let bytes = block_file::encode_block_file(block, &self.reader.directory.chain_id)?;
+            for (root, contents) in group {
                 let file =
                     self.disk.open_file(&block_file::format_staged_path(root), OpenMode::Create)?;
-                file.write_at(0, &bytes)?;
+                contents.write_file(&*file, &self.reader.directory.chain_id)?;
                 files.push(file);
             }
             files.iter().try_for_each(|file| file.sync_data())?;
@@ -220,16 +226,22 @@ impl ChainStore {
         self.disk.sync_directory(STAGED_DIRECTORY)
     }
 
-    fn ensure_staged<'a>(&mut self, blocks: impl IntoIterator<Item = &'a Block>) -> Result<()> {
+    fn ensure_staged<'a>(
+        &mut self,
+        blocks: impl IntoIterator<Item = BlockContents<'a>>,
+    ) -> Result<()> {
         let tip_height = self.reader.get_tip().height;
-        let mut blocks: Vec<_> =
-            blocks.into_iter().map(|block| (block.header.compute_root(), block)).collect();
-        blocks.retain(|(root, block)| {
+        let mut blocks: Vec<_> = blocks
+            .into_iter()
+            .map(|contents| (contents.block.header.compute_root(), contents))
+            .collect();
+        blocks.retain(|(root, BlockContents { block, .. })| {
             block.header.height > tip_height && !self.staged_headers.contains_key(root)
         });
         if !blocks.is_empty() {
             self.write_staged_files(&blocks)?;
-            self.staged_headers.extend(blocks.iter().map(|(root, block)| (*root, block.header)));
+            self.staged_headers
+                .extend(blocks.iter().map(|(root, contents)| (*root, contents.block.header)));
         }
         Ok(())
     }
@@ -259,7 +271,7 @@ impl ChainStore {
         blocks: &[Arc<Block>],
         is_gap_allowed: bool,
     ) -> Result<Vec<(Hash, BlockHeader)>> {
-        self.ensure_staged(blocks.iter().map(Arc::as_ref))?;
+        self.ensure_staged(blocks.iter().map(|block| block.as_ref().into()))?;
         let (chain, tip) = (self.collect_staged_chain(root), self.reader.get_tip());
         let base_root = chain.first().map_or(root, |(_, header)| header.parent_root);
         let has_gap = chain.first().is_some_and(|(_, header)| header.height > tip.height + 1);

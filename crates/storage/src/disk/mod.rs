@@ -3,7 +3,10 @@
 mod memory;
 mod real;
 
-use std::path::{Path, PathBuf};
+use std::{
+    ops::Range,
+    path::{Path, PathBuf},
+};
 
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
@@ -79,6 +82,9 @@ pub trait DiskFile: Send + Sync {
     fn set_length(&self, length: u64) -> Result<()>;
     /// Makes the content and the length durable.
     fn sync_data(&self) -> Result<()>;
+
+    /// Starts to write the bytes at `offsets` to the disk, so that a later fsync waits less.
+    fn start_writeback(&self, _offsets: Range<u64>) {}
 
     /// Makes durable what an earlier process wrote. A failed fsync leaves its pages readable but
     /// marks them clean, so a later fsync skips them unless they are written again.

@@ -146,6 +146,15 @@ impl DiskFile for RealFile {
         add_context(self.file.set_len(length), "truncate", &self.path)
     }
 
+    /// Linux submits the dirty pages without waiting, and keeps them cached because they are dirty.
+    #[cfg(target_os = "linux")]
+    fn start_writeback(&self, offsets: std::ops::Range<u64>) {
+        use rustix::fs::{Advice, fadvise};
+        let length = std::num::NonZeroU64::new(offsets.end - offsets.start);
+        // The fsync reports a failed write.
+        let _ = fadvise(&self.file, offsets.start, length, Advice::DontNeed);
+    }
+
     fn sync_data(&self) -> Result<()> {
         add_context(self.file.sync_data(), "fsync", &self.path)
     }

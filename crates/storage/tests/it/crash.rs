@@ -145,6 +145,34 @@ fn locks_and_finalized_blocks_survive_power_loss() {
     );
 }
 
+/// The sizes give several writes, with and without a remainder, and the index thread.
+#[test]
+fn a_block_of_many_writes_is_whole_or_absent_after_power_loss() {
+    for (payment_count, seed_count) in [(4_096, 12), (4_100, 12), (33_000, 2)] {
+        let mut chain = make_chain(1, 0, 1);
+        chain.push(make_child(&mut make_random(1), &chain[0].header, 1, payment_count));
+        let (block, lookups) = (&chain[1], list_expected_lookups(&chain[1]));
+        let ids = Vec::from_iter(lookups.iter().map(|(id, _)| *id));
+        crash_at_every_operation(
+            seed_count,
+            |directory, progress| {
+                let mut store = ChainStore::open(directory)?.0;
+                store.stage_executed_block(block, &ids)?;
+                advance_chain(&mut store, &chain, progress)
+            },
+            |disk, progress| {
+                let (mut store, stored) = open_store(disk);
+                assert_progress_kept(&stored, &chain, progress);
+                advance_chain(&mut store, &chain, &mut ChainProgress::default()).unwrap();
+                assert!(store.get_reader().read_block(Height(1)).as_ref() == Ok(block));
+                for (id, expected) in lookups.iter().step_by(16) {
+                    assert_eq!(store.get_reader().find_payment(id).as_ref(), Ok(expected));
+                }
+            },
+        );
+    }
+}
+
 /// Also crashes during recovery itself.
 #[test]
 fn the_chain_only_grows_across_kills_and_power_losses() {
