@@ -259,10 +259,7 @@ impl Aggregator {
         let mut rounds: Vec<_> = self.rounds.keys().copied().collect();
         rounds.sort_by_key(|round| round.is_confirm());
         for round in rounds {
-            // An early confirm leaf must not delay this node's merges in the vote round.
-            let is_early_leaf_due = self.rounds[&round].has_pending_early_leaf()
-                && self.prover.get_idle_ms().is_some()
-                && !(round.is_confirm() && self.has_pending_job(round - 1));
+            let is_early_leaf_due = self.is_early_leaf_due(round);
             let Some(state) = self.rounds.get_mut(&round) else { continue };
             let is_next_slot_reserved = self.reserved_slot == Some(round.to_slot() + 1);
             let deadline = state.schedule().get_job_deadline(&self.context, is_next_slot_reserved);
@@ -277,10 +274,13 @@ impl Aggregator {
         self.prover.schedule_wakeup(&mut self.context);
     }
 
-    fn has_pending_job(&self, round: Round) -> bool {
-        self.rounds
-            .get(&round)
-            .is_some_and(|state| state.find_pending_position(&self.context).is_some())
+    /// An early confirm leaf must not delay this node's jobs in the vote round.
+    fn is_early_leaf_due(&self, round: Round) -> bool {
+        let vote_round = self.rounds.get(&round.to_vote_round()).filter(|_| round.is_confirm());
+        self.prover.get_idle_ms().is_some()
+            && self.rounds[&round].get_pending_early_leaf().is_some_and(|shape| {
+                vote_round.is_none_or(|state| state.has_idle_time_for(&self.context, shape))
+            })
     }
 
     fn start_proposal_job(&mut self) {

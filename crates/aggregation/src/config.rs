@@ -62,8 +62,8 @@ impl Default for AggregationConfig {
     fn default() -> Self {
         Self {
             pacing: Pacing::default(),
-            vote_piece_limit: 16,
-            confirm_piece_limit: 64,
+            vote_piece_limit: 128,
+            confirm_piece_limit: 128,
             backups: BackupPolicy::default(),
             tree_shape: TreeShape::default(),
             link_mbit_s: const { NonZeroU32::new(1_000).unwrap() },

@@ -61,6 +61,11 @@ impl Witness {
         self.witnessed_round >= self.lock_round
     }
 
+    /// The lock round that the current exchange is for.
+    pub fn expected_round(&self) -> Round {
+        self.expected_round
+    }
+
     /// Records a higher, fsynced lock of this node.
     pub fn raise_lock(&mut self, membership: &Membership, lock_round: Round) {
         if lock_round <= self.lock_round {

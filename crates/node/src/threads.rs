@@ -9,12 +9,14 @@ use tokio::runtime::{self, Runtime};
 
 use crate::spawn_core_thread;
 
-/// The classes of threads that yield the CPU to consensus. Each value is added to the niceness of
+/// The classes of threads that yield the CPU to the others. Each value is added to the niceness of
 /// the process. They stay moderate, because these threads share locks with the chain's thread.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum LowPriority {
     /// Payments that peers have acknowledged, which the next block needs.
     Reception = 2,
+    /// Proof verification, which fills every core while the node must still relay and prove.
+    Verification = 5,
     /// Disk reads for HTTP, and HTTP and new submissions over their CPU budget.
     Intake = 6,
     /// Snapshots.

@@ -23,8 +23,10 @@ pub(crate) fn start_workers(context: &DriverContext, workers: Workers) {
 }
 
 fn run_queue(context: &DriverContext, workers: &Workers, queue: WorkerQueue) -> anyhow::Result<()> {
-    if queue == WorkerQueue::Background {
-        LowPriority::Background.apply_to_thread()?;
+    match queue {
+        WorkerQueue::Verifier => LowPriority::Verification.apply_to_thread()?,
+        WorkerQueue::Background => LowPriority::Background.apply_to_thread()?,
+        _ => {}
     }
     let slot_clock = context.sets.get_latest().clock;
     for work in context.executor.get_work_items(queue) {

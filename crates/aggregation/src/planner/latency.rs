@@ -151,6 +151,13 @@ impl<'a> LatencyModel<'a> {
             * proof_count.div_ceil(self.core_count()) as f64
     }
 
+    /// The number of proofs of `depth` that a node verifies in `duration_ms` while a quarter of its
+    /// cores relay proofs or merge them.
+    pub fn count_verifications(&self, duration_ms: f64, depth: u8) -> usize {
+        let core_ms = 0.75 * duration_ms * self.core_count() as f64;
+        (core_ms / self.profile.estimate_proof_verification_ms(depth)) as usize
+    }
+
     /// The time to download and verify `proof_count` proofs of `depth`.
     pub fn predict_proof_reception_ms(&self, proof_count: usize, depth: u8) -> f64 {
         self.predict_transfer_ms(proof_count * PROOF_BYTES)

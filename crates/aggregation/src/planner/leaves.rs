@@ -42,6 +42,7 @@ pub(super) struct Layout {
 }
 
 /// The votes to prove, and the provers that are available for them.
+#[derive(Clone)]
 pub(super) struct Workload {
     pub cost: JobCost,
     /// In ascending order of stake, and those with slow uplinks last.
@@ -52,6 +53,10 @@ pub(super) struct Workload {
     /// The provers in the order in which they get leaves: the hosts of the most votes first, and
     /// from each region in proportion to its votes.
     leaf_provers: Vec<NodeIndex>,
+    /// Whether whole hosts are in the reserve, so that every other host proves its own votes.
+    has_reserve_hosts: bool,
+    /// Provers that take a merge in place of a child's prover, last first.
+    pub preferred_mergers: Vec<NodeIndex>,
 }
 
 impl Workload {
@@ -79,13 +84,54 @@ impl Workload {
         }
         leaf_provers
             .sort_by_key(|node| (uplinks.is_slow(*node), Reverse(quotients[node.to_usize()])));
-        Self { cost, provers, vote_count: host_counts.iter().sum(), host_counts, leaf_provers }
+        Self {
+            cost,
+            provers,
+            vote_count: host_counts.iter().sum(),
+            host_counts,
+            leaf_provers,
+            has_reserve_hosts: false,
+            preferred_mergers: Vec::new(),
+        }
+    }
+
+    /// The variant in which each leaf holds one host's votes. The reserve takes the votes of hosts
+    /// that are no provers, and of the first `merger_count` provers, which only merge. `None` if no
+    /// host is omitted, or if a host exceeds a leaf.
+    pub fn omit_hosts(&self, merger_count: usize) -> Option<Self> {
+        let (mergers, hosts) = self.provers.split_at_checked(merger_count)?;
+        let mut host_counts = vec![0; self.host_counts.len()];
+        for host in hosts {
+            host_counts[host.to_usize()] = self.host_counts[host.to_usize()];
+        }
+        let (vote_count, max_leaf_size) =
+            (host_counts.iter().sum(), self.cost.find_max_leaf_size());
+        if !(1..self.vote_count).contains(&vote_count)
+            || host_counts.iter().any(|count| *count > max_leaf_size)
+        {
+            return None;
+        }
+        let leaf_provers = self.leaf_provers.iter().copied();
+        Some(Self {
+            cost: self.cost,
+            provers: self.provers.clone(),
+            vote_count,
+            leaf_provers: leaf_provers.filter(|node| host_counts[node.to_usize()] > 0).collect(),
+            host_counts,
+            has_reserve_hosts: true,
+            preferred_mergers: mergers.to_vec(),
+        })
     }
 
     /// The layouts worth comparing, with the most leaves first.
     pub fn list_layouts(&self) -> Vec<Layout> {
         let (vote_count, max_leaf_size) = (self.vote_count, self.cost.find_max_leaf_size());
         let largest_count = self.host_counts.iter().copied().max().unwrap_or(0).min(max_leaf_size);
+        if self.has_reserve_hosts {
+            let leaf_count = self.leaf_provers.len();
+            let even_size = vote_count.div_ceil(leaf_count);
+            return vec![Layout { leaf_count, local_size: largest_count, even_size }];
+        }
         let min_count = vote_count.div_ceil(max_leaf_size);
         let max_count = min_count.next_multiple_of(self.provers.len()).min(vote_count);
         let first_count = MAX_SMALL_LEAF_COUNT.max(vote_count.div_ceil(SMALL_LEAF_SIZE));

@@ -11,7 +11,7 @@ use super::{
     compute_max_partial_count,
     latency::LatencyModel,
     leaves::{Layout, Workload},
-    tree::{Level, TreeBuilder},
+    tree::{EarlyMerges, Level, TreeBuilder},
     votes::LiveVotes,
 };
 use crate::{
@@ -141,14 +141,15 @@ impl<'a> TreeSearch<'a> {
 
         let mut levels = BTreeSet::new();
         for fan_in in 2..=max_fan_in {
-            levels.insert(Level { merge_count: top_count.div_ceil(fan_in), reserve_count: 0 });
+            levels.insert(Level { merge_count: top_count.div_ceil(fan_in), ..Level::default() });
             if top_count <= MAX_REMAINDER_SEARCH_COUNT || fan_in == 2 {
-                levels.insert(Level { merge_count: top_count / fan_in, reserve_count: 0 });
+                levels.insert(Level { merge_count: top_count / fan_in, ..Level::default() });
             }
             if top_count <= MAX_REMAINDER_SEARCH_COUNT && depth == 0 {
                 levels.insert(Level {
                     merge_count: top_count / fan_in,
                     reserve_count: top_count % fan_in,
+                    ..Level::default()
                 });
             }
         }
@@ -177,10 +178,51 @@ impl<'a> TreeSearch<'a> {
             if cost.is_within_limit(make_shape(largest_fan_in))
                 && self.compute_score(&higher, 1, level_end_ms, 0.0) < estimate
             {
+                if level.reserve_count == 0 && level.merge_count == top_count.div_ceil(fan_in) {
+                    let child_ms =
+                        cost.estimate_ms(make_shape(2)) - cost.estimate_ms(make_shape(1));
+                    self.add_early_merges(&candidate, top_count, fan_in, child_ms, level_end_ms);
+                }
                 self.add_candidates(higher, level.merge_count, largest_fan_in, level_end_ms);
             }
         }
         self.candidates.push((estimate, candidate));
+    }
+
+    /// Adds the trees that merge the `top_count` tops of `candidate` in groups of `fan_in`, which end
+    /// at `end_ms`, and in smaller groups, which end `child_ms` sooner for each child fewer.
+    fn add_early_merges(
+        &mut self,
+        candidate: &Candidate<'a>,
+        top_count: usize,
+        fan_in: usize,
+        child_ms: f64,
+        end_ms: f64,
+    ) {
+        let depth = candidate.levels.len() as u8 + 1;
+        let needed_count =
+            (top_count * self.required_count).div_ceil(candidate.workload.vote_count);
+        for min_fan_in in 2..fan_in {
+            let count_per_fan_in = (self.latency.count_verifications(child_ms, depth))
+                .min(needed_count / (min_fan_in..=fan_in).sum::<usize>());
+            if count_per_fan_in < self.latency.core_count() || self.latency.uplinks().are_limited()
+            {
+                continue;
+            }
+            let early_merges = EarlyMerges { min_fan_in, end_fan_in: fan_in, count_per_fan_in };
+            let early_child_count: usize = early_merges.iter_fan_ins().sum();
+            let late_count = (needed_count - early_child_count).div_ceil(fan_in);
+            let merge_count = (top_count - early_child_count).div_ceil(fan_in);
+            let mut higher = candidate.clone();
+            higher.levels.push(Level { merge_count, reserve_count: 0, early_merges });
+            let estimate = self.compute_score(
+                &higher,
+                early_merges.iter_fan_ins().count() + late_count,
+                end_ms + self.latency.predict_publication_ms(late_count, merge_count, depth),
+                0.0,
+            );
+            self.candidates.push((estimate, higher));
+        }
     }
 
     fn compute_score(
@@ -192,7 +234,8 @@ impl<'a> TreeSearch<'a> {
     ) -> Score {
         let goal = &self.goal;
         let is_late = certificate_ms > goal.deadline_ms;
-        let has_reserve = candidate.levels.iter().any(|level| level.reserve_count > 0);
+        let has_reserve = !self.list_early_confirmers(candidate.workload).is_empty()
+            || candidate.levels.iter().any(|level| level.reserve_count > 0);
         let side_costs_ms = PARTIAL_COST_MS * partial_count as f64
             / self.latency.core_count() as f64
             + REMOTE_VOTES_COST_MS * f64::from(candidate.has_remote_votes)
@@ -212,7 +255,10 @@ impl<'a> TreeSearch<'a> {
         let Self { votes, latency, goal, .. } = self;
         let workload = candidate.workload;
         let leaves = workload.assign_votes(candidate.layout, latency.regions());
-        let idle_times_ms = goal.idle_times_ms.clone();
+        let mut idle_times_ms = goal.idle_times_ms.clone();
+        for host in self.list_early_confirmers(workload) {
+            idle_times_ms[host.to_usize()] = self.predict_confirm_leaf(workload, *host).0;
+        }
         let mut tree = TreeBuilder::new(
             latency,
             workload,
@@ -251,20 +297,40 @@ impl<'a> TreeSearch<'a> {
         Some((score, plan))
     }
 
-    /// When hosts with a quorum have proved their early confirm leaves, each after its last job in
-    /// the vote round's `tree`. So a tree with few mergers can finalize sooner than a faster one.
+    /// The mergers of a vote round that have no leaf, and prove their early confirm leaf instead.
+    fn list_early_confirmers<'b>(&self, workload: &'b Workload) -> &'b [NodeIndex] {
+        if self.goal.confirm_delay_ms.is_some() { &workload.preferred_mergers } else { &[] }
+    }
+
+    /// The duration of the early confirm leaf of `host`, and the stake of its votes.
+    fn predict_confirm_leaf(&self, workload: &Workload, host: NodeIndex) -> (f64, Stake) {
+        let count = match workload.host_counts[host.to_usize()] {
+            0 if workload.preferred_mergers.contains(&host) => self.votes.count_host_votes(host),
+            count => count,
+        };
+        // A larger host sends the rest of its votes to other provers.
+        let leaf_count = workload.provers.len() - workload.preferred_mergers.len();
+        let leaf_size = count.min(workload.vote_count.div_ceil(leaf_count));
+        (
+            workload.cost.estimate_ms(make_leaf_shape(leaf_size)),
+            self.votes.sum_stake(host, 0..count),
+        )
+    }
+
+    /// When hosts with a quorum have proved their early confirm leaves, most of them after their last
+    /// job in the vote round's `tree`. So a tree with few mergers can finalize sooner than a faster one.
     fn predict_confirm_leaves_end_ms(&self, workload: &Workload, tree: &TreeBuilder) -> f64 {
         if !self.goal.allows_early_leaves {
             return 0.0;
         }
-        // A larger host sends the rest of its votes to other provers.
-        let even_size = workload.vote_count.div_ceil(workload.provers.len());
-        let hosts = (0..).map(NodeIndex).zip(&workload.host_counts).zip(tree.idle_times_ms());
-        let mut leaves: Vec<(f64, Stake)> = hosts
-            .map(|((host, count), idle_time_ms)| {
-                let end_ms = idle_time_ms
-                    + workload.cost.estimate_ms(make_leaf_shape(even_size.min(*count)));
-                (end_ms, self.votes.sum_stake(host, 0..*count))
+        let mut start_times_ms = tree.idle_times_ms().to_vec();
+        for host in self.list_early_confirmers(workload) {
+            start_times_ms[host.to_usize()] = 0.0;
+        }
+        let mut leaves: Vec<(f64, Stake)> = ((0..).map(NodeIndex).zip(start_times_ms))
+            .map(|(host, start_ms)| {
+                let (duration_ms, stake) = self.predict_confirm_leaf(workload, host);
+                (start_ms + duration_ms, stake)
             })
             .collect();
         leaves.sort_by(|left, right| left.0.total_cmp(&right.0));

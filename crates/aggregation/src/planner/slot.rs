@@ -3,7 +3,8 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use slotfin_types::{
-    ChainSpec, NodeIndex, PROOF_BYTES, Pacing, RAW_VOTE_BYTES, Roster, Timing, Uplinks,
+    Bitfield, ChainSpec, NodeIndex, PROOF_BYTES, Pacing, RAW_VOTE_BYTES, Roster, Stake, Timing,
+    Uplinks,
 };
 
 use super::{
@@ -25,6 +26,8 @@ const MIN_USEFUL_LEAF_SIZE: usize = 3 * PROOF_BYTES / (2 * RAW_VOTE_BYTES);
 const MAX_ROOT_PENALTY_MS: f64 = 80.0;
 /// A tree with still fewer partials can be faster again, so the search continues this far beyond.
 const ROOT_SEARCH_MARGIN_MS: f64 = 200.0;
+/// The search for a timely root starts at this many partials, since one prover merges them all.
+const MAX_ROOT_PARTIAL_COUNT: usize = 16;
 
 /// When a plan has its root proof, best first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -93,7 +96,7 @@ impl<'a> SlotPlanner<'a> {
         let max_finality_ms = get_finality_ms(&best) + MAX_ROOT_PENALTY_MS;
         let mut partial_count = best.0.get_partial_count();
         while partial_count > 1 && self.classify_root(&best.0) != RootTiming::WithSlack {
-            let plans = self.plan_rounds(partial_count - 1);
+            let plans = self.plan_rounds(MAX_ROOT_PARTIAL_COUNT.min(partial_count - 1));
             if plans.0.get_partial_count() >= partial_count
                 || get_finality_ms(&plans) > max_finality_ms + ROOT_SEARCH_MARGIN_MS
             {
@@ -133,54 +136,103 @@ impl<'a> SlotPlanner<'a> {
     pub fn plan_vote_tree(&self, partial_limit: usize) -> Option<Plan> {
         let deadline_ms = self.get_vote_deadline_ms();
         let is_limited = self.latency.uplinks().are_limited();
-        self.plan_round(Goal {
-            partial_limit,
-            min_depth: 1,
-            budget_ms: if is_limited {
-                deadline_ms
-            } else {
-                3.0 * self.timing.interval_ms() as f64
+        // Early leaves start with the proposal, and the votes are released after the pre-vote.
+        let node_count = self.spec.membership.node_count();
+        let lead_ms = u64::from(self.roster.hop_ms) + Timing::exchange_ms(node_count);
+        self.plan_round(
+            &self.list_vote_workloads(),
+            Goal {
+                partial_limit,
+                min_depth: 1,
+                budget_ms: if is_limited {
+                    deadline_ms
+                } else {
+                    3.0 * self.timing.interval_ms() as f64
+                },
+                deadline_ms,
+                idle_times_ms: vec![-(lead_ms as f64); node_count],
+                allows_early_leaves: self.config.pacing == Pacing::Eager,
+                // R6 takes three hops.
+                confirm_delay_ms: Some(self.signing_delay_ms + f64::from(self.roster.hop_ms)),
             },
-            deadline_ms,
-            // Early leaves start with the pre-vote, one hop before the votes are released.
-            idle_times_ms: vec![-f64::from(self.roster.hop_ms); self.spec.membership.node_count()],
-            allows_early_leaves: self.config.pacing == Pacing::Eager,
-            confirm_delay_ms: Some(self.signing_delay_ms),
-        })
+        )
+    }
+
+    /// `workloads`, and variants in which the reserve takes the votes of some mergers. Those prove
+    /// their confirm leaves first, so that more nodes can merge without delaying the confirm round.
+    fn list_vote_workloads(&self) -> Vec<Workload> {
+        let mut workloads = self.workloads.clone();
+        let Some(base) = self.workloads.first().filter(|_| self.config.pacing == Pacing::Eager)
+        else {
+            return workloads;
+        };
+        let mut stake = Stake(0);
+        let dispensable_provers = base.provers.iter().take_while(|node| {
+            stake = stake + self.spec.membership.get_node_stake(**node).0;
+            self.votes.is_dispensable(stake)
+        });
+        let merger_counts = (1..=dispensable_provers.count()).rev().take(2);
+        workloads.extend(
+            (merger_counts.filter_map(|count| base.omit_hosts(count)))
+                .filter(|variant| self.votes.is_remainder_dispensable(&variant.host_counts)),
+        );
+        workloads
+    }
+
+    /// `workloads` with the merges on the provers of as few of the subtrees of `vote` as possible.
+    /// Merges that run into the next slot then delay only those subtrees, which its quorum can omit.
+    fn list_confirm_workloads(&self, vote: &Plan) -> Vec<Workload> {
+        if self.latency.uplinks().are_limited() {
+            return self.workloads.clone();
+        }
+        let children = vote
+            .iter_sources()
+            .filter(|(route, _)| vote.positions[route.position_index].shape.depth == 1);
+        let mergers: Vec<_> = children.map(|(_, source)| vote.get_sender(source)).collect();
+        let mut workloads = self.workloads.clone();
+        for workload in &mut workloads {
+            let provers: Bitfield = workload.provers.iter().map(|node| node.to_usize()).collect();
+            let usable_mergers = mergers.iter().filter(|node| provers.contains(node.to_usize()));
+            workload.preferred_mergers = usable_mergers.copied().collect();
+        }
+        workloads
     }
 
     /// The tree of the confirm round after `vote`; `None` if raw votes serve better.
     fn plan_confirm_tree(&self, vote: &Plan) -> Option<Plan> {
         let start_ms = vote.certificate_ms + self.signing_delay_ms;
         let mut idle_times_ms = vec![-start_ms; self.spec.membership.node_count()];
-        for position in &vote.positions {
+        // A merger without a leaf has proved its confirm leaf before the merge.
+        let leaves = vote.positions.iter().filter(|position| position.shape.depth == 0);
+        let leaf_provers: Bitfield = leaves.map(|leaf| leaf.node.to_usize()).collect();
+        for position in
+            vote.positions.iter().filter(|job| leaf_provers.contains(job.node.to_usize()))
+        {
             idle_times_ms[position.node.to_usize()] = position.end_ms - start_ms;
         }
-        // The jobs must end before the next slot's votes. Their proofs may be verified later, until
-        // the next slot's leaves need the verifiers.
         let job_budget_ms = self.timing.slot_ms() as f64 - start_ms;
         let budget_ms = job_budget_ms - self.signing_delay_ms;
         let is_raw_allowed = can_carry_raw_votes(self.spec, self.latency.uplinks());
-        let deadline_ms = if is_raw_allowed {
-            budget_ms
-        } else {
-            job_budget_ms + Timing::MAX_CONFIRM_OVERRUN_MS as f64
-        };
-        let plan = self.plan_round(Goal {
-            partial_limit: self.config.confirm_piece_limit,
-            min_depth: 0,
-            budget_ms,
-            deadline_ms,
-            idle_times_ms,
-            allows_early_leaves: self.config.pacing == Pacing::Eager,
-            confirm_delay_ms: None,
-        })?;
-        let is_on_time = plan.certificate_ms <= deadline_ms;
+        let plan = self.plan_round(
+            &self.list_confirm_workloads(vote),
+            Goal {
+                partial_limit: self.config.confirm_piece_limit,
+                min_depth: 0,
+                budget_ms,
+                deadline_ms: budget_ms,
+                idle_times_ms,
+                allows_early_leaves: self.config.pacing == Pacing::Eager,
+                confirm_delay_ms: None,
+            },
+        )?;
         if is_raw_allowed {
-            return is_on_time.then_some(plan);
+            return (plan.certificate_ms <= budget_ms).then_some(plan);
         }
-        let is_shed = plan.get_last_job_end_ms() > job_budget_ms
-            || plan.certificate_ms > job_budget_ms + self.timing.max_job_ms() as f64;
+        // The proofs must be verified before those of the next vote round arrive.
+        let next_proof_ms = vote.iter_tops().map(|top| top.end_ms).reduce(f64::min).unwrap_or(0.0);
+        let overrun_ms = self.timing.max_confirm_job_overrun_ms() as f64;
+        let is_shed = plan.get_last_job_end_ms() > job_budget_ms + overrun_ms
+            || plan.certificate_ms > job_budget_ms + overrun_ms.max(next_proof_ms);
         Some(Plan { is_shed, ..plan })
     }
 
@@ -218,11 +270,11 @@ impl<'a> SlotPlanner<'a> {
     }
 
     /// The best tree for `goal`; `None` if the provers cannot prove a quorum.
-    fn plan_round(&self, goal: Goal) -> Option<Plan> {
+    fn plan_round(&self, workloads: &[Workload], goal: Goal) -> Option<Plan> {
         if goal.partial_limit == 0 {
             return None;
         }
-        TreeSearch::new(&self.votes, &self.latency, goal).find_best_plan(&self.workloads)
+        TreeSearch::new(&self.votes, &self.latency, goal).find_best_plan(workloads)
     }
 
     /// The root merge of `vote` that starts at `start_ms`; `None` if it cannot end in the slot.
@@ -247,7 +299,7 @@ impl<'a> SlotPlanner<'a> {
 }
 
 /// One workload for each job time in `roster`. It uses the provers up to that job time, as if all
-/// were that slow.
+/// were that slow. A variant keeps the slower hosts' votes in the reserve, so that no leaf waits for them.
 fn list_workloads(
     spec: &ChainSpec,
     config: &AggregationConfig,
@@ -277,5 +329,10 @@ fn list_workloads(
         let host_counts = votes.count_by_host(preferred_count.min(capacity));
         Some(Workload::new(cost, provers, host_counts, &roster.regions, uplinks))
     };
-    percents.range(1..).map_while(make_workload).collect()
+    let add_variant = |workload: Workload| {
+        let variant = (workload.omit_hosts(0))
+            .filter(|variant| votes.is_remainder_dispensable(&variant.host_counts));
+        [workload].into_iter().chain(variant)
+    };
+    percents.range(1..).map_while(make_workload).flat_map(add_variant).collect()
 }

@@ -14,12 +14,36 @@ use crate::{
     plan::{Output, PlannedInput, Position, Route, Source},
 };
 
+/// A preferred merger takes a merge if that starts at most this much later than on a child's prover.
+const MAX_PREFERENCE_DELAY_MS: f64 = 100.0;
+
+/// Small merges beside the large ones of a top level. They end sooner, so every node verifies their
+/// proofs while the large ones still run.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct EarlyMerges {
+    pub min_fan_in: usize,
+    /// The fan-in of the large merges.
+    pub end_fan_in: usize,
+    /// The number of merges of each fan-in in `min_fan_in..end_fan_in`.
+    pub count_per_fan_in: usize,
+}
+
+impl EarlyMerges {
+    /// The fan-in of each merge, in ascending order.
+    pub fn iter_fan_ins(self) -> impl Iterator<Item = usize> {
+        (self.min_fan_in..self.end_fan_in)
+            .flat_map(move |fan_in| std::iter::repeat_n(fan_in, self.count_per_fan_in))
+    }
+}
+
 /// One level of merges.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Level {
+    /// The number of merges besides `early_merges`.
     pub merge_count: usize,
     /// The number of proofs of the level below, the latest ones, that stay in reserve.
     pub reserve_count: usize,
+    pub early_merges: EarlyMerges,
 }
 
 pub(super) struct TreeBuilder<'a> {
@@ -30,6 +54,8 @@ pub(super) struct TreeBuilder<'a> {
     tops: Vec<usize>,
     /// For each node, the end of its last job. It is negative before the votes are released.
     idle_times_ms: Vec<f64>,
+    /// The workload's preferred mergers that have no merge yet.
+    preferred_mergers: Vec<NodeIndex>,
 }
 
 impl<'a> TreeBuilder<'a> {
@@ -43,8 +69,14 @@ impl<'a> TreeBuilder<'a> {
         idle_times_ms: Vec<f64>,
         allows_early_leaves: bool,
     ) -> Self {
-        let mut tree =
-            Self { latency, workload, positions: Vec::new(), tops: Vec::new(), idle_times_ms };
+        let mut tree = Self {
+            latency,
+            workload,
+            positions: Vec::new(),
+            tops: Vec::new(),
+            idle_times_ms,
+            preferred_mergers: workload.preferred_mergers.clone(),
+        };
         for leaf in leaves {
             tree.place_leaf(votes, leaf, allows_early_leaves);
         }
@@ -83,10 +115,12 @@ impl<'a> TreeBuilder<'a> {
             });
         }
         let (first_index, mut remaining) = (self.positions.len(), &mut tops[..]);
+        for fan_in in level.early_merges.iter_fan_ins() {
+            self.place_merge(remaining.split_off_mut(..fan_in)?)?;
+        }
         for remaining_count in (1..=level.merge_count).rev() {
-            let children = remaining.split_off_mut(..remaining.len().div_ceil(remaining_count))?;
-            children.sort_by_key(|index| self.positions[*index].end_ms as u64);
-            self.place_merge(children)?;
+            let fan_in = remaining.len().div_ceil(remaining_count);
+            self.place_merge(remaining.split_off_mut(..fan_in)?)?;
         }
         self.set_top_level(first_index);
         Some(())
@@ -137,10 +171,21 @@ impl<'a> TreeBuilder<'a> {
         });
     }
 
-    /// Places a merge on the prover of the child with which it can start first: usually the last
-    /// one, whose proof then needs no hop and no verification. A tie spares the root prover. The
-    /// prover of another child, which has no further job in the round, is the backup.
-    fn place_merge(&mut self, child_indexes: &[usize]) -> Option<()> {
+    /// Removes the next preferred merger of the region of `node`.
+    fn take_preferred_merger(&mut self, node: NodeIndex) -> Option<NodeIndex> {
+        let regions = self.latency.regions();
+        let index = (self.preferred_mergers.iter())
+            .rposition(|merger| regions.get_region(*merger) == regions.get_region(node))?;
+        Some(self.preferred_mergers.remove(index))
+    }
+
+    /// Places a merge on a preferred merger, or on the prover of the child with which it can start
+    /// first: usually the last one, whose proof then needs no hop and no verification. A tie spares
+    /// the root prover. The prover of another child is the backup.
+    fn place_merge(&mut self, child_indexes: &mut [usize]) -> Option<()> {
+        child_indexes.sort_by_key(|index| self.positions[*index].end_ms as u64);
+        let preferred_node =
+            self.take_preferred_merger(self.positions[*child_indexes.last()?].node);
         let children = child_indexes.iter().map(|index| &self.positions[*index]);
         let shape = (children.clone().map(|child| make_parent_shape(child.shape)))
             .reduce(combine_shapes)
@@ -155,14 +200,16 @@ impl<'a> TreeBuilder<'a> {
                 child.end_ms + tree.predict_delivery_ms(child.node, node, PROOF_BYTES, reception_ms)
             })
         };
-        let (node, start_ms) = (nodes.clone())
-            .map(|node| {
-                (node, iter_arrivals(node).fold(self.idle_times_ms[node.to_usize()], f64::max))
-            })
-            .min_by_key(|(node, start_ms)| {
-                (*start_ms as u64, self.workload.provers.first() == Some(node))
-            })?;
-        let inputs = std::iter::zip(child_indexes, iter_arrivals(node))
+        let predict_start = |node: NodeIndex| {
+            (node, iter_arrivals(node).fold(self.idle_times_ms[node.to_usize()], f64::max))
+        };
+        let earliest = nodes.clone().map(predict_start).min_by_key(|(node, start_ms)| {
+            (*start_ms as u64, self.workload.provers.first() == Some(node))
+        })?;
+        let (node, start_ms) = (preferred_node.map(predict_start))
+            .filter(|(_, start_ms)| *start_ms <= earliest.1 + MAX_PREFERENCE_DELAY_MS)
+            .unwrap_or(earliest);
+        let inputs = std::iter::zip(&*child_indexes, iter_arrivals(node))
             .map(|(index, arrival_ms)| PlannedInput { source: Source::Child(*index), arrival_ms });
         let merge = Position {
             node,

@@ -100,6 +100,10 @@ impl<'a> LiveVotes<'a> {
         self.live_count
     }
 
+    pub fn count_host_votes(&self, host: NodeIndex) -> usize {
+        self.membership.get_validators(host).len()
+    }
+
     /// Whether `stake` is a quorum, or all live stake if that is less.
     pub fn is_sufficient(&self, stake: Stake) -> bool {
         self.membership.is_quorum(stake) || stake == self.live_stake
@@ -108,6 +112,13 @@ impl<'a> LiveVotes<'a> {
     /// Whether a round keeps half of its margin, the live stake beyond a quorum, without `stake`.
     pub fn is_dispensable(&self, stake: Stake) -> bool {
         self.membership.is_quorum(self.live_stake - stake.0.saturating_mul(2))
+    }
+
+    /// Whether the votes beyond the first `host_counts` of each host are dispensable.
+    pub fn is_remainder_dispensable(&self, host_counts: &[usize]) -> bool {
+        let hosts = self.membership.iter_nodes().zip(host_counts);
+        let stake: Stake = hosts.map(|(host, count)| self.sum_stake(host, 0..*count)).sum();
+        self.is_dispensable(self.live_stake - stake.0)
     }
 
     /// The length of the shortest prefix that is sufficient.

@@ -3,7 +3,9 @@
 
 use std::collections::VecDeque;
 
-use slotfin_types::{Bitfield, PartialCertificate, PreparedPartial, UnixMs, Verified, Vote};
+use slotfin_types::{
+    Bitfield, JobShape, PartialCertificate, PreparedPartial, UnixMs, Verified, Vote,
+};
 
 use super::{Schedule, submission::rank_own_validators};
 use crate::{
@@ -64,8 +66,8 @@ impl EarlyLeaves {
         }
     }
 
-    pub fn has_pending_leaf(&self) -> bool {
-        !self.pending.is_empty()
+    pub fn get_pending_leaf(&self) -> Option<JobShape> {
+        self.pending.front().map(|signers| make_leaf_shape(signers.len()))
     }
 
     /// Starts the next leaf if the prover is idle and the job ends by `deadline`.

@@ -24,7 +24,7 @@ mod tally;
 use std::{collections::BTreeSet, sync::Arc};
 
 use slotfin_types::{
-    NodeIndex, PartialCertificate, PreparedPartial, Round, UnixMs, Verified, hash_parts,
+    JobShape, NodeIndex, PartialCertificate, PreparedPartial, Round, UnixMs, Verified, hash_parts,
 };
 
 use self::{
@@ -46,6 +46,7 @@ use crate::{
     Plan, Planner, TaskResult,
     context::Context,
     duties::DutyRecord,
+    job::JobCost,
     message::Message,
     plan::{Output, Position},
     prover_scheduler::ProverScheduler,
@@ -209,8 +210,28 @@ impl RoundState {
         self.handle_proof(context, TaskResult { task_id, partial });
     }
 
-    pub fn has_pending_early_leaf(&self) -> bool {
-        self.early_leaves.has_pending_leaf() && !self.schedule.is_certified()
+    /// The shape of the next early leaf that this node should prove.
+    pub fn get_pending_early_leaf(&self) -> Option<JobShape> {
+        self.early_leaves.get_pending_leaf().filter(|_| !self.schedule.is_certified())
+    }
+
+    /// Whether the plan leaves this node idle for a job of `shape` before its next job, and that
+    /// job's parent would still wait for it.
+    pub fn has_idle_time_for(&self, context: &Context, shape: JobShape) -> bool {
+        let plan = self.schedule.plan();
+        let duration_ms = JobCost::from_spec(&context.spec).estimate_ms(shape);
+        let elapsed_ms =
+            self.schedule.vote_time().map_or(0, |time| context.now.saturating_sub(time));
+        let mut idle_time_ms = elapsed_ms.saturating_sub(plan.get_input_timeout_ms()) as f64;
+        let positions = plan.positions.iter().enumerate();
+        for (index, position) in positions.filter(|(_, position)| position.node == context.node) {
+            if !self.positions.has_left_collection(plan, index) {
+                return self.schedule.is_certified()
+                    || idle_time_ms + duration_ms <= position.start_ms;
+            }
+            idle_time_ms = idle_time_ms.max(position.end_ms);
+        }
+        true
     }
 
     pub fn start_early_job(

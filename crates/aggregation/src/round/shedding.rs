@@ -21,16 +21,17 @@ pub(super) fn has_raw_fallback(context: &Context) -> bool {
     can_carry_raw_votes(&context.spec, &context.uplinks)
 }
 
-/// Whether this is a confirm round that is too large for raw votes, and starts too late for its
-/// tree. The next vote round then finalizes the block.
+/// Whether this is a confirm round that would delay the next slot, whose vote round then finalizes
+/// the block. Lateness alone sheds it only on limited links, which the next leaves need.
 pub(super) fn is_round_shed(context: &Context, schedule: &Schedule) -> bool {
-    let plan = schedule.plan();
+    let (plan, is_limited) = (schedule.plan(), context.uplinks.are_limited());
+    let is_late = context.now + plan.get_last_job_end_ms() as u64
+        > schedule.get_slot_end(context) + plan.get_signing_delay_ms();
     schedule.round().is_confirm()
-        && (!has_raw_fallback(context) || plan.is_shed && context.uplinks.are_limited())
-        && (plan.is_shed
-            || !plan.positions.is_empty()
-                && context.now + plan.get_last_job_end_ms() as u64
-                    > schedule.get_job_deadline(context, false))
+        && match has_raw_fallback(context) {
+            true => is_limited && plan.is_shed,
+            false => plan.is_shed || is_limited && is_late,
+        }
 }
 
 /// Whether `partial` consists of raw confirm votes whose slot has ended.

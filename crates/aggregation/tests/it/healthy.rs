@@ -27,8 +27,8 @@ fn nodes_verify_no_more_partials_than_a_quorum_needs() {
     let mut cluster = Cluster::new(make_even_spec(4_096, 16), &AggregationConfig::default());
     cluster.run_until(2, 0);
     for node in &cluster.nodes {
-        // Two children, 4 of the 5 top partials, 11 of the 16 confirm leaves, and the root.
-        assert!(node.aggregator.get_report().counters.verification_count <= 18);
+        // One child, 6 of the 7 top partials, 11 of the 16 confirm leaves, and the root.
+        assert!(node.aggregator.get_report().counters.verification_count <= 19);
     }
 }
 

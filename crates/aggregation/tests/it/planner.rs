@@ -83,12 +83,12 @@ fn measurement_noise_does_not_change_the_plan() {
 }
 
 #[test]
-fn large_networks_justify_on_merged_proofs_within_three_intervals() {
+fn large_networks_justify_on_one_level_of_merges_within_half_a_slot() {
     for (validator_count, node_count) in [(4_096, 4_096), (16_384, 64), (65_536, 256)] {
         let spec = make_even_spec(validator_count, node_count);
         let vote = Planner::new(spec, Default::default()).get_plans(&Roster::default()).vote;
-        assert!(vote.get_certificate_depth() >= Some(1) && vote.get_partial_count() <= 16);
-        assert!(vote.to_report().predicted_certificate_ms <= 2_400);
+        assert!(vote.get_certificate_depth() == Some(1) && vote.get_partial_count() <= 56);
+        assert!(vote.to_report().predicted_certificate_ms <= 2_000);
     }
 }
 
@@ -122,11 +122,47 @@ fn first_merges_stay_inside_a_region() {
 
 #[test]
 fn a_confirm_round_is_shed_only_if_it_would_delay_the_next_slot() {
-    for (validator_count, node_count, is_shed) in [(65_536, 256, false), (262_144, 1_000, true)] {
-        let roster = Roster { hop_ms: 60, verifier_core_count: 4, ..Roster::default() };
+    for (validator_count, node_count, verifier_core_count, is_shed) in
+        [(65_536, 256, 4, false), (262_144, 1_000, 4, false), (262_144, 1_000, 2, true)]
+    {
+        let roster = Roster { hop_ms: 60, verifier_core_count, ..Roster::default() };
         let spec = make_even_spec(validator_count, node_count);
         let plans = Planner::new(spec, Default::default()).get_plans(&roster);
         assert_eq!(plans.confirm.is_shed(), is_shed);
         assert!(plans.vote.to_report().predicted_certificate_ms <= 3_200);
     }
+}
+
+fn plan_vote_round(validator_count: usize, job_time_percents: Vec<u16>) -> PlanReport {
+    let spec = make_even_spec(validator_count, job_time_percents.len());
+    let roster = Roster { job_time_percents, verifier_core_count: 4, ..Roster::default() };
+    Planner::new(spec, Default::default()).get_plans(&roster).vote.to_report()
+}
+
+#[test]
+fn slow_provers_with_dispensable_stake_delay_no_certificate() {
+    let [healthy_ms, degraded_ms] = [0, 8].map(|slow_count| {
+        let percents = (0..256).map(|index| if index < slow_count { 200 } else { 100 });
+        plan_vote_round(65_536, percents.collect()).predicted_certificate_ms
+    });
+    assert_eq!(degraded_ms, healthy_ms);
+}
+
+#[test]
+fn a_large_top_level_has_small_merges_that_end_first() {
+    let positions = plan_vote_round(65_536, vec![100; 256]).positions;
+    let tops = positions.iter().filter(|position| position.is_top);
+    let end_times_ms: BTreeMap<_, _> = tops.map(|top| (top.shape.children, top.end_ms)).collect();
+    assert!(end_times_ms.keys().eq(&[2, 3, 4]) && end_times_ms.values().is_sorted());
+}
+
+#[test]
+fn sixteen_nodes_merge_pairs_and_leave_a_quorum_time_for_confirm_leaves() {
+    let positions = plan_vote_round(4_096, vec![100; 16]).positions;
+    let mut job_counts = [0; 16];
+    for position in positions.iter().filter(|position| position.shape.depth <= 1) {
+        assert!(position.shape.children <= 2);
+        job_counts[position.node.to_usize()] += 1;
+    }
+    assert_eq!(job_counts.iter().filter(|count| **count == 1).count(), 11);
 }

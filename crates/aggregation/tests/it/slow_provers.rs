@@ -92,14 +92,19 @@ fn a_pause_neither_counts_as_a_slowdown_nor_leaves_old_work() {
 }
 
 #[test]
-fn a_large_confirm_round_that_cannot_end_in_the_slot_costs_nothing() {
-    let spec = make_even_spec(16_384, 64);
-    for (offset_ms, is_shed) in [(2_000, false), (3_700, true)] {
-        let mut aggregator = Aggregator::new(spec.clone(), NodeIndex(0), Default::default());
-        let votes = sign_votes(&spec, 0, make_vote(Slot(1).to_confirm_round(), 0));
-        aggregator.handle_input(4_000 + offset_ms, AggregatorInput::OwnVotes(votes));
-        assert_eq!(aggregator.poll_output().is_none(), is_shed);
-    }
+fn a_late_confirm_round_costs_only_its_lateness() {
+    let finality_times_ms = [0, 400, 800, 1_200, 1_600].map(|delay_ms| {
+        let config = AggregationConfig { confirm_piece_limit: 16, ..Default::default() };
+        let mut cluster = Cluster::new(make_even_spec(16_384, 64), &config);
+        cluster.nodes.iter_mut().for_each(|node| node.faults.vote_delay_ms = 600 + delay_ms);
+        cluster.run_until(2, 1_500);
+        cluster.get_worst_quorum(Slot(1).to_confirm_round()).time_ms
+    });
+    assert!(finality_times_ms[4] > 4_400, "{finality_times_ms:?}");
+    assert!(
+        finality_times_ms.is_sorted_by(|left, right| *right <= left + 420),
+        "{finality_times_ms:?}"
+    );
 }
 
 #[test]

@@ -252,9 +252,9 @@ impl FailureDetector {
 
     /// Expires unanswered probes, and returns whether the set of reachable peers changed.
     pub fn update_reachability(&mut self, context: &Context) -> bool {
-        let mut has_timeout = false;
+        let (mut has_timeout, node_count) = (false, context.membership().node_count());
         for peer in self.peers.iter_mut().filter(|peer| peer.is_reachable) {
-            let timeout_ms = context.timing().probe_timeout_ms(peer.round_trip_ms);
+            let timeout_ms = context.timing().probe_timeout_ms(peer.round_trip_ms, node_count);
             peer.is_reachable = (peer.unanswered_since)
                 .is_none_or(|since| context.now().abs_diff(since) <= timeout_ms);
             has_timeout |= !peer.is_reachable;
@@ -352,7 +352,9 @@ mod sweep_tests {
         for peer in &mut detector.peers[1..] {
             (peer.is_reachable, peer.probed_at) = (true, Some(0));
         }
-        for now in (0..=1_200).step_by(100) {
+        // The watched peer times out first, and the others one timeout later.
+        let timeout_ms = context.timing().probe_timeout_ms(0, 1_000) + Timing::PEER_SCAN_PERIOD_MS;
+        for now in (0..=Timing::FAST_PROBE_PERIOD_MS + 2 * timeout_ms).step_by(100) {
             context.set_time(now);
             detector.update_reachability(&context);
             detector.send_due_probes(&mut context, &[1].into_iter().collect());

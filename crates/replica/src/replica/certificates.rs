@@ -137,8 +137,12 @@ impl Replica {
     }
 
     fn handle_new_lock(&mut self) {
-        self.witness.raise_lock(self.context.membership(), self.locks.lock().checkpoint.round);
-        self.last_challenge = None;
+        let lock_round = self.locks.lock().checkpoint.round;
+        // An early challenge for this lock stays open.
+        if lock_round != self.witness.expected_round() {
+            self.challenge_timer = None;
+        }
+        self.witness.raise_lock(self.context.membership(), lock_round);
         self.is_head_stale = true;
         self.context.request_scan();
     }

@@ -35,7 +35,7 @@ impl Replica {
         self.locks.enter_epoch(&self.context);
         self.witness = Witness::new(&spec.membership, self.context.node());
         self.witness.raise_lock(&spec.membership, self.locks.lock().checkpoint.round);
-        self.last_challenge = None;
+        self.challenge_timer = None;
         self.announced_status = Default::default();
         self.proposals = ProposalStore::default();
         self.duties.clear();

@@ -65,8 +65,7 @@ pub struct Replica {
     /// The last vote that the signer was asked to prepare.
     prepared_vote: Option<slotfin_types::Vote>,
     witness: Witness,
-    /// When the last challenge for the current lock was sent, and its timeout.
-    last_challenge: Option<(UnixMs, u64)>,
+    challenge_timer: Option<probes::ChallengeTimer>,
 
     proposals: ProposalStore,
     reputation: Reputation,
@@ -115,7 +114,7 @@ impl Replica {
             guard: SigningGuard::new(watermarks),
             prepared_vote: None,
             witness,
-            last_challenge: None,
+            challenge_timer: None,
             proposals: ProposalStore::default(),
             reputation: Reputation::default(),
             pre_votes: PreVoteExchange::default(),
@@ -216,7 +215,7 @@ impl Replica {
 
     /// Stops signing until a quorum has answered a fresh probe (R9).
     fn handle_clock_discontinuity(&mut self) {
-        self.last_challenge = None;
+        self.challenge_timer = None;
         self.detector.discard_samples();
         self.certificate_sync.discard_timers();
         self.certificate_server.discard_timers();

@@ -1,10 +1,21 @@
 //! Routes statuses, probes and their answers to the failure detector, R6 and R7.
 
 use slotfin_aggregation::AggregatorInput;
-use slotfin_types::{ChainCommand, NodeIndex, Slot};
+use slotfin_types::{ChainCommand, NodeIndex, Slot, Timing, UnixMs};
 
 use super::Replica;
 use crate::message::{Answer, ControlMessage, Probe, Status};
+
+/// The number of peers, next in index order, that a node tells of a new finalized round.
+const FINALITY_RECIPIENT_COUNT: usize = 24;
+
+/// When the next challenge of R6 for the expected lock is due.
+#[derive(Clone, Copy)]
+pub(super) struct ChallengeTimer {
+    due_time: UnixMs,
+    /// The timeout of the last challenge; `None` before the first.
+    timeout_ms: Option<u64>,
+}
 
 impl Replica {
     fn build_status(&self) -> Status {
@@ -20,15 +31,28 @@ impl Replica {
         }
     }
 
-    /// Sends the status to every peer if it changed.
+    /// Sends the status to every peer if it changed. A new finalized round alone goes to a few, which
+    /// is enough for a node that missed the proof to pull it.
     pub(super) fn announce_status(&mut self) {
         let status = self.build_status();
         // A new rate travels with the next status or answer.
         self.announced_status.upload_mbit_s = status.upload_mbit_s;
-        if status != self.announced_status {
-            self.announced_status = status;
-            self.context.send_control(self.detector.list_peers(), &ControlMessage::Status(status));
+        let mut previous = std::mem::replace(&mut self.announced_status, status);
+        if status == previous {
+            return;
         }
+        let mut recipients = self.detector.list_peers();
+        previous.progress.finalized_round = status.progress.finalized_round;
+        if status == previous {
+            // Observers get no partials, so they are always told.
+            let (node, node_count) = (self.context.node(), self.context.membership().node_count());
+            recipients.retain(|peer| {
+                let distance =
+                    (peer.to_usize() + node_count - node.to_usize() % node_count) % node_count;
+                distance <= FINALITY_RECIPIENT_COUNT || peer.to_usize() >= node_count
+            });
+        }
+        self.context.send_control(recipients, &ControlMessage::Status(status));
     }
 
     pub(super) fn handle_status(&mut self, peer: NodeIndex, status: Status) {
@@ -63,17 +87,21 @@ impl Replica {
     /// Asks the peers that reported the lock a second time (R6).
     pub(super) fn challenge_reporters(&mut self) {
         let context = &mut self.context;
-        if !self.witness.needs_challenge(context.membership())
-            || (self.last_challenge)
-                .is_some_and(|(sent_at, timeout_ms)| !context.poll_timer(sent_at + timeout_ms))
-        {
+        if !self.witness.needs_challenge(context.membership()) {
+            self.challenge_timer = None;
             return;
         }
-        let previous_timeout_ms = self.last_challenge.map(|(_, timeout_ms)| timeout_ms);
+        let (now, node_count) = (context.now(), context.membership().node_count());
+        let due_time = now + Timing::challenge_delay_ms(node_count);
+        let timer =
+            self.challenge_timer.get_or_insert(ChallengeTimer { due_time, timeout_ms: None });
+        if !context.poll_timer(timer.due_time) {
+            return;
+        }
         let timeout_ms =
-            context.timing().challenge_timeout_ms(self.detector.hop_ms(), previous_timeout_ms);
-        self.last_challenge = Some((context.now(), timeout_ms));
-        context.wake_at(context.now() + timeout_ms);
+            Timing::challenge_timeout_ms(self.detector.hop_ms(), node_count, timer.timeout_ms);
+        *timer = ChallengeTimer { due_time: now + timeout_ms, timeout_ms: Some(timeout_ms) };
+        context.wake_at(timer.due_time);
         let reporters =
             self.witness.open_challenge(context.membership(), self.detector.next_nonce());
         let recipients = reporters.iter().map(|index| NodeIndex(index as u32)).collect();

@@ -22,17 +22,18 @@ const WATCHED_PROPOSER_COUNT: usize = 6;
 const STALLED_LOCK_AGE_SLOTS: u64 = 3;
 
 impl Replica {
-    /// The first proposers of the current and the next slot, unless this node has voted in it.
+    /// The first proposers of the current and the next slot, if this node has a turn there and has not
+    /// voted. Only a backup acts on a proposer's death, and probes of all nodes would delay a live one.
     pub(super) fn list_awaited_proposers(&self) -> Bitfield {
         let mut proposers = Bitfield::default();
         for slot in [self.context.slot(), self.context.slot() + 1] {
-            if let Some(view) =
-                self.get_slot_view(slot).filter(|_| !self.get_duties(slot).has_voted)
-            {
-                for (rank, _) in
-                    view.iter_turns(&self.context.timing()).take(WATCHED_PROPOSER_COUNT)
-                {
-                    proposers.insert(view.proposals.ranking()[rank].to_usize());
+            let Some(view) = self.get_slot_view(slot) else { continue };
+            let nodes: Vec<_> = (view.iter_turns(&self.context.timing()))
+                .map(|(rank, _)| view.proposals.ranking()[rank])
+                .collect();
+            if nodes.contains(&self.context.node()) && !self.get_duties(slot).has_voted {
+                for node in nodes.iter().take(WATCHED_PROPOSER_COUNT) {
+                    proposers.insert(node.to_usize());
                 }
             }
         }

@@ -49,9 +49,11 @@ impl Replica {
         self.pre_votes.schedule_wakeup(&mut self.context, hop_ms);
         if has_pre_voted && let Some(root) = self.pre_votes.get_own_root(&self.context) {
             self.pre_votes.send_own_list(&mut self.context, self.detector.list_peers());
-            self.adopt_roster(root);
-            let target = Checkpoint { round: self.context.get_vote_round(slot), root };
-            self.prepare_vote(Vote { source: self.locks.lock().checkpoint, target });
+            self.prepare_vote_round(root);
+        } else if self.prepared_vote.is_none_or(|vote| vote.get_slot() < slot)
+            && let Some(root) = self.find_first_turn_root()
+        {
+            self.prepare_vote_round(root);
         }
 
         let timing = self.context.timing();
@@ -71,6 +73,20 @@ impl Replica {
             reachable_peers,
             get_import_ms,
         );
+    }
+
+    /// The block of the slot's first proposer, which may still be under validation.
+    fn find_first_turn_root(&self) -> Option<Hash> {
+        let view = self.get_slot_view(self.context.slot()).filter(|view| !view.follows_split)?;
+        let (rank, _) = view.iter_turns(&self.context.timing()).next()?;
+        Some(view.proposals.candidates().get(&rank)?.root)
+    }
+
+    /// Starts the sealed leaf of a vote for `root`. Only its release needs a valid block (R5).
+    fn prepare_vote_round(&mut self, root: Hash) {
+        self.adopt_roster(root);
+        let target = Checkpoint { round: self.context.get_vote_round(self.context.slot()), root };
+        self.prepare_vote(Vote { source: self.locks.lock().checkpoint, target });
     }
 
     /// Has the aggregator plan the slot with the roster of the proposal of `root`.

@@ -45,7 +45,8 @@ fn list_live_nodes(
 fn a_silent_peer_is_unreachable_after_the_probe_timeout() {
     let (mut context, mut detector) = create_connected_detector();
     assert_eq!(detector.hop_ms(), 20);
-    let timeout_at = context.now() + context.timing().probe_timeout_ms(40);
+    let timeout_at =
+        context.now() + context.timing().probe_timeout_ms(40, context.membership().node_count());
     exchange_probes(&mut context, &mut detector, &[(1, 0), (2, 0)]);
     for (now, is_reachable) in [(timeout_at, true), (timeout_at + 1, false)] {
         context.set_time(now);

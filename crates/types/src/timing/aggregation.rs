@@ -10,6 +10,12 @@ impl Timing {
         self.interval_ms().max(Self::DEFAULT.interval_ms()) - 5
     }
 
+    /// How long after the slot's end a confirm job may end. It allows one level of jobs over votes
+    /// that were released at the end of the slot, so a late confirm round costs only its lateness.
+    pub fn max_confirm_job_overrun_ms(self) -> u64 {
+        self.max_job_ms() + 105
+    }
+
     /// The assumed time from the slot's start to signed votes, and from a certificate to signed
     /// confirm votes: message exchanges, an fsync and the signatures.
     pub const fn signing_delay_ms(hop_ms: u64) -> u64 {
