@@ -43,7 +43,8 @@ that is resumed with emptied directories halts, like a real network.
 
 The old recovery model passed `false` for the exception, so it never saw it. The handover model now has a
 second configuration: one founder adds four nodes, and may lose its disk at any time, with the flag set.
-With the exception (`StartFromEmptyDisks`) it forks within two slots. Without it, no state has a fork.
+With the exception (`StartFromEmptyDisks`) it forks within two slots. Without it, none of the 347,772
+states of three slots has a fork.
 
 The black-box check of partitions excused any side that had a quorum in *some* epoch, which is exactly this
 fork. It now excuses only the sets in effect during the partition.

@@ -73,6 +73,11 @@ impl Signer {
         Some(PreparedPartial::new(votes.clone()))
     }
 
+    /// Whether a release of `vote` would reuse prepared signatures.
+    pub fn has_prepared(&self, vote: &Vote) -> bool {
+        self.prepared_votes.as_ref().is_some_and(|votes| votes.vote == *vote)
+    }
+
     /// Whether this process has fsynced `watermarks`, or higher ones.
     pub fn has_saved(&self, watermarks: Watermarks) -> bool {
         let saved = self.watermark_file.get_watermarks();

@@ -11,7 +11,7 @@ use slotfin_testkit::{
 };
 use slotfin_types::{AccountKey, ChainSpec, Genesis, Packet, Topic, UnixMs, hash_parts};
 
-use crate::Options;
+use crate::{Options, background_traffic::BackgroundTraffic};
 
 /// The start of virtual time.
 pub(crate) const GENESIS_TIME_MS: UnixMs = 1_800_000_000_000;
@@ -28,6 +28,7 @@ pub(crate) struct Context {
 
     /// The number of scenario payments that one simulated payment stands for.
     pub payment_scale: u32,
+    pub background_traffic: BackgroundTraffic,
     /// In ascending order.
     pub wallets: Vec<AccountKey>,
     /// The contents of the genesis accounts file.
@@ -38,7 +39,7 @@ impl Context {
     pub fn new(scenario: &Scenario, options: &Options) -> anyhow::Result<Self> {
         scenario.validate()?;
         let payment_scale = options.get_payment_scale(scenario);
-        let mut scenario = scenario.clone();
+        let (full_scenario, mut scenario) = (scenario, scenario.clone());
         scenario.network.wallets = scenario.network.wallets.min(MAX_WALLETS);
         scenario.load_steps.iter_mut().for_each(|step| step.tps = step.tps.div_ceil(payment_scale));
         let Fleet { validators, .. } = Fleet::new(&scenario.network, scenario.seed);
@@ -66,6 +67,11 @@ impl Context {
             ..genesis
         })?;
         Ok(Self {
+            background_traffic: BackgroundTraffic::new(
+                full_scenario,
+                spec.clock.timing,
+                payment_scale,
+            ),
             scenario,
             options: options.clone(),
             spec: Arc::new(spec),

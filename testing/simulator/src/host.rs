@@ -135,6 +135,10 @@ impl Host {
         (self.disk, self.saved_height) = (disk, None);
     }
 
+    pub fn set_background_traffic(&mut self, pair_rate: f64) {
+        self.process.iter_mut().for_each(|process| process.set_background_traffic(pair_rate));
+    }
+
     /// Submits `payment`, and returns whether the node is ready. The host needs a step afterwards.
     pub fn submit_payment(&mut self, request: RequestId, payment: Payment) -> bool {
         let is_ready = self.get_ready_process().is_some();

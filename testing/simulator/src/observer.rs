@@ -32,7 +32,10 @@ impl Observer {
     /// Resets the counters of `cluster`, which is at time 0.
     pub fn new(clock: SlotClock, cluster: &mut Cluster) -> Self {
         cluster.network.sent_traffic.fill(Default::default());
-        cluster.hosts.iter_mut().for_each(|host| host.effects.busy_ms = 0.0);
+        cluster
+            .hosts
+            .iter_mut()
+            .for_each(|host| (host.effects.busy_ms, host.effects.cpu_ms) = (0.0, 0.0));
         Self {
             clock,
             statuses: Vec::new(),

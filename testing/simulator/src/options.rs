@@ -14,8 +14,8 @@ pub struct Options {
     /// The number of scenario payments that one simulated payment stands for. `None` selects the
     /// smallest scale at which all nodes together process at most 4,000 payments a second.
     pub payment_scale: Option<std::num::NonZeroU32>,
-    /// The cores with which a node signs and verifies, besides its prover lane.
-    pub verifier_cores: std::num::NonZeroUsize,
+    /// The cores that the threads of a node share.
+    pub core_count: std::num::NonZeroUsize,
     /// Wraps every node, except while a fault makes it Byzantine.
     pub interceptor_factory: Option<InterceptorFactory>,
 }
@@ -26,7 +26,7 @@ impl Default for Options {
             protocol: ProtocolConfig::default(),
             payment_scale: None,
             interceptor_factory: None,
-            verifier_cores: const { std::num::NonZeroUsize::new(4).unwrap() },
+            core_count: const { std::num::NonZeroUsize::new(4).unwrap() },
         }
     }
 }

@@ -118,6 +118,9 @@ impl Simulation<'_> {
             self.observer.sample_nodes(&mut self.cluster)?;
             self.changes.run_step(&mut self.cluster)?;
             self.clients.send_random_queries(&self.cluster.hosts);
+            let pair_rate =
+                self.context.background_traffic.get_pair_rate(self.cluster.now - self.start_ms);
+            self.cluster.hosts.iter_mut().for_each(|host| host.set_background_traffic(pair_rate));
         }
         Ok(())
     }
@@ -140,12 +143,12 @@ impl Simulation<'_> {
     }
 
     fn compute_usage(&self) -> NodeUsage {
-        let busy_ms: u64 = self.observer.slot_usage.iter().map(|usage| usage.busy_ms).sum();
+        let cpu_ms: f64 = self.cluster.hosts.iter().map(|host| host.effects.cpu_ms).sum();
         let node_ms = (self.cluster.now - self.start_ms) * self.cluster.hosts.len() as u64;
         let uploads =
             self.cluster.network.sent_traffic.iter().map(TrafficCounters::get_peak_mbit_s);
         NodeUsage {
-            mean_cores: busy_ms as f64 / node_ms as f64,
+            mean_cores: cpu_ms / node_ms as f64,
             max_upload_mbit_s: uploads.fold(0.0, f64::max),
             ..NodeUsage::default()
         }

@@ -142,7 +142,7 @@ fn work_and_memory_stay_flat_over_1000_slots_without_a_quorum() {
 fn a_signer_that_needs_longer_than_a_slot_continues_at_the_current_slot() {
     let text = "name = 'slow-signer'\nseed = 1\nduration_s = 120\nload = [{ tps = 1 }]
                 network = { nodes = 1, validators = 12000, wallets = 100, profile = 'test' }";
-    let options = Options { verifier_cores: 1.try_into().unwrap(), ..Options::default() };
+    let options = Options { core_count: 1.try_into().unwrap(), ..Options::default() };
     let report = simulate_scenario(&Scenario::from_toml(text).unwrap(), &options).unwrap();
     assert_eq!(report.summary.payments.finalized, 120, "{report}");
 }

@@ -1,10 +1,12 @@
 //! One run of a node's process: executes the effects of `slotfin-core` in virtual time. Dropping it
 //! is a crash.
 
+mod costs;
 mod cpu;
 mod payments;
 mod relay;
 mod startup;
+mod threads;
 mod work;
 
 use std::{
@@ -15,16 +17,17 @@ use std::{
 use rand_chacha::ChaCha8Rng;
 use slotfin_adversary::Adversary;
 use slotfin_chain::{Chain, ChainInput, ChainView};
-use slotfin_core::{Effect, Interceptor, RelayFilter, ReplicaCore, Work, WorkerQueue, Workers};
+use slotfin_core::{Effect, Interceptor, RelayFilter, ReplicaCore, WorkerQueue, Workers};
 use slotfin_mempool::{Answer, PaymentPool};
 use slotfin_replica::ReplicaInput;
 use slotfin_testkit::{conditions::NodeConditions, history::AuditEntry};
 use slotfin_types::{NodeIndex, Outgoing, Packet, PeerSet, Topic, UnixMs};
 
-use crate::{context::Context, event_queue::EventQueue, network::TransportEvent};
-use cpu::WorkerPool;
+use crate::{context::Context, network::TransportEvent};
 use payments::PaymentPath;
 pub(crate) use payments::RequestId;
+use threads::Threads;
+use work::WorkQueue;
 
 /// The two clocks of a process.
 #[derive(Clone, Copy)]
@@ -43,6 +46,7 @@ pub(crate) struct Effects {
     pub audit_entries: Vec<AuditEntry>,
     pub answers: Vec<(RequestId, Answer)>,
     pub busy_ms: f64,
+    pub cpu_ms: f64,
 }
 
 pub(crate) struct Process {
@@ -70,10 +74,10 @@ pub(crate) struct Process {
     /// Whether the payment path had an input since it last ran.
     has_payment_input: bool,
     workers: Workers,
-    worker_pools: [WorkerPool; WorkerQueue::ALL.len()],
-    running_work: EventQueue<Work>,
-    /// The last vote whose preparation was queued. Its release signs nothing again.
-    prepared_vote: Option<slotfin_types::Vote>,
+    threads: Threads,
+    work_queues: [WorkQueue; WorkerQueue::ALL.len()],
+    /// The proving and verification time that has started in the current step.
+    busy_ms: f64,
     /// The uptime at which the replica, the chain and the pool need their next tick.
     tick_times_ms: [u64; 3],
 }
@@ -81,7 +85,7 @@ pub(crate) struct Process {
 impl Process {
     /// The uptime at which [`Process::run_step`] is due if no event arrives.
     pub fn get_next_wakeup(&self) -> u64 {
-        let work_end_ms = self.running_work.get_next_time().unwrap_or(u64::MAX);
+        let work_end_ms = self.threads.cpu.get_next_wakeup();
         self.tick_times_ms.into_iter().fold(work_end_ms, u64::min)
     }
 
@@ -95,6 +99,7 @@ impl Process {
     ) -> anyhow::Result<()> {
         let ProcessTime { clock_ms: now, uptime_ms } = time;
         self.time = time;
+        self.threads.cpu.advance_to(uptime_ms);
         if std::mem::replace(&mut self.conditions, conditions) != conditions {
             self.adversary.set_misbehavior(conditions.misbehavior);
         }
@@ -103,16 +108,8 @@ impl Process {
         if self.replica.get_upload_mbit_s() != mbit_s {
             self.replica.handle_input(now, ReplicaInput::UploadRate(mbit_s));
         }
-        for event in events {
-            self.handle_transport_event(event, effects);
-            self.drain_outputs(effects)?;
-        }
-        while let Some((_, finished)) = self.running_work.pop_due_events(uptime_ms) {
-            for work in finished {
-                self.finish_work(work)?;
-                self.drain_outputs(effects)?;
-            }
-        }
+        events.for_each(|event| self.queue_transport_event(event));
+        self.run_due_steps(effects)?;
         let [is_replica_due, is_chain_due, is_pool_due] =
             self.tick_times_ms.map(|tick_ms| tick_ms <= uptime_ms);
         if is_replica_due {
@@ -122,11 +119,18 @@ impl Process {
             self.pass_chain_input(ChainInput::Tick);
         }
         let mut pool_tick_ms = self.tick_times_ms[2];
-        if std::mem::take(&mut self.has_payment_input) || is_pool_due {
-            pool_tick_ms = self.run_payment_path(effects)?;
+        self.has_payment_input |= is_pool_due;
+        loop {
+            if std::mem::take(&mut self.has_payment_input) {
+                pool_tick_ms = self.run_payment_path(effects)?;
+            }
+            self.run_due_steps(effects)?;
+            if !self.has_payment_input {
+                break;
+            }
         }
-        self.drain_outputs(effects)?;
-        effects.busy_ms += self.take_busy_ms();
+        effects.busy_ms += std::mem::take(&mut self.busy_ms);
+        effects.cpu_ms += self.threads.cpu.take_busy_ms();
         effects.audit_entries.extend(self.audit_entries.try_iter());
         self.tick_times_ms = [
             self.replica.get_next_wakeup(now),
@@ -144,10 +148,10 @@ impl Process {
         }
     }
 
-    fn handle_transport_event(&mut self, event: TransportEvent, effects: &mut Effects) {
+    fn handle_transport_event(&mut self, event: TransportEvent) {
         let input = match event {
             TransportEvent::Packet(peer, packet) => {
-                return self.handle_packet(peer, &packet, effects);
+                return self.handle_packet(peer, &packet);
             }
             TransportEvent::Handover(_, handover) => {
                 return handover
@@ -161,11 +165,8 @@ impl Process {
         self.replica.handle_input(self.time.clock_ms, input);
     }
 
-    fn handle_packet(&mut self, peer: NodeIndex, packet: &Packet, effects: &mut Effects) {
+    fn handle_packet(&mut self, peer: NodeIndex, packet: &Packet) {
         let now = self.time.clock_ms;
-        if !self.receive_packet(peer, packet, effects) {
-            return;
-        }
         if self
             .get_interceptor()
             .is_some_and(|interceptor| !interceptor.admit_packet(now, peer, packet))
@@ -224,14 +225,15 @@ impl Process {
         match effect {
             Effect::Send(mut outgoing) => {
                 self.sign_packet(&mut outgoing.packet);
-                effects.packets.push(outgoing);
+                self.queue_transmission(outgoing);
             }
+            Effect::Replica(ReplicaInput::Chain(event)) => self.queue_chain_event(event),
             Effect::Replica(input) => self.replica.handle_input(self.time.clock_ms, input),
             Effect::SetPoolPeers(peers) => {
                 self.pool.set_reachable_peers(self.time.clock_ms, &peers)
             }
             Effect::Chain(input) => self.pass_chain_input(input),
-            Effect::Run(work) => self.start_work(work)?,
+            Effect::Run(work) => self.queue_work(work)?,
             Effect::SetPeers(peer_set) => effects.peer_set = Some(peer_set),
             Effect::Stop(error) => return Err(error),
         }

@@ -6,7 +6,7 @@ use slotfin_core::{Interceptor, compute_relay_digest};
 use slotfin_network::TrafficClass;
 use slotfin_types::{Hash, NodeIndex, Outgoing, Packet};
 
-use super::{Effects, Process};
+use super::Process;
 
 impl Process {
     /// Signs `packet` as its origin, if it has a relay tree.
@@ -20,12 +20,7 @@ impl Process {
 
     /// Applies the age limit (R13) and the relay filter, and forwards `packet` along its relay
     /// tree. Returns whether to deliver it.
-    pub(super) fn receive_packet(
-        &mut self,
-        peer: NodeIndex,
-        packet: &Packet,
-        effects: &mut Effects,
-    ) -> bool {
+    pub(super) fn receive_packet(&mut self, peer: NodeIndex, packet: &Packet) -> bool {
         let slot = self.context.spec.clock.get_slot(self.time.clock_ms);
         let Some(tree) = &packet.relay else { return !packet.is_stale(slot) };
         assert_eq!(tree.get_parent(self.node), Some(peer), "a packet left its relay tree");
@@ -40,7 +35,7 @@ impl Process {
         if is_admitted && self.get_interceptor().is_none_or(Interceptor::is_relaying) {
             let recipients = tree.get_children(self.node);
             if !recipients.is_empty() {
-                effects.packets.push(Outgoing { recipients, packet: packet.clone() });
+                self.queue_transmission(Outgoing { recipients, packet: packet.clone() });
             }
         }
         is_admitted

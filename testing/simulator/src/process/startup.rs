@@ -12,19 +12,16 @@ use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_adversary::Adversary;
 use slotfin_chain::{ChainSetup, OpenedChain, open_chain};
-use slotfin_core::{
-    AuditSink, EvidenceStore, ReplicaCore, Signer, WorkerQueue, Workers, format_audit_line,
-};
+use slotfin_core::{AuditSink, EvidenceStore, ReplicaCore, Signer, Workers, format_audit_line};
 use slotfin_ledger::FinalizedState;
 use slotfin_replica::{ReplicaSetup, SignRequest};
 use slotfin_storage::{DataDirectory, EpochStore, MemoryDisk};
 use slotfin_testkit::{conditions::NodeConditions, history::AuditEntry};
 use slotfin_types::{NodeIndex, ValidatorSets};
 
-use super::{PaymentPath, Process, ProcessTime, cpu::WorkerPool};
+use super::{PaymentPath, Process, ProcessTime, costs::SLOWDOWN_RANGE, threads::Threads};
 use crate::{
     context::Context,
-    event_queue::EventQueue,
     signatures::{self, ChecksumKeys},
 };
 
@@ -85,7 +82,7 @@ impl Process {
             config: context.options.protocol.clone(),
             node,
             boot_id: rng.random(),
-            core_count: context.options.verifier_cores.get(),
+            core_count: context.options.core_count.get(),
             watermarks: signer.get_watermarks(),
             restored,
         };
@@ -106,9 +103,12 @@ impl Process {
                 evidence: evidence_file.into(),
                 directory: directory.clone(),
             },
-            worker_pools: WorkerQueue::ALL.map(|queue| {
-                WorkerPool::new(queue.get_thread_count(context.options.verifier_cores.get()))
-            }),
+            threads: Threads::new(
+                context.options.core_count.get(),
+                rng.random_range(SLOWDOWN_RANGE),
+                time.uptime_ms,
+            ),
+            work_queues: Default::default(),
             adversary,
             interceptor,
             relay_filters: Default::default(),
@@ -127,8 +127,7 @@ impl Process {
             audit_entries,
             payments,
             has_payment_input: false,
-            prepared_vote: None,
-            running_work: EventQueue::default(),
+            busy_ms: 0.0,
             tick_times_ms: [0; 3],
         })
     }

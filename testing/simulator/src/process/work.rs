@@ -1,6 +1,8 @@
 //! The core's worker queues in virtual time. Each item occupies a modelled thread for its cost,
 //! and runs when that time ends.
 
+use std::collections::VecDeque;
+
 use rand::Rng as _;
 use slotfin_aggregation::Task;
 use slotfin_core::{Work, WorkerQueue};
@@ -10,7 +12,8 @@ use slotfin_types::JobShape;
 
 use super::{
     Process,
-    cpu::{PAIRING_CHECK_MS, SIGNATURE_MS, estimate_verification_ms},
+    costs::{PAIRING_CHECK_MS, SIGNATURE_MS, estimate_verification_ms},
+    threads::Step,
 };
 
 const FSYNC_MS: std::ops::Range<f64> = 1.0..5.0;
@@ -19,36 +22,41 @@ const SLOW_FSYNC_PROBABILITY: f64 = 0.01;
 /// A crash interrupts the queued disk work after at most this many operations.
 const MAX_OPERATIONS_BEFORE_CRASH: u64 = 12;
 
+#[derive(Default)]
+pub(super) struct WorkQueue {
+    waiting_items: VecDeque<Work>,
+    running_count: usize,
+}
+
 impl Process {
     pub(super) fn sample_fsync_ms(&mut self) -> f64 {
         let is_slow = self.rng.random_bool(SLOW_FSYNC_PROBABILITY);
         self.rng.random_range(if is_slow { SLOW_FSYNC_MS } else { FSYNC_MS })
     }
 
+    /// Divides this node's signatures among its cores. Returns the part of the signer's own thread.
+    fn start_signing(&mut self) -> f64 {
+        let spec = self.view.get_epochs().get_sets().get_latest();
+        let core_count = self.context.options.core_count.get();
+        let signature_count = spec.membership.get_validators(self.node).len().div_ceil(core_count);
+        let signing_ms = SIGNATURE_MS * signature_count as f64;
+        for _ in 1..core_count {
+            self.threads.cpu.push_work(self.threads.signing, signing_ms, None);
+        }
+        signing_ms
+    }
+
     fn sample_duration_ms(&mut self, work: &Work) -> f64 {
         let profile = self.context.spec.genesis.prover_profile;
         let estimate_job_ms =
             |shape| profile.estimate_job_ms(shape) * self.conditions.prover_slowdown;
-        let validator_count = self
-            .view
-            .get_epochs()
-            .get_sets()
-            .get_latest()
-            .membership
-            .get_validators(self.node)
-            .len();
-        let signing_ms = SIGNATURE_MS
-            * validator_count.div_ceil(self.context.options.verifier_cores.get()) as f64;
         match work {
-            Work::PrepareVotes(vote) => {
-                self.prepared_vote = Some(*vote);
-                signing_ms
-            }
+            Work::PrepareVotes(_) => self.start_signing(),
             Work::Sign(watermarks, SignRequest::Vote(vote)) => {
-                let has_prepared = self.prepared_vote == Some(*vote);
+                let has_prepared = self.workers.signer.lock().has_prepared(vote);
                 let has_saved = self.workers.signer.lock().has_saved(*watermarks);
                 let fsync_ms = if has_saved { 0.0 } else { self.sample_fsync_ms() };
-                if has_prepared { fsync_ms } else { fsync_ms.max(signing_ms) }
+                if has_prepared { fsync_ms } else { fsync_ms.max(self.start_signing()) }
             }
             Work::SaveWatermarks(_) | Work::Sign(_, SignRequest::Proposal(_)) => {
                 self.sample_fsync_ms()
@@ -81,38 +89,55 @@ impl Process {
         }
     }
 
-    pub(super) fn start_work(&mut self, work: Work) -> anyhow::Result<()> {
-        let (queue, duration_ms) = (work.get_queue(), self.sample_duration_ms(&work));
-        let pool = &mut self.worker_pools[queue as usize];
-        let start_ms = self.time.clock_ms + pool.get_wait_ms(self.time.uptime_ms);
-        let is_stale = work.is_stale(self.context.spec.clock.get_slot(start_ms));
-        if !is_stale && queue.admit_item(pool.item_count)? {
-            pool.item_count += 1;
-            self.running_work
-                .push_event(pool.schedule_work(self.time.uptime_ms, duration_ms), work);
+    pub(super) fn queue_work(&mut self, work: Work) -> anyhow::Result<()> {
+        let queue = work.get_queue();
+        let waiting_items = &mut self.work_queues[queue as usize].waiting_items;
+        if queue.admit_item(waiting_items.len())? {
+            waiting_items.push_back(work);
+            self.start_waiting_work(queue);
         }
         Ok(())
+    }
+
+    fn start_waiting_work(&mut self, queue: WorkerQueue) {
+        let thread_count = queue.get_thread_count(self.context.options.core_count.get());
+        while self.work_queues[queue as usize].running_count < thread_count
+            && let Some(work) = self.work_queues[queue as usize].waiting_items.pop_front()
+        {
+            if work.is_stale(self.context.spec.clock.get_slot(self.time.clock_ms)) {
+                continue;
+            }
+            let duration_ms = self.sample_duration_ms(&work);
+            if matches!(work, Work::Task(_) | Work::VerifyProposal(_)) {
+                self.busy_ms += duration_ms;
+            }
+            self.work_queues[queue as usize].running_count += 1;
+            let (group, step) =
+                (self.threads.workers[queue as usize], Step::FinishWork(work.into()));
+            self.threads.cpu.push_work(group, duration_ms, Some(step));
+        }
     }
 
     pub(super) fn finish_work(&mut self, work: Work) -> anyhow::Result<()> {
-        self.worker_pools[work.get_queue() as usize].item_count -= 1;
+        let queue = work.get_queue();
         if let Some(effect) = self.workers.run_work(work, self.conditions.prover_slowdown)? {
             self.execute_effect(effect);
         }
+        self.work_queues[queue as usize].running_count -= 1;
+        self.start_waiting_work(queue);
         Ok(())
-    }
-
-    /// The proving and verification time that was scheduled since the last call.
-    pub(super) fn take_busy_ms(&mut self) -> f64 {
-        let queues = [WorkerQueue::Prover, WorkerQueue::Verifier, WorkerQueue::Proposals];
-        queues.into_iter().map(|queue| self.worker_pools[queue as usize].take_busy_ms()).sum()
     }
 
     /// Ends the process by a power loss in the middle of its queued disk work.
     pub fn lose_power(mut self, disk: &MemoryDisk) {
         disk.fail_after(self.rng.random_range(0..=MAX_OPERATIONS_BEFORE_CRASH));
-        let batches = std::iter::from_fn(|| self.running_work.pop_due_events(u64::MAX));
-        for work in batches.flat_map(|(_, batch)| batch) {
+        let running_items = self.threads.cpu.drain_items().filter_map(|step| match step {
+            Step::FinishWork(work) => Some(*work),
+            _ => None,
+        });
+        let waiting_items =
+            self.work_queues.iter_mut().flat_map(|queue| queue.waiting_items.drain(..));
+        for work in running_items.chain(waiting_items) {
             drop(self.workers.run_work(work, self.conditions.prover_slowdown));
         }
         let seed = self.rng.random();

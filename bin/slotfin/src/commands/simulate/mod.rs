@@ -71,9 +71,9 @@ pub struct Args {
     /// Simulate one in this many payments [default: chosen from the load and the node count]
     #[arg(long)]
     payment_scale: Option<NonZeroU32>,
-    /// The cores with which each node signs and verifies, besides its prover lane
-    #[arg(long, default_value_t = Options::default().verifier_cores)]
-    verifier_cores: NonZeroUsize,
+    /// The cores of each node
+    #[arg(long = "cores", alias = "verifier-cores", value_name = "N", default_value_t = Options::default().core_count)]
+    core_count: NonZeroUsize,
 }
 
 fn parse_seed_range(text: &str) -> Result<Range<u64>, &'static str> {
@@ -86,10 +86,10 @@ fn parse_seed_range(text: &str) -> Result<Range<u64>, &'static str> {
 
 /// Exits with 1 if a promise was broken.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { nodes, validators, profile, duration_s, payment_scale, verifier_cores, .. } = args;
+    let Args { nodes, validators, profile, duration_s, payment_scale, core_count, .. } = args;
     let overrides = Overrides { nodes, validators, profile, duration_s, has_changes: args.changes };
     let protocol = toml::from_str(&args.protocol.join("\n")).context("invalid --protocol")?;
-    let options = Options { interceptor_factory: None, protocol, payment_scale, verifier_cores };
+    let options = Options { interceptor_factory: None, protocol, payment_scale, core_count };
     let has_passed = match (&args.file, args.seed) {
         (_, seed) if args.search => {
             let seeds = seed.map_or(args.seeds.start..=args.seeds.end - 1, |seed| seed..=seed);

@@ -1,0 +1,67 @@
+//! The CPU time of everything but proofs. journal/simulator-cpu.md has the fit and its error.
+
+use slotfin_types::{ChainEvent, PartialCertificate, ProverProfile, Signatures};
+
+/// The share of a core's time that threads get when all cores are busy.
+pub(super) const USABLE_CPU_SHARE: f64 = 0.85;
+/// Each process draws a factor for the costs that are given in microseconds.
+pub(super) const SLOWDOWN_RANGE: std::ops::Range<f64> = 0.85..1.15;
+
+/// One BLS signature.
+pub(super) const SIGNATURE_MS: f64 = 0.2;
+/// One pairing check.
+pub(super) const PAIRING_CHECK_MS: f64 = 1.1;
+/// The BLS check of one raw vote in a batch, which exceeds every profile's modelled cost.
+const RAW_VOTE_CHECK_MS: f64 = 0.11;
+
+/// The Ed25519 check of a relayed packet's origin.
+pub(super) const RELAY_SIGNATURE_US: f64 = 50.0;
+/// One Ed25519 check in a batch, with the payment's hashes.
+pub(super) const PAYMENT_CHECK_US: f64 = 15.0;
+/// A state machine's handling of one packet.
+pub(super) const HANDLING_US: f64 = 30.0;
+
+/// Receiving and sending one packet of payment traffic, which is dense enough to share wake-ups.
+pub(super) const KERNEL_PAYMENT_PAIR_US: f64 = 90.0;
+pub(super) const NETWORK_PAYMENT_PAIR_US: f64 = 120.0;
+pub(super) const POOL_PAYMENT_PAIR_US: f64 = 35.0;
+
+/// The cost of a packet in one thread.
+pub(super) struct MessageCost {
+    packet_us: f64,
+    kib_us: f64,
+}
+
+impl MessageCost {
+    pub const KERNEL: Self = Self { packet_us: 80.0, kib_us: 4.0 };
+    pub const SENDING: Self = Self { packet_us: 55.0, kib_us: 2.0 };
+    pub const RECEIVING: Self = Self { packet_us: 35.0, kib_us: 2.0 };
+
+    pub fn estimate_us(&self, packet_count: usize, packet_bytes: u64) -> f64 {
+        packet_count as f64 * (self.packet_us + self.kib_us * packet_bytes as f64 / 1024.0)
+    }
+}
+
+/// The time that the chain's thread takes before `event`.
+pub(super) fn estimate_event_us(event: &ChainEvent) -> f64 {
+    let (payment_count, payment_us) = match event {
+        ChainEvent::BlockBuilt { header, .. } => (header.payment_count, 1.5),
+        ChainEvent::BlockImported(header) => (header.payment_count, 1.5),
+        ChainEvent::Finalized { header, .. } => (header.payment_count, 0.7),
+        _ => (0, 0.0),
+    };
+    f64::from(payment_count) * payment_us
+}
+
+/// The time that the stand-in prover takes to verify `partial`.
+pub(super) fn estimate_verification_ms(
+    partial: &PartialCertificate,
+    profile: ProverProfile,
+) -> f64 {
+    let raw_vote_count = match &partial.signatures {
+        Signatures::Raw(signatures) => signatures.len(),
+        Signatures::Proof(_) => 0,
+    };
+    let bls_ms = PAIRING_CHECK_MS + RAW_VOTE_CHECK_MS * raw_vote_count as f64;
+    partial.estimate_verification_ms(profile).max(bls_ms)
+}

@@ -1,0 +1,190 @@
+//! The threads of a process, and the way of packets and chain events through them.
+
+use std::sync::Arc;
+
+use slotfin_core::{Work, WorkerQueue};
+use slotfin_replica::ReplicaInput;
+use slotfin_types::{ChainEvent, NodeIndex, Outgoing, Packet, Topic};
+
+use super::{
+    Effects, Process,
+    costs::{self, MessageCost},
+    cpu::{Cpu, ThreadGroup},
+};
+use crate::network::TransportEvent;
+
+/// The copies of a small packet leave in groups of this size.
+const COPIES_PER_STEP: usize = 16;
+/// The copies of a larger packet take longer on the link than on the CPU.
+const MAX_SMALL_PACKET_BYTES: u64 = 64 << 10;
+
+/// What happens when some work ends.
+pub(super) enum Step {
+    /// The kernel has received an event, which takes the transport this many microseconds.
+    ReadEvent(TransportEvent, f64),
+    RouteEvent(TransportEvent),
+    HandleEvent(TransportEvent),
+    /// The transport has encrypted this many copies of a packet of this scaled size.
+    WritePacket(Box<Outgoing>, usize, u64),
+    TransmitPacket(Box<Outgoing>),
+    ReportChainEvent(Box<ChainEvent>),
+    FinishWork(Box<Work>),
+}
+
+pub(super) struct Threads {
+    pub cpu: Cpu<Step>,
+    /// Multiplies the costs of messages and blocks, because processors differ.
+    slowdown: f64,
+    /// Packet processing outside the process.
+    kernel: ThreadGroup,
+    network: ThreadGroup,
+    replica: ThreadGroup,
+    chain: ThreadGroup,
+    pool: ThreadGroup,
+    batches: ThreadGroup,
+    /// They sign together with the thread of [`WorkerQueue::Signer`].
+    pub signing: ThreadGroup,
+    pub workers: [ThreadGroup; WorkerQueue::ALL.len()],
+}
+
+impl Threads {
+    pub fn new(core_count: usize, slowdown: f64, uptime_ms: u64) -> Self {
+        let mut cpu = Cpu::new(core_count as f64 * costs::USABLE_CPU_SHARE, uptime_ms);
+        let [kernel, network, replica, chain, pool, batches, signing] =
+            [1, 1, 1, 1, 1, core_count, core_count].map(|count| cpu.add_threads(count, Some(0)));
+        let workers = WorkerQueue::ALL.map(|queue| {
+            let niceness = match queue {
+                WorkerQueue::Store | WorkerQueue::Serve | WorkerQueue::Evidence => None,
+                WorkerQueue::Background => Some(10),
+                _ => Some(0),
+            };
+            cpu.add_threads(queue.get_thread_count(core_count), niceness)
+        });
+        Self { cpu, slowdown, kernel, network, replica, chain, pool, batches, signing, workers }
+    }
+
+    fn push_step(&mut self, group: ThreadGroup, cost_us: f64, step: Option<Step>) {
+        self.cpu.push_work(group, cost_us / 1e3 * self.slowdown, step);
+    }
+}
+
+impl Process {
+    /// Charges the process for receiving and sending `pair_rate` further packets a second.
+    pub fn set_background_traffic(&mut self, pair_rate: f64) {
+        let Threads { cpu, slowdown, kernel, network, pool, .. } = &mut self.threads;
+        for (group, pair_us) in [
+            (kernel, costs::KERNEL_PAYMENT_PAIR_US),
+            (network, costs::NETWORK_PAYMENT_PAIR_US),
+            (pool, costs::POOL_PAYMENT_PAIR_US),
+        ] {
+            cpu.set_background_load(*group, pair_rate * pair_us / 1e6 * *slowdown);
+        }
+    }
+
+    pub(super) fn queue_transport_event(&mut self, event: TransportEvent) {
+        let (byte_count, signature_us) = match &event {
+            TransportEvent::Packet(_, packet) => (
+                self.context.scale_wire_bytes(packet),
+                packet.relay.as_ref().map_or(0.0, |_| costs::RELAY_SIGNATURE_US),
+            ),
+            _ => (0, 0.0),
+        };
+        let [kernel_us, network_us] = [MessageCost::KERNEL, MessageCost::RECEIVING]
+            .map(|cost| cost.estimate_us(1, byte_count));
+        let step = Step::ReadEvent(event, network_us + signature_us);
+        self.threads.push_step(self.threads.kernel, kernel_us, Some(step));
+    }
+
+    pub(super) fn queue_transmission(&mut self, Outgoing { recipients, packet }: Outgoing) {
+        let (byte_count, threads) = (self.context.scale_wire_bytes(&packet), &mut self.threads);
+        let is_small = byte_count <= MAX_SMALL_PACKET_BYTES;
+        for recipients in recipients.chunks(if is_small { COPIES_PER_STEP } else { usize::MAX }) {
+            let first_count = if is_small { recipients.len() } else { 1 };
+            let outgoing = Outgoing { recipients: recipients.to_vec(), packet: packet.clone() };
+            let [first_us, remaining_us] = [first_count, recipients.len() - first_count]
+                .map(|count| MessageCost::SENDING.estimate_us(count, byte_count));
+            let step = Step::WritePacket(outgoing.into(), first_count, byte_count);
+            threads.push_step(threads.network, first_us, Some(step));
+            threads.push_step(threads.network, remaining_us, None);
+        }
+    }
+
+    pub(super) fn queue_chain_event(&mut self, event: ChainEvent) {
+        let cost_us = costs::estimate_event_us(&event) * f64::from(self.context.payment_scale);
+        self.threads.push_step(
+            self.threads.chain,
+            cost_us,
+            Some(Step::ReportChainEvent(event.into())),
+        );
+    }
+
+    fn route_packet(&mut self, peer: NodeIndex, packet: Arc<Packet>) {
+        let threads = &mut self.threads;
+        let (group, cost_us) = match packet.topic {
+            Topic::Payments => {
+                let payment_count = crate::signatures::count_payments(&packet.body) as f64
+                    * f64::from(self.context.payment_scale);
+                (threads.batches, costs::HANDLING_US + payment_count * costs::PAYMENT_CHECK_US)
+            }
+            Topic::PaymentControl => (threads.pool, costs::HANDLING_US),
+            Topic::Blocks | Topic::Sync => (threads.chain, costs::HANDLING_US),
+            _ => (threads.replica, costs::HANDLING_US),
+        };
+        threads.push_step(
+            group,
+            cost_us,
+            Some(Step::HandleEvent(TransportEvent::Packet(peer, packet))),
+        );
+    }
+
+    /// Runs the steps whose work has ended, and those that follow from them at once.
+    pub(super) fn run_due_steps(&mut self, effects: &mut Effects) -> anyhow::Result<()> {
+        self.drain_outputs(effects)?;
+        while let Some(step) = self.threads.cpu.poll_item() {
+            let threads = &mut self.threads;
+            match step {
+                Step::ReadEvent(event, cost_us) => {
+                    threads.push_step(threads.network, cost_us, Some(Step::RouteEvent(event)));
+                    continue;
+                }
+                Step::RouteEvent(TransportEvent::Packet(peer, packet)) => {
+                    if self.receive_packet(peer, &packet) {
+                        self.route_packet(peer, packet);
+                    }
+                    continue;
+                }
+                Step::RouteEvent(event) => {
+                    threads.push_step(
+                        threads.replica,
+                        costs::HANDLING_US,
+                        Some(Step::HandleEvent(event)),
+                    );
+                    continue;
+                }
+                Step::WritePacket(outgoing, first_count, byte_count) => {
+                    let [first_us, remaining_us] =
+                        [first_count, outgoing.recipients.len() - first_count]
+                            .map(|count| MessageCost::KERNEL.estimate_us(count, byte_count));
+                    threads.push_step(
+                        threads.kernel,
+                        first_us,
+                        Some(Step::TransmitPacket(outgoing)),
+                    );
+                    threads.push_step(threads.kernel, remaining_us, None);
+                    continue;
+                }
+                Step::TransmitPacket(outgoing) => {
+                    effects.packets.push(*outgoing);
+                    continue;
+                }
+                Step::HandleEvent(event) => self.handle_transport_event(event),
+                Step::ReportChainEvent(event) => {
+                    self.replica.handle_input(self.time.clock_ms, ReplicaInput::Chain(*event));
+                }
+                Step::FinishWork(work) => self.finish_work(*work)?,
+            }
+            self.drain_outputs(effects)?;
+        }
+        Ok(())
+    }
+}
