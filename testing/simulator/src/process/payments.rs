@@ -64,6 +64,7 @@ impl Process {
     pub(super) fn run_payment_path(&mut self, effects: &mut Effects) -> anyhow::Result<u64> {
         let ProcessTime { clock_ms: now, uptime_ms } = self.time;
         while let Some(group) = self.payments.reception.poll_group(now) {
+            group.iter().for_each(|(_, packet)| self.charge_payment_checks(packet));
             let packets = group.iter().map(|(peer, packet)| (*peer, packet));
             self.pool.handle_batch_packets(now, packets);
             self.pass_chain_input(ChainInput::BatchesArrived);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use slotfin_core::{Work, WorkerQueue};
+use slotfin_network::{CONNECTIONS_PER_PEER, TrafficClass};
 use slotfin_replica::ReplicaInput;
 use slotfin_types::{ChainEvent, NodeIndex, Outgoing, Packet, Topic};
 
@@ -20,8 +21,8 @@ const MAX_SMALL_PACKET_BYTES: u64 = 64 << 10;
 
 /// What happens when some work ends.
 pub(super) enum Step {
-    /// The kernel has received an event, which takes the transport this many microseconds.
-    ReadEvent(TransportEvent, f64),
+    /// The kernel has received an event, which takes these threads this many microseconds.
+    ReadEvent(TransportEvent, ThreadGroup, f64),
     RouteEvent(TransportEvent),
     HandleEvent(TransportEvent),
     /// The transport has encrypted this many copies of a packet of this scaled size.
@@ -31,13 +32,19 @@ pub(super) enum Step {
     FinishWork(Box<Work>),
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Transport {
+    /// Packet processing outside the process.
+    kernel: ThreadGroup,
+    network: ThreadGroup,
+}
+
 pub(super) struct Threads {
     pub cpu: Cpu<Step>,
     /// Multiplies the costs of messages and blocks, because processors differ.
     slowdown: f64,
-    /// Packet processing outside the process.
-    kernel: ThreadGroup,
-    network: ThreadGroup,
+    /// By traffic class, because no class waits behind another.
+    transports: [Transport; CONNECTIONS_PER_PEER],
     replica: ThreadGroup,
     chain: ThreadGroup,
     pool: ThreadGroup,
@@ -50,8 +57,11 @@ pub(super) struct Threads {
 impl Threads {
     pub fn new(core_count: usize, slowdown: f64, uptime_ms: u64) -> Self {
         let mut cpu = Cpu::new(core_count as f64 * costs::USABLE_CPU_SHARE, uptime_ms);
-        let [kernel, network, replica, chain, pool, batches, signing] =
-            [1, 1, 1, 1, 1, core_count, core_count].map(|count| cpu.add_threads(count, Some(0)));
+        let mut add_threads = |count| cpu.add_threads(count, Some(0));
+        let transports =
+            std::array::from_fn(|_| Transport { kernel: add_threads(1), network: add_threads(1) });
+        let [replica, chain, pool, signing] = [1, 1, 1, core_count].map(add_threads);
+        let batches = cpu.add_threads(core_count, Some(2));
         let workers = WorkerQueue::ALL.map(|queue| {
             let niceness = match queue {
                 WorkerQueue::Store | WorkerQueue::Serve | WorkerQueue::Evidence => None,
@@ -60,7 +70,11 @@ impl Threads {
             };
             cpu.add_threads(queue.get_thread_count(core_count), niceness)
         });
-        Self { cpu, slowdown, kernel, network, replica, chain, pool, batches, signing, workers }
+        Self { cpu, slowdown, transports, replica, chain, pool, batches, signing, workers }
+    }
+
+    fn get_transport(&self, topic: Topic) -> Transport {
+        self.transports[TrafficClass::from_topic(topic) as usize]
     }
 
     fn push_step(&mut self, group: ThreadGroup, cost_us: f64, step: Option<Step>) {
@@ -71,32 +85,36 @@ impl Threads {
 impl Process {
     /// Charges the process for receiving and sending `pair_rate` further packets a second.
     pub fn set_background_traffic(&mut self, pair_rate: f64) {
-        let Threads { cpu, slowdown, kernel, network, pool, .. } = &mut self.threads;
+        let Transport { kernel, network } = self.threads.get_transport(Topic::Payments);
+        let Threads { cpu, slowdown, pool, .. } = &mut self.threads;
         for (group, pair_us) in [
             (kernel, costs::KERNEL_PAYMENT_PAIR_US),
             (network, costs::NETWORK_PAYMENT_PAIR_US),
-            (pool, costs::POOL_PAYMENT_PAIR_US),
+            (*pool, costs::POOL_PAYMENT_PAIR_US),
         ] {
-            cpu.set_background_load(*group, pair_rate * pair_us / 1e6 * *slowdown);
+            cpu.set_background_load(group, pair_rate * pair_us / 1e6 * *slowdown);
         }
     }
 
     pub(super) fn queue_transport_event(&mut self, event: TransportEvent) {
-        let (byte_count, signature_us) = match &event {
+        let (topic, byte_count, signature_us) = match &event {
             TransportEvent::Packet(_, packet) => (
+                packet.topic,
                 self.context.scale_wire_bytes(packet),
                 packet.relay.as_ref().map_or(0.0, |_| costs::RELAY_SIGNATURE_US),
             ),
-            _ => (0, 0.0),
+            _ => (Topic::Control, 0, 0.0),
         };
         let [kernel_us, network_us] = [MessageCost::KERNEL, MessageCost::RECEIVING]
             .map(|cost| cost.estimate_us(1, byte_count));
-        let step = Step::ReadEvent(event, network_us + signature_us);
-        self.threads.push_step(self.threads.kernel, kernel_us, Some(step));
+        let Transport { kernel, network } = self.threads.get_transport(topic);
+        let step = Step::ReadEvent(event, network, network_us + signature_us);
+        self.threads.push_step(kernel, kernel_us, Some(step));
     }
 
     pub(super) fn queue_transmission(&mut self, Outgoing { recipients, packet }: Outgoing) {
         let (byte_count, threads) = (self.context.scale_wire_bytes(&packet), &mut self.threads);
+        let network = threads.get_transport(packet.topic).network;
         let is_small = byte_count <= MAX_SMALL_PACKET_BYTES;
         for recipients in recipients.chunks(if is_small { COPIES_PER_STEP } else { usize::MAX }) {
             let first_count = if is_small { recipients.len() } else { 1 };
@@ -104,8 +122,8 @@ impl Process {
             let [first_us, remaining_us] = [first_count, recipients.len() - first_count]
                 .map(|count| MessageCost::SENDING.estimate_us(count, byte_count));
             let step = Step::WritePacket(outgoing.into(), first_count, byte_count);
-            threads.push_step(threads.network, first_us, Some(step));
-            threads.push_step(threads.network, remaining_us, None);
+            threads.push_step(network, first_us, Some(step));
+            threads.push_step(network, remaining_us, None);
         }
     }
 
@@ -118,15 +136,17 @@ impl Process {
         );
     }
 
+    /// Charges the signatures of all payments that those in `packet` stand for.
+    pub(super) fn charge_payment_checks(&mut self, packet: &Packet) {
+        let payment_count = crate::signatures::count_payments(&packet.body) as f64
+            * f64::from(self.context.payment_scale);
+        self.threads.push_step(self.threads.batches, payment_count * costs::PAYMENT_CHECK_US, None);
+    }
+
     fn route_packet(&mut self, peer: NodeIndex, packet: Arc<Packet>) {
         let threads = &mut self.threads;
         let (group, cost_us) = match packet.topic {
-            Topic::Payments => {
-                let payment_count = crate::signatures::count_payments(&packet.body) as f64
-                    * f64::from(self.context.payment_scale);
-                (threads.batches, costs::HANDLING_US + payment_count * costs::PAYMENT_CHECK_US)
-            }
-            Topic::PaymentControl => (threads.pool, costs::HANDLING_US),
+            Topic::Payments | Topic::PaymentControl => (threads.pool, costs::HANDLING_US),
             Topic::Blocks | Topic::Sync => (threads.chain, costs::HANDLING_US),
             _ => (threads.replica, costs::HANDLING_US),
         };
@@ -143,8 +163,8 @@ impl Process {
         while let Some(step) = self.threads.cpu.poll_item() {
             let threads = &mut self.threads;
             match step {
-                Step::ReadEvent(event, cost_us) => {
-                    threads.push_step(threads.network, cost_us, Some(Step::RouteEvent(event)));
+                Step::ReadEvent(event, network, cost_us) => {
+                    threads.push_step(network, cost_us, Some(Step::RouteEvent(event)));
                     continue;
                 }
                 Step::RouteEvent(TransportEvent::Packet(peer, packet)) => {
@@ -162,15 +182,12 @@ impl Process {
                     continue;
                 }
                 Step::WritePacket(outgoing, first_count, byte_count) => {
+                    let kernel = threads.get_transport(outgoing.packet.topic).kernel;
                     let [first_us, remaining_us] =
                         [first_count, outgoing.recipients.len() - first_count]
                             .map(|count| MessageCost::KERNEL.estimate_us(count, byte_count));
-                    threads.push_step(
-                        threads.kernel,
-                        first_us,
-                        Some(Step::TransmitPacket(outgoing)),
-                    );
-                    threads.push_step(threads.kernel, remaining_us, None);
+                    threads.push_step(kernel, first_us, Some(Step::TransmitPacket(outgoing)));
+                    threads.push_step(kernel, remaining_us, None);
                     continue;
                 }
                 Step::TransmitPacket(outgoing) => {
