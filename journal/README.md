@@ -63,6 +63,7 @@ One entry for each design decision: the problem, the options with their figures,
 ## Testing
 
 - [model-check](model-check.md): exploring R1 to R7 with their messages.
+- [simulator-cpu](simulator-cpu.md): shared cores in virtual time, and the error against real runs.
 - [simulator-findings](simulator-findings.md): what random simulation found.
 - [field-reports](field-reports.md): 34 failures of other networks, and the test or reason for each.
 - [dependency-audit](dependency-audit.md): the code read against its dependencies and failure paths.

@@ -2,7 +2,7 @@
 
 use slotfin_types::{ChainEvent, PartialCertificate, ProverProfile, Signatures};
 
-/// The share of a core's time that threads get when all cores are busy.
+/// The share of a core's time that threads get when all of several cores are busy.
 pub(super) const USABLE_CPU_SHARE: f64 = 0.85;
 /// Each process draws a factor for the costs that are given in microseconds.
 pub(super) const SLOWDOWN_RANGE: std::ops::Range<f64> = 0.85..1.15;

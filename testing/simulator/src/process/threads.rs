@@ -56,7 +56,7 @@ pub(super) struct Threads {
 
 impl Threads {
     pub fn new(core_count: usize, slowdown: f64, uptime_ms: u64) -> Self {
-        let mut cpu = Cpu::new(core_count as f64 * costs::USABLE_CPU_SHARE, uptime_ms);
+        let mut cpu = Cpu::new((core_count as f64 * costs::USABLE_CPU_SHARE).max(1.0), uptime_ms);
         let mut add_threads = |count| cpu.add_threads(count, Some(0));
         let transports =
             std::array::from_fn(|_| Transport { kernel: add_threads(1), network: add_threads(1) });

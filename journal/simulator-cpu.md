@@ -1,0 +1,54 @@
+# CPU time in the simulator
+
+## Problem
+
+The simulator gave each worker queue cores of its own, and everything else took no time. For
+`validators-65536` it predicted a p99 of 7.35 s, and 256 real nodes had 10.86 s. Their machines were half
+idle, yet a node's threads waited 1.3 s each second for a core: all work of a slot comes at once.
+
+## The model
+
+Each thread is a FIFO queue of timed work. Runnable threads get weighted max-min shares of the node's cores,
+so the rates change only when a thread starts or runs empty, and the model needs no time slices. A packet
+passes a kernel thread, a transport thread and its state machine's thread. The costs per packet and per KiB
+come from profiles by thread of two runs of 6266c6c: `validators-65536` and `nodes-512`. Those machines
+carry their traffic through tunnels, so the kernel's part is higher than on a plain network.
+
+Sampling hides most payment traffic: at 1,000 nodes one simulated payment stands for 2,250.
+
+| Option | Verdict |
+|---|---|
+| Multiply the cost of each sampled batch by the scale | Right for signatures, wrong for packets: batches fill up, so their count does not follow the load. |
+| Draw the missing batches, and charge them every 4 ms | The first experiment. It needs a table for the whole run, and wakes idle nodes. |
+| A steady demand on the threads, from the expected number of batches | Chosen. It adds no event, and still builds a backlog when the cores do not suffice. |
+
+## Wrong first
+
+- One transport thread for all traffic classes made control packets wait behind a flood's megabytes. Real
+  connections interleave, so each class has modelled threads of its own.
+- Signatures were charged on arrival, also for batches that the fair queue then drops.
+- The usable share of 85% also applied to a node with one core, so a lone signer took 2.8 s for 2.4 s of work.
+- Work was timed when it was queued. The signer was then charged twice for a vote whose preparation had not
+  ended. Work is now timed when it starts.
+
+## Error
+
+Against the real runs of commit ed27ad2 on separate machines, simulated with the same consensus code. Only the
+last row took part in the fit. Latency is from submission to finality, in seconds.
+
+| Scenario | Cores | p50 real | simulated | p99 real | simulated | Cores used, real | simulated |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `customer` | 2 | 3.80 | 3.80 | 5.85 | 5.84 | 0.85 | 0.84 |
+| `third-down` | 2 | 4.02 | 4.11 | 6.25 | 6.33 | | 0.72 |
+| `regions` | 2 | 4.27 | 4.34 | 6.32 | 6.42 | | 0.85 |
+| `regions-64` | 2 | 4.80 | 4.68 | 6.88 | 6.73 | 0.90 | 0.67 |
+| `validators-16384` | 2 | 5.11 | 5.26 | 7.24 | 7.49 | 1.05 | 1.12 |
+| `capacity` | 4 | 4.57 | 5.01 | 6.75 | 7.32 | 1.94 | 1.54 |
+| `byzantine-flood` | 2 | 5.01 | **fails** | 8.29 | **fails** | | |
+| `validators-65536`, its first 40 s | 4 | 7.04 | 6.04 | 10.86 | 8.03 | 1.34 | 1.40 |
+
+The last row's median time to finality is 3,868 ms against 4,341. Its real p99 came from a cliff for late
+confirm rounds, which this shorter run without a burst did not reach. The flood failed while the simulator's
+payment path still verified every queued batch at once, whatever its threads' backlog.
+
+A random seed takes 0.55 core-seconds instead of 0.4.
