@@ -56,7 +56,7 @@ impl Replica {
             self.prepare_vote_round(root);
         }
 
-        let timing = self.context.timing();
+        let (timing, mbit_s) = (self.context.timing(), self.context.uplinks().typical_mbit_s());
         let get_import_ms = |root| {
             let candidate = self.proposals.get_slot(slot)?.find_candidate(root);
             let payment_count =
@@ -64,7 +64,7 @@ impl Replica {
             self.fork_choice
                 .get_header(&root)
                 .is_none()
-                .then(|| timing.block_import_ms(payment_count))
+                .then(|| timing.block_import_ms(payment_count, mbit_s))
         };
         let reachable_peers = self.detector.reachable_peers();
         self.pre_votes.fetch_supported_block(

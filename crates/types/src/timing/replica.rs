@@ -34,9 +34,9 @@ impl Timing {
     }
 
     /// The time that a proposal of `payment_count` gets to be imported from batches before its
-    /// body is fetched from its pre-voters: its transfer time at 50 Mbit/s.
-    pub const fn block_import_ms(self, payment_count: u32) -> u64 {
-        payment_count as u64 / 40
+    /// body is fetched from its pre-voters: its transfer time at `mbit_s`, or at most 50 Mbit/s.
+    pub fn block_import_ms(self, payment_count: u32, mbit_s: u16) -> u64 {
+        u64::from(payment_count) * 5 / (4 * u64::from(mbit_s.min(50)))
     }
 
     /// The time after which further pre-voters are asked for a block.
