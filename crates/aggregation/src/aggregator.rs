@@ -147,6 +147,11 @@ impl Aggregator {
         quantize_percent(self.prover.get_measured_cost().job_time_percent)
     }
 
+    /// The time until which limited links may still deliver the certificate of the vote `round`.
+    pub fn find_repair_end(&self, round: Round) -> Option<UnixMs> {
+        self.rounds.get(&round)?.schedule().find_repair_end(&self.context)
+    }
+
     /// What the current plans give up to fit the uplinks.
     pub fn get_shedding(&self) -> Shedding {
         self.plans.shedding

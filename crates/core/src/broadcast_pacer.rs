@@ -56,7 +56,10 @@ fn schedule_copies(
     outgoing: Outgoing,
 ) -> Vec<(Duration, Outgoing)> {
     let Outgoing { mut recipients, packet } = outgoing;
-    recipients.sort_by_key(|recipient| recipient.0.wrapping_sub(node.0));
+    // A relay tree lists its relays first.
+    if packet.relay.is_none() {
+        recipients.sort_by_key(|recipient| recipient.0.wrapping_sub(node.0));
+    }
     let copy_count = recipients.len() as u32;
     let upload_bits = 8 * (packet.get_wire_bytes() * recipients.len()) as u64;
     let duration = (Duration::from_micros(upload_bits) / link_mbit_s).min(MAX_PACING_DURATION);

@@ -4,7 +4,7 @@
 use std::{fmt, sync::Arc};
 
 use slotfin_aggregation::{AggregationReport, Aggregator, AggregatorInput, AggregatorOutput};
-use slotfin_types::{Bitfield, Shedding, UnixMs};
+use slotfin_types::{Bitfield, Round, Shedding, UnixMs};
 
 use crate::ReplicaSetup;
 
@@ -20,6 +20,10 @@ pub trait Aggregation: Send {
     fn get_watched_peers(&self) -> Bitfield;
     /// See [`Aggregator::get_job_time_percent`].
     fn get_job_time_percent(&self) -> u16;
+    /// See [`Aggregator::find_repair_end`].
+    fn find_repair_end(&self, _round: Round) -> Option<UnixMs> {
+        None
+    }
     /// See [`Aggregator::get_shedding`].
     fn get_shedding(&self) -> Shedding {
         Shedding::None
@@ -47,6 +51,10 @@ impl Aggregation for Aggregator {
 
     fn get_job_time_percent(&self) -> u16 {
         Aggregator::get_job_time_percent(self)
+    }
+
+    fn find_repair_end(&self, round: Round) -> Option<UnixMs> {
+        Aggregator::find_repair_end(self, round)
     }
 
     fn get_shedding(&self) -> Shedding {

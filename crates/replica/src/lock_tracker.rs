@@ -106,7 +106,9 @@ impl LockTracker {
 
     /// The lock round that every peer holds by now unless it is catching up.
     pub fn get_settled_lock_round(&self, context: &Context) -> Round {
-        if context.now().abs_diff(self.locked_at) >= context.timing().lock_settling_ms() {
+        let settling_ms =
+            context.timing().lock_settling_ms() + context.predict_certificate_transfer_ms();
+        if context.now().abs_diff(self.locked_at) >= settling_ms {
             self.lock.checkpoint.round
         } else {
             self.previous_lock_round

@@ -98,6 +98,11 @@ impl Uplinks {
         self.slow_nodes.contains(node.to_usize())
     }
 
+    /// Whether the link of `node` is limited.
+    pub fn is_limited(&self, node: NodeIndex) -> bool {
+        self.get_mbit_s(node) < Self::LIMITED_BELOW_MBIT_S
+    }
+
     /// Whether the typical link is limited.
     pub fn are_limited(&self) -> bool {
         self.typical_mbit_s < Self::LIMITED_BELOW_MBIT_S

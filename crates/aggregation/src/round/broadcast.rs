@@ -25,7 +25,7 @@ use crate::{
 
 /// The number of nodes that may pull one partial. The others pull the certificate from those.
 const MAX_PULLS_PER_PARTIAL: usize = 32;
-/// A relayed partial is sent again if more than one in this many of its recipients turn out to be
+/// A relayed partial is sent again if more than one in this many of its relays turn out to be
 /// dead. Pulls repair smaller losses.
 const REBROADCAST_DIVISOR: usize = 8;
 /// The hops that a pull timeout allows for a relay tree.
@@ -42,11 +42,13 @@ fn encode_broadcast(partial: &PartialCertificate) -> (Packet, Hash) {
 pub(super) struct Broadcasts {
     /// The partials that this node announced, by digest, each with the nodes that pulled it.
     sent: BTreeMap<Hash, (Packet, Bitfield)>,
-    /// The partials that this node sent over relays, each with the nodes that were live then.
+    /// The partials that this node sent over relays, each with the nodes that may relay it.
     relayed: Vec<(Verified<PartialCertificate>, Bitfield)>,
     sent_bytes: usize,
-    /// The peers that broadcast a partial. Where a relay can lose it, its announcement counts too.
+    /// The peers whose broadcast partial arrived.
     origins: Bitfield,
+    /// The peers that announced a partial which a relay may have lost.
+    announcers: Bitfield,
     /// For each node that broadcast a proof, the stake of its largest one of the planned depth.
     proved_stakes: BTreeMap<NodeIndex, Stake>,
     /// When the first proof of the planned depth was broadcast.
@@ -60,8 +62,12 @@ impl Broadcasts {
         &self.tally
     }
 
-    pub fn has_broadcast(&self, peer: NodeIndex) -> bool {
+    /// An announcement counts, unless `peer` could serve every node and has ignored this one's pull.
+    pub fn has_broadcast(&self, context: &Context, peer: NodeIndex) -> bool {
+        let has_ignored_pull = context.spec.membership.node_count() <= MAX_PULLS_PER_PARTIAL
+            && self.repair.has_open_pull(peer);
         self.origins.contains(peer.to_usize())
+            || self.announcers.contains(peer.to_usize()) && !has_ignored_pull
     }
 
     /// Whether `origin` has already delivered the packet body with `digest`.
@@ -133,8 +139,10 @@ impl Broadcasts {
         origin: NodeIndex,
         announcement: Announcement,
     ) {
-        if context.spec.membership.node_count() - 1 > MAX_DIRECT_PEERS {
-            self.origins.insert(origin.to_usize());
+        if context.spec.membership.node_count() - 1 > MAX_DIRECT_PEERS
+            || context.uplinks.is_limited(origin)
+        {
+            self.announcers.insert(origin.to_usize());
         }
         self.repair.add_announcement(context, origin, announcement);
     }
@@ -187,7 +195,11 @@ impl Broadcasts {
         }
         self.sent_bytes += upload_bytes;
         let relay_ms = bound_relay_ms(context, schedule.plan(), &outgoings);
-        let is_relayed = outgoings.iter().any(|outgoing| outgoing.packet.relay.is_some());
+        let mut relays = Bitfield::default();
+        for tree in outgoings.iter().filter_map(|outgoing| outgoing.packet.relay.as_ref()) {
+            relays.insert_all(&tree.members.difference(&tree.spared));
+        }
+        let is_relayed = !relays.is_empty();
         let hop_count = if is_relayed { RELAY_HOP_COUNT } else { 1 };
         outgoings.into_iter().for_each(|outgoing| context.send_outgoing(outgoing));
         self.announce_partial(
@@ -198,7 +210,7 @@ impl Broadcasts {
             relay_ms.max(hop_count * schedule.plan().hop_ms),
         );
         if is_relayed {
-            self.relayed.push((partial.clone(), context.live_nodes.clone()));
+            self.relayed.push((partial.clone(), relays));
         }
         self.record_proof(context, schedule, context.node, &partial);
         self.tally.count_partial(context, partial);
@@ -207,7 +219,8 @@ impl Broadcasts {
     /// Sends the partials whose relay trees had many dead nodes again, while the slot lasts.
     pub fn replace_dead_relays(&mut self, context: &mut Context, schedule: &Schedule) {
         let membership = &context.spec.membership;
-        if context.now >= schedule.get_slot_end(context)
+        if context.now
+            >= schedule.find_repair_end(context).unwrap_or(schedule.get_slot_end(context))
             || context.is_uplink_full()
             || !membership.is_quorum(membership.sum_node_stake(&context.live_nodes))
         {

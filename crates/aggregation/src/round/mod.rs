@@ -390,7 +390,8 @@ impl RoundState {
     /// Records which top positions were broadcast, once late proofs have had time to arrive. A node
     /// that counted no quorum itself may be the one that is cut off, so it records nothing.
     pub fn record_top_duties(&mut self, context: &mut Context, record: &mut DutyRecord) {
-        let grace_ms = context.spec.clock.timing.max_job_ms();
+        let grace_ms =
+            context.spec.clock.timing.max_job_ms().max(self.schedule.plan().get_fallback_step_ms());
         if !self.are_duties_recorded
             && self
                 .schedule
@@ -401,7 +402,7 @@ impl RoundState {
             self.are_duties_recorded = true;
             let tops = self.schedule.plan().iter_tops();
             for node in tops.map(|top| top.node).collect::<BTreeSet<_>>() {
-                record.record_duty(context, node, self.broadcasts.has_broadcast(node));
+                record.record_duty(context, node, self.broadcasts.has_broadcast(context, node));
             }
         }
     }

@@ -41,6 +41,13 @@ impl Repair {
         self.partials.get(&digest).is_some_and(|partial| partial.copy_origins.contains(&origin))
     }
 
+    /// Whether this node pulled a partial from `peer` and has no copy of it.
+    pub fn has_open_pull(&self, peer: NodeIndex) -> bool {
+        (self.sent_pulls.iter()).any(|(digest, announcer)| {
+            *announcer == peer && self.partials[digest].copy_origins.is_empty()
+        })
+    }
+
     pub fn add_copy(&mut self, digest: Hash, origin: NodeIndex) {
         self.partials.entry(digest).or_default().copy_origins.insert(origin);
         for is_root in [false, true] {

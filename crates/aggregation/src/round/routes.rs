@@ -4,9 +4,7 @@
 //! copies are the cost: `k` proofs need `k` copies from every uplink, and a node that relays two
 //! proofs delays both. There each planned proof gets a share of the nodes as its only relays.
 
-use slotfin_types::{
-    Bitfield, Hash, NodeIndex, Outgoing, Packet, PartialCertificate, RelayTree, Uplinks,
-};
+use slotfin_types::{Bitfield, Hash, NodeIndex, Outgoing, Packet, PartialCertificate, RelayTree};
 
 use crate::{Plan, context::Context};
 
@@ -70,7 +68,7 @@ pub(super) fn address_broadcast(
     let serves_all = partial.get_depth().is_some() && membership.node_count() <= MAX_DIRECT_PEERS;
     let absent_nodes = (membership.iter_nodes())
         .filter(|node| serves_all && *node != context.node && !context.is_live(*node));
-    if uplinks.get_mbit_s(context.node) < Uplinks::LIMITED_BELOW_MBIT_S
+    if uplinks.is_limited(context.node)
         && uplinks.predict_upload_ms(context.node, packet.get_wire_bytes() * fanout)
             > MAX_WIDE_UPLOAD_MS
     {

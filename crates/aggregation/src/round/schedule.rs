@@ -60,6 +60,8 @@ impl Schedule {
     pub fn get_job_deadline(&self, context: &Context, is_next_slot_reserved: bool) -> UnixMs {
         if !self.round.is_confirm() && has_raw_fallback(context) {
             self.get_end_time(context)
+        } else if let Some(repair_end) = self.find_repair_end(context) {
+            repair_end
         } else if is_next_slot_reserved {
             self.get_slot_end(context)
         } else if self.round.is_confirm() {
@@ -79,13 +81,28 @@ impl Schedule {
         context.spec.clock.get_slot_start(self.round.to_slot() + 1)
     }
 
+    /// For a vote round on limited links: when its tree and the fallbacks have had their time. The
+    /// next vote round waits until then, because two rounds on one link would both be late, and
+    /// votes from the older source would finalize nothing.
+    pub fn find_repair_end(&self, context: &Context) -> Option<UnixMs> {
+        let is_awaited =
+            !self.round.is_confirm() && context.uplinks.are_limited() && !has_raw_fallback(context);
+        let (vote_time, slot_end) =
+            (self.vote_time.filter(|_| is_awaited)?, self.get_slot_end(context));
+        let duration_ms = self.plan.get_tree_timeout_ms() + 2 * self.plan.get_fallback_step_ms();
+        Some(
+            (vote_time + duration_ms)
+                .clamp(slot_end, slot_end + context.spec.clock.timing.slot_ms()),
+        )
+    }
+
     /// The time at which the tree counts as failed if the round has no certificate (R11).
     pub fn get_cutoff_time(&self, context: &Context) -> UnixMs {
         // Without raw votes, a late tree is still faster than its fallbacks.
         let end_time = if has_raw_fallback(context) {
             self.get_end_time(context)
         } else {
-            self.get_slot_end(context)
+            self.find_repair_end(context).unwrap_or(self.get_slot_end(context))
         };
         let timeout_ms = self.plan.get_tree_timeout_ms();
         match self.vote_time {

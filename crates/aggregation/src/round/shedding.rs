@@ -68,6 +68,7 @@ pub(super) fn is_partial_shed(
         // A late certificate still finalizes its source, unless its verification delays the next.
         let max_overrun_ms = context.spec.clock.timing.last_proposal_offset_ms()
             * u64::from(validator_count <= MAX_RAW_FALLBACK_VOTES);
-        !is_planned && overrun_ms > max_overrun_ms
+        let is_awaited = schedule.find_repair_end(context) >= Some(context.now + transfer_ms);
+        !is_planned && !is_awaited && overrun_ms > max_overrun_ms
     }
 }

@@ -167,15 +167,19 @@ impl Replica {
     pub(super) fn record_claim(&mut self, peer: NodeIndex, claim: Progress) {
         let (slot, verified) = (self.context.slot(), self.locks.get_verified_progress());
         // A validator that is not behind gets the current slot's partials without a request.
-        // On limited links they may still be in transit after its end.
-        let transfer_ms = self.context.predict_certificate_transfer_ms();
-        let slot = slot - u64::from(self.context.get_slot_offset_ms() < transfer_ms);
         let is_counting = self.can_sign()
             && claim.lock_round.to_slot() >= slot
-            && (verified.lock_round.to_slot() + 1 >= slot
-                || self.get_duties(slot).has_voted && transfer_ms > 0);
-        let delay_ms =
-            u64::from(is_counting) * (self.context.timing().pull_delay_ms() + transfer_ms);
+            && verified.lock_round.to_slot() + 1 >= slot;
+        // On limited links, they may be in transit for longer.
+        let repair_end = self.aggregator.find_repair_end(claim.lock_round);
+        let (context, timing) = (&self.context, self.context.timing());
+        let delay_ms = if is_counting || repair_end > Some(context.now()) {
+            timing.pull_delay_ms() + context.predict_certificate_transfer_ms()
+        } else {
+            0
+        };
+        // Any other claimant is asked before a slow one.
+        let delay_ms = delay_ms + u64::from(context.uplinks().is_slow(peer)) * timing.interval_ms();
         self.certificate_sync.record_claim(&mut self.context, peer, claim, verified, delay_ms);
     }
 

@@ -324,8 +324,8 @@ impl Replica {
     fn run_due_duties(&mut self) {
         self.challenge_reporters();
         self.confirm_if_due();
-        if !self.context.poll_timer(self.context.get_slot_start() + self.get_lock_wait_offset_ms())
-        {
+        let wait_offset_ms = self.get_lock_wait_offset_ms().max(self.get_repair_wait_offset_ms());
+        if !self.context.poll_timer(self.context.get_slot_start() + wait_offset_ms) {
             return;
         }
         if self.is_vote_open() {

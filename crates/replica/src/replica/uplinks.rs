@@ -21,6 +21,25 @@ impl Replica {
         }
     }
 
+    /// The offset into the slot until which duties wait for the previous slot's certificate, if a
+    /// quorum pre-voted its block. Only even slots can be skipped, so all nodes vote in the others.
+    pub(super) fn get_repair_wait_offset_ms(&self) -> u64 {
+        let (context, slot) = (&self.context, self.context.slot());
+        let round = context.get_vote_round(slot - 1);
+        let Some(repair_end) = self.aggregator.find_repair_end(round).filter(|_| {
+            self.locks.lock().checkpoint.round < round
+                && self.pre_votes.find_agreed_root(context, slot - 1).is_some()
+        }) else {
+            return 0;
+        };
+        let offset_ms = repair_end.saturating_sub(context.get_slot_start());
+        if slot.0.is_multiple_of(2) {
+            offset_ms
+        } else {
+            offset_ms.min(context.timing().vote_deadline_offset_ms())
+        }
+    }
+
     pub(super) fn update_uplinks(&mut self) {
         let membership = self.context.membership();
         let rates = Vec::from_iter(membership.iter_nodes().map(|node| {
