@@ -76,6 +76,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [fault-search](fault-search.md): searching for the faults with the highest lag.
 - [load-generator](load-generator.md): offering and timing 90,000 payments a second.
 - [change-workflow](change-workflow.md): how operators, receipts and scenarios handle a change of the validator set.
+- [joiners-and-observers](joiners-and-observers.md): when a directory gets its index, and health without a quorum.
 - [deployment](deployment.md): why a node is not finalizing, secret mounts, signals and alerts.
 - [separate-machines](separate-machines.md): one scenario file on many machines, without a control channel.
 - [fault-runs](fault-runs.md): the fault runs on real processes, and the causes of those that failed.
