@@ -77,8 +77,9 @@ impl<'a> TreeBuilder<'a> {
             idle_times_ms,
             preferred_mergers: workload.preferred_mergers.clone(),
         };
+        let mut sent_bytes = vec![0; tree.idle_times_ms.len()];
         for leaf in leaves {
-            tree.place_leaf(votes, leaf, allows_early_leaves);
+            tree.place_leaf(votes, leaf, allows_early_leaves, &mut sent_bytes);
         }
         tree.set_top_level(0);
         tree
@@ -134,7 +135,13 @@ impl<'a> TreeBuilder<'a> {
         });
     }
 
-    fn place_leaf(&mut self, votes: &LiveVotes, leaf: Leaf, allows_early_leaves: bool) {
+    fn place_leaf(
+        &mut self,
+        votes: &LiveVotes,
+        leaf: Leaf,
+        allows_early_leaves: bool,
+        sent_bytes: &mut [usize],
+    ) {
         let Leaf { node, segments, vote_count } = leaf;
         let remote_segments = segments.iter().filter(|(host, _)| *host != node);
         let remote_count = remote_segments.map(|(_, ranks)| ranks.len()).sum();
@@ -143,12 +150,15 @@ impl<'a> TreeBuilder<'a> {
             .into_iter()
             .map(|(host, ranks)| {
                 let stake = votes.sum_stake(host, ranks.clone());
-                let arrival_ms = self.predict_delivery_ms(
-                    host,
-                    node,
-                    ranks.len() * RAW_VOTE_BYTES,
-                    reception_ms,
-                );
+                // A host uploads its votes in the order of their leaves.
+                let sent_bytes = &mut sent_bytes[host.to_usize()];
+                *sent_bytes += usize::from(host != node) * ranks.len() * RAW_VOTE_BYTES;
+                let reception_ms = if self.latency.uplinks().are_limited() {
+                    reception_ms.max(self.latency.predict_transfer_ms(*sent_bytes))
+                } else {
+                    reception_ms
+                };
+                let arrival_ms = self.predict_delivery_ms(host, node, *sent_bytes, reception_ms);
                 (stake, PlannedInput { source: Source::Votes { host, ranks, stake }, arrival_ms })
             })
             .unzip();

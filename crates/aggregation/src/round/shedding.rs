@@ -1,7 +1,7 @@
 //! The limit of R11. Overload costs bytes, but bytes that cannot arrive within the slot only delay
 //! the next vote round, which then falls back too. This module decides what is dropped instead.
 
-use slotfin_types::{ChainSpec, PartialCertificate, RAW_VOTE_BYTES, Timing, Uplinks};
+use slotfin_types::{ChainSpec, NodeIndex, PartialCertificate, RAW_VOTE_BYTES, Timing, Uplinks};
 
 use super::Schedule;
 use crate::context::Context;
@@ -42,7 +42,7 @@ pub(super) fn is_expired(context: &Context, partial: &PartialCertificate) -> boo
 }
 
 /// Whether to drop `partial`, whose broadcast would add `upload_bytes` to this node's upload
-/// queue. It assumes that all but `claimed_count` votes still travel in the same form.
+/// queue. It assumes that all but `claimed_count` live votes still travel in the same form.
 pub(super) fn is_partial_shed(
     context: &Context,
     schedule: &Schedule,
@@ -53,7 +53,9 @@ pub(super) fn is_partial_shed(
     let is_planned = partial.get_depth() >= schedule.plan().get_certificate_depth();
     let validator_count = context.spec.membership.validator_count();
     let vote_bytes = (partial.get_wire_bytes() / partial.signers.len()).min(RAW_VOTE_BYTES);
-    let download_bytes = (validator_count - claimed_count) * vote_bytes;
+    let count_votes = |index| context.spec.membership.get_validators(NodeIndex(index as u32)).len();
+    let live_count: usize = context.live_nodes.iter().map(count_votes).sum();
+    let download_bytes = live_count.saturating_sub(claimed_count) * vote_bytes;
     // A confirm round is optional, so it does not rely on a rate that no link may have shown.
     let max_mbit_s =
         if schedule.round().is_confirm() { Uplinks::LIMITED_BELOW_MBIT_S } else { u16::MAX };
