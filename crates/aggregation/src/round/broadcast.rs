@@ -147,10 +147,19 @@ impl Broadcasts {
         self.repair.add_announcement(context, origin, announcement);
     }
 
-    pub fn serve_pull(&mut self, context: &mut Context, peer: NodeIndex, digest: Hash) {
+    pub fn serve_pull(
+        &mut self,
+        context: &mut Context,
+        schedule: &Schedule,
+        peer: NodeIndex,
+        digest: Hash,
+    ) {
         if let Some((packet, served_peers)) = self.sent.get_mut(&digest)
             && served_peers.len() < MAX_PULLS_PER_PARTIAL
             && !context.is_uplink_full()
+            && (schedule.find_repair_end(context)).is_none_or(|end| {
+                context.now + context.predict_upload_ms(packet.get_wire_bytes()) <= end
+            })
             && served_peers.insert(peer.to_usize())
         {
             context.send_packet(peer, packet.clone());

@@ -167,7 +167,9 @@ impl RoundState {
             Message::Announce(announcement) => {
                 self.broadcasts.handle_announcement(context, origin, announcement);
             }
-            Message::Pull(id) => self.broadcasts.serve_pull(context, origin, id.digest),
+            Message::Pull(id) => {
+                self.broadcasts.serve_pull(context, &self.schedule, origin, id.digest)
+            }
             Message::Broadcast(partial) => {
                 self.broadcasts.handle_broadcast(context, &self.schedule, origin, digest, partial);
             }

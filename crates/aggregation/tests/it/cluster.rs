@@ -52,7 +52,7 @@ pub struct Node {
     pub sent_bytes: usize,
     upload_mbit_s: u16,
     wakeup: UnixMs,
-    upload_end_ms: f64,
+    pub upload_end_ms: f64,
     verifier_ends: [UnixMs; 2],
 }
 

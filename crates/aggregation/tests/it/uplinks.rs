@@ -115,16 +115,21 @@ fn limited_links_share_the_copies_evenly_and_repeat_none() {
 }
 
 #[test]
-fn a_failed_tree_queues_nothing_that_would_delay_the_next_slot() {
+fn the_fallbacks_of_a_failed_tree_leave_the_links_before_the_next_votes() {
     for mbit_s in [10, 30] {
         let mut cluster = make_cluster(4_096, 16);
         cluster.set_uplinks(&[mbit_s; 16]);
         cluster.run_until(1, 100);
         let mergers = list_mergers(&cluster);
         mergers.iter().for_each(|index| cluster.nodes[*index].faults.is_withholding = true);
-        cluster.run_until(2, 0);
-        mergers.iter().for_each(|index| cluster.nodes[*index].faults.is_withholding = false);
-        cluster.run_until(3, 0);
-        assert!(cluster.get_worst_quorum(Slot(2).to_vote_round()).min_depth >= Some(1));
+        // A replica withholds its next votes until then.
+        let repair_end =
+            cluster.nodes[0].aggregator.find_repair_end(Slot(1).to_vote_round()).unwrap();
+        cluster.nodes.iter_mut().for_each(|node| node.faults.is_not_voting = true);
+        cluster.run_until(4, 0);
+        assert!(cluster.sum_counter(|counters| counters.pull_count) > 0);
+        for node in &cluster.nodes {
+            assert!(node.upload_end_ms as u64 <= repair_end, "{} ms", node.upload_end_ms);
+        }
     }
 }
