@@ -24,6 +24,11 @@ impl RecoveryWait {
         }
     }
 
+    /// Records that R9 holds for a node without validators, which completes its recovery.
+    pub fn complete_observer_recovery(&mut self, now: UnixMs) {
+        self.first_completion_time.get_or_insert(now);
+    }
+
     /// Records that `node` completes a recovery in the epoch of `membership`, and returns the start
     /// of its wait: the first completion, or the first answers of a quorum if those were later.
     pub fn complete_recovery(

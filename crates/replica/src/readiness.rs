@@ -224,6 +224,7 @@ impl Readiness {
         self.median_offset_ms = median_offset_ms;
         match self.get_clock_blocker() {
             Some(SigningBlocker::ClockSkew) => self.discard_times(spec.clock.get_slot(now)),
+            None if !self.has_validators => self.wait.complete_observer_recovery(now),
             None => self.advance_recovery(spec, now, lock_round, guard),
             _ => {}
         }
