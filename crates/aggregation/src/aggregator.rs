@@ -97,6 +97,7 @@ impl Aggregator {
                 }
             }
             AggregatorInput::OwnVotes(votes) => {
+                self.context.record_own_vote(&votes.vote);
                 if let Some((state, context)) = self.open_round(votes.vote.target.round) {
                     state.handle_own_votes(context, &votes);
                 }

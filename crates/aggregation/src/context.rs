@@ -4,7 +4,8 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use slotfin_types::{
-    Bitfield, ChainSpec, NodeIndex, Outgoing, Packet, PartialCertificate, UnixMs, Uplinks,
+    Bitfield, ChainSpec, NodeIndex, Outgoing, Packet, PartialCertificate, Slot, UnixMs, Uplinks,
+    Vote,
 };
 
 use crate::{AggregationConfig, AggregationCounters, AggregatorOutput, LevelCounts, Task};
@@ -18,6 +19,8 @@ pub(crate) struct Context {
     pub uplinks: Uplinks,
     /// The bytes of partials, own or relayed, that have not left yet at this node's rate.
     queued_bytes: usize,
+    /// The last slot that followed two without a certificate. Unless it finalizes, the lag exceeds 3.
+    pub critical_slot: Option<Slot>,
     pub now: UnixMs,
     /// The earliest pending deadline that `poll_deadline` saw during the latest input.
     pub next_wakeup: UnixMs,
@@ -35,11 +38,18 @@ impl Context {
             config,
             uplinks: Uplinks::default(),
             queued_bytes: 0,
+            critical_slot: None,
             now: 0,
             next_wakeup: UnixMs::MAX,
             outputs: VecDeque::new(),
             counters: AggregationCounters::default(),
             task_count: 0,
+        }
+    }
+
+    pub fn record_own_vote(&mut self, vote: &Vote) {
+        if self.spec.get_lock_slot(vote.source.round) + 2 < vote.get_slot() {
+            self.critical_slot = Some(vote.get_slot());
         }
     }
 

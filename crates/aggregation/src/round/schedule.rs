@@ -106,7 +106,15 @@ impl Schedule {
         };
         let timeout_ms = self.plan.get_tree_timeout_ms();
         match self.vote_time {
-            Some(vote_time) if self.round.is_confirm() => vote_time + timeout_ms,
+            Some(vote_time) if self.round.is_confirm() => {
+                // Otherwise a fallback after the slot's end is left to the next vote round.
+                let is_critical = context.critical_slot == Some(self.round.to_slot());
+                let latest_time = match is_critical && has_raw_fallback(context) {
+                    true => end_time.saturating_sub(self.plan.get_fallback_step_ms()),
+                    false => UnixMs::MAX,
+                };
+                latest_time.min(vote_time + timeout_ms)
+            }
             Some(vote_time) if context.config.pacing == Pacing::Eager => {
                 end_time.min(vote_time + timeout_ms)
             }
