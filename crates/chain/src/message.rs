@@ -210,6 +210,8 @@ pub(crate) enum Message {
     /// The sender lacks the data, or its queue is full.
     Unavailable(Request),
     Redirect(Redirect),
+    /// The answers so far leave the sender within this many milliseconds.
+    Backlog(u64),
     Headers(HeaderRun),
     Body(BodyPart),
     State(Arc<StatePart>),
@@ -227,7 +229,9 @@ impl Message {
     /// The request that this message answers.
     pub fn get_answered_request(&self) -> Option<Request> {
         match self {
-            Self::Request(_) | Self::EpochStatus(_) | Self::EpochUpdate(_) => None,
+            Self::Request(_) | Self::Backlog(_) | Self::EpochStatus(_) | Self::EpochUpdate(_) => {
+                None
+            }
             Self::Unavailable(request) => Some(*request),
             Self::Redirect(redirect) => Some(redirect.request),
             Self::Headers(run) => Some(Request::Headers(run.request)),

@@ -38,10 +38,12 @@ impl RedirectTable {
         self.backlog_us = self.backlog_us.saturating_sub(elapsed_ms.saturating_mul(1_000));
     }
 
-    pub fn record_upload(&mut self, now: UnixMs, byte_count: u64) {
+    /// Returns the time in milliseconds until the answer has left.
+    pub fn record_upload(&mut self, now: UnixMs, byte_count: u64) -> u64 {
         self.drain_backlog(now);
         self.backlog_us +=
             self.upload_mbit_s.map_or(0, |mbit_s| 8 * byte_count / u64::from(mbit_s.get()));
+        self.backlog_us / 1_000
     }
 
     /// Records that `sender` needs the part of `request`. `None` means that this node serves it.

@@ -106,6 +106,7 @@ impl Chain {
                 }),
                 Request::Headers(_) | Request::Epoch(_) => {}
             },
+            Message::Backlog(backlog_ms) => context.peers.record_backlog(sender, backlog_ms),
             Message::Headers(run) => {
                 self.sync.handle_headers(context, &self.importer, sender, &run)?;
                 self.backfill.handle_headers(context, sender, &run)?;

@@ -34,6 +34,8 @@ struct Window {
     /// When the last answer arrived, and when its request was sent.
     answer_time: u64,
     answered_send_time: u64,
+    /// When the peer expects its queued answers to have left.
+    backlog_end_time: u64,
 }
 
 static NEW_WINDOW: Window = Window::new();
@@ -47,15 +49,17 @@ impl Window {
             latency_ms: INITIAL_LATENCY_MS,
             answer_time: 0,
             answered_send_time: 0,
+            backlog_end_time: 0,
         }
     }
 
     /// A request does not time out while the peer is delivering earlier ones: it is queued, and a
-    /// repetition would only add to the queue.
+    /// repetition would only add to the queue. A reported backlog counts for at most a slot.
     fn has_timed_out(&self, now: u64, timing: Timing, send_time: u64, queued_bytes: u64) -> bool {
         let is_queued = self.answered_send_time <= send_time;
         let start_time = if is_queued { send_time.max(self.answer_time) } else { send_time };
-        now - start_time >= timing.download_timeout_ms(queued_bytes, self.latency_ms)
+        let start_time = start_time.max(self.backlog_end_time.min(send_time + timing.slot_ms()));
+        now >= start_time + timing.download_timeout_ms(queued_bytes, self.latency_ms)
     }
 }
 
@@ -122,6 +126,12 @@ impl PeerTable {
     pub fn cancel_request(&mut self, peer: NodeIndex, request: &Request) {
         if let Some(window) = self.windows.get_mut(&peer) {
             window.open_requests.retain(|open| open.request != *request);
+        }
+    }
+
+    pub fn record_backlog(&mut self, peer: NodeIndex, backlog_ms: u64) {
+        if let Some(window) = self.windows.get_mut(&peer) {
+            window.backlog_end_time = self.clock_ms.saturating_add(backlog_ms);
         }
     }
 

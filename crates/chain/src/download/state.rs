@@ -23,7 +23,9 @@ const MAX_SERVED_PART_COUNT: usize = 64;
 
 pub(crate) struct StateDownload {
     base: Snapshot,
+    /// Asks for a recent state first, and for any from `min_height` on if no peer has one.
     summary_request: StateRequest,
+    min_height: Height,
     transfer: Transfer,
     attempt: Option<Attempt>,
     failed_attempt_count: u32,
@@ -45,21 +47,24 @@ impl StateDownload {
     /// Accepts a state at one of `heights`. All balances are downloaded only if they take at most
     /// `max_balance_bytes`.
     pub fn new(base: Snapshot, heights: RangeInclusive<Height>, max_balance_bytes: u64) -> Self {
-        let part = DifferencePart::for_summary(&base);
+        let ((min_height, max_height), part) =
+            (heights.into_inner(), DifferencePart::for_summary(&base));
         let summary_request = StateRequest {
-            min_height: *heights.start(),
-            max_height: *heights.end(),
+            min_height: min_height.max(max_height - 1),
+            max_height,
             part,
             accepts_all_balances: 8 * u64::from(part.base_account_count) <= max_balance_bytes,
         };
         let transfer = Transfer::with_one_part(Vec::new());
-        Self { base, summary_request, transfer, attempt: None, failed_attempt_count: 0 }
+        Self { base, summary_request, min_height, transfer, attempt: None, failed_attempt_count: 0 }
     }
 
     /// Whether no peer has an acceptable state, or too many have failed to send theirs.
     pub fn has_failed(&self) -> bool {
         self.failed_attempt_count >= MAX_ATTEMPT_COUNT
-            || (self.attempt.is_none() && self.transfer.is_stalled())
+            || (self.attempt.is_none()
+                && self.transfer.is_stalled()
+                && self.summary_request.min_height == self.min_height)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -98,6 +103,9 @@ impl StateDownload {
             context.peers.record_fault(context.now, attempt.peer);
             self.transfer = Transfer::with_one_part(Vec::new());
             self.failed_attempt_count += 1;
+        } else if self.transfer.is_stalled() {
+            self.summary_request.min_height = self.min_height;
+            self.transfer = Transfer::with_one_part(Vec::new());
         }
         self.transfer.send_requests(context, Topic::Sync, |index| {
             let request = self.attempt.as_ref().map(|attempt| attempt.requests[index as usize]);

@@ -9,8 +9,8 @@ use crate::{harness::Cluster, node::Behavior};
 const NODE_COUNT: usize = 16;
 
 /// Returns the time until every honest node has synced, and the bytes that the holder sent.
-fn sync_from_one_holder(faulty_nodes: &[(usize, Behavior)]) -> (u64, usize) {
-    let mut cluster = Cluster::new(1, NODE_COUNT);
+fn sync_from_one_holder(seed: u64, faulty_nodes: &[(usize, Behavior)]) -> (u64, usize) {
+    let mut cluster = Cluster::new(seed, NODE_COUNT);
     cluster.max_amount = 1;
     cluster.nodes[0].partition = 1;
     let checkpoint = cluster.finalize_slots(3, 8_000);
@@ -38,13 +38,18 @@ fn sync_from_one_holder(faulty_nodes: &[(usize, Behavior)]) -> (u64, usize) {
 /// The holder alone needs 23 s to send the 3.8 MB to each of 15 nodes.
 #[test]
 fn syncing_nodes_serve_each_other() {
-    let (duration_ms, sent_bytes) = sync_from_one_holder(&[]);
-    assert!(duration_ms < 8_000 && sent_bytes < 20_000_000, "{duration_ms} ms, {sent_bytes} bytes");
+    for seed in 1..=3 {
+        let (duration_ms, sent_bytes) = sync_from_one_holder(seed, &[]);
+        assert!(
+            duration_ms < 6_000 && sent_bytes < 8_000_000,
+            "{duration_ms} ms, {sent_bytes} bytes"
+        );
+    }
 }
 
 #[test]
 fn redirects_to_nodes_that_forge_parts_cost_less_than_serving_everybody() {
     let faulty_nodes = [1, 2, 3, 4, 5].map(|index| (index, Behavior::Corrupting));
-    let (duration_ms, _) = sync_from_one_holder(&faulty_nodes);
+    let (duration_ms, _) = sync_from_one_holder(1, &faulty_nodes);
     assert!(duration_ms < 23_000, "{duration_ms} ms");
 }
