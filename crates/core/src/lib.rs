@@ -12,6 +12,7 @@ mod broadcast_pacer;
 mod conflict;
 mod cryptography;
 mod effect;
+mod egress;
 mod evidence;
 mod interceptor;
 pub mod queries;
@@ -28,6 +29,10 @@ pub use broadcast_pacer::BroadcastPacer;
 pub use conflict::FinalityConflict;
 pub use cryptography::{PendingVotes, ProposalVerifier, SigningKeys};
 pub use effect::Effect;
+pub use egress::{
+    ConnectionId, Egress, FRAME_HEADER_BYTES, Frame, Grant, MARKER_ACKNOWLEDGEMENT_DELAY_MS,
+    MAX_GRANT_BYTES, MarkerAcknowledgement, QueueTotals, TrafficClass,
+};
 pub use evidence::{EvidenceFile, EvidenceStore};
 pub use interceptor::{Interceptor, InterceptorFactory};
 pub use relay_filter::{

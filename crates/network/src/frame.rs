@@ -134,8 +134,15 @@ pub(crate) fn decode_header(bytes: &[u8; HEADER_BYTES]) -> Result<Header, FrameE
     let (slot, epoch) = (Slot(fields.get_u64_le()), Epoch(fields.get_u32_le()));
     let (relay_bytes, body_bytes) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
     let padding_bytes = fields.get_u32_le();
-    let packet =
-        Packet { topic, slot, epoch, body: Default::default(), padding_bytes, relay: None };
+    let packet = Packet {
+        topic,
+        slot,
+        epoch,
+        body: Default::default(),
+        padding_bytes,
+        relay: None,
+        is_answer: false,
+    };
     check_sizes(&packet, relay_bytes, body_bytes)?;
     Ok(Header::Packet { packet, relay_bytes, body_bytes })
 }
@@ -189,6 +196,7 @@ mod tests {
                 0
             },
             relay: random.random::<bool>().then(|| Arc::new(tree)),
+            is_answer: false,
         }
     }
 

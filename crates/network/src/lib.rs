@@ -35,7 +35,10 @@ mod writer;
 
 pub use class::{CONNECTIONS_PER_PEER, TrafficClass};
 pub use error::{ServiceError, SetupError};
-pub use fault::{LinkFault, NetworkFaults, sample_delay_ms};
+pub use fault::{
+    LINK_QUEUE_MS, LinkFault, NetworkFaults, SOCKET_BUFFER_BYTES, compute_turn_bytes,
+    sample_delay_ms,
+};
 pub use handle::{Network, NetworkService, NetworkSetup};
 pub use history_probe::find_peer_with_history;
 pub use inbox::{ControlEvent, Delivery, Inboxes};

@@ -94,7 +94,8 @@ impl CertificateServer {
                 certified.certificate.as_deref().filter(|_| certified.checkpoint.round > held_round)
             {
                 let packet = Packet::new(Topic::Certificates, context.slot(), certificate)
-                    .pad_to(certificate.get_wire_bytes());
+                    .pad_to(certificate.get_wire_bytes())
+                    .into_answer();
                 let byte_count = packet.get_wire_bytes() * UPLINK_SHARE_DIVISOR;
                 let duration_ms =
                     context.uplinks().predict_upload_ms(context.node(), byte_count).ceil() as u64;

@@ -42,6 +42,8 @@ pub struct Packet {
     pub padding_bytes: u32,
     /// Present if each receiver's transport forwards the packet to its children in this tree.
     pub relay: Option<Arc<RelayTree>>,
+    /// See [`Packet::into_answer`]. It is not sent.
+    pub is_answer: bool,
 }
 
 impl Packet {
@@ -60,7 +62,14 @@ impl Packet {
             body: message.as_ssz_bytes().into(),
             padding_bytes: 0,
             relay: None,
+            is_answer: false,
         }
+    }
+
+    /// Marks a batch, a proof or a certificate as the answer to a request that the peer repeats. It
+    /// is sent after votes and before new batches, and dropped if it waits for a second.
+    pub fn into_answer(self) -> Self {
+        Self { is_answer: true, ..self }
     }
 
     /// Pads the packet to `wire_bytes`.

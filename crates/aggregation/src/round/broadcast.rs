@@ -162,7 +162,7 @@ impl Broadcasts {
             })
             && served_peers.insert(peer.to_usize())
         {
-            context.send_packet(peer, packet.clone());
+            context.send_packet(peer, packet.clone().into_answer());
         }
     }
 

@@ -55,7 +55,8 @@ impl PaymentPool {
             _ => pool.counters.dropped_packets += 1,
         }
         drop(pool);
-        let packets = requested.iter().map(|batch| batch.to_message().to_packet(slot));
+        let packets =
+            requested.iter().map(|batch| batch.to_message().to_packet(slot).into_answer());
         packets.map(|packet| Outgoing::to_node(sender, packet)).collect()
     }
 }

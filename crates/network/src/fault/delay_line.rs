@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep_until};
 use super::Link;
 
 /// Linux's default limit on a socket's send buffer.
-const WINDOW_BYTES: usize = 4 << 20;
+pub const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
 pub(crate) struct DelayLine<'a> {
     link: &'a Link,
@@ -22,7 +22,7 @@ impl<'a> DelayLine<'a> {
     }
 
     pub fn has_capacity(&self) -> bool {
-        self.byte_count < WINDOW_BYTES
+        self.byte_count < SOCKET_BUFFER_BYTES
     }
 
     /// Returns `chunk` if it can be written at once: the link has no fault and no backlog.

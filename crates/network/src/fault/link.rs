@@ -12,7 +12,7 @@ use super::LinkFault;
 /// The messages that each side sends for TCP and TLS before the hellos.
 pub(crate) const TRANSPORT_HANDSHAKE_FLIGHTS: u32 = 2;
 
-const SEGMENT_BYTES: usize = 1_448;
+pub(super) const SEGMENT_BYTES: usize = 1_448;
 /// Linux's minimum retransmission timeout.
 const MIN_RETRANSMISSION_TIMEOUT_MS: u64 = 200;
 const MAX_RETRANSMISSIONS: u32 = 10;
@@ -57,7 +57,7 @@ impl Link {
     /// The transit time of `byte_count` bytes; `None` if the link has no fault.
     pub fn sample_delay(&self, byte_count: usize) -> Option<Duration> {
         let fault = (*self.fault.borrow())?;
-        Some(Duration::from_millis(sample_delay_ms(&fault, byte_count, &mut rand::rng())))
+        Some(Duration::from_millis(sample_delay_ms(&fault, byte_count, true, &mut rand::rng())))
     }
 
     /// Waits for as long as `flight_count` handshake messages take to reach the peer.
@@ -71,9 +71,14 @@ impl Link {
 }
 
 /// A lost segment costs a round trip if later segments reveal the loss, and a retransmission
-/// timeout if it is the last. Each further loss of it costs a doubled timeout. The congestion
-/// window is not modelled.
-pub fn sample_delay_ms(fault: &LinkFault, byte_count: usize, random: &mut impl Rng) -> u64 {
+/// timeout if it is the last and `is_tail` says that no bytes follow. Each further loss of it costs
+/// a doubled timeout. The congestion window is not modelled.
+pub fn sample_delay_ms(
+    fault: &LinkFault,
+    byte_count: usize,
+    is_tail: bool,
+    random: &mut impl Rng,
+) -> u64 {
     let delay_ms = fault.delay_ms.min(MAX_DELAY_MS);
     let jitter_ms = random.random_range(0..=fault.jitter_ms.min(MAX_DELAY_MS));
     let round_trip_ms = 2 * delay_ms;
@@ -83,7 +88,7 @@ pub fn sample_delay_ms(fault: &LinkFault, byte_count: usize, random: &mut impl R
         (0..MAX_RETRANSMISSIONS)
             .take_while(|_| 100.0 * random.random::<f64>() < fault.loss_percent)
             .map(|attempt| match attempt {
-                _ if segment == segment_count => timeout_ms << attempt,
+                _ if is_tail && segment == segment_count => timeout_ms << attempt,
                 0 => round_trip_ms,
                 _ => timeout_ms << (attempt - 1),
             })
@@ -103,7 +108,7 @@ mod tests {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let fault = LinkFault { delay_ms: 50, loss_percent: 10.0, ..LinkFault::default() };
         let delays: Vec<_> =
-            (0..10_000).map(|_| sample_delay_ms(&fault, 100, &mut random)).collect();
+            (0..10_000).map(|_| sample_delay_ms(&fault, 100, true, &mut random)).collect();
         let count_delays = |delay_ms| delays.iter().filter(|delay| **delay == delay_ms).count();
         assert!((8_850..9_150).contains(&count_delays(50)));
         assert!((800..1_000).contains(&count_delays(50 + 300)));

@@ -5,9 +5,11 @@ mod link;
 mod upload_cap;
 
 pub(crate) use delay_line::DelayLine;
+pub use delay_line::SOCKET_BUFFER_BYTES;
 pub use link::sample_delay_ms;
 pub(crate) use link::{Link, TRANSPORT_HANDSHAKE_FLIGHTS};
 pub(crate) use upload_cap::UploadCap;
+pub use upload_cap::{LINK_QUEUE_MS, compute_turn_bytes};
 
 use serde::{Deserialize, Serialize};
 use slotfin_types::NodeIndex;

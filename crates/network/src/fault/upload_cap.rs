@@ -11,6 +11,16 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::class::{PerClass, TrafficClass};
 
+use super::link::SEGMENT_BYTES;
+
+/// The length of a capped link's queue, here and in the simulator.
+pub const LINK_QUEUE_MS: u64 = 50;
+
+/// The bytes that a connection adds to the queue of a link of `bytes_per_second` in one turn.
+pub fn compute_turn_bytes(bytes_per_second: u64) -> usize {
+    SEGMENT_BYTES.max(bytes_per_second as usize / 4_000)
+}
+
 /// How far a sender may run ahead of the cap, which absorbs the timer's 1 ms resolution.
 const BURST_DURATION: Duration = Duration::from_millis(3);
 

@@ -54,6 +54,7 @@ pub fn make_packet(topic: Topic, slot: u64, body_bytes: usize) -> Packet {
         body,
         padding_bytes: 0,
         relay: None,
+        is_answer: false,
     }
 }
 

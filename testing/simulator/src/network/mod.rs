@@ -1,22 +1,28 @@
-//! The model of the transport: ordered streams for each peer and traffic class, behind an upload
-//! cap. As with TCP, loss and short partitions delay packets, and a disconnection drops them.
+//! The model of the transport: ordered streams for each peer and traffic class, behind each node's
+//! [`Egress`] and uplink. As with TCP, loss and short partitions delay packets, and a disconnection
+//! drops them.
 
 mod boots;
 mod sessions;
+#[cfg(test)]
+mod tests;
 mod uplink;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    num::NonZeroU32,
     sync::Arc,
-    time::Duration,
 };
 
 use rand::SeedableRng as _;
 use rand_chacha::ChaCha8Rng;
-use slotfin_core::BroadcastPacer;
-use slotfin_network::{LinkFault, TrafficClass, sample_delay_ms};
+use slotfin_core::{
+    ConnectionId, Egress, Frame, Grant, MARKER_ACKNOWLEDGEMENT_DELAY_MS, MarkerAcknowledgement,
+    TrafficClass,
+};
+use slotfin_network::{LinkFault, sample_delay_ms};
 use slotfin_testkit::{conditions::Conditions, scenario::Impairment};
-use slotfin_types::{Handover, NodeIndex, Outgoing, Packet, PeerSet, Slot, UnixMs};
+use slotfin_types::{Handover, NodeIndex, Outgoing, Packet, PeerSet, UnixMs};
 
 use crate::{context::Context, event_queue::EventQueue, report::TrafficCounters};
 use sessions::{STALL_TIMEOUT_MS, Sessions};
@@ -26,22 +32,33 @@ use uplink::Uplink;
 const MIN_DELAY_MS: u64 = 1;
 /// The frame header and one TLS record's overhead.
 const FRAME_OVERHEAD_BYTES: u64 = 43;
+/// The memory for send queues.
+const SEND_MEMORY_BYTES: u64 = 256 << 20;
 /// The end of a stream whose packets never arrive, because its connection will be replaced.
 const STALLED_STREAM_END: UnixMs = UnixMs::MAX;
 
 /// What the transport reports to a node.
 pub(crate) enum TransportEvent {
-    Packet(NodeIndex, Arc<Packet>),
+    Packet(NodeIndex, Arc<Frame>),
+    UploadRate(Option<NonZeroU32>),
     Connected(NodeIndex),
     Disconnected(NodeIndex),
     /// A handshake with this node of a later epoch failed. The cluster adds the proof that it passes.
     Handover(NodeIndex, Option<Arc<Handover>>),
 }
 
-struct Transmission {
-    sender: NodeIndex,
-    receiver: NodeIndex,
-    packet: Arc<Packet>,
+enum Transmission {
+    Frame {
+        sender: NodeIndex,
+        receiver: NodeIndex,
+        frame: Arc<Frame>,
+    },
+    /// From `peer` to `node`, which sent the marker.
+    Acknowledgement {
+        node: NodeIndex,
+        peer: NodeIndex,
+        acknowledgement: MarkerAcknowledgement,
+    },
 }
 
 pub(crate) struct Network {
@@ -49,38 +66,35 @@ pub(crate) struct Network {
     rng: ChaCha8Rng,
     sessions: Sessions,
     in_transit: EventQueue<Transmission>,
-    /// Sent into a partition on a connection that has not timed out yet.
-    blocked: Vec<Transmission>,
-    pacers: Vec<BroadcastPacer>,
-    /// Copies of broadcasts with their senders, until the pacer lets them enter the uplink.
-    paced_copies: EventQueue<(NodeIndex, Outgoing)>,
+    /// Sent into a partition on a connection that has not timed out yet, with the sender.
+    blocked: Vec<(NodeIndex, Grant)>,
     uplinks: Vec<Uplink>,
-    /// The nodes with an entry in `uplink_wakeups`.
-    busy_senders: BTreeSet<NodeIndex>,
     uplink_wakeups: EventQueue<NodeIndex>,
+    /// Each node's earliest entry in `uplink_wakeups`.
+    wakeup_times: Vec<Option<UnixMs>>,
     /// The last arrival on each stream that has an injected delay, which keeps it in order.
-    stream_ends_ms: BTreeMap<(NodeIndex, NodeIndex, usize), UnixMs>,
+    stream_ends_ms: BTreeMap<(NodeIndex, ConnectionId), UnixMs>,
     pub sent_traffic: Vec<TrafficCounters>,
+}
+
+fn create_uplink(context: &Context, node: NodeIndex) -> Uplink {
+    let egress = Egress::new(node, SEND_MEMORY_BYTES, None);
+    Uplink::new(egress, context.scenario.network.node_mbit_s)
 }
 
 impl Network {
     pub fn new(context: Arc<Context>, seed: u64) -> Self {
         let node_count = context.scenario.get_total_node_count();
-        let node_mbit_s = context.scenario.network.node_mbit_s;
-        let link_mbit_s = context.options.protocol.aggregation.link_mbit_s.get();
+        let nodes = (0..node_count as u32).map(NodeIndex);
         Self {
             sessions: Sessions::new(context.clone(), !seed),
+            uplinks: nodes.map(|node| create_uplink(&context, node)).collect(),
             context,
             rng: ChaCha8Rng::seed_from_u64(seed),
             in_transit: EventQueue::default(),
             blocked: Vec::new(),
-            pacers: (0..node_count as u32)
-                .map(|index| BroadcastPacer::new(NodeIndex(index), link_mbit_s))
-                .collect(),
-            paced_copies: EventQueue::default(),
-            uplinks: (0..node_count).map(|_| Uplink::new(node_mbit_s)).collect(),
-            busy_senders: BTreeSet::new(),
             uplink_wakeups: EventQueue::default(),
+            wakeup_times: vec![None; node_count],
             stream_ends_ms: BTreeMap::new(),
             sent_traffic: vec![TrafficCounters::default(); node_count],
         }
@@ -90,7 +104,6 @@ impl Network {
         [
             self.in_transit.get_next_time(),
             self.sessions.get_next_time(),
-            self.paced_copies.get_next_time(),
             self.uplink_wakeups.get_next_time(),
         ]
         .into_iter()
@@ -106,11 +119,16 @@ impl Network {
     pub fn apply_conditions(&mut self, now: UnixMs, conditions: &Conditions) {
         self.sessions.apply_conditions(now, conditions);
         for (node, uplink) in (0..).map(NodeIndex).zip(&mut self.uplinks) {
-            let settings = &self.context.scenario.network;
-            uplink.set_rate(conditions.get_node(node).get_upload_mbit_s(settings));
+            let state = conditions.get_node(node);
+            if state.is_down {
+                *uplink = create_uplink(&self.context, node);
+            }
+            uplink.set_rate(state.get_upload_mbit_s(&self.context.scenario.network));
+            self.uplink_wakeups.push_event(now, node);
+            self.wakeup_times[node.to_usize()] = Some(now);
         }
-        for transmission in std::mem::take(&mut self.blocked) {
-            self.transmit_packet(now, conditions, transmission);
+        for (sender, grant) in std::mem::take(&mut self.blocked) {
+            self.transmit_grant(now, conditions, sender, (now, grant));
         }
     }
 
@@ -119,121 +137,96 @@ impl Network {
         now: UnixMs,
         conditions: &Conditions,
         sender: NodeIndex,
-        outgoing: Outgoing,
-    ) {
-        match self.pacers[sender.to_usize()].pace_packet(Duration::from_millis(now), &outgoing) {
-            None => self.upload_packet(now, conditions, sender, outgoing),
-            Some(copies) => {
-                for (time, copy) in copies {
-                    self.paced_copies.push_event(time.as_millis() as u64, (sender, copy));
-                }
-            }
-        }
-    }
-
-    /// The recipients share the upload, so all copies leave when the last one does.
-    fn upload_packet(
-        &mut self,
-        now: UnixMs,
-        conditions: &Conditions,
-        sender: NodeIndex,
-        Outgoing { mut recipients, packet }: Outgoing,
+        Outgoing { recipients, packet }: Outgoing,
     ) {
         assert!(!recipients.contains(&sender), "node {sender} sends {:?} to itself", packet.topic);
         assert!(packet.body.len() <= Packet::MAX_BODY_BYTES, "oversized {:?}", packet.topic);
-        recipients.retain(|receiver| self.sessions.is_open(sender, *receiver));
-        if !recipients.is_empty() {
-            let packet_bytes = self.context.scale_wire_bytes(&packet) + FRAME_OVERHEAD_BYTES;
-            let byte_count = packet_bytes * recipients.len() as u64;
-            // Most packets are small and find the uplink idle, so they skip its queues.
-            if !packet.is_stale(self.get_node_slot(now, conditions, sender))
-                && self.uplinks[sender.to_usize()].try_spend_bytes(now, byte_count)
-            {
-                let traffic = &mut self.sent_traffic[sender.to_usize()];
-                traffic.record_packets(now, packet.topic, recipients.len() as u64, byte_count);
-                return self.transmit_copies(
-                    now,
-                    conditions,
-                    sender,
-                    Outgoing { recipients, packet },
-                );
-            }
-            self.uplinks[sender.to_usize()]
-                .push_packet(Outgoing { recipients, packet }, byte_count);
-            self.advance_uplink(now, conditions, sender);
-        }
+        let byte_count = self.context.scale_wire_bytes(&packet) + FRAME_OVERHEAD_BYTES;
+        let frame = Frame::new(packet, byte_count);
+        self.uplinks[sender.to_usize()].egress.push_frame(now, recipients, frame);
+        self.advance_uplink(now, conditions, sender);
     }
 
-    /// Transmits what leaves the uplink of `sender` in the millisecond `now`.
+    /// Transmits what enters the queue of the uplink of `sender` at `now`. The kernel of a paused
+    /// process still sends what its sockets hold.
     fn advance_uplink(&mut self, now: UnixMs, conditions: &Conditions, sender: NodeIndex) {
-        let index = sender.to_usize();
-        let slot = self.get_node_slot(now, conditions, sender);
-        while let Some(outgoing) =
-            self.uplinks[index].poll_departure(now, &mut self.sent_traffic[index], |outgoing| {
-                let is_open = |receiver: &NodeIndex| self.sessions.is_open(sender, *receiver);
-                outgoing.packet.is_stale(slot) || !outgoing.recipients.iter().any(is_open)
-            })
+        let (index, state) = (sender.to_usize(), conditions.get_node(sender));
+        let slot = self.context.spec.clock.get_slot(now.saturating_add_signed(state.clock_skew_ms));
+        loop {
+            let (uplink, traffic) = (&mut self.uplinks[index], &mut self.sent_traffic[index]);
+            let departure = if !state.is_paused
+                && let Some(grant) = uplink.egress.poll_grant(now, slot)
+            {
+                uplink.write_grant(now, grant, traffic)
+            } else if let Some(departure) = uplink.poll_departure(now, traffic) {
+                Some(departure)
+            } else {
+                break;
+            };
+            if let Some(departure) = departure {
+                self.transmit_grant(now, conditions, sender, departure);
+            }
+        }
+        let uplink = &self.uplinks[index];
+        let grant_time = uplink.egress.get_next_wakeup(now).filter(|_| !state.is_paused);
+        if let Some(time) = grant_time.into_iter().chain(uplink.get_next_turn_time()).min()
+            && self.wakeup_times[index].is_none_or(|earliest| time < earliest)
         {
-            self.transmit_copies(now, conditions, sender, outgoing);
-        }
-        if !self.uplinks[index].is_idle() && self.busy_senders.insert(sender) {
-            self.uplink_wakeups.push_event(now + 1, sender);
+            self.wakeup_times[index] = Some(time);
+            self.uplink_wakeups.push_event(time, sender);
         }
     }
 
-    fn get_node_slot(&self, now: UnixMs, conditions: &Conditions, node: NodeIndex) -> Slot {
-        let clock_ms = now.saturating_add_signed(conditions.get_node(node).clock_skew_ms);
-        self.context.spec.clock.get_slot(clock_ms)
-    }
-
-    fn transmit_copies(
+    fn transmit_grant(
         &mut self,
         now: UnixMs,
         conditions: &Conditions,
         sender: NodeIndex,
-        Outgoing { recipients, packet }: Outgoing,
+        (departure_time, grant): (UnixMs, Grant),
     ) {
-        let packet = Arc::new(packet);
-        for receiver in recipients {
-            if self.sessions.is_open(sender, receiver) {
-                let transmission = Transmission { sender, receiver, packet: packet.clone() };
-                self.transmit_packet(now, conditions, transmission);
-            }
+        let (settings, receiver) = (&self.context.scenario.network, grant.connection.peer);
+        if !self.sessions.is_open(sender, receiver) {
+            return;
         }
-    }
-
-    fn transmit_packet(
-        &mut self,
-        now: UnixMs,
-        conditions: &Conditions,
-        transmission: Transmission,
-    ) {
-        let Transmission { sender, receiver, .. } = transmission;
-        let settings = &self.context.scenario.network;
         let link = conditions.get_link(settings, sender, receiver);
         if link.is_blocked {
-            return self.blocked.push(transmission);
+            return self.blocked.push((sender, grant));
         }
         let Impairment { delay_ms, jitter_ms, loss_percent } = link.impairment;
-        let class = TrafficClass::from_topic(transmission.packet.topic);
-        let stream = (sender, receiver, class as usize);
+        let stream = (sender, grant.connection);
         let previous_ms = self.stream_ends_ms.get(&stream).copied().unwrap_or(0);
         if previous_ms == STALLED_STREAM_END {
             return;
         }
-        let mut arrival_ms = previous_ms.max(now + MIN_DELAY_MS + delay_ms);
+        let mut arrival_ms = previous_ms.max(departure_time + MIN_DELAY_MS + delay_ms);
         if link != Conditions::new(&[], now).get_link(settings, sender, receiver) {
             let fault = LinkFault { delay_ms, jitter_ms, loss_percent, ..LinkFault::default() };
-            let byte_count = self.context.scale_wire_bytes(&transmission.packet) as usize;
-            let transit_ms = MIN_DELAY_MS + sample_delay_ms(&fault, byte_count, &mut self.rng);
+            let byte_count = grant.get_byte_count() as usize;
+            let transit_ms =
+                MIN_DELAY_MS + sample_delay_ms(&fault, byte_count, grant.is_last(), &mut self.rng);
             if transit_ms > STALL_TIMEOUT_MS.end {
                 self.stream_ends_ms.insert(stream, STALLED_STREAM_END);
                 return self.sessions.report_stall(now, [sender, receiver]);
             }
-            arrival_ms = arrival_ms.max(now + transit_ms);
+            arrival_ms = arrival_ms.max(departure_time + transit_ms);
             self.stream_ends_ms.insert(stream, arrival_ms);
         }
-        self.in_transit.push_event(arrival_ms, transmission);
+        if let Some(marker_id) = grant.marker_id
+            && let return_link = conditions.get_link(settings, receiver, sender)
+            && !(return_link.is_blocked || conditions.get_node(receiver).is_paused)
+        {
+            let acknowledgement = MarkerAcknowledgement { marker_id, receive_time_ms: arrival_ms };
+            let return_ms =
+                MARKER_ACKNOWLEDGEMENT_DELAY_MS + MIN_DELAY_MS + return_link.impairment.delay_ms;
+            self.in_transit.push_event(
+                arrival_ms + return_ms,
+                Transmission::Acknowledgement { node: sender, peer: receiver, acknowledgement },
+            );
+        }
+        if grant.is_last() && !Frame::is_padding(&grant.frame.packet) {
+            let transmission = Transmission::Frame { sender, receiver, frame: grant.frame };
+            self.in_transit.push_event(arrival_ms, transmission);
+        }
     }
 
     /// Passes each event that is due at `now` to `deliver_event`, with the node that it is for.
@@ -243,35 +236,64 @@ impl Network {
         conditions: &Conditions,
         mut deliver_event: impl FnMut(NodeIndex, TransportEvent),
     ) {
+        self.run_session_transitions(now, &mut deliver_event);
+        let mut senders = Vec::new();
+        while let Some((_, nodes)) = self.uplink_wakeups.pop_due_events(now) {
+            senders.extend(nodes.into_iter().filter(|node| {
+                self.wakeup_times[node.to_usize()].take_if(|time| *time <= now).is_some()
+            }));
+        }
+        while let Some((_, transmissions)) = self.in_transit.pop_due_events(now) {
+            for transmission in transmissions {
+                match transmission {
+                    Transmission::Frame { sender, receiver, frame } => {
+                        if self.sessions.is_open(sender, receiver) {
+                            deliver_event(receiver, TransportEvent::Packet(sender, frame));
+                        }
+                    }
+                    Transmission::Acknowledgement { node, peer, acknowledgement } => {
+                        let egress = &mut self.uplinks[node.to_usize()].egress;
+                        egress.record_acknowledgement(now, peer, acknowledgement);
+                        if let Some(mbit_s) = egress.poll_rate_change(now) {
+                            deliver_event(node, TransportEvent::UploadRate(mbit_s));
+                        }
+                        senders.extend(egress.get_next_wakeup(now).map(|_| node));
+                    }
+                }
+            }
+        }
+        senders.sort_unstable();
+        senders.dedup();
+        senders.into_iter().for_each(|sender| self.advance_uplink(now, conditions, sender));
+    }
+
+    fn run_session_transitions(
+        &mut self,
+        now: UnixMs,
+        mut deliver_event: impl FnMut(NodeIndex, TransportEvent),
+    ) {
         let mut closed_links = BTreeSet::new();
         self.sessions.run_due_transitions(now, |node, event| {
-            if let TransportEvent::Disconnected(peer) = event {
-                closed_links.insert((node, peer));
+            let uplink = &mut self.uplinks[node.to_usize()];
+            match event {
+                TransportEvent::Connected(peer) => {
+                    uplink.egress.open_session(peer);
+                    for class in TrafficClass::ALL {
+                        uplink.egress.set_connection_open(ConnectionId { peer, class }, true);
+                    }
+                }
+                TransportEvent::Disconnected(peer) => {
+                    uplink.close_session(peer);
+                    closed_links.insert((node, peer));
+                }
+                _ => {}
             }
             deliver_event(node, event);
         });
         if !closed_links.is_empty() {
-            self.blocked.retain(|item| !closed_links.contains(&(item.sender, item.receiver)));
-            self.stream_ends_ms
-                .retain(|(sender, receiver, _), _| !closed_links.contains(&(*sender, *receiver)));
-        }
-        while let Some((_, copies)) = self.paced_copies.pop_due_events(now) {
-            for (sender, copy) in copies {
-                self.upload_packet(now, conditions, sender, copy);
-            }
-        }
-        while let Some((_, senders)) = self.uplink_wakeups.pop_due_events(now) {
-            for sender in senders {
-                self.busy_senders.remove(&sender);
-                self.advance_uplink(now, conditions, sender);
-            }
-        }
-        while let Some((_, transmissions)) = self.in_transit.pop_due_events(now) {
-            for Transmission { sender, receiver, packet } in transmissions {
-                if self.sessions.is_open(sender, receiver) {
-                    deliver_event(receiver, TransportEvent::Packet(sender, packet));
-                }
-            }
+            let is_open = |sender, id: ConnectionId| !closed_links.contains(&(sender, id.peer));
+            self.blocked.retain(|(sender, grant)| is_open(*sender, grant.connection));
+            self.stream_ends_ms.retain(|(sender, id), _| is_open(*sender, *id));
         }
     }
 }

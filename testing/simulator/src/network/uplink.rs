@@ -1,176 +1,139 @@
-//! One node's upload cap. Control packets leave first, then consensus packets. Batches and blocks
-//! share the rest in proportion to their connections, as TCP flows do.
+//! One node's sockets and its uplink. The link knows no priorities: the sockets that have data take
+//! equal turns to fill its bounded FIFO queue, as TCP flows share a bottleneck.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use slotfin_network::TrafficClass;
-use slotfin_types::{Outgoing, Topic, UnixMs};
+use slotfin_core::{ConnectionId, Egress, Grant};
+use slotfin_network::{LINK_QUEUE_MS, SOCKET_BUFFER_BYTES, compute_turn_bytes};
+use slotfin_types::{NodeIndex, UnixMs};
 
 use crate::report::TrafficCounters;
 
-/// Stands for the bound on send queues: a packet that would wait longer is dropped.
-const MAX_QUEUE_DELAY_MS: u64 = 10_000;
-const QUEUE_COUNT: usize = 5;
-const CONTROL: usize = 0;
-const CONSENSUS: usize = 1;
-const PAYMENTS: usize = 2;
-const BLOCKS: usize = 3;
-const SYNC: usize = 4;
-
-fn get_queue_index(topic: Topic) -> usize {
-    match TrafficClass::from_topic(topic) {
-        TrafficClass::Control => CONTROL,
-        TrafficClass::Consensus => CONSENSUS,
-        TrafficClass::Payments => PAYMENTS,
-        TrafficClass::Chain if topic == Topic::Blocks => BLOCKS,
-        TrafficClass::Chain => SYNC,
-    }
-}
-
-struct Upload {
-    outgoing: Outgoing,
-    remaining_bytes: u64,
-}
+const NS_PER_MS: u64 = 1_000_000;
 
 #[derive(Default)]
-struct Queue {
-    uploads: VecDeque<Upload>,
-    byte_count: u64,
+struct Socket {
+    /// What the kernel has accepted.
+    buffer: VecDeque<Grant>,
+    buffered_bytes: u64,
+    /// The bytes of the first grant in `buffer` that have entered the link's queue.
+    sent_bytes: u64,
+    /// What waits for space in `buffer`.
+    blocked: VecDeque<Grant>,
+}
+
+impl Socket {
+    fn accept_writes(&mut self, egress: &mut Egress) {
+        while self.buffered_bytes < SOCKET_BUFFER_BYTES as u64
+            && let Some(grant) = self.blocked.pop_front()
+        {
+            egress.record_write(grant.connection, grant.get_byte_count());
+            self.buffered_bytes += grant.get_byte_count();
+            self.buffer.push_back(grant);
+        }
+    }
 }
 
 pub(super) struct Uplink {
-    bytes_per_ms: u64,
-    queues: [Queue; QUEUE_COUNT],
-    /// The capacity that is left in the millisecond `budget_time`.
-    budget_bytes: u64,
-    budget_time: UnixMs,
+    pub egress: Egress,
+    mbit_s: u64,
+    /// The sockets that have data.
+    sockets: BTreeMap<ConnectionId, Socket>,
+    /// The keys of `sockets`, in the order of their turns.
+    turns: VecDeque<ConnectionId>,
+    /// When the link's queue will be empty.
+    idle_time_ns: u64,
 }
 
 impl Uplink {
-    pub fn new(mbit_s: u64) -> Self {
-        Self {
-            bytes_per_ms: mbit_s * 125,
-            queues: Default::default(),
-            budget_bytes: 0,
-            budget_time: 0,
-        }
+    pub fn new(egress: Egress, mbit_s: u64) -> Self {
+        Self { egress, mbit_s, sockets: BTreeMap::new(), turns: VecDeque::new(), idle_time_ns: 0 }
     }
 
     pub fn set_rate(&mut self, mbit_s: u64) {
-        self.bytes_per_ms = mbit_s * 125;
+        self.mbit_s = mbit_s;
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.queues.iter().all(|queue| queue.uploads.is_empty())
+    pub fn close_session(&mut self, peer: NodeIndex) {
+        self.egress.close_session(peer);
+        self.sockets.retain(|id, _| id.peer != peer);
+        self.turns.retain(|id| id.peer != peer);
     }
 
-    /// Spends `byte_count` of the capacity of the millisecond `now`, if it fits and nothing is queued.
-    pub fn try_spend_bytes(&mut self, now: UnixMs, byte_count: u64) -> bool {
-        self.renew_budget(now);
-        let is_available = byte_count <= self.budget_bytes && self.is_idle();
-        if is_available {
-            self.budget_bytes -= byte_count;
+    /// When the link's queue next has space for a socket that waits.
+    pub fn get_next_turn_time(&self) -> Option<UnixMs> {
+        self.turns.front().map(|_| self.idle_time_ns / NS_PER_MS + 1 - LINK_QUEUE_MS)
+    }
+
+    /// Writes `grant` to its socket. Returns it with its departure time if it entered the link's
+    /// queue at once.
+    pub fn write_grant(
+        &mut self,
+        now: UnixMs,
+        grant: Grant,
+        traffic: &mut TrafficCounters,
+    ) -> Option<(UnixMs, Grant)> {
+        let (id, byte_count) = (grant.connection, grant.get_byte_count());
+        if self.turns.is_empty() && self.has_capacity(now, byte_count) {
+            self.egress.record_write(id, byte_count);
+            let departure_time = self.queue_bytes(now, byte_count);
+            let topic = grant.frame.packet.topic;
+            traffic.record_packets(departure_time, topic, grant.is_last().into(), byte_count);
+            return Some((departure_time, grant));
         }
-        is_available
+        let socket = self.sockets.entry(id).or_insert_with(|| {
+            self.turns.push_back(id);
+            Socket::default()
+        });
+        socket.blocked.push_back(grant);
+        socket.accept_writes(&mut self.egress);
+        None
     }
 
-    fn renew_budget(&mut self, now: UnixMs) {
-        if std::mem::replace(&mut self.budget_time, now) != now {
-            self.budget_bytes = self.bytes_per_ms;
-        }
-    }
-
-    /// Queues `outgoing`, whose copies have `byte_count` bytes together.
-    pub fn push_packet(&mut self, outgoing: Outgoing, byte_count: u64) {
-        let queue = &mut self.queues[get_queue_index(outgoing.packet.topic)];
-        if queue.byte_count <= MAX_QUEUE_DELAY_MS * self.bytes_per_ms {
-            queue.byte_count += byte_count;
-            queue.uploads.push_back(Upload { outgoing, remaining_bytes: byte_count });
-        }
-    }
-
-    /// Spends the capacity of the millisecond `now`, and returns the next packet whose last copy
-    /// has left. Packets for which `is_dropped` holds are discarded unsent.
+    /// Fills the link's queue, and returns the next grant that is wholly in it, with its departure
+    /// time.
     pub fn poll_departure(
         &mut self,
         now: UnixMs,
         traffic: &mut TrafficCounters,
-        is_dropped: impl Fn(&Outgoing) -> bool,
-    ) -> Option<Outgoing> {
-        self.renew_budget(now);
-        loop {
-            let active_indexes = self.list_active_queues();
-            let mut total_weight = 0;
-            for index in active_indexes.into_iter().flatten() {
-                let queue = &mut self.queues[index];
-                if let Some(upload) =
-                    queue.uploads.pop_front_if(|upload| upload.remaining_bytes == 0)
-                {
-                    let Outgoing { recipients, packet } = &upload.outgoing;
-                    traffic.record_packets(now, packet.topic, recipients.len() as u64, 0);
-                    return Some(upload.outgoing);
-                }
-                total_weight += queue.uploads[0].outgoing.recipients.len() as u64;
+    ) -> Option<(UnixMs, Grant)> {
+        while !self.turns.is_empty() && self.has_capacity(now, 0) {
+            let id = self.turns.pop_front()?;
+            let socket = self.sockets.get_mut(&id)?;
+            let first = socket.buffer.front()?;
+            let (topic, grant_bytes) = (first.frame.packet.topic, first.get_byte_count());
+            let turn_bytes = compute_turn_bytes(self.mbit_s * 125_000) as u64;
+            let byte_count = turn_bytes.min(grant_bytes - socket.sent_bytes);
+            socket.buffered_bytes -= byte_count;
+            socket.sent_bytes = (socket.sent_bytes + byte_count) % grant_bytes;
+            let finished = socket.buffer.pop_front_if(|_| socket.sent_bytes == 0);
+            socket.accept_writes(&mut self.egress);
+            if socket.buffer.is_empty() {
+                self.sockets.remove(&id);
+            } else {
+                self.turns.push_back(id);
             }
-            if total_weight == 0 || self.budget_bytes == 0 {
-                return None;
-            }
-            let bytes_per_weight = self.budget_bytes.div_ceil(total_weight);
-            for index in active_indexes.into_iter().flatten() {
-                let queue = &mut self.queues[index];
-                if let Some(upload) =
-                    queue.uploads.pop_front_if(|upload| is_dropped(&upload.outgoing))
-                {
-                    queue.byte_count -= upload.remaining_bytes;
-                    continue;
-                }
-                let Upload { outgoing, remaining_bytes } = &mut queue.uploads[0];
-                let share_bytes = bytes_per_weight * outgoing.recipients.len() as u64;
-                let byte_count = share_bytes.min(*remaining_bytes).min(self.budget_bytes);
-                *remaining_bytes -= byte_count;
-                queue.byte_count -= byte_count;
-                self.budget_bytes -= byte_count;
-                traffic.record_packets(now, outgoing.packet.topic, 0, byte_count);
+            let departure_time = self.queue_bytes(now, byte_count);
+            let packet_count = finished.as_ref().is_some_and(Grant::is_last).into();
+            traffic.record_packets(departure_time, topic, packet_count, byte_count);
+            if let Some(grant) = finished {
+                return Some((departure_time, grant));
             }
         }
+        None
     }
 
-    fn list_active_queues(&self) -> [Option<usize>; 2] {
-        let find_busy = |indexes: &[usize]| {
-            indexes.iter().copied().find(|index| !self.queues[*index].uploads.is_empty())
-        };
-        match find_busy(&[CONTROL, CONSENSUS]) {
-            Some(index) => [Some(index), None],
-            None => [find_busy(&[BLOCKS, SYNC]), find_busy(&[PAYMENTS])],
-        }
+    fn compute_end_ns(&self, now: UnixMs, byte_count: u64) -> u64 {
+        self.idle_time_ns.max(now * NS_PER_MS) + byte_count * 8_000 / self.mbit_s
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use slotfin_types::{NodeIndex, Packet, Slot};
+    fn has_capacity(&self, now: UnixMs, byte_count: u64) -> bool {
+        self.compute_end_ns(now, byte_count) < (now + LINK_QUEUE_MS) * NS_PER_MS
+    }
 
-    use super::*;
-
-    #[test]
-    fn consensus_goes_first_and_sync_shares_the_cap_with_batches() {
-        let (mut uplink, mut traffic) = (Uplink::new(8), TrafficCounters::default());
-        for (topic, byte_count) in
-            [(Topic::Payments, 2_000_000), (Topic::Sync, 100_000), (Topic::Partials, 50_000)]
-        {
-            let packet = Packet::new(topic, Slot(0), &0u8);
-            uplink.push_packet(Outgoing::to_node(NodeIndex(1), packet), byte_count);
-        }
-        let mut departures = Vec::new();
-        for now in 1..=3_000 {
-            while let Some(outgoing) = uplink.poll_departure(now, &mut traffic, |_| false) {
-                departures.push((outgoing.packet.topic, now));
-            }
-        }
-        assert_eq!(
-            departures,
-            [(Topic::Partials, 50), (Topic::Sync, 250), (Topic::Payments, 2_150)]
-        );
-        assert_eq!(traffic.get_peak_mbit_s(), 8.0);
+    /// Returns when the last of the `byte_count` bytes leaves.
+    fn queue_bytes(&mut self, now: UnixMs, byte_count: u64) -> UnixMs {
+        self.idle_time_ns = self.compute_end_ns(now, byte_count);
+        self.idle_time_ns / NS_PER_MS
     }
 }

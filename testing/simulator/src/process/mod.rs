@@ -103,11 +103,6 @@ impl Process {
         if std::mem::replace(&mut self.conditions, conditions) != conditions {
             self.adversary.set_misbehavior(conditions.misbehavior);
         }
-        let mbit_s = conditions.get_upload_mbit_s(&self.context.scenario.network);
-        let mbit_s = std::num::NonZeroU32::new(mbit_s as u32);
-        if self.replica.get_upload_mbit_s() != mbit_s {
-            self.replica.handle_input(now, ReplicaInput::UploadRate(mbit_s));
-        }
         events.for_each(|event| self.queue_transport_event(event));
         self.run_due_steps(effects)?;
         let [is_replica_due, is_chain_due, is_pool_due] =
@@ -150,13 +145,17 @@ impl Process {
 
     fn handle_transport_event(&mut self, event: TransportEvent) {
         let input = match event {
-            TransportEvent::Packet(peer, packet) => {
-                return self.handle_packet(peer, &packet);
+            TransportEvent::Packet(peer, frame) => {
+                return self.handle_packet(peer, &frame.packet);
             }
             TransportEvent::Handover(_, handover) => {
                 return handover
                     .into_iter()
                     .for_each(|handover| self.pass_chain_input(ChainInput::Handover(handover)));
+            }
+            TransportEvent::UploadRate(mbit_s) => {
+                tracing::debug!(?mbit_s, "upload rate");
+                ReplicaInput::UploadRate(mbit_s)
             }
             TransportEvent::Connected(peer) => ReplicaInput::PeerConnected(peer),
             TransportEvent::Disconnected(peer) => ReplicaInput::PeerDisconnected(peer),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use slotfin_core::{Work, WorkerQueue};
+use slotfin_core::{Frame, Work, WorkerQueue};
 use slotfin_network::{CONNECTIONS_PER_PEER, TrafficClass};
 use slotfin_replica::ReplicaInput;
 use slotfin_types::{ChainEvent, NodeIndex, Outgoing, Packet, Topic};
@@ -98,10 +98,10 @@ impl Process {
 
     pub(super) fn queue_transport_event(&mut self, event: TransportEvent) {
         let (topic, byte_count, signature_us) = match &event {
-            TransportEvent::Packet(_, packet) => (
-                packet.topic,
-                self.context.scale_wire_bytes(packet),
-                packet.relay.as_ref().map_or(0.0, |_| costs::RELAY_SIGNATURE_US),
+            TransportEvent::Packet(_, frame) => (
+                frame.packet.topic,
+                frame.byte_count,
+                frame.packet.relay.as_ref().map_or(0.0, |_| costs::RELAY_SIGNATURE_US),
             ),
             _ => (Topic::Control, 0, 0.0),
         };
@@ -143,9 +143,9 @@ impl Process {
         self.threads.push_step(self.threads.batches, payment_count * costs::PAYMENT_CHECK_US, None);
     }
 
-    fn route_packet(&mut self, peer: NodeIndex, packet: Arc<Packet>) {
+    fn route_packet(&mut self, peer: NodeIndex, frame: Arc<Frame>) {
         let threads = &mut self.threads;
-        let (group, cost_us) = match packet.topic {
+        let (group, cost_us) = match frame.packet.topic {
             Topic::Payments | Topic::PaymentControl => (threads.pool, costs::HANDLING_US),
             Topic::Blocks | Topic::Sync => (threads.chain, costs::HANDLING_US),
             _ => (threads.replica, costs::HANDLING_US),
@@ -153,7 +153,7 @@ impl Process {
         threads.push_step(
             group,
             cost_us,
-            Some(Step::HandleEvent(TransportEvent::Packet(peer, packet))),
+            Some(Step::HandleEvent(TransportEvent::Packet(peer, frame))),
         );
     }
 
@@ -167,9 +167,9 @@ impl Process {
                     threads.push_step(network, cost_us, Some(Step::RouteEvent(event)));
                     continue;
                 }
-                Step::RouteEvent(TransportEvent::Packet(peer, packet)) => {
-                    if self.receive_packet(peer, &packet) {
-                        self.route_packet(peer, packet);
+                Step::RouteEvent(TransportEvent::Packet(peer, frame)) => {
+                    if self.receive_packet(peer, &frame.packet) {
+                        self.route_packet(peer, frame);
                     }
                     continue;
                 }

@@ -1,0 +1,102 @@
+//! The scheduler's state of one connection: its queue, its socket's backlog and its markers.
+
+use std::collections::VecDeque;
+
+use super::{
+    class::Priority,
+    frame::Frame,
+    path::{Delivery, Marker, MarkerAcknowledgement, Path},
+    queue::FrameQueue,
+};
+
+/// A connection gets no grant while its socket has not accepted this many granted bytes.
+const MAX_UNWRITTEN_BYTES: u64 = 256 << 10;
+/// An older frame no longer counts as in flight, because an acknowledgement can be lost.
+const MAX_FLIGHT_MS: u64 = 4_000;
+/// Beyond this, the oldest marker is forgotten.
+const MAX_MARKER_COUNT: usize = 1_024;
+
+#[derive(Default)]
+pub(super) struct Connection {
+    pub queue: FrameQueue,
+    pub is_open: bool,
+    /// Its key among the connections that can take a grant.
+    pub turn: Option<(Priority, u64)>,
+    /// The sequence at its last grant.
+    pub grant_sequence: u64,
+    pub unwritten_bytes: u64,
+    pub markers: MarkerLog,
+}
+
+impl Connection {
+    /// Connections take turns with answers. Other frames leave in the order of queueing, one copy
+    /// at a time, so that the first recipients verify and relay while the others still receive.
+    pub fn compute_turn(&self) -> Option<(Priority, u64)> {
+        let is_writable = self.is_open && self.unwritten_bytes < MAX_UNWRITTEN_BYTES;
+        let (priority, sequence) = self.queue.get_next_turn().filter(|_| is_writable)?;
+        Some((priority, if priority == Priority::Answers { self.grant_sequence } else { sequence }))
+    }
+
+    /// A connection loses nothing, so a request for a second copy has only crossed the first.
+    pub fn is_duplicate(&self, now_ms: u64, frame: &Frame) -> bool {
+        frame.digest.filter(|_| frame.packet.relay.is_none()).is_some_and(|digest| {
+            self.queue.has_digest(digest)
+                || (self.markers.iter_pending_since(now_ms.saturating_sub(MAX_FLIGHT_MS)))
+                    .any(|marker| marker.digest == Some(digest))
+        })
+    }
+}
+
+/// The markers in flight, and the bytes since the last one.
+#[derive(Default)]
+pub(super) struct MarkerLog {
+    pending: VecDeque<Marker>,
+    pub last_marker_ms: Option<u64>,
+    pub unmarked_bytes: u64,
+    /// Those of `unmarked_bytes` that were granted at `last_grant_ms`.
+    pub fresh_bytes: u64,
+    last_grant_ms: u64,
+    /// The excess delay and the `growth_count` of the last delivery.
+    last_delivery: (u64, u32),
+}
+
+impl MarkerLog {
+    pub fn record_grant(&mut self, now_ms: u64, byte_count: u64) {
+        if std::mem::replace(&mut self.last_grant_ms, now_ms) != now_ms {
+            self.fresh_bytes = 0;
+        }
+        self.fresh_bytes += byte_count;
+        self.unmarked_bytes += byte_count;
+    }
+
+    pub fn push_marker(&mut self, marker: Marker) {
+        if self.pending.len() == MAX_MARKER_COUNT {
+            self.pending.pop_front();
+        }
+        self.pending.push_back(marker);
+        (self.last_marker_ms, self.unmarked_bytes, self.fresh_bytes) =
+            (Some(marker.grant_time_ms), 0, 0);
+    }
+
+    /// Removes the acknowledged marker and those before it.
+    pub fn take_delivery(
+        &mut self,
+        now_ms: u64,
+        acknowledgement: MarkerAcknowledgement,
+        path: &mut Path,
+    ) -> Option<Delivery> {
+        let MarkerAcknowledgement { marker_id, receive_time_ms } = acknowledgement;
+        let index = self.pending.binary_search_by_key(&marker_id, |marker| marker.id).ok()?;
+        let marker = self.pending.drain(..=index).next_back()?;
+        let mut delivery = path.time_delivery(now_ms, marker, receive_time_ms);
+        if delivery.get_excess_delay_ms() > self.last_delivery.0 {
+            delivery.growth_count = self.last_delivery.1 + 1;
+        }
+        self.last_delivery = (delivery.get_excess_delay_ms(), delivery.growth_count);
+        Some(delivery)
+    }
+
+    pub fn iter_pending_since(&self, time_ms: u64) -> impl Iterator<Item = &Marker> {
+        self.pending.iter().rev().take_while(move |marker| marker.grant_time_ms >= time_ms)
+    }
+}

@@ -1,0 +1,64 @@
+//! A packet in the send queue.
+
+use slotfin_types::{Packet, Slot, Topic};
+
+use super::class::Priority;
+
+/// The size of a frame without a relay tree, a body and padding.
+pub const FRAME_HEADER_BYTES: usize = 25;
+/// Charged for each frame, which bounds the number of small ones.
+pub(super) const FRAME_OVERHEAD_BYTES: u64 = 256;
+/// A smaller duplicate costs less than its detection.
+const MIN_DIGESTED_BYTES: u64 = 2_048;
+
+/// A packet with its size on the wire. The queues of all its recipients share it.
+#[derive(Debug)]
+pub struct Frame {
+    /// The packet.
+    pub packet: Packet,
+    /// The size of the header, the relay tree, the body and the padding.
+    pub byte_count: u64,
+    pub(super) priority: Priority,
+    /// Equal for duplicates.
+    pub(super) digest: Option<u64>,
+}
+
+impl Frame {
+    /// Hashes the body, so a driver calls it before it takes a lock. `byte_count` must not be 0.
+    pub fn new(packet: Packet, byte_count: u64) -> Self {
+        let priority = Priority::from_packet(&packet, byte_count);
+        let digest =
+            (priority > Priority::Control && byte_count >= MIN_DIGESTED_BYTES).then(|| {
+                let contents = (packet.topic, packet.epoch.0, &packet.body[..]);
+                ahash::RandomState::with_seeds(1, 2, 3, 4).hash_one(contents)
+            });
+        Self { packet, byte_count, priority, digest }
+    }
+
+    /// A frame of `byte_count` bytes that only loads the link.
+    pub(super) fn from_padding(byte_count: u64) -> Self {
+        let packet = Packet::new(Topic::Sync, Slot(0), &[0u8; 0]);
+        let packet = packet.pad_to(byte_count as usize - FRAME_HEADER_BYTES);
+        Self { packet, byte_count, priority: Priority::Batches, digest: None }
+    }
+
+    /// Whether `packet` only probed its sender's link. A transport does not deliver it.
+    pub fn is_padding(packet: &Packet) -> bool {
+        packet.topic == Topic::Sync && packet.body.is_empty() && packet.padding_bytes > 0
+    }
+
+    /// The order within one connection: current blocks pass history.
+    pub(super) fn get_rank(&self) -> (Priority, bool) {
+        (self.priority, self.packet.topic == Topic::Sync)
+    }
+
+    /// The share of a queue's capacity.
+    pub(super) fn get_cost_bytes(&self) -> u64 {
+        self.byte_count + FRAME_OVERHEAD_BYTES
+    }
+
+    /// Padding is never held in memory.
+    pub(super) fn get_memory_bytes(&self) -> u64 {
+        self.packet.body.len() as u64 + FRAME_OVERHEAD_BYTES
+    }
+}

@@ -1,0 +1,138 @@
+//! The estimate of the uplink's rate: [`LowerBound`] raises it, [`CongestionDetector`] lowers it,
+//! and the [`Pacer`] applies it.
+
+use std::num::NonZeroU32;
+
+use slotfin_types::NodeIndex;
+
+use super::{
+    class::Priority,
+    congestion::CongestionDetector,
+    lower_bound::LowerBound,
+    pacer::{Backlog, Pacer},
+    path::Delivery,
+};
+
+const BYTES_PER_MS_PER_MBIT_S: u64 = 125;
+/// The estimate before any evidence. Probes raise it within a few round trips.
+const INITIAL_BYTES_PER_MS: u64 = 1_000 * BYTES_PER_MS_PER_MBIT_S;
+const MIN_BYTES_PER_MS: u64 = BYTES_PER_MS_PER_MBIT_S;
+/// Bounds the pause after a detection, because unacknowledged bytes may already have left.
+const MAX_DRAIN_MS: u64 = 1_000;
+/// Bounds the size of probes, whatever delay a peer feigns.
+const MAX_ROUND_TRIP_MS: u64 = 300;
+/// A detection has few acknowledgements, and the lower bound refines its rate within this time.
+const SETTLING_MS: u64 = 500;
+const MIN_REPORT_INTERVAL_MS: u64 = 1_000;
+
+pub(super) struct Link {
+    pub pacer: Pacer,
+    lower_bound: LowerBound,
+    detector: CongestionDetector,
+    max_bytes_per_ms: u64,
+    /// A moving average over the acknowledged markers, times 16.
+    scaled_round_trip_ms: u64,
+    reported_mbit_s: Option<NonZeroU32>,
+    next_report_ms: u64,
+}
+
+impl Link {
+    pub fn new(max_mbit_s: Option<NonZeroU32>) -> Self {
+        let max_bytes_per_ms =
+            u64::from(max_mbit_s.unwrap_or(NonZeroU32::MAX).get()) * BYTES_PER_MS_PER_MBIT_S;
+        Self {
+            pacer: Pacer::new(INITIAL_BYTES_PER_MS.min(max_bytes_per_ms)),
+            lower_bound: LowerBound::default(),
+            detector: CongestionDetector::default(),
+            max_bytes_per_ms,
+            scaled_round_trip_ms: 0,
+            reported_mbit_s: None,
+            next_report_ms: 0,
+        }
+    }
+
+    pub fn get_mbit_s(&self) -> u32 {
+        ((self.pacer.bytes_per_ms() + BYTES_PER_MS_PER_MBIT_S / 2) / BYTES_PER_MS_PER_MBIT_S) as u32
+    }
+
+    /// See [`super::Egress::poll_rate_change`].
+    pub fn poll_rate_change(&mut self, now_ms: u64) -> Option<Option<NonZeroU32>> {
+        let is_limiting = self.pacer.bytes_per_ms() < INITIAL_BYTES_PER_MS;
+        let mbit_s = NonZeroU32::new(self.get_mbit_s()).filter(|_| is_limiting);
+        let has_changed = match (self.reported_mbit_s, mbit_s) {
+            (Some(old), Some(new)) => old.get().abs_diff(new.get()) > old.get() / 8,
+            (old, new) => old != new,
+        };
+        (has_changed && now_ms >= self.next_report_ms).then(|| {
+            (self.reported_mbit_s, self.next_report_ms) = (mbit_s, now_ms + MIN_REPORT_INTERVAL_MS);
+            mbit_s
+        })
+    }
+
+    /// Whether a frame of `priority` may be granted at `now_ms`.
+    pub fn admit_grant(&mut self, now_ms: u64, priority: Priority) -> bool {
+        self.pacer.advance_time(now_ms);
+        if self.pacer.get_delay_ms(priority) == 0 {
+            return true;
+        }
+        let is_probing = self.pacer.bytes_per_ms() < self.max_bytes_per_ms
+            && self.pacer.record_wait(self.scaled_round_trip_ms / 16);
+        if is_probing {
+            self.lower_bound.record_grant(now_ms, true);
+        }
+        is_probing
+    }
+
+    /// Returns the bytes of padding to send now. A node with a low rate is given little to send, so
+    /// its traffic alone would never show that the link has recovered.
+    pub fn start_idle_probe(&mut self, now_ms: u64) -> Option<u64> {
+        if self.pacer.bytes_per_ms() >= INITIAL_BYTES_PER_MS.min(self.max_bytes_per_ms) {
+            return None;
+        }
+        let byte_count = self.pacer.start_idle_probe(self.scaled_round_trip_ms / 16)?;
+        self.lower_bound.record_grant(now_ms, true);
+        Some(byte_count)
+    }
+
+    /// Records a marker that follows enough bytes to load the link.
+    pub fn record_bulk_marker(&mut self, now_ms: u64, peer: NodeIndex, priority: Priority) {
+        self.lower_bound.record_grant(now_ms, false);
+        if priority != Priority::Answers {
+            self.detector.record_broadcast(now_ms, peer);
+        }
+    }
+
+    /// `count_unacknowledged_bytes` counts the bytes in flight that were granted since a time.
+    pub fn record_delivery(
+        &mut self,
+        now_ms: u64,
+        peer: NodeIndex,
+        delivery: &Delivery,
+        peer_count: usize,
+        count_unacknowledged_bytes: impl FnOnce(u64) -> Backlog,
+    ) {
+        self.pacer.advance_time(now_ms);
+        self.scaled_round_trip_ms -= self.scaled_round_trip_ms / 16;
+        self.scaled_round_trip_ms += delivery.round_trip_ms.min(MAX_ROUND_TRIP_MS);
+        let estimate = self.pacer.bytes_per_ms();
+        if let Some(sample) =
+            self.detector.add_delivery(now_ms, peer, delivery, estimate, peer_count)
+        {
+            let bytes_per_ms = sample.bytes_per_ms.clamp(MIN_BYTES_PER_MS, estimate);
+            let path_bytes = bytes_per_ms * self.scaled_round_trip_ms / 16;
+            let backlog = count_unacknowledged_bytes(sample.grant_time_ms).map_bytes(|count| {
+                count.saturating_sub(path_bytes).min(bytes_per_ms * MAX_DRAIN_MS)
+            });
+            self.pacer.reset_rate(bytes_per_ms, backlog);
+            if self.next_report_ms + SETTLING_MS <= now_ms {
+                self.next_report_ms = now_ms + SETTLING_MS;
+            }
+            self.lower_bound.discard_intervals(sample.grant_time_ms);
+            tracing::debug!(mbit_s = self.get_mbit_s(), ?backlog, "the uplink is full");
+        }
+        let bound = self.lower_bound.add_delivery(delivery).min(self.max_bytes_per_ms);
+        if bound > self.pacer.bytes_per_ms() {
+            self.pacer.raise_rate(bound);
+        }
+    }
+}

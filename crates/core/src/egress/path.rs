@@ -1,0 +1,103 @@
+//! Markers, and the delay of the path to one peer.
+//!
+//! A sender puts markers between the bytes of a connection, and the receiver acknowledges each with
+//! the time at which it read it. The clocks need not agree: only the excess over the smallest
+//! difference counts. So a queue on the way back does not look like one on the way out.
+
+use super::class::Priority;
+
+/// How long a receiver may hold an acknowledgement, so that it shares a write with other frames.
+pub const MARKER_ACKNOWLEDGEMENT_DELAY_MS: u64 = 10;
+/// A minimum covers one to two such periods, so that it follows a new route and a drifting clock.
+const MINIMUM_PERIOD_MS: u64 = 16_000;
+
+/// A receiver's answer to a marker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MarkerAcknowledgement {
+    /// From [`super::Grant::marker_id`].
+    pub marker_id: u64,
+    /// When the marker was read, on the receiver's monotonic clock.
+    pub receive_time_ms: u64,
+}
+
+/// A marker that awaits its acknowledgement.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Marker {
+    pub id: u64,
+    pub priority: Priority,
+    pub grant_time_ms: u64,
+    /// The time that the link needs for everything up to the marker, at the estimated rate.
+    pub expected_delay_ms: u64,
+    /// The connection's bytes since its previous marker.
+    pub byte_count: u64,
+    /// Those of `byte_count` that were granted at `grant_time_ms`.
+    pub fresh_bytes: u64,
+    /// The digest of the frame that ends at the marker.
+    pub digest: Option<u64>,
+}
+
+#[derive(Default)]
+struct WindowedMinimum {
+    period_index: u64,
+    /// Of the previous period with a value, and of the current one.
+    values: Option<[i64; 2]>,
+}
+
+impl WindowedMinimum {
+    /// Returns the new minimum.
+    fn add_value(&mut self, now_ms: u64, value: i64) -> i64 {
+        let [previous, current] = self.values.get_or_insert([value; 2]);
+        let period_index = now_ms / MINIMUM_PERIOD_MS;
+        if std::mem::replace(&mut self.period_index, period_index) != period_index {
+            *previous = std::mem::replace(current, value);
+        }
+        *current = value.min(*current);
+        *current.min(previous)
+    }
+}
+
+/// The delays to one peer without queueing.
+#[derive(Default)]
+pub(super) struct Path {
+    clock_difference_ms: WindowedMinimum,
+    round_trip_ms: WindowedMinimum,
+    /// The part of `clock_difference_ms` that every marker spent on this node's own link.
+    link_delay_ms: WindowedMinimum,
+}
+
+/// What an acknowledgement shows.
+pub(super) struct Delivery {
+    pub marker: Marker,
+    /// When the marker left this node's link, if nothing else delayed it.
+    pub departure_time_ms: u64,
+    pub round_trip_ms: u64,
+    /// The consecutive markers of its connection that each had more excess delay than the last.
+    pub growth_count: u32,
+}
+
+impl Delivery {
+    /// The delay that the estimated rate does not explain.
+    pub fn get_excess_delay_ms(&self) -> u64 {
+        let Marker { grant_time_ms, expected_delay_ms, .. } = self.marker;
+        self.departure_time_ms.saturating_sub(grant_time_ms + expected_delay_ms)
+    }
+}
+
+impl Path {
+    /// Whatever `receive_time_ms` is, the departure lies between the grant and `now_ms`.
+    pub fn time_delivery(&mut self, now_ms: u64, marker: Marker, receive_time_ms: u64) -> Delivery {
+        let elapsed_ms = now_ms - marker.grant_time_ms;
+        let round_trip_ms = self.round_trip_ms.add_value(now_ms, elapsed_ms as i64) as u64;
+        let difference_ms = receive_time_ms.wrapping_sub(marker.grant_time_ms) as i64;
+        let base_ms = self.clock_difference_ms.add_value(now_ms, difference_ms);
+        let link_delay_ms = self.link_delay_ms.add_value(now_ms, marker.expected_delay_ms as i64);
+        let delay_ms =
+            difference_ms.abs_diff(base_ms).saturating_add(link_delay_ms as u64).min(elapsed_ms);
+        Delivery {
+            marker,
+            departure_time_ms: marker.grant_time_ms + delay_ms,
+            round_trip_ms,
+            growth_count: 0,
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! The order, the limits and the bookkeeping of the upload scheduler. The simulator's tests of its
+//! network cover the measured rate.
+#![cfg(test)]
+
+use std::{collections::BTreeMap, num::NonZeroU32};
+
+use rand::{Rng as _, SeedableRng as _};
+use slotfin_core::{
+    ConnectionId, Egress, Frame, Grant, MarkerAcknowledgement, QueueTotals, TrafficClass,
+};
+use slotfin_types::{NodeIndex, Outgoing, Packet, Slot, Topic};
+
+const NODE: NodeIndex = NodeIndex(2);
+
+/// A driver whose sockets accept everything, except those of `stalled_peers`.
+struct Driver {
+    egress: Egress,
+    now_ms: u64,
+    slot: Slot,
+    stalled_peers: std::ops::Range<u32>,
+}
+
+fn make_packet(topic: Topic, label: u64, wire_bytes: usize) -> Packet {
+    Packet::new(topic, Slot(0), &label).pad_to(wire_bytes)
+}
+
+fn get_label(grant: &Grant) -> u64 {
+    u64::from_le_bytes(*grant.frame.packet.body.first_chunk().unwrap())
+}
+
+impl Driver {
+    /// A ceiling of 8 Mbit/s is 1,000 bytes a millisecond.
+    fn new(node_count: u32, max_mbit_s: u32) -> Self {
+        let egress = Egress::new(NODE, 16 << 20, NonZeroU32::new(max_mbit_s));
+        let mut driver = Self { egress, now_ms: 0, slot: Slot(0), stalled_peers: 0..0 };
+        (0..node_count).filter(|peer| *peer != NODE.0).for_each(|peer| driver.open_session(peer));
+        driver
+    }
+
+    fn open_session(&mut self, peer: u32) {
+        let peer = NodeIndex(peer);
+        self.egress.open_session(peer);
+        for class in TrafficClass::ALL {
+            self.egress.set_connection_open(ConnectionId { peer, class }, true);
+        }
+    }
+
+    fn send_packet(&mut self, peers: impl IntoIterator<Item = u32>, packet: &Packet) {
+        let frame = Frame::new(packet.clone(), packet.get_wire_bytes() as u64);
+        self.egress.push_frame(self.now_ms, peers.into_iter().map(NodeIndex).collect(), frame);
+    }
+
+    /// The grants of the next `duration_ms`, with their times.
+    fn collect_grants(&mut self, duration_ms: u64) -> Vec<(u64, Grant)> {
+        let (mut grants, end_ms) = (Vec::new(), self.now_ms + duration_ms);
+        while self.now_ms < end_ms {
+            while let Some(grant) = self.egress.poll_grant(self.now_ms, self.slot) {
+                if !self.stalled_peers.contains(&grant.connection.peer.0) {
+                    self.egress.record_write(grant.connection, grant.get_byte_count());
+                }
+                grants.push((self.now_ms, grant));
+            }
+            self.now_ms = self.egress.get_next_wakeup(self.now_ms).unwrap_or(end_ms).min(end_ms);
+        }
+        grants
+    }
+
+    /// The labels of the frames that end in the next `duration_ms`.
+    fn collect_labels(&mut self, duration_ms: u64) -> Vec<u64> {
+        let grants = self.collect_grants(duration_ms).into_iter().map(|(_, grant)| grant);
+        grants.filter(Grant::is_last).map(|grant| get_label(&grant)).collect()
+    }
+}
+
+#[test]
+fn frames_leave_by_priority_and_control_is_never_paced() {
+    let mut driver = Driver::new(4, 8);
+    for (topic, label, wire_bytes) in [
+        (Topic::Payments, 6, 20_000),
+        (Topic::Sync, 5, 20_000),
+        (Topic::Blocks, 4, 20_000),
+        (Topic::Partials, 3, 20_000),
+        (Topic::Control, 1, 200_000),
+        (Topic::Sync, 2, 100),
+    ] {
+        driver.send_packet([0], &make_packet(topic, label, wire_bytes));
+    }
+    assert_eq!(driver.collect_labels(1), [1, 2]);
+    assert_eq!(driver.collect_labels(199), [0; 0]);
+    assert_eq!(driver.collect_labels(80), [3, 4, 5, 6]);
+}
+
+#[test]
+fn copies_leave_one_at_a_time_in_ring_order_at_the_ceiling() {
+    let mut driver = Driver::new(5, 8);
+    driver.send_packet([0, 1, 3, 4], &make_packet(Topic::Partials, 0, 200_000));
+    let grants = driver.collect_grants(1_000).into_iter().filter(|(_, grant)| grant.is_last());
+    let ends = grants.map(|(time_ms, grant)| (time_ms.div_ceil(10) * 10, grant.connection.peer.0));
+    assert_eq!(Vec::from_iter(ends), [(200, 3), (400, 4), (600, 0), (800, 1)]);
+}
+
+#[test]
+fn a_frame_is_not_queued_again_until_its_copy_is_acknowledged_or_old() {
+    let (mut driver, proof) = (Driver::new(4, 8), make_packet(Topic::Partials, 1, 100_000));
+    let answer = proof.clone().into_answer();
+    driver.send_packet([0], &proof);
+    driver.send_packet([0], &answer);
+    let (_, last_grant) = driver.collect_grants(300).pop().unwrap();
+    driver.send_packet([0], &answer);
+    assert_eq!(driver.egress.get_totals().duplicate_count, 2);
+
+    let marker_id = last_grant.marker_id.unwrap();
+    let acknowledgement = MarkerAcknowledgement { marker_id, receive_time_ms: 0 };
+    driver.egress.record_acknowledgement(driver.now_ms, NodeIndex(0), acknowledgement);
+    for _ in 0..2 {
+        driver.send_packet([0], &answer);
+        assert_eq!(driver.collect_labels(5_000), [1]);
+    }
+}
+
+#[test]
+fn late_answers_and_stale_votes_are_dropped_unless_they_have_started() {
+    let mut driver = Driver::new(4, 8);
+    driver.send_packet([0, 1], &make_packet(Topic::Partials, 1, 1_100_000));
+    driver.send_packet([3], &make_packet(Topic::Certificates, 2, 100).into_answer());
+    driver.collect_grants(1);
+    driver.slot = Slot(2);
+    assert_eq!(driver.collect_labels(3_000), [1]);
+    let expected = QueueTotals { dropped_count: 1, stale_count: 1, ..QueueTotals::default() };
+    assert_eq!(driver.egress.get_totals(), expected);
+}
+
+#[test]
+fn a_full_queue_drops_its_oldest_frames_and_a_peer_without_a_session_gets_none() {
+    let mut driver = Driver::new(2, 1_000);
+    (1..=5)
+        .for_each(|label| driver.send_packet([0, 9], &make_packet(Topic::Sync, label, 10 << 20)));
+    assert_eq!(driver.collect_labels(1_000), [3, 4, 5]);
+    assert_eq!(driver.egress.get_totals().dropped_count, 2 + 5);
+}
+
+#[test]
+fn an_origin_leaves_relay_capacity_for_other_origins() {
+    let mut driver = Driver::new(2, 1_000);
+    for _ in 0..2 {
+        for origin in [5, 5, 6, 7].into_iter().flat_map(|origin| [origin; 20]) {
+            let packet = make_packet(Topic::Partials, origin.into(), (2 << 20) - 256);
+            let outgoing = Outgoing::to_members(NodeIndex(origin), &(0..9).collect(), 2, 0, packet);
+            driver.send_packet([0], &outgoing.packet);
+        }
+        assert_eq!(driver.collect_labels(1_000), [&[5; 8][..], &[6; 4], &[7; 2]].concat());
+    }
+}
+
+#[test]
+fn stalled_peers_stay_within_the_memory_budget_and_a_reading_peer_loses_nothing() {
+    let mut driver = Driver { stalled_peers: 1..1_000, ..Driver::new(1_000, 1_000) };
+    let mut delivered_count = 0;
+    for index in 3..500 {
+        let [own, shared] = [0, 1]
+            .map(|tag| Packet::new(Topic::Payments, Slot(0), &vec![(tag as u32, index); 12_500]));
+        driver.send_packet([index], &own);
+        driver.send_packet(0..1_000, &shared);
+        assert!(driver.egress.get_totals().memory_bytes <= 16 << 20);
+        let grants = driver.collect_grants(1_000).into_iter().map(|(_, grant)| grant);
+        delivered_count += grants.filter(|it| it.is_last() && it.connection.peer.0 == 0).count();
+    }
+    assert_eq!(delivered_count, 497);
+}
+
+#[test]
+fn any_sequence_of_calls_keeps_frames_whole_and_leaves_nothing_behind() {
+    let topics = [Topic::Control, Topic::Partials, Topic::Payments, Topic::Blocks, Topic::Sync];
+    for seed in 0..20 {
+        let (mut driver, mut rng) =
+            (Driver::new(6, 200), rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        let mut offsets = BTreeMap::<ConnectionId, u64>::new();
+        for _ in 0..1_000 {
+            let (peer, topic) = (rng.random_range(3..6), topics[rng.random_range(0..topics.len())]);
+            let id = ConnectionId { peer: NodeIndex(peer), class: TrafficClass::from_topic(topic) };
+            match rng.random_range(0..20) {
+                0 => driver.egress.close_session(id.peer),
+                1 | 2 => {
+                    driver.open_session(peer);
+                    offsets.retain(|other, _| other.peer != id.peer);
+                }
+                3 => {
+                    driver.egress.set_connection_open(id, true);
+                    offsets.remove(&id);
+                }
+                _ => {
+                    let packet = make_packet(topic, rng.random(), 1 << rng.random_range(4..20));
+                    driver.send_packet(0..=peer, &Packet { is_answer: rng.random(), ..packet });
+                }
+            }
+            for (_, grant) in driver.collect_grants(rng.random_range(0..5)) {
+                let next_offset = if grant.is_last() { 0 } else { grant.range.end };
+                let offset = offsets.insert(grant.connection, next_offset).unwrap_or(0);
+                assert_eq!(grant.range.start, offset, "seed {seed}");
+                let marker_id = grant.marker_id.unwrap_or(rng.random());
+                let lie = MarkerAcknowledgement { marker_id, receive_time_ms: rng.random() };
+                driver.egress.record_acknowledgement(driver.now_ms, grant.connection.peer, lie);
+            }
+        }
+        driver.collect_grants(10_000_000);
+        let totals = driver.egress.get_totals();
+        assert_eq!((totals.queued_bytes, totals.memory_bytes), (0, 0), "seed {seed}");
+    }
+}
