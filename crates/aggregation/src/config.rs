@@ -49,8 +49,8 @@ pub struct AggregationConfig {
     pub backups: BackupPolicy,
     /// Which votes a tree proves.
     pub tree_shape: TreeShape,
-    /// A ceiling on this node's upload rate.
-    pub link_mbit_s: NonZeroU32,
+    /// A ceiling on this node's upload rate, which is otherwise measured.
+    pub link_mbit_s: Option<NonZeroU32>,
     /// The number of proofs that this node verifies at once, if it has that many cores. Plans use
     /// the number that a quorum reports, so this setting may differ between nodes. 12 finalizes
     /// about 0.1 s sooner at 4,096 validators. It is not the default because nodes that share a
@@ -66,7 +66,7 @@ impl Default for AggregationConfig {
             confirm_piece_limit: 128,
             backups: BackupPolicy::default(),
             tree_shape: TreeShape::default(),
-            link_mbit_s: const { NonZeroU32::new(1_000).unwrap() },
+            link_mbit_s: None,
             verifier_core_count: const { NonZeroU32::new(4).unwrap() },
         }
     }

@@ -8,7 +8,6 @@
 mod audit;
 mod batch_log;
 mod boot_registry;
-mod broadcast_pacer;
 mod conflict;
 mod cryptography;
 mod effect;
@@ -25,7 +24,6 @@ mod worker_queue;
 pub use audit::{AuditSink, format_audit_line};
 pub use batch_log::BatchLog;
 pub use boot_registry::{Boot, BootRegistry, CONTENTION_TIMEOUT, Verdict, is_supersession_proven};
-pub use broadcast_pacer::BroadcastPacer;
 pub use conflict::FinalityConflict;
 pub use cryptography::{PendingVotes, ProposalVerifier, SigningKeys};
 pub use effect::Effect;

@@ -64,7 +64,7 @@ fn spawn_responder(peer: &TestNode) {
                     continue;
                 }
                 ControlEvent::Packet(delivery) => !delivery.packet.body.is_empty(),
-                ControlEvent::Disconnected(_) => continue,
+                ControlEvent::Disconnected(_) | ControlEvent::UploadRate(_) => continue,
             };
             for topic in DATA_TOPICS {
                 send_packet(match (is_large, topic) {

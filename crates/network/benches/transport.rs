@@ -21,9 +21,13 @@ fn measure_throughput(name: &str, packet: &Packet, batch_size: usize, upload_mbi
     nodes[0].network.set_faults(&NetworkFaults { upload_mbit_s, ..NetworkFaults::default() });
     let (cpu_seconds, start, mut packet_count) = (read_cpu_seconds(), Instant::now(), 0);
     while start.elapsed() < Duration::from_secs(2) {
-        (0..batch_size).for_each(|_| nodes[0].send_packet(1, packet));
-        packet_count +=
-            (0..batch_size).filter(|_| nodes[1].receive_packet(packet.topic) == *packet).count();
+        // Equal packets would be sent only once.
+        for index in packet_count..packet_count + batch_size {
+            let body = [&usize::to_le_bytes(index), &packet.body[8..]].concat().into();
+            nodes[0].send_packet(1, &Packet { body, ..packet.clone() });
+        }
+        (0..batch_size).for_each(|_| drop(nodes[1].receive_packet(packet.topic)));
+        packet_count += batch_size;
     }
     let mbit_s =
         (packet_count * packet.get_wire_bytes()) as f64 * 8e-6 / start.elapsed().as_secs_f64();

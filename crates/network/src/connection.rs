@@ -10,6 +10,7 @@ use crate::{
     handshake::Purpose,
     liveness::Liveness,
     reader::Reader,
+    segment_reader::SegmentReader,
     state::{NetworkState, Peer},
     tls::TlsStream,
     writer,
@@ -49,7 +50,8 @@ impl Connection {
         let (state, peer, class) = (&*self.state, &*self.peer, self.info.purpose.class);
         let liveness = Liveness::new(class, state.get_table().timeouts, self.info.round_trip);
         let (input, output) = tokio::io::split(&mut self.stream);
-        let reader = Reader { input, state, peer, class, liveness: &liveness };
+        let input = SegmentReader::new(input, state, peer, &liveness);
+        let reader = Reader { input, state, peer, class };
         let Err(error): Result<Infallible, _> = tokio::select! {
             result = reader.read_frames() => result,
             result = writer::write_frames(output, state, peer, class, &liveness) => result,

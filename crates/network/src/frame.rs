@@ -1,5 +1,7 @@
-//! The wire format after the handshake. A frame is a header, a relay tree, a body and padding.
+//! The wire format of a packet. A frame is a header, a relay tree, a body and padding.
 //! The header alone decides whether a frame is too large or stale.
+
+use std::ops::Range;
 
 use bytes::{Buf as _, BufMut as _};
 use slotfin_types::{
@@ -9,7 +11,7 @@ use ssz::{Decode as _, Encode as _};
 
 /// Kind (u8), slot (u64), epoch (u32), then the sizes of the relay tree, body and padding (u32),
 /// little-endian.
-pub(crate) const HEADER_BYTES: usize = 25;
+pub(crate) const HEADER_BYTES: usize = slotfin_core::FRAME_HEADER_BYTES;
 
 const SIGNATURE_BYTES: usize = 64;
 const MAX_RELAY_BYTES: usize = 64 + 2 * Genesis::MAX_NODES / 8 + SIGNATURE_BYTES;
@@ -28,28 +30,18 @@ const TOPICS: [Topic; 8] = [
     Topic::Sync,
 ];
 
-/// A frame without a packet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Signal {
-    /// Shows that bytes arrived. It needs no answer.
-    Acknowledgement = 0xfe,
-    /// Requests an answer on an idle connection.
-    Keepalive = 0xff,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Header {
-    Signal(Signal),
-    /// `packet` still lacks its relay tree and body.
-    Packet {
-        packet: Packet,
-        relay_bytes: usize,
-        body_bytes: usize,
-    },
+pub(crate) struct Header {
+    /// Still lacks its relay tree and body.
+    pub packet: Packet,
+    pub relay_bytes: usize,
+    pub body_bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum FrameError {
+    #[error("invalid segment of kind {kind} and {size} bytes")]
+    InvalidSegment { kind: u8, size: usize },
     #[error("unknown frame kind {0}")]
     UnknownKind(u8),
     #[error("the {part} of a {topic:?} packet has {size} bytes, expected at most {limit}")]
@@ -103,8 +95,24 @@ pub(crate) fn check_packet(packet: &Packet) -> Result<(), FrameError> {
     check_sizes(packet, count_relay_bytes(packet), packet.body.len())
 }
 
-/// Appends the header and the relay tree of a packet that passed [`check_packet`].
-pub(crate) fn encode_prefix(packet: &Packet, buffer: &mut Vec<u8>) {
+pub(crate) fn count_frame_bytes(packet: &Packet) -> usize {
+    HEADER_BYTES + count_relay_bytes(packet) + packet.get_wire_bytes()
+}
+
+/// Appends the bytes `range` of the frame of a `packet` that passed [`check_packet`].
+pub(crate) fn encode_range(packet: &Packet, range: Range<usize>, buffer: &mut Vec<u8>) {
+    let (start, end) = (buffer.len(), buffer.len() + range.len());
+    encode_prefix(packet, buffer);
+    let prefix_bytes = buffer.len() - start;
+    buffer.drain(start..start + range.start.min(prefix_bytes));
+    let [body_start, body_end] = [range.start, range.end]
+        .map(|offset| offset.saturating_sub(prefix_bytes).min(packet.body.len()));
+    buffer.extend_from_slice(&packet.body[body_start..body_end]);
+    buffer.resize(end, 0);
+}
+
+/// Appends the header and the relay tree.
+fn encode_prefix(packet: &Packet, buffer: &mut Vec<u8>) {
     buffer.put_u8(packet.topic as u8);
     buffer.put_u64_le(packet.slot.0);
     buffer.put_u32_le(packet.epoch.0);
@@ -117,19 +125,9 @@ pub(crate) fn encode_prefix(packet: &Packet, buffer: &mut Vec<u8>) {
     buffer.extend(get_signature(packet).into_iter().flatten());
 }
 
-pub(crate) fn encode_signal(signal: Signal) -> Vec<u8> {
-    let mut frame = vec![signal as u8];
-    frame.resize(HEADER_BYTES, 0);
-    frame
-}
-
 pub(crate) fn decode_header(bytes: &[u8; HEADER_BYTES]) -> Result<Header, FrameError> {
     let mut fields = bytes.as_slice();
     let kind = fields.get_u8();
-    let signals = [Signal::Acknowledgement, Signal::Keepalive];
-    if let Some(signal) = signals.into_iter().find(|signal| *signal as u8 == kind) {
-        return Ok(Header::Signal(signal));
-    }
     let topic = *TOPICS.get(usize::from(kind)).ok_or(FrameError::UnknownKind(kind))?;
     let (slot, epoch) = (Slot(fields.get_u64_le()), Epoch(fields.get_u32_le()));
     let (relay_bytes, body_bytes) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
@@ -144,7 +142,7 @@ pub(crate) fn decode_header(bytes: &[u8; HEADER_BYTES]) -> Result<Header, FrameE
         is_answer: false,
     };
     check_sizes(&packet, relay_bytes, body_bytes)?;
-    Ok(Header::Packet { packet, relay_bytes, body_bytes })
+    Ok(Header { packet, relay_bytes, body_bytes })
 }
 
 /// Decodes a tree over indexes below `node_count`, followed by its origin's signature.
@@ -208,10 +206,7 @@ mod tests {
 
     fn decode_frame(bytes: &[u8]) -> Option<Packet> {
         let (header, rest) = bytes.split_first_chunk()?;
-        let Header::Packet { mut packet, relay_bytes, body_bytes } = decode_header(header).ok()?
-        else {
-            return None;
-        };
+        let Header { mut packet, relay_bytes, body_bytes } = decode_header(header).ok()?;
         let (relay, rest) = rest.split_at_checked(relay_bytes)?;
         if !relay.is_empty() {
             packet.relay = Some(Arc::new(decode_relay_tree(relay, NODE_COUNT).ok()?));
@@ -227,9 +222,19 @@ mod tests {
             let packet = make_packet(&mut random);
             assert_eq!(decode_frame(&encode_frame(&packet)), Some(packet));
         }
-        for signal in [Signal::Acknowledgement, Signal::Keepalive] {
-            let header = encode_signal(signal).try_into().unwrap();
-            assert_eq!(decode_header(&header), Ok(Header::Signal(signal)));
+    }
+
+    #[test]
+    fn any_division_into_ranges_yields_the_frame_and_its_padding() {
+        let mut random = ChaCha8Rng::seed_from_u64(3);
+        for _ in 0..2_000 {
+            let packet = Packet { padding_bytes: 20, ..make_packet(&mut random) };
+            let (mut bytes, frame_bytes) = (Vec::new(), count_frame_bytes(&packet));
+            while bytes.len() < frame_bytes {
+                let end = frame_bytes.min(bytes.len() + random.random_range(1..80));
+                encode_range(&packet, bytes.len()..end, &mut bytes);
+            }
+            assert_eq!(bytes, [encode_frame(&packet), vec![0; 20]].concat());
         }
     }
 

@@ -2,15 +2,16 @@
 
 use std::{
     collections::HashMap,
+    num::NonZeroU32,
     sync::{Arc, atomic::Ordering},
 };
 
-use slotfin_core::{Boot, is_supersession_proven};
+use slotfin_core::{Boot, Egress, is_supersession_proven};
 use slotfin_types::{Height, NodeIdentity, NodeIndex, Outgoing, PeerSet, UnixMs, ValidatorSets};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use crate::{
-    class::{CONNECTIONS_PER_PEER, PerClass, TrafficClass},
+    class::{CONNECTIONS_PER_PEER, PerClass},
     error::{ServiceError, SetupError},
     fault::NetworkFaults,
     frame,
@@ -20,10 +21,10 @@ use crate::{
     listener::{accept_connections, register_listener},
     peer_table::{AddedPeer, PeerSettings, PeerTable},
     relay::sign_packet,
-    send_budget::SendBudget,
     session::SessionTask,
     state::NetworkState,
     statistics::{NetworkStatistics, PeerStatistics},
+    uplink::Uplink,
 };
 
 /// Everything that a transport starts from.
@@ -44,6 +45,8 @@ pub struct NetworkSetup {
     pub observers: Vec<NodeIdentity>,
     /// The memory for queued packets: half for those to send, half for received ones.
     pub memory_bytes: usize,
+    /// A ceiling on the measured upload rate.
+    pub max_upload_mbit_s: Option<NonZeroU32>,
     /// The clock that decides which packets are stale.
     pub read_clock: Box<dyn Fn() -> UnixMs + Send + Sync>,
 }
@@ -88,7 +91,11 @@ impl Network {
             total_quotas: PerClass::from_fn(|_| {
                 Quota::new(setup.memory_bytes / 2 / CONNECTIONS_PER_PEER)
             }),
-            send_budget: SendBudget::new(setup.memory_bytes / 2),
+            uplink: Uplink::new(Egress::new(
+                node,
+                setup.memory_bytes as u64 / 2,
+                setup.max_upload_mbit_s,
+            )),
             read_clock: setup.read_clock,
             supersession_reporters: Default::default(),
             upload_cap: Default::default(),
@@ -137,12 +144,7 @@ impl Network {
             tracing::error!(%error, "dropped an outgoing packet");
             return state.counters.dropped_packets.add_count(recipients.len());
         }
-        let class = TrafficClass::from_topic(packet.topic);
-        let packet = state.send_budget.charge_packet(packet, recipients.len());
-        let push_packet =
-            |node| table.peers.get(node).map_or(1, |peer| peer.queues[class].push_packet(&packet));
-        state.counters.dropped_packets.add_count(recipients.iter().map(push_packet).sum());
-        state.enforce_send_budget();
+        state.queue_packet(recipients, packet);
     }
 
     /// Replaces the injected faults.
@@ -160,13 +162,16 @@ impl Network {
     /// The current counters.
     pub fn get_statistics(&self) -> NetworkStatistics {
         let (counters, peers) = (&self.state.counters, &self.state.get_table().peers);
-        let queues = peers.values().flat_map(|peer| peer.queues.iter());
+        let (totals, upload_mbit_s) =
+            self.state.uplink.inspect_egress(|egress| (egress.get_totals(), egress.get_mbit_s()));
         NetworkStatistics {
             sent_bytes: counters.sent_bytes.get_total(),
             received_bytes: counters.received_bytes.get_total(),
-            dropped_packets: counters.dropped_packets.get_total(),
-            stale_packets: counters.stale_packets.get_total(),
-            queued_bytes: queues.map(|queue| queue.get_byte_count() as u64).sum(),
+            dropped_packets: counters.dropped_packets.get_total() + totals.dropped_count,
+            stale_packets: counters.stale_packets.get_total() + totals.stale_count,
+            duplicate_packets: totals.duplicate_count,
+            upload_mbit_s,
+            queued_bytes: totals.queued_bytes,
             connected_peers: peers.values().filter(|peer| peer.is_connected()).count() as u64,
             connections_opened: counters.connections_opened.get_total(),
         }
@@ -174,11 +179,12 @@ impl Network {
 
     /// The state of each peer, in no particular order.
     pub fn list_peer_statistics(&self) -> Vec<PeerStatistics> {
+        let uplink = &self.state.uplink;
         (self.state.get_table().peers.values())
             .map(|peer| PeerStatistics {
                 node: peer.node,
                 version: peer.version.lock().clone(),
-                queued_bytes: peer.queues.iter().map(|queue| queue.get_byte_count() as u64).sum(),
+                queued_bytes: uplink.inspect_egress(|egress| egress.count_queued_bytes(peer.node)),
                 connections_opened: peer.connections_opened.get_total(),
             })
             .collect()
@@ -202,6 +208,8 @@ impl NetworkService {
         let Self { state, mut added_peers } = self;
         let mut tasks = JoinSet::new();
         tasks.spawn(accept_connections(state.clone(), listener));
+        let timer_state = state.clone();
+        tasks.spawn(async move { timer_state.run_egress_timer().await });
         let mut reporters = state.supersession_reporters.subscribe();
         let is_proven = |reporters: &_| {
             is_supersession_proven(&state.sets.get_latest().membership, state.node, reporters)

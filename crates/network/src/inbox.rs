@@ -38,6 +38,8 @@ pub enum ControlEvent {
     Connected(NodeIndex),
     /// The session ended, and its unsent packets were dropped.
     Disconnected(NodeIndex),
+    /// The measured upload rate changed, in Mbit/s. `None` if the link limits nothing.
+    UploadRate(Option<std::num::NonZeroU32>),
     /// A packet of topic `Control` or `PartialControl`.
     Packet(Delivery),
 }

@@ -1,9 +1,9 @@
 //! The transport between nodes: best-effort delivery of [`slotfin_types::Packet`]s over mutually
-//! authenticated TLS 1.3, with one connection and one bounded queue for each peer and traffic class.
+//! authenticated TLS 1.3, with one connection for each peer and traffic class.
 //!
-//! It owns sockets, framing, quotas, relaying and reconnection, and applies the relay filter and the
-//! boot id guard (R9) of `slotfin-core`. It never decodes
-//! a packet's body, and leaves retries to the protocol cores. Read [`Network`] first.
+//! It owns sockets, framing, quotas, relaying and reconnection, and runs the upload scheduler, the
+//! relay filter and the boot id guard (R9) of `slotfin-core`. It never decodes a packet's body, and
+//! leaves retries to the protocol cores. Read [`Network`] first.
 
 mod address_cache;
 mod class;
@@ -22,18 +22,20 @@ mod listener;
 mod liveness;
 mod peer_table;
 mod reader;
+mod received_markers;
 mod relay;
-mod send_budget;
-mod send_queue;
+mod segment;
+mod segment_reader;
 mod session;
 mod socket;
 mod state;
 mod statistics;
 mod timeouts;
 mod tls;
+mod uplink;
 mod writer;
 
-pub use class::{CONNECTIONS_PER_PEER, TrafficClass};
+pub use class::CONNECTIONS_PER_PEER;
 pub use error::{ServiceError, SetupError};
 pub use fault::{
     LINK_QUEUE_MS, LinkFault, NetworkFaults, SOCKET_BUFFER_BYTES, compute_turn_bytes,
@@ -43,5 +45,6 @@ pub use handle::{Network, NetworkService, NetworkSetup};
 pub use history_probe::find_peer_with_history;
 pub use inbox::{ControlEvent, Delivery, Inboxes};
 pub use listener::count_max_sockets;
+pub use slotfin_core::TrafficClass;
 pub use statistics::{NetworkStatistics, PeerStatistics};
 pub use tls::derive_identity;

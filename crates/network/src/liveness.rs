@@ -13,7 +13,7 @@ use tokio::{
 
 use crate::{
     class::TrafficClass,
-    frame::Signal,
+    segment::SegmentKind,
     timeouts::{MAX_STALL_TIMEOUT, Timeouts},
 };
 
@@ -82,7 +82,7 @@ impl Liveness {
     }
 
     /// Waits until a writer without packets has to send a signal.
-    pub async fn wait_for_signal(&self) -> Signal {
+    pub async fn wait_for_signal(&self) -> SegmentKind {
         loop {
             let (deadline, signal) = self.get_next_signal();
             tokio::select! {
@@ -92,11 +92,11 @@ impl Liveness {
         }
     }
 
-    fn get_next_signal(&self) -> (Instant, Signal) {
+    fn get_next_signal(&self) -> (Instant, SegmentKind) {
         let timestamps = self.timestamps.lock();
         match timestamps.unacknowledged_since {
-            Some(since) => (since + self.acknowledgement_delay, Signal::Acknowledgement),
-            None => (timestamps.last_send + self.keepalive_interval, Signal::Keepalive),
+            Some(since) => (since + self.acknowledgement_delay, SegmentKind::Acknowledgement),
+            None => (timestamps.last_send + self.keepalive_interval, SegmentKind::Keepalive),
         }
     }
 

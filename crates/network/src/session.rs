@@ -61,14 +61,14 @@ impl SessionTask {
             }
             let start = Instant::now();
             tracing::info!(peer = %node, "peer connected");
-            self.peer.set_connected(true);
+            self.peer.set_connected(&self.state, true);
             self.state.inboxes.deliver_event(ControlEvent::Connected(node));
 
             let mut data_tasks = PerClass::default();
             let reason;
             (reason, replacement) = self.run_session(control, &mut data_tasks).await;
 
-            self.peer.set_connected(false);
+            self.peer.set_connected(&self.state, false);
             for class in TrafficClass::ALL {
                 data_tasks[class].shutdown().await;
             }

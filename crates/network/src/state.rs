@@ -20,7 +20,7 @@ use tokio::{
 
 use crate::{
     address_cache::AddressCache,
-    class::{CONNECTIONS_PER_PEER, PerClass, TrafficClass},
+    class::{CONNECTIONS_PER_PEER, PerClass, get_peer_quota_bytes},
     connection::Connection,
     error::{ConnectionError, SetupError},
     fault::{Link, UploadCap},
@@ -28,9 +28,9 @@ use crate::{
     handshake_thread::HandshakeThread,
     inbox::{InboxSenders, Quota},
     peer_table::{AddedPeer, PeerSettings, PeerTable},
-    send_budget::SendBudget,
-    send_queue::SendQueue,
+    received_markers::ReceivedMarkers,
     statistics::{Counter, Counters},
+    uplink::Uplink,
 };
 
 /// The shortest time between two warnings about one peer.
@@ -44,7 +44,7 @@ pub(crate) struct Peer {
     pub address_cache: AddressCache,
     /// Whether a later table lacks this peer, which ends its session task.
     pub is_removed: watch::Sender<bool>,
-    pub queues: PerClass<SendQueue>,
+    pub received_markers: ReceivedMarkers,
     pub quotas: PerClass<Quota>,
     /// The relayed packets whose origin is this peer.
     pub relay_filters: PerClass<Mutex<RelayFilter>>,
@@ -68,8 +68,8 @@ impl Peer {
             address: Mutex::default(),
             address_cache: AddressCache::default(),
             is_removed: watch::Sender::default(),
-            queues: PerClass::from_fn(|class| SendQueue::new(class.get_limits().send_queue_bytes)),
-            quotas: PerClass::from_fn(|class| Quota::new(class.get_limits().peer_quota_bytes)),
+            received_markers: ReceivedMarkers::default(),
+            quotas: PerClass::from_fn(|class| Quota::new(get_peer_quota_bytes(class))),
             relay_filters: PerClass::default(),
             boots: Mutex::default(),
             link: Link::default(),
@@ -90,8 +90,12 @@ impl Peer {
         self.is_connected.load(Ordering::Relaxed)
     }
 
-    pub fn set_connected(&self, is_connected: bool) {
-        self.queues.iter().for_each(|queue| queue.reset_contents(is_connected));
+    pub fn set_connected(&self, state: &NetworkState, is_connected: bool) {
+        self.received_markers.take_markers();
+        state.update_egress(|egress, _| match is_connected {
+            true => egress.open_session(self.node),
+            false => egress.close_session(self.node),
+        });
         self.is_connected.store(is_connected, Ordering::Relaxed);
     }
 
@@ -128,7 +132,7 @@ pub(crate) struct NetworkState {
     pub node: NodeIndex,
     pub boot: Boot,
     pub finalized_height: AtomicU64,
-    /// Time 0 of the boot registries.
+    /// Time 0 of the boot registries, the upload scheduler and the acknowledgements of markers.
     pub start: Instant,
     /// Its lock orders the replacements of `table`.
     pub settings: Mutex<PeerSettings>,
@@ -138,7 +142,7 @@ pub(crate) struct NetworkState {
     pub handshake_thread: HandshakeThread,
     pub inboxes: InboxSenders,
     pub total_quotas: PerClass<Quota>,
-    pub send_budget: SendBudget,
+    pub uplink: Uplink,
     pub read_clock: Box<dyn Fn() -> UnixMs + Send + Sync>,
     /// The peers whose last verdict on this process was `Superseded`.
     pub supersession_reporters: watch::Sender<Bitfield>,
@@ -150,6 +154,10 @@ pub(crate) struct NetworkState {
 impl NetworkState {
     pub fn get_current_slot(&self) -> Slot {
         self.spec.clock.get_slot((self.read_clock)())
+    }
+
+    pub fn read_uptime_ms(&self) -> u64 {
+        self.start.elapsed().as_millis() as u64
     }
 
     pub fn get_table(&self) -> Arc<PeerTable> {
@@ -180,25 +188,10 @@ impl NetworkState {
     /// Queues a received packet for this node's children in its relay tree, if it has one.
     pub fn forward_packet(&self, packet: &Packet) {
         let Some(tree) = &packet.relay else { return };
-        if self.is_relay_disabled.load(Ordering::Relaxed) {
-            return;
-        }
-        let table = self.get_table();
         let children = tree.get_children(self.node);
-        let queued = self.send_budget.charge_packet(packet.clone(), children.len());
-        for child in children.iter().filter_map(|node| table.peers.get(node)) {
-            let queue = &child.queues[TrafficClass::from_topic(packet.topic)];
-            let dropped_count =
-                if queue.has_relay_capacity(packet) { queue.push_packet(&queued) } else { 1 };
-            self.counters.dropped_packets.add_count(dropped_count);
+        if !children.is_empty() && !self.is_relay_disabled.load(Ordering::Relaxed) {
+            self.queue_packet(children, packet.clone());
         }
-        self.enforce_send_budget();
-    }
-
-    pub fn enforce_send_budget(&self) {
-        let table = self.get_table();
-        let queues = table.peers.values().flat_map(|peer| peer.queues.iter());
-        self.counters.dropped_packets.add_count(self.send_budget.trim_queues(queues));
     }
 
     /// Records what `peer` answered to this process's hello.

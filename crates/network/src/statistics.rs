@@ -16,6 +16,10 @@ pub struct NetworkStatistics {
     pub dropped_packets: u64,
     /// Packets dropped by age, on either side (R13).
     pub stale_packets: u64,
+    /// Packets that were not queued because an equal one was on its way to the same peer.
+    pub duplicate_packets: u64,
+    /// The estimated rate of the uplink, at which packets are released.
+    pub upload_mbit_s: u32,
     /// Bytes now in the send queues.
     pub queued_bytes: u64,
     /// Peers that now have a session.

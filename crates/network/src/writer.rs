@@ -1,21 +1,22 @@
-//! The sending half of a connection. It batches small packets and splits large ones into chunks,
-//! so that an idle connection owns no buffer and padding is never held in memory.
+//! The sending half of a connection. It encodes grants into chunks, so that an idle connection owns
+//! no buffer and padding is never held in memory.
 
 use std::{convert::Infallible, pin::pin, time::Duration};
 
-use bytes::{Buf as _, BufMut as _, Bytes};
+use slotfin_core::{ConnectionId, Grant, TrafficClass};
 use tokio::io::{AsyncWrite, AsyncWriteExt as _};
 
 use crate::{
-    class::TrafficClass,
     error::{ConnectionError, run_with_timeout},
-    fault::DelayLine,
-    frame::{self, Signal},
+    fault::{Chunk, DelayLine},
+    frame,
     liveness::Liveness,
+    segment::{self, SegmentKind},
     state::{NetworkState, Peer},
+    uplink::Grants,
 };
 
-/// Two full TLS records.
+/// Grants share a chunk until it has this size: two full TLS records.
 const CHUNK_BYTES: usize = 32 << 10;
 /// Ends a connection whose peer keeps sending but never reads.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,20 +28,20 @@ pub(crate) async fn write_frames(
     class: TrafficClass,
     liveness: &Liveness,
 ) -> Result<Infallible, ConnectionError> {
-    let mut encoder =
-        ChunkEncoder { state, peer, class, liveness, body: Bytes::new(), padding_bytes: 0 };
+    let grants = Grants::open_connection(state, ConnectionId { peer: peer.node, class });
+    let mut encoder = ChunkEncoder { state, peer, class, liveness, grants };
     let mut delay_line = DelayLine::new(&peer.link);
     loop {
         let mut next_chunk = pin!(encoder.produce_chunk());
         let chunk = loop {
             tokio::select! {
                 biased;
-                chunk = delay_line.release_chunk() => write_chunk(&mut output, state, &chunk).await?,
+                bytes = delay_line.release_chunk() => write_chunk(&mut output, state, &bytes).await?,
                 chunk = &mut next_chunk, if delay_line.has_capacity() => break chunk,
             }
         };
-        if let Some(chunk) = delay_line.pass_or_hold_chunk(chunk) {
-            write_chunk(&mut output, state, &chunk).await?;
+        if let Some(bytes) = delay_line.pass_or_hold_chunk(chunk) {
+            write_chunk(&mut output, state, &bytes).await?;
         }
     }
 }
@@ -63,56 +64,54 @@ struct ChunkEncoder<'a> {
     peer: &'a Peer,
     class: TrafficClass,
     liveness: &'a Liveness,
-    /// The unsent part of the current frame's body.
-    body: Bytes,
-    /// The unsent part of the current frame's padding.
-    padding_bytes: usize,
+    grants: Grants<'a>,
 }
 
 impl ChunkEncoder<'_> {
     /// Waits for the next bytes of the stream.
-    async fn produce_chunk(&mut self) -> Vec<u8> {
-        loop {
-            let chunk = self.encode_queued_packets();
-            if !chunk.is_empty() {
-                self.state.upload_cap.pace_bytes(self.class, chunk.len()).await;
-                self.liveness.record_send(true);
-                return chunk;
+    async fn produce_chunk(&mut self) -> Chunk {
+        let (is_control, markers) =
+            (self.class == TrafficClass::Control, &self.peer.received_markers);
+        let (mut bytes, mut is_tail) = (Vec::new(), true);
+        let kind = tokio::select! {
+            biased;
+            Some(grant) = self.grants.receiver.recv() => {
+                is_tail = self.encode_grants(grant, &mut bytes);
+                SegmentKind::Data
             }
-            tokio::select! {
-                biased;
-                () = self.peer.queues[self.class].wait_for_packet() => {}
-                signal = self.liveness.wait_for_signal() => {
-                    self.liveness.record_send(signal == Signal::Keepalive);
-                    return frame::encode_signal(signal);
-                }
-            }
+            () = markers.wait_until_due(), if is_control => SegmentKind::Acknowledgement,
+            kind = self.liveness.wait_for_signal() => kind,
+        };
+        if kind == SegmentKind::Keepalive {
+            segment::encode_header(kind, 0, &mut bytes);
         }
+        let markers = if is_control { markers.take_markers() } else { Vec::new() };
+        if kind == SegmentKind::Acknowledgement || !markers.is_empty() {
+            segment::encode_acknowledgements(&markers, &mut bytes);
+        }
+        let departure_time = self.state.upload_cap.queue_bytes(bytes.len()).await;
+        self.liveness.record_send(kind != SegmentKind::Acknowledgement);
+        Chunk { bytes, departure_time, is_tail }
     }
 
-    fn encode_queued_packets(&mut self) -> Vec<u8> {
-        let mut chunk = Vec::new();
-        while chunk.len() < CHUNK_BYTES {
-            let free_bytes = CHUNK_BYTES - chunk.len();
-            if !self.body.is_empty() {
-                chunk.put((&mut self.body).take(free_bytes));
-            } else if self.padding_bytes > 0 {
-                let byte_count = self.padding_bytes.min(free_bytes);
-                chunk.put_bytes(0, byte_count);
-                self.padding_bytes -= byte_count;
-            } else if let Some(packet) = self.peer.queues[self.class].pop_packet() {
-                if packet.is_stale(self.state.get_current_slot()) {
-                    self.state.counters.stale_packets.add_count(1);
-                    continue;
-                }
-                frame::encode_prefix(&packet, &mut chunk);
-                (self.body, self.padding_bytes) = (packet.body, packet.padding_bytes as usize);
-            } else {
-                // An exhausted `Bytes` still owns its allocation.
-                self.body = Bytes::new();
-                break;
+    /// Appends `grant` and those that are ready behind it. Returns whether the last ends its frame.
+    fn encode_grants(&mut self, mut grant: Grant, bytes: &mut Vec<u8>) -> bool {
+        loop {
+            self.grants.record_write(&grant);
+            let range = grant.range.start as usize..grant.range.end as usize;
+            bytes.reserve(range.len() + 4 * segment::HEADER_BYTES);
+            segment::encode_header(SegmentKind::Data, range.len(), bytes);
+            frame::encode_range(&grant.frame.packet, range, bytes);
+            // A marker ends its TLS record, so that it does not wait for later bytes.
+            if let Some(marker_id) = grant.marker_id {
+                segment::encode_marker(marker_id, bytes);
+            } else if bytes.len() < CHUNK_BYTES
+                && let Ok(next) = self.grants.receiver.try_recv()
+            {
+                grant = next;
+                continue;
             }
+            return grant.is_last();
         }
-        chunk
     }
 }

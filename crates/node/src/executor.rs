@@ -6,11 +6,11 @@ use anyhow::Context as _;
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
 use slotfin_chain::ChainInput;
 use slotfin_core::{Effect, Interceptor, Work, WorkerQueue};
-use slotfin_network::Delivery;
+use slotfin_network::{Delivery, Network};
 use slotfin_replica::ReplicaInput;
 use slotfin_types::{Bitfield, Outgoing, PeerSet};
 
-use crate::{Clock, exit_with_error, paced_sender::PacedSender};
+use crate::{Clock, exit_with_error};
 
 /// Hours of inputs, so the channel fills, and the node stops, only if the chain's thread hangs.
 const MAX_QUEUED_CHAIN_INPUTS: usize = 16_384;
@@ -21,7 +21,7 @@ type Channel<T> = (Sender<T>, Receiver<T>);
 pub struct Executor {
     clock: Clock,
     interceptor: Option<Arc<dyn Interceptor>>,
-    sender: PacedSender,
+    network: Network,
     set_peers: PeerSetter,
     /// The replica never blocks, and takes these inputs before any packet.
     replica_inputs: Channel<ReplicaInput>,
@@ -37,13 +37,13 @@ impl Executor {
     pub(crate) fn new(
         clock: Clock,
         interceptor: Option<Arc<dyn Interceptor>>,
-        sender: PacedSender,
+        network: Network,
         set_peers: PeerSetter,
     ) -> Self {
         Self {
             clock,
             interceptor,
-            sender,
+            network,
             set_peers,
             replica_inputs: unbounded(),
             chain_inputs: bounded(MAX_QUEUED_CHAIN_INPUTS),
@@ -98,7 +98,7 @@ impl Executor {
 
     fn dispatch_effect(&self, effect: Effect) -> anyhow::Result<()> {
         match effect {
-            Effect::Send(outgoing) => self.sender.send_packet(outgoing)?,
+            Effect::Send(outgoing) => self.network.send(outgoing),
             Effect::Replica(input) => self.replica_inputs.0.send(input)?,
             Effect::Chain(input) => {
                 self.chain_inputs.0.try_send(input).context("cannot queue an input of the chain")?

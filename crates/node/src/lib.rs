@@ -15,7 +15,6 @@ mod key_cache;
 mod log_queue;
 mod membership;
 mod memory_budget;
-mod paced_sender;
 mod payment_driver;
 mod reload;
 mod replica_driver;

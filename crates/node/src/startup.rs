@@ -31,7 +31,6 @@ use crate::{
     faults::watch_fault_file,
     key_cache::load_validator_keys,
     membership::LocalNode,
-    paced_sender::PacedSender,
     payment_driver,
     reload::{ConfigLoader, Reloader},
     replica_driver::{Publisher, start_replica},
@@ -127,6 +126,7 @@ fn create_context(
         peers: config.network.list_addresses(),
         observers: config.network.observers.clone(),
         memory_bytes: config.memory.divide_budget().network_bytes,
+        max_upload_mbit_s: config.protocol.aggregation.link_mbit_s,
         read_clock: Box::new(move || network_clock.read_ms()),
     })
     .context("invalid [network] table")?;
@@ -155,17 +155,12 @@ fn create_context(
         network.clone(),
         interceptor.clone(),
     )?;
-    let sender =
-        PacedSender::start_thread(network.clone(), config.protocol.aggregation.link_mbit_s.get());
     let transport = network.clone();
     let set_peers = Box::new(move |peer_set| {
         local.apply_membership()?;
         Ok(transport.set_peer_set(peer_set)?)
     });
-    let executor = Arc::new(Executor::new(clock.clone(), interceptor, sender, set_peers));
-    let upload_rate =
-        slotfin_replica::ReplicaInput::UploadRate(Some(config.protocol.aggregation.link_mbit_s));
-    executor.execute_effect(slotfin_core::Effect::Replica(upload_rate));
+    let executor = Arc::new(Executor::new(clock.clone(), interceptor, network.clone(), set_peers));
     let config = Arc::new(config);
     Ok((
         DriverContext { sets, keys, spec, node, boot_id, config, network, executor, clock, faults },

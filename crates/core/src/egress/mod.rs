@@ -266,6 +266,7 @@ impl Egress {
         self.sequence += 1;
         connection.grant_sequence = self.sequence;
         connection.unwritten_bytes += byte_count;
+        let is_probe = self.link.pacer.is_probing();
         self.link.pacer.record_grant(priority, byte_count);
         self.turns.record_grant(priority, byte_count);
         self.turns.update_turn(id, connection);
@@ -277,7 +278,9 @@ impl Egress {
         if is_bulk {
             self.link.record_bulk_marker(now_ms, id.peer, grant.frame.priority);
         }
-        if is_bulk || markers.last_marker_ms.is_none_or(|time| time + marker_interval_ms <= now_ms)
+        if is_bulk
+            || is_probe
+            || markers.last_marker_ms.is_none_or(|time| time + marker_interval_ms <= now_ms)
         {
             grant.marker_id = Some(self.sequence);
             markers.push_marker(Marker {

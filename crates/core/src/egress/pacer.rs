@@ -78,6 +78,10 @@ impl Pacer {
         (self.bytes_per_ms / GRANTS_PER_MS).clamp(MIN_GRANT_BYTES, MAX_GRANT_BYTES)
     }
 
+    pub fn is_probing(&self) -> bool {
+        self.probe_bytes > 0
+    }
+
     pub fn get_backlog_ms(&self) -> u64 {
         self.backlog.total_bytes / self.bytes_per_ms
     }
@@ -105,7 +109,7 @@ impl Pacer {
     /// The time until a frame of `priority` may be granted.
     pub fn get_delay_ms(&self, priority: Priority) -> u64 {
         let backlog_bytes = match priority {
-            _ if self.probe_bytes > 0 => 0,
+            _ if self.is_probing() => 0,
             Priority::Control => 0,
             Priority::Votes => self.backlog.vote_bytes,
             Priority::Answers | Priority::Batches => self.backlog.total_bytes,

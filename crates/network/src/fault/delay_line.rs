@@ -10,6 +10,15 @@ use super::Link;
 /// Linux's default limit on a socket's send buffer.
 pub const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
+/// The bytes of one write.
+pub(crate) struct Chunk {
+    pub bytes: Vec<u8>,
+    /// When they leave the queue of the injected upload cap; `None` if that is now.
+    pub departure_time: Option<Instant>,
+    /// Whether they end a frame, so that no bytes need follow.
+    pub is_tail: bool,
+}
+
 pub(crate) struct DelayLine<'a> {
     link: &'a Link,
     chunks: VecDeque<(Instant, Vec<u8>)>,
@@ -26,13 +35,15 @@ impl<'a> DelayLine<'a> {
     }
 
     /// Returns `chunk` if it can be written at once: the link has no fault and no backlog.
-    pub fn pass_or_hold_chunk(&mut self, chunk: Vec<u8>) -> Option<Vec<u8>> {
-        let delay = self.link.sample_delay(chunk.len());
-        if delay.is_none() && self.chunks.is_empty() {
-            return Some(chunk);
+    pub fn pass_or_hold_chunk(&mut self, chunk: Chunk) -> Option<Vec<u8>> {
+        let Chunk { bytes, departure_time, is_tail } = chunk;
+        let delay = self.link.sample_delay(bytes.len(), is_tail);
+        if delay.is_none() && departure_time.is_none() && self.chunks.is_empty() {
+            return Some(bytes);
         }
-        self.byte_count += chunk.len();
-        self.chunks.push_back((Instant::now() + delay.unwrap_or_default(), chunk));
+        self.byte_count += bytes.len();
+        let due_time = departure_time.unwrap_or_else(Instant::now) + delay.unwrap_or_default();
+        self.chunks.push_back((due_time, bytes));
         None
     }
 

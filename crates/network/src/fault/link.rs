@@ -55,15 +55,15 @@ impl Link {
     }
 
     /// The transit time of `byte_count` bytes; `None` if the link has no fault.
-    pub fn sample_delay(&self, byte_count: usize) -> Option<Duration> {
+    pub fn sample_delay(&self, byte_count: usize, is_tail: bool) -> Option<Duration> {
         let fault = (*self.fault.borrow())?;
-        Some(Duration::from_millis(sample_delay_ms(&fault, byte_count, true, &mut rand::rng())))
+        Some(Duration::from_millis(sample_delay_ms(&fault, byte_count, is_tail, &mut rand::rng())))
     }
 
     /// Waits for as long as `flight_count` handshake messages take to reach the peer.
     pub async fn delay_handshake(&self, flight_count: u32) {
         for _ in 0..flight_count {
-            let Some(delay) = self.sample_delay(1) else { return };
+            let Some(delay) = self.sample_delay(1, true) else { return };
             tokio::time::sleep(delay).await;
             self.wait_until_unblocked().await;
         }

@@ -4,8 +4,8 @@ mod delay_line;
 mod link;
 mod upload_cap;
 
-pub(crate) use delay_line::DelayLine;
 pub use delay_line::SOCKET_BUFFER_BYTES;
+pub(crate) use delay_line::{Chunk, DelayLine};
 pub use link::sample_delay_ms;
 pub(crate) use link::{Link, TRANSPORT_HANDSHAKE_FLIGHTS};
 pub(crate) use upload_cap::UploadCap;

@@ -1,5 +1,5 @@
-//! The injected cap on a node's upload. Control goes first, then consensus. The other connections
-//! take turns chunk by chunk, as TCP flows share a link.
+//! The injected cap on a node's upload. It knows no priorities: the connections that have data take
+//! equal turns to fill a bounded FIFO queue, as TCP flows share a bottleneck.
 
 use std::{
     sync::atomic::{AtomicU64, Ordering},
@@ -9,27 +9,24 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::class::{PerClass, TrafficClass};
-
 use super::link::SEGMENT_BYTES;
 
 /// The length of a capped link's queue, here and in the simulator.
 pub const LINK_QUEUE_MS: u64 = 50;
+/// A shorter wait in that queue is skipped, because a timer would double it.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
 /// The bytes that a connection adds to the queue of a link of `bytes_per_second` in one turn.
 pub fn compute_turn_bytes(bytes_per_second: u64) -> usize {
     SEGMENT_BYTES.max(bytes_per_second as usize / 4_000)
 }
 
-/// How far a sender may run ahead of the cap, which absorbs the timer's 1 ms resolution.
-const BURST_DURATION: Duration = Duration::from_millis(3);
-
 #[derive(Default)]
 pub(crate) struct UploadCap {
     /// 0 if there is no cap.
     bytes_per_second: AtomicU64,
-    /// When the bytes of each class and of all higher classes will have left.
-    busy_until: Mutex<PerClass<Option<Instant>>>,
+    /// When all turns so far will have left.
+    idle_time: Mutex<Option<Instant>>,
 }
 
 impl UploadCap {
@@ -38,29 +35,29 @@ impl UploadCap {
         self.bytes_per_second.store(bytes_per_second, Ordering::Relaxed);
     }
 
-    /// Waits until `byte_count` bytes of `class` fit under the cap.
-    pub async fn pace_bytes(&self, class: TrafficClass, byte_count: usize) {
-        let bytes_per_second = self.bytes_per_second.load(Ordering::Relaxed);
-        if bytes_per_second == 0 {
-            return;
-        }
-        let duration = Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64);
-        let now = Instant::now();
-        let end = self.reserve_time(class, duration, now);
-        if end > now + BURST_DURATION {
-            sleep_until(end - BURST_DURATION).await;
+    /// Takes turns until `byte_count` bytes are in the link's queue. Returns when the last of them
+    /// leaves it; `None` if that is now.
+    pub async fn queue_bytes(&self, mut byte_count: usize) -> Option<Instant> {
+        let queue_duration = Duration::from_millis(LINK_QUEUE_MS);
+        loop {
+            let rate @ 1.. = self.bytes_per_second.load(Ordering::Relaxed) else { return None };
+            let (now, turn_bytes) = (Instant::now(), byte_count.min(compute_turn_bytes(rate)));
+            let departure_time =
+                self.reserve_time(now, Duration::from_secs_f64(turn_bytes as f64 / rate as f64));
+            if departure_time > now + queue_duration {
+                sleep_until(departure_time - queue_duration).await;
+            }
+            byte_count -= turn_bytes;
+            if byte_count == 0 {
+                return Some(departure_time).filter(|time| *time > now + TIMER_RESOLUTION);
+            }
         }
     }
 
-    /// Charges `duration` to `class` and to all classes of equal or lower priority, and returns its end.
-    fn reserve_time(&self, class: TrafficClass, duration: Duration, now: Instant) -> Instant {
-        let mut busy_until = self.busy_until.lock();
-        let priority = (class as usize).min(TrafficClass::Payments as usize);
-        for delayed_class in TrafficClass::ALL.into_iter().skip(priority) {
-            let start = busy_until[delayed_class].unwrap_or(now).max(now);
-            busy_until[delayed_class] = Some(start + duration);
-        }
-        busy_until[class].unwrap_or(now)
+    fn reserve_time(&self, now: Instant, duration: Duration) -> Instant {
+        let mut idle_time = self.idle_time.lock();
+        let start = idle_time.unwrap_or(now).max(now);
+        *idle_time.insert(start + duration)
     }
 }
 
@@ -68,17 +65,14 @@ impl UploadCap {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_class_never_waits_for_a_lower_priority() {
-        let (cap, now, second) = (UploadCap::default(), Instant::now(), Duration::from_secs(1));
-        for (class, expected_seconds) in [
-            (TrafficClass::Chain, 1),
-            (TrafficClass::Control, 1),
-            (TrafficClass::Consensus, 2),
-            (TrafficClass::Chain, 4),
-            (TrafficClass::Payments, 5),
-        ] {
-            assert_eq!(cap.reserve_time(class, second, now), now + expected_seconds * second);
-        }
+    #[tokio::test(start_paused = true)]
+    async fn connections_share_the_cap_equally_behind_its_queue() {
+        let (cap, start) = (UploadCap::default(), Instant::now());
+        cap.set_rate(Some(8.0));
+        let departures: [_; 3] =
+            tokio::join!(cap.queue_bytes(900_000), cap.queue_bytes(200_000), cap.queue_bytes(100))
+                .into();
+        let delays_ms = departures.map(|time| (time.unwrap() - start).as_millis() / 10 * 10);
+        assert_eq!(delays_ms, [1_100, 450, 50]);
     }
 }

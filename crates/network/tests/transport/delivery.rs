@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use slotfin_network::{LinkFault, NetworkFaults};
+use slotfin_network::{ControlEvent, LinkFault, NetworkFaults};
 use slotfin_types::{NodeIndex, Outgoing, PROOF_BYTES, Packet, Timing, Topic};
 
 use crate::harness::{make_packet, receive_item, start_mesh, wait_until};
@@ -116,9 +116,9 @@ fn a_duplicate_of_a_relayed_packet_is_neither_delivered_nor_forwarded() {
 #[test]
 fn a_peer_that_never_consumes_costs_bounded_memory_and_delays_nothing_else() {
     let nodes = start_mesh(3);
-    let (large_packet, control_packet) =
-        (make_packet(Topic::Sync, 0, 1 << 20), make_packet(Topic::Control, 0, 8));
-    for _ in 0..100 {
+    let control_packet = make_packet(Topic::Control, 0, 8);
+    for slot in 2..102 {
+        let large_packet = make_packet(Topic::Sync, slot, 1 << 20);
         nodes[0].send_packet(1, &large_packet);
         nodes[0].send_packet(1, &control_packet);
         nodes[0].send_packet(2, &large_packet);
@@ -162,4 +162,30 @@ fn delay_jitter_loss_and_a_cap_neither_lose_nor_reorder_packets() {
             nodes[0].network.set_faults(&NetworkFaults::default());
         }
     }
+}
+
+#[test]
+fn a_burst_measures_a_capped_link_and_padding_finds_that_it_has_recovered() {
+    let nodes = start_mesh(4);
+    let broadcast_packet = |packet| (1..4).for_each(|peer| nodes[0].send_packet(peer, &packet));
+    let wait_for_rate = |expected_mbit_s: std::ops::Range<u32>| {
+        wait_until(|| {
+            broadcast_packet(make_packet(Topic::PaymentControl, 0, 1));
+            nodes.iter().for_each(|node| node.inboxes.payment_control.try_iter().for_each(drop));
+            nodes[0].inboxes.control.try_iter().any(|event| {
+                matches!(event, ControlEvent::UploadRate(mbit_s)
+                    if expected_mbit_s.contains(&mbit_s.map_or(1_000, u32::from)))
+            })
+        });
+    };
+    broadcast_packet(make_packet(Topic::Control, 0, 1));
+    nodes[1..].iter().for_each(|node| drop(node.receive_packet(Topic::Control)));
+    nodes[0]
+        .network
+        .set_faults(&NetworkFaults { upload_mbit_s: Some(4.0), ..NetworkFaults::default() });
+    broadcast_packet(make_packet(Topic::Partials, 0, 100).pad_to(2 * PROOF_BYTES));
+    wait_for_rate(1..9);
+    nodes[0].network.set_faults(&NetworkFaults::default());
+    wait_for_rate(20..u32::MAX);
+    assert!(nodes.iter().all(|node| node.inboxes.sync.is_empty()), "padding was delivered");
 }

@@ -45,8 +45,9 @@ pub fn make_spec(node_count: usize) -> ChainSpec {
     ChainSpec::new(genesis).unwrap()
 }
 
+/// Bodies differ between 251 consecutive slots, so that the packets are no duplicates.
 pub fn make_packet(topic: Topic, slot: u64, body_bytes: usize) -> Packet {
-    let body = (0..body_bytes).map(|index| (index % 251) as u8).collect();
+    let body = (0..body_bytes).map(|index| ((index as u64 + slot) % 251) as u8).collect();
     Packet {
         topic,
         slot: Slot(slot),
@@ -119,6 +120,7 @@ impl TestNode {
         let observer = get_identity(sets.get_latest().genesis.nodes.len());
         let (network, inboxes, service) = Network::new(NetworkSetup {
             memory_bytes: 256 << 20,
+            max_upload_mbit_s: None,
             sets,
             node: index,
             identity_seeds: vec![derive_seed(node)],
@@ -159,11 +161,20 @@ impl TestNode {
         self.network.set_faults(&NetworkFaults { links: vec![link], ..NetworkFaults::default() });
     }
 
+    /// The next control event, apart from the upload rate, which depends on the machine.
+    #[track_caller]
+    fn receive_event(&self) -> ControlEvent {
+        match receive_item(&self.inboxes.control) {
+            ControlEvent::UploadRate(_) => self.receive_event(),
+            event => event,
+        }
+    }
+
     /// Asserts that the next control events have these debug forms.
     #[track_caller]
     pub fn assert_events(&self, expected: &[&str]) {
         for expected_event in expected {
-            assert_eq!(format!("{:?}", receive_item(&self.inboxes.control)), *expected_event);
+            assert_eq!(format!("{:?}", self.receive_event()), *expected_event);
         }
     }
 
@@ -171,7 +182,7 @@ impl TestNode {
     #[track_caller]
     pub fn receive_packet(&self, topic: Topic) -> Packet {
         let inbox = match topic {
-            Topic::Control | Topic::PartialControl => match receive_item(&self.inboxes.control) {
+            Topic::Control | Topic::PartialControl => match self.receive_event() {
                 ControlEvent::Packet(delivery) => return delivery.packet,
                 event => panic!("expected a packet, found {event:?}"),
             },

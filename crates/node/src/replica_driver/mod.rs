@@ -82,6 +82,7 @@ impl ReplicaDriver {
             recv(self.control) -> event => match event? {
                 ControlEvent::Connected(peer) => self.apply_input(ReplicaInput::PeerConnected(peer)),
                 ControlEvent::Disconnected(peer) => self.apply_input(ReplicaInput::PeerDisconnected(peer)),
+                ControlEvent::UploadRate(mbit_s) => self.apply_input(ReplicaInput::UploadRate(mbit_s)),
                 ControlEvent::Packet(delivery) => self.apply_packet(delivery),
             },
             recv(self.consensus) -> delivery => self.apply_packet(delivery?),

@@ -78,7 +78,8 @@ pub(crate) struct Network {
 }
 
 fn create_uplink(context: &Context, node: NodeIndex) -> Uplink {
-    let egress = Egress::new(node, SEND_MEMORY_BYTES, None);
+    let egress =
+        Egress::new(node, SEND_MEMORY_BYTES, context.options.protocol.aggregation.link_mbit_s);
     Uplink::new(egress, context.scenario.network.node_mbit_s)
 }
 

@@ -1,0 +1,121 @@
+//! Runs the core's [`Egress`]. Whichever thread changes it passes the resulting grants to the
+//! connections' writers, and one timer passes those that had to wait for the link.
+
+use std::{collections::HashMap, time::Duration};
+
+use parking_lot::Mutex;
+use slotfin_core::{ConnectionId, Egress, Frame, Grant};
+use slotfin_types::{NodeIndex, Packet};
+use tokio::{
+    sync::{Notify, mpsc},
+    time::timeout_at,
+};
+
+use crate::{frame, inbox::ControlEvent, state::NetworkState};
+
+/// A writer reports its progress in steps of this size, so that small frames take the lock once.
+const WRITE_REPORT_BYTES: u64 = 64 << 10;
+
+struct Scheduler {
+    egress: Egress,
+    /// [`Egress`] bounds the bytes in each channel.
+    writers: HashMap<ConnectionId, mpsc::UnboundedSender<Grant>>,
+    /// The time for which the timer is set.
+    wakeup_ms: Option<u64>,
+}
+
+pub(crate) struct Uplink {
+    scheduler: Mutex<Scheduler>,
+    wakeup_changed: Notify,
+}
+
+impl Uplink {
+    pub fn new(egress: Egress) -> Self {
+        let scheduler = Scheduler { egress, writers: HashMap::new(), wakeup_ms: None };
+        Self { scheduler: scheduler.into(), wakeup_changed: Notify::new() }
+    }
+
+    pub fn inspect_egress<T>(&self, read_value: impl FnOnce(&Egress) -> T) -> T {
+        read_value(&self.scheduler.lock().egress)
+    }
+}
+
+impl NetworkState {
+    /// Queues `packet`, which has passed [`frame::check_packet`].
+    pub fn queue_packet(&self, recipients: Vec<NodeIndex>, packet: Packet) {
+        let byte_count = frame::count_frame_bytes(&packet) as u64;
+        let frame = Frame::new(packet, byte_count);
+        self.update_egress(|egress, now_ms| egress.push_frame(now_ms, recipients, frame));
+    }
+
+    /// Calls `apply_change` with the current time, and executes what follows from it.
+    pub fn update_egress(&self, apply_change: impl FnOnce(&mut Egress, u64)) {
+        let mut scheduler = self.uplink.scheduler.lock();
+        let Scheduler { egress, writers, wakeup_ms } = &mut *scheduler;
+        // Read under the lock, so that the time never decreases.
+        let (now_ms, slot) = (self.read_uptime_ms(), self.get_current_slot());
+        apply_change(egress, now_ms);
+        while let Some(grant) = egress.poll_grant(now_ms, slot) {
+            writers.get(&grant.connection).map(|writer| writer.send(grant));
+        }
+        if let Some(mbit_s) = egress.poll_rate_change(now_ms) {
+            self.inboxes.deliver_event(ControlEvent::UploadRate(mbit_s));
+        }
+        if let Some(time_ms) = egress.get_next_wakeup(now_ms)
+            && wakeup_ms.is_none_or(|earliest_ms| time_ms < earliest_ms)
+        {
+            *wakeup_ms = Some(time_ms);
+            self.uplink.wakeup_changed.notify_one();
+        }
+    }
+
+    /// Never returns.
+    pub async fn run_egress_timer(&self) {
+        loop {
+            let wakeup_ms = self.uplink.scheduler.lock().wakeup_ms;
+            let wakeup_changed = self.uplink.wakeup_changed.notified();
+            let Some(wakeup) = wakeup_ms.map(|ms| self.start + Duration::from_millis(ms)) else {
+                wakeup_changed.await;
+                continue;
+            };
+            if timeout_at(wakeup, wakeup_changed).await.is_err() {
+                self.uplink.scheduler.lock().wakeup_ms = None;
+                self.update_egress(|_, _| ());
+            }
+        }
+    }
+}
+
+/// The grants of one socket. Dropping it closes the connection in the [`Egress`].
+pub(crate) struct Grants<'a> {
+    pub receiver: mpsc::UnboundedReceiver<Grant>,
+    state: &'a NetworkState,
+    id: ConnectionId,
+    unreported_bytes: u64,
+}
+
+impl<'a> Grants<'a> {
+    pub fn open_connection(state: &'a NetworkState, id: ConnectionId) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        state.uplink.scheduler.lock().writers.insert(id, sender);
+        state.update_egress(|egress, _| egress.set_connection_open(id, true));
+        Self { receiver, state, id, unreported_bytes: 0 }
+    }
+
+    /// Records that the writer has taken `grant`, which it does once the socket accepts data.
+    pub fn record_write(&mut self, grant: &Grant) {
+        self.unreported_bytes += grant.get_byte_count();
+        if self.unreported_bytes >= WRITE_REPORT_BYTES {
+            let byte_count = std::mem::take(&mut self.unreported_bytes);
+            self.state.update_egress(|egress, _| egress.record_write(self.id, byte_count));
+        }
+    }
+}
+
+impl Drop for Grants<'_> {
+    fn drop(&mut self) {
+        let mut scheduler = self.state.uplink.scheduler.lock();
+        scheduler.writers.remove(&self.id);
+        scheduler.egress.set_connection_open(self.id, false);
+    }
+}
