@@ -15,7 +15,7 @@ export function getHedgeIntervalMs(pool: NodePool): number {
 
 /**
  * Resolves once the block of `slot`, or of the next slot if that is earlier, should have been
- * finalized: in the middle of that slot, and one hedge interval from now at the earliest.
+ * finalized: five eighths into that slot, and one hedge interval from now at the earliest.
  */
 export async function waitUntilOverdue(
   pool: NodePool,
@@ -29,7 +29,7 @@ export async function waitUntilOverdue(
   const genesisMs =
     timeMs - Math.max(0, status.time_ms - status.clock_offset_ms - status.genesis_time_ms);
   const nextSlot = Math.floor(Math.max(0, startMs - genesisMs) / pool.slotDurationMs) + 1;
-  const dueMs = genesisMs + (Math.min(slot, nextSlot) + 0.5) * pool.slotDurationMs;
+  const dueMs = genesisMs + (Math.min(slot, nextSlot) + 5 / 8) * pool.slotDurationMs;
   await sleep(Math.max(dueMs, startMs + getHedgeIntervalMs(pool)) - performance.now(), signal);
 }
 

@@ -163,8 +163,8 @@ test("an overdue answer or block is requested from other nodes", {
   assert.equal((await (await startPaymentNodes()).getPaymentStatus(signed.id)).status, "finalized");
   const startMs = performance.now();
   assert.equal((await (await startPaymentNodes()).waitForPayment(signed.id)).status, "finalized");
-  // The mock's clock is at the start of a slot, so the next slot's middle is 6 s away.
-  assert(performance.now() - startMs >= 6_000);
+  // The mock's clock is at the start of a slot, so the next block is due in 6.5 s.
+  assert(performance.now() - startMs >= 6_400);
 
   const client = await startNodes(
     (_, response) => response.write(formatEvent(1, { slot: 0 })),

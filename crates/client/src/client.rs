@@ -85,11 +85,11 @@ impl ClockSample {
         Slot((chain_age.as_millis() / self.slot_duration.as_millis().max(1)) as u64)
     }
 
-    /// The middle of `slot`, or the time of this sample if that is later.
-    pub(crate) fn compute_slot_middle(&self, slot: Slot) -> Instant {
+    /// Five eighths into `slot`, or the time of this sample if that is later.
+    pub(crate) fn compute_due_time(&self, slot: Slot) -> Instant {
         let start_ms = slot.0.saturating_mul(self.slot_duration.as_millis() as u64);
-        let middle = Duration::from_millis(start_ms) + self.slot_duration / 2;
-        self.time + middle.saturating_sub(self.chain_age)
+        let due_age = Duration::from_millis(start_ms) + self.slot_duration * 5 / 8;
+        self.time + due_age.saturating_sub(self.chain_age)
     }
 }
 
@@ -117,6 +117,15 @@ impl Client {
             .redirect(reqwest::redirect::Policy::none())
             .build())
         .map_err(|error| ClientError::InvalidConfiguration(error.to_string()))?;
+        Self::with_http_client(urls, options, http)
+    }
+
+    /// Like [`Client::new`], with the caller's own settings for proxies, TLS and HTTP versions.
+    pub fn with_http_client(
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        options: ClientOptions,
+        http: reqwest::Client,
+    ) -> Result<Self, ClientError> {
         let nodes = urls.into_iter().enumerate().map(|(index, url)| {
             let url = normalize_url(url.as_ref())?;
             Ok(Node::new(index, Endpoint::new(url, http.clone(), options.request_timeout)))

@@ -19,7 +19,7 @@ impl Client {
     }
 
     /// Returns once the block of `slot`, or of the next slot if that is earlier, should have been
-    /// finalized: in the middle of that slot, and one hedge interval from now at the earliest.
+    /// finalized: five eighths into that slot, and one hedge interval from now at the earliest.
     pub(crate) async fn wait_until_overdue(&self, slot: Slot) {
         let start = Instant::now();
         let clock = loop {
@@ -30,7 +30,7 @@ impl Client {
                 sleep(self.options.retry_delay).await;
             }
         };
-        let due_time = clock.compute_slot_middle(slot.min(clock.compute_slot(start) + 1));
+        let due_time = clock.compute_due_time(slot.min(clock.compute_slot(start) + 1));
         sleep_until(due_time.max(start + self.get_hedge_interval())).await;
     }
 

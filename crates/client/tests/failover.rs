@@ -391,6 +391,6 @@ async fn a_wait_stays_at_one_node_until_its_block_is_due() {
     let routers = [silent.clone(), mock_status(PaymentStatus::Finalized), silent];
     let (client, start) = (start_nodes_without_timeouts(routers).await, std::time::Instant::now());
     client.wait_for_payment(PaymentId([0xff; 32])).await.unwrap();
-    // The mock's clock is at the start of a slot, so the next slot's middle is 6 s away.
-    assert!(start.elapsed() >= Duration::from_secs(6));
+    // The mock's clock is at the start of a slot, so the next block is due in 6.5 s.
+    assert!(start.elapsed() >= Duration::from_millis(6_500));
 }

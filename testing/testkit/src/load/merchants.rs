@@ -1,5 +1,6 @@
 //! The merchants of `clients = "wallets"`. Each payment has its own, who waits for it with the shipped
 //! client, starts at a random node other than the entry node, and has not learned which are down.
+//! Their requests share HTTP/2 connections, as they do behind a proxy.
 
 use std::sync::{
     Arc,
@@ -7,25 +8,46 @@ use std::sync::{
 };
 
 use slotfin_client::{Client, ClientOptions};
-use slotfin_types::{Hash, Height, NodeIndex};
+use slotfin_types::{Height, NodeIndex};
 
-use super::{NodeSet, Session, queries::create_answer};
+use super::{LoadShare, NodeSet, Session, nodes::configure_client, queries::create_answer};
 use crate::{
     check::Check,
     history::{Submission, SubmissionOutcome},
-    records::MerchantWait,
+    records::{MerchantWait, RunDescription},
     runtime::read_clock_ms,
 };
 
+/// A quarter of a node's limit, because a node inherits the waits of those that are down.
+const MEAN_WAITS_PER_CONNECTION: u64 = 64;
+const MAX_WAIT_SLOTS: u64 = 2;
+
 pub(super) struct Merchants {
-    client: Client,
+    /// Each has one connection to each node.
+    clients: Vec<Client>,
     open_wait_count: AtomicUsize,
 }
 
 impl Merchants {
-    pub(super) fn new(nodes: &NodeSet, chain_id: Hash) -> anyhow::Result<Self> {
-        let options = ClientOptions { chain_id: Some(chain_id), ..ClientOptions::default() };
-        Ok(Self { client: Client::new(&nodes.urls, options)?, open_wait_count: 0.into() })
+    pub(super) fn new(
+        nodes: &NodeSet,
+        run: &RunDescription,
+        share: LoadShare,
+    ) -> anyhow::Result<Self> {
+        let max_tps = run.scenario.load_steps.iter().map(|step| step.tps).fold(0, u32::max);
+        let network = &run.scenario.network;
+        let wait_count = u64::from(max_tps) * MAX_WAIT_SLOTS * network.slot_duration_ms / 1_000;
+        let client_count =
+            1 + wait_count / (share.count * network.nodes) as u64 / MEAN_WAITS_PER_CONNECTION;
+        let options = ClientOptions { chain_id: Some(run.chain_id), ..ClientOptions::default() };
+        // Loading the roots for each client would delay the first payments.
+        let has_tls = nodes.urls.iter().any(|url| url.starts_with("https:"));
+        let clients = (0..client_count).map(|_| {
+            let builder =
+                configure_client().http2_prior_knowledge().tls_built_in_root_certs(has_tls);
+            anyhow::Ok(Client::with_http_client(&nodes.urls, options, builder.build()?)?)
+        });
+        Ok(Self { clients: clients.collect::<Result<_, _>>()?, open_wait_count: 0.into() })
     }
 
     pub(super) fn is_finished(&self) -> bool {
@@ -41,7 +63,8 @@ pub(super) fn start_waits(session: &Arc<Session>, submissions: &[Submission]) {
             continue;
         }
         let node = session.choose_other_node(entry_node, &session.nodes.get_entry_nodes());
-        let (client, session) = (merchants.client.detach(node.to_usize()), session.clone());
+        let client = &merchants.clients[rand::random_range(0..merchants.clients.len())];
+        let (client, session) = (client.detach(node.to_usize()), session.clone());
         // The drain phase waits only for acknowledged payments.
         let awaited_count = usize::from(outcome == SubmissionOutcome::Acknowledged);
         let merchants = merchants.clone();

@@ -119,7 +119,9 @@ impl Session {
         share: Option<LoadShare>,
     ) -> anyhow::Result<Arc<Self>> {
         let has_merchants = run.scenario.traffic.clients == ClientKind::Wallets;
-        let merchants = has_merchants.then(|| merchants::Merchants::new(&nodes, run.chain_id));
+        let merchants = share
+            .filter(|_| has_merchants)
+            .map(|share| merchants::Merchants::new(&nodes, &run, share));
         let session = Arc::new(Self {
             merchants: merchants.transpose()?.map(Arc::new),
             remote_progress: share.is_none().then(Mutex::default),

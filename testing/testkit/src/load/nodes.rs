@@ -98,12 +98,15 @@ pub(super) async fn send_request(
 }
 
 pub(crate) fn create_client() -> reqwest::Result<reqwest::Client> {
+    configure_client().build()
+}
+
+pub(super) fn configure_client() -> reqwest::ClientBuilder {
     reqwest::Client::builder()
         .no_proxy()
         .redirect(reqwest::redirect::Policy::none())
         .connect_timeout(REQUEST_TIMEOUT)
         .pool_idle_timeout(IDLE_TIMEOUT)
-        .build()
 }
 
 impl NodeSet {
