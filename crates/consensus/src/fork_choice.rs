@@ -68,7 +68,7 @@ impl ForkChoice {
         let mut signers = partial.signers.clone();
         self.latest_votes.retain(|target, voters| {
             if *target < partial.vote.target {
-                *voters = voters.difference(&partial.signers);
+                voters.remove_all(&partial.signers);
             } else {
                 signers = signers.difference(voters);
             }

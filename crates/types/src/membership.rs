@@ -76,6 +76,15 @@ impl Membership {
         self.validator_hosts.get(validator.to_usize()).copied()
     }
 
+    /// The nodes that host any of `validators`.
+    pub fn collect_hosts(&self, validators: &Bitfield) -> Bitfield {
+        let mut previous_host = None;
+        (validators.iter().filter_map(|index| self.validator_hosts.get(index)))
+            .filter(|host| previous_host.replace(*host) != Some(*host))
+            .map(|host| host.to_usize())
+            .collect()
+    }
+
     /// The stake of the validators that `node` hosts.
     pub fn get_node_stake(&self, node: NodeIndex) -> Stake {
         self.node_stakes.get(node.to_usize()).copied().unwrap_or_default()

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use slotfin_aggregation::AggregatorInput;
 use slotfin_types::{
-    BlockHeader, Certificate, CertifiedCheckpoint, ChainCommand, Checkpoint, NodeIndex, Packet,
-    PartialCertificate, Stake, Verified,
+    Bitfield, BlockHeader, Certificate, CertifiedCheckpoint, ChainCommand, Checkpoint, NodeIndex,
+    Packet, PartialCertificate, Stake, Verified,
 };
 
 use super::Replica;
@@ -80,12 +80,10 @@ impl Replica {
         sender: Option<NodeIndex>,
     ) -> Vec<NodeIndex> {
         let membership = self.context.membership();
-        let has_signed = |node: &NodeIndex| {
-            let validators = membership.get_validators(*node);
-            validators.iter().any(|validator| {
-                partials.iter().any(|partial| partial.signers.contains(validator.to_usize()))
-            })
-        };
+        let mut hosts = Bitfield::default();
+        for partial in partials {
+            hosts.insert_all(&membership.collect_hosts(&partial.signers));
+        }
         // Each node starts at another index, which balances the requests.
         let node_count = membership.node_count() as u64;
         let start_index = u64::from(self.context.node().0) + self.context.slot().0;
@@ -93,7 +91,7 @@ impl Replica {
         let signers = (1..=node_count)
             .map(|offset| NodeIndex(((start_index + offset) % node_count) as u32))
             .filter(|node| reachable_peers.contains(node.to_usize()) && Some(*node) != sender)
-            .filter(has_signed);
+            .filter(|node| hosts.contains(node.to_usize()));
         sender.into_iter().chain(signers).take(MAX_HOLDERS).collect()
     }
 
