@@ -14,6 +14,12 @@ pub(crate) struct Address {
     pub is_last: bool,
 }
 
+impl Address {
+    /// No position: the receiver broadcasts the raw votes together with those of other hosts.
+    pub const COLLECTOR: Self =
+        Self { plan_id: 0, position_index: u32::MAX, input_index: 0, is_last: true };
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct AddressedPartial {
     pub address: Address,

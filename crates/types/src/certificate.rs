@@ -135,6 +135,22 @@ impl PartialCertificate {
 }
 
 impl Verified<PartialCertificate> {
+    /// One list of the raw votes of both partials, each with its own signature. `None` if either is a
+    /// proof, or if their messages differ.
+    pub fn concatenate_votes(&self, other: &Self) -> Option<Self> {
+        let (Signatures::Raw(own), Signatures::Raw(added)) = (&self.signatures, &other.signatures)
+        else {
+            return None;
+        };
+        (self.vote == other.vote).then(|| {
+            let votes: BTreeMap<_, _> =
+                (self.signers.iter().zip(own)).chain(other.signers.iter().zip(added)).collect();
+            let signers = votes.keys().copied().collect();
+            let signatures = Signatures::Raw(votes.into_values().copied().collect());
+            Self(PartialCertificate { vote: self.vote, signers, signatures })
+        })
+    }
+
     /// The raw votes of `signers`; a proof cannot be split, and is returned whole. `None` if the
     /// partial contains none of `signers`.
     pub fn select_signers(&self, signers: &Bitfield) -> Option<Self> {

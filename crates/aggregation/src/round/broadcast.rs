@@ -10,6 +10,7 @@ use slotfin_types::{
 
 use super::{
     Schedule,
+    collection::{Collection, needs_collection},
     quota::Quotas,
     repair::Repair,
     routes::{MAX_DIRECT_PEERS, address_broadcast, bound_relay_ms},
@@ -28,6 +29,8 @@ const MAX_PULLS_PER_PARTIAL: usize = 32;
 /// A relayed partial is sent again if more than one in this many of its relays turn out to be
 /// dead. Pulls repair smaller losses.
 const REBROADCAST_DIVISOR: usize = 8;
+/// The number of a partial's hosts that offer it to each node.
+const OFFERS_PER_RECIPIENT: usize = 6;
 /// The hops that a pull timeout allows for a relay tree.
 const RELAY_HOP_COUNT: u64 = 3;
 
@@ -53,6 +56,7 @@ pub(super) struct Broadcasts {
     proved_stakes: BTreeMap<NodeIndex, Stake>,
     /// When the first proof of the planned depth was broadcast.
     first_proof_time: Option<UnixMs>,
+    collection: Collection,
     repair: Repair,
     tally: Tally,
 }
@@ -186,8 +190,35 @@ impl Broadcasts {
         self.repair.send_due_pulls(context, schedule, self.tally.has_root());
     }
 
-    /// Sends `partial` to all nodes, and counts it here.
+    /// Has `partial` reach all nodes, by a broadcast of this node or of a collector.
     pub fn broadcast_partial(
+        &mut self,
+        context: &mut Context,
+        schedule: &Schedule,
+        partial: Verified<PartialCertificate>,
+    ) {
+        if needs_collection(context, &partial) {
+            self.collection.add_votes(context, partial);
+        } else {
+            self.send_partial(context, schedule, partial);
+        }
+    }
+
+    /// Does the due work of a collector, and of a host that uses collectors.
+    pub fn run_collection(&mut self, context: &mut Context, schedule: &Schedule) {
+        if schedule.is_certified() {
+            return;
+        }
+        for superset in self.collection.submit_own_votes(context, schedule, &self.tally) {
+            self.offer_partial(context, schedule, &superset);
+        }
+        for list in self.collection.poll_lists(context, &self.tally) {
+            self.send_partial(context, schedule, list);
+        }
+    }
+
+    /// Sends `partial` to all nodes, and counts it here.
+    fn send_partial(
         &mut self,
         context: &mut Context,
         schedule: &Schedule,
@@ -217,6 +248,7 @@ impl Broadcasts {
             packet,
             digest,
             relay_ms.max(hop_count * schedule.plan().hop_ms),
+            context.spec.membership.iter_nodes(),
         );
         if is_relayed {
             self.relayed.push((partial.clone(), relays));
@@ -239,7 +271,7 @@ impl Broadcasts {
             members.difference(&context.live_nodes).len() * REBROADCAST_DIVISOR > members.len()
         };
         for (partial, _) in self.relayed.extract_if(.., is_broken).collect::<Vec<_>>() {
-            self.broadcast_partial(context, schedule, partial);
+            self.send_partial(context, schedule, partial);
         }
     }
 
@@ -250,12 +282,15 @@ impl Broadcasts {
         schedule: &Schedule,
         partial: Verified<PartialCertificate>,
     ) {
-        if !self.tally.find_uncovered_signers(&partial).is_empty() {
+        if needs_collection(context, &partial)
+            || !self.tally.find_uncovered_signers(&partial).is_empty()
+        {
             self.broadcast_partial(context, schedule, partial);
         }
     }
 
     /// Lets all nodes pull a counted `partial`, whose origin may have sent it to only some of them.
+    /// Each host of its signers does this, and tells a share of the nodes.
     pub fn offer_partial(
         &mut self,
         context: &mut Context,
@@ -265,7 +300,11 @@ impl Broadcasts {
         let (packet, digest) = encode_broadcast(partial);
         if !self.sent.contains_key(&digest) {
             let delay_ms = RELAY_HOP_COUNT * schedule.plan().get_transit_ms();
-            self.announce_partial(context, partial, packet, digest, delay_ms);
+            let hosts = context.spec.membership.collect_hosts(&partial.signers);
+            let stride = (hosts.len() / OFFERS_PER_RECIPIENT).max(1);
+            let first_index = hosts.count_below(context.node.to_usize()) % stride;
+            let recipients = context.spec.membership.iter_nodes().skip(first_index).step_by(stride);
+            self.announce_partial(context, partial, packet, digest, delay_ms, recipients);
         }
     }
 
@@ -277,6 +316,7 @@ impl Broadcasts {
         packet: Packet,
         digest: Hash,
         delay_ms: u64,
+        recipients: impl Iterator<Item = NodeIndex>,
     ) {
         self.sent.insert(digest, (packet, Bitfield::default()));
         self.repair.add_copy(digest, context.node);
@@ -291,8 +331,7 @@ impl Broadcasts {
             is_root: context.is_root(partial),
             timeout_ms: timeout_ms.try_into().unwrap_or(u16::MAX),
         });
-        let recipients =
-            context.spec.membership.iter_nodes().filter(|node| *node != context.node).collect();
+        let recipients = recipients.filter(|node| *node != context.node).collect();
         context.send_outgoing(Outgoing { recipients, packet: announcement.to_packet() });
     }
 }

@@ -8,7 +8,7 @@ use std::{
 
 use slotfin_types::{NodeIndex, PartialCertificate, UnixMs, ValidatorIndex, Verified};
 
-use super::{Schedule, quota::Quotas, submission::Destination};
+use super::{Schedule, collection::needs_collection, quota::Quotas, submission::Destination};
 use crate::{
     Plan, Planner, TaskResult,
     context::Context,
@@ -96,8 +96,8 @@ impl InputQueue {
         self.unrouted.clear();
     }
 
-    /// Removes the verified inputs whose plan is known, each with its destination, and those whose
-    /// plan is still unknown after the input timeout, with `None`.
+    /// Removes the verified inputs whose plan is known, each with its destination, and with `None`
+    /// those for a collector and those whose plan is still unknown after the input timeout.
     pub fn take_routed_inputs(
         &mut self,
         context: &mut Context,
@@ -107,7 +107,9 @@ impl InputQueue {
         let timeout_ms = schedule.plan().get_input_timeout_ms();
         let mut routed = Vec::new();
         for input in std::mem::take(&mut self.unrouted) {
-            if let Some(plans) = planner.find_cached_plans(input.address.plan_id) {
+            if input.address == Address::COLLECTOR && needs_collection(context, &input.partial) {
+                routed.push((None, input.partial));
+            } else if let Some(plans) = planner.find_cached_plans(input.address.plan_id) {
                 match input.find_destination(context, plans.get_plan(schedule.round())) {
                     Some(destination) => routed.push((Some(destination), input.partial)),
                     None => context.counters.refused_packet_count += 1,

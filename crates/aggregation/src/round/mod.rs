@@ -2,13 +2,14 @@
 //!
 //! A partial travels up the tree as a *submission* ([`submission`]) to the node that holds the parent
 //! *position* ([`input_queue`], [`position`]). Top partials and fallback partials are broadcast
-//! ([`broadcast`], [`routes`], [`repair`]); each node verifies as many of them as a quorum needs ([`tally`]),
+//! ([`broadcast`], [`routes`], [`collection`], [`repair`]); each node verifies as many of them as a quorum needs ([`tally`]),
 //! and one node merges those into the root proof ([`root`]). [`quota`] bounds what a peer can cost,
 //! and [`shedding`] what a fallback can cost. Each part owns its state and reads the round's
 //! [`schedule`]; [`RoundState`] moves partials between them. [`early_leaves`] proves this node's
 //! own votes before their release.
 
 mod broadcast;
+mod collection;
 mod early_leaves;
 mod input_queue;
 mod position;
@@ -279,6 +280,7 @@ impl RoundState {
                 |partial| self.positions.is_job_input(partial),
             );
         }
+        self.broadcasts.run_collection(context, &self.schedule);
         self.broadcasts.send_due_pulls(context, &self.schedule);
     }
 
@@ -346,6 +348,7 @@ impl RoundState {
             }
             return;
         }
+        let unmerged = collection::pack_votes(context, unmerged);
         let mut partials = unmerged.into_iter().chain(proof.filter(|_| !is_certified)).peekable();
         while let Some(partial) = partials.next() {
             let is_last = partials.peek().is_none();

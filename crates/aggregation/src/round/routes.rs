@@ -12,7 +12,7 @@ use crate::{Plan, context::Context};
 pub(super) const MAX_DIRECT_PEERS: usize = 20;
 /// Up to this many peers, fallback partials avoid relays: the nodes that made the tree fail may be
 /// among them, and little time is left for a repair.
-const MAX_DIRECT_FALLBACK_PEERS: usize = 64;
+pub(super) const MAX_DIRECT_FALLBACK_PEERS: usize = 64;
 const RELAY_FANOUT: usize = 8;
 /// The smallest fanout on limited links. A tree with 2 is no faster, and has more relays.
 const MIN_LIMITED_FANOUT: usize = 3;

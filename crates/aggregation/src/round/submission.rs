@@ -7,16 +7,13 @@ use std::{cmp::Reverse, sync::Arc};
 
 use slotfin_types::{NodeIndex, PartialCertificate, ValidatorIndex, Verified};
 
-use super::{Schedule, broadcast::Broadcasts, shedding::is_expired};
+use super::{Schedule, broadcast::Broadcasts, collection::MAX_LIST_VOTES, shedding::is_expired};
 use crate::{
     BackupPolicy, Plan,
     context::Context,
     message::{Address, AddressedPartial, Message},
     plan::{Route, Source},
 };
-
-/// The most reserve votes in one packet, about 1.1 MiB on the wire.
-const MAX_RESERVE_BATCH_SIZE: usize = 512;
 
 /// The input of a position that a partial is meant for.
 #[derive(Clone)]
@@ -123,7 +120,7 @@ impl Submissions {
                 }
             }
         }
-        let reserve = ranked[planned_count..].chunks(MAX_RESERVE_BATCH_SIZE);
+        let reserve = ranked[planned_count..].chunks(MAX_LIST_VOTES);
         for partial in reserve.filter_map(select_votes) {
             self.submit_own_votes(context, partial, None);
         }

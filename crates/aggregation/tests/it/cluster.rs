@@ -50,6 +50,7 @@ pub struct Node {
     pub root_times_ms: BTreeMap<Slot, u64>,
     pub blamed_peers: Bitfield,
     pub sent_bytes: usize,
+    pub sent_packet_count: usize,
     upload_mbit_s: u16,
     wakeup: UnixMs,
     pub upload_end_ms: f64,
@@ -89,6 +90,7 @@ impl Cluster {
             root_times_ms: BTreeMap::new(),
             blamed_peers: Bitfield::default(),
             sent_bytes: 0,
+            sent_packet_count: 0,
             upload_mbit_s: 1_000,
             wakeup: 0,
             upload_end_ms: 0.0,
@@ -265,6 +267,7 @@ impl Cluster {
         for recipient in recipients {
             assert_ne!(recipient.to_usize(), sender);
             let node = &mut self.nodes[sender];
+            node.sent_packet_count += 1;
             node.sent_bytes += packet.get_wire_bytes();
             let mut sent_ms = self.now as f64;
             if packet.topic == Topic::Partials {

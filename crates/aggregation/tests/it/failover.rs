@@ -157,3 +157,17 @@ fn proofs_are_sent_again_when_more_relays_die_than_pulls_can_replace() {
     cluster.run_until(2, 0);
     assert!(cluster.get_worst_quorum(Slot(1).to_vote_round()).time_ms <= 2_000);
 }
+
+#[test]
+fn fallback_traffic_is_bounded_when_every_host_loses_its_prover() {
+    let mut cluster = make_cluster(4_096, 600);
+    for position in cluster.nodes[0].aggregator.get_report().vote_plan.positions {
+        cluster.nodes[position.node.to_usize()].faults.is_withholding = true;
+    }
+    cluster.run_until(2, 0);
+    let justified = cluster.get_worst_quorum(Slot(1).to_vote_round());
+    assert!(justified.time_ms <= 2_600 && justified.partial_count <= 32, "{justified:?}");
+    let counts = cluster.nodes.iter().map(|node| node.sent_packet_count);
+    let (mean_count, max_count) = (counts.clone().sum::<usize>() / 600, counts.max().unwrap());
+    assert!(mean_count <= 300 && max_count <= 2_400, "mean {mean_count}, max {max_count}");
+}

@@ -4,16 +4,22 @@ use slotfin_consensus::rerank_proposers;
 use slotfin_types::SignedProposal;
 
 use super::Replica;
-use crate::{ReplicaOutput, message::ControlMessage};
+use crate::{ReplicaOutput, dissemination::list_echo_recipients, message::ControlMessage};
 
 impl Replica {
-    /// Bans the signer of two conflicting `proposals`, and sends both to every peer.
+    /// Bans the signer of two conflicting `proposals`, and echoes both. Each receiver does the same
+    /// once, so the evidence reaches all nodes.
     pub(super) fn ban_proposer(&mut self, proposals: Box<[SignedProposal; 2]>) {
-        let proposer = proposals[0].proposal.header.proposer;
+        let header = proposals[0].proposal.header;
+        let proposer = header.proposer;
         if proposer != self.context.node() && self.reputation.ban_proposer(proposer) {
+            let ranking =
+                self.proposals.get_slot(header.slot).map_or(&[][..], |slot| slot.ranking());
+            let reachable_peers = self.detector.reachable_peers();
+            let recipients =
+                list_echo_recipients(ranking, reachable_peers, self.context.node(), proposer);
             for proposal in proposals.iter().cloned() {
-                self.context
-                    .send_control(self.detector.list_peers(), &ControlMessage::Proposal(proposal));
+                self.context.send_control(recipients.clone(), &ControlMessage::Proposal(proposal));
             }
             self.evidence.record_double_proposal(proposals);
             self.context.push_output(ReplicaOutput::SaveReputation(self.reputation.clone()));
