@@ -58,6 +58,16 @@ impl WorkerQueue {
         }
     }
 
+    /// The niceness of the queue's threads, relative to the process. Verification fills every core
+    /// at a time when the node must also relay and prove.
+    pub fn get_niceness(self) -> i32 {
+        match self {
+            Self::Verifier => 5,
+            Self::Background => 10,
+            _ => 0,
+        }
+    }
+
     /// Whether an item may join `queued_count` others. One that may not is dropped, like a lost
     /// packet. The state machines limit their outstanding items in the queues without a capacity.
     pub fn admit_item(self, queued_count: usize) -> Result<bool, QueueOverflow> {

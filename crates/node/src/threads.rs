@@ -15,26 +15,29 @@ use crate::spawn_core_thread;
 pub(crate) enum LowPriority {
     /// Payments that peers have acknowledged, which the next block needs.
     Reception = 2,
-    /// Proof verification, which fills every core while the node must still relay and prove.
-    Verification = 5,
     /// Disk reads for HTTP, and HTTP and new submissions over their CPU budget.
     Intake = 6,
     /// Snapshots.
     Background = 10,
 }
 
+/// Raises the niceness of the calling thread, and of the threads that it starts afterwards, to that of
+/// the process plus `increment`.
+pub(crate) fn raise_thread_niceness(increment: i32) -> anyhow::Result<()> {
+    // Only Linux keeps a niceness for each thread.
+    if cfg!(target_os = "linux") && increment > 0 {
+        use rustix::process::{getpid, getpriority_process, setpriority_process};
+        let niceness = getpriority_process(Some(getpid()))? + increment;
+        setpriority_process(None, niceness.max(getpriority_process(None)?))
+            .context("cannot lower the thread's priority")?;
+    }
+    Ok(())
+}
+
 impl LowPriority {
     /// Lowers the priority of the calling thread, and of the threads that it starts afterwards.
     pub fn apply_to_thread(self) -> anyhow::Result<()> {
-        // Only Linux keeps a niceness for each thread.
-        #[cfg(target_os = "linux")]
-        {
-            use rustix::process::{getpid, getpriority_process, setpriority_process};
-            let niceness = getpriority_process(Some(getpid()))? + self as i32;
-            setpriority_process(None, niceness.max(getpriority_process(None)?))
-                .context("cannot lower the thread's priority")?;
-        }
-        Ok(())
+        raise_thread_niceness(self as i32)
     }
 
     /// Runs `work` on a new thread of this priority, and waits for its result.

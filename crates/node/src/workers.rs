@@ -6,7 +6,7 @@ use slotfin_core::{WorkerQueue, Workers};
 
 use crate::{
     DriverContext, spawn_core_thread,
-    threads::{LowPriority, ThreadCounts},
+    threads::{ThreadCounts, raise_thread_niceness},
 };
 
 pub(crate) fn start_workers(context: &DriverContext, workers: Workers) {
@@ -23,11 +23,7 @@ pub(crate) fn start_workers(context: &DriverContext, workers: Workers) {
 }
 
 fn run_queue(context: &DriverContext, workers: &Workers, queue: WorkerQueue) -> anyhow::Result<()> {
-    match queue {
-        WorkerQueue::Verifier => LowPriority::Verification.apply_to_thread()?,
-        WorkerQueue::Background => LowPriority::Background.apply_to_thread()?,
-        _ => {}
-    }
+    raise_thread_niceness(queue.get_niceness())?;
     let slot_clock = context.sets.get_latest().clock;
     for work in context.executor.get_work_items(queue) {
         if work.is_stale(slot_clock.get_slot(context.clock.read_ms())) {

@@ -65,8 +65,7 @@ impl Threads {
         let workers = WorkerQueue::ALL.map(|queue| {
             let niceness = match queue {
                 WorkerQueue::Store | WorkerQueue::Serve | WorkerQueue::Evidence => None,
-                WorkerQueue::Background => Some(10),
-                _ => Some(0),
+                _ => Some(queue.get_niceness()),
             };
             cpu.add_threads(queue.get_thread_count(core_count), niceness)
         });
