@@ -39,6 +39,25 @@ Not measured: a day of history, and a cold disk, where a page costs up to two re
 - A page was to wait for the newest block's entries, about 35 ms in every slot. It now scans up to
   four unindexed blocks itself.
 - A test that damages each file of the index made `fjall` fail a debug assertion while opening. A
-  panic ends a node, so any such assertion would be a crash loop. A marker file now turns an
-  interrupted opening into a rebuild.
+  panic ends a node, so any such assertion would be a crash loop. A marker file turned an
+  interrupted opening into a rebuild. That was wrong: a stop or a kill in that second also deleted the
+  index, which takes about 14 minutes to rebuild for each day. Counting interruptions would fail in a restart
+  loop with another cause. A panic hook now writes the marker. An abort without a panic, such as a
+  failed allocation, no longer does.
 - A cursor holds its block's root, for the reason that a follower's does.
+
+## One worker
+
+With two workers, `fjall` 3.1 reserves the first for flushes. That worker puts each compaction request
+back into the queue and takes it out again, for as long as the other one compacts. The benchmark with
+400 blocks, in the test profile at a load average of 70, alternately:
+
+| Workers | CPU time | Payments a second | Bytes a payment at the end |
+|--:|--:|--:|--:|
+| 2 | 51.0, 50.5 s | 401,000, 381,000 | 91, 95 |
+| 1 | 34.5, 34.1 s | 306,000, 308,000 | 59, 56 |
+
+A single worker also seals the memtables, so during a compaction the active one would grow without a
+limit, and 1,000 queued requests would block the worker on its own queue. The writer therefore seals
+them itself, and `fjall` delays it at four sealed ones. Peak memory of a rebuild rose from 167 and
+205 MiB to 237 and 238.

@@ -1,5 +1,5 @@
-//! The wall time and the CPU time of each stage of a block, in nanoseconds for a payment. It also
-//! prints a digest of all roots and files, which no optimization may change.
+//! The wall time and the CPU time of each stage of a block, in nanoseconds for a payment, and of a
+//! restart. It also prints a digest of all roots and files, which no optimization may change.
 //!
 //! `cargo bench -p slotfin-chain --bench block_path -- WALLETS PAYMENTS_PER_BLOCK BLOCKS`
 #![allow(clippy::unwrap_used, reason = "a failed step must fail the benchmark")]
@@ -8,10 +8,11 @@ use std::{fs, sync::Arc, time::Instant};
 
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_ledger::{FinalizedState, Ledger, prepare_payments};
-use slotfin_storage::{ChainStore, DataDirectory, RealDisk};
+use slotfin_ledger::{FinalizedState, Ledger, SnapshotLoader, prepare_payments};
+use slotfin_storage::{ChainReader, ChainStore, DataDirectory, RealDisk};
 use slotfin_types::{
-    AccountKey, ChainSpec, Genesis, Hash, NodeIndex, Payment, Reference, Slot, hash_parts,
+    AccountKey, CertifiedCheckpoint, ChainSpec, Checkpoint, Genesis, Hash, Height, NodeIndex,
+    Payment, Reference, Slot, hash_parts,
 };
 
 #[global_allocator]
@@ -35,6 +36,39 @@ fn measure_stage<T>(samples: &mut Vec<[f64; 2]>, action: impl FnOnce() -> T) -> 
     let result = action();
     samples.push([start.elapsed().as_nanos() as f64, read_cpu_ns() - start_cpu_ns]);
     result
+}
+
+fn print_duration<T>(name: &str, action: impl FnOnce() -> T) -> T {
+    let mut samples = Vec::new();
+    let result = measure_stage(&mut samples, action);
+    println!("{name}: {:.0} ms, CPU {:.0} ms", samples[0][0] / 1e6, samples[0][1] / 1e6);
+    result
+}
+
+/// Times the three ways to the state of `ledger`, whose blocks `reader` has.
+fn measure_restart(ledger: &Ledger, reader: &ChainReader, load_genesis: impl Fn() -> Ledger) {
+    let snapshot = ledger.take_snapshot();
+    let state_root = snapshot.compute_state_root();
+    print_duration("snapshot", || {
+        let loader =
+            SnapshotLoader::new(state_root, &snapshot.encode_chunk(0).unwrap(), [2; 32]).unwrap();
+        loader.add_all_chunks(|index| snapshot.encode_chunk(index));
+        loader.finish().unwrap()
+    });
+    let heights = (1..=reader.get_tip().height.0).map(Height);
+    let headers = Vec::from_iter(heights.map(|height| reader.read_header(height).unwrap()));
+    let mut restarted = load_genesis();
+    print_duration("replay by execution", || {
+        for header in &headers {
+            let executed =
+                restarted.import_block(Arc::new(reader.read_block(header.height).unwrap()));
+            restarted.finalize_block(&executed.unwrap().root).unwrap();
+        }
+    });
+    restarted = load_genesis();
+    let read_part = |height, indexes| reader.read_unverified_part(height, indexes).ok();
+    assert!(print_duration("replay by outcomes", || restarted
+        .replay_outcomes(&headers, state_root, read_part)));
 }
 
 /// Of 1,000 payments, one creates an account and one is declined.
@@ -69,11 +103,14 @@ fn main() {
         accounts_hash: hash_parts(&[&accounts]),
         ..Genesis::without_keys(1, [(NodeIndex(0), 1)])
     };
-    let (spec, mut genesis_samples) = (Arc::new(ChainSpec::new(genesis).unwrap()), Vec::new());
-    let [mut proposer, mut validator] = [1, 2].map(|seed| {
-        let load_state = || FinalizedState::from_genesis(&spec, &accounts[..], [seed; 32]).unwrap();
-        Ledger::new(spec.clone(), measure_stage(&mut genesis_samples, load_state))
-    });
+    let spec = Arc::new(ChainSpec::new(genesis).unwrap());
+    let load_genesis = || {
+        Ledger::new(
+            spec.clone(),
+            FinalizedState::from_genesis(&spec, &accounts[..], [1; 32]).unwrap(),
+        )
+    };
+    let (mut proposer, mut validator) = (print_duration("genesis", load_genesis), load_genesis());
     let directory = tempfile::tempdir().unwrap();
     let data = DataDirectory::open(Arc::new(RealDisk::new(directory.path())), &spec).unwrap();
     let (mut store, mut digest) = (ChainStore::open(&data).unwrap().0, Hash::default());
@@ -105,11 +142,15 @@ fn main() {
         measure_stage(finalization, || validator.finalize_block(&built.root).unwrap());
         proposer.finalize_block(&built.root).unwrap();
         let file = fs::read(directory.path().join(format!("staged/{}.block", built.root))).unwrap();
-        store.discard_block(&built.root).unwrap();
+        let checkpoint = Checkpoint { round: Slot(slot).to_vote_round(), root: built.root };
+        store
+            .finalize(&CertifiedCheckpoint { checkpoint, certificate: Arc::default() }, &[])
+            .unwrap();
         digest = hash_parts(&[&digest.0, &built.root.0, &state_root.0, &file]);
     }
-    let [wall_ms, cpu_ms] = genesis_samples[0].map(|time_ns| time_ns / 1e6);
-    println!("digest {digest}\ngenesis: {wall_ms:.0} ms, CPU {cpu_ms:.0} ms");
+    drop(proposer);
+    measure_restart(&validator, &store.get_reader(), load_genesis);
+    println!("digest {digest}");
     println!("stage        median   worst  median CPU");
     for (name, samples) in STAGES.into_iter().zip(samples) {
         let [wall_ns, cpu_ns] = [0, 1].map(|column| {

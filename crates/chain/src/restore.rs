@@ -49,11 +49,10 @@ pub fn open_chain(
     let (mut store, mut stored) = ChainStore::open(&setup.directory)?;
     shrink_stored_proofs(&setup, &mut store, &mut stored)?;
     let (reader, snapshots) = (store.get_reader(), SnapshotStore::open(&setup.directory)?);
-    let mut schedule = SnapshotSchedule::new(&setup.config);
     let stored_state = load_newest_snapshot(&snapshots, &reader, setup.seed)?;
     let state =
         stored_state.map_or_else(load_genesis_state, Ok).map_err(ChainError::GenesisState)?;
-    schedule.set_state_size(state.compute_size());
+    let mut schedule = SnapshotSchedule::new(&setup.config, state.compute_size());
     if state.get_header().height == Height(0) {
         schedule.stagger_interval(setup.node);
     }

@@ -25,11 +25,12 @@ pub(crate) struct SnapshotSchedule {
 }
 
 impl SnapshotSchedule {
-    pub fn new(config: &ChainConfig) -> Self {
+    /// The schedule after a state of `size`.
+    pub fn new(config: &ChainConfig, size: StateSize) -> Self {
         Self {
             configured_blocks: config.snapshot_interval_blocks,
             configured_payments: config.snapshot_interval_payments,
-            snapshot_bytes: 0,
+            snapshot_bytes: size.to_snapshot_bytes(),
             block_count: 0,
             payment_count: 0,
             has_gap: false,
@@ -103,9 +104,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn nodes_with_a_large_state_spread_their_first_snapshots_over_its_interval() {
+        let size = StateSize { account_count: 20_000_000, id_count: 0 };
+        let header = BlockHeader { payment_count: 100_000, ..BlockHeader::default() };
+        let first_heights = [0, 1, 2, 3].map(|index| {
+            let mut schedule = SnapshotSchedule::new(&ChainConfig::default(), size);
+            schedule.stagger_interval(NodeIndex(index));
+            (1..).find(|_| {
+                schedule.count_block(&header);
+                schedule.is_due()
+            })
+        });
+        assert_eq!(first_heights, [52, 26, 39, 13].map(Some));
+    }
+
+    #[test]
     fn snapshots_of_a_growing_state_write_no_more_than_the_blocks() {
         for payment_count in [0, 100, 12_000, 160_000] {
-            let mut schedule = SnapshotSchedule::new(&ChainConfig::default());
+            let mut schedule = SnapshotSchedule::new(&ChainConfig::default(), StateSize::default());
             let (mut block_bytes, mut snapshot_bytes) = (0, 0);
             for height in 1..=30_000 {
                 let account_count = 2_000_000 + height * payment_count;

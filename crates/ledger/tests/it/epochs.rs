@@ -1,7 +1,7 @@
 //! Terminal blocks and their children.
 
 use slotfin_ledger::{BlockError, ExecutedBlock, FinalizedState, Ledger, prepare_payments};
-use slotfin_types::{Change, Hash, Name, NodeIndex, ParameterUpdate, Slot, ValidatorSets};
+use slotfin_types::{Change, Hash, Height, Name, NodeIndex, ParameterUpdate, Slot, ValidatorSets};
 
 use crate::{
     fixture::{TestChain, create_payment},
@@ -64,6 +64,11 @@ fn a_terminal_block_has_children_only_after_its_own_handover_and_under_the_new_p
     let snapshot = ledger.take_snapshot();
     assert_eq!(snapshot.encode_chunk(0).unwrap()[5..37], sets.get_latest().set.compute_hash().0);
     let grandchild = build_block(&chain, &mut ledger, 3, child.root).unwrap();
+    let blocks = [terminal.block, child.block];
+    let headers = blocks.each_ref().map(|block| block.header);
+    let read_part = |height: Height, _| Some(blocks[height.0 as usize - 1].as_ref().clone());
+    let state_root = grandchild.block.header.parent_state_root;
+    assert!(create_ledger(&chain, &sets).replay_outcomes(&headers, state_root, read_part));
     assert!(Ledger::new(sets, reload_snapshot(&snapshot)).import_block(grandchild.block).is_ok());
 }
 

@@ -42,15 +42,18 @@ impl MessageCost {
     }
 }
 
-/// The time that the chain's thread takes before `event`.
+/// The time that the chain's thread takes before `event`. The later payments of a large block cost
+/// less, because they share cache lines and threads.
 pub(super) fn estimate_event_us(event: &ChainEvent) -> f64 {
-    let (payment_count, payment_us) = match event {
-        ChainEvent::BlockBuilt { header, .. } => (header.payment_count, 1.5),
-        ChainEvent::BlockImported(header) => (header.payment_count, 1.5),
-        ChainEvent::Finalized { header, .. } => (header.payment_count, 0.7),
-        _ => (0, 0.0),
+    const FIRST_PAYMENT_COUNT: u32 = 8_192;
+    let (payment_count, first_us, later_us) = match event {
+        ChainEvent::BlockBuilt { header, .. } => (header.payment_count, 1.5, 0.3),
+        ChainEvent::BlockImported(header) => (header.payment_count, 1.5, 0.3),
+        ChainEvent::Finalized { header, .. } => (header.payment_count, 0.7, 0.1),
+        _ => (0, 0.0, 0.0),
     };
-    f64::from(payment_count) * payment_us
+    let first_count = payment_count.min(FIRST_PAYMENT_COUNT);
+    f64::from(first_count) * first_us + f64::from(payment_count - first_count) * later_us
 }
 
 /// The time that the stand-in prover takes to verify `partial`.
