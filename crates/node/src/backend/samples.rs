@@ -19,6 +19,16 @@ pub(super) fn describe_network(network: &NetworkStatistics) -> Vec<Sample> {
         ("received_bytes_total", "Bytes received from peers", network.received_bytes),
         ("dropped_packets_total", "Packets that could not be queued", network.dropped_packets),
         ("stale_packets_total", "Packets dropped by age", network.stale_packets),
+        (
+            "duplicate_packets_total",
+            "Packets dropped because a copy was on its way",
+            network.duplicate_packets,
+        ),
+        (
+            "pacing_bytes_per_second",
+            "Rate at which packets are released",
+            125_000 * u64::from(network.upload_mbit_s),
+        ),
         ("connections_total", "Completed handshakes", network.connections_opened),
         ("queued_bytes", "Bytes in the send queues", network.queued_bytes),
         ("sessions", "Peers with an open session", network.connected_peers),
