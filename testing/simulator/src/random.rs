@@ -41,6 +41,10 @@ const LAST_CHANGE_START_S: f64 = 45.0;
 pub(crate) const CHANGE_DURATION_S: f64 = 24.0;
 /// Long enough for one set of nodes to recover before the next set loses its disks.
 const DISK_LOSS_INTERVAL_S: f64 = 24.0;
+/// Slow uplinks of all nodes. The lowest is what Ethereum asks of an attester (EIP-7870).
+const FLEET_UPLINKS_MBIT_S: [u64; 3] = [25, 50, 100];
+/// Slow uplinks of a minority.
+const MINORITY_UPLINKS_MBIT_S: [u64; 3] = [5, 10, 25];
 
 pub(crate) fn choose_item<T: Clone>(rng: &mut ChaCha8Rng, items: &[T]) -> T {
     items.choose(rng).expect("every list of choices has an item").clone()
@@ -100,6 +104,7 @@ fn draw_rare_settings(seed: u64, network: &mut NetworkSettings, load_steps: &mut
         // The proofs of a larger fleet do not fit into a short slot.
         2..8 if network.validators <= 256 => network.slot_duration_ms = 2_000,
         8..12 => network.slot_duration_ms = choose_item(&mut rng, &[6_500, 12_000]),
+        12..18 => network.node_mbit_s = choose_item(&mut rng, &FLEET_UPLINKS_MBIT_S),
         _ => {}
     }
 }
@@ -214,6 +219,25 @@ impl FaultGenerator {
         faults.collect()
     }
 
+    /// Gives a few seeds mixed uplinks, or a rate that falls and returns.
+    fn draw_bandwidth_fault(&mut self) -> Option<Fault> {
+        let (target, rates_mbit_s) = match self.rng.random_range(0..100) {
+            0..2 => (Target::All, FLEET_UPLINKS_MBIT_S),
+            2..8 => {
+                let minority = self.draw_minority(false);
+                (self.draw_subset(&minority, 0.6)?, MINORITY_UPLINKS_MBIT_S)
+            }
+            _ => return None,
+        };
+        let rng = &mut self.rng;
+        let (at_s, duration_s) = match target != Target::All && rng.random() {
+            true => (0.0, DURATION_S),
+            false => (draw_seconds(rng, LAST_FAULT_START_S), draw_seconds(rng, 70.0)),
+        };
+        let kind = FaultKind::Bandwidth { mbit_s: choose_item(rng, &rates_mbit_s) };
+        Some(Fault { at_s, duration_s, target, kind })
+    }
+
     fn draw_overlapping_faults(&mut self) -> Vec<Fault> {
         let has_only_crash_faults = self.rng.random_bool(0.5);
         let keeps_quorum = self.rng.random_bool(0.4);
@@ -291,6 +315,7 @@ pub fn draw_scenario(
     } else {
         [generator.draw_overlapping_faults(), generator.draw_kills_of_all(&times_s)].concat()
     };
+    faults.extend(generator.draw_bandwidth_fault());
     faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
     overrides.apply_to_scenario(Scenario {
         name: format!("random-{seed}"),
