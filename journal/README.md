@@ -59,6 +59,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [client-batching](client-batching.md): 10,000 settlements, linear event parsing, and curves in TypeScript.
 - [receipt-serving](receipt-serving.md): receipts that do not rehash their block, and their threads.
 - [account-index](account-index.md): the index behind statements.
+- [statement-bounds](statement-bounds.md): statements whose upper bound has just passed.
 
 ## Testing
 

@@ -1,10 +1,8 @@
 # shellcheck shell=bash
 # Starts a devnet of $SLOTFIN_BIN, and deploy/Caddyfile in front of its node 0, until the shell exits.
-# usage: source tests/proxy/devnet.sh; start_proxied_devnet [DEVNET_FLAG...]
-# It sets directory, node_address and proxy_address.
 
-start_proxied_devnet() {
-  command -v caddy >/dev/null || scripts/install-tools caddy
+# Sets directory and node_address. Its arguments are flags of `slotfin devnet`.
+start_devnet() {
   directory=$(mktemp -d)
   "$SLOTFIN_BIN" devnet --dir "$directory" --api-port 0 \
     --set 'api.trusted_proxies=["127.0.0.1"]' "$@" >/dev/null &
@@ -15,15 +13,20 @@ start_proxied_devnet() {
     sleep 0.2
   done
   node_address=$(grep --only-matching '127.0.0.1:[0-9]*' "$directory/devnet.json" | sed --quiet 1p)
+}
+
+# Sets proxy_address, and waits until the node is ready.
+start_proxy() {
+  command -v caddy >/dev/null || scripts/install-tools caddy
   proxy_address=127.0.0.1:$(python3 -c \
     'import socket; print(socket.create_server(("127.0.0.1", 0)).getsockname()[1])')
   SLOTFIN_SITE=http://$proxy_address SLOTFIN_API=$node_address SLOTFIN_PROXY_IP=127.0.0.1 \
     XDG_CONFIG_HOME=$directory XDG_DATA_HOME=$directory \
-    caddy run --config deploy/Caddyfile 2>"$directory/caddy.log" &
+    caddy run --config deploy/Caddyfile 2>>"$directory/caddy.log" &
   pids+=("$!")
   until curl --noproxy '*' --silent --fail "http://$proxy_address/health" >/dev/null; do
     kill -0 "${pids[0]}"
-    kill -0 "${pids[1]}" || { cat "$directory/caddy.log" >&2 && return 1; }
+    kill -0 "${pids[-1]}" || { cat "$directory/caddy.log" >&2 && return 1; }
     sleep 0.5
   done
 }

@@ -1,7 +1,8 @@
 //! Accepts TCP connections, and assigns each to a worker.
 
-use std::{collections::VecDeque, net::IpAddr, time::Duration};
+use std::{collections::VecDeque, net::IpAddr, sync::Arc, time::Duration};
 
+use futures_util::FutureExt as _;
 use tokio::{net::TcpListener, runtime::Handle, task::JoinHandle};
 
 use crate::{
@@ -32,14 +33,16 @@ impl ExcessConnections {
     }
 }
 
-/// Accepts connections, and assigns them to `workers` round-robin, until the future is dropped.
+/// Accepts connections, and assigns each to the worker that has the fewest, until the future is dropped.
 pub(crate) async fn accept_connections(
     state: &SharedState,
     listener: TcpListener,
     workers: &[Handle],
 ) {
     let (service, mut excess) = (build_service(state), ExcessConnections::default());
-    for worker in workers.iter().cycle() {
+    // Each connection holds a clone.
+    let workers: Vec<_> = workers.iter().cloned().map(Arc::new).collect();
+    loop {
         // The worker registers the socket with its own I/O driver.
         let accepted = listener.accept().await;
         let (socket, peer) =
@@ -64,7 +67,9 @@ pub(crate) async fn accept_connections(
         let task =
             serve_connection(state.clone(), service.clone(), socket, connection, permit.ok());
         if is_admitted {
-            worker.spawn(task);
+            let worker = workers.iter().min_by_key(|worker| Arc::strong_count(worker));
+            let worker = worker.expect("the server has a worker").clone();
+            worker.clone().spawn(task.map(move |()| drop(worker)));
         } else {
             excess.add_task(client, tokio::spawn(task));
             // Lets the task answer before a burst of connections replaces it.

@@ -3,52 +3,101 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     net::IpAddr,
-    sync::Arc,
+    sync::{Arc, mpsc},
 };
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-/// A lease's client and sequence number.
-type LeaseKey = (IpAddr, u64);
+/// Clients are ranked by their memory in this unit, so that most leases change no rank.
+const RANK_UNIT_BYTES: usize = 32 << 10;
+
+/// The releases that each new lease processes, unless it needs their memory.
+const RELEASES_PER_LEASE: usize = 4;
+
+#[derive(Clone, Copy)]
+struct Allocation {
+    client: IpAddr,
+    byte_count: usize,
+    /// `None` unless it can be evicted.
+    sequence: Option<u64>,
+}
 
 #[derive(Default)]
+struct ClientUsage {
+    byte_count: usize,
+    /// The size and the eviction signal of each lease that has one, by sequence number.
+    evictable_leases: BTreeMap<u64, (usize, Arc<Notify>)>,
+}
+
 struct Usage {
+    /// A block ends thousands of leases on all workers at once, so a release takes no lock.
+    releases: mpsc::Receiver<Allocation>,
     total_bytes: usize,
-    client_bytes: HashMap<IpAddr, usize>,
-    clients_by_bytes: BTreeSet<(usize, IpAddr)>,
-    evictable_leases: BTreeMap<LeaseKey, (usize, Arc<Notify>)>,
+    clients: HashMap<IpAddr, ClientUsage>,
+    /// The clients with at least one unit.
+    clients_by_units: BTreeSet<(usize, IpAddr)>,
     last_sequence: u64,
 }
 
 impl Usage {
-    fn get_client_bytes(&self, client: IpAddr) -> usize {
-        self.client_bytes.get(&client).copied().unwrap_or(0)
+    fn add_bytes(&mut self, client: IpAddr, difference: isize) {
+        self.total_bytes = self.total_bytes.strict_add_signed(difference);
+        let byte_count = &mut self.clients.entry(client).or_default().byte_count;
+        let old_units = *byte_count / RANK_UNIT_BYTES;
+        *byte_count = byte_count.strict_add_signed(difference);
+        let new_units = *byte_count / RANK_UNIT_BYTES;
+        if *byte_count == 0 {
+            self.clients.remove(&client);
+        }
+        if new_units != old_units {
+            self.clients_by_units.remove(&(old_units, client));
+            self.clients_by_units.extend((new_units > 0).then_some((new_units, client)));
+        }
     }
 
-    fn add_bytes(&mut self, client: IpAddr, difference: isize) {
-        let old_bytes = self.client_bytes.remove(&client).unwrap_or(0);
-        self.clients_by_bytes.remove(&(old_bytes, client));
-        self.total_bytes = self.total_bytes.strict_add_signed(difference);
-        if let new_bytes @ 1.. = old_bytes.strict_add_signed(difference) {
-            self.client_bytes.insert(client, new_bytes);
-            self.clients_by_bytes.insert((new_bytes, client));
+    fn get_client_bytes(&self, client: IpAddr) -> usize {
+        self.clients.get(&client).map_or(0, |held| held.byte_count)
+    }
+
+    /// Processes the oldest release; `None` if there is none.
+    fn process_release(&mut self) -> Option<()> {
+        let Allocation { client, byte_count, sequence } = self.releases.try_recv().ok()?;
+        let mut remove_lease =
+            |sequence| self.clients.get_mut(&client)?.evictable_leases.remove(&sequence);
+        if sequence.is_none_or(|sequence| remove_lease(sequence).is_some()) {
+            self.add_bytes(client, -byte_count.cast_signed());
         }
+        Some(())
     }
 
     /// Evicts the oldest lease of the largest client, if that client holds more than `min_bytes`.
     fn evict_lease(&mut self, min_bytes: usize) -> Option<()> {
-        let &(_, client) = self.clients_by_bytes.last().filter(|(bytes, _)| *bytes > min_bytes)?;
-        let (&key, _) = self.evictable_leases.range((client, 0)..=(client, u64::MAX)).next()?;
-        let (byte_count, eviction_signal) = self.evictable_leases.remove(&key)?;
+        let largest = self.clients_by_units.last();
+        let &(_, client) = largest.filter(|(units, _)| units * RANK_UNIT_BYTES > min_bytes)?;
+        let (_, (byte_count, signal)) =
+            self.clients.get_mut(&client)?.evictable_leases.pop_first()?;
         self.add_bytes(client, -byte_count.cast_signed());
-        eviction_signal.notify_one();
+        signal.notify_one();
         Some(())
     }
 }
 
-#[derive(Default)]
-pub(crate) struct FairQuota(Arc<Mutex<Usage>>);
+struct Shared {
+    usage: Mutex<Usage>,
+    release_sender: mpsc::Sender<Allocation>,
+}
+
+pub(crate) struct FairQuota(Arc<Shared>);
+
+impl Default for FairQuota {
+    fn default() -> Self {
+        let ((release_sender, releases), (clients, clients_by_units)) =
+            (mpsc::channel(), Default::default());
+        let usage = Usage { releases, total_bytes: 0, clients, clients_by_units, last_sequence: 0 };
+        Self(Arc::new(Shared { usage: usage.into(), release_sender }))
+    }
+}
 
 impl FairQuota {
     /// Leases `byte_count` of `capacity_bytes`, of which one client gets three quarters at most. With
@@ -60,53 +109,58 @@ impl FairQuota {
         capacity_bytes: usize,
         eviction_signal: Option<&Arc<Notify>>,
     ) -> Option<Lease> {
-        let mut usage = self.0.lock();
-        let client_bytes = usage.get_client_bytes(client) + byte_count;
-        if client_bytes > capacity_bytes / 4 * 3 {
-            return None;
+        let mut usage = self.0.usage.lock();
+        (0..RELEASES_PER_LEASE).try_for_each(|_| usage.process_release());
+        while usage.get_client_bytes(client) + byte_count > capacity_bytes / 4 * 3 {
+            usage.process_release()?;
         }
         while usage.total_bytes + byte_count > capacity_bytes {
-            usage.evict_lease(client_bytes)?;
+            let client_bytes = usage.get_client_bytes(client) + byte_count;
+            usage.process_release().or_else(|| usage.evict_lease(client_bytes))?;
         }
         usage.add_bytes(client, byte_count.cast_signed());
-        usage.last_sequence += 1;
-        let key = (client, usage.last_sequence);
-        if let Some(signal) = eviction_signal {
-            usage.evictable_leases.insert(key, (byte_count, signal.clone()));
-        }
+        let sequence = eviction_signal.map(|signal| {
+            usage.last_sequence += 1;
+            let sequence = usage.last_sequence;
+            let leases = &mut usage.clients.entry(client).or_default().evictable_leases;
+            leases.insert(sequence, (byte_count, signal.clone()));
+            sequence
+        });
         Some(Lease {
-            usage: self.0.clone(),
-            key,
-            byte_count,
-            is_evictable: eviction_signal.is_some(),
+            quota: self.0.clone(),
+            allocation: Allocation { client, byte_count, sequence },
         })
     }
 
     pub(crate) fn get_used_bytes(&self) -> usize {
-        self.0.lock().total_bytes
+        let mut usage = self.0.usage.lock();
+        while usage.process_release().is_some() {
+            parking_lot::MutexGuard::bump(&mut usage);
+        }
+        usage.total_bytes
     }
 }
 
 /// Counts toward its quota until it is dropped or evicted.
 pub(crate) struct Lease {
-    usage: Arc<Mutex<Usage>>,
-    key: LeaseKey,
-    byte_count: usize,
-    is_evictable: bool,
+    quota: Arc<Shared>,
+    allocation: Allocation,
 }
 
 impl Lease {
     pub(crate) fn is_evicted(&self) -> bool {
-        self.is_evictable && !self.usage.lock().evictable_leases.contains_key(&self.key)
+        let (Allocation { client, sequence, .. }, usage) =
+            (self.allocation, self.quota.usage.lock());
+        let held = usage.clients.get(&client);
+        sequence.is_some_and(|sequence| {
+            held.is_none_or(|held| !held.evictable_leases.contains_key(&sequence))
+        })
     }
 }
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        let mut usage = self.usage.lock();
-        if !self.is_evictable || usage.evictable_leases.remove(&self.key).is_some() {
-            usage.add_bytes(self.key.0, -self.byte_count.cast_signed());
-        }
+        self.quota.release_sender.send(self.allocation).expect("the quota holds the receiver");
     }
 }
 
@@ -118,7 +172,14 @@ mod tests {
     fn a_full_quota_converges_to_equal_shares_and_is_empty_afterwards() {
         let (quota, signal, mut leases) = (FairQuota::default(), Arc::default(), Vec::new());
         for (host, expected_count) in [(1, 90), (2, 60), (3, 40), (1, 0)] {
-            let acquire = || quota.acquire_lease([10, 0, 0, host].into(), 1, 120, Some(&signal));
+            let acquire = || {
+                quota.acquire_lease(
+                    [10, 0, 0, host].into(),
+                    RANK_UNIT_BYTES,
+                    120 * RANK_UNIT_BYTES,
+                    Some(&signal),
+                )
+            };
             let new_leases: Vec<_> = std::iter::from_fn(acquire).collect();
             assert_eq!(new_leases.len(), expected_count);
             leases.extend(new_leases);
@@ -126,7 +187,8 @@ mod tests {
         assert!(leases[49].is_evicted() && !leases[50].is_evicted());
         assert_eq!(leases.iter().filter(|lease| !lease.is_evicted()).count(), 120);
         drop(leases);
-        let usage = quota.0.lock();
-        assert_eq!(usage.total_bytes + usage.client_bytes.len() + usage.clients_by_bytes.len(), 0);
+        assert_eq!(quota.get_used_bytes(), 0);
+        let usage = quota.0.usage.lock();
+        assert!(usage.clients.is_empty() && usage.clients_by_units.is_empty());
     }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use axum::{
-    Router,
+    Json, Router,
     body::Body,
     http::{HeaderValue, Method, Request, Version, header::CONNECTION},
     response::{IntoResponse as _, Response},
@@ -29,7 +29,7 @@ use crate::{
     limits::{MAX_PAYMENT_BODY_BYTES, create_memory_refusal},
     memory::attach_guard,
     quota::Lease,
-    routes::build_router,
+    routes::{StatusQuery, build_router},
     socket::OpenRequest,
     state::{ApiState, SharedState},
     streaming::SMALL_CHUNK_BYTES,
@@ -57,7 +57,7 @@ pub(crate) fn build_service(state: &SharedState) -> ApiService {
 /// `request` is boxed, because a future keeps the space of its arguments during a wait.
 async fn serve_request(
     state: SharedState,
-    mut router: Router,
+    router: Router,
     mut request: Box<Request<Incoming>>,
 ) -> io::Result<Response<ResponseBody>> {
     let connection: Arc<Connection> =
@@ -84,10 +84,16 @@ async fn serve_request(
                 )
             })
             .transpose()?;
-        let read =
-            Box::pin(read_request(&state, client, is_monitoring, request, &mut open_request));
-        let response = router.call(read.await?);
-        Ok(response.await.into_response())
+        let routing =
+            route_request(&state, router, client, is_monitoring, request, &mut open_request);
+        let query = {
+            let mut response = Box::pin(routing).await?;
+            let Some(query) = response.extensions_mut().remove::<StatusQuery>() else {
+                return Ok(response);
+            };
+            query
+        };
+        Ok(Json(query.read_status(&state, client).await?).into_response())
     };
     let mut response = tokio::select! {
         biased;
@@ -127,14 +133,15 @@ fn estimate_bytes(request: &Request<Incoming>) -> usize {
     REQUEST_BYTES + header_bytes.sum::<usize>() + target_bytes + body_bytes as usize
 }
 
-/// Buffers the body, and adds `client` as an extension.
-async fn read_request(
+/// Buffers the body, and calls `router` with `client` as an extension.
+async fn route_request(
     state: &ApiState,
+    mut router: Router,
     client: IpAddr,
     is_monitoring: bool,
     request: Box<Request<Incoming>>,
     open_request: &mut OpenRequest,
-) -> ApiResult<Request<Body>> {
+) -> ApiResult<Response> {
     let (mut parts, body) = request.into_parts();
     // The body is read before any other refusal, so that the connection stays usable after one.
     let body = state.limits.read_body(client, parts.uri.path(), Body::new(body)).await?;
@@ -144,7 +151,7 @@ async fn read_request(
         state.limits.check_request_rate(client, body.len())?;
     }
     parts.extensions.insert(client);
-    Ok(Request::from_parts(parts, Body::from(body)))
+    Ok(router.call(Request::from_parts(parts, Body::from(body))).await.into_response())
 }
 
 /// Keeps its request open until it has ended, and its lease until its data is written.

@@ -60,7 +60,7 @@ fn collect_node_samples(state: &ApiState, status: &StatusResponse) -> Vec<Sample
         Sample::new(
             "slotfin_http_waits",
             "Requests that wait for payments",
-            state.waits.get_wait_count() as u64,
+            state.count_waits() as u64,
         ),
         Sample::new(
             "slotfin_http_request_bytes",

@@ -48,7 +48,10 @@ impl ApiServer {
             let _context = acceptor.enter();
             TcpListener::from_std(listener)?
         };
-        let state = Arc::new(ApiState::new(config, backend).map_err(io::Error::other)?);
+        let state = Arc::new(ApiState::new(config, backend, &workers).map_err(io::Error::other)?);
+        for worker in &workers {
+            worker.spawn(wake_waits(state.clone()));
+        }
         let server = run_server(state.clone(), listener, workers);
         acceptor.spawn(async move {
             server.await;
@@ -81,7 +84,6 @@ async fn run_server(state: SharedState, listener: TcpListener, workers: Vec<Hand
         _ = is_stopping.wait_for(|is_stopping| *is_stopping) => {}
         () = accept_connections(&state, listener, &workers) => {}
         () = state.publish_changes() => {}
-        () = wake_waits(&state) => {}
         () = observe_latencies(&state) => {}
         () = log_diagnoses(&state) => {}
         () = remove_idle_clients => {}

@@ -12,7 +12,10 @@ use slotfin_types::{
     BlockHeader, PaymentId,
     api::{ErrorCode, PaymentResponse, StatusResponse},
 };
-use tokio::sync::{Semaphore, watch};
+use tokio::{
+    runtime::{self, Handle},
+    sync::{Semaphore, watch},
+};
 
 use crate::{
     ApiConfig, ApiError, ApiResult, Backend,
@@ -50,7 +53,6 @@ pub(crate) struct ApiState {
     pub(crate) receipts: FairQueue,
     pub(crate) inline_receipts: FairQueue,
     pub(crate) uncached_receipts: FairQueue,
-    pub(crate) waits: WaitIndex,
     pub(crate) status_batches: FairQueue,
     pub(crate) statements: FairQueue,
     pub(crate) change_submissions: FairQueue,
@@ -60,6 +62,7 @@ pub(crate) struct ApiState {
     pub(crate) limits: Limits,
     pub(crate) metrics: Metrics,
     pub(crate) latency: LatencySampler,
+    waits: Vec<(runtime::Id, WaitIndex)>,
     staleness: StalenessMonitor,
     sync_stall: SyncStallMonitor,
     lookups: FairQueue,
@@ -67,7 +70,11 @@ pub(crate) struct ApiState {
 }
 
 impl ApiState {
-    pub(crate) fn new(config: ApiConfig, backend: Arc<dyn Backend>) -> prometheus::Result<Self> {
+    pub(crate) fn new(
+        config: ApiConfig,
+        backend: Arc<dyn Backend>,
+        workers: &[Handle],
+    ) -> prometheus::Result<Self> {
         Ok(Self {
             status: backend.subscribe_status(),
             is_stopping: watch::Sender::new(false),
@@ -78,7 +85,7 @@ impl ApiState {
                 "receipts of old blocks",
                 MAX_CONCURRENT_UNCACHED_RECEIPTS,
             ),
-            waits: WaitIndex::default(),
+            waits: workers.iter().map(|worker| (worker.id(), WaitIndex::default())).collect(),
             status_batches: FairQueue::new("batches of statuses", MAX_CONCURRENT_STATUS_BATCHES),
             statements: FairQueue::new("statements", MAX_CONCURRENT_STATEMENTS),
             change_submissions: FairQueue::new("changes", 1),
@@ -145,6 +152,16 @@ impl ApiState {
         Err(ApiError::new(ErrorCode::NoFinality, message.to_owned()))
     }
 
+    /// The waits of the calling worker.
+    pub(crate) fn get_worker_waits(&self) -> &WaitIndex {
+        let worker_id = Handle::current().id();
+        &self.waits.iter().find(|(id, _)| *id == worker_id).expect("requests run on workers").1
+    }
+
+    pub(crate) fn count_waits(&self) -> usize {
+        self.waits.iter().map(|(_, index)| index.get_wait_count()).sum()
+    }
+
     pub(crate) fn get_tip(&self) -> BlockHeader {
         *self.backend.subscribe_tip().borrow()
     }
@@ -183,7 +200,6 @@ impl ApiState {
     /// Ends streams and waits, and refuses further data requests.
     pub(crate) fn begin_shutdown(&self) {
         self.is_stopping.send_replace(true);
-        self.waits.wake_all();
         self.changes.send_replace(());
     }
 

@@ -1,37 +1,69 @@
-//! Wakes the requests that wait for payments. Each finalized block is matched once against an index
-//! of the awaited ids, so a wait costs nothing between its start and its answer.
+//! Wakes the requests that wait for payments. Each worker matches each finalized block against an
+//! index of the ids that its requests await, so a wait costs nothing between its start and its answer.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
-use slotfin_types::{BlockHeader, Height, PaymentId, Slot, api::PaymentResponse};
+use slab::Slab;
+use slotfin_types::{BlockHeader, Height, PaymentId, api::PaymentResponse};
 use tokio::sync::Notify;
 
-use crate::{FinalizedBlock, state::ApiState};
+use crate::{FinalizedBlock, state::SharedState};
 
-/// The payments that are matched in one hold of the lock.
-const MATCH_CHUNK_SIZE: usize = 512;
+/// The waits that are woken together. Their answers share a few writes, and other requests are served
+/// between two such groups.
+const WAKE_GROUP_SIZE: usize = 128;
+
+/// The expiry slot of an id, its next 8 bytes, and a waiter's key. The lowest entries expire first.
+type Entry = (u32, u64, u32);
+
+fn create_entry(id: &PaymentId, waiter_key: usize) -> Entry {
+    let hash = u64::from_le_bytes(std::array::from_fn(|index| id.0[4 + index]));
+    (id.get_expiry_slot().0 as u32, hash, waiter_key as u32)
+}
+
+/// A waiter's sequence number and signal.
+type Wakeup = (u64, Arc<Notify>);
 
 struct Waiter {
-    signal: Arc<Notify>,
-    /// The statuses of its ids in the blocks since its start.
+    /// `None` once the waiter is being woken.
+    wakeup: Option<Wakeup>,
+    /// The statuses of the matching payments in the blocks since its start.
     answers: Vec<PaymentResponse>,
 }
 
 #[derive(Default)]
 struct Index {
-    /// Each awaited id with its waiter's key. An id starts with its expiry slot, so the first
-    /// entries expire first.
-    ids: BTreeSet<(PaymentId, u64)>,
-    waiters: HashMap<u64, Waiter>,
-    last_key: u64,
+    entries: BTreeSet<Entry>,
+    waiters: Slab<Waiter>,
+    last_sequence: u64,
     /// Counts the events that wake waiters.
     generation: u64,
 }
 
+impl Index {
+    fn apply_block(
+        &mut self,
+        FinalizedBlock { block, payment_ids }: &FinalizedBlock,
+    ) -> Vec<Wakeup> {
+        let (BlockHeader { slot, height, .. }, root) = (block.header, block.header.compute_root());
+        let mut wakeups = Vec::new();
+        for (id, &outcome) in payment_ids.iter().zip(&block.outcomes) {
+            for &(.., key) in self.entries.range(create_entry(id, 0)..=create_entry(id, usize::MAX))
+            {
+                let waiter = &mut self.waiters[key as usize];
+                waiter.answers.push(PaymentResponse::with_block(*id, outcome, slot, height, root));
+                wakeups.extend(waiter.wakeup.take());
+            }
+        }
+        let expired =
+            self.entries.iter().take_while(|(expiry_slot, ..)| u64::from(*expiry_slot) <= slot.0);
+        wakeups.extend(expired.filter_map(|&(.., key)| self.waiters[key as usize].wakeup.take()));
+        wakeups
+    }
+}
+
+/// The waits of one worker.
 #[derive(Default)]
 pub(crate) struct WaitIndex(Mutex<Index>);
 
@@ -55,47 +87,24 @@ impl WaitIndex {
     ) -> Option<Wait<'a>> {
         let mut index = self.0.lock();
         (index.generation == generation).then(|| {
-            index.last_key += 1;
-            let key = index.last_key;
-            index.waiters.insert(key, Waiter { signal, answers: Vec::new() });
-            index.ids.extend(ids.iter().map(|id| (*id, key)));
+            index.last_sequence += 1;
+            let wakeup = Some((index.last_sequence, signal));
+            let key = index.waiters.insert(Waiter { wakeup, answers: Vec::new() });
+            index.entries.extend(ids.iter().map(|id| create_entry(id, key)));
             Wait { index: self, ids, key }
         })
     }
 
-    pub(crate) fn wake_all(&self) {
+    /// The waiters whose ids `blocks` include or expire; all waiters without `blocks`.
+    fn select_wakeups(&self, blocks: Option<Vec<FinalizedBlock>>) -> Vec<Wakeup> {
         let mut index = self.0.lock();
         index.generation += 1;
-        index.waiters.values().for_each(|waiter| waiter.signal.notify_one());
-    }
-
-    fn wake_expired(&self, slot: Slot) {
-        let index = self.0.lock();
-        for (_, key) in index.ids.iter().take_while(|(id, _)| id.get_expiry_slot() <= slot) {
-            index.waiters[key].signal.notify_one();
-        }
-    }
-
-    fn apply_block(&self, FinalizedBlock { block, payment_ids }: &FinalizedBlock) {
-        let (BlockHeader { slot, height, .. }, root) = (block.header, block.header.compute_root());
-        self.0.lock().generation += 1;
-        let mut signals = Vec::new();
-        for (ids, outcomes) in
-            payment_ids.chunks(MATCH_CHUNK_SIZE).zip(block.outcomes.chunks(MATCH_CHUNK_SIZE))
-        {
-            let Index { ids: awaited_ids, waiters, .. } = &mut *self.0.lock();
-            for (&id, &outcome) in ids.iter().zip(outcomes) {
-                for (_, key) in awaited_ids.range((id, 0)..).take_while(|entry| entry.0 == id) {
-                    let waiter = waiters.get_mut(key).expect("each indexed id has a waiter");
-                    signals.extend(waiter.answers.is_empty().then(|| waiter.signal.clone()));
-                    waiter
-                        .answers
-                        .push(PaymentResponse::with_block(id, outcome, slot, height, root));
-                }
+        match blocks {
+            Some(blocks) => blocks.iter().flat_map(|block| index.apply_block(block)).collect(),
+            None => {
+                index.waiters.iter_mut().filter_map(|(_, waiter)| waiter.wakeup.take()).collect()
             }
         }
-        signals.iter().for_each(|signal| signal.notify_one());
-        self.wake_expired(slot);
     }
 }
 
@@ -103,19 +112,13 @@ impl WaitIndex {
 pub(crate) struct Wait<'a> {
     index: &'a WaitIndex,
     ids: &'a [PaymentId],
-    key: u64,
+    key: usize,
 }
 
 impl Wait<'_> {
-    /// Ends the wait, and returns the statuses that blocks gave its ids, sorted by id.
-    pub(crate) fn take_answers(&mut self) -> Vec<PaymentResponse> {
-        let mut index = self.index.0.lock();
-        for id in std::mem::take(&mut self.ids) {
-            index.ids.remove(&(*id, self.key));
-        }
-        let waiter = index.waiters.remove(&self.key);
-        drop(index);
-        let mut answers = waiter.map_or(Vec::new(), |waiter| waiter.answers);
+    /// The statuses from the blocks since the wait's start, sorted by id.
+    pub(crate) fn into_answers(self) -> Vec<PaymentResponse> {
+        let mut answers = std::mem::take(&mut self.index.0.lock().waiters[self.key].answers);
         answers.sort_unstable_by_key(|answer| answer.id);
         answers
     }
@@ -123,25 +126,32 @@ impl Wait<'_> {
 
 impl Drop for Wait<'_> {
     fn drop(&mut self) {
-        self.take_answers();
+        let mut index = self.index.0.lock();
+        for id in self.ids {
+            index.entries.remove(&create_entry(id, self.key));
+        }
+        index.waiters.remove(self.key);
     }
 }
 
-/// Applies each finalized block to the index.
-pub(crate) async fn wake_waits(state: &ApiState) {
+/// Wakes the waits of the calling worker.
+pub(crate) async fn wake_waits(state: SharedState) {
     let (mut changes, mut last_height) = (state.subscribe_changes(), Height(0));
-    loop {
+    changes.mark_changed();
+    while changes.changed().await.is_ok() {
         let tip_height = state.get_tip().height;
         let blocks: Option<Vec<_>> = (last_height.0 + 1..=tip_height.0)
             .map(|height| state.backend.get_recent_block(Height(height)))
             .collect();
-        match blocks.filter(|_| state.check_current().and(state.check_quorum()).is_ok()) {
-            Some(blocks) => blocks.iter().for_each(|block| state.waits.apply_block(block)),
-            None => state.waits.wake_all(),
-        }
         last_height = tip_height;
-        if changes.changed().await.is_err() {
-            return;
+        let may_wait = state.check_current().and(state.check_quorum()).is_ok();
+        let mut wakeups = state.get_worker_waits().select_wakeups(blocks.filter(|_| may_wait));
+        // A proxy sends consecutive requests on the same connection.
+        wakeups.sort_unstable_by_key(|(sequence, _)| *sequence);
+        for group in wakeups.chunks(WAKE_GROUP_SIZE) {
+            group.iter().for_each(|(_, signal)| signal.notify_one());
+            // Unlike a yield, a new task runs only after all woken ones.
+            let _ = tokio::spawn(async {}).await;
         }
     }
 }

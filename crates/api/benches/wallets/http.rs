@@ -2,6 +2,10 @@
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
+    sync::{
+        LazyLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -71,6 +75,30 @@ pub async fn fetch_json<T: DeserializeOwned>(
 ) -> anyhow::Result<T> {
     let request = async { Connection::open(server, client).await?.fetch_json(path, body).await };
     tokio::time::timeout(Duration::from_secs(timeout_s), request).await?
+}
+
+/// A GET over HTTP/2 as a proxy sends it: for a random client, on one connection after the other.
+pub async fn forward_request<T: DeserializeOwned>(
+    node: SocketAddr,
+    path: &str,
+) -> anyhow::Result<T> {
+    static REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
+    static CONNECTIONS: LazyLock<Vec<reqwest::Client>> = LazyLock::new(|| {
+        let create_client =
+            |_| reqwest::Client::builder().no_proxy().http2_prior_knowledge().build();
+        (0..100).flat_map(create_client).collect()
+    });
+    let client = &CONNECTIONS[REQUEST_COUNT.fetch_add(1, Relaxed) / 250 % CONNECTIONS.len()];
+    let request = client
+        .get(format!("http://{node}{path}"))
+        .header("x-forwarded-for", choose_client().to_string());
+    Ok(request
+        .send()
+        .await?
+        .error_for_status()
+        .map_err(reqwest::Error::without_url)?
+        .json()
+        .await?)
 }
 
 /// The status code and the body; `None` if `bytes` is incomplete.

@@ -1,8 +1,8 @@
 //! Measures what wallets and merchants see of one devnet node behind a proxy, with or without abuse.
 //!
 //! The load is open-loop. Each payment is one POST on a new connection, followed by its merchant's
-//! wait on another, and its latency runs from its scheduled time. The proxy must be on loopback, where
-//! each client gets its own address. Several machines, each with a proxy, can share the load.
+//! wait on a persistent one, and its latency runs from its scheduled time. The proxy must be on loopback, where
+//! each client gets its own address. Several processes, each with a proxy, can share the load.
 
 mod abuse;
 mod dust;
@@ -20,6 +20,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::{abuse::Abuse, payments::Recipient, report::Report};
 
+const CLOCK_SAMPLE_COUNT: usize = 20;
+
 #[derive(Parser)]
 struct Args {
     /// The node's API address
@@ -29,10 +31,10 @@ struct Args {
     #[arg(long)]
     proxy: SocketAddr,
     /// Payments a second between genesis wallets
-    #[arg(long, default_value_t = 9_000)]
+    #[arg(long, default_value_t = 0)]
     tps: u32,
     /// Payments a second from genesis wallets to new accounts
-    #[arg(long, default_value_t = 10)]
+    #[arg(long, default_value_t = 0)]
     new_account_tps: u32,
     /// The duration of the load
     #[arg(long, default_value_t = 60)]
@@ -40,6 +42,9 @@ struct Args {
     /// First send the same rate in batches and without waits for this long, to compare finality
     #[arg(long, default_value_t = 40)]
     baseline_s: u64,
+    /// Send the waits to the node itself over HTTP/2, which shows the delay without the proxy
+    #[arg(long)]
+    direct_waits: bool,
     /// Abuses that run beside the load
     #[arg(long = "abuse", value_delimiter = ',')]
     abuses: Vec<Abuse>,
@@ -98,6 +103,7 @@ async fn spawn_at_rate<F: Future<Output = ()> + Send + 'static>(
             drop(sender);
         });
     }
+    tokio::time::sleep_until(end).await;
     receiver
 }
 
@@ -106,11 +112,17 @@ async fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     rlimit::increase_nofile_limit(u64::MAX)?;
     let mut connection = http::Connection::open(args.node, http::choose_client()).await?;
-    // This time errs toward longer delays after finality, by the request's transit time.
-    let status_time = Instant::now();
-    let status = connection.fetch_json("/v1/status", &[]).await?;
+    let mut samples = Vec::new();
+    for _ in 0..CLOCK_SAMPLE_COUNT {
+        let (time, status) = (Instant::now(), connection.fetch_json("/v1/status", &[]).await?);
+        samples.push((time.elapsed(), time, status));
+    }
+    // Delays after finality are overstated by this request's transit time.
+    let (_, status_time, status) =
+        samples.into_iter().min_by_key(|sample| sample.0).expect("samples is not empty");
     let run = &*Box::leak(Box::new(Run { args, status, status_time, report: Mutex::default() }));
     tokio::spawn(monitor::watch_node(run));
+    sleep(monitor::POLL_PERIOD).await;
 
     let baseline_slot = run.get_current_slot();
     let end = Instant::now() + Duration::from_secs(run.args.baseline_s);

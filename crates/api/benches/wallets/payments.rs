@@ -1,17 +1,18 @@
 //! The payments of honest wallets, and their merchants' waits.
 
-use std::{sync::OnceLock, time::Duration};
+use std::{collections::VecDeque, sync::OnceLock, time::Duration};
 
+use parking_lot::Mutex;
 use slotfin_crypto::WalletKey;
 use slotfin_types::{
-    AccountKey, Payment, Reference,
+    AccountKey, Payment, PaymentId, Reference,
     api::{BatchItem, PaymentResponse, PaymentStatus},
 };
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Run,
-    http::{choose_client, fetch_json},
+    http::{Connection, choose_client, fetch_json, forward_request},
 };
 
 pub const BASELINE_BATCH_SIZE: usize = 50;
@@ -65,17 +66,13 @@ pub async fn send_baseline_batch(run: &Run) {
 }
 
 /// Repeats a request until it gives a status.
-async fn fetch_status(
+async fn fetch_status<F: Future<Output = anyhow::Result<PaymentResponse>>>(
     run: &Run,
     name: &str,
-    path: &str,
-    body: &[u8],
-    wait_s: u64,
+    send_request: impl Fn() -> F,
 ) -> PaymentResponse {
-    let client = choose_client();
     loop {
-        let result =
-            fetch_json(run.args.proxy, client, path, body, wait_s + REQUEST_TIMEOUT_S).await;
+        let result = send_request().await;
         run.report.lock().count_result(name, &result);
         match result {
             Ok(status) => return status,
@@ -84,17 +81,34 @@ async fn fetch_status(
     }
 }
 
+/// A merchant keeps its connection for its next wait.
+async fn send_wait(run: &Run, id: PaymentId) -> anyhow::Result<PaymentResponse> {
+    static IDLE_CONNECTIONS: Mutex<VecDeque<Connection>> = Mutex::new(VecDeque::new());
+    let path = format!("/v1/payments/{id}?wait_ms=12000");
+    if run.args.direct_waits {
+        return forward_request(run.args.node, &path).await;
+    }
+    let idle_connection = IDLE_CONNECTIONS.lock().pop_front();
+    let mut connection = match idle_connection {
+        Some(connection) => connection,
+        None => Connection::open(run.args.proxy, choose_client()).await?,
+    };
+    let status = connection.fetch_json(&path, &[]).await?;
+    IDLE_CONNECTIONS.lock().push_back(connection);
+    Ok(status)
+}
+
 pub async fn settle_payment(run: &Run, recipient: Recipient, scheduled_time: Instant) {
     let payment = sign_payment(run, recipient);
     let id = payment.compute_id(&run.status.chain_id);
     let settlement = async {
-        let mut status =
-            fetch_status(run, "submissions", "/v1/payments", &encode_json(&payment), 0).await;
+        let (client, body) = (choose_client(), encode_json(&payment));
+        let submit =
+            || fetch_json(run.args.proxy, client, "/v1/payments", &body, REQUEST_TIMEOUT_S);
+        let mut status = fetch_status(run, "submissions", submit).await;
         run.report.lock().add_latency("acknowledgement", Some(scheduled_time.elapsed()));
         while !status.status.is_terminal() {
-            status =
-                fetch_status(run, "waits", &format!("/v1/payments/{id}?wait_ms=12000"), &[], 12)
-                    .await;
+            status = fetch_status(run, "waits", || send_wait(run, id)).await;
         }
         status
     };

@@ -19,6 +19,7 @@ use axum::{
     http::{Method, Uri, request::Parts},
     middleware::from_extractor,
 };
+pub(crate) use payments::StatusQuery;
 use slotfin_types::api::{ErrorCode, ErrorResponse};
 pub(crate) use status::describe_status;
 use utoipa::{

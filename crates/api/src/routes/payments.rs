@@ -64,7 +64,7 @@ async fn wait_for_statuses(
         result.as_ref().is_ok_and(|payment| !payment.status.is_terminal())
     };
     loop {
-        let generation = state.waits.get_generation();
+        let generation = state.get_worker_waits().get_generation();
         state.check_ready()?;
         // Boxed, so that it takes no memory during the wait.
         let mut results = Box::pin(read_statuses(state, client, ids, answers)).await?;
@@ -79,10 +79,10 @@ async fn wait_for_statuses(
         drop(results);
         let signal = Arc::default();
         let lease = state.limits.lease_wait_memory(client, ids.len(), &signal)?;
-        answers = match state.waits.register_wait(ids, generation, signal.clone()) {
-            Some(mut wait) => {
+        answers = match state.get_worker_waits().register_wait(ids, generation, signal.clone()) {
+            Some(wait) => {
                 let _ = timeout_at(deadline, signal.notified()).await;
-                wait.take_answers()
+                wait.into_answers()
             }
             None => Vec::new(),
         };
@@ -125,13 +125,28 @@ async fn read_statuses(
     responses((status = 200, description = "The status.", body = PaymentResponse), DataRouteErrors)
 )]
 pub(super) async fn get_payment(
-    State(state): State<SharedState>,
-    Extension(client): Extension<IpAddr>,
     PathSegment(id): PathSegment<PaymentId>,
     query: QueryParameters,
-) -> ApiResult<Json<PaymentResponse>> {
-    let duration = parse_wait_duration(query)?;
-    wait_for_statuses(&state, client, &[id], duration).await?.remove(0).map(Json)
+) -> ApiResult<Extension<StatusQuery>> {
+    Ok(Extension(StatusQuery { id, wait_duration: parse_wait_duration(query)? }))
+}
+
+/// A parsed request for one status, which the router returns instead of an answer. The router's nested
+/// futures are thus freed before the wait, and not when a block ends tens of thousands at once.
+#[derive(Clone, Copy)]
+pub(crate) struct StatusQuery {
+    id: PaymentId,
+    wait_duration: Duration,
+}
+
+impl StatusQuery {
+    pub(crate) async fn read_status(
+        self,
+        state: &ApiState,
+        client: IpAddr,
+    ) -> ApiResult<PaymentResponse> {
+        wait_for_statuses(state, client, &[self.id], self.wait_duration).await?.remove(0)
+    }
 }
 
 /// The statuses of up to 1,000 payments.
@@ -185,8 +200,8 @@ pub(super) async fn get_receipt(
     query: QueryParameters,
 ) -> ApiResult<Response> {
     let first_epoch = super::validators::parse_first_epoch(&query)?;
-    let Json(payment) =
-        get_payment(State(state.clone()), Extension(client), PathSegment(id), query).await?;
+    let wait_duration = parse_wait_duration(query)?;
+    let payment = StatusQuery { id, wait_duration }.read_status(&state, client).await?;
     let create_error = || {
         let message = format!("id {id} has no receipt: its status is {}", payment.status);
         ApiError::new(ErrorCode::NotFound, message)
