@@ -178,7 +178,7 @@ fn main() -> Result<()> {
     let (tip_slot, mut root) = pair.extend_chain(40)?;
     pair.nodes.pop();
     pair.open_node(1, &directory.path().join("wiped"))?;
-    println!("sync a snapshot and 27 blocks: {} ms", pair.finalize_block(1, tip_slot, root)?);
+    println!("sync a wiped node over 55 blocks: {} ms", pair.finalize_block(1, tip_slot, root)?);
 
     pair.nodes.pop();
     let start = Instant::now();

@@ -32,6 +32,9 @@ use crate::{
 /// The load generator's timeout. A request to a node that crashes ends with it too.
 const REQUEST_TIMEOUT_MS: u64 = 1_000;
 
+/// The status queries for a node that lacks blocks, in each sample period.
+const GAP_QUERY_COUNT: usize = 16;
+
 pub(crate) struct Clients<'a> {
     context: &'a Context,
     pub run: RunDescription,
@@ -181,6 +184,22 @@ impl<'a> Clients<'a> {
         }
         if let Some(account) = self.context.wallets.choose(&mut self.rng) {
             self.query_balance(hosts, *account);
+        }
+        hosts.iter().for_each(|host| self.query_across_gap(host));
+    }
+
+    /// A backfill is short, so a node that lacks blocks is asked for payments of every age.
+    fn query_across_gap(&mut self, host: &Host) {
+        let has_gap = |process: &&Process| process.view.get_progress().missing_block_count > 0;
+        let Some(process) = host.get_ready_process().filter(has_gap) else { return };
+        let step = self.submissions.len() / GAP_QUERY_COUNT + 1;
+        let submissions = self.submissions.iter().skip(self.answers.len() % step).step_by(step);
+        self.answers.extend(
+            submissions.filter_map(|submission| query_status(host.node, process, submission.id)),
+        );
+        let account = self.context.wallets[self.balances.len() % self.context.wallets.len()];
+        if let Ok((balance, height)) = process.view.get_balance(&account) {
+            self.balances.push(BalanceSample { account, node: host.node, height, balance });
         }
     }
 
