@@ -255,3 +255,29 @@ fn the_check_for_double_votes_counts_no_raw_votes_into_the_certificate() {
     let conflicting_target = make_vote(ROUND, 1).target;
     assert!(cluster.nodes[1..].iter().all(|node| node.counted.contains_key(&conflicting_target)));
 }
+
+#[test]
+fn a_quorum_that_exceeds_the_certificate_limits_does_not_end_verification() {
+    let mut aggregator = Aggregator::new(make_even_spec(96, 12), NodeIndex(0), Default::default());
+    let mut count_proof = |sender: u32, signers: std::ops::Range<usize>| {
+        let votes = Vec::from_iter(signers.map(|signer| make_single_vote(signer, 0)));
+        let packet = encode_broadcast(&merge_partials(&votes));
+        aggregator.handle_input(7_900, AggregatorInput::Packet(NodeIndex(sender), packet));
+        let mut counted_count = 0;
+        while let Some(output) = aggregator.poll_output() {
+            counted_count += usize::from(matches!(output, AggregatorOutput::Counted(_)));
+            if let AggregatorOutput::Run(Task::Verify { task_id, partial }) = output {
+                let partial = Some(Verified::assume_verified(partial));
+                aggregator.handle_input(
+                    7_900,
+                    AggregatorInput::TaskDone(TaskResult { task_id, partial }),
+                );
+            }
+        }
+        counted_count
+    };
+    // 64 pieces of one signer each are a quorum, and the limit is 56.
+    let counts = (0..64).map(|signer| count_proof(1 + signer as u32 % 3, signer..signer + 1));
+    assert_eq!(counts.sum::<usize>(), 64);
+    assert_eq!([count_proof(4, 64..72), count_proof(5, 0..8)], [1, 1]);
+}
