@@ -23,7 +23,8 @@ use crate::{
     ChainError, ChainInput, ChainOutput, ChainSetup, ChainView, backfill::Backfill,
     context::Context, download::BodyDownloads, epoch_sync::EpochSync, fetch::Fetches,
     finality::Finality, importer::BlockImporter, proposals::PendingProposals,
-    serving::RequestDispatcher, snapshot_schedule::SnapshotSchedule, sync::StateSync,
+    retirement::Retirement, serving::RequestDispatcher, snapshot_schedule::SnapshotSchedule,
+    sync::StateSync,
 };
 
 /// The chain core of one node. It routes inputs and results between parts with private state.
@@ -40,6 +41,7 @@ pub struct Chain {
     bodies: BodyDownloads,
     dispatcher: RequestDispatcher,
     epoch_sync: EpochSync,
+    retirement: Retirement,
     /// The peers that the transport was last given.
     peer_set: Option<PeerSet>,
     /// The slot of the last checkpoint that this process finalized.
@@ -78,6 +80,7 @@ impl Chain {
             retained_blocks: setup.config.retained_blocks,
             deferred_lock: None,
             epoch_sync: EpochSync::default(),
+            retirement: Retirement::default(),
             peer_set: None,
             last_finalized_slot: None,
             are_requests_due: false,

@@ -24,6 +24,7 @@ mod proposals;
 mod redirects;
 mod request_queue;
 mod restore;
+mod retirement;
 mod served_states;
 mod serving;
 mod snapshot_schedule;

@@ -215,6 +215,10 @@ pub(crate) enum Message {
     Headers(HeaderRun),
     Body(BodyPart),
     State(Arc<StatePart>),
+    /// The first and last heights of the blocks that a removed node stores.
+    HistoryQuery(Vec<(Height, Height)>),
+    /// Whether the sender holds those blocks.
+    HistoryAnswer(bool),
     EpochStatus(EpochStatus),
     /// The answer to `Request::Epoch` with this status.
     EpochUpdate((EpochStatus, EpochUpdate)),
@@ -229,9 +233,12 @@ impl Message {
     /// The request that this message answers.
     pub fn get_answered_request(&self) -> Option<Request> {
         match self {
-            Self::Request(_) | Self::Backlog(_) | Self::EpochStatus(_) | Self::EpochUpdate(_) => {
-                None
-            }
+            Self::Request(_)
+            | Self::Backlog(_)
+            | Self::HistoryQuery(_)
+            | Self::HistoryAnswer(_)
+            | Self::EpochStatus(_)
+            | Self::EpochUpdate(_) => None,
             Self::Unavailable(request) => Some(*request),
             Self::Redirect(redirect) => Some(redirect.request),
             Self::Headers(run) => Some(Request::Headers(run.request)),

@@ -83,6 +83,7 @@ struct Published {
     is_state_at_tip: bool,
     recent_blocks: VecDeque<FinalizedBlock>,
     progress: ChainProgress,
+    is_history_handed_over: bool,
 }
 
 struct Shared {
@@ -111,6 +112,7 @@ impl ChainView {
             is_state_at_tip: state.get_finalized_header() == tip,
             recent_blocks: VecDeque::new(),
             progress: ChainProgress::default(),
+            is_history_handed_over: false,
         });
         let tip_sender = watch::Sender::new(tip);
         Self(Arc::new(Shared { chain_id, epochs, reader, state, published, tip_sender }))
@@ -208,6 +210,15 @@ impl ChainView {
         let ranges = self.0.reader.get_missing_ranges();
         let missing_block_count = ranges.iter().map(|range| range.last.0 + 1 - range.first.0).sum();
         ChainProgress { missing_block_count, ..self.0.published.read().progress }
+    }
+
+    /// Whether this node was removed, and over a third of the new stake holds its blocks (R20).
+    pub fn is_history_handed_over(&self) -> bool {
+        self.0.published.read().is_history_handed_over
+    }
+
+    pub(crate) fn mark_history_handed_over(&self) {
+        self.0.published.write().is_history_handed_over = true;
     }
 
     /// The stored chain, whose tip may not be published yet.

@@ -5,7 +5,7 @@ use slotfin_mempool::PaymentPool;
 use slotfin_storage::PaymentLocation;
 use slotfin_types::{
     PaymentId,
-    api::{PaymentResponse, PaymentStatus, SyncProgress},
+    api::{PaymentResponse, PaymentStatus, Retirement, SyncProgress},
 };
 
 /// The status of the payment `id`. It may read the disk.
@@ -43,4 +43,11 @@ pub fn get_sync_progress(chain: &ChainView) -> Option<SyncProgress> {
         }
     };
     Some(SyncProgress { stage: stage.to_owned(), completed_count, total_count })
+}
+
+/// What a removed node has yet to hand over (R20); `None` for any other node.
+pub fn get_retirement(chain: &ChainView, pool: &PaymentPool) -> Option<Retirement> {
+    let mut retirement = pool.get_retirement()?;
+    retirement.may_stop &= chain.is_history_handed_over();
+    Some(retirement)
 }

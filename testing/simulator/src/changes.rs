@@ -147,8 +147,13 @@ impl ChangeDriver {
             cluster.set_absent(&planned.added_nodes, false);
             Arc::new(build_change(&cluster.spec, planned, cluster.now))
         });
-        let is_ready =
-            |node: &NodeIndex| cluster.hosts[node.to_usize()].get_ready_process().is_some();
+        // The conditions of `slotfin change accept`.
+        let is_ready = |node: &NodeIndex| {
+            let process = cluster.hosts[node.to_usize()].get_ready_process();
+            process.is_some_and(|process| {
+                slotfin_core::queries::get_sync_progress(&process.view).is_none()
+            })
+        };
         if signed.acceptances.is_empty() && planned.added_nodes.iter().all(is_ready) {
             let (next_set, signed) =
                 (signed.change.compute_next_set(&cluster.spec)?, Arc::make_mut(signed));

@@ -96,8 +96,9 @@ impl Host {
 
     /// Whether the node was removed, and says that it may be stopped.
     pub fn may_leave(&self) -> bool {
-        let retirement =
-            self.get_running_process().and_then(|process| process.pool.get_retirement());
+        let retirement = self.get_running_process().and_then(|process| {
+            slotfin_core::queries::get_retirement(&process.view, &process.pool)
+        });
         retirement.is_some_and(|retirement| retirement.may_stop)
     }
 

@@ -109,7 +109,10 @@ fn format_node_status(status: &StatusResponse) -> String {
         true => ("removed", "may be stopped".into()),
         false => {
             let payment_count = retirement.remaining_payment_count;
-            ("removed", format!("keep it running; {payment_count} payments to hand over"))
+            (
+                "removed",
+                format!("keep it running; {payment_count} payments to hand over, and its blocks"),
+            )
         }
     });
     let lines = (rows.into_iter().chain(retirement))

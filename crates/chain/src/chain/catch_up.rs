@@ -58,6 +58,7 @@ impl Chain {
         }
         bodies.send_requests(context, &windows);
         self.epoch_sync.send_requests(context);
+        self.retirement.send_queries(context, &self.view);
         self.dispatcher.start_jobs(
             context,
             tree,

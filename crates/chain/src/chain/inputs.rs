@@ -8,6 +8,7 @@ use crate::{
     ChainError,
     job::{Task, TaskOutput},
     message::{EpochStatus, Message, Request},
+    retirement::holds_ranges,
 };
 
 impl Chain {
@@ -114,6 +115,14 @@ impl Chain {
                     self.reject_block(root, &reason);
                 }
             }
+            Message::HistoryQuery(ranges) => {
+                let is_held = holds_ranges(self.view.get_reader(), &ranges);
+                context.send_message(sender, packet.topic, Message::HistoryAnswer(is_held));
+            }
+            Message::HistoryAnswer(true) => {
+                self.retirement.record_holder(context, &self.view, sender)
+            }
+            Message::HistoryAnswer(false) => {}
             Message::EpochStatus(claim) => self.epoch_sync.record_claim(context.now, sender, claim),
             Message::EpochUpdate((request, update)) => {
                 self.epoch_sync.handle_update(context, sender, request, update)

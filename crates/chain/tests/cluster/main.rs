@@ -13,5 +13,6 @@ mod random_faults;
 mod redirects;
 mod relays;
 mod restart;
+mod retirement;
 mod sync;
 mod verifier;

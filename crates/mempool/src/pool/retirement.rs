@@ -43,7 +43,7 @@ impl PoolParts {
         let handles = Vec::from_iter(self.iter_remaining().map(|batch| batch.handle));
         if handles.is_empty() {
             self.may_stop = true;
-            tracing::info!("this removed node has handed over its payments, and may be stopped");
+            tracing::info!("this removed node has handed over its payments");
         }
         if height < anchor_height + REPAIR_BLOCK_COUNT {
             return;

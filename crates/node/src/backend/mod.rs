@@ -150,7 +150,8 @@ impl Backend for NodeBackend {
     }
 
     fn get_retirement(&self) -> Option<Retirement> {
-        self.loaded.get()?.payments.get_pool().get_retirement()
+        let LoadedState { chain, payments, .. } = self.loaded.get()?;
+        queries::get_retirement(chain, payments.get_pool())
     }
 
     fn submit_payments(

@@ -75,6 +75,11 @@ impl ChainReader {
         self.view.read().history.missing_ranges.clone()
     }
 
+    /// The maximal ranges of heights that have a block file, ascending.
+    pub fn list_stored_ranges(&self) -> Vec<std::ops::RangeInclusive<u64>> {
+        self.view.read().history.list_stored_ranges()
+    }
+
     /// Whether the finalized block at `height` is expected on disk.
     pub fn is_stored(&self, height: Height) -> bool {
         self.view.read().history.check_stored(height).is_ok()

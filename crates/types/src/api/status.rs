@@ -161,7 +161,8 @@ pub struct UplinkStatus {
 /// The progress of a node that a change has removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Retirement {
-    /// Whether the node has finalized a block of the new epoch, and has handed over its payments.
+    /// Whether the node has finalized a block of the new epoch, and has handed over its payments
+    /// and blocks.
     pub may_stop: bool,
     /// The pending payments that the new validator set is not yet known to hold.
     pub remaining_payment_count: usize,

@@ -1,0 +1,66 @@
+//! A removed node's duty to serve its blocks until the new validator set holds them (R20). Members
+//! vote before their backfill ends, so finality in the new epoch does not show that.
+
+use slotfin_storage::ChainReader;
+use slotfin_types::{Bitfield, Height, NodeIndex, Slot, Topic};
+
+use crate::{ChainView, context::Context, message::Message};
+
+/// A query covers all further ranges with one.
+const MAX_RANGE_COUNT: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Retirement {
+    /// The peers that have reported to hold this node's blocks.
+    holders: Bitfield,
+    query_slot: Slot,
+}
+
+/// Whether this node has finalized the blocks in `ranges`, and has none of them left to fetch.
+pub(crate) fn holds_ranges(reader: &ChainReader, ranges: &[(Height, Height)]) -> bool {
+    let (tip_height, missing_ranges) = (reader.get_tip().height, reader.get_missing_ranges());
+    let is_held = |(first, last): &(Height, Height)| {
+        *last <= tip_height
+            && missing_ranges.iter().all(|missing| missing.last < *first || *last < missing.first)
+    };
+    ranges.len() <= MAX_RANGE_COUNT && ranges.iter().all(is_held)
+}
+
+impl Retirement {
+    /// Asks the members once in each slot for the stored blocks of earlier epochs.
+    pub fn send_queries(&mut self, context: &mut Context, view: &ChainView) {
+        let (spec, slot) = (context.spec.clone(), context.get_slot());
+        let is_removed = matches!(spec.set.nodes.get(context.node.to_usize()), Some(None));
+        let anchor_height = spec.get_anchor_header().height;
+        if !is_removed
+            || view.is_history_handed_over()
+            || view.get_tip().height < anchor_height
+            || std::mem::replace(&mut self.query_slot, slot) == slot
+        {
+            return;
+        }
+        let mut ranges: Vec<_> = (view.get_reader().list_stored_ranges().into_iter())
+            .map(|range| (Height(*range.start()), anchor_height.min(Height(*range.end()))))
+            .filter(|(first, last)| first <= last)
+            .take(MAX_RANGE_COUNT)
+            .collect();
+        if let Some((_, last)) = ranges.get_mut(MAX_RANGE_COUNT - 1) {
+            *last = anchor_height;
+        }
+        for (member, _) in spec.set.iter_members() {
+            if !self.holders.contains(member.to_usize()) {
+                context.send_message(member, Topic::Sync, Message::HistoryQuery(ranges.clone()));
+            }
+        }
+    }
+
+    pub fn record_holder(&mut self, context: &Context, view: &ChainView, holder: NodeIndex) {
+        let membership = &context.spec.membership;
+        if self.query_slot > Slot(0)
+            && self.holders.insert(holder.to_usize())
+            && membership.exceeds_one_third(membership.sum_node_stake(&self.holders))
+        {
+            view.mark_history_handed_over();
+        }
+    }
+}
