@@ -126,3 +126,20 @@ impl Tracker {
         [&self.finalized, &self.declined, &self.expired].map(|sample| &sample.ids[..]).concat()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_remote_submission_may_arrive_before_or_after_its_block() {
+        let submissions =
+            [Submission { outcome: SubmissionOutcome::Acknowledged, ..Submission::default() }];
+        let mut tracker = Tracker::for_generators();
+        tracker.add_remote_submissions(&submissions);
+        assert_eq!(tracker.count_undecided(), 1);
+        tracker.include_payments(&[ChainPayment::default()]);
+        tracker.add_remote_submissions(&submissions);
+        assert_eq!(tracker.count_undecided(), 0);
+    }
+}

@@ -1,6 +1,6 @@
 //! Decides which rows of a payroll earlier commands have paid. It does no I/O.
 //!
-//! A row is identified by its recipient, amount and reference, within one `--repeat` name. Equal rows
+//! A row is identified by its recipient, amount and reference; only `--repeat` pays it again. Equal rows
 //! in two files may be one debt or two, so they are taken as one without a flag only if the file
 //! evidently continues the earlier one.
 
@@ -36,7 +36,9 @@ impl<'a> RowMatcher<'a> {
             let run = &self.history.runs[payment.run_index];
             let is_other_import = run.import_id.is_some()
                 && resumed_import_index.is_some_and(|index| index != payment.run_index);
-            payment.is_effective() && run.repeat_name == self.run.repeat_name && !is_other_import
+            let is_repeated =
+                self.run.repeat_name.is_some() && run.repeat_name != self.run.repeat_name;
+            payment.is_effective() && !is_repeated && !is_other_import
         })
     }
 
@@ -173,6 +175,18 @@ mod tests {
                 (Err(error), Some(text)) if error.to_string().contains(text) => {}
                 (result, _) => panic!("{file} at {unix_time_s}: {result:?}"),
             }
+        }
+    }
+
+    #[test]
+    fn only_another_repeat_name_pays_a_row_again() {
+        let create_run =
+            |name: Option<&str>| Run { repeat_name: name.map(Into::into), ..Run::default() };
+        let history = &create_history(&[(create_run(Some("february")), &[1, 2])]);
+        for (name, expected_count) in [(None, 2), (Some("february"), 2), (Some("march"), 0)] {
+            let (run, transfers) = (&create_run(name), &create_transfers(None));
+            let matcher = RowMatcher { history, run, transfers, own_import_index: None };
+            assert_eq!(matcher.match_rows().iter().flatten().count(), expected_count, "{name:?}");
         }
     }
 
