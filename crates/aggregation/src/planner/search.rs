@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use slotfin_types::{JobShape, NodeIndex, Stake};
+use slotfin_types::{JobShape, NodeIndex, Stake, Timing};
 
 use super::{
     compute_max_partial_count,
@@ -23,6 +23,8 @@ use crate::{
 /// The time that one partial fewer is worth to a node with one verifier core: every node downloads
 /// and verifies each partial.
 const PARTIAL_COST_MS: f64 = 30.0;
+/// The same for a partial that arrives while the verifiers and the links are idle.
+const EARLY_PARTIAL_COST_MS: f64 = 10.0;
 /// The time that it is worth for every leaf to depend on its own host alone.
 const REMOTE_VOTES_COST_MS: f64 = 30.0;
 /// The time that it is worth to keep no proof in reserve, and so to have the full margin.
@@ -202,22 +204,29 @@ impl<'a> TreeSearch<'a> {
         let depth = candidate.levels.len() as u8 + 1;
         let needed_count =
             (top_count * self.required_count).div_ceil(candidate.workload.vote_count);
-        for min_fan_in in 2..fan_in {
+        // A round that may end on the proofs of `candidate` verifies some before the first merge ends.
+        let idle_ms = candidate.workload.cost.estimate_ms(make_leaf_shape(0)) + 2.0 * child_ms
+            - Timing::UNMERGED_PROOF_DELAY_MS as f64 / 2.0;
+        let unmerged_count = (depth > self.goal.min_depth)
+            .then(|| self.latency.count_verifications(idle_ms, depth - 1).min(needed_count / 2));
+        let variants = (2..fan_in).map(|min_fan_in| (0, min_fan_in));
+        for (unmerged_count, min_fan_in) in variants.chain(unmerged_count.map(|count| (count, 2))) {
             let count_per_fan_in = (self.latency.count_verifications(child_ms, depth))
-                .min(needed_count / (min_fan_in..=fan_in).sum::<usize>());
+                .min((needed_count - unmerged_count) / (min_fan_in..=fan_in).sum::<usize>());
             if count_per_fan_in < self.latency.core_count() || self.latency.uplinks().are_limited()
             {
                 continue;
             }
-            let early_merges = EarlyMerges { min_fan_in, end_fan_in: fan_in, count_per_fan_in };
-            let early_child_count: usize = early_merges.iter_fan_ins().sum();
+            let early_merges =
+                EarlyMerges { unmerged_count, min_fan_in, end_fan_in: fan_in, count_per_fan_in };
+            let early_child_count = unmerged_count + early_merges.iter_fan_ins().sum::<usize>();
             let late_count = (needed_count - early_child_count).div_ceil(fan_in);
             let merge_count = (top_count - early_child_count).div_ceil(fan_in);
             let mut higher = candidate.clone();
             higher.levels.push(Level { merge_count, reserve_count: 0, early_merges });
             let estimate = self.compute_score(
                 &higher,
-                early_merges.iter_fan_ins().count() + late_count,
+                early_merges.count_proofs() + late_count,
                 end_ms + self.latency.predict_publication_ms(late_count, merge_count, depth),
                 0.0,
             );
@@ -236,8 +245,10 @@ impl<'a> TreeSearch<'a> {
         let is_late = certificate_ms > goal.deadline_ms;
         let has_reserve = !self.list_early_confirmers(candidate.workload).is_empty()
             || candidate.levels.iter().any(|level| level.reserve_count > 0);
-        let side_costs_ms = PARTIAL_COST_MS * partial_count as f64
-            / self.latency.core_count() as f64
+        let early_count = candidate.levels.last().map_or(0, |top| top.early_merges.count_proofs());
+        let partial_costs_ms = PARTIAL_COST_MS * partial_count.saturating_sub(early_count) as f64
+            + EARLY_PARTIAL_COST_MS * early_count as f64;
+        let side_costs_ms = partial_costs_ms / self.latency.core_count() as f64
             + REMOTE_VOTES_COST_MS * f64::from(candidate.has_remote_votes)
             + RESERVE_COST_MS * f64::from(has_reserve)
             + extra_cost_ms;

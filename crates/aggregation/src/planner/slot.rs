@@ -162,7 +162,11 @@ impl<'a> SlotPlanner<'a> {
     /// their confirm leaves first, so that more nodes can merge without delaying the confirm round.
     fn list_vote_workloads(&self) -> Vec<Workload> {
         let mut workloads = self.workloads.clone();
-        let Some(base) = self.workloads.first().filter(|_| self.config.pacing == Pacing::Eager)
+        let is_reserve_usable = can_carry_raw_votes(self.spec, self.latency.uplinks());
+        let Some(base) = self
+            .workloads
+            .first()
+            .filter(|_| is_reserve_usable && self.config.pacing == Pacing::Eager)
         else {
             return workloads;
         };

@@ -21,6 +21,8 @@ const MAX_PREFERENCE_DELAY_MS: f64 = 100.0;
 /// proofs while the large ones still run.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct EarlyMerges {
+    /// The number of proofs of the level below that are broadcast as they are.
+    pub unmerged_count: usize,
     pub min_fan_in: usize,
     /// The fan-in of the large merges.
     pub end_fan_in: usize,
@@ -29,6 +31,10 @@ pub(super) struct EarlyMerges {
 }
 
 impl EarlyMerges {
+    pub fn count_proofs(self) -> usize {
+        self.unmerged_count + (self.end_fan_in - self.min_fan_in) * self.count_per_fan_in
+    }
+
     /// The fan-in of each merge, in ascending order.
     pub fn iter_fan_ins(self) -> impl Iterator<Item = usize> {
         (self.min_fan_in..self.end_fan_in)
@@ -81,7 +87,7 @@ impl<'a> TreeBuilder<'a> {
         for leaf in leaves {
             tree.place_leaf(votes, leaf, allows_early_leaves, &mut sent_bytes);
         }
-        tree.set_top_level(0);
+        tree.set_top_level(Vec::new(), 0);
         tree
     }
 
@@ -110,6 +116,8 @@ impl<'a> TreeBuilder<'a> {
         for index in tops.split_off(tops.len().checked_sub(level.reserve_count)?) {
             self.positions[index].output = Output::Reserve;
         }
+        let unmerged: Vec<_> =
+            tops.drain(..level.early_merges.unmerged_count.min(tops.len())).collect();
         if is_regional {
             tops.sort_by_key(|index| {
                 self.latency.regions().get_region(self.positions[*index].node)
@@ -123,12 +131,12 @@ impl<'a> TreeBuilder<'a> {
             let fan_in = remaining.len().div_ceil(remaining_count);
             self.place_merge(remaining.split_off_mut(..fan_in)?)?;
         }
-        self.set_top_level(first_index);
+        self.set_top_level(unmerged, first_index);
         Some(())
     }
 
-    fn set_top_level(&mut self, first_index: usize) {
-        self.tops = (first_index..self.positions.len()).collect();
+    fn set_top_level(&mut self, unmerged: Vec<usize>, first_index: usize) {
+        self.tops = unmerged.into_iter().chain(first_index..self.positions.len()).collect();
         self.tops.sort_by_key(|index| {
             let top = &self.positions[*index];
             (self.latency.predict_departure_ms(top) as u64, Reverse(top.stake))

@@ -25,7 +25,8 @@ mod tally;
 use std::{collections::BTreeSet, sync::Arc};
 
 use slotfin_types::{
-    JobShape, NodeIndex, PartialCertificate, PreparedPartial, Round, UnixMs, Verified, hash_parts,
+    JobShape, NodeIndex, PartialCertificate, PreparedPartial, Round, Timing, UnixMs, Verified,
+    hash_parts,
 };
 
 use self::{
@@ -61,6 +62,8 @@ pub(crate) struct RoundState {
     positions: Positions,
     submissions: Submissions,
     broadcasts: Broadcasts,
+    /// Top proofs below the top level, each with the time of its broadcast.
+    delayed_proofs: Vec<(UnixMs, Verified<PartialCertificate>)>,
     root_merge: RootMerge,
     are_duties_recorded: bool,
 }
@@ -75,6 +78,7 @@ impl RoundState {
             positions: Positions::default(),
             submissions: Submissions::default(),
             broadcasts: Broadcasts::default(),
+            delayed_proofs: Vec::new(),
             root_merge: RootMerge::default(),
             are_duties_recorded: false,
         }
@@ -268,6 +272,12 @@ impl RoundState {
             self.forward_output(context, output);
         }
 
+        let due_proofs =
+            self.delayed_proofs.extract_if(.., |(time, _)| context.poll_deadline(*time));
+        for (_, proof) in Vec::from_iter(due_proofs) {
+            self.broadcasts.broadcast_partial(context, &self.schedule, proof);
+        }
+
         let is_past_cutoff = !self.schedule.is_certified()
             && context.poll_deadline(self.schedule.get_cutoff_time(context));
         let demand = self.compute_demand(context, is_past_cutoff);
@@ -341,7 +351,14 @@ impl RoundState {
         if output == Output::Broadcast {
             // Other nodes may still lack a quorum, so a finished top proof is always sent.
             if let Some(proof) = proof {
-                self.broadcasts.broadcast_partial(context, &self.schedule, proof);
+                if plan.iter_tops().any(|top| Some(top.shape.depth) > proof.get_depth())
+                    && proof.get_depth() >= plan.get_certificate_depth()
+                {
+                    self.delayed_proofs
+                        .push((context.now + Timing::UNMERGED_PROOF_DELAY_MS, proof));
+                } else {
+                    self.broadcasts.broadcast_partial(context, &self.schedule, proof);
+                }
             }
             for partial in unmerged {
                 self.broadcasts.broadcast_unless_covered(context, &self.schedule, partial);

@@ -11,8 +11,8 @@ use slotfin_types::{
 use super::quota::Quotas;
 use crate::{AggregatorOutput, TaskResult, context::Context};
 
-/// Bounds how long the inputs of positions wait behind broadcast partials in the verifier pool.
-const MAX_CONCURRENT_VERIFICATIONS: usize = 12;
+/// The broadcast partials that may wait in the verifier pool, where they delay the inputs of positions.
+const MAX_QUEUED_VERIFICATIONS: usize = 2;
 
 /// A set of validators with their stake.
 #[derive(Clone, Default)]
@@ -189,7 +189,9 @@ impl Tally {
         demand: Demand,
     ) -> Vec<(Hash, NodeIndex)> {
         let mut dropped = Vec::new();
-        if self.verifying.len() >= MAX_CONCURRENT_VERIFICATIONS {
+        let max_count =
+            context.config.verifier_core_count.get() as usize + MAX_QUEUED_VERIFICATIONS;
+        if self.verifying.len() >= max_count {
             return dropped;
         }
         let last_scan = self.last_scan.filter(|(last_demand, _)| *last_demand == demand);
@@ -200,7 +202,7 @@ impl Tally {
         for candidate in candidates {
             if quotas.is_blocked(candidate.origin) {
                 dropped.push((candidate.digest, candidate.origin));
-            } else if self.verifying.len() >= MAX_CONCURRENT_VERIFICATIONS
+            } else if self.verifying.len() >= max_count
                 || !self.is_worth_verifying(&context.spec.membership, &candidate, demand)
             {
                 self.candidates.push(candidate);

@@ -100,3 +100,19 @@ fn upload_does_not_grow_with_the_node_count() {
     });
     assert!(large <= small * 3 / 2, "{large} bytes on 128 nodes, {small} bytes on 32");
 }
+
+#[test]
+fn a_large_confirm_round_verifies_leaves_while_its_merges_run() {
+    let mut cluster = Cluster::new(make_even_spec(32_768, 128), &AggregationConfig::default());
+    cluster.run_until(2, 0);
+    let [justified, finalized] = [Slot(1).to_vote_round(), Slot(1).to_confirm_round()]
+        .map(|round| cluster.get_worst_quorum(round));
+    assert_eq!((justified.min_depth, finalized.min_depth), (Some(1), Some(0)));
+    // On two cores, 86 leaves take 946 ms to verify. Merges of four take 739 ms, plus 440 ms.
+    assert!(
+        finalized.time_ms - justified.time_ms - SIGNING_MS < 1_100,
+        "{justified:?}, {finalized:?}"
+    );
+    assert!(finalized.partial_count < 60, "{finalized:?}");
+    assert_eq!(cluster.sum_counter(|counters| counters.fallback_broadcasts.leaves), 0);
+}

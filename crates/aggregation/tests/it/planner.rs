@@ -113,7 +113,9 @@ fn first_merges_stay_inside_a_region() {
     for positions in [plans.vote.to_report().positions, plans.confirm.to_report().positions] {
         let leaves = positions.iter().filter(|position| position.shape.depth == 0);
         let crossing_leaves = leaves.filter(|leaf| {
-            !roster.regions.is_same_region(leaf.node, positions[leaf.parent.unwrap()].node)
+            leaf.parent.is_some_and(|index| {
+                !roster.regions.is_same_region(leaf.node, positions[index].node)
+            })
         });
         // At most three inputs at each of the four boundaries between regions.
         assert!(crossing_leaves.count() <= 12);

@@ -32,6 +32,10 @@ impl Timing {
         predicted_ms * 135 / 100 + Self::input_timeout_ms(hop_ms)
     }
 
+    /// How long a top proof waits while other proofs of its level go to their mergers. Its broadcast
+    /// would otherwise delay those on every link and in every verifier queue.
+    pub const UNMERGED_PROOF_DELAY_MS: u64 = 120;
+
     /// The time between fallback levels, in which the previous level is sent and verified. A relay
     /// tree takes about eight times `proof_ms`, the time of one copy.
     pub const fn fallback_step_ms(hop_ms: u64, proof_ms: u64) -> u64 {
