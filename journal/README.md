@@ -13,6 +13,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [data-loss-and-backups](data-loss-and-backups.md): detecting restores, and copying a running node.
 - [first-day-fork](first-day-fork.md): why empty disks may never start a chain by themselves.
 - [validator-set-changes](validator-set-changes.md): epochs, six refuted drafts, and keeping the version 1 formats.
+- [viable-sets](viable-sets.md): refusing a validator set that could never finalize, and why not as a validity rule.
 - [certificate-limits](certificate-limits.md): what one member could do with a certificate, and why a limit alone would stall.
 - [boot-id-guard](boot-id-guard.md): which of two processes with one identity exits.
 
