@@ -2,14 +2,16 @@
 //!
 //! After a phase without receipts, one client sends requests at a fixed rate, and each latency
 //! counts from the request's scheduled time. Then that client sends as many as it can, while a
-//! second one, with another loopback address, sends 100 a second.
+//! second one, with another address, sends 100 a second. A remote node must list this machine in
+//! `api.trusted_proxies`.
 
-use std::{net::Ipv4Addr, path::PathBuf, sync::Arc, time::Duration};
+use std::{net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, ensure};
 use clap::Parser;
 use futures_util::{StreamExt as _, TryStreamExt as _, stream};
 use rand::seq::IndexedRandom as _;
+use reqwest::header::HeaderName;
 use serde::de::DeserializeOwned;
 use slotfin_client::{EventParser, ReceiptVerifier};
 use slotfin_types::{ChainSpec, PaymentId, Receipt, api::StatusResponse};
@@ -133,16 +135,18 @@ async fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     let spec = ChainSpec::from_json(&std::fs::read_to_string(&args.genesis_file)?)?;
     let create_http = |host| {
-        reqwest::Client::builder()
+        let address = IpAddr::from([127, 0, 0, host]);
+        let header = (HeaderName::from_static("x-forwarded-for"), address.to_string().parse()?);
+        let builder = reqwest::Client::builder()
             .no_proxy()
-            .local_address(Some(Ipv4Addr::new(127, 0, 0, host).into()))
-            .build()
+            .local_address(args.url.contains("//127.").then_some(address));
+        anyhow::Ok(builder.default_headers([header].into_iter().collect()).build()?)
     };
     let (http, verifier) = (create_http(1)?, Arc::new(ReceiptVerifier::new(spec)?));
     let (sender, mut newest_ids) = watch::channel(Vec::new());
     tokio::spawn(follow_ids(http.get(format!("{}/v1/events", args.url)).send().await?, sender));
     newest_ids.changed().await?;
-    let client = ReceiptClient { http, url: args.url.into(), verifier, newest_ids };
+    let client = ReceiptClient { http, url: args.url.as_str().into(), verifier, newest_ids };
     let second_client = ReceiptClient { http: create_http(2)?, ..client.clone() };
 
     println!("no receipts");

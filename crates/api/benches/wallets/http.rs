@@ -1,7 +1,7 @@
 //! A minimal HTTP/1.1 client, which chooses its source address and leaves the CPU to the proxy.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr},
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
     sync::{
         LazyLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -30,10 +30,15 @@ impl Connection {
     /// Connects from `client` if `server` is on loopback.
     pub async fn open(server: SocketAddr, client: Ipv4Addr) -> anyhow::Result<Self> {
         let socket = TcpSocket::new_v4()?;
-        if server.ip().is_loopback() {
-            socket.set_reuseaddr(true)?;
-            socket.bind((client, 0).into())?;
-        }
+        // Without an address, `connect` finds no port that none of the clients' addresses has bound.
+        let source = if server.ip().is_loopback() {
+            client.into()
+        } else {
+            let route = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+            route.connect(server).and_then(|()| route.local_addr())?.ip()
+        };
+        socket.set_reuseaddr(true)?;
+        socket.bind(SocketAddr::new(source, 0))?;
         Ok(Self { server, socket: socket.connect(server).await? })
     }
 
