@@ -1,8 +1,9 @@
 //! Runs intake work at the normal priority while it is light, and at a low one while it is heavy.
 //!
 //! A thread of [`LowPriority::Intake`] gets a fifth of a core that it shares with a consensus
-//! thread, but it waits tens of milliseconds for it, however little it needs. The budget grants
-//! the same share without that wait. See `journal/acknowledgement-latency.md`.
+//! thread, but it waits tens of milliseconds for it, however little it needs. The budget covers
+//! 9,000 single payments or receipts a second on four threads, so only a flood has that wait. See
+//! `journal/acknowledgement-latency.md` and `journal/receipt-serving.md`.
 
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
@@ -12,11 +13,11 @@ use slotfin_crypto::get_thread_cpu_time;
 use crate::threads::LowPriority;
 
 /// The budget is the elapsed time divided by this.
-const BUDGET_DIVISOR: u32 = 5;
+const BUDGET_DIVISOR: u32 = 2;
 /// The CPU time over the budget at which the priority is lowered.
-const MAX_BURST: Duration = Duration::from_millis(100);
+const MAX_BURST: Duration = Duration::from_millis(250);
 /// One idle second restores the priority, however long the load lasted.
-const MAX_EXCESS: Duration = Duration::from_millis(200);
+const MAX_EXCESS: Duration = Duration::from_millis(500);
 
 /// A leaky bucket of CPU time, with hysteresis.
 #[derive(Default)]
@@ -84,10 +85,10 @@ mod tests {
     fn only_sustained_load_exceeds_the_budget() {
         let budget = &mut CpuBudget::default();
         assert!(!record_steps(budget, 1_000, 0));
-        assert!(!record_steps(budget, 1_000, 20));
-        assert!(!record_steps(budget, 1, 100));
+        assert!(!record_steps(budget, 1_000, 50));
+        assert!(!record_steps(budget, 4, 100));
         assert!(record_steps(budget, 1, 100));
-        assert!(record_steps(budget, 1_000, 21));
+        assert!(record_steps(budget, 1_000, 51));
         assert!(record_steps(budget, 9, 0));
         assert!(!record_steps(budget, 1, 0));
     }
