@@ -39,6 +39,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [payment-signatures](payment-signatures.md): Ed25519 without AVX-512 IFMA, and pacing admission when CPU is short.
 - [memory-bounds](memory-bounds.md): state limits as admission rules, and one budget for buffers.
 - [ledger-state](ledger-state.md): a persistent balance tree with lazy hashes.
+- [parallel-execution](parallel-execution.md): executing and storing large blocks, and the highest rate that holds.
 - [fork-import](fork-import.md): importing blocks and long forks.
 - [chain-sync](chain-sync.md): sync, snapshots and repair.
 - [catch-up](catch-up.md): striped downloads, states served from memory, and what limited a returning node.
@@ -50,7 +51,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [shared-core](shared-core.md): one core under the node and the simulator, the signer, and Byzantine behavior as interceptors.
 - [transport](transport.md): connections, stall detection, fault injection, and 999 peers at once.
 - [wide-area-transport](wide-area-transport.md): TCP with BBR against QUIC, under delay and loss.
-- [node-start-up](node-start-up.md): start-up time with 65,536 validators.
+- [node-start-up](node-start-up.md): start-up time with 65,536 validators, and with 20 million wallets.
 - [http-server](http-server.md): limits and the cost of a request.
 - [acknowledgement-latency](acknowledgement-latency.md): the stages of an acknowledgement, and the CPU budget of the intake threads.
 - [block-json-and-event-streams](block-json-and-event-streams.md): rendering a block for thousands of streams.

@@ -72,4 +72,4 @@ It gained nothing, and `6bc4497` removed it.
 
 Building and validating are about three times their roofline. At the customer's burst the gap is
 18 ms of a 5,600 ms p99. Not tried: multi-buffer SHA-256 or threads for `payments_root`, and freeing
-the previous state version on another thread (it is part of "finalize state").
+the previous state version on another thread (it is part of "finalize state"). The first two were [built later](parallel-execution.md).
