@@ -42,7 +42,7 @@ read of the whole block, and not by the start.
 
 Four cores of a quiet machine, 2 million wallets, three alternating runs of 5a04872 and 28cd368, in ms:
 
-| Step | Old | New | Hashing alone, on four cores |
+| Step | Old | New | Roofline: SHA-256 on four cores |
 |---|--:|--:|--:|
 | The accounts file | 329 to 681 | 124 to 143 | 48, on one: its hash is serial |
 | A start from a snapshot at the tip | 386 to 622 | 63 to 104 | 15 |

@@ -15,6 +15,8 @@ pub(crate) type AccountIndex = u32;
 pub(crate) const PAGE_ACCOUNTS: usize = BalancePage::CAPACITY;
 /// The size of a key (32 bytes) with its balance (u64 LE).
 pub(crate) const RECORD_BYTES: usize = 40;
+/// Copying or hashing the branches of a changed page costs as much as executing this many payments.
+const CHANGED_PAGE_WORK: usize = 32;
 
 #[derive(Clone, Default)]
 struct KeyPage {
@@ -53,11 +55,11 @@ impl AccountPage {
         &self.keys.keys
     }
 
-    /// The work of [`Self::compute_hash`] in payments, of which a changed page has at least a few.
+    /// The work of [`Self::compute_hash`], in payments.
     pub fn estimate_hashing_work(&self) -> usize {
         match (self.keys.hash.get(), self.balances.get_hash()) {
             (None, _) => self.get_keys().len() / 4,
-            (_, None) => 32,
+            (_, None) => CHANGED_PAGE_WORK,
             _ => 0,
         }
     }
@@ -92,6 +94,11 @@ impl Accounts {
     pub fn get_balance(&self, account: AccountIndex) -> u64 {
         let page = self.pages.get(account as usize / PAGE_ACCOUNTS);
         page.map_or(0, |page| page.balances.get_balance(account as usize))
+    }
+
+    /// The work of [`Self::apply_changes`] for `change_count` changes, in payments.
+    pub fn estimate_change_work(&self, change_count: usize) -> usize {
+        change_count + CHANGED_PAGE_WORK * change_count.min(self.pages.len())
     }
 
     /// Appends `new_keys`, then applies `changes`, which are sorted and cover every new account.

@@ -75,7 +75,8 @@ impl StateVersion {
         list_new_segments: impl FnOnce() -> Vec<Arc<IdSegment>> + Send,
     ) -> Arc<Self> {
         let mut accounts = self.accounts.clone();
-        let (new_segments, ()) = threads::run_work(changes.balances.len(), || {
+        let work = accounts.estimate_change_work(changes.balances.len());
+        let (new_segments, ()) = threads::run_work(work, || {
             threads::join(list_new_segments, || {
                 accounts.apply_changes(&changes.new_keys, &changes.balances)
             })
