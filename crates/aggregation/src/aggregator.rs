@@ -143,6 +143,11 @@ impl Aggregator {
         peers
     }
 
+    /// Whether a round has received the partials of a quorum, and lacks only their verification.
+    pub fn is_verifying_quorum(&self) -> bool {
+        self.rounds.values().any(|state| state.is_verifying_quorum(&self.context))
+    }
+
     /// This node's measured job time as a percentage of the modelled time, in coarse steps.
     pub fn get_job_time_percent(&self) -> u16 {
         quantize_percent(self.prover.get_measured_cost().job_time_percent)

@@ -28,6 +28,10 @@ pub trait Aggregation: Send {
     fn get_shedding(&self) -> Shedding {
         Shedding::None
     }
+    /// See [`Aggregator::is_verifying_quorum`].
+    fn is_verifying_quorum(&self) -> bool {
+        false
+    }
     /// See [`Aggregator::get_report`].
     fn get_report(&self) -> AggregationReport;
 }
@@ -59,6 +63,10 @@ impl Aggregation for Aggregator {
 
     fn get_shedding(&self) -> Shedding {
         Aggregator::get_shedding(self)
+    }
+
+    fn is_verifying_quorum(&self) -> bool {
+        Aggregator::is_verifying_quorum(self)
     }
 
     fn get_report(&self) -> AggregationReport {

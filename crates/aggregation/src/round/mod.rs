@@ -187,6 +187,11 @@ impl RoundState {
         self.input_queue.is_verifying(task_id) || self.broadcasts.tally().is_verifying(task_id)
     }
 
+    pub fn is_verifying_quorum(&self, context: &Context) -> bool {
+        !self.schedule.is_certified()
+            && self.broadcasts.tally().is_verifying_quorum(&context.spec.membership)
+    }
+
     pub fn handle_verification(&mut self, context: &mut Context, result: TaskResult) {
         if self.input_queue.is_verifying(result.task_id) {
             self.input_queue.handle_verification(context, &self.schedule, &mut self.quotas, result);

@@ -261,6 +261,13 @@ impl Tally {
         !self.verifying.is_empty() || self.find_quorum_partials(membership).is_some()
     }
 
+    /// Whether the received partials claim a quorum, and some are still under verification.
+    pub fn is_verifying_quorum(&self, membership: &Membership) -> bool {
+        let mut candidates = self.verifying.values();
+        candidates
+            .any(|candidate| self.claimed[&candidate.partial.vote.target].is_quorum(membership))
+    }
+
     /// The signers of `partial` that no broadcast partial contains, except partials found invalid.
     pub fn find_uncovered_signers(&self, partial: &PartialCertificate) -> Bitfield {
         let candidates = self.candidates.iter().map(|candidate| &candidate.partial);

@@ -182,11 +182,13 @@ impl Replica {
     }
 
     /// A node that is downloading a recently finalized block pulls nothing: certificates have
-    /// priority over blocks on its peers' uplinks, so further ones would only delay it.
+    /// priority over blocks on its peers' uplinks, so further ones would only delay it. Nor does a
+    /// node whose own partials are about to give a certificate: a pull would send those again.
     pub(super) fn send_due_pulls(&mut self) {
         let target_slot = self.locks.get_verified_progress().finalized_round.to_slot();
         if target_slot + 1 >= self.context.slot()
             && !self.locks.holds_finalized_block(&self.fork_choice)
+            || self.aggregator.is_verifying_quorum()
         {
             return;
         }
