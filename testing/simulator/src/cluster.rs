@@ -179,7 +179,7 @@ impl Cluster {
             let hosts = hosts.filter(|(index, _)| active.contains(*index));
             hosts.map(|(_, host)| host.run_step(now)).collect()
         };
-        let conditions = Conditions::new(&self.fault_windows, now);
+        let mut senders = Vec::new();
         for (index, wakeup) in active.iter().zip(wakeups) {
             let host = &mut self.hosts[index];
             if std::mem::replace(&mut self.wakeups[index], wakeup) != wakeup
@@ -191,12 +191,15 @@ impl Cluster {
                 self.network.set_peer_set(now, host.node, peer_set);
             }
             self.answers.append(&mut host.effects.answers);
-            for outgoing in host.effects.packets.drain(..) {
+            for outgoing in &host.effects.packets {
                 if outgoing.packet.relay.as_ref().is_some_and(|tree| tree.origin == host.node) {
                     self.latest_relays.clone_from(&outgoing.recipients);
                 }
-                self.network.send_packet(now, &conditions, host.node, outgoing);
+            }
+            if !host.effects.packets.is_empty() {
+                senders.push((host.node, std::mem::take(&mut host.effects.packets)));
             }
         }
+        self.network.send_packets(now, &Conditions::new(&self.fault_windows, now), senders);
     }
 }

@@ -16,6 +16,7 @@ use std::{
 
 use rand::SeedableRng as _;
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 use slotfin_core::{
     ConnectionId, Egress, Frame, Grant, MARKER_ACKNOWLEDGEMENT_DELAY_MS, MarkerAcknowledgement,
     TrafficClass,
@@ -61,6 +62,9 @@ enum Transmission {
     },
 }
 
+/// Fewer senders in a millisecond are too little work to divide among threads.
+const MIN_PARALLEL_UPLINKS: usize = 64;
+
 pub(crate) struct Network {
     context: Arc<Context>,
     rng: ChaCha8Rng,
@@ -81,6 +85,47 @@ fn create_uplink(context: &Context, node: NodeIndex) -> Uplink {
     let egress =
         Egress::new(node, SEND_MEMORY_BYTES, context.options.protocol.aggregation.link_mbit_s);
     Uplink::new(egress, context.scenario.network.node_mbit_s)
+}
+
+/// Queues `packets`, and returns what enters the queue of `uplink` at `now`. The kernel of a paused
+/// process still sends what its sockets hold.
+fn advance_uplink(
+    context: &Context,
+    now: UnixMs,
+    conditions: &Conditions,
+    sender: NodeIndex,
+    (uplink, traffic): (&mut Uplink, &mut TrafficCounters),
+    packets: Vec<Outgoing>,
+) -> Vec<(UnixMs, Grant)> {
+    let state = conditions.get_node(sender);
+    let slot = context.spec.clock.get_slot(now.saturating_add_signed(state.clock_skew_ms));
+    let (mut packets, mut departures) = (packets.into_iter(), Vec::new());
+    loop {
+        if let Some(Outgoing { recipients, packet }) = packets.next() {
+            assert!(
+                !recipients.contains(&sender),
+                "node {sender} sends {:?} to itself",
+                packet.topic
+            );
+            assert!(packet.body.len() <= Packet::MAX_BODY_BYTES, "oversized {:?}", packet.topic);
+            let byte_count = context.scale_wire_bytes(&packet) + FRAME_OVERHEAD_BYTES;
+            uplink.egress.push_frame(now, recipients, Frame::new(packet, byte_count));
+        }
+        loop {
+            if !state.is_paused
+                && let Some(grant) = uplink.egress.poll_grant(now, slot)
+            {
+                departures.extend(uplink.write_grant(now, grant, traffic));
+            } else if let Some(departure) = uplink.poll_departure(now, traffic) {
+                departures.push(departure);
+            } else {
+                break;
+            }
+        }
+        if packets.len() == 0 {
+            return departures;
+        }
+    }
 }
 
 impl Network {
@@ -133,41 +178,39 @@ impl Network {
         }
     }
 
-    pub fn send_packet(
+    /// Queues the packets of each of `senders`, which are in ascending order, and transmits what enters
+    /// the queues of their uplinks at `now`.
+    pub fn send_packets(
         &mut self,
         now: UnixMs,
         conditions: &Conditions,
-        sender: NodeIndex,
-        Outgoing { recipients, packet }: Outgoing,
+        senders: Vec<(NodeIndex, Vec<Outgoing>)>,
     ) {
-        assert!(!recipients.contains(&sender), "node {sender} sends {:?} to itself", packet.topic);
-        assert!(packet.body.len() <= Packet::MAX_BODY_BYTES, "oversized {:?}", packet.topic);
-        let byte_count = self.context.scale_wire_bytes(&packet) + FRAME_OVERHEAD_BYTES;
-        let frame = Frame::new(packet, byte_count);
-        self.uplinks[sender.to_usize()].egress.push_frame(now, recipients, frame);
-        self.advance_uplink(now, conditions, sender);
-    }
-
-    /// Transmits what enters the queue of the uplink of `sender` at `now`. The kernel of a paused
-    /// process still sends what its sockets hold.
-    fn advance_uplink(&mut self, now: UnixMs, conditions: &Conditions, sender: NodeIndex) {
-        let (index, state) = (sender.to_usize(), conditions.get_node(sender));
-        let slot = self.context.spec.clock.get_slot(now.saturating_add_signed(state.clock_skew_ms));
-        loop {
-            let (uplink, traffic) = (&mut self.uplinks[index], &mut self.sent_traffic[index]);
-            let departure = if !state.is_paused
-                && let Some(grant) = uplink.egress.poll_grant(now, slot)
-            {
-                uplink.write_grant(now, grant, traffic)
-            } else if let Some(departure) = uplink.poll_departure(now, traffic) {
-                Some(departure)
-            } else {
-                break;
-            };
-            if let Some(departure) = departure {
+        let mut uplinks =
+            (0..).map(NodeIndex).zip(self.uplinks.iter_mut().zip(&mut self.sent_traffic));
+        let tasks: Vec<_> = (senders.into_iter())
+            .filter_map(|(sender, packets)| {
+                Some((uplinks.find(|(node, _)| *node == sender)?, packets))
+            })
+            .collect();
+        let run_task = |((sender, link), packets)| {
+            (sender, advance_uplink(&self.context, now, conditions, sender, link, packets))
+        };
+        let results: Vec<_> = if tasks.len() < MIN_PARALLEL_UPLINKS {
+            tasks.into_iter().map(run_task).collect()
+        } else {
+            tasks.into_par_iter().map(run_task).collect()
+        };
+        for (sender, departures) in results {
+            for departure in departures {
                 self.transmit_grant(now, conditions, sender, departure);
             }
+            self.schedule_uplink(now, conditions, sender);
         }
+    }
+
+    fn schedule_uplink(&mut self, now: UnixMs, conditions: &Conditions, sender: NodeIndex) {
+        let (index, state) = (sender.to_usize(), conditions.get_node(sender));
         let uplink = &self.uplinks[index];
         let grant_time = uplink.egress.get_next_wakeup(now).filter(|_| !state.is_paused);
         if let Some(time) = grant_time.into_iter().chain(uplink.get_next_turn_time()).min()
@@ -265,7 +308,8 @@ impl Network {
         }
         senders.sort_unstable();
         senders.dedup();
-        senders.into_iter().for_each(|sender| self.advance_uplink(now, conditions, sender));
+        let senders = senders.into_iter().map(|sender| (sender, Vec::new()));
+        self.send_packets(now, conditions, senders.collect());
     }
 
     fn run_session_transitions(

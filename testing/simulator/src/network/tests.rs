@@ -62,7 +62,11 @@ impl Bench {
         let recipients = peers.map(NodeIndex).collect();
         let outgoing = Outgoing { recipients, packet: packet.pad_to(byte_count) };
         let conditions = Conditions::new(&self.windows, 0);
-        self.network.send_packet(START_MS + self.now_ms, &conditions, SENDER, outgoing);
+        self.network.send_packets(
+            START_MS + self.now_ms,
+            &conditions,
+            vec![(SENDER, vec![outgoing])],
+        );
     }
 
     /// Calls `send_traffic` each millisecond, beside a probe to every peer each 400 ms.
