@@ -41,6 +41,14 @@ impl PartLayout {
         payment_count * u64::from(self.payment_scale)
     }
 
+    /// The slices of a part of a state difference with `id_count` sampled new ids, at least one.
+    pub fn iter_slices(self, id_count: u64) -> impl Iterator<Item = PartSlice> {
+        let scaled_count = self.scale_count(id_count);
+        let slice_count = scaled_count.div_ceil(DifferencePart::MAX_IDS as u64).max(1);
+        let id_count = (scaled_count / slice_count) as u32;
+        (0..slice_count as u32).map(move |index| PartSlice { index, id_count })
+    }
+
     /// The Merkle root of each part of `block`.
     pub fn compute_part_roots(self, block: &Block) -> Vec<Hash> {
         let leaves = block.compute_leaves();
@@ -108,6 +116,16 @@ pub(crate) struct StateRequest {
     pub part: DifferencePart,
     /// Whether a peer that does not know which balances have changed may send all of them.
     pub accepts_all_balances: bool,
+    pub slice: PartSlice,
+}
+
+/// With sampled payments, one part of ids stands for many. It is then transferred once for each
+/// slice, so that downloads have their real number and size of parts. A node has only slice 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub(crate) struct PartSlice {
+    pub index: u32,
+    /// The ids that the answer is padded to. A server sends at most what its own sample stands for.
+    pub id_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -299,6 +317,7 @@ mod tests {
             BodyRequest { root, height, part_index: rng.random(), includes_proof: rng.random() };
         let part = DifferencePart { first_chunk: rng.random(), ..Default::default() };
         let state = StateRequest {
+            slice: PartSlice::default(),
             min_height: height,
             max_height: height,
             part,

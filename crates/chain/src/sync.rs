@@ -235,7 +235,7 @@ impl StateSync {
         part: Arc<StatePart>,
     ) {
         if let Some(ActiveSync { chain, state: Some(state), .. }) = &mut self.active {
-            state.handle_part(context, sender, part, chain);
+            state.handle_part(context, sender, part, chain, self.layout);
         }
     }
 

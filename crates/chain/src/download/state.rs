@@ -11,7 +11,7 @@ use super::{HeaderChain, transfer::Transfer};
 use crate::{
     context::Context,
     job::Task,
-    message::{Redirect, Request, StatePart, StateRequest},
+    message::{PartLayout, Redirect, Request, StatePart, StateRequest},
 };
 
 /// The typical size of a part.
@@ -53,6 +53,7 @@ impl StateDownload {
             min_height: min_height.max(max_height - 1),
             max_height,
             part,
+            slice: Default::default(),
             accepts_all_balances: 8 * u64::from(part.base_account_count) <= max_balance_bytes,
         };
         let transfer = Transfer::with_one_part(Vec::new());
@@ -145,6 +146,7 @@ impl StateDownload {
         sender: NodeIndex,
         part: Arc<StatePart>,
         finalized_chain: &HeaderChain,
+        layout: PartLayout,
     ) {
         let index = self.find_part_index(&part.request);
         let Some(index) = index.filter(|index| self.transfer.is_expected_part(sender, *index))
@@ -153,13 +155,15 @@ impl StateDownload {
         };
         if let Some(Attempt { verifier, .. }) = &self.attempt {
             self.transfer.record_part(index);
+            let index =
+                verifier.get_parts().partition_point(|other| *other < part.request.part) as u32;
             context.start_task(Task::VerifyStatePart {
                 sender,
                 part,
                 index,
                 verifier: verifier.clone(),
             });
-        } else if self.start_attempt(sender, &part, finalized_chain).is_none() {
+        } else if self.start_attempt(sender, &part, finalized_chain, layout).is_none() {
             self.reject_part(context, sender, index);
         }
     }
@@ -196,6 +200,7 @@ impl StateDownload {
         sender: NodeIndex,
         summary: &StatePart,
         finalized_chain: &HeaderChain,
+        layout: PartLayout,
     ) -> Option<()> {
         let StatePart { request, height, ref chunks } = *summary;
         if !(request.min_height..=request.max_height).contains(&height) {
@@ -203,9 +208,15 @@ impl StateDownload {
         }
         let state_root = finalized_chain.get_header(height + 1)?.parent_state_root;
         let verifier = DifferenceVerifier::new(self.base.clone(), state_root, chunks.first()?)?;
-        let create_request =
-            |&part| StateRequest { min_height: height, max_height: height, part, ..request };
-        let requests = Vec::from_iter(verifier.get_parts().iter().map(create_request));
+        let requests = Vec::from_iter(verifier.get_parts().iter().flat_map(|&part| {
+            layout.iter_slices(verifier.count_new_ids(&part)).map(move |slice| StateRequest {
+                min_height: height,
+                max_height: height,
+                part,
+                slice,
+                ..request
+            })
+        }));
         let (base_height, part_count) = (request.part.base_height, requests.len() as u32);
         tracing::info!(%sender, %base_height, %height, part_count, "downloading a state difference");
         self.transfer = Transfer::new(vec![sender], part_count, PART_BYTES);

@@ -69,19 +69,23 @@ impl Server {
             (Request::Headers(_), _) => None,
         };
         let message = message.unwrap_or(Message::Unavailable(task.request));
-        let sampled_bytes = match &message {
-            Message::Body(part) => (part.payments.len() * Payment::ENCODED_BYTES) as u64,
-            Message::State(part) if part.request.part.first_chunk > 0 => {
-                part.chunks.iter().map(|chunk| chunk.len() as u64).sum()
+        let (sampled_bytes, padded_bytes) = match &message {
+            Message::Body(part) => ((part.payments.len() * Payment::ENCODED_BYTES) as u64, 0),
+            // A simulator scales the payments that it finds in a packet, and a state has none.
+            Message::State(part) => {
+                let chunk_bytes = part.chunks.iter().map(|chunk| chunk.len() as u64).sum();
+                let slice_bytes = u64::from(part.request.slice.id_count)
+                    * size_of::<slotfin_types::PaymentId>() as u64;
+                (0, slice_bytes.min(self.layout.scale_count(chunk_bytes)))
             }
-            _ => 0,
+            _ => (0, 0),
         };
-        let is_state = matches!(message, Message::State(_));
-        let packet = message.into_packet(task.topic, task.slot);
+        let mut packet = message.into_packet(task.topic, task.slot);
+        if padded_bytes > 0 {
+            packet = packet.pad_to(padded_bytes as usize);
+        }
         let upload_bytes =
             packet.get_wire_bytes() as u64 + self.layout.scale_count(sampled_bytes) - sampled_bytes;
-        // A simulator scales the payments that it finds in a packet, and a state has none.
-        let packet = if is_state { packet.pad_to(upload_bytes as usize) } else { packet };
         let cost_bytes = (OPERATION_COST_BYTES + packet.body.len().max(read_bytes)) as u64;
         TaskOutput::Served(Response { peer: task.peer, packet, upload_bytes, cost_bytes })
     }

@@ -32,6 +32,9 @@ pub struct DifferencePart {
 }
 
 impl DifferencePart {
+    /// The most payment ids in a part.
+    pub const MAX_IDS: usize = crate::state::SEGMENT_IDS;
+
     /// The request for a summary by the holder of `base`.
     pub fn for_summary(base: &Snapshot) -> Self {
         Self {

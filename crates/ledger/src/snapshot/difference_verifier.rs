@@ -108,6 +108,15 @@ impl DifferenceVerifier {
         &self.parts
     }
 
+    /// The payment ids in `part` that the base lacks.
+    pub fn count_new_ids(&self, part: &DifferencePart) -> u64 {
+        let Some(Chunk::Ids(range)) = self.chunks.get(part.first_chunk as usize) else { return 0 };
+        let segments = self.summary.segments[range.clone()].iter();
+        let new_segments =
+            segments.filter(|segment| !self.base_segments.contains_key(&segment.hash));
+        new_segments.map(|segment| u64::from(segment.id_count)).sum()
+    }
+
     /// `None` unless `chunks` encode the part at `part_index`.
     pub fn verify_part(&self, part_index: usize, chunks: &[Vec<u8>]) -> Option<VerifiedPart> {
         let (part, mut verified) = (self.parts.get(part_index)?, VerifiedPart::default());
