@@ -115,6 +115,7 @@ impl Link {
         self.scaled_round_trip_ms -= self.scaled_round_trip_ms / 16;
         self.scaled_round_trip_ms += delivery.round_trip_ms.min(MAX_ROUND_TRIP_MS);
         let estimate = self.pacer.bytes_per_ms();
+        tracing::trace!(now_ms, %peer, estimate, ?delivery);
         if let Some(sample) =
             self.detector.add_delivery(now_ms, peer, delivery, estimate, peer_count)
         {

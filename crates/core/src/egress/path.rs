@@ -66,6 +66,7 @@ pub(super) struct Path {
 }
 
 /// What an acknowledgement shows.
+#[derive(Debug)]
 pub(super) struct Delivery {
     pub marker: Marker,
     /// When the marker left this node's link, if nothing else delayed it.
