@@ -14,7 +14,7 @@ const MIN_EXCESS_DELAY_MS: u64 = 25;
 /// The growth of the excess delay that shows a queue, and the shortest sample of the rate.
 const MIN_GROWTH_MS: u64 = 75;
 /// A sample needs this size or this duration, which a busy CPU's delays of light traffic lack.
-const MIN_SAMPLE_BYTES: u64 = 256 << 10;
+const MIN_SAMPLE_BYTES: u64 = 192 << 10;
 const MIN_SMALL_SAMPLE_MS: u64 = 400;
 /// A retransmission and its timeout are at most two steps of growth in a row.
 const MIN_GROWTH_COUNT: u32 = 3;
@@ -26,15 +26,13 @@ const MAX_HISTORY_LENGTH: usize = 1_024;
 
 /// The acknowledgement of a marker with an excess delay.
 struct LateDelivery {
-    time_ms: u64,
+    acknowledgement_time_ms: u64,
     departure_time_ms: u64,
     excess_delay_ms: u64,
     byte_count: u64,
-    /// Of all connections, through this acknowledgement.
-    acknowledged_bytes: u64,
 }
 
-/// What all peers acknowledged while one marker was queued.
+/// What left the link while one marker was queued.
 #[derive(Clone, Copy)]
 pub(super) struct Sample {
     pub bytes_per_ms: u64,
@@ -44,7 +42,6 @@ pub(super) struct Sample {
 
 #[derive(Default)]
 pub(super) struct CongestionDetector {
-    acknowledged_bytes: u64,
     history: VecDeque<LateDelivery>,
     samples: BTreeMap<NodeIndex, Sample>,
     /// When each peer was last granted a large frame that it had not requested.
@@ -68,14 +65,11 @@ impl CongestionDetector {
         bytes_per_ms: u64,
         peer_count: usize,
     ) -> Option<Sample> {
-        self.acknowledged_bytes += delivery.marker.byte_count;
-        if delivery.get_excess_delay_ms() < MIN_EXCESS_DELAY_MS
-            || delivery.marker.grant_time_ms < self.last_detection_ms
-        {
+        if delivery.get_excess_delay_ms() < MIN_EXCESS_DELAY_MS {
             return None;
         }
-        let sample = self.sample_rate(now_ms, delivery, bytes_per_ms);
         self.record_late_delivery(now_ms, delivery);
+        let sample = self.sample_rate(now_ms, delivery, bytes_per_ms);
         let previous = self.samples.insert(peer, sample?);
         // Markers in one queue wait at the same time.
         let is_current = |time_ms: u64| time_ms >= delivery.marker.grant_time_ms;
@@ -87,11 +81,11 @@ impl CongestionDetector {
         if !self.has_enough_peers(first_grant_ms, peer_count) {
             return None;
         }
-        let samples = std::mem::take(&mut self.samples).into_values();
+        let mut samples = Vec::from_iter(std::mem::take(&mut self.samples).into_values());
+        samples.sort_by_key(|sample| sample.bytes_per_ms);
         self.last_detection_ms = now_ms;
-        self.history.clear();
-        // The highest sample is at least that of one honest peer.
-        samples.max_by_key(|sample| sample.bytes_per_ms)
+        // Samples are noisy. The lower bound soon corrects a low one, but a high one costs a burst.
+        samples.get(samples.len() / 2).copied()
     }
 
     fn record_late_delivery(&mut self, now_ms: u64, delivery: &Delivery) {
@@ -99,11 +93,10 @@ impl CongestionDetector {
             self.history.pop_front();
         }
         self.history.push_back(LateDelivery {
-            time_ms: now_ms,
+            acknowledgement_time_ms: now_ms,
             departure_time_ms: delivery.departure_time_ms,
             excess_delay_ms: delivery.get_excess_delay_ms(),
             byte_count: delivery.marker.byte_count,
-            acknowledged_bytes: self.acknowledged_bytes,
         });
     }
 
@@ -112,22 +105,27 @@ impl CongestionDetector {
         let (excess_delay_ms, grant_time_ms) =
             (delivery.get_excess_delay_ms(), delivery.marker.grant_time_ms);
         // On an idle link, TCP spreads a burst over up to a round trip.
-        if excess_delay_ms < MIN_EXCESS_DELAY_MS + MIN_GROWTH_MS.max(delivery.round_trip_ms) {
+        if excess_delay_ms < MIN_EXCESS_DELAY_MS + MIN_GROWTH_MS.max(delivery.round_trip_ms)
+            || grant_time_ms < self.last_detection_ms
+        {
             return None;
         }
-        let start_ms = now_ms - (delivery.departure_time_ms - grant_time_ms);
-        let first =
-            self.history.get(self.history.partition_point(|late| late.time_ms < start_ms))?;
-        let duration_ms = delivery.departure_time_ms.saturating_sub(first.departure_time_ms);
-        let byte_count = self.acknowledged_bytes - first.acknowledged_bytes;
+        // By departure, because a queue on the way back makes acknowledgements arrive in groups.
+        let wait_ms = grant_time_ms..=delivery.departure_time_ms;
+        let departures = (self.history.iter().rev())
+            .take_while(|late| late.acknowledgement_time_ms >= grant_time_ms)
+            .filter(|late| wait_ms.contains(&late.departure_time_ms));
+        let first = departures.clone().min_by_key(|late| late.departure_time_ms)?;
+        let duration_ms = delivery.departure_time_ms - first.departure_time_ms;
+        let byte_count = departures.map(|late| late.byte_count).sum::<u64>() - first.byte_count;
         let min_duration_ms =
             if byte_count < MIN_SAMPLE_BYTES { MIN_SMALL_SAMPLE_MS } else { MIN_GROWTH_MS };
         if duration_ms < min_duration_ms {
             return None;
         }
         // Equal flows reach their markers together, so `first` alone would start the count too early.
-        let bytes_per_ms =
-            (byte_count / duration_ms).min((byte_count + first.byte_count) / (now_ms - start_ms));
+        let bytes_per_ms = (byte_count / duration_ms)
+            .min((byte_count + first.byte_count) / (wait_ms.end() - wait_ms.start()));
         // Near the estimate, a queue grows too slowly to show within one wait.
         let is_queued = excess_delay_ms >= first.excess_delay_ms + MIN_GROWTH_MS
             && delivery.growth_count >= MIN_GROWTH_COUNT

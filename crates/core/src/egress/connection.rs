@@ -47,6 +47,26 @@ impl Connection {
     }
 }
 
+/// Counts the steps by which a connection's excess delay has grown since it last fell by half.
+/// Markers that share a network packet arrive together, so a growing delay also has small falls.
+#[derive(Default)]
+struct DelayGrowth {
+    max_delay_ms: u64,
+    step_count: u32,
+}
+
+impl DelayGrowth {
+    /// Returns the number of steps. Each is more than an eighth of the delay.
+    fn add_delay(&mut self, delay_ms: u64) -> u32 {
+        if delay_ms <= self.max_delay_ms / 2 {
+            *self = Self { max_delay_ms: delay_ms, step_count: 0 };
+        } else if delay_ms > self.max_delay_ms + self.max_delay_ms / 8 + 2 {
+            *self = Self { max_delay_ms: delay_ms, step_count: self.step_count + 1 };
+        }
+        self.step_count
+    }
+}
+
 /// The markers in flight, and the bytes since the last one.
 #[derive(Default)]
 pub(super) struct MarkerLog {
@@ -56,8 +76,7 @@ pub(super) struct MarkerLog {
     /// Those of `unmarked_bytes` that were granted at `last_grant_ms`.
     pub fresh_bytes: u64,
     last_grant_ms: u64,
-    /// The excess delay and the `growth_count` of the last delivery.
-    last_delivery: (u64, u32),
+    growth: DelayGrowth,
 }
 
 impl MarkerLog {
@@ -89,10 +108,7 @@ impl MarkerLog {
         let index = self.pending.binary_search_by_key(&marker_id, |marker| marker.id).ok()?;
         let marker = self.pending.drain(..=index).next_back()?;
         let mut delivery = path.time_delivery(now_ms, marker, receive_time_ms);
-        if delivery.get_excess_delay_ms() > self.last_delivery.0 {
-            delivery.growth_count = self.last_delivery.1 + 1;
-        }
-        self.last_delivery = (delivery.get_excess_delay_ms(), delivery.growth_count);
+        delivery.growth_count = self.growth.add_delay(delivery.get_excess_delay_ms());
         Some(delivery)
     }
 

@@ -35,11 +35,11 @@ impl Frame {
         Self { packet, byte_count, priority, digest }
     }
 
-    /// A frame of `byte_count` bytes that only loads the link.
+    /// A frame of `byte_count` bytes that only loads the link. It is granted at once.
     pub(super) fn from_padding(byte_count: u64) -> Self {
         let packet = Packet::new(Topic::Sync, Slot(0), &[0u8; 0]);
         let packet = packet.pad_to(byte_count as usize - FRAME_HEADER_BYTES);
-        Self { packet, byte_count, priority: Priority::Batches, digest: None }
+        Self { packet, byte_count, priority: Priority::Control, digest: None }
     }
 
     /// Whether `packet` only probed its sender's link. A transport does not deliver it.

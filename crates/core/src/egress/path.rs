@@ -72,7 +72,7 @@ pub(super) struct Delivery {
     /// When the marker left this node's link, if nothing else delayed it.
     pub departure_time_ms: u64,
     pub round_trip_ms: u64,
-    /// The consecutive markers of its connection that each had more excess delay than the last.
+    /// The steps by which the excess delay of its connection has grown.
     pub growth_count: u32,
 }
 
