@@ -88,6 +88,7 @@ impl Chain {
         };
         chain.finalize_terminal_block(None).unwrap_or_else(|error| chain.context.emit_error(error));
         if chain.is_state_at_tip() {
+            chain.dispatcher.add_finalized_state(chain.importer.take_snapshot());
             chain.importer.import_restored_blocks(&mut chain.context);
         }
         chain

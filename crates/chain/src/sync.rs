@@ -47,6 +47,7 @@ struct ActiveSync {
     start_height: Height,
     /// Whether peers were asked for a state since the last new headers.
     has_tried_state: bool,
+    has_merged_successor: bool,
 }
 
 pub(crate) struct StateSync {
@@ -163,6 +164,7 @@ impl StateSync {
             holders: holders.to_vec(),
             start_height,
             has_tried_state: false,
+            has_merged_successor: false,
         });
         Some(SyncStep::Advanced)
     }
@@ -206,6 +208,8 @@ impl StateSync {
             .map_err(to_error)?
         {
             sync.has_tried_state = false;
+            self.start_state_download_if_far(importer);
+        } else if sync.merge_successor() {
             self.start_state_download_if_far(importer);
         }
         Ok(())
@@ -310,6 +314,20 @@ impl ActiveSync {
     fn is_stalled(&self, bodies: &BodyDownloads) -> bool {
         let next_block = self.chain.headers.front();
         self.chain.is_stalled() || next_block.is_some_and(|(root, _)| bodies.is_stalled(root))
+    }
+
+    /// Moves the target to its successor, once, if no state is in download. Only a child's header
+    /// verifies the target's own state, which may be the only one that peers hold.
+    fn merge_successor(&mut self) -> bool {
+        let is_due = self.state.is_none() && !self.has_merged_successor;
+        let Some((root, chain)) =
+            self.successor.take_if(|(_, chain)| is_due && chain.next_root == self.root)
+        else {
+            return false;
+        };
+        self.chain.headers.extend(chain.headers);
+        (self.root, self.has_merged_successor) = (root, true);
+        true
     }
 
     fn request_successor_headers(&mut self, context: &mut Context, finality: &Finality) {
