@@ -8,13 +8,15 @@ use std::{
     num::NonZeroU32,
 };
 
-use slotfin_types::{NodeIndex, Timing, UnixMs};
+use slotfin_types::{NodeIndex, Timing, UnixMs, Uplinks};
 
 use crate::message::{Redirect, Request};
 
 /// The parts whose requesters are remembered, and the requesters of each.
 const MAX_PART_COUNT: usize = 1_024;
 const MAX_REQUESTER_COUNT: usize = 1_024;
+/// Answers can count on this fraction of the uplink.
+const UPLINK_SHARE_DIVISOR: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct RedirectTable {
@@ -38,12 +40,22 @@ impl RedirectTable {
         self.backlog_us = self.backlog_us.saturating_sub(elapsed_ms.saturating_mul(1_000));
     }
 
+    /// The time in milliseconds within which the queued answers leave. Votes go first, and on a
+    /// limited uplink their plan may take half of a slot.
+    fn predict_delay_ms(&self, timing: Timing) -> u64 {
+        let is_limited = (self.upload_mbit_s)
+            .is_some_and(|mbit_s| mbit_s.get() < Uplinks::LIMITED_BELOW_MBIT_S.into());
+        self.backlog_us / 1_000 + if is_limited { timing.slot_ms() / 2 } else { 0 }
+    }
+
     /// Returns the time in milliseconds until the answer has left.
-    pub fn record_upload(&mut self, now: UnixMs, byte_count: u64) -> u64 {
+    pub fn record_upload(&mut self, now: UnixMs, timing: Timing, byte_count: u64) -> u64 {
         self.drain_backlog(now);
-        self.backlog_us +=
+        let duration_us =
             self.upload_mbit_s.map_or(0, |mbit_s| 8 * byte_count / u64::from(mbit_s.get()));
-        self.backlog_us / 1_000
+        self.backlog_us =
+            (self.backlog_us + UPLINK_SHARE_DIVISOR * duration_us).min(1_000 * timing.slot_ms());
+        self.predict_delay_ms(timing)
     }
 
     /// Records that `sender` needs the part of `request`. `None` means that this node serves it.
@@ -68,7 +80,7 @@ impl RedirectTable {
         requesters.push(sender);
         let (peer, backlog_ms) =
             (requesters[(requesters.len() / 2).checked_sub(1)?], self.backlog_us / 1_000);
-        let timeout_ms = timing.redirect_timeout_ms(backlog_ms);
+        let timeout_ms = timing.redirect_timeout_ms(self.predict_delay_ms(timing));
         (backlog_ms >= timing.redirect_backlog_ms()).then_some(Redirect {
             request,
             peer,

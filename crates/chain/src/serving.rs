@@ -110,7 +110,8 @@ impl RequestDispatcher {
     pub fn send_response(&mut self, context: &mut Context, response: Response) {
         let Response { peer, packet, upload_bytes, cost_bytes } = response;
         self.get_queue(packet.topic).complete_request(peer, cost_bytes);
-        let backlog_ms = self.redirects.record_upload(context.now, upload_bytes);
+        let backlog_ms =
+            self.redirects.record_upload(context.now, context.get_timing(), upload_bytes);
         if backlog_ms >= context.get_timing().redirect_backlog_ms() {
             context.send_message(peer, packet.topic, Message::Backlog(backlog_ms));
         }
