@@ -9,7 +9,8 @@ use crate::harness::Cluster;
 /// Format version 1, `Message::Request` and `Request::State`.
 fn encode_state_request() -> Packet {
     let message =
-        (0u8, 2u8, (0u64, 100u64, slotfin_ledger::DifferencePart::default(), true)).as_ssz_bytes();
+        (0u8, 2u8, (0u64, 100u64, slotfin_ledger::DifferencePart::default(), true, (0u32, 0u32)))
+            .as_ssz_bytes();
     Packet::new(Topic::Sync, Slot(0), &(1u8, message))
 }
 
