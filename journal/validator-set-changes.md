@@ -88,3 +88,25 @@ In 13071 and 4131 the only node of the old set acknowledges a payment within a s
 The rule does not cover a payment that was acknowledged before its entry node learned of the acceptance. That one relies on the old set's remaining blocks and on repair.
 
 **Seed 4236 has another cause, which is not fixed.** Its payment is acknowledged 22 s after the handover, during a flood, by a node that restarted 7 s before. That node broadcast no batch in the preceding 900 ms, so it acknowledged a resubmission on an existing batch. Node 0 then proposed eight nearly empty blocks in a row without the payment. In a passing run of the scenario, node 0 drops thousands of payments from flooding origins. The likely cause is thus a batch of a flooding origin that is within its share at the restarted node, and above it at node 0. This is an inference: the seed stopped failing through other commits, with or without the new rule, before the batch was identified. The candidate fix is to acknowledge a resubmission only on the node's own batch, or on one that a quorum holds.
+
+## One wait for two recoveries
+
+Seeds 800233, 800392, 801087 and 801551 of 6266c6c had lag 4 to 33, and shrink to one cause. A quorum restarts before a terminal block is finalized. It waits 2 s and the rest of a slot for R7, finalizes that block, repeats R7 in the new epoch (R19), and waits again. The first new block then comes over 4 slots after the restart, and its parent is as old as the outage.
+
+A recovery does two things. The exchange of locks prevents surround votes and forks; the model's first and fourth drafts show that it must be repeated. The wait prevents a second vote in a slot in which an earlier process may have signed. That needs only a time by which the earlier process was gone, read on a clock that R9 has confirmed:
+
+- The earlier process ended before this one started, or it is a copy that is superseded when peers learn this process's boot id. Peers learn that from a session, in any epoch. A single recovery relies on the same: it completes once a quorum has answered.
+- So the repeated wait counts from the later of the first completion and the time by which a quorum *of the new set* had answered, each peer under its current boot id.
+- R9 must hold again, against the new set, when the recovery completes. A pause, a clock step or a skew discards the recorded times, and the whole wait applies.
+
+The handover model has no clock and no wait, so this leaves its states and results unchanged, and it is no evidence for the argument. The simulator's signature check is the test.
+
+The first version counted only from a completed recovery. In 800 fresh seeds, 900249 and 900742 then showed the same lag for restarted joiners, which have no recovery in the old epoch. For them the first completion is the first time that R9 holds. All are pinned in `scenarios/regressions/`, except 900249.
+
+## Other pinned seeds
+
+| Seed | Cause | Result |
+|---|---|---|
+| 21396 | Liars split two slots and withhold their leaves in the third. Its confirm round started 235 ms before the slot's end, and its fallback came after it. | After two slots without a certificate, the confirm round falls back within the slot. |
+| 22207 | Liars sign conflicting batches, and two nodes fall behind. | It has passed since bodies are verified part by part. The cause was not traced. |
+| 800812, 801144 | Packet loss and a flood, in one case with a third of stake down. In 800812 no confirm round of four slots in a row reached the node in time, and no handover was near. | They stopped failing through other changes; no rule was made for them. |
