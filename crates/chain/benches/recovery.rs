@@ -14,7 +14,7 @@ use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_chain::{ChainInput, ChainOutput, ChainSetup, OpenedChain, open_chain};
 use slotfin_ledger::FinalizedState;
-use slotfin_mempool::ClientId;
+use slotfin_mempool::{PoolInput, PoolTime};
 use slotfin_storage::{DataDirectory, RealDisk};
 use slotfin_types::{
     AccountKey, Certificate, ChainCommand, ChainEvent, ChainSpec, Checkpoint, Genesis, Hash,
@@ -83,7 +83,7 @@ impl Pair {
             self.now += TICK_MS;
             inputs.extend((0..self.nodes.len()).map(|index| (index, ChainInput::Tick)));
             while let Some((index, input)) = inputs.pop_front() {
-                let OpenedChain { chain, executor, .. } = &mut self.nodes[index];
+                let OpenedChain { chain, executor, pool, .. } = &mut self.nodes[index];
                 chain.handle_input(self.now, input);
                 while let Some(output) = chain.poll_output() {
                     match output {
@@ -99,6 +99,12 @@ impl Pair {
                             | ChainEvent::Finalized { header, .. },
                         ) => {
                             last_block = Some((header.compute_root(), start.elapsed().as_millis()));
+                        }
+                        ChainOutput::Pool(event) => {
+                            pool.run_inline(
+                                PoolTime::from_clock(self.now),
+                                PoolInput::Block(event),
+                            );
                         }
                         ChainOutput::Event(_) => {}
                         ChainOutput::SetPeers(_) => {}
@@ -141,9 +147,9 @@ impl Pair {
                 ..Payment::default()
             };
             let payments = (0..BLOCK_PAYMENT_COUNT).map(create_payment);
-            let submissions: Vec<_> = payments.map(|payment| (ClientId(0), payment)).collect();
-            self.nodes[0].pool.submit_payments(self.now, &submissions);
-            self.nodes[0].pool.handle_tick(self.now + 1_000);
+            let pool = &mut self.nodes[0].pool;
+            pool.admit_payments(PoolTime::from_clock(self.now), payments.collect());
+            pool.run_inline(PoolTime::from_clock(self.now + 25), PoolInput::Tick);
             let (root, _) = self.run_command(
                 0,
                 ChainCommand::BuildBlock { slot, parent_root: tip.compute_root() },

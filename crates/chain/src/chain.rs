@@ -15,7 +15,7 @@ mod import;
 mod inputs;
 
 use slotfin_ledger::Ledger;
-use slotfin_mempool::PaymentPool;
+use slotfin_mempool::PoolPort;
 use slotfin_storage::{CertifiedCheckpoint, StoredChain};
 use slotfin_types::{PeerSet, Slot, UnixMs};
 
@@ -58,7 +58,7 @@ impl Chain {
     pub(crate) fn new(
         setup: &ChainSetup,
         ledger: Ledger,
-        pool: PaymentPool,
+        mut pool: PoolPort,
         view: ChainView,
         snapshot_schedule: SnapshotSchedule,
         stored: StoredChain,
@@ -125,9 +125,12 @@ impl Chain {
                 self.has_failed = matches!(output, ChainOutput::Fatal(_));
                 return Some(output);
             }
+            if let Some(event) = self.importer.pool_mut().poll_event() {
+                return Some(ChainOutput::Pool(event));
+            }
             match self.run_step() {
                 Ok(true) => {}
-                Ok(false) => break,
+                Ok(false) => return self.importer.pool_mut().poll_event().map(ChainOutput::Pool),
                 Err(error) => self.context.emit_error(error),
             }
         }

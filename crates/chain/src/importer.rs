@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc};
 use slotfin_ledger::{
     BlockError, ExecutedBlock, Ledger, Snapshot, StateDifference, StateRootCheck,
 };
-use slotfin_mempool::{Candidates, PaymentPool};
+use slotfin_mempool::{Candidates, PoolPort};
 use slotfin_storage::StoredChain;
 use slotfin_types::{ApprovedChange, Block, BlockHeader, ChainEvent, Hash, Slot};
 
@@ -29,7 +29,7 @@ enum DeferredStep {
 
 pub(crate) struct BlockImporter {
     ledger: Ledger,
-    pool: PaymentPool,
+    pool: PoolPort,
     tree: BlockTree,
     /// These three and their ancestors are exempt from the cap on forks.
     head_root: Option<Hash>,
@@ -43,7 +43,7 @@ pub(crate) struct BlockImporter {
 }
 
 impl BlockImporter {
-    pub fn new(ledger: Ledger, pool: PaymentPool, stored: StoredChain) -> Self {
+    pub fn new(ledger: Ledger, pool: PoolPort, stored: StoredChain) -> Self {
         let tree = BlockTree::new(ledger.get_finalized_header());
         ledger.compute_state_root(&tree.get_base_root());
         Self {
@@ -63,8 +63,8 @@ impl BlockImporter {
         &self.tree
     }
 
-    pub fn pool(&self) -> &PaymentPool {
-        &self.pool
+    pub fn pool_mut(&mut self) -> &mut PoolPort {
+        &mut self.pool
     }
 
     pub fn take_snapshot(&self) -> Snapshot {
@@ -140,7 +140,7 @@ impl BlockImporter {
         slot >= context.get_slot()
             && proposer != context.node
             && (self.pool.omits_payments(context.now, &self.ledger, executed)
-                || self.pool.exceeds_state_limits(context.now, &self.ledger, executed))
+                || self.pool.exceeds_state_limits(&self.ledger, executed))
     }
 
     /// Adds a block that was just executed to the tree.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use slotfin_ledger::Seed;
-use slotfin_mempool::{BatchKeys, PaymentVerifier, PoolConfig};
+use slotfin_mempool::{BatchKeys, BlockEvent, PaymentVerifier, PoolConfig};
 use slotfin_storage::{CertifiedCheckpoint, DataDirectory, StorageError};
 use slotfin_types::{
     ChainCommand, ChainEvent, ChangeVerifier, Handover, Hash, Height, NodeIndex, Outgoing, Packet,
@@ -59,6 +59,8 @@ pub enum ChainInput {
 pub enum ChainOutput {
     /// Passes a notification to the replica.
     Event(ChainEvent),
+    /// Passes a notification to the payment pool.
+    Pool(BlockEvent),
     /// Sends a packet.
     Send(Outgoing),
     /// Runs a job in the worker queue of its class.

@@ -7,12 +7,10 @@
 use std::cmp::Reverse;
 
 use slotfin_ledger::BlockError;
-use slotfin_mempool::{Candidates, PaymentPool, Resolution};
+use slotfin_mempool::{Candidates, PoolPort, Resolution};
 use slotfin_types::{BlockHeader, Hash, UnixMs};
 
-use crate::{
-    ChainOutput, context::Context, fetch::Fetches, importer::BlockImporter, step::ImportStep,
-};
+use crate::{context::Context, fetch::Fetches, importer::BlockImporter, step::ImportStep};
 
 const MAX_PENDING_PROPOSALS: usize = 32;
 
@@ -129,7 +127,7 @@ impl PendingProposal {
         if self.has_batches && !has_parent {
             return ImportStep::Advanced;
         }
-        let candidates = self.resolve_manifest(context, importer.pool());
+        let candidates = self.resolve_manifest(context, importer.pool_mut());
         self.has_batches = candidates.is_some();
         match candidates {
             Some(_) if !has_parent => return ImportStep::Advanced,
@@ -154,20 +152,16 @@ impl PendingProposal {
         ImportStep::Advanced
     }
 
-    fn resolve_manifest(
-        &mut self,
-        context: &mut Context,
-        pool: &PaymentPool,
-    ) -> Option<Candidates> {
+    fn resolve_manifest(&mut self, context: &Context, pool: &mut PoolPort) -> Option<Candidates> {
         match pool.resolve_manifest(context.now, &self.header, self.manifest.as_ref()?) {
             Resolution::Ready(candidates) => return Some(candidates),
             // Answers would repeat the download, and delay the batches of later blocks.
             Resolution::Missing { .. } if self.has_requested_body => {}
-            Resolution::Missing { requests, is_arriving } => {
+            Resolution::Missing { ranges, is_arriving } => {
                 if is_arriving {
                     self.progress_time = context.now;
                 }
-                context.outputs.extend(requests.into_iter().map(ChainOutput::Send));
+                pool.request_batches(&self.header, ranges);
             }
             Resolution::Malformed => self.manifest = None,
         }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use slotfin_ledger::{FinalizedState, Ledger, Seed, SnapshotLoader};
-use slotfin_mempool::{PaymentPool, PoolSetup};
+use slotfin_mempool::{Pool, PoolSetup};
 use slotfin_storage::{ChainReader, ChainStore, SnapshotStore};
 use slotfin_types::{Hash, Height, RestoredChain};
 
@@ -30,7 +30,7 @@ pub struct OpenedChain {
     /// Answers queries.
     pub view: ChainView,
     /// The node's payment pool, which is still empty.
-    pub pool: PaymentPool,
+    pub pool: Pool,
     /// The replica's starting point.
     pub restored: RestoredChain,
 }
@@ -65,7 +65,7 @@ pub fn open_chain(
     let state_height = ledger.get_finalized_header().height;
     tracing::info!(snapshot_height = %first_height, %state_height, %tip_height, "restored the chain");
 
-    let pool = PaymentPool::new(PoolSetup {
+    let pool = Pool::new(PoolSetup {
         config: setup.pool_config,
         keys: setup.batch_keys.clone(),
         sets: setup.sets.clone(),
@@ -83,8 +83,8 @@ pub fn open_chain(
     };
     let view = ChainView::new(spec.chain_id, reader, ledger.get_reader(), epochs.clone());
     let executor =
-        ChainExecutor::new(&setup, store, snapshots, pool.clone(), ledger.get_reader(), epochs);
-    let chain = Chain::new(&setup, ledger, pool.clone(), view.clone(), schedule, stored);
+        ChainExecutor::new(&setup, store, snapshots, pool.get_view(), ledger.get_reader(), epochs);
+    let chain = Chain::new(&setup, ledger, pool.create_port(), view.clone(), schedule, stored);
     Ok(OpenedChain { chain, executor, view, pool, restored })
 }
 

@@ -1,8 +1,9 @@
 //! The routing table: where each output of a state machine goes.
 
 use slotfin_chain::{ChainError, ChainInput, ChainOutput};
+use slotfin_mempool::{PoolInput, PoolOutput};
 use slotfin_replica::{ReplicaInput, ReplicaOutput};
-use slotfin_types::{Bitfield, Outgoing, PeerSet};
+use slotfin_types::{Outgoing, PeerSet};
 
 use crate::Work;
 
@@ -16,8 +17,8 @@ pub enum Effect {
     Replica(ReplicaInput),
     /// Passes an input to the chain.
     Chain(ChainInput),
-    /// Calls `PaymentPool::set_reachable_peers`.
-    SetPoolPeers(Bitfield),
+    /// Passes an input to the payment pool.
+    Pool(PoolInput),
     /// Appends blocking work to [`Work::get_queue`].
     Run(Work),
     /// Replaces the peers of the transport.
@@ -31,7 +32,10 @@ impl From<ReplicaOutput> for Effect {
         match output {
             ReplicaOutput::Send(outgoing) => Self::Send(outgoing),
             ReplicaOutput::Chain(command) => Self::Chain(ChainInput::Command(command)),
-            ReplicaOutput::SetPoolPeers(peers) => Self::SetPoolPeers(peers),
+            ReplicaOutput::SetPoolPeers(peers) => Self::Pool(PoolInput::ReachablePeers(peers)),
+            ReplicaOutput::SetPoolTopology { regions, slow_nodes } => {
+                Self::Pool(PoolInput::Topology { regions, slow_nodes })
+            }
             ReplicaOutput::PrepareVotes(vote) => Self::Run(Work::PrepareVotes(vote)),
             ReplicaOutput::SaveWatermarks(watermarks) => {
                 Self::Run(Work::SaveWatermarks(watermarks))
@@ -51,6 +55,7 @@ impl From<ChainOutput> for Effect {
     fn from(output: ChainOutput) -> Self {
         match output {
             ChainOutput::Event(event) => Self::Replica(ReplicaInput::Chain(event)),
+            ChainOutput::Pool(event) => Self::Pool(PoolInput::Block(event)),
             ChainOutput::Send(outgoing) => Self::Send(outgoing),
             ChainOutput::SetPeers(peers) => Self::SetPeers(peers),
             ChainOutput::Run(job) => Self::Run(Work::Job(job)),
@@ -61,6 +66,17 @@ impl From<ChainOutput> for Effect {
                 })
             }
             ChainOutput::Fatal(error) => Self::Stop(error.into()),
+        }
+    }
+}
+
+impl From<PoolOutput> for Effect {
+    fn from(output: PoolOutput) -> Self {
+        match output {
+            PoolOutput::Send(outgoing) => Self::Send(outgoing),
+            PoolOutput::Run(task) => Self::Run(Work::PoolTask(task)),
+            PoolOutput::Write(write) => Self::Run(Work::SaveBatches(write)),
+            PoolOutput::BatchesArrived => Self::Chain(ChainInput::BatchesArrived),
         }
     }
 }

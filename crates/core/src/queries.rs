@@ -1,7 +1,7 @@
 //! Answers to clients that combine several reads of the chain and the pool.
 
 use slotfin_chain::{ChainView, HistoryError, PaymentStatus as ChainStatus, SyncStage};
-use slotfin_mempool::PaymentPool;
+use slotfin_mempool::PoolView;
 use slotfin_storage::PaymentLocation;
 use slotfin_types::{
     PaymentId,
@@ -11,11 +11,11 @@ use slotfin_types::{
 /// The status of the payment `id`. It may read the disk.
 pub fn read_payment(
     chain: &ChainView,
-    pool: &PaymentPool,
+    pool: &PoolView,
     id: &PaymentId,
 ) -> Result<PaymentResponse, HistoryError> {
     // A payment leaves the pool after the chain shows it, so this order cannot miss it in both.
-    let is_in_pool = pool.is_pending(id);
+    let is_in_pool = pool.contains_payment(id);
     let status = match chain.find_payment(id)? {
         ChainStatus::Included(PaymentLocation { outcome, slot, height, block_root, .. }) => {
             return Ok(PaymentResponse::with_block(*id, outcome, slot, height, block_root));
@@ -46,7 +46,7 @@ pub fn get_sync_progress(chain: &ChainView) -> Option<SyncProgress> {
 }
 
 /// What a removed node has yet to hand over (R20); `None` for any other node.
-pub fn get_retirement(chain: &ChainView, pool: &PaymentPool) -> Option<Retirement> {
+pub fn get_retirement(chain: &ChainView, pool: &PoolView) -> Option<Retirement> {
     let mut retirement = pool.get_retirement()?;
     retirement.may_stop &= chain.is_history_handed_over();
     Some(retirement)

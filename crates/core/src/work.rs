@@ -2,15 +2,19 @@
 
 use std::sync::Arc;
 
+use anyhow::Context as _;
 use parking_lot::Mutex;
 use slotfin_aggregation::{Task, TaskResult};
 use slotfin_chain::{ChainExecutor, ChainInput, Job, JobClass};
 use slotfin_consensus::Reputation;
+use slotfin_mempool::{LogWrite, PoolInput, PoolTask, TaskClass};
 use slotfin_replica::{Equivocation, ReplicaInput, SignRequest};
 use slotfin_storage::{CertifiedCheckpoint, DataDirectory};
 use slotfin_types::{Prover, SignedProposal, Slot, Vote, Watermarks};
 
-use crate::{Effect, EvidenceFile, FinalityConflict, ProposalVerifier, Signer, WorkerQueue};
+use crate::{
+    BatchLog, Effect, EvidenceFile, FinalityConflict, ProposalVerifier, Signer, WorkerQueue,
+};
 
 /// The argument of [`Workers::run_work`].
 #[derive(Debug)]
@@ -27,6 +31,10 @@ pub enum Work {
     Task(Task),
     /// Runs a job of the chain.
     Job(Job),
+    /// Runs a task of the payment pool.
+    PoolTask(PoolTask),
+    /// Appends to the intake log.
+    SaveBatches(LogWrite),
     /// Appends to the evidence file.
     SaveEvidence(Equivocation),
     /// Replaces the saved bans and demotions.
@@ -72,6 +80,12 @@ impl Work {
                 JobClass::Serve => WorkerQueue::Serve,
                 JobClass::Background => WorkerQueue::Background,
             },
+            Self::PoolTask(task) => match task.get_class() {
+                TaskClass::Submissions => WorkerQueue::Submissions,
+                TaskClass::Batches => WorkerQueue::Batches,
+                TaskClass::Upkeep => WorkerQueue::PoolUpkeep,
+            },
+            Self::SaveBatches(_) => WorkerQueue::IntakeLog,
             Self::SaveEvidence(_) | Self::SaveReputation(_) => WorkerQueue::Evidence,
         }
     }
@@ -87,6 +101,8 @@ pub struct Workers {
     pub prover: Arc<dyn Prover>,
     /// Runs the jobs of the chain.
     pub chain: ChainExecutor,
+    /// Saves the batches of the pool.
+    pub batch_log: Mutex<BatchLog>,
     /// Saves evidence.
     pub evidence: Mutex<EvidenceFile>,
     /// Holds the `data_loss` flag and the proofs of a conflict.
@@ -112,6 +128,13 @@ impl Workers {
             }),
             Work::Task(task) => Some(self.run_task(task, prover_slowdown)),
             Work::Job(job) => Some(Effect::Chain(ChainInput::JobDone(self.chain.run_job(job)))),
+            Work::PoolTask(task) => Some(Effect::Pool(PoolInput::TaskDone(task.run()))),
+            Work::SaveBatches(write) => {
+                let result = self.batch_log.lock().append_write(&write);
+                Some(Effect::Pool(PoolInput::WriteDone(
+                    result.context("cannot append to the intake log")?,
+                )))
+            }
             Work::SaveReputation(reputation) => {
                 self.evidence.lock().save_reputation(&reputation)?;
                 None

@@ -21,6 +21,14 @@ pub enum WorkerQueue {
     Background,
     /// The evidence file.
     Evidence,
+    /// Clients' payments.
+    Submissions,
+    /// Peers' batches.
+    Batches,
+    /// The pool's answers to peers, and its search for decided payments.
+    PoolUpkeep,
+    /// The writes of the pool.
+    IntakeLog,
 }
 
 /// A queue that only a hung disk can fill is full. The node must stop.
@@ -37,7 +45,7 @@ const MAX_QUEUED_PROPOSALS: usize = 512;
 
 impl WorkerQueue {
     /// All queues, each at the index of its discriminant.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 13] = [
         Self::Signer,
         Self::Proposals,
         Self::Verifier,
@@ -47,12 +55,24 @@ impl WorkerQueue {
         Self::Serve,
         Self::Background,
         Self::Evidence,
+        Self::Submissions,
+        Self::Batches,
+        Self::PoolUpkeep,
+        Self::IntakeLog,
     ];
+
+    /// Below all of consensus, so that payments for which a node lacks the CPU wait in the pool.
+    /// That closes the send windows of their origins.
+    pub const BUSY_NICENESS: i32 = 9;
 
     /// The number of items that run at once on a node with `verifier_count` verifier threads.
     pub fn get_thread_count(self, verifier_count: usize) -> usize {
         match self {
             Self::Verifier | Self::Bodies => verifier_count,
+            Self::Submissions | Self::Batches => {
+                verifier_count.min(slotfin_mempool::MAX_RUNNING_TASKS)
+            }
+            Self::PoolUpkeep => 2,
             Self::Serve => slotfin_chain::MAX_RUNNING_SERVE_JOBS,
             _ => 1,
         }
@@ -66,6 +86,11 @@ impl WorkerQueue {
             Self::Background => 10,
             _ => 0,
         }
+    }
+
+    /// Whether a thread of the queue gets [`Self::BUSY_NICENESS`] while it uses over a fifth of a core.
+    pub fn has_cpu_budget(self) -> bool {
+        matches!(self, Self::Submissions | Self::Batches)
     }
 
     /// Whether an item may join `queued_count` others. One that may not is dropped, like a lost

@@ -24,7 +24,7 @@ pub use ed25519::{
     compute_devnet_balance, verify_payment, verify_payments,
 };
 pub use epoch_keys::EpochKeys;
-pub use identity_key::{IdentityKey, verify_identity_signature};
+pub use identity_key::{IdentityKey, verify_identity_signature, verify_identity_signatures};
 pub use key_file::KeyFileError;
 pub use key_ring::KeyRing;
 pub use prover::StandInProver;

@@ -65,7 +65,7 @@ fn run_block([proposer, validator]: &mut [TestNode; 2], payments: &[Payment]) ->
         for chunk in payments.chunks(payments.len() / 80) {
             assert!(proposer.submit_payments(now, chunk.iter().copied()).iter().all(Result::is_ok));
             now += 45;
-            batches.extend(proposer.pool.handle_tick(now));
+            batches.extend(proposer.handle_tick(now));
         }
     });
     let ((), receive_ms) = measure_ms(|| {
@@ -82,8 +82,9 @@ fn run_block([proposer, validator]: &mut [TestNode; 2], payments: &[Payment]) ->
     let (state_root, root_ms) = measure_ms(|| validator.ledger.compute_state_root(&block.root));
     assert_eq!(state_root, proposer.ledger.compute_state_root(&block.root));
     let ((), finalize_ms) = measure_ms(|| validator.ledger.finalize_block(&block.root).unwrap());
-    let ((), remove_ms) = measure_ms(|| validator.pool.remove_finalized(&block));
+    let ((), remove_ms) = measure_ms(|| validator.remove_finalized(&block));
     proposer.finalize_block(&block);
+    [proposer, validator].into_iter().for_each(|node| drop(node.log.take()));
     [admit_ms, receive_ms, build_ms, validate_ms, root_ms, finalize_ms, remove_ms]
 }
 

@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use slotfin_types::{ChainSpec, NodeIndex, UnixMs, hash_parts};
 
-use crate::peers::is_direct_network;
+use crate::PoolTime;
+use crate::routes::is_direct_network;
 use crate::store::{Batch, BatchStatus};
 use crate::wire::{BatchRange, ReportedRange};
 
@@ -52,13 +53,13 @@ struct Poll {
 pub(crate) struct AvailabilityTracker {
     spec: Arc<ChainSpec>,
     node: NodeIndex,
-    /// The time of each recent reporter's last report, latest last.
-    reporters: VecDeque<(NodeIndex, UnixMs)>,
+    /// The uptime of each recent reporter's last report, latest last.
+    reporters: VecDeque<(NodeIndex, u64)>,
     deferred: VecDeque<DeferredRanges>,
 }
 
-/// Reported ranges whose last batch had not arrived, after the report's time and sender.
-type DeferredRanges = (UnixMs, NodeIndex, Vec<BatchRange>);
+/// Reported ranges whose last batch had not arrived, after the report's uptime and sender.
+type DeferredRanges = (u64, NodeIndex, Vec<BatchRange>);
 
 impl AvailabilityTracker {
     pub fn new(spec: Arc<ChainSpec>, node: NodeIndex) -> Self {
@@ -66,7 +67,7 @@ impl AvailabilityTracker {
     }
 
     fn is_direct(&self) -> bool {
-        is_direct_network(self.spec.membership.node_count())
+        is_direct_network(&self.spec)
     }
 
     /// The members to which `reporter` reports in a period. The result may contain `reporter`.
@@ -83,18 +84,19 @@ impl AvailabilityTracker {
     }
 
     /// Records that `peer` has reported. Returns whether the schedule has that report.
-    pub fn record_report(&mut self, now: UnixMs, peer: NodeIndex, period_index: u64) -> bool {
+    pub fn record_report(&mut self, time: PoolTime, peer: NodeIndex, period_index: u64) -> bool {
         let timing = self.spec.clock.timing;
         let period_end =
             period_index.saturating_add(1).saturating_mul(timing.batch_report_period_ms());
         let is_scheduled = peer.to_usize() < self.spec.membership.node_count()
             && (self.is_direct()
-                || (now.abs_diff(period_end) <= timing.batch_broadcast_timeout_ms()
+                || (time.clock_ms.abs_diff(period_end) <= timing.batch_broadcast_timeout_ms()
                     && self.list_recipients(peer, period_index).contains(&self.node)));
         if is_scheduled {
-            let time = if self.is_direct() { now } else { now.min(period_end) };
-            self.reporters.retain(|(reporter, time)| *reporter != peer && *time <= now);
-            self.reporters.push_back((peer, time));
+            let age_ms =
+                if self.is_direct() { 0 } else { time.clock_ms.saturating_sub(period_end) };
+            self.reporters.retain(|(reporter, _)| *reporter != peer);
+            self.reporters.push_back((peer, time.uptime_ms.saturating_sub(age_ms)));
             if self.reporters.len() > MAX_REPORTERS {
                 self.reporters.pop_front();
             }
@@ -103,45 +105,47 @@ impl AvailabilityTracker {
     }
 
     /// Keeps `ranges` for [`Self::take_deferred_ranges`], within a limit for each reporter.
-    pub fn defer_ranges(&mut self, time: UnixMs, reporter: NodeIndex, ranges: Vec<BatchRange>) {
+    pub fn defer_ranges(&mut self, report_ms: u64, reporter: NodeIndex, ranges: Vec<BatchRange>) {
         let report_count = self.deferred.iter().filter(|(_, peer, _)| *peer == reporter).count();
         if !ranges.is_empty() && report_count < MAX_DEFERRED_REPORTS {
-            self.deferred.push_back((time, reporter, ranges));
+            self.deferred.push_back((report_ms, reporter, ranges));
         }
     }
 
     /// Removes the deferred ranges, and returns those whose batches may still arrive.
-    pub fn take_deferred_ranges(&mut self, now: UnixMs) -> VecDeque<DeferredRanges> {
+    pub fn take_deferred_ranges(&mut self, uptime_ms: u64) -> VecDeque<DeferredRanges> {
         let timeout_ms = self.spec.clock.timing.batch_broadcast_timeout_ms();
-        self.deferred.retain(|(time, ..)| now.abs_diff(*time) < timeout_ms);
+        self.deferred.retain(|(report_ms, ..)| uptime_ms < report_ms + timeout_ms);
         std::mem::take(&mut self.deferred)
     }
 
     /// Polls the peers that have reported since the batch's arrival, or else in the last period.
-    fn poll_reporters(&self, now: UnixMs, status: &BatchStatus) -> Poll {
+    fn poll_reporters(&self, uptime_ms: u64, status: &BatchStatus) -> Poll {
         let period_ms = self.spec.clock.timing.batch_report_period_ms();
-        let start_time = (status.arrival_time + REPORTING_DELAY_MS)
-            .min(now.saturating_sub(period_ms + MIN_REPORTED_AGE_MS));
+        let start_time = (status.arrival_ms + REPORTING_DELAY_MS)
+            .min(uptime_ms.saturating_sub(period_ms + MIN_REPORTED_AGE_MS));
         let get_stake = |node| u128::from(self.spec.membership.get_node_stake(node).0);
         let mut poll = Poll::default();
         for (peer, _) in self.reporters.iter().filter(|(_, time)| *time >= start_time) {
             poll.reporter_count += 1;
             poll.polled_stake += get_stake(*peer);
-            poll.holder_stake += if status.holders.contains(*peer) { get_stake(*peer) } else { 0 };
+            poll.holder_stake +=
+                if status.holders.contains(peer.to_usize()) { get_stake(*peer) } else { 0 };
         }
         poll
     }
 
     /// The batch's availability after the latest reports. `Majority` and `Quorum` are never revoked.
-    pub fn assess_batch(&self, now: UnixMs, status: &BatchStatus) -> Availability {
+    pub fn assess_batch(&self, time: PoolTime, status: &BatchStatus) -> Availability {
         let membership = &self.spec.membership;
         if matches!(status.availability, Availability::Quorum(_)) {
             return status.availability;
         }
-        if membership.is_quorum(status.holders.stake()) {
-            return Availability::Quorum(now);
+        if membership.is_quorum(status.holder_stake) {
+            return Availability::Quorum(time.clock_ms);
         }
-        let Poll { reporter_count, polled_stake, holder_stake } = self.poll_reporters(now, status);
+        let Poll { reporter_count, polled_stake, holder_stake } =
+            self.poll_reporters(time.uptime_ms, status);
         let timeout_ms = self.spec.clock.timing.batch_broadcast_timeout_ms();
         if reporter_count < MIN_CONCLUSIVE_REPORTERS.min(membership.node_count() / 2) {
             match status.availability {
@@ -149,10 +153,12 @@ impl AvailabilityTracker {
                 availability => availability,
             }
         } else if !self.is_direct() && 3 * holder_stake >= 2 * polled_stake {
-            Availability::Quorum(now)
+            Availability::Quorum(time.clock_ms)
         } else if 2 * holder_stake > polled_stake || status.availability == Availability::Majority {
             Availability::Majority
-        } else if 3 * holder_stake <= polled_stake && now >= status.arrival_time + timeout_ms {
+        } else if 3 * holder_stake <= polled_stake
+            && time.uptime_ms >= status.arrival_ms + timeout_ms
+        {
             Availability::Stalled
         } else {
             Availability::Unknown
@@ -160,9 +166,9 @@ impl AvailabilityTracker {
     }
 
     /// Whether most nodes hold the batch, or no peer has reported anything to the contrary.
-    pub fn is_widely_held(&self, now: UnixMs, status: &BatchStatus) -> bool {
+    pub fn is_widely_held(&self, uptime_ms: u64, status: &BatchStatus) -> bool {
         matches!(status.availability, Availability::Majority | Availability::Quorum(_)) || {
-            let poll = self.poll_reporters(now, status);
+            let poll = self.poll_reporters(uptime_ms, status);
             poll.reporter_count == 0 || 2 * poll.holder_stake > poll.polled_stake
         }
     }
@@ -170,18 +176,19 @@ impl AvailabilityTracker {
     /// The ranges of a report on `batches`, which are in the order of their positions.
     pub fn create_ranges<'a>(
         &self,
-        now: UnixMs,
+        time: PoolTime,
         batches: impl Iterator<Item = &'a Batch>,
     ) -> Vec<ReportedRange> {
-        let slot = self.spec.clock.get_slot(now);
+        let slot = self.spec.clock.get_slot(time.clock_ms);
         let batches = Vec::from_iter(batches.filter(|batch| {
-            now.abs_diff(batch.status.arrival_time) >= MIN_REPORTED_AGE_MS
+            time.uptime_ms >= batch.status.arrival_ms + MIN_REPORTED_AGE_MS
+                && batch.pending_count > 0
                 && batch.proposed_slot.is_none_or(|proposed_slot| proposed_slot < slot)
                 && batch.status.segment_number.is_some()
                 && !batch.status.has_unknown_sender
         }));
-        let mut sizes = batches.iter().map(|batch| batch.payments.len());
-        let ranges = BatchRange::from_seals(batches.iter().filter_map(|batch| batch.seal.as_ref()));
+        let mut sizes = batches.iter().map(|batch| batch.contents.payments.len());
+        let ranges = BatchRange::from_seals(batches.iter().map(|batch| &batch.contents.seal));
         let ranges = ranges.into_iter().map(|range| {
             let payment_count: usize = sizes.by_ref().take(range.batch_count()).sum();
             let mean_payment_count = payment_count.div_ceil(range.batch_count()) as u16;

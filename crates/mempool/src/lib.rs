@@ -1,40 +1,43 @@
 //! The payment path from a submission to its block. No clock, thread, socket or file is used here.
 //!
-//! - [`PaymentPool`] admits payments, broadcasts them in batches, tracks which nodes hold each
-//!   batch, and turns batches into manifests and back. Read it first.
-//! - [`Intake`] takes a client's request through its queue, the pool and replication to its answer.
-//! - [`ReceptionQueue`] groups peers' batches for verification.
+//! - [`Pool`] is the state machine. It admits payments, sends them in batches, tracks which nodes
+//!   hold each batch, and answers clients. Read it first.
+//! - [`PoolTask`] and [`LogWrite`] are its work for each payment, which other threads run.
+//! - [`PoolView`] is what other threads read. The chain's [`PoolPort`] turns it into blocks.
 //!
 //! `docs/mempool.md` states the guarantees.
 
-mod admission;
 mod availability;
 mod block_limit;
-mod drain_rate;
-mod group_commit;
-mod inbound_links;
-mod intake;
+mod fair_queue;
+mod fairness;
+mod interface;
 mod memory;
+mod payment_index;
 mod peers;
-mod penalties;
 mod pool;
-mod reception_queue;
+mod port;
 mod refusal;
 mod repair;
 mod replication;
+mod routes;
 mod sealer;
 mod selection;
 mod send_window;
 mod setup;
-mod state_limits;
 mod stats;
 mod store;
+mod task;
 mod validity;
+mod view;
 pub mod wire;
 
-pub use intake::{Answer, DecidedRequest, Intake, MicroBatch, Undecided};
-pub use pool::{Candidates, LogWrite, PaymentPool, Resolution};
-pub use reception_queue::ReceptionQueue;
+pub use interface::{Answer, BlockEvent, PoolInput, PoolOutput, PoolTime, RequestId, Undecided};
+pub use pool::{LogWrite, Pool};
+pub use port::{Candidates, PoolPort, Resolution};
 pub use refusal::{Admission, ClientId, FinalityLoss, Overload, Refusal};
-pub use setup::{BatchKeys, PaymentVerifier, PoolConfig, PoolSetup};
+pub use routes::MAX_DIRECT_NODES;
+pub use setup::{BatchKeys, PaymentVerifier, PoolConfig, PoolSetup, SignedRoot};
 pub use stats::{PoolCounters, PoolStats};
+pub use task::{MAX_RUNNING_TASKS, PoolTask, TaskClass, TaskResult, TaskSize};
+pub use view::PoolView;

@@ -8,7 +8,7 @@ use slotfin_types::{Membership, NodeIndex};
 /// The memory of one stored payment with its index entry.
 pub(crate) const PAYMENT_BYTES: usize = size_of::<PreparedPayment>() + 16;
 /// The memory of a batch without its payments.
-pub(crate) const BATCH_OVERHEAD_BYTES: usize = 640;
+pub(crate) const BATCH_OVERHEAD_BYTES: usize = 768;
 /// The default limit, in blocks of `max_block_payments`.
 const DEFAULT_BLOCK_COUNT: usize = 6;
 /// The smallest block size from which the default limit is derived.

@@ -36,6 +36,16 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    pub(crate) fn is_for_state_limit(&self) -> bool {
+        use Overload::{AccountRate, Accounts, Ids, SenderAccounts, SenderIds};
+        matches!(
+            self,
+            Self::Overloaded(
+                Accounts(_) | SenderAccounts(_) | AccountRate(_) | Ids(_) | SenderIds(_)
+            )
+        )
+    }
+
     /// The error code of the HTTP API.
     pub fn get_code(&self) -> &'static str {
         match self {
@@ -54,10 +64,8 @@ impl Refusal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message describes its variant")]
 pub enum Overload {
-    #[error("the next block is full, and this sender has used its share")]
+    #[error("block space is short, and this sender has used the share of its balance")]
     SenderShare,
-    #[error("the next block is full, and this client has used its share")]
-    ClientShare,
     #[error("the backlog cannot be finalized within two slots")]
     Backlog,
     #[error("the backlog may outlast this expiry_slot")]
@@ -71,7 +79,7 @@ pub enum Overload {
     #[error("the recipient has no account, and max_accounts ({0}) is reached or nearly reached")]
     Accounts(u64),
     #[error(
-        "the recipient has no account, and this sender has used its share of max_accounts ({0})"
+        "the recipient has no account, and this sender has used the share of max_accounts ({0}) that its balance allows for about a day"
     )]
     SenderAccounts(u64),
     #[error(

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::Rng;
 use slotfin_types::{NodeIndex, RequestScheduler, RetryPolicy, Slot, Timing, UnixMs};
 
+use crate::PoolTime;
 use crate::wire::Position;
 
 /// One holder is asked at a time, because on a congested link a second request only adds load.
@@ -18,8 +19,6 @@ const PROPOSED_POLICY: RetryPolicy =
     RetryPolicy { initial_timeout_ms: 200, max_timeout_ms: 400, initial_fanout: 1, max_fanout: 1 };
 /// A batch that nobody has reported for this long is no longer requested.
 const REPORT_LIFETIME_MS: u64 = 2_000;
-/// The number of missing batches that one peer's reports may add in a slot.
-const MAX_ADDITIONS_PER_SLOT: usize = 2_048;
 /// Above this number of missing batches, reports outside the schedule add none.
 const MAX_UNSCHEDULED_ITEMS: usize = 16_384;
 const MAX_PROPOSED_ITEMS: usize = 65_536;
@@ -36,7 +35,7 @@ const MIN_BUDGET_PAYMENTS: usize = 64;
 #[derive(Clone, Copy)]
 pub(crate) struct Claim {
     pub reporter: NodeIndex,
-    pub time: UnixMs,
+    pub uptime_ms: u64,
     pub payment_count: usize,
     pub is_scheduled: bool,
 }
@@ -48,8 +47,6 @@ pub(crate) struct ReportedBatches {
     scheduler: RequestScheduler<Position>,
     /// The latest claim for each missing batch.
     claims: BTreeMap<Position, Claim>,
-    addition_counts: BTreeMap<NodeIndex, usize>,
-    addition_period_index: u64,
 }
 
 impl ReportedBatches {
@@ -59,26 +56,25 @@ impl ReportedBatches {
             budget_payments: (max_block_payments / BUDGET_DIVISOR).max(MIN_BUDGET_PAYMENTS),
             scheduler: RequestScheduler::default(),
             claims: BTreeMap::new(),
-            addition_counts: BTreeMap::new(),
-            addition_period_index: 0,
         }
     }
 
-    /// Records `claim` for the missing batch at `position`.
-    pub fn add_claim(&mut self, position: Position, claim: Claim) {
-        if !self.claims.contains_key(&position) {
-            let addition_count = self.addition_counts.entry(claim.reporter).or_default();
-            if *addition_count >= MAX_ADDITIONS_PER_SLOT
-                || (!claim.is_scheduled && self.claims.len() >= MAX_UNSCHEDULED_ITEMS)
-            {
-                return;
-            }
-            *addition_count += 1;
+    /// Records `claim` for the missing batch at `position`. A batch that was not known to be missing
+    /// is added only if `charge_quota` returns true.
+    pub fn add_claim(
+        &mut self,
+        position: Position,
+        claim: Claim,
+        charge_quota: impl FnOnce() -> bool,
+    ) {
+        let has_capacity = claim.is_scheduled || self.claims.len() < MAX_UNSCHEDULED_ITEMS;
+        if !(self.claims.contains_key(&position) || (has_capacity && charge_quota())) {
+            return;
         }
         // The smallest claimed size counts, so that a false claim cannot postpone the request.
         let latest = self.claims.entry(position).or_insert(claim);
         *latest = Claim { payment_count: latest.payment_count.min(claim.payment_count), ..claim };
-        let due_time = claim.time + self.timing.batch_repair_delay_ms();
+        let due_time = claim.uptime_ms + self.timing.batch_repair_delay_ms();
         self.scheduler.add_holder(position, claim.reporter, due_time);
     }
 
@@ -91,6 +87,10 @@ impl ReportedBatches {
         self.claims.remove(&position);
     }
 
+    pub fn list_origins(&self) -> BTreeSet<NodeIndex> {
+        self.claims.keys().map(|position| position.origin).collect()
+    }
+
     /// Returns the requests of one report period.
     ///
     /// The budget is divided equally between the pairs of a reporter and an origin, so neither false
@@ -98,20 +98,16 @@ impl ReportedBatches {
     /// budget is requested with a probability that keeps the mean.
     pub fn poll_requests(
         &mut self,
-        now: UnixMs,
+        uptime_ms: u64,
         rng: &mut impl Rng,
-        is_usable: impl Fn(Position, NodeIndex) -> bool,
+        mut is_usable: impl FnMut(Position, NodeIndex) -> bool,
     ) -> Vec<(Position, NodeIndex)> {
-        let period_index = now / self.timing.slot_ms();
-        if std::mem::replace(&mut self.addition_period_index, period_index) != period_index {
-            self.addition_counts.clear();
-        }
-        self.claims.retain(|_, claim| now.abs_diff(claim.time) < REPORT_LIFETIME_MS);
+        self.claims.retain(|_, claim| uptime_ms < claim.uptime_ms + REPORT_LIFETIME_MS);
         self.scheduler.retain_items(|position| self.claims.contains_key(position));
         let pairs = self.claims.iter().map(|(position, claim)| (claim.reporter, position.origin));
         let mut spent_counts: BTreeMap<_, _> = pairs.map(|pair| (pair, 0)).collect();
         let pair_budget = self.budget_payments.div_ceil(spent_counts.len().max(1));
-        self.scheduler.poll_requests(now, &REPORTED_POLICY, |position, peer| {
+        self.scheduler.poll_requests(uptime_ms, &REPORTED_POLICY, |position, peer| {
             let Claim { reporter, payment_count, .. } = self.claims[position];
             let spent_count = spent_counts.entry((reporter, position.origin)).or_default();
             let remaining_count = pair_budget.saturating_sub(*spent_count);
@@ -131,61 +127,69 @@ pub(crate) struct ProposedBatches {
     slots: BTreeMap<Position, Slot>,
     /// The positions that were requested at least once.
     requested: BTreeSet<Position>,
-    /// For each slot, the time until which its answers so far postpone further attempts.
+    /// For each slot, the uptime until which its arrived batches postpone further attempts.
     progress_ends: BTreeMap<Slot, f64>,
+    /// Whether a proposal may have become complete.
+    has_progress: bool,
 }
 
 impl ProposedBatches {
-    /// `holders` are in the order of preference.
-    pub fn add_position(
-        &mut self,
-        now: UnixMs,
-        slot: Slot,
-        position: Position,
-        holders: &[NodeIndex],
-    ) {
-        if self.slots.len() < MAX_PROPOSED_ITEMS || self.slots.contains_key(&position) {
-            self.slots.entry(position).and_modify(|old| *old = slot.max(*old)).or_insert(slot);
-            holders.iter().for_each(|peer| self.scheduler.add_holder(position, *peer, now));
-        }
-    }
-
     /// The slot of the proposal for which `peer` was asked for `position`.
     pub fn find_request(&self, position: Position, peer: NodeIndex) -> Option<Slot> {
         let slot = self.slots.get(&position).copied();
         slot.filter(|_| self.scheduler.is_requested_from(&position, peer))
     }
 
-    pub fn complete_request(&mut self, position: Position, peer: NodeIndex) {
+    /// Records a batch from `peer`, whose size is `block_fraction` of a full block.
+    pub fn complete_request(
+        &mut self,
+        uptime_ms: u64,
+        position: Position,
+        peer: NodeIndex,
+        block_fraction: f64,
+    ) {
+        let Some(slot) = self.slots.remove(&position) else { return };
         self.scheduler.complete_item(&position, peer);
-        self.slots.remove(&position);
         self.requested.remove(&position);
+        let (uptime_ms, end) = (uptime_ms as f64, self.progress_ends.entry(slot).or_default());
+        *end = (end.max(uptime_ms) + block_fraction * SLOWEST_BLOCK_MS)
+            .min(uptime_ms + MAX_PROGRESS_MS);
+        self.has_progress = true;
     }
 
-    /// Records a requested batch for `slot`, whose size is `block_fraction` of a full block.
-    pub fn record_answer(&mut self, now: UnixMs, slot: Slot, block_fraction: f64) {
-        let (now, end) = (now as f64, self.progress_ends.entry(slot).or_default());
-        *end = (end.max(now) + block_fraction * SLOWEST_BLOCK_MS).min(now + MAX_PROGRESS_MS);
+    pub fn take_progress(&mut self) -> bool {
+        std::mem::take(&mut self.has_progress)
     }
 
-    pub fn is_arriving(&self, now: UnixMs, slot: Slot) -> bool {
-        let is_ahead = |end: &f64| (0.0..=MAX_PROGRESS_MS).contains(&(end - now as f64));
-        self.progress_ends.get(&slot).is_some_and(is_ahead)
+    /// For each slot whose batches are arriving, the clock time until which that holds.
+    pub fn list_progress_ends(&self, time: PoolTime) -> BTreeMap<Slot, UnixMs> {
+        BTreeMap::from_iter(self.progress_ends.iter().filter_map(|(slot, end)| {
+            Some((*slot, time.clock_ms + (*end as u64).checked_sub(time.uptime_ms)?))
+        }))
     }
 
-    /// Returns the due requests among the ascending `positions`. None is repeated while answers are
-    /// arriving, because the rest is probably queued behind them.
+    /// Returns the due requests for the ascending `positions` of a proposal of `slot`. None is
+    /// repeated while batches are arriving, because the rest is probably queued behind them.
+    /// `holders` are in the order of preference.
     pub fn poll_requests(
         &mut self,
-        now: UnixMs,
+        uptime_ms: u64,
         slot: Slot,
         positions: &[Position],
-        is_usable: impl Fn(Position, NodeIndex) -> bool,
+        holders: &[NodeIndex],
     ) -> Vec<(Position, NodeIndex)> {
-        let is_arriving = self.is_arriving(now, slot);
-        let requests = self.scheduler.poll_requests(now, &PROPOSED_POLICY, |position, peer| {
+        self.has_progress |= positions.is_empty();
+        for position in positions {
+            if self.slots.len() < MAX_PROPOSED_ITEMS || self.slots.contains_key(position) {
+                self.slots.entry(*position).and_modify(|old| *old = slot.max(*old)).or_insert(slot);
+                holders
+                    .iter()
+                    .for_each(|peer| self.scheduler.add_holder(*position, *peer, uptime_ms));
+            }
+        }
+        let is_arriving = self.progress_ends.get(&slot).is_some_and(|end| uptime_ms as f64 <= *end);
+        let requests = self.scheduler.poll_requests(uptime_ms, &PROPOSED_POLICY, |position, _| {
             positions.binary_search(position).is_ok()
-                && is_usable(*position, peer)
                 && !(is_arriving && self.requested.contains(position))
         });
         self.requested.extend(requests.iter().map(|(position, _)| *position));
@@ -215,10 +219,14 @@ mod tests {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         Vec::from_iter((0..20_000).step_by(250).map(|time| {
             for (origin, &(batch_count, payment_count)) in (0..).map(NodeIndex).zip(origins) {
-                let claim =
-                    Claim { reporter: NodeIndex(1), time, payment_count, is_scheduled: true };
+                let claim = Claim {
+                    reporter: NodeIndex(1),
+                    uptime_ms: time,
+                    payment_count,
+                    is_scheduled: true,
+                };
                 for sequence in 0..batch_count {
-                    repair.add_claim(Position { origin, sequence }, claim);
+                    repair.add_claim(Position { origin, sequence }, claim, || true);
                 }
             }
             let requests = repair.poll_requests(time, &mut rng, |_, _| true);

@@ -1,233 +1,208 @@
 //! The acknowledgement rule: when a batch counts as held by more than a third of stake, so that
-//! every quorum contains a holder. `journal/replicated-acknowledgements.md` compares its forms.
+//! every quorum contains a holder. `journal/payment-relays.md` compares its forms.
 
-use std::ops::Range;
+use std::collections::BTreeSet;
 
-use slotfin_types::{Bitfield, Membership, NodeIndex, Stake, hash_parts};
+use rand::Rng;
+use slotfin_types::{Bitfield, Membership, NodeIndex};
 
-/// Up to this size every member sends receipts. Above it, sampling saves over half of them.
-const MAX_EXACT_NODES: usize = 256;
-/// The stake is divided into this many equal strata, and one point is drawn from each.
-const SAMPLE_SIZE: u128 = 128;
-/// A third of stake owns this many points with a probability of at most 3 in a million. Two thirds
-/// own fewer with a probability of at most 6 in 10,000.
-const SAMPLE_THRESHOLD: usize = 68;
+/// A survey passes with at most this probability if a third of stake, or less, would confirm.
+const ERROR_PROBABILITY: f64 = 3e-6;
+/// The fractions of stake that hold a batch when all is well, after some losses, and under faults.
+const LIKELY_FRACTIONS: [f64; 3] = [0.97, 0.8, 0.6];
+/// The draws beyond those that suffice if every reachable node confirms. They cover three that do not.
+const SPARE_DRAWS: usize = 10;
+/// The draws that each repetition of a survey adds.
+const REPEAT_DRAWS: usize = 48;
+const MAX_DRAWS: usize = 192;
 
-/// The nodes that are known to hold one batch.
+/// The nodes that an origin has drawn by stake, to ask whether they hold one batch. There is one
+/// list for each validator set. Nobody else knows them, so a relay cannot serve these nodes alone.
 #[derive(Default)]
-pub(crate) struct Holders {
-    nodes: Bitfield,
-    stake: Stake,
-    sample_point_count: usize,
-    /// The holders that have stake in the next validator set, weighted by that set.
-    next: Option<Box<Holders>>,
-}
+pub(crate) struct Survey([Vec<NodeIndex>; 2]);
 
-impl Holders {
-    pub fn contains(&self, node: NodeIndex) -> bool {
-        self.nodes.contains(node.to_usize())
-    }
-
-    pub fn node_count(&self) -> usize {
-        self.nodes.len()
-    }
-
-    pub fn stake(&self) -> Stake {
-        self.stake
+impl Survey {
+    /// Whether most of the drawn nodes are among `holders`.
+    pub fn has_majority(&self, holders: &Bitfield) -> bool {
+        let draws = self.0.iter().flatten();
+        2 * draws.clone().filter(|node| holders.contains(node.to_usize())).count() > draws.count()
     }
 }
 
-pub(crate) struct ReplicationRule {
-    /// Each member's part of the interval from 0 to `total_stake`.
-    stake_ranges: Vec<Range<u64>>,
-    total_stake: u128,
-    /// The rule of the next validator set, while an accepted change is pending.
-    next: Option<Box<ReplicationRule>>,
+/// The number of leading `answers` that show more than a third of stake, if some do.
+///
+/// This is a sequential probability ratio test. With a third of stake the mean ratio is a
+/// martingale, so by Ville's inequality the error bound holds however long the survey continues.
+fn find_sufficient_count(answers: impl Iterator<Item = bool>) -> Option<usize> {
+    let mut ratios = LIKELY_FRACTIONS.map(|_| 1.0);
+    let is_sufficient = |is_holder| {
+        for (ratio, fraction) in ratios.iter_mut().zip(LIKELY_FRACTIONS) {
+            *ratio *= if is_holder { 3.0 * fraction } else { 1.5 * (1.0 - fraction) };
+        }
+        ratios.iter().sum::<f64>() * ERROR_PROBABILITY >= ratios.len() as f64
+    };
+    answers.into_iter().position(is_sufficient).map(|index| index + 1)
 }
 
-impl ReplicationRule {
-    pub fn new(membership: &Membership) -> Self {
-        let stake_ranges = membership.iter_nodes().scan(0, |end, node| {
-            let start = std::mem::replace(end, *end + membership.get_node_stake(node).0);
-            Some(start..*end)
+struct StakeTable {
+    membership: Membership,
+    /// For each node, the sum of the stakes up to and including its own.
+    stake_sums: Vec<u64>,
+}
+
+impl StakeTable {
+    fn new(membership: Membership) -> Self {
+        let stake_sums = membership.iter_nodes().scan(0, |sum, node| {
+            *sum += membership.get_node_stake(node).0;
+            Some(*sum)
         });
-        Self {
-            stake_ranges: stake_ranges.collect(),
-            total_stake: membership.total_stake().0.into(),
-            next: None,
-        }
+        Self { stake_sums: stake_sums.collect(), membership }
     }
 
-    /// A rule that also counts holders in `next_membership`, the set of an accepted change.
-    pub fn with_next_set(membership: &Membership, next_membership: Option<&Membership>) -> Self {
-        Self { next: next_membership.map(Self::new).map(Box::new), ..Self::new(membership) }
-    }
-
-    fn has_stake(&self, node: NodeIndex) -> bool {
-        self.stake_ranges.get(node.to_usize()).is_some_and(|stake_range| !stake_range.is_empty())
-    }
-
-    fn is_sampled(&self) -> bool {
-        self.stake_ranges.len() > MAX_EXACT_NODES
-    }
-
-    fn count_sample_points(&self, sample_seed: u32, stake_range: &Range<u64>) -> usize {
-        let scaled =
-            u128::from(stake_range.start) * SAMPLE_SIZE..u128::from(stake_range.end) * SAMPLE_SIZE;
-        let strata = scaled.start / self.total_stake..scaled.end.div_ceil(self.total_stake);
-        let points = strata.map(|stratum| {
-            let digest = hash_parts(&[&sample_seed.to_le_bytes(), &stratum.to_le_bytes()]);
-            let offset = u128::from_le_bytes(digest.0.as_chunks().0[0]) % self.total_stake;
-            stratum * self.total_stake + offset
-        });
-        points.filter(|point| scaled.contains(point)).count()
-    }
-
-    /// Whether `node` sends a receipt for a batch with `sample_seed`.
-    pub fn sends_receipt(&self, sample_seed: u32, node: NodeIndex) -> bool {
-        self.stake_ranges.get(node.to_usize()).is_some_and(|stake_range| match self.is_sampled() {
-            true => self.count_sample_points(sample_seed, stake_range) > 0,
-            false => !stake_range.is_empty(),
-        }) || self.next.as_ref().is_some_and(|next| next.sends_receipt(sample_seed, node))
-    }
-
-    /// Adds `node` to `holders`. `sample_seed` is `None` for a peer's batch, because a sample proves
-    /// something only to the node that drew it.
-    pub fn add_holder(&self, holders: &mut Holders, node: NodeIndex, sample_seed: Option<u32>) {
-        if let Some(stake_range) = self.stake_ranges.get(node.to_usize())
-            && holders.nodes.insert(node.to_usize())
-        {
-            holders.stake = holders.stake + (stake_range.end - stake_range.start);
-            if let Some(sample_seed) = sample_seed.filter(|_| self.is_sampled()) {
-                holders.sample_point_count += self.count_sample_points(sample_seed, stake_range);
-            }
-        }
-        if let Some(next) = self.next.as_ref().filter(|next| next.has_stake(node)) {
-            next.add_holder(holders.next.get_or_insert_default(), node, sample_seed);
-        }
-    }
-
-    /// Weighs `holders`, which an earlier epoch's rule has counted, by this rule's stakes.
-    pub fn recount_holders(&self, holders: &mut Holders) {
-        for index in std::mem::take(holders).nodes.iter() {
-            self.add_holder(holders, NodeIndex(index as u32), None);
-        }
+    fn draw_node(&self, rng: &mut impl Rng) -> NodeIndex {
+        let point = rng.random_range(0..self.membership.total_stake().0);
+        NodeIndex(self.stake_sums.partition_point(|sum| *sum <= point) as u32)
     }
 
     /// One node alone is not enough, unless it is a quorum: its disk or its uplink may fail.
-    pub fn is_replicated(&self, holders: &Holders) -> bool {
-        let tripled_stake = 3 * u128::from(holders.stake.0);
-        tripled_stake >= 2 * self.total_stake
-            || (tripled_stake > self.total_stake && holders.node_count() >= 2)
-            || (holders.sample_point_count >= SAMPLE_THRESHOLD && holders.node_count() >= 2)
+    fn is_replicated(&self, holders: &Bitfield, draws: &[NodeIndex]) -> bool {
+        let membership = &self.membership;
+        let stake = membership.sum_node_stake(holders);
+        let has_stake = |index: &usize| membership.get_node_stake(NodeIndex(*index as u32)).0 > 0;
+        let answers = draws.iter().map(|node| holders.contains(node.to_usize()));
+        membership.is_quorum(stake)
+            || ((membership.exceeds_one_third(stake) || find_sufficient_count(answers).is_some())
+                && holders.iter().filter(has_stake).nth(1).is_some())
+    }
+}
+
+/// The stakes of the current validator set and, while an accepted change is pending, of the next.
+pub(crate) struct ReplicationRule(Vec<StakeTable>);
+
+impl ReplicationRule {
+    pub fn new(membership: &Membership, next_membership: Option<Membership>) -> Self {
+        Self(
+            std::iter::once(membership.clone())
+                .chain(next_membership)
+                .map(StakeTable::new)
+                .collect(),
+        )
     }
 
-    /// Whether `holders` suffice in the current set and in the next one, if there is one. A handover
-    /// can remove every holder of the current set.
-    pub fn is_replicated_in_all_sets(&self, holders: &Holders) -> bool {
-        self.is_replicated(holders)
-            && self.next.as_ref().is_none_or(|next| {
-                holders.next.as_ref().is_some_and(|next_holders| next.is_replicated(next_holders))
-            })
+    /// Whether `holders` suffice in the current set.
+    pub fn is_replicated(&self, holders: &Bitfield, survey: &Survey) -> bool {
+        self.0[0].is_replicated(holders, &survey.0[0])
+    }
+
+    /// Whether `holders` suffice in the next set too. A handover can remove all current holders.
+    pub fn is_replicated_in_all_sets(&self, holders: &Bitfield, survey: &Survey) -> bool {
+        self.0.iter().zip(&survey.0).all(|(table, draws)| table.is_replicated(holders, draws))
+    }
+
+    /// Starts or extends `survey`, and returns all its nodes for which `is_reachable` holds.
+    pub fn extend_survey(
+        &self,
+        survey: &mut Survey,
+        rng: &mut impl Rng,
+        is_reachable: impl Fn(NodeIndex) -> bool,
+    ) -> BTreeSet<NodeIndex> {
+        for (table, draws) in self.0.iter().zip(&mut survey.0) {
+            let mut extra_count = REPEAT_DRAWS;
+            if draws.is_empty() {
+                let nodes = std::iter::repeat_with(|| table.draw_node(rng)).take(MAX_DRAWS);
+                find_sufficient_count(nodes.inspect(|node| draws.push(*node)).map(&is_reachable));
+                extra_count = SPARE_DRAWS;
+            }
+            draws.resize_with((draws.len() + extra_count).min(MAX_DRAWS), || table.draw_node(rng));
+        }
+        survey.0.iter().flatten().copied().filter(|node| is_reachable(*node)).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use rand::{SeedableRng as _, seq::SliceRandom as _};
+    use rand::SeedableRng as _;
     use rand_chacha::ChaCha8Rng;
-    use slotfin_types::{ChainSpec, Genesis, GenesisValidator};
 
     use super::*;
 
-    fn create_spec(stakes: &[u64]) -> ChainSpec {
-        let validators = (0..).map(NodeIndex).zip(stakes.iter().copied());
-        ChainSpec::new(Genesis::without_keys(stakes.len(), validators)).unwrap()
-    }
-
-    fn create_rule(stakes: &[u64]) -> ReplicationRule {
-        ReplicationRule::new(&create_spec(stakes).membership)
-    }
-
-    /// The holders that the origin knows of after the receipts of `nodes`.
-    fn collect_receipts(rule: &ReplicationRule, seed: u32, nodes: &[u32]) -> Holders {
-        let mut holders = Holders::default();
-        for node in nodes.iter().copied().map(NodeIndex) {
-            if rule.sends_receipt(seed, node) {
-                rule.add_holder(&mut holders, node, Some(seed));
-            }
-        }
-        holders
+    fn create_membership(stakes: &[u64]) -> Membership {
+        Membership::from_hosts(stakes.len(), (0..).map(NodeIndex).zip(stakes.iter().copied()))
     }
 
     #[test]
-    fn exactly_a_third_is_not_enough_and_repeats_and_observers_do_not_count() {
-        let rule = create_rule(&[2, 1, 1, 5]);
-        assert!(!rule.is_replicated(&collect_receipts(&rule, 0, &[0, 1, 1, 4])));
-        assert!(rule.is_replicated(&collect_receipts(&rule, 0, &[0, 1, 2])));
-        assert!(!rule.is_replicated(&collect_receipts(&rule, 0, &[3])));
-        assert!(rule.is_replicated(&collect_receipts(&rule, 0, &[1, 3])));
-    }
-
-    fn create_joint_rule(stakes: &[u64], next_stakes: &[u64]) -> ReplicationRule {
-        let [current, next] = [stakes, next_stakes].map(|stakes| {
-            let validators = (0..).map(NodeIndex).zip(stakes.iter().copied());
-            let validators = validators.filter(|(_, stake)| *stake > 0);
-            let mut set = create_spec(&vec![1; stakes.len()]).set;
-            let template = set.validators[0].clone();
-            set.validators = Vec::from_iter(validators.map(|(node, stake)| GenesisValidator {
-                node,
-                stake,
-                ..template.clone()
-            }));
-            Membership::new(&set)
-        });
-        ReplicationRule::with_next_set(&current, Some(&next))
+    fn exactly_a_third_is_not_enough_and_neither_is_one_node() {
+        let rule = ReplicationRule::new(&create_membership(&[2, 1, 1, 5]), None);
+        for (nodes, expected) in
+            [(&[0, 1, 4][..], false), (&[0, 1, 2], true), (&[3, 4], false), (&[1, 3], true)]
+        {
+            let holders = nodes.iter().copied().collect();
+            assert_eq!(rule.is_replicated(&holders, &Survey::default()), expected, "{nodes:?}");
+        }
     }
 
     #[test]
     fn an_accepted_change_requires_holders_in_both_sets() {
-        let rule = create_joint_rule(&[1, 0, 0], &[0, 1, 1]);
+        let [current, next] = [[1, 0, 0], [0, 1, 1]].map(|stakes| create_membership(&stakes));
+        let (rule, survey) = (ReplicationRule::new(&current, Some(next)), Survey::default());
         for (nodes, expected) in
             [(&[0][..], false), (&[0, 1], false), (&[1, 2], false), (&[0, 1, 2], true)]
         {
-            let mut holders = collect_receipts(&rule, 0, nodes);
-            assert_eq!(rule.is_replicated_in_all_sets(&holders), expected, "{nodes:?}");
-            rule.recount_holders(&mut holders);
-            assert_eq!(rule.is_replicated_in_all_sets(&holders), expected, "{nodes:?}");
+            let holders = nodes.iter().copied().collect();
+            assert_eq!(rule.is_replicated_in_all_sets(&holders, &survey), expected, "{nodes:?}");
         }
     }
 
+    /// Runs 1,000 surveys in which the `reachable` nodes confirm. Returns the number that pass, and
+    /// the mean number of nodes asked.
+    fn run_surveys(rule: &ReplicationRule, reachable: std::ops::Range<u32>) -> (usize, usize) {
+        let (mut rng, mut pass_count, mut asked_count) = (ChaCha8Rng::seed_from_u64(1), 0, 0);
+        for _ in 0..1_000 {
+            let mut survey = Survey::default();
+            let asked =
+                rule.extend_survey(&mut survey, &mut rng, |node| reachable.contains(&node.0));
+            let holders = asked.iter().map(|node| node.to_usize()).collect();
+            pass_count += usize::from(rule.is_replicated_in_all_sets(&holders, &survey));
+            asked_count += asked.len();
+        }
+        (pass_count, asked_count / 1_000)
+    }
+
     #[test]
-    fn each_set_has_its_own_sample() {
+    fn a_survey_separates_one_third_from_two_thirds_of_stake() {
         let rule =
-            create_joint_rule(&[[1; 300], [0; 300]].concat(), &[[0; 300], [1; 300]].concat());
-        for (nodes, expected) in [(0..400, false), (200..600, false), (100..500, true)] {
-            let holders = collect_receipts(&rule, 0, &Vec::from_iter(nodes.clone()));
-            assert_eq!(rule.is_replicated_in_all_sets(&holders), expected, "{nodes:?}");
-        }
+            ReplicationRule::new(&create_membership(&[&[9; 100][..], &[1; 450]].concat()), None);
+        assert_eq!(run_surveys(&rule, 0..550), (1_000, 21));
+        assert!(run_surveys(&rule, 0..100).0 >= 999);
+        assert_eq!(run_surveys(&rule, 100..550).0, 0);
     }
 
     #[test]
-    fn a_sample_has_its_size_and_follows_stake() {
-        let rule = create_rule(&[&[999][..], &[3; 999]].concat());
-        for seed in 0..20 {
-            let holders = collect_receipts(&rule, seed, &Vec::from_iter(0..1_000));
-            assert_eq!(holders.sample_point_count, 128);
-            assert_eq!(collect_receipts(&rule, seed, &[0]).sample_point_count, 32);
-        }
+    fn each_set_has_its_own_draws() {
+        let [current, next] = [[[1; 300], [0; 300]], [[0; 300], [1; 300]]]
+            .map(|stakes| create_membership(&stakes.concat()));
+        let rule = ReplicationRule::new(&current, Some(next));
+        assert_eq!(
+            [0..400, 200..600, 50..550].map(|nodes| run_surveys(&rule, nodes).0),
+            [0, 0, 1_000]
+        );
     }
 
+    /// Sums the probabilities of all answer sequences, by their length and number of holders.
     #[test]
-    fn a_sample_separates_one_third_from_two_thirds() {
-        let (rule, mut nodes) = (create_rule(&[1; 999]), Vec::from_iter(0..999));
-        let (mut rng, mut success_counts) = (ChaCha8Rng::seed_from_u64(1), [0; 2]);
-        for seed in 0..1_000 {
-            nodes.shuffle(&mut rng);
-            for (count, side) in success_counts.iter_mut().zip([&nodes[..333], &nodes[333..]]) {
-                *count += u32::from(rule.is_replicated(&collect_receipts(&rule, seed, side)));
-            }
+    fn a_third_of_stake_passes_within_the_error_probability() {
+        let (mut probabilities, mut error) = (vec![1.0], 0.0);
+        for length in 1..=MAX_DRAWS {
+            let get_previous = |count: usize| probabilities.get(count).copied().unwrap_or(0.0);
+            probabilities = Vec::from_iter((0..=length).map(|count| {
+                let probability =
+                    (2.0 * get_previous(count) + get_previous(count.wrapping_sub(1))) / 3.0;
+                let answers = (0..length).map(|index| index >= length - count);
+                let has_passed = find_sufficient_count(answers).is_some();
+                error += if has_passed { probability } else { 0.0 };
+                if has_passed { 0.0 } else { probability }
+            }));
         }
-        assert!(success_counts[0] == 0 && success_counts[1] >= 995, "{success_counts:?}");
+        assert!((ERROR_PROBABILITY / 10.0..ERROR_PROBABILITY).contains(&error), "{error}");
     }
 }

@@ -11,7 +11,6 @@ const MAX_BLOCK_BATCHES: usize = 32_768;
 /// The payments that few nodes are known to hold may number a third of the others, or else this
 /// fraction of the block limit. Voters may have to fetch them all from the proposer.
 const UNCONFIRMED_DIVISOR: usize = 64;
-const MIN_UNCONFIRMED_PAYMENTS: usize = 64;
 
 /// A batch that a block may hold.
 pub(crate) struct Candidate<T> {
@@ -38,9 +37,7 @@ pub(crate) struct BlockBudget {
 impl BlockBudget {
     fn get_unconfirmed_limit<T>(&self, candidates: &[Candidate<T>]) -> usize {
         let confirmed_count = sum_payments(candidates, |index| candidates[index].is_widely_held);
-        (confirmed_count / 3)
-            .max(self.block_limit / UNCONFIRMED_DIVISOR)
-            .max(MIN_UNCONFIRMED_PAYMENTS)
+        (confirmed_count / 3).max(self.block_limit.div_ceil(UNCONFIRMED_DIVISOR))
     }
 
     /// Whether [`Self::select_batches`] would keep all `candidates`.

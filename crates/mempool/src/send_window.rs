@@ -1,11 +1,9 @@
 //! End-to-end flow control: limits this node's payments that are sent but not yet confirmed.
 //!
-//! A slow uplink, slow peers and a partition all delay receipts, so one rule covers them. The
+//! A slow uplink, slow peers and a partition all delay confirmations, so one rule covers them. The
 //! window starts wide, so that a burst on a fast network is admitted at once.
 
 use std::collections::{BTreeMap, VecDeque};
-
-use slotfin_types::UnixMs;
 
 /// The queueing delay above the shortest round trip at which the window shrinks.
 const TARGET_DELAY_MS: u64 = 200;
@@ -14,11 +12,9 @@ const BASE_DELAY_PERIOD_MS: u64 = 16_000;
 /// The window's bounds as divisors of `max_block_payments`: by default 512 and 65,536 payments.
 const MIN_WINDOW_DIVISOR: usize = 512;
 const MAX_WINDOW_DIVISOR: usize = 4;
-/// The floor of both bounds, for chains of very small blocks.
-const MIN_WINDOW_PAYMENTS: usize = 8;
 
 struct SentBatch {
-    send_time: UnixMs,
+    send_ms: u64,
     payment_count: usize,
 }
 
@@ -30,18 +26,18 @@ pub(crate) struct SendWindow<K> {
     min_size: usize,
     max_size: usize,
     /// The times and payment counts of the confirmations within the delay limit.
-    confirmations: VecDeque<(UnixMs, usize)>,
+    confirmations: VecDeque<(u64, usize)>,
     /// The shortest round trip of the previous period and of the current one.
     min_delays_ms: [Option<u64>; 2],
     period_index: u64,
     /// When the window last shrank.
-    congestion_time: Option<UnixMs>,
+    congestion_ms: Option<u64>,
 }
 
 impl<K: Ord> SendWindow<K> {
     pub fn new(max_block_payments: usize) -> Self {
         let [min_size, max_size] = [MIN_WINDOW_DIVISOR, MAX_WINDOW_DIVISOR]
-            .map(|divisor| (max_block_payments / divisor).max(MIN_WINDOW_PAYMENTS));
+            .map(|divisor| (max_block_payments / divisor).max(1));
         Self {
             outstanding: BTreeMap::new(),
             outstanding_count: 0,
@@ -51,7 +47,7 @@ impl<K: Ord> SendWindow<K> {
             confirmations: VecDeque::new(),
             min_delays_ms: [None; 2],
             period_index: 0,
-            congestion_time: None,
+            congestion_ms: None,
         }
     }
 
@@ -68,40 +64,43 @@ impl<K: Ord> SendWindow<K> {
         self.min_delays_ms.into_iter().flatten().min().unwrap_or(TARGET_DELAY_MS) + TARGET_DELAY_MS
     }
 
-    /// The number of further payments that may be sent at `now`.
-    pub fn get_capacity(&self, now: UnixMs) -> usize {
-        let is_stalled = self.is_stalled(now, self.get_delay_limit_ms());
+    /// The number of further payments that may be sent at `uptime_ms`.
+    pub fn get_capacity(&self, uptime_ms: u64) -> usize {
+        let is_stalled = self.is_stalled(uptime_ms, self.get_delay_limit_ms());
         (if is_stalled { self.min_size } else { self.size }).saturating_sub(self.outstanding_count)
     }
 
     /// Whether a batch has been outstanding for more than `age_ms`.
-    pub fn is_stalled(&self, now: UnixMs, age_ms: u64) -> bool {
-        self.outstanding.values().next().is_some_and(|batch| now.abs_diff(batch.send_time) > age_ms)
+    pub fn is_stalled(&self, uptime_ms: u64, age_ms: u64) -> bool {
+        self.outstanding
+            .values()
+            .next()
+            .is_some_and(|batch| uptime_ms.saturating_sub(batch.send_ms) > age_ms)
     }
 
     /// Whether a confirmation was late within the last `period_ms`.
-    pub fn was_congested(&self, now: UnixMs, period_ms: u64) -> bool {
-        self.congestion_time.is_some_and(|time| now.abs_diff(time) <= period_ms)
+    pub fn was_congested(&self, uptime_ms: u64, period_ms: u64) -> bool {
+        self.congestion_ms.is_some_and(|time| uptime_ms.saturating_sub(time) <= period_ms)
     }
 
-    pub fn record_send(&mut self, now: UnixMs, key: K, payment_count: usize) {
-        self.outstanding.insert(key, SentBatch { send_time: now, payment_count });
+    pub fn record_send(&mut self, uptime_ms: u64, key: K, payment_count: usize) {
+        self.outstanding.insert(key, SentBatch { send_ms: uptime_ms, payment_count });
         self.outstanding_count += payment_count;
     }
 
     /// Releases the batch, and adapts the window to its delay.
-    pub fn record_confirmation(&mut self, now: UnixMs, key: &K) {
-        let Some(SentBatch { send_time, payment_count }) = self.outstanding.remove(key) else {
+    pub fn record_confirmation(&mut self, uptime_ms: u64, key: &K) {
+        let Some(SentBatch { send_ms, payment_count }) = self.outstanding.remove(key) else {
             return;
         };
         self.outstanding_count -= payment_count;
-        let delay_ms = now.abs_diff(send_time);
-        self.record_delay(now, delay_ms);
+        let delay_ms = uptime_ms.saturating_sub(send_ms);
+        self.record_delay(uptime_ms, delay_ms);
         let limit_ms = self.get_delay_limit_ms();
-        self.confirmations.retain(|(time, _)| now.abs_diff(*time) <= limit_ms);
-        self.confirmations.push_back((now, payment_count));
+        self.confirmations.retain(|(time, _)| uptime_ms.saturating_sub(*time) <= limit_ms);
+        self.confirmations.push_back((uptime_ms, payment_count));
         if delay_ms > limit_ms {
-            self.congestion_time = Some(now);
+            self.congestion_ms = Some(uptime_ms);
             // Half of the measured capacity drains the queue, so the shortest round trip recurs.
             let confirmed_count: usize = self.confirmations.iter().map(|(_, count)| count).sum();
             self.size = (confirmed_count / 2).clamp(self.min_size, self.max_size);
@@ -110,8 +109,8 @@ impl<K: Ord> SendWindow<K> {
         }
     }
 
-    fn record_delay(&mut self, now: UnixMs, delay_ms: u64) {
-        let period_index = now / BASE_DELAY_PERIOD_MS;
+    fn record_delay(&mut self, uptime_ms: u64, delay_ms: u64) {
+        let period_index = uptime_ms / BASE_DELAY_PERIOD_MS;
         let [previous, current] = &mut self.min_delays_ms;
         if std::mem::replace(&mut self.period_index, period_index) != period_index {
             *previous = current.take();
@@ -119,10 +118,10 @@ impl<K: Ord> SendWindow<K> {
         *current = Some(current.map_or(delay_ms, |min_ms| min_ms.min(delay_ms)));
     }
 
-    /// Releases the batches that were decided without a confirmation.
-    pub fn retain_batches(&mut self, is_pending: impl Fn(&K) -> bool) {
-        self.outstanding.retain(|key, _| is_pending(key));
-        self.outstanding_count = self.outstanding.values().map(|batch| batch.payment_count).sum();
+    /// Releases a batch without a confirmation, and so without a measurement.
+    pub fn release_batch(&mut self, key: &K) {
+        self.outstanding_count -=
+            self.outstanding.remove(key).map_or(0, |batch| batch.payment_count);
     }
 }
 
@@ -134,21 +133,21 @@ mod tests {
     /// sent in each millisecond and the longest confirmation delay, both after the first 10 s.
     fn simulate_link(offered_per_ms: usize, link_per_ms: usize, round_trip_ms: u64) -> (f64, u64) {
         let mut window = SendWindow::new(262_144);
-        let mut receipts = VecDeque::<(UnixMs, UnixMs)>::new();
+        let mut receipts = VecDeque::<(u64, u64)>::new();
         let (mut idle_time, mut sent_count, mut max_delay_ms) = (0.0_f64, 0, 0);
-        for now in (0..100_000).step_by(5) {
-            while let Some((_, key)) = receipts.pop_front_if(|(time, _)| *time <= now) {
-                window.record_confirmation(now, &key);
+        for uptime_ms in (0..100_000).step_by(5) {
+            while let Some((_, key)) = receipts.pop_front_if(|(time, _)| *time <= uptime_ms) {
+                window.record_confirmation(uptime_ms, &key);
             }
-            let count = window.get_capacity(now).min(5 * offered_per_ms);
+            let count = window.get_capacity(uptime_ms).min(5 * offered_per_ms);
             if count > 0 {
-                window.record_send(now, now, count);
-                idle_time = idle_time.max(now as f64) + count as f64 / link_per_ms as f64;
+                window.record_send(uptime_ms, uptime_ms, count);
+                idle_time = idle_time.max(uptime_ms as f64) + count as f64 / link_per_ms as f64;
                 let receipt_time = idle_time as u64 + round_trip_ms;
-                receipts.push_back((receipt_time, now));
-                if now >= 10_000 {
+                receipts.push_back((receipt_time, uptime_ms));
+                if uptime_ms >= 10_000 {
                     sent_count += count;
-                    max_delay_ms = max_delay_ms.max(receipt_time - now);
+                    max_delay_ms = max_delay_ms.max(receipt_time - uptime_ms);
                 }
             }
         }
@@ -175,7 +174,7 @@ mod tests {
         window.record_send(0, 1, 10_000);
         assert!(window.get_capacity(100) >= 10_000);
         assert_eq!(window.get_capacity(500), 0);
-        window.retain_batches(|_| false);
+        window.release_batch(&1);
         assert!(window.get_capacity(500) >= 10_000);
     }
 }

@@ -8,6 +8,9 @@ use slotfin_types::{Hash, NodeIdentity, NodeIndex, Payment, ValidatorSets};
 /// Returns, for each payment, whether its signature is valid on this chain.
 pub type PaymentVerifier = Arc<dyn Fn(&[Payment]) -> Vec<bool> + Send + Sync>;
 
+/// An identity, a signing root, and what is claimed to be its signature.
+pub type SignedRoot = (NodeIdentity, Hash, [u8; 64]);
+
 /// The identity keys with which origins sign their batches.
 pub trait BatchKeys: Send + Sync {
     /// Signs `signing_root` as this node.
@@ -20,6 +23,14 @@ pub trait BatchKeys: Send + Sync {
         signing_root: &Hash,
         signature: &[u8; 64],
     ) -> bool;
+
+    /// [`BatchKeys::verify_batch`] for each of `entries`.
+    fn verify_batches(&self, entries: &[SignedRoot]) -> Vec<bool> {
+        entries
+            .iter()
+            .map(|(origin, root, signature)| self.verify_batch(origin, root, signature))
+            .collect()
+    }
 }
 
 /// Local settings. None of them affects the validity of a block.
@@ -29,7 +40,7 @@ pub struct PoolConfig {
     pub max_stored_bytes: Option<usize>,
 }
 
-/// The arguments of [`crate::PaymentPool::new`].
+/// The arguments of [`crate::Pool::new`].
 pub struct PoolSetup {
     /// The epochs of the chain. The pool starts in the latest.
     pub sets: ValidatorSets,
@@ -39,7 +50,7 @@ pub struct PoolSetup {
     pub node: NodeIndex,
     /// The reader of this node's ledger.
     pub state: StateReader,
-    /// Checks payment signatures. The pool never calls it under a lock.
+    /// Checks payment signatures.
     pub verifier: PaymentVerifier,
     /// Signs and verifies batches.
     pub keys: Arc<dyn BatchKeys>,

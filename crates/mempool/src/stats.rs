@@ -9,6 +9,8 @@ pub struct PoolCounters {
     pub admitted_payments: u64,
     /// Submissions refused by the pool.
     pub refused_payments: u64,
+    /// Payments whose requests were answered with [`crate::Undecided`].
+    pub undecided_payments: u64,
     /// The refused submissions that exceeded a state limit.
     pub limited_payments: u64,
     /// Peers' batches that were not confirmed because they exceeded a state limit.
@@ -19,8 +21,10 @@ pub struct PoolCounters {
     pub discarded_payments: u64,
     /// Batches sent for the first time.
     pub sealed_batches: u64,
-    /// Batches sent over a second relay tree, or rebuilt from the intake log.
+    /// Batches sent a second time, over another relay.
     pub rebroadcast_batches: u64,
+    /// Batches that this node broadcast as a relay.
+    pub relayed_batches: u64,
     /// Peers' batches stored.
     pub received_batches: u64,
     /// Batches requested after a report or for a manifest.
@@ -36,7 +40,7 @@ pub struct PoolStats {
     pub pending_payments: usize,
     /// The pending payments that no unfinalized block holds.
     pub waiting_payments: usize,
-    /// This node's admitted payments whose receipts are outstanding.
+    /// This node's admitted payments whose confirmations are outstanding.
     pub unreplicated_payments: usize,
     /// The limit on `unreplicated_payments`.
     pub send_window: usize,

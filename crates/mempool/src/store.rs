@@ -1,4 +1,4 @@
-//! The batches that a node holds, indexed by id, by position and by payment id.
+//! The batches that a node holds.
 //!
 //! A payment is *pending* until it is finalized or expires. A batch is dropped with its last
 //! pending payment, and never earlier once this node has confirmed it.
@@ -6,100 +6,80 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use slab::Slab;
-use slotfin_ledger::{CompactIndex, KeyHash, KeyedHasher, KeyedMap, PreparedPayment};
-use slotfin_types::{NodeIndex, PaymentId, Slot, UnixMs};
+use parking_lot::RwLock;
+use slotfin_ledger::PreparedPayment;
+use slotfin_types::{Bitfield, NodeIndex, Slot, Stake};
 
 use crate::availability::Availability;
 use crate::memory::{BATCH_OVERHEAD_BYTES, MemoryQuota, Owner, PAYMENT_BYTES};
-use crate::replication::Holders;
-use crate::wire::{BatchId, BatchMessage, BatchRange, BatchSeal, MAX_BATCH_PAYMENTS, Position};
+use crate::payment_index::{IndexKey, PaymentIndex};
+use crate::view::{Catalog, CatalogEntry, Eligibility};
+use crate::wire::{BatchName, BatchRange, BatchSeal, Position};
 
-/// Peers' further copies of one id are stored but not indexed, which bounds a probe sequence.
-pub(crate) const MAX_INDEXED_COPIES: usize = 8;
 const MAX_RETIRED_POSITIONS: usize = 32_768;
 
-/// A batch's index in the store. It is reused after the batch is dropped.
-pub(crate) type BatchKey = usize;
+/// The immutable contents of a batch, which all threads share.
+#[derive(Debug)]
+pub(crate) struct SealedBatch {
+    pub seal: BatchSeal,
+    pub payments: Vec<PreparedPayment>,
+}
 
-/// Refers to a batch that may have been dropped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct BatchHandle {
-    /// Orders batches by arrival, whatever the clock does.
-    arrival_number: u64,
-    pub key: BatchKey,
+impl SealedBatch {
+    fn count_bytes(&self) -> usize {
+        BATCH_OVERHEAD_BYTES + self.payments.len() * PAYMENT_BYTES
+    }
 }
 
 /// What other parts of the pool record about a batch. The store does not read it.
 #[derive(Default)]
 pub(crate) struct BatchStatus {
     /// When the batch was received or sealed.
-    pub arrival_time: UnixMs,
+    pub arrival_ms: u64,
+    pub arrival_slot: Slot,
     /// The segment of the intake log in which the batch is durable.
     pub segment_number: Option<u64>,
-    pub holders: Holders,
+    pub holders: Bitfield,
+    pub holder_stake: Stake,
+    /// Whether the holders suffice for an acknowledgement in the current validator set.
+    pub is_replicated: bool,
     pub availability: Availability,
     /// Whether a sender has no finalized account. An honest origin admits no such payment.
     pub has_unknown_sender: bool,
+    /// Whether the origin's signature was verified, so that this node may relay the batch.
+    pub has_verified_seal: bool,
     /// Whether an acknowledgement may rest on the stake that this node had when it stored the batch.
     pub needs_handover: bool,
 }
 
 pub(crate) struct Batch {
-    pub handle: BatchHandle,
-    /// `None` for this node's payments before they are broadcast.
-    pub seal: Option<BatchSeal>,
-    pub payments: Arc<Vec<PreparedPayment>>,
+    pub contents: Arc<SealedBatch>,
     pub owner: Owner,
+    pub arrival_number: u64,
     /// The latest undecided slot whose block referenced the batch.
     pub proposed_slot: Option<Slot>,
     pub pending_count: usize,
+    pub eligibility: Eligibility,
     pub status: BatchStatus,
-    is_pending: Vec<bool>,
-    /// No pending payment needs a check until a block of this slot is finalized.
-    sweep_slot: Slot,
+    index_key: IndexKey,
 }
 
 impl Batch {
-    pub fn iter_pending(&self) -> impl Iterator<Item = (usize, &PreparedPayment)> {
-        self.payments.iter().enumerate().filter(|(offset, _)| self.is_pending[*offset])
+    pub fn get_name(&self) -> BatchName {
+        self.contents.seal.get_name()
     }
 
-    /// `None` without a seal.
-    pub fn share_contents(&self) -> Option<SealedBatch> {
-        Some(SealedBatch { seal: self.seal?, payments: self.payments.clone() })
+    fn count_waiting(&self) -> usize {
+        self.proposed_slot.map_or(self.pending_count, |_| 0)
     }
-}
-
-/// The contents of a batch, for use outside the pool's lock.
-#[derive(Clone)]
-pub(crate) struct SealedBatch {
-    pub seal: BatchSeal,
-    pub payments: Arc<Vec<PreparedPayment>>,
-}
-
-impl SealedBatch {
-    pub fn to_message(&self) -> BatchMessage {
-        let payments = self.payments.iter().map(|prepared| prepared.payment).collect();
-        BatchMessage { seal: self.seal, payments }
-    }
-}
-
-fn to_index_entry(key: BatchKey, offset: usize) -> u32 {
-    (key * MAX_BATCH_PAYMENTS + offset) as u32
-}
-
-fn split_index_entry(entry: u32) -> (BatchKey, usize) {
-    (entry as usize / MAX_BATCH_PAYMENTS, entry as usize % MAX_BATCH_PAYMENTS)
 }
 
 pub(crate) struct BatchStore {
     node: NodeIndex,
-    batches: Slab<Batch>,
-    ids: KeyedMap<BatchId, BatchKey>,
-    positions: BTreeSet<(Position, BatchKey)>,
-    hasher: KeyedHasher,
-    payment_index: CompactIndex,
+    batches: BTreeMap<BatchName, Batch>,
+    /// The same batches, as the chain sees them.
+    catalog: Catalog,
+    index: Arc<RwLock<PaymentIndex>>,
     memory: MemoryQuota,
     pending_count: usize,
     waiting_count: usize,
@@ -110,23 +90,13 @@ pub(crate) struct BatchStore {
     retirement_order: VecDeque<Position>,
 }
 
-impl std::ops::Index<BatchKey> for BatchStore {
-    type Output = Batch;
-
-    fn index(&self, key: BatchKey) -> &Batch {
-        &self.batches[key]
-    }
-}
-
 impl BatchStore {
-    pub fn new(node: NodeIndex, hasher: KeyedHasher, memory: MemoryQuota) -> Self {
+    pub fn new(node: NodeIndex, index: Arc<RwLock<PaymentIndex>>, memory: MemoryQuota) -> Self {
         Self {
             node,
-            batches: Slab::new(),
-            ids: KeyedMap::with_hasher(hasher.clone()),
-            positions: BTreeSet::new(),
-            hasher,
-            payment_index: CompactIndex::default(),
+            batches: BTreeMap::new(),
+            catalog: Catalog::new_sync(),
+            index,
             memory,
             pending_count: 0,
             waiting_count: 0,
@@ -141,12 +111,12 @@ impl BatchStore {
         &self.memory
     }
 
-    pub fn set_max_block_payments(&mut self, max_block_payments: usize) {
-        self.memory.set_max_block_payments(max_block_payments);
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
     }
 
-    pub fn batch_count(&self) -> usize {
-        self.batches.len()
+    pub fn set_max_block_payments(&mut self, max_block_payments: usize) {
+        self.memory.set_max_block_payments(max_block_payments);
     }
 
     /// The pending payments, each copy counted.
@@ -163,219 +133,128 @@ impl BatchStore {
         self.owner_waiting_counts.get(&owner).copied().unwrap_or(0)
     }
 
-    pub fn get_batch(&self, handle: BatchHandle) -> Option<&Batch> {
-        self.batches.get(handle.key).filter(|batch| batch.handle == handle)
+    pub fn get_batch(&self, name: BatchName) -> Option<&Batch> {
+        self.batches.get(&name)
     }
 
-    pub fn find_batch(&self, id: &BatchId) -> Option<&Batch> {
-        self.ids.get(id).map(|key| &self.batches[*key])
-    }
-
-    pub fn get_status_mut(&mut self, key: BatchKey) -> &mut BatchStatus {
-        &mut self.batches[key].status
+    pub fn get_status_mut(&mut self, name: BatchName) -> Option<&mut BatchStatus> {
+        self.batches.get_mut(&name).map(|batch| &mut batch.status)
     }
 
     /// The batches at `position`. All but one of them belong to [`Owner::Proposals`].
     pub fn iter_at(&self, position: Position) -> impl Iterator<Item = &Batch> {
-        let entries = self.positions.range((position, 0)..=(position, BatchKey::MAX));
-        entries.map(|(_, key)| &self.batches[*key])
+        self.batches.range(BatchName::span_positions(position, position)).map(|(_, batch)| batch)
     }
 
+    /// All batches, by ascending position.
     pub fn iter_batches(&self) -> impl Iterator<Item = &Batch> {
-        self.batches.iter().map(|(_, batch)| batch)
+        self.batches.values()
     }
 
-    /// The sealed batches that this node keeps until they are decided, by ascending position.
+    /// The batches that this node keeps until they are decided, by ascending position.
     pub fn iter_retained(&self) -> impl Iterator<Item = &Batch> {
-        let batches = self.positions.iter().map(|(_, key)| &self.batches[*key]);
-        batches.filter(|batch| batch.owner != Owner::Proposals)
+        self.iter_batches().filter(|batch| batch.owner != Owner::Proposals)
     }
 
-    /// Follows the ids of `range` backwards. Returns the held batches, last first, and the part of
-    /// the range that ends with the first missing one.
-    pub fn resolve_range(&self, range: BatchRange) -> (Vec<BatchKey>, Option<BatchRange>) {
-        let (mut keys, mut remainder) = (Vec::new(), Some(range));
-        while let Some(BatchRange { last, last_id, extra_count }) = remainder
-            && let Some(batch) = self.find_batch(&last_id)
-            && let Some(seal) = batch.seal.as_ref().filter(|seal| seal.header.position == last)
-        {
-            keys.push(batch.handle.key);
-            let (last, last_id) = (last.add_offset(-1), seal.header.previous_id);
-            remainder = (extra_count.checked_sub(1)).map(|extra_count| BatchRange {
-                last,
-                last_id,
-                extra_count,
-            });
-        }
-        (keys, remainder)
+    /// See [`BatchRange::resolve`].
+    pub fn resolve_range(&self, range: BatchRange) -> (Vec<&Batch>, Option<BatchRange>) {
+        let batches = self.batches.range(range.to_names()).map(|(_, batch)| batch);
+        range.resolve(batches, |batch| &batch.contents.seal)
     }
 
     pub fn is_retired(&self, position: Position) -> bool {
         self.retired_positions.contains(&position)
     }
 
-    /// The indexed pending copies of `id`, which may differ in their signatures.
-    pub fn iter_copies(&self, id: PaymentId) -> impl Iterator<Item = (&Batch, &PreparedPayment)> {
-        let entries = self.payment_index.iter_positions(KeyHash::new(&self.hasher, &id.0));
-        entries
-            .map(split_index_entry)
-            .map(|(key, offset)| (&self.batches[key], &self.batches[key].payments[offset]))
-            .filter(move |(_, copy)| copy.id == id)
-    }
-
-    pub fn is_pending(&self, id: &PaymentId) -> bool {
-        self.iter_copies(*id).next().is_some()
-    }
-
-    /// Stores up to [`MAX_BATCH_PAYMENTS`] verified payments, of which at least one `is_pending`.
+    /// Stores a verified batch, in place of one with the same name.
     pub fn insert_batch(
         &mut self,
+        contents: Arc<SealedBatch>,
         owner: Owner,
-        payments: Vec<PreparedPayment>,
-        is_pending: Vec<bool>,
-    ) -> BatchHandle {
+        pending_count: usize,
+        status: BatchStatus,
+    ) -> &Batch {
+        let (name, eligibility) = (contents.seal.get_name(), Eligibility::Excluded);
+        self.remove_batch(name);
         self.arrival_count += 1;
-        self.memory.add_bytes(owner, BATCH_OVERHEAD_BYTES);
-        let handle =
-            BatchHandle { arrival_number: self.arrival_count, key: self.batches.vacant_key() };
-        self.batches.insert(Batch {
-            handle,
-            seal: None,
-            payments: Arc::new(payments),
+        self.memory.add_bytes(owner, contents.count_bytes());
+        let index_key = self.index.write().insert_batch(&contents, owner == Owner::Node(self.node));
+        let arrival_number = self.arrival_count;
+        let entry = CatalogEntry { contents: contents.clone(), owner, arrival_number, eligibility };
+        self.catalog.insert_mut(name, entry);
+        let batch = Batch {
+            contents,
             owner,
+            arrival_number,
             proposed_slot: None,
             pending_count: 0,
-            status: BatchStatus::default(),
-            is_pending,
-            sweep_slot: Slot(u64::MAX),
-        });
-        self.index_payments(handle.key, 0);
-        handle
+            eligibility,
+            status,
+            index_key,
+        };
+        self.batches.insert(name, batch);
+        self.set_pending_count(name, pending_count);
+        &self.batches[&name]
     }
 
-    /// Extends a batch that has no seal.
-    pub fn append_payment(&mut self, key: BatchKey, payment: PreparedPayment) {
-        let batch = &mut self.batches[key];
-        let offset = batch.payments.len();
-        Arc::make_mut(&mut batch.payments).push(payment);
-        batch.is_pending.push(true);
-        self.index_payments(key, offset);
-    }
-
-    fn index_payments(&mut self, key: BatchKey, first_offset: usize) {
-        let batch = &mut self.batches[key];
-        let is_own = batch.owner == Owner::Node(self.node);
-        let (offsets, mut added_count) = (first_offset..batch.payments.len(), 0);
-        self.memory.add_bytes(batch.owner, offsets.len() * PAYMENT_BYTES);
-        for offset in offsets.filter(|offset| batch.is_pending[*offset]) {
-            let id = &batch.payments[offset].id;
-            let (hash, mut sweep_slot) = (KeyHash::new(&self.hasher, &id.0), Slot(0));
-            if is_own || self.payment_index.iter_positions(hash).count() < MAX_INDEXED_COPIES {
-                self.payment_index.insert(hash, to_index_entry(key, offset));
-                sweep_slot = id.get_expiry_slot();
-            }
-            batch.sweep_slot = batch.sweep_slot.min(sweep_slot);
-            added_count += 1;
-        }
-        self.update_batch(key, |batch| batch.pending_count += added_count);
-    }
-
-    /// Applies `update`, which changes `pending_count` or `proposed_slot`, and adjusts the totals.
-    fn update_batch(&mut self, key: BatchKey, update: impl FnOnce(&mut Batch)) {
-        let count_waiting = |batch: &Batch| batch.proposed_slot.map_or(batch.pending_count, |_| 0);
-        let batch = &mut self.batches[key];
-        let (old_pending_count, old_waiting_count) = (batch.pending_count, count_waiting(batch));
-        update(batch);
-        self.pending_count = self.pending_count + batch.pending_count - old_pending_count;
-        if count_waiting(batch) != old_waiting_count {
-            let owner_count = self.owner_waiting_counts.entry(batch.owner).or_default();
-            for count in [&mut self.waiting_count, owner_count] {
-                *count = *count + count_waiting(batch) - old_waiting_count;
-            }
+    pub fn set_eligibility(&mut self, name: BatchName, eligibility: Eligibility) {
+        if let Some(batch) = self.batches.get_mut(&name)
+            && std::mem::replace(&mut batch.eligibility, eligibility) != eligibility
+            && let Some(entry) = self.catalog.get_mut(&name)
+        {
+            entry.eligibility = eligibility;
         }
     }
 
-    /// Completes a batch that has no seal. No other batch may have the id of `seal`.
-    pub fn set_seal(&mut self, key: BatchKey, seal: BatchSeal) {
-        let batch = &mut self.batches[key];
-        batch.seal = Some(seal);
-        Arc::make_mut(&mut batch.payments).shrink_to_fit();
-        self.ids.insert(seal.id, key);
-        self.positions.insert((seal.header.position, key));
+    pub fn set_pending_count(&mut self, name: BatchName, pending_count: usize) {
+        self.update_batch(name, |batch| batch.pending_count = pending_count);
     }
 
     /// Takes the batch out of the backlog until `slot` is decided.
-    pub fn mark_proposed(&mut self, key: BatchKey, slot: Slot) {
-        self.update_batch(key, |batch| batch.proposed_slot = batch.proposed_slot.max(Some(slot)));
+    pub fn mark_proposed(&mut self, name: BatchName, slot: Slot) {
+        self.update_batch(name, |batch| batch.proposed_slot = batch.proposed_slot.max(Some(slot)));
     }
 
-    /// Removes the indexed copies of a finalized payment.
-    pub fn remove_payment(&mut self, id: &PaymentId) {
-        let hash = KeyHash::new(&self.hasher, &id.0);
-        while let Some(entry) = self.payment_index.remove_position(hash, |entry| {
-            let (key, offset) = split_index_entry(entry);
-            self.batches[key].payments[offset].id == *id
-        }) {
-            let (key, offset) = split_index_entry(entry);
-            self.clear_pending(key, offset);
+    /// Applies `update`, which changes `pending_count` or `proposed_slot`, and adjusts the totals.
+    fn update_batch(&mut self, name: BatchName, update: impl FnOnce(&mut Batch)) {
+        let Some(batch) = self.batches.get_mut(&name) else { return };
+        let (old_pending_count, old_waiting_count) = (batch.pending_count, batch.count_waiting());
+        update(batch);
+        self.pending_count = self.pending_count + batch.pending_count - old_pending_count;
+        let owner_count = self.owner_waiting_counts.entry(batch.owner).or_default();
+        for count in [&mut self.waiting_count, owner_count] {
+            *count = *count + batch.count_waiting() - old_waiting_count;
         }
     }
 
-    /// Follows the finalization of a block of `slot`. Returns the batches of orphaned blocks to the
-    /// backlog, and removes expired payments and the unindexed copies of finalized ones.
-    pub fn sweep_batches(&mut self, slot: Slot, is_terminal: impl Fn(&PaymentId) -> bool) {
-        for key in Vec::from_iter(self.batches.iter().map(|(key, _)| key)) {
-            let Batch { proposed_slot, owner, sweep_slot, .. } = self.batches[key];
-            if proposed_slot.is_some_and(|proposed_slot| proposed_slot <= slot) {
-                if owner == Owner::Proposals {
-                    self.remove_batch(key);
-                    continue;
-                }
-                self.update_batch(key, |batch| batch.proposed_slot = None);
-            }
-            if sweep_slot <= slot {
-                self.remove_matching(key, &is_terminal);
+    /// Follows the removal of what the blocks up to `slot` decided. Returns the batches of orphaned
+    /// blocks to the backlog.
+    pub fn finish_slot(&mut self, slot: Slot) {
+        let proposed = (self.batches.iter())
+            .filter(|(_, batch)| batch.proposed_slot.is_some_and(|proposed| proposed <= slot));
+        for (name, owner) in Vec::from_iter(proposed.map(|(name, batch)| (*name, batch.owner))) {
+            match owner {
+                Owner::Proposals => self.remove_batch(name),
+                _ => self.update_batch(name, |batch| batch.proposed_slot = None),
             }
         }
-    }
-
-    /// Removes every payment for which `is_terminal` holds.
-    pub fn remove_terminal(&mut self, is_terminal: impl Fn(&PaymentId) -> bool) {
-        for key in Vec::from_iter(self.batches.iter().map(|(key, _)| key)) {
-            self.remove_matching(key, &is_terminal);
-        }
-    }
-
-    /// Drops a batch for which this node has sent no receipt.
-    pub fn remove_batch(&mut self, key: BatchKey) {
-        self.remove_matching(key, |_| true);
-    }
-
-    fn remove_matching(&mut self, key: BatchKey, is_match: impl Fn(&PaymentId) -> bool) {
-        let payments = self.batches[key].iter_pending().map(|(offset, copy)| (offset, copy.id));
-        for (offset, id) in Vec::from_iter(payments.filter(|(_, id)| is_match(id))) {
-            let hash = KeyHash::new(&self.hasher, &id.0);
-            self.payment_index.remove_position(hash, |entry| entry == to_index_entry(key, offset));
-            self.clear_pending(key, offset);
-        }
-    }
-
-    fn clear_pending(&mut self, key: BatchKey, offset: usize) {
-        self.update_batch(key, |batch| {
-            batch.is_pending[offset] = false;
-            batch.pending_count -= 1;
-        });
-        if self.batches[key].pending_count > 0 {
-            return;
-        }
-        let Batch { owner, payments, seal, .. } = self.batches.remove(key);
-        self.memory.remove_bytes(owner, BATCH_OVERHEAD_BYTES + payments.len() * PAYMENT_BYTES);
-        if let Some(BatchSeal { id, header, .. }) = seal {
-            self.ids.remove(&id);
-            self.positions.remove(&(header.position, key));
-            if owner != Owner::Proposals {
-                self.retire_position(header.position);
+        let mut index = self.index.write();
+        for contents in index.start_generation() {
+            if let Some(batch) = self.batches.get_mut(&contents.seal.get_name()) {
+                batch.index_key =
+                    index.insert_batch(&contents, batch.owner == Owner::Node(self.node));
             }
+        }
+    }
+
+    pub fn remove_batch(&mut self, name: BatchName) {
+        self.set_pending_count(name, 0);
+        let Some(batch) = self.batches.remove(&name) else { return };
+        self.catalog.remove_mut(&name);
+        self.index.write().remove_batch(batch.index_key);
+        self.memory.remove_bytes(batch.owner, batch.contents.count_bytes());
+        if batch.owner != Owner::Proposals {
+            self.retire_position(name.position);
         }
     }
 

@@ -1,23 +1,25 @@
 //! The checks of payments against the chain's rules, before this node acknowledges a submission
 //! or confirms a peer's batch.
 
-use slotfin_ledger::FinalizedState;
 use slotfin_types::{MAX_EXPIRY_SLOTS, Payment, Slot};
 
 use crate::Refusal;
-use crate::admission::MAX_LAG_SLOTS;
+use crate::task::Submission;
+
+/// The largest clock lag that the protocol promises with a connected quorum.
+pub(crate) const MAX_LAG_SLOTS: u64 = 3;
 
 /// Checks a new payment from a client.
 pub(crate) fn check_submission(
     clock_slot: Slot,
-    state: &FinalizedState,
-    payment: &Payment,
+    tip_slot: Slot,
+    submission: &Submission,
 ) -> Result<(), Refusal> {
+    let (payment, balance) = (&submission.prepared.payment, submission.balance);
     let (amount, expiry_slot) = (payment.amount, Slot(payment.expiry_slot.into()));
     let max_expiry_slot = clock_slot + MAX_EXPIRY_SLOTS;
     // A slot is over for payments once its block is finalized.
-    let current_slot = clock_slot.max(state.get_header().slot + 1);
-    let balance = state.get_balance(&payment.sender);
+    let current_slot = clock_slot.max(tip_slot + 1);
     if amount == 0 {
         Err(Refusal::ZeroAmount)
     } else if expiry_slot < current_slot {

@@ -3,17 +3,22 @@
 //! A batch's id is the hash of its payments and its header, and the header holds the id of the
 //! origin's previous batch. One id and a count therefore name the contents of consecutive batches.
 
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::{Buf as _, Bytes};
 use slotfin_types::{Hash, NodeIndex, Outcome, Packet, Payment, Slot, Topic, hash_parts};
-use ssz::Decode;
+use ssz::{Decode, Encode};
 use ssz_derive::{Decode, Encode};
 
 use crate::BatchKeys;
+use crate::store::SealedBatch;
 
 /// The largest number of payments in a batch.
 pub const MAX_BATCH_PAYMENTS: usize = 1_024;
 /// The origin of all observers' batches, because each node numbers observers for itself.
 pub const OBSERVER_ORIGIN: NodeIndex = NodeIndex(u32::MAX);
-const MAX_MESSAGE_BYTES: usize = 256 + MAX_BATCH_PAYMENTS * Payment::ENCODED_BYTES;
+const MAX_MESSAGE_BYTES: usize = 2 * MAX_BATCH_PAYMENTS * Payment::ENCODED_BYTES;
 
 /// The first half of a SHA-256 hash. An origin that finds a collision between two of its own
 /// batches only causes one download of a block's body, which `payments_root` authenticates.
@@ -44,15 +49,15 @@ pub struct BatchHeader {
     pub position: Position,
     /// The id of the batch at the previous position.
     pub previous_id: BatchId,
-    /// Selects the nodes that send a receipt, in a network that samples them.
-    pub sample_seed: u32,
+    /// 0 in new batches. Stored batches may have any value, which their ids cover.
+    pub reserved: u32,
 }
 
 impl BatchHeader {
     /// The id of the batch whose payments have the Merkle leaves `paid_leaves`.
     pub fn compute_id(&self, paid_leaves: impl Iterator<Item = Hash>) -> BatchId {
         let leaves: Vec<_> = paid_leaves.map(|leaf| leaf.0).collect();
-        let header = ssz::Encode::as_ssz_bytes(self);
+        let header = self.as_ssz_bytes();
         let digest = hash_parts(&[b"slotfin/batch-id/v1", &header, leaves.as_flattened()]);
         BatchId(digest.0.as_chunks().0[0])
     }
@@ -65,8 +70,34 @@ pub struct BatchSeal {
     pub header: BatchHeader,
     /// Lets a receiver drop a duplicate without hashing it.
     pub id: BatchId,
-    /// Verified only if another node than the origin serves the batch.
+    /// Not verified if the origin itself delivers the batch.
     pub signature: [u8; 64],
+}
+
+impl BatchSeal {
+    /// The position with the id.
+    pub fn get_name(&self) -> BatchName {
+        BatchName { position: self.header.position, id: self.id }
+    }
+}
+
+/// Identifies a batch, and orders batches by position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct BatchName {
+    /// The origin and the sequence number.
+    pub position: Position,
+    /// Distinguishes the batches of a faulty origin at one position.
+    pub id: BatchId,
+}
+
+impl BatchName {
+    /// All names with a position from `first` to `last`.
+    pub(crate) fn span_positions(first: Position, last: Position) -> RangeInclusive<Self> {
+        Self { position: first, id: BatchId([0; 16]) }..=Self {
+            position: last,
+            id: BatchId([0xff; 16]),
+        }
+    }
 }
 
 impl BatchId {
@@ -91,16 +122,19 @@ impl BatchStream {
         Self { chain_id, next_position, previous_id: BatchId::default() }
     }
 
+    pub(crate) fn next_position(&self) -> Position {
+        self.next_position
+    }
+
     pub(crate) fn seal_leaves(
         &mut self,
         keys: &dyn BatchKeys,
-        sample_seed: u32,
         paid_leaves: impl Iterator<Item = Hash>,
     ) -> BatchSeal {
         let header = BatchHeader {
             position: self.next_position,
             previous_id: self.previous_id,
-            sample_seed,
+            reserved: 0,
         };
         let id = header.compute_id(paid_leaves);
         (self.next_position, self.previous_id) = (header.position.add_offset(1), id);
@@ -111,12 +145,12 @@ impl BatchStream {
     /// The stream's next batch.
     pub fn seal_batch(&mut self, keys: &dyn BatchKeys, payments: Vec<Payment>) -> BatchMessage {
         let leaves = payments.iter().map(|payment| payment.compute_leaf(Outcome::Paid));
-        BatchMessage { seal: self.seal_leaves(keys, 0, leaves), payments }
+        BatchMessage { seal: self.seal_leaves(keys, leaves), payments }
     }
 }
 
-/// The only message of `Topic::Payments`.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+/// One batch, as a message of `Topic::Payments`.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BatchMessage {
     /// The header, the id and the signature.
     pub seal: BatchSeal,
@@ -127,8 +161,83 @@ pub struct BatchMessage {
 impl BatchMessage {
     /// Encodes the message.
     pub fn to_packet(&self, slot: Slot) -> Packet {
-        Packet::new(Topic::Payments, slot, self)
+        encode_batches(slot, false, [(&self.seal, self.payments.iter())])
     }
+}
+
+/// A batch within a received packet.
+#[derive(Clone, Debug)]
+pub struct EncodedBatch {
+    /// The header, the id and the signature.
+    pub seal: BatchSeal,
+    payment_bytes: Bytes,
+}
+
+impl EncodedBatch {
+    /// From 1 to [`MAX_BATCH_PAYMENTS`].
+    pub fn payment_count(&self) -> usize {
+        self.payment_bytes.len() / Payment::ENCODED_BYTES
+    }
+
+    /// The payments, which may not match the id.
+    pub fn decode_payments(&self) -> Option<Vec<Payment>> {
+        Vec::from_ssz_bytes(&self.payment_bytes).ok()
+    }
+}
+
+/// The message of `Topic::Payments`: `needs_relay` (u8), and for each batch its seal, its payment
+/// count (u16 LE) and its payments. Unlike SSZ, this lets a receiver skip a batch without reading it.
+#[derive(Clone, Debug, Default)]
+pub struct BatchPacket {
+    /// Whether the sender asks the receiver to broadcast the batches.
+    pub needs_relay: bool,
+    /// The batches, which may have different origins.
+    pub batches: Vec<EncodedBatch>,
+}
+
+impl BatchPacket {
+    /// Splits the body of `packet`. `None` if it is malformed or too long.
+    pub fn decode(packet: &Packet) -> Option<Self> {
+        let mut bytes = Some(packet.body.clone()).filter(|body| body.len() <= MAX_MESSAGE_BYTES)?;
+        let (needs_relay, mut batches) = (bytes.try_get_u8().ok()? != 0, Vec::new());
+        let split_bytes =
+            |bytes: &mut Bytes, count| (count <= bytes.len()).then(|| bytes.split_to(count));
+        while !bytes.is_empty() {
+            let seal_bytes = split_bytes(&mut bytes, <BatchSeal as Decode>::ssz_fixed_len())?;
+            let seal = BatchSeal::from_ssz_bytes(&seal_bytes).ok()?;
+            let count = (bytes.try_get_u16_le().ok().map(usize::from))
+                .filter(|count| (1..=MAX_BATCH_PAYMENTS).contains(count))?;
+            let payment_bytes = split_bytes(&mut bytes, count * Payment::ENCODED_BYTES)?;
+            batches.push(EncodedBatch { seal, payment_bytes });
+        }
+        Some(Self { needs_relay, batches })
+    }
+}
+
+/// Encodes a [`BatchPacket`].
+pub fn encode_batches<'a>(
+    slot: Slot,
+    needs_relay: bool,
+    batches: impl IntoIterator<Item = (&'a BatchSeal, impl ExactSizeIterator<Item = &'a Payment>)>,
+) -> Packet {
+    let mut body = vec![u8::from(needs_relay)];
+    for (seal, payments) in batches {
+        seal.ssz_append(&mut body);
+        (payments.len() as u16).ssz_append(&mut body);
+        body.reserve(payments.len() * Payment::ENCODED_BYTES);
+        payments.for_each(|payment| payment.ssz_append(&mut body));
+    }
+    Packet { body: body.into(), ..Packet::new(Topic::Payments, slot, &0_u8) }
+}
+
+pub(crate) fn encode_sealed_batches(
+    slot: Slot,
+    needs_relay: bool,
+    batches: &[Arc<SealedBatch>],
+) -> Packet {
+    let batches =
+        batches.iter().map(|batch| (&batch.seal, batch.payments.iter().map(|copy| &copy.payment)));
+    encode_batches(slot, needs_relay, batches)
 }
 
 /// A batch and its `extra_count` predecessors.
@@ -171,6 +280,31 @@ impl BatchRange {
     pub fn iter_positions(self) -> impl Iterator<Item = Position> {
         let sequences = self.get_first().sequence..=self.last.sequence;
         sequences.map(move |sequence| Position { sequence, ..self.last })
+    }
+
+    pub(crate) fn to_names(self) -> RangeInclusive<BatchName> {
+        BatchName::span_positions(self.get_first(), self.last)
+    }
+
+    /// Follows the ids backwards through `stored`, the batches within [`Self::to_names`] in ascending
+    /// order. Returns those of this range, last first, and the part that ends with a missing one.
+    pub(crate) fn resolve<T>(
+        self,
+        stored: impl DoubleEndedIterator<Item = T>,
+        get_seal: impl Fn(&T) -> &BatchSeal,
+    ) -> (Vec<T>, Option<Self>) {
+        let (mut stored, mut held, mut remainder) = (stored.rev(), Vec::new(), Some(self));
+        while let Some(Self { last, last_id, extra_count }) = remainder
+            && let name = (BatchName { position: last, id: last_id })
+            && let Some(batch) = stored.find(|batch| get_seal(batch).get_name() <= name)
+            && get_seal(&batch).get_name() == name
+        {
+            let (last, last_id) = (last.add_offset(-1), get_seal(&batch).header.previous_id);
+            remainder =
+                extra_count.checked_sub(1).map(|extra_count| Self { last, last_id, extra_count });
+            held.push(batch);
+        }
+        (held, remainder)
     }
 
     /// Whether all positions of `next` are after those of this range.
@@ -224,12 +358,14 @@ pub struct Report {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[ssz(enum_behaviour = "union")]
 pub enum ControlMessage {
-    /// The sender has verified and stored these batches of the receiver.
-    Receipt(Vec<BatchId>),
+    /// The sender has verified these batches, and has them on its disk.
+    Confirmation(Vec<BatchName>),
     /// What the sender holds.
     Report(Report),
     /// Answered by the batches that the receiver holds at these positions.
     Request(Vec<Position>),
+    /// Answered by a confirmation, once that is true.
+    Query(BatchName),
 }
 
 impl ControlMessage {
@@ -237,9 +373,15 @@ impl ControlMessage {
     pub fn to_packet(&self, slot: Slot) -> Packet {
         Packet::new(Topic::PaymentControl, slot, self)
     }
-}
 
-/// Decodes a [`BatchMessage`] or a [`ControlMessage`].
-pub fn decode_message<T: Decode>(packet: &Packet) -> Option<T> {
-    (packet.body.len() <= MAX_MESSAGE_BYTES).then(|| T::from_ssz_bytes(&packet.body).ok())?
+    /// `None` if the body of `packet` is malformed or too long.
+    pub fn decode(packet: &Packet) -> Option<Self> {
+        let body = Some(&packet.body).filter(|body| body.len() <= MAX_MESSAGE_BYTES / 2)?;
+        Self::from_ssz_bytes(body).ok().filter(|message| match message {
+            Self::Report(report) => {
+                report.ranges.is_sorted_by(|left, right| left.range.is_before(&right.range))
+            }
+            _ => true,
+        })
+    }
 }

@@ -6,9 +6,10 @@ use anyhow::Context as _;
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
 use slotfin_chain::ChainInput;
 use slotfin_core::{Effect, Interceptor, Work, WorkerQueue};
+use slotfin_mempool::PoolInput;
 use slotfin_network::{Delivery, Network};
 use slotfin_replica::ReplicaInput;
-use slotfin_types::{Bitfield, Outgoing, PeerSet};
+use slotfin_types::PeerSet;
 
 use crate::{Clock, exit_with_error};
 
@@ -26,8 +27,8 @@ pub struct Executor {
     /// The replica never blocks, and takes these inputs before any packet.
     replica_inputs: Channel<ReplicaInput>,
     chain_inputs: Channel<ChainInput>,
-    /// At most one for each scan of the peers.
-    pool_peers: Channel<Bitfield>,
+    /// The pool never blocks either.
+    pool_inputs: Channel<PoolInput>,
     worker_queues: [Channel<Work>; WorkerQueue::ALL.len()],
 }
 
@@ -47,7 +48,7 @@ impl Executor {
             set_peers,
             replica_inputs: unbounded(),
             chain_inputs: bounded(MAX_QUEUED_CHAIN_INPUTS),
-            pool_peers: unbounded(),
+            pool_inputs: unbounded(),
             worker_queues: WorkerQueue::ALL.map(|_| unbounded()),
         }
     }
@@ -64,8 +65,8 @@ impl Executor {
         self.chain_inputs.1.clone()
     }
 
-    pub(crate) fn get_pool_peers(&self) -> Receiver<Bitfield> {
-        self.pool_peers.1.clone()
+    pub(crate) fn get_pool_inputs(&self) -> Receiver<PoolInput> {
+        self.pool_inputs.1.clone()
     }
 
     pub(crate) fn get_work_items(&self, queue: WorkerQueue) -> Receiver<Work> {
@@ -77,11 +78,6 @@ impl Executor {
         self.get_interceptor().is_none_or(|interceptor| {
             interceptor.admit_packet(self.clock.read_ms(), delivery.sender, &delivery.packet)
         })
-    }
-
-    /// Executes [`Effect::Send`].
-    pub fn send_packet(&self, outgoing: Outgoing) {
-        self.execute_effect(Effect::Send(outgoing));
     }
 
     /// Executes `effect`, and ends the process if that fails.
@@ -103,7 +99,7 @@ impl Executor {
             Effect::Chain(input) => {
                 self.chain_inputs.0.try_send(input).context("cannot queue an input of the chain")?
             }
-            Effect::SetPoolPeers(peers) => self.pool_peers.0.send(peers)?,
+            Effect::Pool(input) => self.pool_inputs.0.send(input)?,
             Effect::Run(work) => {
                 let queue = work.get_queue();
                 let (sender, _) = &self.worker_queues[queue as usize];

@@ -209,15 +209,10 @@ fn start_drivers(
 
     tracing::info!("loading the chain");
 
-    let (chain, restored) = chain_driver::open_chain(context, directory.clone(), keys.clone())?;
-    let payment_handle = payment_driver::start_payment_driver(
-        context,
-        directory,
-        chain.get_pool(),
-        payments,
-        payment_control,
-        chain.get_batch_notifier(),
-    )?;
+    let (chain, pool, restored) =
+        chain_driver::open_chain(context, directory.clone(), keys.clone())?;
+    let (payment_handle, batch_log) =
+        payment_driver::start_payment_driver(context, directory, pool, payments, payment_control)?;
     let replica_setup = ReplicaSetup {
         spec: context.sets.get_latest(),
         config: context.config.protocol.clone(),
@@ -232,6 +227,7 @@ fn start_drivers(
         prover: Arc::new(StandInProver::new(keys.clone(), context.spec.genesis.prover_profile)),
         verify_proposal: Box::new(move |signed| keys.verify_proposal(signed)),
         chain: chain.get_job_executor(),
+        batch_log: batch_log.into(),
         evidence: evidence_file.into(),
         directory: directory.clone(),
     };

@@ -13,9 +13,9 @@ use crate::spawn_core_thread;
 /// the process. They stay moderate, because these threads share locks with the chain's thread.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum LowPriority {
-    /// Payments that peers have acknowledged, which the next block needs.
-    Reception = 2,
-    /// Disk reads for HTTP, and HTTP and new submissions over their CPU budget.
+    /// The verification of payments, over its CPU budget.
+    Payments = slotfin_core::WorkerQueue::BUSY_NICENESS as isize,
+    /// Disk reads for HTTP, and HTTP over its CPU budget.
     Intake = 6,
     /// Snapshots.
     Background = 10,

@@ -1,12 +1,14 @@
 //! The threads of the core's worker queues.
 
-use std::sync::Arc;
+use std::{ops::ControlFlow, sync::Arc};
 
 use slotfin_core::{WorkerQueue, Workers};
 
 use crate::{
-    DriverContext, spawn_core_thread,
-    threads::{ThreadCounts, raise_thread_niceness},
+    DriverContext,
+    cpu_budget::run_with_cpu_budget,
+    spawn_core_thread,
+    threads::{LowPriority, ThreadCounts, raise_thread_niceness},
 };
 
 pub(crate) fn start_workers(context: &DriverContext, workers: Workers) {
@@ -25,14 +27,22 @@ pub(crate) fn start_workers(context: &DriverContext, workers: Workers) {
 fn run_queue(context: &DriverContext, workers: &Workers, queue: WorkerQueue) -> anyhow::Result<()> {
     raise_thread_niceness(queue.get_niceness())?;
     let slot_clock = context.sets.get_latest().clock;
-    for work in context.executor.get_work_items(queue) {
+    let items = context.executor.get_work_items(queue);
+    let run_next_item = || -> anyhow::Result<()> {
+        let work = items.recv()?;
         if work.is_stale(slot_clock.get_slot(context.clock.read_ms())) {
-            continue;
+            return Ok(());
         }
         let prover_slowdown = context.faults.borrow().prover_slowdown;
         if let Some(effect) = workers.run_work(work, prover_slowdown)? {
             context.executor.execute_effect(effect);
         }
+        Ok(())
+    };
+    while !queue.has_cpu_budget() {
+        run_next_item()?;
     }
-    Ok(())
+    Err(run_with_cpu_budget(LowPriority::Payments, || {
+        run_next_item().map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    })?)
 }

@@ -112,6 +112,13 @@ pub enum ReplicaOutput {
     Chain(ChainCommand),
     /// Tells the payment pool which peers answer probes.
     SetPoolPeers(slotfin_types::Bitfield),
+    /// Tells the payment pool how to choose its relays.
+    SetPoolTopology {
+        /// The groups of nodes with short round trips.
+        regions: slotfin_types::Regions,
+        /// The nodes whose uplinks are too slow for relaying.
+        slow_nodes: slotfin_types::Bitfield,
+    },
     /// Signs a vote for the local prover alone, and changes no watermark (R5).
     PrepareVotes(Vote),
     /// Fsyncs the watermarks of a coming release, which then needs no fsync of its own.

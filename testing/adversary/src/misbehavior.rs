@@ -26,6 +26,8 @@ pub enum Misbehavior {
     ConflictingBatches,
     /// Proposes valid blocks without payments that it should include.
     Censor,
+    /// Drops, selectively delivers or forges the batches that it relays, and confirms any batch.
+    FaultyRelay,
     /// Serves certificates and handovers whose first vote has an invented source.
     PoisonProofs,
     /// Sends each vote as a piece of its own, and serves certificates and handovers with such
@@ -45,6 +47,7 @@ impl Misbehavior {
             Self::ConflictingBatches => {
                 Box::new(crate::conflicting_batches::ConflictingBatches::default())
             }
+            Self::FaultyRelay => Box::new(crate::faulty_relay::FaultyRelay::default()),
             Self::Censor => Box::new(crate::censor::Censor::default()),
             Self::PoisonProofs => Box::new(crate::altered_proofs::PoisonProofs),
             Self::InflateProofs => Box::new(crate::altered_proofs::InflateProofs),

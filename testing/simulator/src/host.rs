@@ -136,8 +136,8 @@ impl Host {
         (self.disk, self.saved_height) = (disk, None);
     }
 
-    pub fn set_background_traffic(&mut self, pair_rate: f64) {
-        self.process.iter_mut().for_each(|process| process.set_background_traffic(pair_rate));
+    pub fn set_background_traffic(&mut self, rates: crate::background_traffic::TrafficRates) {
+        self.process.iter_mut().for_each(|process| process.set_background_traffic(rates));
     }
 
     /// Submits `payment`, and returns whether the node is ready. The host needs a step afterwards.

@@ -166,6 +166,12 @@ impl FaultGenerator {
     }
 
     fn draw_kind(&mut self) -> FaultKind {
+        // Smaller networks have no relays.
+        if self.list_nodes().len() > slotfin_mempool::MAX_DIRECT_NODES
+            && self.rng.random_bool(0.125)
+        {
+            return FaultKind::Byzantine { behavior: Misbehavior::FaultyRelay };
+        }
         let rng = &mut self.rng;
         match rng.random_range(0..16) {
             0..2 => FaultKind::Kill {},

@@ -118,9 +118,8 @@ impl Simulation<'_> {
             self.observer.sample_nodes(&mut self.cluster)?;
             self.changes.run_step(&mut self.cluster)?;
             self.clients.send_random_queries(&self.cluster.hosts);
-            let pair_rate =
-                self.context.background_traffic.get_pair_rate(self.cluster.now - self.start_ms);
-            self.cluster.hosts.iter_mut().for_each(|host| host.set_background_traffic(pair_rate));
+            let rates = self.context.background_traffic.get_rates(self.cluster.now - self.start_ms);
+            self.cluster.hosts.iter_mut().for_each(|host| host.set_background_traffic(rates));
         }
         Ok(())
     }

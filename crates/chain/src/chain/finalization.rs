@@ -47,7 +47,7 @@ impl Chain {
         self.view.clone().publish_blocks(&chain, || result = self.finalize_state(&chain));
         result?;
         let header = self.importer.tree().get_base_header();
-        self.importer.pool().set_finalized_checkpoint(checkpoint.round.to_slot());
+        self.importer.pool_mut().set_finalized_checkpoint(checkpoint.round.to_slot());
         self.last_finalized_slot = Some(checkpoint.round.to_slot());
         self.context.emit_event(ChainEvent::Finalized { checkpoint, header, proof });
         if had_gap {

@@ -140,7 +140,7 @@ impl Chain {
             TaskOutput::None => {}
             TaskOutput::Staged { payment_count, start_time } => {
                 let (pool, duration_ms) =
-                    (self.importer.pool(), self.context.now.abs_diff(start_time));
+                    (self.importer.pool_mut(), self.context.now.abs_diff(start_time));
                 pool.record_block_processing(payment_count, duration_ms);
                 tracing::debug!(
                     payment_count,

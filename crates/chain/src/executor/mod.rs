@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use slotfin_ledger::{ExecutedBlock, Snapshot, StateReader};
-use slotfin_mempool::PaymentPool;
+use slotfin_mempool::PoolView;
 use slotfin_storage::{ChainStore, SnapshotStore, StorageError};
 use slotfin_types::Hash;
 
@@ -30,7 +30,7 @@ struct Resources {
     store: Mutex<ChainStore>,
     snapshots: SnapshotStore,
     server: Server,
-    pool: PaymentPool,
+    pool: PoolView,
     state: StateReader,
     epochs: Arc<EpochRegistry>,
 }
@@ -40,7 +40,7 @@ impl ChainExecutor {
         setup: &ChainSetup,
         store: ChainStore,
         snapshots: SnapshotStore,
-        pool: PaymentPool,
+        pool: PoolView,
         state: StateReader,
         epochs: Arc<EpochRegistry>,
     ) -> Self {

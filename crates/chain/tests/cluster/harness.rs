@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_chain::{ChainInput, ChainOutput, Job, JobClass, PaymentStatus};
-use slotfin_mempool::ClientId;
+use slotfin_mempool::{PoolInput, PoolOutput, PoolTime};
 use slotfin_types::{
     BlockHeader, ChainCommand, ChainEvent, ChainSpec, Checkpoint, Genesis, Hash, Height, NodeIndex,
     Outgoing, Packet, Payment, PaymentId, PaymentSignature, Reference, Slot, Timing, Topic, UnixMs,
@@ -20,6 +20,7 @@ pub const SNAPSHOT_INTERVAL_BLOCKS: u64 = 16;
 const FSYNC_MS: f64 = 2.0;
 
 enum Event {
+    BatchesArrived,
     Packet(NodeIndex, Packet),
     Job { boot_count: u64, job: Job },
 }
@@ -118,10 +119,9 @@ impl Cluster {
             reference: Reference(rng.random()),
             signature,
         };
-        let submissions: Vec<_> =
-            (0..count).map(create_payment).map(|payment| (ClientId(0), payment)).collect();
-        let pool = &self.nodes[index].process.as_ref().unwrap().pool;
-        let results = pool.submit_payments(self.now, &submissions);
+        let payments = (0..count).map(create_payment).collect();
+        let pool = &mut self.nodes[index].process.as_mut().unwrap().pool;
+        let results = pool.admit_payments(PoolTime::from_clock(self.now), payments);
         self.nodes[index].wakeup_time = self.now;
         results.into_iter().flatten().map(|admission| admission.id).collect()
     }
@@ -224,26 +224,35 @@ impl Cluster {
     }
 
     fn tick_node(&mut self, index: usize) {
-        let pool = &self.nodes[index].process.as_ref().unwrap().pool;
-        let packets = [pool.handle_tick(self.now), skip_write(pool, self.now)].concat();
-        packets.into_iter().for_each(|outgoing| self.send_packet(index, outgoing));
+        self.pass_pool_input(index, PoolInput::Tick);
         self.pass_input(index, ChainInput::Tick);
+    }
+
+    /// The pool's tasks take no time, and it has no intake log.
+    fn pass_pool_input(&mut self, index: usize, input: PoolInput) {
+        let Some(process) = &mut self.nodes[index].process else { return };
+        for output in process.pool.run_inline(PoolTime::from_clock(self.now), input) {
+            match output {
+                PoolOutput::Send(outgoing) => self.send_packet(index, outgoing),
+                PoolOutput::BatchesArrived => {
+                    self.schedule_event(self.now, index, Event::BatchesArrived)
+                }
+                _ => self.pass_pool_input(index, PoolInput::WriteDone(0)),
+            }
+        }
     }
 
     fn deliver_next_event(&mut self) {
         let (_, (index, event)) = self.events.pop_first().unwrap();
         let Some(process) = &self.nodes[index].process else { return };
         let input = match event {
-            Event::Packet(sender, packet) if packet.topic == Topic::Payments => {
-                process.pool.handle_batch_packets(self.now, [(sender, &packet)]);
-                let answers = skip_write(&process.pool, self.now);
-                answers.into_iter().for_each(|outgoing| self.send_packet(index, outgoing));
-                ChainInput::BatchesArrived
+            Event::Packet(sender, packet)
+                if matches!(packet.topic, Topic::Payments | Topic::PaymentControl) =>
+            {
+                self.pass_pool_input(index, PoolInput::Packet(sender, packet));
+                ChainInput::Tick
             }
-            Event::Packet(sender, packet) if packet.topic == Topic::PaymentControl => {
-                let answers = process.pool.handle_control_packet(self.now, sender, &packet);
-                return answers.into_iter().for_each(|outgoing| self.send_packet(index, outgoing));
-            }
+            Event::BatchesArrived => ChainInput::BatchesArrived,
             Event::Packet(sender, packet) => ChainInput::Packet(sender, packet),
             Event::Job { boot_count, .. } if boot_count != self.nodes[index].boot_count => return,
             Event::Job { job, .. } => ChainInput::JobDone(process.executor.run_job(job)),
@@ -260,7 +269,7 @@ impl Cluster {
         let outputs: Vec<_> =
             std::iter::from_fn(|| process.chain.poll_output()).take(max_count).collect();
         node.wakeup_time =
-            process.chain.get_next_wakeup(now).min(process.pool.get_next_wakeup(now)).max(now + 1);
+            process.chain.get_next_wakeup(now).min(process.pool.get_next_wakeup()).max(now + 1);
         if outputs.len() == max_count {
             node.wakeup_time = now + 1;
         }
@@ -269,6 +278,7 @@ impl Cluster {
                 ChainOutput::Event(event) => self.nodes[index].events.push(event),
                 ChainOutput::Send(outgoing) => self.send_packet(index, outgoing),
                 ChainOutput::Run(job) => self.schedule_job(index, job),
+                ChainOutput::Pool(event) => self.pass_pool_input(index, PoolInput::Block(event)),
                 ChainOutput::SetPeers(_) => {}
                 ChainOutput::Fatal(error) => {
                     self.nodes[index].process = None;
@@ -336,9 +346,4 @@ impl Cluster {
         self.event_count += 1;
         self.events.insert((time, self.event_count), (index, event));
     }
-}
-
-/// Completes the pool's due write without an intake log. Returns the receipts.
-fn skip_write(pool: &slotfin_mempool::PaymentPool, now: u64) -> Vec<Outgoing> {
-    pool.poll_write(now).map_or_else(Vec::new, |_| pool.finish_write(now, 0))
 }

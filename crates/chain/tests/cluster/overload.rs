@@ -13,7 +13,7 @@ const MAX_BLOCK_PAYMENTS: u32 = 32_768;
 const JOB_SLOWDOWN: f64 = 200.0;
 
 fn get_block_limit(cluster: &Cluster, index: usize) -> usize {
-    cluster.nodes[index].process.as_ref().unwrap().pool.get_stats().block_limit
+    cluster.nodes[index].process.as_ref().unwrap().pool.get_view().get_stats().block_limit
 }
 
 #[test]

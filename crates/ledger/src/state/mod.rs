@@ -124,6 +124,18 @@ impl FinalizedState {
         prepared.sender.or_else(|| self.find_account(&prepared.payment.sender)).is_some()
     }
 
+    /// The balance of the sender of `prepared`, or 0 without an account.
+    pub fn get_sender_balance(&self, prepared: &PreparedPayment) -> u64 {
+        let account = prepared.sender.or_else(|| self.find_account(&prepared.payment.sender));
+        account.map_or(0, |account| self.version.accounts.get_balance(account))
+    }
+
+    /// The sum of all balances, which no block changes. Takes time in proportion to the accounts.
+    pub fn sum_balances(&self) -> u64 {
+        let accounts = &self.version.accounts;
+        (0..accounts.get_count() as AccountIndex).map(|account| accounts.get_balance(account)).sum()
+    }
+
     /// Whether a finalized block holds the unexpired `id`.
     pub fn is_included(&self, id: &PaymentId) -> bool {
         self.indexes.ids.contains(KeyHash::new(&self.indexes.hasher, &id.0), id)

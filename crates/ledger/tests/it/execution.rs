@@ -198,7 +198,7 @@ fn blocks_skip_their_ancestors_payments_and_are_empty_after_three_unfinalized() 
     for slot in 1..=4 {
         let payment = create_payment(0, 1, 5, slot);
         assert!(node.submit_payments((slot - 1) * SLOT_MS, [payment])[0].is_ok());
-        node.pool.handle_tick(slot * SLOT_MS);
+        node.handle_tick(slot * SLOT_MS);
         let (built, _) = node.build_block(slot, parent_root);
         assert_eq!(built.block.payments, if slot <= 3 { vec![payment] } else { vec![] });
         parent_root = built.root;

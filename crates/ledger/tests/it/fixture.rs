@@ -1,16 +1,17 @@
 //! A chain with funded wallets. A signature is valid unless its first byte is `BAD_SIGNATURE`.
 #![allow(dead_code, reason = "the tests of two crates and a benchmark each use a part")]
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use slotfin_ledger::{BlockError, ExecutedBlock, FinalizedState, Ledger};
 use slotfin_mempool::{
-    Admission, BatchKeys, ClientId, LogWrite, PaymentPool, PoolSetup, Refusal, Resolution,
+    Admission, BatchKeys, LogWrite, Pool, PoolInput, PoolOutput, PoolPort, PoolSetup, PoolTime,
+    PoolView, Refusal, Resolution,
 };
 use slotfin_types::{
     AccountKey, ChainSpec, Genesis, Hash, NodeIdentity, NodeIndex, Outgoing, Packet, Payment,
-    Reference, Slot, Topic, UnixMs, hash_parts,
+    Reference, Slot, UnixMs, hash_parts,
 };
 
 pub const SLOT_MS: u64 = slotfin_types::Timing::DEFAULT.slot_ms();
@@ -110,20 +111,33 @@ impl TestChain {
             keys,
             seed,
         };
-        TestNode {
+        let machine = Pool::new(setup);
+        let node = TestNode {
             index: node,
             ledger,
-            pool: PaymentPool::new(setup),
+            pool: machine.get_view(),
+            port: machine.create_port(),
+            machine: machine.into(),
+            now: Cell::default(),
+            outbox: RefCell::default(),
             log: RefCell::default(),
             is_disk_stalled: false,
-        }
+        };
+        node.pass_input(0, PoolInput::Tick);
+        node
     }
 }
 
+/// A ledger and a pool whose tasks and writes take no time.
 pub struct TestNode {
     pub index: NodeIndex,
     pub ledger: Ledger,
-    pub pool: PaymentPool,
+    pub machine: RefCell<Pool>,
+    pub pool: PoolView,
+    pub port: PoolPort,
+    /// The latest time of an input.
+    now: Cell<UnixMs>,
+    outbox: RefCell<Vec<Outgoing>>,
     pub log: RefCell<Vec<LogWrite>>,
     pub is_disk_stalled: bool,
 }
@@ -133,13 +147,56 @@ impl TestNode {
         self.ledger.get_finalized_header().compute_root()
     }
 
+    fn get_time(&self, now: UnixMs) -> PoolTime {
+        self.now.set(now.max(self.now.get()));
+        PoolTime { clock_ms: now, uptime_ms: self.now.get() }
+    }
+
+    /// The resulting packets wait for [`Self::take_packets`].
+    pub fn pass_input(&self, now: UnixMs, input: PoolInput) {
+        let outputs = self.machine.borrow_mut().run_inline(self.get_time(now), input);
+        for output in outputs {
+            match output {
+                PoolOutput::Send(outgoing) => self.outbox.borrow_mut().push(outgoing),
+                PoolOutput::Write(write) if !self.is_disk_stalled => {
+                    self.log.borrow_mut().push(write);
+                    self.pass_input(now, PoolInput::WriteDone(0));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn take_packets(&self) -> Vec<Outgoing> {
+        self.outbox.take()
+    }
+
+    /// Passes the events of `port` to the pool.
+    pub fn pass_events(&mut self) {
+        while let Some(event) = self.port.poll_event() {
+            self.pass_input(self.now.get(), PoolInput::Block(event));
+        }
+    }
+
     pub fn submit_payments(
         &self,
         now: UnixMs,
         payments: impl IntoIterator<Item = Payment>,
     ) -> Vec<Result<Admission, Refusal>> {
-        let submissions: Vec<_> = payments.into_iter().map(|item| (ClientId(0), item)).collect();
-        self.pool.submit_payments(now, &submissions)
+        let results =
+            self.machine.borrow_mut().admit_payments(self.get_time(now), Vec::from_iter(payments));
+        self.pass_input(now, PoolInput::Tick);
+        results
+    }
+
+    pub fn handle_tick(&self, now: UnixMs) -> Vec<Outgoing> {
+        self.pass_input(now, PoolInput::Tick);
+        self.take_packets()
+    }
+
+    pub fn handle_packet(&self, now: UnixMs, sender: NodeIndex, packet: &Packet) -> Vec<Outgoing> {
+        self.pass_input(now, PoolInput::Packet(sender, packet.clone()));
+        self.take_packets()
     }
 
     pub fn build_on_tip(&mut self, slot: u64) -> (ExecutedBlock, Vec<u8>) {
@@ -147,26 +204,10 @@ impl TestNode {
     }
 
     pub fn build_block(&mut self, slot: u64, parent_root: Hash) -> (ExecutedBlock, Vec<u8>) {
-        self.pool.build_block(slot * SLOT_MS, &mut self.ledger, Slot(slot), parent_root).unwrap()
-    }
-
-    pub fn handle_packet(&self, now: UnixMs, sender: NodeIndex, packet: &Packet) -> Vec<Outgoing> {
-        match packet.topic {
-            Topic::Payments => {
-                self.pool.handle_batch_packets(now, [(sender, packet)]);
-                self.run_write(now)
-            }
-            _ => self.pool.handle_control_packet(now, sender, packet),
-        }
-    }
-
-    /// Completes a due write at once, unless the disk is stalled. Returns the receipts.
-    pub fn run_write(&self, now: UnixMs) -> Vec<Outgoing> {
-        let Some(write) = self.pool.poll_write(now).filter(|_| !self.is_disk_stalled) else {
-            return Vec::new();
-        };
-        self.log.borrow_mut().push(write);
-        self.pool.finish_write(now, 0)
+        let result =
+            self.port.build_block(slot * SLOT_MS, &mut self.ledger, Slot(slot), parent_root);
+        self.pass_events();
+        result.unwrap()
     }
 
     pub fn import_manifest(
@@ -174,15 +215,21 @@ impl TestNode {
         (built, manifest): &(ExecutedBlock, Vec<u8>),
     ) -> Result<ExecutedBlock, BlockError> {
         let header = &built.block.header;
-        let Resolution::Ready(candidates) = self.pool.resolve_manifest(0, header, manifest) else {
+        let Resolution::Ready(candidates) = self.port.resolve_manifest(0, header, manifest) else {
             panic!("node {} cannot resolve the manifest of slot {}", self.index, header.slot);
         };
+        self.pass_events();
         self.ledger.import_candidates(header, &candidates.to_groups())
     }
 
     pub fn finalize_block(&mut self, block: &ExecutedBlock) {
         self.ledger.finalize_block(&block.root).unwrap();
-        self.pool.remove_finalized(block);
-        self.pool.set_finalized_checkpoint(block.block.header.slot);
+        self.remove_finalized(block);
+    }
+
+    pub fn remove_finalized(&mut self, block: &ExecutedBlock) {
+        self.port.remove_finalized(block);
+        self.port.set_finalized_checkpoint(block.block.header.slot);
+        self.pass_events();
     }
 }

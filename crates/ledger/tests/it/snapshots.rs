@@ -91,10 +91,11 @@ fn applying_a_difference_removes_decided_payments_from_the_pool() {
     let [mut leader, mut follower] = [0, 1].map(|index| chain.start_node(index, 0));
     let undecided = create_payment(3, 4, 1, 0);
     let expired = Payment { expiry_slot: 5, ..undecided };
-    let results =
-        follower.submit_payments(0, [finalize_payments(&mut leader, 5, 1)[0], expired, undecided]);
+    follower.submit_payments(0, [finalize_payments(&mut leader, 5, 1)[0], expired, undecided]);
+    follower.handle_tick(100);
     crate::differences::sync_ledger(&leader.ledger, &mut follower.ledger);
-    follower.pool.rescan_state();
-    let pending = results.iter().map(|result| follower.pool.is_pending(&result.unwrap().id));
-    assert_eq!(Vec::from_iter(pending), [false, false, true]);
+    follower.port.rescan_state();
+    follower.pass_events();
+    assert_eq!(follower.pool.get_stats().pending_payments, 1);
+    assert_eq!(follower.build_on_tip(6).0.block.payments, [undecided]);
 }

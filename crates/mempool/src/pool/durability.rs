@@ -1,118 +1,187 @@
 //! Batches on their way to the intake log and back.
 //!
-//! A node counts as a holder, sends a receipt and reports a batch only once the batch is durable,
-//! so no crash or power loss reduces the holders of an acknowledged payment.
+//! A node counts as a holder, confirms a batch and reports it only once the batch is durable, so no
+//! crash or power loss reduces the holders of an acknowledged payment.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use slotfin_ledger::prepare_payments;
-use slotfin_types::{NodeIndex, Outgoing, Payment, UnixMs};
+use slotfin_types::{NodeIndex, Payment, Slot};
 use ssz::{Decode as _, Encode as _};
 
-use super::PaymentPool;
-use super::reception::list_pending;
+use super::Pool;
 use crate::memory::Owner;
-use crate::wire::{BatchId, BatchSeal, ControlMessage, MAX_BATCH_PAYMENTS};
+use crate::routes::is_direct_network;
+use crate::store::{BatchStatus, SealedBatch};
+use crate::wire::{BatchName, BatchSeal, ControlMessage, MAX_BATCH_PAYMENTS};
+use crate::{PoolOutput, PoolTime};
 
-const MAX_RECEIPT_IDS: usize = 4_096;
+const MAX_CONFIRMED_NAMES: usize = 4_096;
+/// Limits the log to 500 fsyncs a second, which leaves the disk to watermarks and blocks.
+const MIN_COMMIT_PERIOD_MS: u64 = 2;
 
 /// One record for the intake log.
+#[derive(Debug)]
 pub struct LogWrite {
-    /// The payments of several batches.
-    pub payments: Vec<Payment>,
-    /// An SSZ list with each batch's seal and payment count (u32).
-    pub seals: Vec<u8>,
+    batches: Vec<Arc<SealedBatch>>,
+    /// Once for each finalized block: its slot, and the earlier segments that hold a pending batch.
+    /// The others are deleted once the record is durable.
+    pub needed_segments: Option<(Slot, BTreeSet<u64>)>,
 }
 
-impl PaymentPool {
-    /// Starts the next write, if one is due. Only one runs at a time.
-    pub fn poll_write(&self, now: UnixMs) -> Option<LogWrite> {
-        let batches = {
-            let pool = &mut *self.lock_pool();
-            let handles = pool.commit.start_write(now)?.iter();
-            Vec::from_iter(
-                handles.filter_map(|handle| pool.store.get_batch(*handle)?.share_contents()),
-            )
-        };
-        let mut payments =
-            Vec::with_capacity(batches.iter().map(|batch| batch.payments.len()).sum());
-        for batch in &batches {
+impl LogWrite {
+    /// The number of payments in the record.
+    pub fn count_payments(&self) -> usize {
+        self.batches.iter().map(|batch| batch.payments.len()).sum()
+    }
+
+    /// The payments of several batches.
+    pub fn to_payments(&self) -> Vec<Payment> {
+        let mut payments = Vec::with_capacity(self.count_payments());
+        for batch in &self.batches {
             payments.extend(batch.payments.iter().map(|prepared| prepared.payment));
         }
-        let seals = batches.iter().map(|batch| (batch.seal, batch.payments.len() as u32));
-        Some(LogWrite { payments, seals: Vec::from_iter(seals).as_ssz_bytes() })
+        payments
     }
 
-    /// The time until [`Self::poll_write`] is due. Ticks and peers' batches can make it due.
-    pub fn get_write_timeout_ms(&self, now: UnixMs) -> Option<u64> {
-        self.lock_pool().commit.get_timeout_ms(now)
+    /// An SSZ list with each batch's seal and payment count (u32).
+    pub fn encode_seals(&self) -> Vec<u8> {
+        let seals = self.batches.iter().map(|batch| (batch.seal, batch.payments.len() as u32));
+        Vec::from_iter(seals).as_ssz_bytes()
+    }
+}
+
+/// Joins the batches that arrive during one write into the next.
+#[derive(Default)]
+pub(super) struct GroupCommit {
+    queued: Vec<BatchName>,
+    /// The batches of the running write.
+    writing: Option<Vec<BatchName>>,
+    next_start_ms: u64,
+    pruned_slot: Slot,
+}
+
+impl GroupCommit {
+    pub fn push_batch(&mut self, name: BatchName) {
+        self.queued.push(name);
     }
 
-    /// Reports that the running write is durable in the log's segment `segment_number`. Returns one
-    /// receipt for each origin.
-    pub fn finish_write(&self, now: UnixMs, segment_number: u64) -> Vec<Outgoing> {
-        let mut receipts = BTreeMap::<NodeIndex, Vec<BatchId>>::new();
-        let (mut pool, node) = (self.lock_pool(), self.0.node);
-        for handle in pool.commit.finish_write() {
-            let Some(batch) = pool.store.get_batch(handle) else { continue };
-            if let (Owner::Node(origin), Some(seal)) = (batch.owner, &batch.seal)
-                && origin != node
-                && pool.replication.sends_receipt(seal.header.sample_seed, node)
-            {
-                receipts.entry(origin).or_default().push(seal.id);
-            }
-            let is_retired = pool.is_retired();
-            let status = pool.store.get_status_mut(handle.key);
-            status.segment_number = Some(segment_number);
-            status.needs_handover |= !is_retired;
-            pool.add_holder(now, handle.key, node);
+    /// Forgets the queued batches that were decided meanwhile, so a stalled disk causes no growth.
+    pub fn retain_batches(&mut self, is_stored: impl Fn(&BatchName) -> bool) {
+        self.queued.retain(is_stored);
+    }
+
+    pub fn get_wakeup(&self) -> Option<u64> {
+        (!self.queued.is_empty() && self.writing.is_none()).then_some(self.next_start_ms)
+    }
+}
+
+impl Pool {
+    pub(super) fn run_write_stage(&mut self) {
+        let (commit, slot) = (&mut self.commit, self.finality.swept_slot());
+        if commit.get_wakeup().is_none_or(|start_ms| self.time.uptime_ms < start_ms) {
+            return;
         }
-        drop(pool);
-        let slot = self.0.clock.get_slot(now);
-        Vec::from_iter(receipts.iter().flat_map(|(origin, ids)| {
-            let messages =
-                ids.chunks(MAX_RECEIPT_IDS).map(|ids| ControlMessage::Receipt(ids.to_vec()));
-            messages.map(|message| Outgoing::to_node(*origin, message.to_packet(slot)))
-        }))
+        commit.next_start_ms = self.time.uptime_ms + MIN_COMMIT_PERIOD_MS;
+        let names = commit.writing.insert(std::mem::take(&mut commit.queued));
+        let batches =
+            names.iter().filter_map(|name| Some(self.store.get_batch(*name)?.contents.clone()));
+        let batches = batches.collect();
+        let needed_segments =
+            (std::mem::replace(&mut commit.pruned_slot, slot) != slot).then(|| {
+                (
+                    slot,
+                    self.store
+                        .iter_retained()
+                        .filter_map(|batch| batch.status.segment_number)
+                        .collect(),
+                )
+            });
+        self.outputs.push_back(PoolOutput::Write(LogWrite { batches, needed_segments }));
     }
 
-    /// The segments of the intake log that hold a pending batch.
-    pub fn list_needed_segments(&self) -> BTreeSet<u64> {
-        self.lock_pool()
-            .store
-            .iter_retained()
-            .filter_map(|batch| batch.status.segment_number)
-            .collect()
+    /// Confirms the written batches: in a small network to their origins, and to whoever has asked.
+    pub(super) fn finish_write(&mut self, segment_number: u64) {
+        let mut confirmations = BTreeMap::<NodeIndex, Vec<BatchName>>::new();
+        let (is_retired, is_direct) = (self.is_retired(), is_direct_network(&self.spec));
+        for name in self.commit.writing.take().unwrap_or_default() {
+            let origin = match self.store.get_batch(name).map(|batch| batch.owner) {
+                None | Some(Owner::Proposals) => continue,
+                Some(Owner::Node(origin)) if is_direct && origin != self.node => Some(origin),
+                Some(_) => None,
+            };
+            let queries = self
+                .queries
+                .extract_if((name, NodeIndex(0))..=(name, NodeIndex(u32::MAX)), |_, _| true);
+            for peer in queries.map(|((_, peer), _)| peer).chain(origin) {
+                confirmations.entry(peer).or_default().push(name);
+            }
+            if let Some(status) = self.store.get_status_mut(name) {
+                status.segment_number = Some(segment_number);
+                status.needs_handover |= !is_retired;
+            }
+            self.add_holder(name, self.node);
+        }
+        for (peer, names) in confirmations.into_iter().filter(|_| !is_retired) {
+            for chunk in names.chunks(MAX_CONFIRMED_NAMES) {
+                self.send_message(vec![peer], &ControlMessage::Confirmation(chunk.to_vec()));
+            }
+        }
     }
 
-    /// Returns the fields of a [`LogWrite`] to the pool, without verifying them again and
-    /// without the memory quota, because this node may have confirmed them. A record of
-    /// the first release has no `seals`; its payments are broadcast once the node has caught up.
+    /// Returns a [`LogWrite`] to the pool, without verifying it again and without the memory quota,
+    /// because this node may have confirmed its batches. A record of the first release has no
+    /// `seals`; its payments enter new batches.
     pub fn restore_record(
-        &self,
-        now: UnixMs,
+        &mut self,
+        time: PoolTime,
         segment_number: u64,
         mut payments: &[Payment],
         seals: &[u8],
     ) {
+        self.set_time(time);
+        let shared = self.shared.clone();
         for (seal, count) in Vec::<(BatchSeal, u32)>::from_ssz_bytes(seals).unwrap_or_default() {
             let Some(batch) = payments.split_off(..MAX_BATCH_PAYMENTS.min(count as usize)) else {
                 break;
             };
-            let batch = prepare_payments(&self.0.chain_id, &self.0.state, batch);
-            self.with_pool_and_state(|pool, state| {
-                let (position, is_pending) = (seal.header.position, list_pending(state, &batch));
-                if let Some(owner) = pool.find_owner(position.origin)
-                    && is_pending.contains(&true)
-                    && pool.is_position_vacant(position)
-                {
-                    let key = pool.insert_sealed(now, state, owner, seal, batch, is_pending).key;
-                    let status = pool.store.get_status_mut(key);
-                    (status.segment_number, status.needs_handover) = (Some(segment_number), true);
-                    pool.add_holder(now, key, pool.node);
-                }
-            });
+            let (name, payments) =
+                (seal.get_name(), prepare_payments(&shared.chain_id, &shared.state, batch));
+            let state = shared.state.lock_state();
+            let pending_count = payments.iter().filter(|copy| !state.is_terminal(&copy.id)).count();
+            if pending_count == 0 || !self.is_position_vacant(name.position) {
+                continue;
+            }
+            let status = BatchStatus {
+                has_unknown_sender: !payments.iter().all(|copy| state.has_sender(copy)),
+                segment_number: Some(segment_number),
+                needs_handover: true,
+                ..self.create_status()
+            };
+            // The origin may be a joining node, of which the chain has not told the pool yet.
+            let owner =
+                self.find_owner(name.position.origin).unwrap_or(Owner::Node(name.position.origin));
+            self.store.insert_batch(
+                Arc::new(SealedBatch { seal, payments }),
+                owner,
+                pending_count,
+                status,
+            );
+            if owner == Owner::Node(self.node) {
+                self.mark_unconfirmed(name);
+            }
+            self.add_holder(name, self.node);
+            self.update_eligibility(name);
         }
-        self.restore_unsealed(payments);
+        for copy in prepare_payments(&shared.chain_id, &shared.state, payments) {
+            if !shared.state.lock_state().is_terminal(&copy.id)
+                && !self.get_view().contains_payment(&copy.id)
+            {
+                self.append_payment(copy);
+            }
+        }
+        // The record's segment may be deleted after the next write, which must therefore hold them.
+        self.seal_batch();
     }
 }

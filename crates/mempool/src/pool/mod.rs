@@ -1,331 +1,349 @@
-//! [`PaymentPool`] connects the parts of this crate under one lock.
+//! [`Pool`] owns the parts of this crate, and sequences their stages:
 //!
-//! It is shared by the HTTP, verification and chain threads, so it has no output queue: each call
-//! returns the packets to send. Hashing and signature verification of payments happen outside the
-//! lock. Called from one thread, it is deterministic.
+//! ```text
+//! request -> prepare* -> check -> fair queue -> verify* -> admit -> seal -> send -> answer
+//!                                                                     |             ^
+//! packet  -> fair queue -> screen -> verify* -> store -> write* ------+-> confirm --+
+//! ```
+//!
+//! Stages with a star are tasks. Each submodule implements one part of the diagram.
 
+mod admission;
 mod blocks;
 mod control;
 mod durability;
-mod limits;
 mod reception;
+mod reports;
+mod requests;
 mod retirement;
-mod submission;
-mod timers;
+mod sending;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::RwLock;
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_ledger::{FinalizedState, PAYMENTS_PER_LOCK, StateReader, StateSize, create_hasher};
+use slotfin_ledger::{StateSize, create_hasher};
 use slotfin_types::{
-    Bitfield, ChainSpec, Hash, Membership, NodeIndex, Payment, PaymentId, Slot, SlotClock, UnixMs,
-    ValidatorSet, ValidatorSets,
+    ChainSpec, Membership, NodeIndex, Outgoing, Slot, Topic, ValidatorSet, ValidatorSets,
+    api::Retirement,
 };
 
-pub use blocks::{Candidates, Resolution};
 pub use durability::LogWrite;
 
-use crate::admission::{AdmissionControl, RESERVED_BLOCKS};
 use crate::availability::AvailabilityTracker;
 use crate::block_limit::BlockLimit;
-use crate::drain_rate::DrainRate;
-use crate::group_commit::GroupCommit;
-use crate::inbound_links::InboundLinks;
 use crate::memory::{MemoryQuota, Owner};
-use crate::peers::{PeerQuotas, ReachablePeers, is_direct_network};
-use crate::penalties::OriginPenalties;
+use crate::payment_index::PaymentIndex;
+use crate::peers::PeerTable;
 use crate::repair::{ProposedBatches, ReportedBatches};
 use crate::replication::ReplicationRule;
-use crate::sealer::Sealer;
+use crate::routes::Routes;
+use crate::sealer::{Sealer, get_origin};
 use crate::send_window::SendWindow;
-use crate::state_limits::StateLimiter;
-use crate::store::{Batch, BatchHandle, BatchKey, BatchStore};
-use crate::{BatchKeys, PaymentVerifier, PoolCounters, PoolSetup, PoolStats};
+use crate::store::{Batch, BatchStatus, BatchStore};
+use crate::task::{ResultKind, TaskKind};
+use crate::view::{Catalog, PoolSnapshot, SharedState};
+use crate::wire::{BatchName, BatchStream, ControlMessage};
+use crate::{
+    PoolCounters, PoolInput, PoolOutput, PoolPort, PoolSetup, PoolStats, PoolTask, PoolTime,
+    PoolView, TaskResult,
+};
 
-/// The parts behind the pool's lock.
-struct PoolParts {
+/// A node's payment pool: the verified payments that have no terminal status yet.
+///
+/// After one or more calls of [`Pool::handle_input`], a driver drains [`Pool::poll_output`] and
+/// then [`Pool::poll_answer`].
+pub struct Pool {
+    shared: Arc<SharedState>,
+    sets: ValidatorSets,
     spec: Arc<ChainSpec>,
-    /// `max_block_payments` after an accepted change, which the backlog must fit too.
-    next_max_block_payments: usize,
-    /// Whether this node was removed, and has handed over its payments.
-    may_stop: bool,
     node: NodeIndex,
     rng: ChaCha8Rng,
-    store: BatchStore,
-    admission: AdmissionControl,
-    limiter: StateLimiter,
-    /// The last slot in which a state limit refused a submission.
-    limited_slot: Option<Slot>,
-    block_limit: BlockLimit,
-    drain_rate: DrainRate,
+    time: PoolTime,
+    /// The slot of `time`.
+    slot: Slot,
+    /// Whether an input has arrived since the stages last ran.
+    has_input: bool,
+    outputs: VecDeque<PoolOutput>,
+    counters: PoolCounters,
+
+    requests: requests::Requests,
+    admission: admission::AdmissionState,
     sealer: Sealer,
-    commit: GroupCommit,
+    window: SendWindow<u64>,
+    sending: sending::Sending,
     replication: ReplicationRule,
-    window: SendWindow<BatchHandle>,
+    routes: Routes,
+    peers: PeerTable,
+
+    reception: reception::Reception,
+    store: BatchStore,
+    commit: durability::GroupCommit,
+    /// The batches that origins have asked about and that are not durable yet, with the uptime.
+    queries: BTreeMap<(BatchName, NodeIndex), u64>,
     availability: AvailabilityTracker,
+    assessment: Assessment,
     reported: ReportedBatches,
     proposed: ProposedBatches,
-    peers: ReachablePeers,
-    links: InboundLinks,
-    quotas: PeerQuotas,
-    penalties: OriginPenalties,
-    /// Payments from the intake log, which are broadcast once the node has caught up.
-    restored_batches: VecDeque<BatchHandle>,
-    /// This node's relayed batches, oldest first, until their one retransmission is due.
-    relayed_batches: VecDeque<(UnixMs, BatchHandle)>,
+
+    finality: blocks::Finality,
+    block_limit: BlockLimit,
+    retirement: Option<Retirement>,
+}
+
+/// What the last pass over all batches found.
+#[derive(Default)]
+struct Assessment {
+    /// The index of the last half of a report period in which the pass ran.
+    step_index: u64,
     /// The waiting payments that this node would not propose.
     unproposable_count: usize,
-    /// The slot of the last block that left the pool. Penalties are timed by it, not by the clock.
-    finalized_slot: Slot,
-    report_period_index: u64,
-    counters: PoolCounters,
+    /// The origins of batches that never spread.
+    stalled_owners: BTreeSet<Owner>,
+    faulty_owners: Arc<BTreeSet<Owner>>,
+    restricted_count: usize,
 }
 
-impl PoolParts {
-    fn new(setup: &PoolSetup) -> Self {
-        let (PoolSetup { node, keys, .. }, spec) = (setup, setup.sets.get_latest());
-        let (hasher, mut rng) = (create_hasher(&setup.seed), ChaCha8Rng::from_seed(setup.seed));
-        let max_block_payments = spec.set.parameters.max_block_payments as usize;
-        let memory = MemoryQuota::new(setup.config.max_stored_bytes, max_block_payments);
-        Self {
-            spec: spec.clone(),
-            node: *node,
-            sealer: Sealer::new(spec.clone(), keys.clone(), *node, rng.random()),
-            rng,
-            drain_rate: DrainRate::default(),
-            penalties: OriginPenalties::default(),
-            links: InboundLinks::default(),
-            commit: GroupCommit::default(),
-            store: BatchStore::new(*node, hasher.clone(), memory),
-            limiter: StateLimiter::new(hasher.clone()),
-            limited_slot: None,
-            admission: AdmissionControl::new(hasher, setup.state.get_finalized_header().slot),
-            block_limit: BlockLimit::new(max_block_payments),
-            replication: ReplicationRule::new(&spec.membership),
-            window: SendWindow::new(max_block_payments),
-            availability: AvailabilityTracker::new(spec.clone(), *node),
-            reported: ReportedBatches::new(spec.clock.timing, max_block_payments),
-            proposed: ProposedBatches::default(),
-            peers: ReachablePeers::new(*node, spec.membership.node_count()),
-            quotas: PeerQuotas::new(max_block_payments),
-            restored_batches: VecDeque::new(),
-            relayed_batches: VecDeque::new(),
-            unproposable_count: 0,
-            next_max_block_payments: usize::MAX,
-            may_stop: false,
-            finalized_slot: Slot(0),
-            report_period_index: 0,
-            counters: PoolCounters::default(),
-        }
-    }
-
-    fn is_member(&self, node: NodeIndex) -> bool {
-        node.to_usize() < self.spec.membership.node_count()
-    }
-
-    fn is_own(&self, batch: &Batch) -> bool {
-        batch.owner == Owner::Node(self.node)
-    }
-
-    fn has_memory_for(&self, owner: Owner) -> bool {
-        self.store.memory().has_capacity(&self.spec.membership, owner)
-            && !(self.is_penalized(owner) && self.exceeds_reserved_share(owner))
-    }
-
-    fn is_penalized(&self, owner: Owner) -> bool {
-        self.penalties.is_penalized(self.finalized_slot, owner)
-    }
-
-    /// The number of payments that each block of this node reserves for `owner`.
-    fn get_reserved_count(&self, owner: Owner) -> usize {
-        let block_limit = self.block_limit.get_payment_count() as f64;
-        (owner.get_share(&self.spec.membership) * RESERVED_BLOCKS * block_limit).ceil() as usize
-    }
-
-    fn exceeds_reserved_share(&self, owner: Owner) -> bool {
-        self.store.get_waiting_count(owner) >= self.get_reserved_count(owner)
-    }
-
-    fn is_batch_replicated(&self, batch: &Batch) -> bool {
-        self.replication.is_replicated(&batch.status.holders)
-    }
-
-    /// Records that `holder` has the batch. This may release the batch from the send window.
-    fn add_holder(&mut self, now: UnixMs, key: BatchKey, holder: NodeIndex) {
-        let (batch, membership) = (&self.store[key], &self.spec.membership);
-        if batch.status.holders.contains(holder) {
-            return;
-        }
-        let (handle, is_own) = (batch.handle, self.is_own(batch));
-        let sample_seed =
-            batch.seal.as_ref().filter(|_| is_own).map(|seal| seal.header.sample_seed);
-        let holders = &mut self.store.get_status_mut(key).holders;
-        self.replication.add_holder(holders, holder, sample_seed);
-        // Waiting for a quorum holds admission to the speed of the nodes that finality needs. With
-        // relay trees, faulty relays could prevent that.
-        let is_confirmed = match is_direct_network(membership.node_count()) {
-            true => membership.is_quorum(holders.stake()),
-            false => self.replication.is_replicated(holders),
-        };
-        // A node that is a quorum by itself must still not outrun its uplink.
-        if is_own
-            && is_confirmed
-            && (holder != self.node
-                || holders.node_count() >= 2
-                || membership.sum_node_stake(self.peers.as_bitfield()).0 == 0)
-        {
-            self.window.record_confirmation(now, &handle);
-        }
-    }
-}
-
-/// Only what is equal in all epochs lies outside the lock.
-struct SharedPool {
-    chain_id: Hash,
-    clock: SlotClock,
-    sets: ValidatorSets,
-    node: NodeIndex,
-    state: StateReader,
-    verifier: PaymentVerifier,
-    keys: Arc<dyn BatchKeys>,
-    parts: Mutex<PoolParts>,
-}
-
-/// A handle to a node's payment pool: the verified payments that have no terminal status yet.
-#[derive(Clone)]
-pub struct PaymentPool(Arc<SharedPool>);
-
-impl PaymentPool {
+impl Pool {
     /// An empty pool, which assumes that all members are reachable.
     pub fn new(setup: PoolSetup) -> Self {
-        let parts = Mutex::new(PoolParts::new(&setup));
-        let PoolSetup { sets, node, state, verifier, keys, .. } = setup;
-        let spec = sets.get_latest();
-        let (chain_id, clock) = (spec.chain_id, spec.clock);
-        Self(Arc::new(SharedPool { chain_id, clock, sets, node, state, verifier, keys, parts }))
-    }
-
-    /// Enters the epoch of `spec`. Pending payments stay, and their holders count with the new stakes.
-    /// Acknowledgements also need holders in `next_set`, the set of an accepted change.
-    pub fn set_spec(&self, spec: Arc<ChainSpec>, next_set: Option<&ValidatorSet>) {
-        let pool = &mut *self.lock_pool();
+        let PoolSetup { sets, config, node, state, verifier, keys, seed } = setup;
+        let (spec, header) = (sets.get_latest(), state.get_finalized_header());
+        let (hasher, mut rng) = (create_hasher(&seed), ChaCha8Rng::from_seed(seed));
         let max_block_payments = spec.set.parameters.max_block_payments as usize;
-        if max_block_payments != pool.spec.set.parameters.max_block_payments as usize {
-            pool.store.set_max_block_payments(max_block_payments);
-            pool.block_limit = BlockLimit::new(max_block_payments);
-            pool.window = SendWindow::new(max_block_payments);
-            pool.reported = ReportedBatches::new(spec.clock.timing, max_block_payments);
-            pool.quotas = PeerQuotas::new(max_block_payments);
+        let index = Arc::new(RwLock::new(PaymentIndex::new(hasher.clone())));
+        let memory = MemoryQuota::new(config.max_stored_bytes, max_block_payments);
+        let stream = BatchStream::new(spec.chain_id, get_origin(&spec, node), rng.random());
+        let (faulty_owners, stats, retirement, progress_ends) = Default::default();
+        let snapshot = PoolSnapshot {
+            catalog: Catalog::new_sync(),
+            faulty_owners,
+            stats,
+            retirement,
+            progress_ends,
+        };
+        let pool = Self {
+            requests: Default::default(),
+            admission: admission::AdmissionState::new(&hasher, header.slot),
+            sealer: Sealer::new(stream, hasher.clone()),
+            window: SendWindow::new(max_block_payments),
+            sending: Default::default(),
+            replication: ReplicationRule::new(&spec.membership, None),
+            routes: Routes::new(spec.clone(), node),
+            peers: PeerTable::new(spec.clock.timing, max_block_payments),
+            reception: Default::default(),
+            store: BatchStore::new(node, index.clone(), memory),
+            commit: Default::default(),
+            queries: BTreeMap::new(),
+            availability: AvailabilityTracker::new(spec.clone(), node),
+            assessment: Assessment::default(),
+            reported: ReportedBatches::new(spec.clock.timing, max_block_payments),
+            proposed: ProposedBatches::default(),
+            finality: blocks::Finality::new(header),
+            block_limit: BlockLimit::new(max_block_payments),
+            retirement: None,
+            shared: Arc::new(SharedState {
+                chain_id: spec.chain_id,
+                node,
+                hasher,
+                state,
+                verifier,
+                keys,
+                index,
+                snapshot: RwLock::new(Arc::new(snapshot)),
+                verified_count: 0.into(),
+            }),
+            sets,
+            spec,
+            node,
+            rng,
+            time: PoolTime::default(),
+            slot: Slot(0),
+            has_input: false,
+            outputs: VecDeque::new(),
+            counters: PoolCounters::default(),
+        };
+        pool.publish_snapshot();
+        pool
+    }
+
+    /// A handle for readers on other threads.
+    pub fn get_view(&self) -> PoolView {
+        PoolView(self.shared.clone())
+    }
+
+    /// The chain's handle.
+    pub fn create_port(&self) -> PoolPort {
+        PoolPort::new(self.get_view(), self.spec.clone())
+    }
+
+    /// Applies one input.
+    pub fn handle_input(&mut self, time: PoolTime, input: PoolInput) {
+        self.set_time(time);
+        match input {
+            PoolInput::Tick => {}
+            PoolInput::Submit(id, client, payments) => self.accept_request(id, client, payments),
+            PoolInput::Packet(sender, packet) if packet.topic == Topic::Payments => {
+                self.queue_packet(sender, packet);
+            }
+            PoolInput::Packet(sender, packet) => self.handle_control_packet(sender, &packet),
+            PoolInput::ReachablePeers(peers) => {
+                self.routes.set_peers(peers.iter());
+                self.update_quorum();
+            }
+            PoolInput::Topology { regions, slow_nodes } => {
+                self.routes.set_topology(regions, slow_nodes)
+            }
+            PoolInput::Block(event) => self.handle_block_event(event),
+            PoolInput::TaskDone(result) => self.handle_task_result(result),
+            PoolInput::WriteDone(segment_number) => self.finish_write(segment_number),
         }
-        pool.next_max_block_payments =
-            next_set.map_or(usize::MAX, |set| set.parameters.max_block_payments as usize);
-        let next_membership = next_set.map(Membership::new);
-        pool.replication =
-            ReplicationRule::with_next_set(&spec.membership, next_membership.as_ref());
-        for key in Vec::from_iter(pool.store.iter_retained().map(|batch| batch.handle.key)) {
-            pool.replication.recount_holders(&mut pool.store.get_status_mut(key).holders);
+    }
+
+    /// The next action. It first runs the stages that are due, and updates the view.
+    pub fn poll_output(&mut self) -> Option<PoolOutput> {
+        if std::mem::take(&mut self.has_input) {
+            self.run_sweep_stage();
+            self.run_reception_stage();
+            self.run_sending_stage();
+            self.run_report_stage();
+            self.run_write_stage();
+            self.run_request_stage();
+            self.publish_snapshot();
+            self.outputs
+                .extend(self.proposed.take_progress().then_some(PoolOutput::BatchesArrived));
         }
-        pool.peers.set_node_count(spec.membership.node_count());
-        pool.sealer.set_spec(spec.clone());
-        pool.availability = AvailabilityTracker::new(spec.clone(), pool.node);
-        pool.spec = spec;
+        self.outputs.pop_front()
     }
 
-    /// The chain in the pool's epoch.
-    pub fn get_spec(&self) -> Arc<ChainSpec> {
-        self.lock_pool().spec.clone()
+    /// The uptime at which [`PoolInput::Tick`] is due.
+    pub fn get_next_wakeup(&self) -> u64 {
+        let wakeups = [
+            self.get_reception_wakeup(),
+            self.get_sending_wakeup(),
+            self.commit.get_wakeup(),
+            self.get_request_wakeup(),
+        ];
+        wakeups.into_iter().flatten().fold(self.get_report_wakeup(), u64::min)
     }
 
-    /// Sets the peers that receive batches. Admission stops while they lack a quorum.
-    pub fn set_reachable_peers(&self, now: UnixMs, peers: &Bitfield) {
-        let pool = &mut *self.lock_pool();
-        let membership = &pool.spec.membership;
-        pool.peers.set_peers(peers.iter());
-        let stake = membership.sum_node_stake(pool.peers.as_bitfield())
-            + membership.get_node_stake(pool.node).0;
-        pool.admission.set_quorum(now, membership.is_quorum(stake));
+    /// Applies `input`, and runs the resulting tasks on the calling thread. Returns the other
+    /// outputs. Tests and benchmarks drive a pool with this.
+    pub fn run_inline(&mut self, time: PoolTime, input: PoolInput) -> Vec<PoolOutput> {
+        self.handle_input(time, input);
+        let mut outputs = Vec::new();
+        while let Some(output) = self.poll_output() {
+            match output {
+                PoolOutput::Run(task) => self.handle_input(time, PoolInput::TaskDone(task.run())),
+                output => outputs.push(output),
+            }
+        }
+        outputs
     }
 
-    /// Whether the pool holds `id`. A status query asks this before it asks the finalized chain.
-    pub fn is_pending(&self, id: &PaymentId) -> bool {
-        self.lock_pool().store.is_pending(id)
+    /// The slot of the latest finalized block that the pool knows.
+    pub fn get_finalized_slot(&self) -> Slot {
+        self.finality.header().slot
     }
 
-    /// The reader of the state against which payments are admitted.
-    pub fn get_state_reader(&self) -> &StateReader {
-        &self.0.state
+    fn set_time(&mut self, time: PoolTime) {
+        (self.time, self.slot, self.has_input) =
+            (time, self.spec.clock.get_slot(time.clock_ms), true);
     }
 
-    /// The pool's size and counters.
-    pub fn get_stats(&self) -> PoolStats {
-        let state_size = self.0.state.lock_state().compute_size();
-        let pool = self.lock_pool();
-        let parameters = &pool.spec.set.parameters;
-        PoolStats {
-            state_size,
+    fn handle_task_result(&mut self, result: TaskResult) {
+        match result.0 {
+            ResultKind::Prepared(requests) => self.finish_preparation(requests),
+            ResultKind::Verified(requests) => self.finish_verification(requests),
+            ResultKind::Received(verdicts) => self.finish_reception(verdicts),
+            ResultKind::Served(packets) => {
+                self.outputs.extend(packets.into_iter().map(PoolOutput::Send))
+            }
+            ResultKind::Swept(sweep) => self.finality.finish_task(sweep),
+        }
+    }
+
+    fn set_spec(&mut self, spec: Arc<ChainSpec>, next_set: Option<&ValidatorSet>) {
+        self.seal_batch();
+        let origin = get_origin(&spec, self.node);
+        if origin != get_origin(&self.spec, self.node) {
+            let stream = BatchStream::new(spec.chain_id, origin, self.rng.random());
+            self.sealer = Sealer::new(stream, self.shared.hasher.clone());
+        }
+        let max_block_payments = spec.set.parameters.max_block_payments as usize;
+        if max_block_payments != self.spec.set.parameters.max_block_payments as usize {
+            self.store.set_max_block_payments(max_block_payments);
+            self.peers.set_max_block_payments(max_block_payments);
+            self.block_limit = BlockLimit::new(max_block_payments);
+            self.window = SendWindow::new(max_block_payments);
+            self.reported = ReportedBatches::new(spec.clock.timing, max_block_payments);
+        }
+        self.admission.next_parameters = next_set.map(|set| set.parameters);
+        self.replication = ReplicationRule::new(&spec.membership, next_set.map(Membership::new));
+        self.routes.set_spec(spec.clone());
+        self.availability = AvailabilityTracker::new(spec.clone(), self.node);
+        let is_new_epoch = std::mem::replace(&mut self.spec, spec).epoch != self.spec.epoch;
+        self.recount_holders(is_new_epoch);
+        self.hand_over_batches();
+    }
+
+    fn publish_snapshot(&self) {
+        let parameters = &self.spec.set.parameters;
+        let stats = PoolStats {
+            state_size: self.admission.state_size,
             state_limits: StateSize {
                 account_count: parameters.max_accounts,
                 id_count: parameters.max_unexpired_ids,
             },
-            pending_payments: pool.store.pending_count(),
-            waiting_payments: pool.store.waiting_count(),
-            unreplicated_payments: pool.window.outstanding_count()
-                + pool.sealer.open_payment_count(),
-            penalized_origins: pool.penalties.count_origins(pool.finalized_slot),
-            send_window: pool.window.size(),
-            block_limit: pool.block_limit.get_payment_count(),
-            batch_count: pool.store.batch_count(),
-            stored_bytes: pool.store.memory().stored_bytes(),
-            counters: pool.counters,
+            pending_payments: self.store.pending_count() + self.sealer.open_payment_count(),
+            waiting_payments: self.store.waiting_count() + self.sealer.open_payment_count(),
+            unreplicated_payments: self.window.outstanding_count()
+                + self.sealer.open_payment_count(),
+            penalized_origins: self.assessment.restricted_count,
+            send_window: self.window.size(),
+            block_limit: self.block_limit.get_payment_count(),
+            batch_count: self.store.catalog().size(),
+            stored_bytes: self.store.memory().stored_bytes(),
+            counters: self.counters,
+        };
+        let snapshot = Arc::new(PoolSnapshot {
+            catalog: self.store.catalog().clone(),
+            faulty_owners: self.assessment.faulty_owners.clone(),
+            stats,
+            retirement: self.retirement,
+            progress_ends: self.proposed.list_progress_ends(self.time),
+        });
+        let previous = std::mem::replace(&mut *self.shared.snapshot.write(), snapshot);
+        drop(previous);
+    }
+
+    fn create_task(&self, kind: TaskKind) -> PoolTask {
+        PoolTask { shared: self.shared.clone(), kind }
+    }
+
+    fn start_task(&mut self, kind: TaskKind) {
+        self.outputs.push_back(PoolOutput::Run(self.create_task(kind)));
+    }
+
+    fn send_message(&mut self, recipients: Vec<NodeIndex>, message: &ControlMessage) {
+        if !recipients.is_empty() {
+            let packet = message.to_packet(self.slot);
+            self.outputs.push_back(PoolOutput::Send(Outgoing { recipients, packet }));
         }
     }
 
-    /// Whether all signatures of a block body are valid, for a caller outside the ledger's thread.
-    pub fn has_valid_signatures(&self, payments: &[Payment]) -> bool {
-        let chain_id = &self.0.chain_id;
-        let entries = payments.iter().map(|payment| (payment.compute_id(chain_id), payment));
-        !self.verify_signatures(entries).contains(&false)
-    }
-
-    /// Whether each signature is valid. One that a pending copy has is not verified again.
-    fn verify_signatures<'a>(
-        &self,
-        entries: impl Iterator<Item = (PaymentId, &'a Payment)>,
-    ) -> Vec<bool> {
-        let entries: Vec<_> = entries.collect();
-        let mut validity = Vec::with_capacity(entries.len());
-        for chunk in entries.chunks(PAYMENTS_PER_LOCK) {
-            let mut pool = self.lock_pool();
-            for (id, payment) in chunk {
-                let is_known =
-                    pool.store.iter_copies(*id).any(|(_, copy)| copy.payment == **payment);
-                pool.counters.verified_signatures += u64::from(!is_known);
-                validity.push(is_known);
-            }
+    /// The status of a batch that arrives now.
+    fn create_status(&self) -> BatchStatus {
+        BatchStatus {
+            arrival_ms: self.time.uptime_ms,
+            arrival_slot: self.slot,
+            ..Default::default()
         }
-        let unknown = entries.iter().zip(&validity).filter(|(_, is_known)| !**is_known);
-        let unverified: Vec<_> = unknown.map(|((_, payment), _)| **payment).collect();
-        let results = (self.0.verifier)(&unverified);
-        for (is_valid, result) in validity.iter_mut().filter(|is_known| !**is_known).zip(results) {
-            *is_valid = result;
-        }
-        validity
     }
 
-    fn lock_pool(&self) -> MutexGuard<'_, PoolParts> {
-        self.0.parts.lock()
-    }
-
-    /// Payments are inserted under both locks. A block's payments leave the pool after the state
-    /// has them, so a terminal payment is never inserted and left behind.
-    fn with_pool_and_state<T>(
-        &self,
-        action: impl FnOnce(&mut PoolParts, &FinalizedState) -> T,
-    ) -> T {
-        let mut pool = self.lock_pool();
-        action(&mut pool, &self.0.state.lock_state())
+    fn is_own(&self, batch: &Batch) -> bool {
+        batch.owner == Owner::Node(self.node)
     }
 }

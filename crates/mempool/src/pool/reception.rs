@@ -1,146 +1,187 @@
-//! Peers' batches: authentication, verification and storage.
+//! Peers' batches from their arrival until they are stored.
 
-use slotfin_ledger::{FinalizedState, PreparedPayment, prepare_payments};
-use slotfin_types::{Height, NodeIndex, Packet, Slot, UnixMs};
+use slotfin_types::{ChainSpec, NodeIndex, Packet, Payment};
 
-use super::{PaymentPool, PoolParts};
+use super::Pool;
+use crate::fair_queue::FairQueue;
 use crate::memory::Owner;
-use crate::penalties::MAX_ADMITTED_BLOCKS;
-use crate::store::BatchHandle;
-use crate::validity::is_admissible_by_peer;
-use crate::wire::{
-    BatchMessage, BatchSeal, MAX_BATCH_PAYMENTS, OBSERVER_ORIGIN, Position, decode_message,
+use crate::peers::{Penalty, Quota};
+use crate::routes::MAX_RELAYED_PAYMENTS;
+use crate::sealer::{EFFICIENT_BATCH_PAYMENTS, get_origin};
+use crate::store::BatchStatus;
+use crate::task::{
+    BatchGroup, CheckedBatch, Delivery, MAX_RUNNING_TASKS, TaskKind, Verdict, compute_task_capacity,
 };
+use crate::wire::{BatchPacket, EncodedBatch, OBSERVER_ORIGIN, Position};
 
 /// Older packets are dropped undecoded, so that a node back from a pause does not verify a backlog
 /// of payments that are already finalized. Repair recovers those that are not.
 const MAX_PACKET_AGE_SLOTS: u64 = 2;
+const MAX_QUEUED_BYTES: usize = 24 << 20;
+/// What a queued packet costs besides its body.
+const PACKET_OVERHEAD_BYTES: usize = 256;
+/// Origins seal at the same times, so the batches of one site arrive within about this time.
+const GROUP_DELAY_MS: u64 = 3;
+/// The shortest time between two groups of small batches.
+const MIN_GROUP_PERIOD_MS: u64 = 10;
+/// Before and after a slot's start, a block waits for batches, so no packet waits for others.
+const URGENT_BEFORE_SLOT_MS: u64 = 100;
+const URGENT_AFTER_SLOT_MS: u64 = 400;
+/// Honest origins above their shares together admit a backlog of at most this many blocks.
+const MAX_ADMITTED_BLOCKS: usize = 2;
 
-pub(super) fn is_recent_packet(slot: Slot, packet: &Packet) -> bool {
-    packet.slot + MAX_PACKET_AGE_SLOTS >= slot
+fn get_group_bytes(spec: &ChainSpec) -> usize {
+    compute_task_capacity(spec) * Payment::ENCODED_BYTES
 }
 
-/// How a batch reached this node.
-#[derive(Clone, Copy)]
-struct Delivery {
-    seal: BatchSeal,
-    /// The node that is accountable for the packet: the origin, or a peer that answers a request.
-    source: NodeIndex,
-    /// The origin's account, or `None` if the origin is not authenticated.
-    owner: Option<Owner>,
+#[derive(Default)]
+pub(super) struct Reception {
+    /// By the node that is accountable for each packet.
+    queue: FairQueue<NodeIndex, (NodeIndex, Packet)>,
+    /// The uptime from which the queued packets wait for no others.
+    due_ms: Option<u64>,
+    group_ms: u64,
+    running_task_count: usize,
 }
 
-/// A batch that matches its id, before its payments' signatures are verified.
-struct ReceivedBatch {
-    delivery: Delivery,
-    payments: Vec<PreparedPayment>,
-    /// For each payment, whether it had no terminal status at `checked_height`.
-    is_pending: Vec<bool>,
-    checked_height: Height,
-}
-
-pub(super) fn list_pending(state: &FinalizedState, payments: &[PreparedPayment]) -> Vec<bool> {
-    payments.iter().map(|prepared| !state.is_terminal(&prepared.id)).collect()
-}
-
-impl PaymentPool {
-    /// Handles packets of `Topic::Payments` with their senders. It verifies all their signatures
-    /// together, on the calling thread; several threads may call it at once.
-    pub fn handle_batch_packets<'a>(
-        &self,
-        now: UnixMs,
-        packets: impl IntoIterator<Item = (NodeIndex, &'a Packet)>,
-    ) {
-        let (slot, mut packet_count) = (self.0.clock.get_slot(now), 0);
-        let batches = Vec::from_iter(packets.into_iter().filter_map(|(sender, packet)| {
-            packet_count += 1;
-            self.prepare_batch(now, packet.get_origin(sender), packet)
-        }));
-        // Terminal payments are verified too, so that this node never serves an invalid batch.
-        let payments = batches.iter().flat_map(|batch| &batch.payments);
-        let validity = self.verify_signatures(payments.map(|copy| (copy.id, &copy.payment)));
-
-        self.with_pool_and_state(|pool, state| {
-            pool.counters.dropped_packets += (packet_count - batches.len()) as u64;
-            let mut validity = &validity[..];
-            for batch in batches {
-                let (source, payment_count) = (batch.delivery.source, batch.payments.len());
-                if validity
-                    .split_off(..payment_count)
-                    .is_none_or(|results| results.contains(&false))
-                {
-                    pool.counters.discarded_payments += payment_count as u64;
-                    pool.quotas.ban_peer(slot, source);
-                } else {
-                    pool.store_batch(now, state, batch);
-                }
-            }
-        });
+impl Pool {
+    pub(super) fn is_recent_packet(&self, packet: &Packet) -> bool {
+        packet.slot + MAX_PACKET_AGE_SLOTS >= self.slot
     }
 
-    /// Does the checks that are cheaper than the verification of the payments' signatures.
-    fn prepare_batch(
-        &self,
-        now: UnixMs,
+    pub(super) fn queue_packet(&mut self, sender: NodeIndex, packet: Packet) {
+        let (reception, clock, uptime_ms) =
+            (&mut self.reception, self.spec.clock, self.time.uptime_ms);
+        let (source, byte_count) = (packet.get_origin(sender), packet.body.len());
+        reception.queue.push_item(
+            uptime_ms,
+            source,
+            byte_count + PACKET_OVERHEAD_BYTES,
+            (source, packet),
+        );
+        let offset_ms = self.time.clock_ms.saturating_sub(clock.get_slot_start(self.slot));
+        let waits = byte_count < EFFICIENT_BATCH_PAYMENTS * Payment::ENCODED_BYTES
+            && reception.queue.total_cost() < get_group_bytes(&self.spec)
+            && (URGENT_AFTER_SLOT_MS..clock.timing.slot_ms() - URGENT_BEFORE_SLOT_MS)
+                .contains(&offset_ms);
+        let due_ms = match waits {
+            true => (reception.group_ms + MIN_GROUP_PERIOD_MS).max(uptime_ms + GROUP_DELAY_MS),
+            false => uptime_ms,
+        };
+        reception.due_ms =
+            Some(reception.due_ms.map_or(due_ms, |earlier_ms| earlier_ms.min(due_ms)));
+    }
+
+    pub(super) fn get_reception_wakeup(&self) -> Option<u64> {
+        self.reception.due_ms.filter(|_| self.reception.running_task_count < MAX_RUNNING_TASKS)
+    }
+
+    pub(super) fn run_reception_stage(&mut self) {
+        let uptime_ms = self.time.uptime_ms;
+        while self.get_reception_wakeup().is_some_and(|due_ms| due_ms <= uptime_ms) {
+            let mut batches = Vec::new();
+            for (source, packet) in self.reception.queue.pop_items(get_group_bytes(&self.spec)) {
+                self.screen_packet(source, &packet, &mut batches);
+            }
+            self.reception.group_ms = uptime_ms;
+            self.reception.due_ms.take_if(|_| self.reception.queue.total_cost() == 0);
+            if !batches.is_empty() {
+                let previous =
+                    self.sets.get_for_epoch(self.spec.epoch - 1).filter(|_| self.spec.epoch.0 > 0);
+                let specs = std::iter::once(self.spec.clone()).chain(previous).collect();
+                self.reception.running_task_count += 1;
+                self.start_task(TaskKind::Receive(BatchGroup { slot: self.slot, specs, batches }));
+            }
+        }
+        let timeout_ms = MAX_PACKET_AGE_SLOTS * self.spec.clock.timing.slot_ms();
+        while self.reception.queue.shed_item(uptime_ms, timeout_ms, MAX_QUEUED_BYTES).is_some() {
+            self.counters.dropped_packets += 1;
+        }
+    }
+
+    /// Adds those batches of `packet` to `selected` that would be stored if they are valid.
+    fn screen_packet(
+        &mut self,
         source: NodeIndex,
         packet: &Packet,
-    ) -> Option<ReceivedBatch> {
-        let (shared, slot) = (&self.0, self.0.clock.get_slot(now));
-        let BatchMessage { seal, payments } =
-            is_recent_packet(slot, packet).then(|| decode_message(packet))??;
-        let mut pool = self.lock_pool();
-        if seal.header.position.origin == source {
-            pool.check_origin_admission(slot, source, payments.len());
-        }
-        if packet.relay.is_none() {
-            pool.links.record_batch(now, source, seal.header.position);
-        }
-        let (mut delivery, spec) = (pool.check_delivery(slot, source, seal)?, pool.spec.clone());
-        drop(pool);
-        let latest_slot = slot.max(shared.state.get_finalized_header().slot);
-        if !(1..=MAX_BATCH_PAYMENTS).contains(&payments.len())
-            || !payments.iter().all(|payment| is_admissible_by_peer(latest_slot, payment))
-        {
-            return None;
-        }
-        let payments = prepare_payments(&spec.chain_id, &shared.state, &payments);
-        if seal.header.compute_id(payments.iter().map(|prepared| prepared.paid_leaf)) != seal.id {
-            return None;
-        }
-        // The transport has authenticated `source`, so an origin's own packet needs no check.
-        if let Some(Owner::Node(origin)) = delivery.owner
-            && origin != source
-        {
-            let signing_root = seal.id.compute_signing_root(&spec.chain_id);
-            let previous_spec = shared.sets.get_for_epoch(spec.epoch - 1);
-            let mut members = std::iter::once(&spec)
-                .chain(&previous_spec)
-                .filter_map(|spec| spec.set.get_member(origin));
-            if !members.any(|member| {
-                shared.keys.verify_batch(&member.identity, &signing_root, &seal.signature)
-            }) {
-                delivery.owner = None;
-                self.lock_pool().choose_owner(&delivery)?;
+        selected: &mut Vec<(Delivery, EncodedBatch, bool)>,
+    ) {
+        let is_usable = self.is_recent_packet(packet)
+            && !self.peers.has_penalty(self.time.uptime_ms, source, Penalty::Ignored);
+        let BatchPacket { needs_relay, batches } =
+            is_usable.then(|| BatchPacket::decode(packet)).flatten().unwrap_or_default();
+        let selected_count = selected.len();
+        for batch in batches {
+            let name = batch.seal.get_name();
+            let is_from_origin = name.position.origin == get_origin(&self.spec, source);
+            let is_proposed = self.proposed.find_request(name.position, source).is_some();
+            let owner = match self.find_owner(name.position.origin) {
+                _ if is_from_origin => Some(Owner::Node(source)),
+                // Nothing authenticates such a batch, so it is taken only on request.
+                Some(Owner::UnknownObserver)
+                    if !is_proposed && !self.reported.is_requested_from(name.position, source) =>
+                {
+                    None
+                }
+                owner => owner,
+            };
+            let needs_relay = needs_relay
+                && name.position.origin == source
+                && batch.payment_count() <= MAX_RELAYED_PAYMENTS
+                && self.routes.is_relay(self.slot);
+            let delivery = Delivery { name, source, owner, needs_relay };
+            if self.choose_owner(&delivery).is_some() {
+                selected.push((delivery, batch, is_proposed));
+            } else {
+                self.relay_delivery(&delivery);
             }
         }
-        let state = shared.state.lock_state();
-        let (is_pending, checked_height) =
-            (list_pending(&state, &payments), state.get_header().height);
-        drop(state);
-        if !is_pending.contains(&true) {
-            self.lock_pool().discard_decided_batch(&delivery, payments.len());
-            return None;
-        }
-        Some(ReceivedBatch { delivery, payments, is_pending, checked_height })
+        self.counters.dropped_packets += u64::from(selected.len() == selected_count);
     }
-}
 
-impl PoolParts {
-    /// The account for a batch of `origin` that another node serves.
+    fn relay_delivery(&mut self, delivery: &Delivery) {
+        if delivery.needs_relay
+            && let Some(batch) = self.store.get_batch(delivery.name)
+            && batch.status.has_verified_seal
+        {
+            self.relay_batch(batch.contents.clone());
+        }
+    }
+
+    pub(super) fn finish_reception(&mut self, verdicts: Vec<(Delivery, Verdict)>) {
+        self.reception.running_task_count -= 1;
+        for (delivery, verdict) in verdicts {
+            let is_source_faulty = match verdict {
+                Verdict::Valid(batch) => {
+                    self.store_batch(&delivery, batch);
+                    self.relay_delivery(&delivery);
+                    continue;
+                }
+                Verdict::Unusable => false,
+                // A relay has verified the seal, unless its epoch differs. A serving peer need not have.
+                Verdict::Forged => {
+                    !self.reported.is_requested_from(delivery.name.position, delivery.source)
+                        && self.admission.next_parameters.is_none()
+                        && self.check_finality().is_ok()
+                }
+                Verdict::Invalid { payment_count } => {
+                    self.counters.discarded_payments += payment_count as u64;
+                    true
+                }
+            };
+            self.counters.dropped_packets += 1;
+            if is_source_faulty {
+                self.peers.penalize_peer(self.time.uptime_ms, delivery.source, Penalty::Ignored);
+            }
+        }
+    }
+
+    /// The account for a batch of `origin` that another node delivers.
     pub(super) fn find_owner(&self, origin: NodeIndex) -> Option<Owner> {
         match origin {
             OBSERVER_ORIGIN => Some(Owner::UnknownObserver),
-            _ => self.is_member(origin).then_some(Owner::Node(origin)),
+            _ => (origin.to_usize() < self.spec.membership.node_count())
+                .then_some(Owner::Node(origin)),
         }
     }
 
@@ -150,123 +191,97 @@ impl PoolParts {
             && !self.store.is_retired(position)
     }
 
-    /// Counts a batch that `origin` should have refused for the backlog. Only a node that has
-    /// finalized the current slot knows the backlog.
-    fn check_origin_admission(&mut self, slot: Slot, origin: NodeIndex, payment_count: usize) {
-        let (owner, block_size) =
-            (Owner::Node(origin), self.spec.set.parameters.max_block_payments as usize);
-        if slot > Slot(0)
-            && self.finalized_slot == slot
-            && self.store.waiting_count().saturating_sub(self.unproposable_count)
-                >= MAX_ADMITTED_BLOCKS * block_size
-            && self.exceeds_reserved_share(owner)
-        {
-            self.penalties.record_excess(slot, owner, payment_count, block_size);
-        }
-    }
-
-    /// `None` if the batch would not be stored even if it is authentic and valid.
-    fn check_delivery(&self, slot: Slot, source: NodeIndex, seal: BatchSeal) -> Option<Delivery> {
-        let position = seal.header.position;
-        let source_origin = if self.is_member(source) { source } else { OBSERVER_ORIGIN };
-        let owner = if position.origin == source_origin {
-            Some(Owner::Node(source))
-        } else if self.reported.is_requested_from(position, source)
-            || self.proposed.find_request(position, source).is_some()
-        {
-            self.find_owner(position.origin)
-        } else {
-            return None;
-        };
-        let delivery = Delivery { seal, source, owner };
-        (!self.quotas.is_banned(slot, source) && self.choose_owner(&delivery).is_some())
-            .then_some(delivery)
-    }
-
     /// The first authentic batch at a position is retained, if its origin has memory left. Any other
     /// is stored only for a proposal that waits for it.
     fn choose_owner(&self, delivery: &Delivery) -> Option<Owner> {
-        let Delivery { seal, source, owner } = *delivery;
-        let position = seal.header.position;
+        let Delivery { name, source, owner, .. } = *delivery;
         let is_vacant = |owner| match owner {
-            Owner::Node(_) => {
-                self.store.iter_at(position).all(|batch| !matches!(batch.owner, Owner::Node(_)))
-            }
-            _ => self.is_position_vacant(position),
+            Owner::Node(_) => self
+                .store
+                .iter_at(name.position)
+                .all(|batch| !matches!(batch.owner, Owner::Node(_))),
+            _ => self.is_position_vacant(name.position),
         };
         let is_proposed = || {
-            self.proposed.find_request(position, source).is_some()
-                && self.store.find_batch(&seal.id).is_none()
+            self.proposed.find_request(name.position, source).is_some()
+                && self.store.get_batch(name).is_none()
                 && self.has_memory_for(Owner::Proposals)
         };
         (owner.filter(|owner| is_vacant(*owner) && self.has_memory_for(*owner)))
             .or_else(|| is_proposed().then_some(Owner::Proposals))
     }
 
-    fn discard_decided_batch(&mut self, delivery: &Delivery, payment_count: usize) {
-        self.counters.discarded_payments += payment_count as u64;
-        if delivery.owner.is_some() {
-            self.store.retire_position(delivery.seal.header.position);
-            self.reported.complete_request(delivery.seal.header.position, delivery.source);
-        }
-    }
-
     /// Stores a verified batch, and queues it for the intake log.
-    fn store_batch(&mut self, now: UnixMs, state: &FinalizedState, batch: ReceivedBatch) {
-        let ReceivedBatch { delivery, payments, mut is_pending, checked_height } = batch;
-        let (Delivery { seal, source, .. }, position) = (delivery, delivery.seal.header.position);
-        // A block may have been finalized, or a copy of the batch stored, during verification.
-        if checked_height != state.get_header().height {
-            is_pending = list_pending(state, &payments);
+    fn store_batch(&mut self, delivery: &Delivery, mut batch: CheckedBatch) {
+        let Delivery { name, source, .. } = *delivery;
+        let proposed_slot = self.proposed.find_request(name.position, source);
+        // Anyone can replay a decided batch, so only its origin may spend memory on one.
+        if batch.pending_count == 0 && delivery.owner != Some(Owner::Node(source)) {
+            self.counters.discarded_payments += batch.contents.payments.len() as u64;
+            if delivery.owner.is_some() {
+                self.store.retire_position(name.position);
+                self.reported.complete_request(name.position, source);
+            }
+            return;
         }
-        if !is_pending.contains(&true) {
-            return self.discard_decided_batch(&delivery, payments.len());
-        }
-        let Some(mut owner) = self.choose_owner(&delivery) else { return };
-        if owner != Owner::Proposals
-            && !self.charge_batch(now, state, owner, &payments, &is_pending)
-        {
-            let unconfirmed = Delivery { owner: None, ..delivery };
-            let Some(proposal_owner) = self.choose_owner(&unconfirmed) else { return };
-            owner = proposal_owner;
-        }
-        let superseded = self.store.iter_at(position).filter(|other| {
-            other.seal.is_some_and(|other_seal| other_seal.id == seal.id)
-                || (other.owner == Owner::UnknownObserver && owner != Owner::Proposals)
-        });
-        for key in Vec::from_iter(superseded.map(|other| other.handle.key)) {
-            self.store.remove_batch(key);
-        }
-
-        let handle = self.insert_sealed(now, state, owner, seal, payments, is_pending);
-        self.counters.received_batches += 1;
-        if let Some(slot) = self.proposed.find_request(position, source) {
-            self.store.mark_proposed(handle.key, slot);
-            let block_size = f64::from(self.spec.set.parameters.max_block_payments);
-            let block_fraction = self.store[handle.key].payments.len() as f64 / block_size;
-            self.proposed.record_answer(now, slot, block_fraction);
-        }
-        self.proposed.complete_request(position, source);
+        let owner = match self.choose_owner(delivery) {
+            Some(owner) if owner == Owner::Proposals || self.charge_batch(owner, &mut batch) => {
+                Some(owner)
+            }
+            _ => self.choose_owner(&Delivery { owner: None, ..*delivery }),
+        };
+        let Some(owner) = owner else { return };
         if owner != Owner::Proposals {
-            self.reported.complete_request(position, source);
-            self.commit.push_batch(handle);
+            self.check_origin_admission(owner, &batch);
+            let superseded = self
+                .store
+                .iter_at(name.position)
+                .find(|other| other.owner == Owner::UnknownObserver);
+            if let Some(name) = superseded.map(|other| other.get_name()) {
+                self.store.remove_batch(name);
+            }
+            self.reported.complete_request(name.position, source);
+            self.commit.push_batch(name);
         }
+        let CheckedBatch { contents, pending_count, unknown_senders, .. } = batch;
+        let has_unknown_sender = !unknown_senders.is_empty();
+        let block_fraction =
+            contents.payments.len() as f64 / f64::from(self.spec.set.parameters.max_block_payments);
+        let has_verified_seal = delivery.find_signer().is_some();
+        let status = BatchStatus { has_unknown_sender, has_verified_seal, ..self.create_status() };
+        self.store.insert_batch(contents, owner, pending_count, status);
+        self.update_eligibility(name);
+        self.counters.received_batches += 1;
+        if let Some(slot) = proposed_slot {
+            self.store.mark_proposed(name, slot);
+        }
+        self.proposed.complete_request(self.time.uptime_ms, name.position, source, block_fraction);
     }
 
-    pub(super) fn insert_sealed(
-        &mut self,
-        now: UnixMs,
-        state: &FinalizedState,
-        owner: Owner,
-        seal: BatchSeal,
-        payments: Vec<PreparedPayment>,
-        is_pending: Vec<bool>,
-    ) -> BatchHandle {
-        let has_unknown_sender = !payments.iter().all(|prepared| state.has_sender(prepared));
-        let handle = self.store.insert_batch(owner, payments, is_pending);
-        self.store.set_seal(handle.key, seal);
-        let status = self.store.get_status_mut(handle.key);
-        (status.arrival_time, status.has_unknown_sender) = (now, has_unknown_sender);
-        handle
+    /// Restricts an origin that should have refused the payments of `batch`. An honest one may use
+    /// the capacity that others leave. One that floods regardless would make every node verify,
+    /// execute and store full blocks.
+    fn check_origin_admission(&mut self, owner: Owner, batch: &CheckedBatch) {
+        let (uptime_ms, block_size) =
+            (self.time.uptime_ms, self.spec.set.parameters.max_block_payments as usize);
+        let Owner::Node(origin) = owner else { return };
+        let is_funding_known = |sender| self.admission.reservations.contains_key(sender);
+        if !batch.unknown_senders.iter().all(is_funding_known) && self.check_finality().is_ok() {
+            self.peers.penalize_peer(uptime_ms, origin, Penalty::Suspected);
+        }
+        // Only a node that has finalized the current slot knows the backlog.
+        if self.slot.0 > 0
+            && self.finality.swept_slot() == self.slot
+            && self.count_proposable(self.store.waiting_count()) >= MAX_ADMITTED_BLOCKS * block_size
+            && self.exceeds_admitted_share(owner)
+            && !self.peers.charge_quota(
+                uptime_ms,
+                origin,
+                Quota::ExcessPayments,
+                batch.pending_count,
+            )
+        {
+            self.peers.penalize_peer(uptime_ms, origin, Penalty::Restricted);
+        }
     }
 }

@@ -1,66 +1,64 @@
 //! A removed node's duty to pass its pending payments to the new validator set (R20).
 
-use slotfin_ledger::FinalizedState;
-use slotfin_types::{UnixMs, api::Retirement};
+use std::collections::BTreeSet;
 
-use super::{PaymentPool, PoolParts};
+use slotfin_types::api::Retirement;
+
+use super::Pool;
 use crate::store::Batch;
+use crate::wire::BatchName;
 
 /// Members fetch the batches that this node reports. Those that they still lack after this many
 /// blocks of the new epoch may be batches that they refuse, so this node seals the payments anew.
 const REPAIR_BLOCK_COUNT: u64 = 2;
 
-impl PaymentPool {
-    /// `None` unless a change has removed this node.
-    pub fn get_retirement(&self) -> Option<Retirement> {
-        let pool = self.lock_pool();
-        pool.is_retired().then(|| Retirement {
-            may_stop: pool.may_stop,
-            remaining_payment_count: pool.iter_remaining().map(|batch| batch.pending_count).sum(),
-        })
-    }
-}
-
-impl PoolParts {
+impl Pool {
     pub(super) fn is_retired(&self) -> bool {
         matches!(self.spec.set.nodes.get(self.node.to_usize()), Some(None))
     }
 
-    fn iter_remaining(&self) -> impl Iterator<Item = &Batch> {
-        self.store.iter_batches().filter(|batch| {
-            batch.status.needs_handover
-                && !batch.status.has_unknown_sender
-                && !self.is_batch_replicated(batch)
-        })
-    }
-
-    pub(super) fn hand_over_batches(&mut self, now: UnixMs, state: &FinalizedState) {
-        let (height, anchor_height) =
-            (state.get_header().height, self.spec.get_anchor_header().height);
-        if !self.is_retired() || self.may_stop || height <= anchor_height {
+    pub(super) fn hand_over_batches(&mut self) {
+        if !self.is_retired() || self.retirement.is_some_and(|retirement| retirement.may_stop) {
             return;
         }
-        let handles = Vec::from_iter(self.iter_remaining().map(|batch| batch.handle));
-        if handles.is_empty() {
-            self.may_stop = true;
+        let anchor_height = self.spec.get_anchor_header().height;
+        let height = self.finality.get_swept_height().unwrap_or(anchor_height);
+        let remaining =
+            Vec::from_iter(self.store.iter_retained().filter(|Batch { status, .. }| {
+                status.needs_handover && !status.has_unknown_sender && !status.is_replicated
+            }));
+        let may_stop = remaining.is_empty() && height > anchor_height;
+        let remaining_payment_count = remaining.iter().map(|batch| batch.pending_count).sum();
+        self.retirement = Some(Retirement { may_stop, remaining_payment_count });
+        if may_stop {
             tracing::info!("this removed node has handed over its payments");
         }
-        if height < anchor_height + REPAIR_BLOCK_COUNT {
-            return;
+        let foreign = remaining.into_iter().filter(|batch| !self.is_own(batch));
+        for name in Vec::from_iter(foreign.map(Batch::get_name)) {
+            if height >= anchor_height + REPAIR_BLOCK_COUNT && self.get_send_capacity() > 0 {
+                self.reseal_payments(name);
+            }
         }
-        for handle in handles {
-            let batch = &self.store[handle.key];
-            if self.is_own(batch) || self.get_send_capacity(now) == 0 {
-                continue;
+    }
+
+    /// Moves the duty for a peer's batch to new batches of this node.
+    fn reseal_payments(&mut self, name: BatchName) {
+        let Some(batch) = self.store.get_batch(name) else { return };
+        let index = self.shared.index.read();
+        let payments = Vec::from_iter(batch.contents.payments.iter().copied().filter(|copy| {
+            let names = index.iter_copies(copy.id).map(|(other, _)| other.seal.get_name());
+            let mut batches = names.filter_map(|name| self.store.get_batch(name));
+            !batches.any(|other| other.status.is_replicated)
+        }));
+        drop(index);
+        let positions =
+            BTreeSet::from_iter(payments.into_iter().map(|payment| self.append_payment(payment)));
+        self.seal_batch();
+        let own = positions.into_iter().flat_map(|position| self.store.iter_at(position));
+        for other in Vec::from_iter(own.map(Batch::get_name).chain([name])) {
+            if let Some(status) = self.store.get_status_mut(other) {
+                status.needs_handover = other != name;
             }
-            let payments = batch.iter_pending().map(|(_, copy)| *copy).filter(|copy| {
-                !self.store.iter_copies(copy.id).any(|(other, _)| self.is_batch_replicated(other))
-            });
-            for payment in Vec::from_iter(payments) {
-                let own = self.sealer.append_payment(now, &mut self.store, payment);
-                self.store.get_status_mut(own.key).needs_handover = true;
-            }
-            self.store.get_status_mut(handle.key).needs_handover = false;
         }
     }
 }

@@ -1,4 +1,4 @@
-use slotfin_mempool::{Admission, ClientId, FinalityLoss, Overload, Refusal};
+use slotfin_mempool::{Admission, FinalityLoss, Overload, PoolInput, Refusal};
 use slotfin_types::{Payment, Slot};
 
 use crate::fixture::{
@@ -44,59 +44,55 @@ fn a_known_id_gets_its_status_even_without_finality() {
 
 #[test]
 fn admission_follows_the_quorum_and_the_lag() {
-    let pool = TestChain::new(3, 10, 100).start_node(0, 0).pool;
-    let check_admission = |now| {
-        pool.submit_payments(
-            now,
-            &[(
-                ClientId(0),
-                Payment { expiry_slot: (now / SLOT_MS + 5) as u32, ..create_payment(0, 1, 1, now) },
-            )],
-        )[0]
-        .map(|_| ())
+    let mut node = TestChain::new(3, 10, 100).start_node(0, 0);
+    let check_admission = |node: &TestNode, now| {
+        let payment =
+            Payment { expiry_slot: (now / SLOT_MS + 5) as u32, ..create_payment(0, 1, 1, now) };
+        node.submit_payments(now, [payment])[0].map(|_| ())
     };
-    pool.set_reachable_peers(0, &[1].into_iter().collect());
-    assert_eq!(check_admission(1_000), Ok(()), "exactly two thirds is a quorum");
-    pool.set_reachable_peers(1_000, &[7].into_iter().collect());
-    assert_eq!(check_admission(1_100), Ok(()));
-    assert_eq!(check_admission(1_300), Err(FinalityLoss::NoQuorum.into()));
-    pool.set_reachable_peers(2_000, &[1, 2].into_iter().collect());
-    assert_eq!(check_admission(4 * SLOT_MS - 1), Ok(()));
-    assert_eq!(check_admission(4 * SLOT_MS).unwrap_err().get_code(), "no_finality");
-    pool.set_finalized_checkpoint(Slot(900));
-    assert_eq!(check_admission(900 * SLOT_MS), Ok(()));
-    assert!(check_admission(0).is_err(), "the clock is an hour behind");
+    let set_peers = |now, peers: &[usize]| {
+        node.pass_input(now, PoolInput::ReachablePeers(peers.iter().copied().collect()))
+    };
+    set_peers(0, &[1]);
+    assert_eq!(check_admission(&node, 1_000), Ok(()), "exactly two thirds is a quorum");
+    set_peers(1_000, &[7]);
+    assert_eq!(check_admission(&node, 1_100), Ok(()));
+    assert_eq!(check_admission(&node, 1_300), Err(FinalityLoss::NoQuorum.into()));
+    set_peers(2_000, &[1, 2]);
+    assert_eq!(check_admission(&node, 4 * SLOT_MS - 1), Ok(()));
+    assert_eq!(check_admission(&node, 4 * SLOT_MS).unwrap_err().get_code(), "no_finality");
+    node.port.set_finalized_checkpoint(Slot(900));
+    node.pass_events();
+    assert_eq!(check_admission(&node, 900 * SLOT_MS), Ok(()));
+    assert!(check_admission(&node, 0).is_err(), "the clock is an hour behind");
 }
 
 /// The number of admitted payments, and the last result.
 fn submit_flood(
     node: &TestNode,
-    client: u64,
     payments: impl Iterator<Item = Payment>,
 ) -> (usize, Option<Refusal>) {
-    let submissions: Vec<_> = payments.map(|payment| (ClientId(client), payment)).collect();
-    let results = node.pool.submit_payments(0, &submissions);
+    let results = node.submit_payments(0, payments);
     (results.iter().flatten().count(), results.last().unwrap().err())
 }
 
 #[test]
-fn a_busy_sender_client_or_node_does_not_exclude_the_others() {
+fn a_busy_sender_or_node_does_not_exclude_the_others() {
     let mut network = TestNetwork::new(2, 400);
     let node = &network.nodes[0];
     let create_flood =
         |reference| (1..1_000).map(move |sender| create_payment(sender, 0, 1, reference));
     let one_sender = (0..1_000).map(|reference| create_payment(0, 1, 1, reference));
-    assert_eq!(submit_flood(node, 1, one_sender), (400, Some(Overload::SenderShare.into())));
-    assert_eq!(submit_flood(node, 1, create_flood(1)), (100, Some(Overload::ClientShare.into())));
-    assert_eq!(submit_flood(node, 2, create_flood(2)), (100, Some(Overload::Backlog.into())));
+    assert_eq!(submit_flood(node, one_sender), (472, Some(Overload::SenderShare.into())));
+    assert_eq!(submit_flood(node, create_flood(2)), (119, Some(Overload::SenderShare.into())));
 
     let verified_count = node.pool.get_stats().counters.verified_signatures;
-    assert_eq!(submit_flood(node, 3, create_flood(3)).0, 0);
+    assert_eq!(submit_flood(node, create_flood(3)).0, 0);
     assert_eq!(node.pool.get_stats().counters.verified_signatures, verified_count);
 
     network.advance_clock(100);
-    assert_eq!(network.nodes[1].pool.get_stats().waiting_payments, 600);
-    assert!((50..=100).contains(&submit_flood(&network.nodes[1], 3, create_flood(3)).0));
+    assert_eq!(network.nodes[1].pool.get_stats().waiting_payments, 591);
+    assert!((100..=150).contains(&submit_flood(&network.nodes[1], create_flood(3)).0));
 }
 
 #[test]
@@ -131,7 +127,7 @@ fn a_flooding_peer_is_limited_to_its_memory_quota() {
             0,
             (0..1_000).map(|sender| create_payment(sender, 0, 1, boot_count.into())),
         );
-        for outgoing in origin.pool.handle_tick(100) {
+        for outgoing in origin.handle_tick(100) {
             receiver.handle_packet(100, origin.index, &outgoing.packet);
         }
         receiver.pool.get_stats().pending_payments
@@ -144,10 +140,7 @@ fn a_flooding_peer_is_limited_to_its_memory_quota() {
 #[test]
 fn a_payment_that_would_expire_in_the_backlog_is_refused() {
     let node = TestChain::new(1, 1_000, 100).start_node(0, 0);
-    assert_eq!(
-        submit_flood(&node, 1, (0..110).map(|sender| create_payment(sender, 0, 1, 0))).0,
-        110
-    );
+    assert_eq!(submit_flood(&node, (0..110).map(|sender| create_payment(sender, 0, 1, 0))).0, 110);
     let payments =
         [1, 2].map(|expiry_slot| Payment { expiry_slot, ..create_payment(999, 0, 1, 0) });
     let results = node.submit_payments(0, payments);

@@ -10,7 +10,7 @@ use crate::network::TestNetwork;
 fn omits_payments(network: &mut TestNetwork, block: &ExecutedBlock) -> bool {
     let voter = &mut network.nodes[1];
     let executed = voter.ledger.import_block(block.block.clone()).unwrap();
-    voter.pool.omits_payments(network.now, &voter.ledger, &executed)
+    voter.port.omits_payments(network.now, &voter.ledger, &executed)
 }
 
 fn build_empty_block(network: &TestNetwork) -> ExecutedBlock {

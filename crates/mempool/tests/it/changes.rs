@@ -14,9 +14,12 @@ fn derive_spec(spec: &ChainSpec, edit_set: impl FnOnce(&mut ValidatorSet)) -> Ar
     Arc::new(spec)
 }
 
-fn enter_epoch(network: &TestNetwork, edit_set: impl FnOnce(&mut ValidatorSet)) {
+fn enter_epoch(network: &mut TestNetwork, edit_set: impl FnOnce(&mut ValidatorSet)) {
     let spec = derive_spec(&network.chain.spec, edit_set);
-    network.nodes.iter().for_each(|node| node.pool.set_spec(spec.clone(), None));
+    for node in &mut network.nodes {
+        node.port.set_spec(spec.clone(), None);
+        node.pass_events();
+    }
 }
 
 #[test]
@@ -26,7 +29,7 @@ fn a_batch_above_a_lowered_max_block_payments_is_repaired_and_fills_several_bloc
     network.nodes[0].submit_payments(0, (0..1_000).map(|sender| create_payment(sender, 1, 5, 0)));
     let other_id = network.submit_payment(1, create_payment(0, 1, 5, 1));
     network.advance_clock(100);
-    enter_epoch(&network, |set| set.parameters.max_block_payments = 500);
+    enter_epoch(&mut network, |set| set.parameters.max_block_payments = 500);
     network.isolated_nodes.clear();
     let blocks = [1, 2, 3].map(|proposer| network.run_slot(proposer).0);
     assert!(blocks[0].ids.contains(&other_id), "the large batch keeps to its share");
@@ -36,10 +39,11 @@ fn a_batch_above_a_lowered_max_block_payments_is_repaired_and_fills_several_bloc
 
 #[test]
 fn admission_follows_the_block_size_of_an_accepted_change() {
-    let network = TestNetwork::new(1, 16_384);
-    let (spec, node) = (network.chain.spec.clone(), &network.nodes[0]);
+    let mut network = TestNetwork::new(1, 16_384);
+    let (spec, node) = (network.chain.spec.clone(), &mut network.nodes[0]);
     let next_spec = derive_spec(&spec, |set| set.parameters.max_block_payments = 100);
-    node.pool.set_spec(spec, Some(&next_spec.set));
+    node.port.set_spec(spec, Some(&next_spec.set));
+    node.pass_events();
     let results = node.submit_payments(0, (0..1_000).map(|sender| create_payment(sender, 1, 5, 0)));
     assert!((100..=150).contains(&results.iter().flatten().count()));
 }
@@ -54,7 +58,7 @@ fn a_removed_node_may_stop_only_once_the_new_set_holds_its_payments() {
     assert_eq!(get_retirement(&network), None);
 
     network.isolated_nodes = [0, 1].into();
-    enter_epoch(&network, |set| {
+    enter_epoch(&mut network, |set| {
         set.nodes[..2].fill(None);
         set.validators.retain(|validator| validator.node.0 >= 2);
     });

@@ -1,3 +1,4 @@
+use slotfin_mempool::PoolTime;
 use slotfin_types::{Outcome, Payment};
 
 use crate::fixture::{OPENING_BALANCE, SLOT_MS, create_payment};
@@ -20,15 +21,12 @@ fn duplicates_are_verified_and_included_once_and_a_double_spend_is_declined() {
 }
 
 #[test]
-fn a_manifest_has_one_range_for_each_origin_and_upload_is_bounded() {
+fn a_manifest_has_one_range_for_each_origin() {
     let mut network = TestNetwork::new(80, 1_000);
     for step in 0..4 {
         for node in 0..80 {
             network.submit_payment(node, create_payment(node as u64, 1, 5, step));
         }
-        let batches = network.nodes[0].pool.handle_tick(network.now + 200);
-        assert_eq!(batches.last().unwrap().recipients.len(), 16);
-        network.deliver_packets(network.nodes[0].index, batches);
         network.advance_clock(network.now + 500);
     }
     let (built, manifest) = network.run_slot(7);
@@ -80,8 +78,13 @@ fn restored_payments_without_seals_are_broadcast_unless_they_were_finalized() {
     let unsent_id = network.submit_payment(0, payments[1]);
 
     let mut restarted = network.chain.start_node(0, 1);
-    restarted.pool.restore_record(network.now, 0, &payments, &[]);
-    assert!(restarted.pool.is_pending(&unsent_id));
+    restarted.machine.borrow_mut().restore_record(
+        PoolTime::from_clock(network.now),
+        0,
+        &payments,
+        &[],
+    );
+    assert!(restarted.pool.contains_payment(&unsent_id));
     restarted.ledger.import_block(finalized.block.clone()).unwrap();
     restarted.finalize_block(&finalized);
     network.nodes[0] = restarted;
@@ -100,20 +103,6 @@ fn an_orphaned_block_returns_its_payments_although_their_origin_is_gone() {
     (network.isolated_nodes, network.now) = ([0].into(), SLOT_MS - 1);
     assert_eq!(*network.run_slot(2).0.ids, []);
     assert_eq!(*network.run_slot(2).0.ids, [id]);
-}
-
-#[test]
-fn a_batch_whose_relays_fail_is_sent_over_one_more_tree() {
-    let mut network = TestNetwork::new(60, 100_000);
-    network.advance_clock(150);
-    let id = network.submit_payment(0, create_payment(0, 1, 5, 0));
-    let lost_packets = network.nodes[0].pool.handle_tick(200);
-    assert!(lost_packets.len() == 1 && lost_packets[0].packet.relay.is_some());
-    network.now = 200;
-    network.advance_clock(700);
-    assert_eq!(network.count_holders(&id), 60);
-    network.advance_clock(SLOT_MS);
-    assert_eq!(network.sum_counter(|counters| counters.rebroadcast_batches), 1);
 }
 
 #[test]

@@ -50,15 +50,18 @@ fn relay_packet(node: &TestNode, origin: u32, relay: u32, packet: &Packet) -> Ve
 }
 
 #[test]
-fn a_relayed_request_is_dropped_and_a_repeated_one_is_served_once() {
+fn a_relayed_request_is_dropped_and_repeated_ones_are_served_within_the_quota() {
     let chain = TestChain::new(40, 10, 100);
     let (node, batch) =
         (chain.start_node(5, 0), seal_batch(&chain, 3, 0, [create_payment(0, 1, 5, 0)]));
-    let receipts = relay_packet(&node, 3, 4, &batch.to_packet(Slot(0)));
-    assert_eq!(receipts[0].recipients, [NodeIndex(3)]);
+    let query = ControlMessage::Query(batch.seal.get_name()).to_packet(Slot(0));
+    assert_eq!(relay_packet(&node, 3, 3, &query), []);
+    let confirmations = relay_packet(&node, 3, 4, &batch.to_packet(Slot(0)));
+    assert_eq!(confirmations[0].recipients, [NodeIndex(3)]);
     let request = ControlMessage::Request(vec![batch.seal.header.position]).to_packet(Slot(0));
-    let answer_counts = [0, 2, 2].map(|origin| relay_packet(&node, origin, 2, &request).len());
-    assert_eq!(answer_counts, [0, 1, 0]);
+    let count_answers =
+        |origin| (0..500).flat_map(|_| relay_packet(&node, origin, 2, &request)).count();
+    assert_eq!([0, 2].map(count_answers), [0, 192]);
 }
 
 #[test]
@@ -86,7 +89,9 @@ fn an_origin_cannot_send_a_batch_under_the_name_of_another() {
     let chain = TestChain::new(40, 10, 100);
     let (node, batch) =
         (chain.start_node(1, 0), seal_batch(&chain, 2, 0, [create_payment(0, 1, 5, 0)]));
-    for (origin, expected_count) in [(0, 0), (2, 1)] {
+    let mut stream = BatchStream::new(chain.spec.chain_id, NodeIndex(2), 0);
+    let forged = stream.seal_batch(&chain.get_keys(0), vec![create_payment(0, 1, 5, 1)]);
+    for (origin, batch, expected_count) in [(0, &forged, 0), (0, &batch, 0), (3, &batch, 1)] {
         relay_packet(&node, origin, 2, &batch.to_packet(Slot(0)));
         assert_eq!(node.pool.get_stats().counters.received_batches, expected_count);
     }
@@ -190,7 +195,7 @@ fn a_resubmitted_payment_does_not_wait_in_the_batch_of_a_faulty_origin() {
         let batch =
             seal_batch(&network.chain, 0, 99, [payment, create_payment(other_sender, 1, 5, 0)]);
         send_batch(&network, 1..4, &batch);
-        let receipt = ControlMessage::Receipt(vec![batch.seal.id]).to_packet(Slot(0));
+        let receipt = ControlMessage::Confirmation(vec![batch.seal.get_name()]).to_packet(Slot(0));
         network.deliver_packets(NodeIndex(0), vec![Outgoing::to_node(NodeIndex(1), receipt)]);
         network.advance_clock(1_000);
         let id = network.submit_payment(1, payment);

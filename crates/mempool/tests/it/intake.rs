@@ -1,42 +1,39 @@
 //! When a request is acknowledged, refused or left undecided. Node 0 is the entry node.
 
-use slotfin_mempool::{Answer, ClientId, Intake, Overload, Refusal, Undecided};
+use slotfin_mempool::{Answer, ClientId, Overload, PoolInput, Refusal, Undecided};
 use slotfin_types::{Payment, UnixMs};
 
 use crate::fixture::create_payment;
 use crate::network::TestNetwork;
 
-struct TestIntake {
-    network: TestNetwork,
-    intake: Intake<()>,
+pub struct TestIntake {
+    pub network: TestNetwork,
 }
 
 impl TestIntake {
-    fn new(node_count: u32, isolated_nodes: impl IntoIterator<Item = usize>) -> Self {
+    pub fn new(node_count: u32, isolated_nodes: impl IntoIterator<Item = usize>) -> Self {
         let mut network = TestNetwork::new(node_count, 262_144);
         (network.isolated_nodes, network.now) = (isolated_nodes.into_iter().collect(), 500);
-        let intake = Intake::new(network.nodes[0].pool.clone());
-        Self { network, intake }
+        Self { network }
     }
 
     /// Runs until the request is answered. Returns the answer and its delay.
-    fn send_request(&mut self, payments: impl IntoIterator<Item = Payment>) -> (Answer, UnixMs) {
-        let Self { network, intake, .. } = self;
-        let start_time = network.now;
-        intake.push_request(start_time, ClientId(0), Vec::from_iter(payments), ()).unwrap();
+    pub fn send_request(
+        &mut self,
+        payments: impl IntoIterator<Item = Payment>,
+    ) -> (Answer, UnixMs) {
+        let (start_time, network) = (self.network.now, &mut self.network);
+        let input = PoolInput::Submit(0, ClientId(0), Vec::from_iter(payments));
+        network.nodes[0].pass_input(start_time, input);
         loop {
-            let now = network.now;
-            if let Some(micro_batch) = intake.poll_micro_batch(now, now) {
-                intake.push_decided(now, micro_batch.decide_requests(now));
+            if let Some((_, answer)) = network.nodes[0].machine.get_mut().poll_answer() {
+                return (answer, network.now - start_time);
             }
-            if let Some(((), answer)) = intake.poll_answers(now).pop() {
-                return (answer, now - start_time);
-            }
-            network.advance_clock(now + 1);
+            network.advance_clock(network.now + 1);
         }
     }
 
-    fn is_acknowledged(&mut self, payment: Payment) -> bool {
+    pub fn is_acknowledged(&mut self, payment: Payment) -> bool {
         matches!(self.send_request([payment]).0.as_deref(), Ok([Ok(_)]))
     }
 }
@@ -71,7 +68,7 @@ fn a_timeout_leaves_the_whole_request_undecided_and_a_retry_is_acknowledged() {
     let (valid, invalid) = (create_payment(0, 1, 5, 0), create_payment(0, 1, 0, 0));
     assert_eq!(test.send_request([invalid]), (Ok(vec![Err(Refusal::ZeroAmount)]), 0));
     let (answer, delay_ms) = test.send_request([invalid, valid]);
-    assert!(answer == Err(Undecided) && (800..850).contains(&delay_ms), "{delay_ms} ms");
+    assert!(answer == Err(Undecided) && delay_ms == 850, "{delay_ms} ms");
     assert_eq!(test.send_request([valid]).0, Err(Undecided), "pending is not replicated");
 
     test.network.isolated_nodes.clear();
@@ -120,7 +117,54 @@ fn an_acknowledged_payment_survives_a_restart_of_all_peers_and_the_loss_of_its_o
     let network = &mut test.network;
     network.isolated_nodes = [0].into();
     (1..4).for_each(|index| network.restart_node(index));
-    assert_eq!(network.nodes[1].pool.list_needed_segments(), [0].into());
     assert_eq!(network.run_slot(3).0.block.payments, [payment]);
-    assert_eq!(network.nodes[1].pool.list_needed_segments(), [].into());
+}
+
+#[test]
+fn a_segment_of_the_log_is_needed_while_one_of_its_batches_is_pending() {
+    let mut network = TestNetwork::new(4, 1_000);
+    network.isolated_nodes = [0].into();
+    for (reference, proposer, expected_count) in [(0, 1, 1), (2, 0, 0)] {
+        network.submit_payment(0, create_payment(0, 1, 5, reference));
+        network.run_slot(proposer);
+        network.submit_payment(0, create_payment(0, 1, 5, reference + 1));
+        network.advance_clock(network.now + 100);
+        let write = network.nodes[0].log.take().pop().unwrap();
+        assert_eq!(write.needed_segments.unwrap().1.len(), expected_count);
+    }
+}
+
+#[test]
+fn a_flooding_client_is_shed_first_and_a_pending_id_is_never_refused() {
+    let network = &mut TestIntake::new(4, []).network;
+    let pending = create_payment(0, 2, 5, 0);
+    network.submit_payment(1, pending);
+    network.advance_clock(600);
+    let submit_request = |id, client, payments| {
+        network.nodes[0].pass_input(600, PoolInput::Submit(id, ClientId(client), payments));
+    };
+    let create_flood = |id| (0..1_000).map(move |sender| create_payment(sender, 1, 5, id));
+    (0..140).for_each(|id| submit_request(id, 1, create_flood(id).collect()));
+    submit_request(140, 1, create_flood(140).chain([pending]).collect());
+    submit_request(141, 2, create_flood(141).collect());
+    network.advance_clock(1_450);
+    let mut answers =
+        Vec::from_iter(std::iter::from_fn(|| network.nodes[0].machine.get_mut().poll_answer()));
+    answers.sort_by_key(|(id, _)| *id);
+    assert_eq!(answers[139].1, Ok(vec![Err(Overload::Replication.into()); 1_000]));
+    assert_eq!(answers[140].1, Err(Undecided));
+    assert!(answers[141].1.as_ref().unwrap().iter().all(Result::is_ok));
+}
+
+#[test]
+fn a_step_of_the_clock_changes_no_timeout() {
+    for clock_ms in [0, 1 << 40] {
+        let node = TestIntake::new(4, []).network.nodes.remove(0);
+        node.pass_input(5_000, PoolInput::Submit(7, ClientId(0), vec![create_payment(0, 1, 5, 0)]));
+        let mut pool = node.machine.into_inner();
+        for (uptime_ms, expected) in [(5_849, None), (5_850, Some((7, Err(Undecided))))] {
+            pool.run_inline(slotfin_mempool::PoolTime { clock_ms, uptime_ms }, PoolInput::Tick);
+            assert_eq!(pool.poll_answer(), expected);
+        }
+    }
 }

@@ -5,6 +5,7 @@ mod admission;
 mod blocks;
 mod changes;
 mod dissemination;
+mod fairness;
 mod faulty_origins;
 #[path = "../../../ledger/tests/it/fixture.rs"]
 mod fixture;
@@ -13,4 +14,5 @@ mod intake;
 #[path = "../../../ledger/tests/it/mutation.rs"]
 mod mutation;
 mod network;
+mod relays;
 mod state_limits;

@@ -1,12 +1,15 @@
 //! Pools connected by links without delay, in virtual time.
 
+use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 
 use slotfin_ledger::ExecutedBlock;
-use slotfin_mempool::{PoolCounters, Resolution};
-use slotfin_types::{NodeIndex, Outgoing, Payment, PaymentId, UnixMs};
+use slotfin_mempool::{PoolCounters, PoolTime, Resolution};
+use slotfin_types::{NodeIndex, Outgoing, Packet, Payment, PaymentId, Topic, UnixMs};
 
 use crate::fixture::{SLOT_MS, TestChain, TestNode};
+
+type PacketFilter = dyn Fn(&Packet, NodeIndex) -> bool;
 
 pub struct TestNetwork {
     pub chain: TestChain,
@@ -14,6 +17,10 @@ pub struct TestNetwork {
     pub now: UnixMs,
     /// Nodes whose pool packets are lost in both directions.
     pub isolated_nodes: BTreeSet<usize>,
+    /// Whether a packet reaches its recipient, the second argument.
+    pub is_delivered: Box<PacketFilter>,
+    /// The sender and the topic of each delivered packet.
+    pub deliveries: RefCell<Vec<(NodeIndex, Topic)>>,
     pub full_body_count: usize,
 }
 
@@ -25,7 +32,15 @@ impl TestNetwork {
     pub fn from_chain(chain: TestChain) -> Self {
         let node_count = chain.spec.membership.node_count() as u32;
         let nodes = (0..node_count).map(|index| chain.start_node(index, 0)).collect();
-        Self { chain, nodes, now: 0, isolated_nodes: BTreeSet::new(), full_body_count: 0 }
+        Self {
+            chain,
+            nodes,
+            now: 0,
+            isolated_nodes: BTreeSet::new(),
+            is_delivered: Box::new(|_, _| true),
+            deliveries: RefCell::default(),
+            full_body_count: 0,
+        }
     }
 
     pub fn submit_payment(&self, node: usize, payment: Payment) -> PaymentId {
@@ -36,7 +51,8 @@ impl TestNetwork {
     pub fn restart_node(&mut self, index: usize) {
         let restarted = self.chain.start_node(index as u32, 1);
         for write in self.nodes[index].log.take() {
-            restarted.pool.restore_record(self.now, 0, &write.payments, &write.seals);
+            let (time, mut pool) = (PoolTime::from_clock(self.now), restarted.machine.borrow_mut());
+            pool.restore_record(time, 0, &write.to_payments(), &write.encode_seals());
         }
         self.nodes[index] = restarted;
     }
@@ -46,16 +62,19 @@ impl TestNetwork {
     }
 
     pub fn count_holders(&self, id: &PaymentId) -> usize {
-        self.nodes.iter().filter(|node| node.pool.is_pending(id)).count()
+        self.nodes.iter().filter(|node| node.pool.contains_payment(id)).count()
     }
 
     pub fn deliver_packets(&self, sender: NodeIndex, packets: Vec<Outgoing>) {
         let mut queue: VecDeque<_> = packets.into_iter().map(|packet| (sender, packet)).collect();
         while let Some((sender, Outgoing { recipients, packet })) = queue.pop_front() {
             for node in recipients {
-                if [sender, node].iter().any(|end| self.isolated_nodes.contains(&end.to_usize())) {
+                if [sender, node].iter().any(|end| self.isolated_nodes.contains(&end.to_usize()))
+                    || !(self.is_delivered)(&packet, node)
+                {
                     continue;
                 }
+                self.deliveries.borrow_mut().push((sender, packet.topic));
                 if let Some(relay) = &packet.relay {
                     let recipients = relay.get_children(node);
                     queue.push_back((node, Outgoing { recipients, packet: packet.clone() }));
@@ -68,15 +87,17 @@ impl TestNetwork {
 
     pub fn advance_clock(&mut self, end_time: UnixMs) {
         while self.now < end_time {
-            let wakeups = self.nodes.iter().map(|node| node.pool.get_next_wakeup(self.now));
-            let write_timeouts =
-                self.nodes.iter().filter_map(|node| node.pool.get_write_timeout_ms(self.now));
-            self.now = wakeups
-                .chain(write_timeouts.map(|timeout_ms| self.now + timeout_ms))
-                .fold(end_time, u64::min);
             for node in &self.nodes {
-                self.deliver_packets(node.index, node.pool.handle_tick(self.now));
-                self.deliver_packets(node.index, node.run_write(self.now));
+                self.deliver_packets(node.index, node.take_packets());
+            }
+            let get_wakeup = |node: &TestNode| node.machine.borrow().get_next_wakeup();
+            self.now = self.nodes.iter().map(get_wakeup).fold(end_time, u64::min).max(self.now);
+            for node in self
+                .nodes
+                .iter()
+                .filter(|node| get_wakeup(node) <= self.now || self.now == end_time)
+            {
+                self.deliver_packets(node.index, node.handle_tick(self.now));
             }
         }
     }
@@ -94,12 +115,16 @@ impl TestNetwork {
     }
 
     fn import_proposal(&mut self, index: usize, proposal: &(ExecutedBlock, Vec<u8>)) {
-        let (block, pool) = (&proposal.0.block, self.nodes[index].pool.clone());
-        let resolve_manifest = || pool.resolve_manifest(self.now, &block.header, &proposal.1);
-        if let Resolution::Missing { requests, .. } = resolve_manifest() {
-            self.deliver_packets(self.nodes[index].index, requests);
+        let ((ExecutedBlock { block, .. }, manifest), node) = (proposal, &mut self.nodes[index]);
+        if let Resolution::Missing { ranges, .. } =
+            node.port.resolve_manifest(self.now, &block.header, manifest)
+        {
+            node.port.request_batches(&block.header, ranges);
+            node.pass_events();
+            self.deliver_packets(self.nodes[index].index, self.nodes[index].take_packets());
         }
-        let is_resolved = matches!(resolve_manifest(), Resolution::Ready(_));
+        let resolution = self.nodes[index].port.resolve_manifest(self.now, &block.header, manifest);
+        let is_resolved = matches!(resolution, Resolution::Ready(_));
         let node = &mut self.nodes[index];
         if !is_resolved || node.import_manifest(proposal).is_err() {
             node.ledger.import_block(block.clone()).unwrap();

@@ -1,4 +1,4 @@
-//! The limits on accounts, their rate of creation and unexpired ids. Wallets 0 to 999 exist.
+//! The limits on accounts, their rate of creation and unexpired ids.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,8 +10,8 @@ use slotfin_types::{ChainSpec, Genesis, NodeIndex, Payment, Slot};
 use crate::fixture::{SLOT_MS, TestChain, create_payment};
 use crate::network::TestNetwork;
 
-fn create_network(set_limit: impl FnOnce(&mut Genesis)) -> TestNetwork {
-    let mut chain = TestChain::new(4, 1_000, 16_384);
+fn create_network(wallet_count: u64, set_limit: impl FnOnce(&mut Genesis)) -> TestNetwork {
+    let mut chain = TestChain::new(4, wallet_count, 16_384);
     let mut genesis = chain.spec.genesis.clone();
     set_limit(&mut genesis);
     chain.spec = Arc::new(ChainSpec::new(genesis).unwrap());
@@ -46,24 +46,29 @@ fn create_expiring(sender_count: u64, references: Range<u64>, expiry_slot: u32) 
 }
 
 #[test]
-fn one_sender_cannot_use_the_whole_creation_rate_through_any_nodes() {
-    let network = &mut create_network(|genesis| genesis.max_new_accounts_per_slot = Some(100));
+fn one_sender_leaves_some_of_the_creation_rate_to_others_at_every_node() {
+    let network = &mut create_network(4, |genesis| genesis.max_new_accounts_per_slot = Some(100));
     let limit = "max_new_accounts_per_slot (100)";
-    assert_eq!(count_admitted(network, 0, pay_recipients(0, 1_000..1_200), limit), 50);
-    assert_eq!(count_admitted(network, 1, pay_recipients(0, 2_000..2_200), limit), 0);
-    assert_eq!(count_admitted(network, 1, pay_recipients(1, 3_000..3_010), limit), 10);
-    // These accounts exist, or a pending payment creates them.
-    assert_eq!(count_admitted(network, 2, pay_recipients(2, 900..1_050), limit), 150);
-    assert_eq!(network.run_slot(3).0.ids.len(), 210);
-    assert_eq!(count_admitted(network, 1, pay_recipients(0, 2_000..2_200), limit), 38);
+    assert_eq!(count_admitted(network, 0, pay_recipients(0, 1_000..1_200), limit), 96);
+    assert_eq!(count_admitted(network, 0, pay_recipients(1, 3_000..3_010), limit), 4);
+    assert_eq!(
+        count_admitted(network, 1, pay_recipients(0, 2_000..2_200), limit),
+        12,
+        "the node's share"
+    );
+    assert_eq!(count_admitted(network, 1, pay_recipients(2, 4_000..4_010), limit), 1);
+    // A pending payment creates each of the first 96 accounts.
+    assert_eq!(count_admitted(network, 0, pay_recipients(2, 1_000..1_150), limit), 96);
+    assert_eq!(network.run_slot(3).0.ids.len(), 209);
+    assert_eq!(count_admitted(network, 1, pay_recipients(0, 5_000..5_200), limit), 96);
 }
 
 #[test]
 fn accounts_stop_at_their_limit_and_existing_ones_still_pay() {
-    let network = &mut create_network(|genesis| genesis.max_accounts = Some(1_800));
+    let network = &mut create_network(1_000, |genesis| genesis.max_accounts = Some(1_800));
     let limit = "max_accounts (1800)";
     let mut admitted_count = count_admitted(network, 0, pay_recipients(0, 1_000..2_000), limit);
-    assert_eq!(admitted_count, 200, "a busy sender stops at the reserve");
+    assert!((200..=266).contains(&admitted_count), "a busy sender leaves most of the room");
     for slot in 2..18 {
         for node in 0..4 {
             let first_recipient = 1_000 * slot + 250 * node;
@@ -75,17 +80,17 @@ fn accounts_stop_at_their_limit_and_existing_ones_still_pay() {
     }
     let account_count = network.nodes[2].pool.get_stats().state_size.account_count;
     assert_eq!((admitted_count, account_count), (800, 1_800));
-    assert_eq!(count_admitted(network, 0, pay_recipients(5, 900..1_300), limit), 300);
+    assert_eq!(count_admitted(network, 0, pay_recipients(5, 900..1_300), limit), 333);
 }
 
 #[test]
 fn long_expiries_leave_ids_for_other_senders_and_for_short_expiries() {
-    let network = &mut create_network(|genesis| genesis.max_unexpired_ids = Some(6_000));
+    let network = &mut create_network(1_000, |genesis| genesis.max_unexpired_ids = Some(6_000));
     let limit = "max_unexpired_ids (6000)";
-    assert_eq!(count_admitted(network, 0, create_expiring(1, 0..3_000, 150), limit), 1_501);
-    assert_eq!(count_admitted(network, 1, create_expiring(1_000, 3_000..9_000, 150), limit), 2_499);
+    assert_eq!(count_admitted(network, 0, create_expiring(1, 10_000..16_000, 150), limit), 3_163);
+    assert_eq!(count_admitted(network, 1, create_expiring(1_000, 3_000..9_000, 150), limit), 838);
     assert_eq!(count_admitted(network, 2, create_expiring(1_000, 1..41, 15), limit), 40);
-    assert_eq!(network.run_slot(3).0.ids.len(), 4_040);
+    assert_eq!(network.run_slot(3).0.ids.len(), 4_041);
     assert_eq!(count_admitted(network, 3, create_expiring(1_000, 1..2, 151), limit), 0);
     while network.now < 150 * SLOT_MS {
         network.run_slot(3);
@@ -102,7 +107,7 @@ fn a_batch_over_a_limit_is_not_confirmed_and_its_block_is_valid_but_passed_over(
     ];
     for (set_limit, payments) in cases {
         for (payments, is_excessive) in [(&payments[..50], false), (&payments[..], true)] {
-            let TestNetwork { chain, mut nodes, .. } = create_network(set_limit);
+            let TestNetwork { chain, mut nodes, .. } = create_network(1_000, set_limit);
             let (node, chain_id) = (&mut nodes[1], chain.spec.chain_id);
             let batch = BatchStream::new(chain_id, NodeIndex(0), 0)
                 .seal_batch(&chain.get_keys(0), payments.to_vec());
@@ -117,7 +122,7 @@ fn a_batch_over_a_limit_is_not_confirmed_and_its_block_is_valid_but_passed_over(
                 .ledger
                 .build_block(Slot(1), NodeIndex(0), root, 1_000, |_| vec![&prepared])
                 .unwrap();
-            assert_eq!(node.pool.exceeds_state_limits(SLOT_MS, &node.ledger, &block), is_excessive);
+            assert_eq!(node.port.exceeds_state_limits(&node.ledger, &block), is_excessive);
             assert_eq!(
                 nodes[2].ledger.import_block(block.block).unwrap().ids.len(),
                 payments.len()

@@ -298,10 +298,7 @@ impl Backend for NodeBackend {
         host.extend(network.list_peer_statistics().into_iter().flat_map(samples::describe_peer));
         host.extend(samples::describe_disk(&config.data_dir));
         let Some(LoadedState { chain, payments, .. }) = self.loaded.get() else { return host };
-        let pool = samples::describe_pool(
-            &payments.get_pool().get_stats(),
-            payments.get_undecided_count(),
-        );
+        let pool = samples::describe_pool(&payments.get_pool().get_stats());
         [host, pool, samples::describe_chain(&chain.get_progress())].concat()
     }
 }

@@ -61,18 +61,18 @@ pub(super) fn describe_disk(data_directory: &Path) -> Vec<Sample> {
     create_samples("slotfin_disk", &rows)
 }
 
-pub(super) fn describe_pool(pool: &PoolStats, undecided_count: u64) -> Vec<Sample> {
+pub(super) fn describe_pool(pool: &PoolStats) -> Vec<Sample> {
     let counters = &pool.counters;
     let rows = [
         ("pending_payments", "Payments without a terminal status", pool.pending_payments as u64),
         ("waiting_payments", "Pending payments that no block holds", pool.waiting_payments as u64),
         (
             "unreplicated_payments",
-            "Own payments without receipts",
+            "Own payments without confirmations",
             pool.unreplicated_payments as u64,
         ),
         ("send_window", "Limit on the unreplicated payments", pool.send_window as u64),
-        ("undecided_payments_total", "Payments answered with 504", undecided_count),
+        ("undecided_payments_total", "Payments answered with 504", counters.undecided_payments),
         ("penalized_origins", "Peers restricted for flooding", pool.penalized_origins as u64),
         ("block_limit", "Adaptive limit on the payments of a block", pool.block_limit as u64),
         ("stored_bytes", "Memory of the stored batches", pool.stored_bytes as u64),
@@ -81,6 +81,7 @@ pub(super) fn describe_pool(pool: &PoolStats, undecided_count: u64) -> Vec<Sampl
         ("discarded_payments_total", "Unusable payments from peers", counters.discarded_payments),
         ("sent_batches_total", "Batches sent for the first time", counters.sealed_batches),
         ("resent_batches_total", "Batches sent again", counters.rebroadcast_batches),
+        ("relayed_batches_total", "Batches broadcast as a relay", counters.relayed_batches),
         ("received_batches_total", "Batches stored for peers", counters.received_batches),
         ("requested_batches_total", "Batches pulled from peers", counters.requested_batches),
         ("dropped_packets_total", "Unusable packets from peers", counters.dropped_packets),

@@ -3,12 +3,12 @@
 use std::{fs::File, io::BufReader, sync::Arc};
 
 use anyhow::Context as _;
-use crossbeam_channel::{Receiver, Sender, select_biased};
+use crossbeam_channel::{Receiver, select_biased};
 use slotfin_chain::{Chain, ChainExecutor, ChainInput, ChainSetup, ChainView, OpenedChain};
 
 use slotfin_crypto::{EpochKeys, StandInProver};
 use slotfin_ledger::{FinalizedState, Seed};
-use slotfin_mempool::{PaymentPool, PoolConfig};
+use slotfin_mempool::{Pool, PoolConfig};
 use slotfin_network::Delivery;
 use slotfin_storage::DataDirectory;
 use slotfin_types::{Handover, RestoredChain};
@@ -25,9 +25,6 @@ pub(crate) struct ChainDriver {
     chain: Chain,
     executor: ChainExecutor,
     view: ChainView,
-    pool: PaymentPool,
-    batch_notifier: Sender<()>,
-    batch_signals: Receiver<()>,
 }
 
 /// Loads the newest snapshot, or the accounts file, and replays the blocks after it.
@@ -35,7 +32,7 @@ pub(crate) fn open_chain(
     context: &DriverContext,
     directory: DataDirectory,
     keys: Arc<EpochKeys>,
-) -> anyhow::Result<(ChainDriver, RestoredChain)> {
+) -> anyhow::Result<(ChainDriver, Pool, RestoredChain)> {
     let seed = rand::random();
     let setup = ChainSetup {
         sets: context.sets.clone(),
@@ -58,12 +55,8 @@ pub(crate) fn open_chain(
     let OpenedChain { chain, executor, view, pool, restored } =
         slotfin_chain::open_chain(setup, || load_genesis_state(context, seed))
             .context("cannot restore the chain")?;
-    let (batch_notifier, batch_signals) = crossbeam_channel::bounded(1);
     let context = context.clone();
-    Ok((
-        ChainDriver { context, chain, executor, view, pool, batch_notifier, batch_signals },
-        restored,
-    ))
+    Ok((ChainDriver { context, chain, executor, view }, pool, restored))
 }
 
 fn load_genesis_state(context: &DriverContext, seed: Seed) -> Result<FinalizedState, String> {
@@ -78,16 +71,6 @@ impl ChainDriver {
     /// What runs the chain's jobs.
     pub fn get_job_executor(&self) -> ChainExecutor {
         self.executor.clone()
-    }
-
-    /// The node's payment pool.
-    pub fn get_pool(&self) -> PaymentPool {
-        self.pool.clone()
-    }
-
-    /// A channel of capacity 1 that is signalled after the pool has stored new batches.
-    pub fn get_batch_notifier(&self) -> Sender<()> {
-        self.batch_notifier.clone()
     }
 
     /// Starts the thread. `blocks` carries `Topic::Blocks`, and `sync` carries `Topic::Sync`.
@@ -119,7 +102,6 @@ impl ChainDriver {
             // In order of priority: a flood of packets never delays consensus.
             let input = select_biased! {
                 recv(inputs) -> input => input?,
-                recv(self.batch_signals) -> _ => ChainInput::BatchesArrived,
                 recv(blocks) -> delivery => to_input(delivery?),
                 recv(sync) -> delivery => to_input(delivery?),
                 recv(handovers) -> handover => ChainInput::Handover(handover?),

@@ -1,41 +1,31 @@
-//! Runs the payment path of `slotfin-mempool` on threads.
-//!
-//! | Thread | Work |
-//! |---|---|
-//! | `submissions-N` | verifies and admits clients' payments |
-//! | `intake-log` | writes batches to disk, and sends their receipts |
-//! | `batches-N` | verifies peers' batches |
-//! | `pool-control` | handles receipts, reports and requests |
-//! | `pool-timer` | seals batches, and times out requests |
+//! Runs the payment pool on one thread.
 
-mod reception;
-mod submission;
 #[cfg(test)]
 mod tests;
 
-use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use crossbeam_channel::{Receiver, Sender};
-use parking_lot::Mutex;
+use crossbeam_channel::{Receiver, Sender, never, select_biased, unbounded};
 use rayon::prelude::*;
-use slotfin_core::BatchLog;
-use slotfin_crypto::{KeyRing, verify_identity_signature, verify_payments};
-use slotfin_mempool::{BatchKeys, PaymentPool, PaymentVerifier, ReceptionQueue};
+use slotfin_core::{BatchLog, Effect};
+use slotfin_crypto::{KeyRing, verify_identity_signatures, verify_payments};
+use slotfin_mempool::{
+    Answer, BatchKeys, ClientId, PaymentVerifier, Pool, PoolInput, PoolTime, PoolView, RequestId,
+    SignedRoot, Undecided,
+};
 use slotfin_network::Delivery;
 use slotfin_storage::DataDirectory;
-use slotfin_types::{Hash, NodeIdentity, NodeIndex, Outgoing, ValidatorSets};
+use slotfin_types::{Hash, NodeIdentity, NodeIndex, Payment, ValidatorSets};
+use tokio::sync::oneshot;
 
-pub use submission::PaymentHandle;
+use crate::{Clock, DriverContext, spawn_core_thread};
 
-use crate::{
-    Clock, DriverContext, cpu_budget::run_with_cpu_budget, spawn_core_thread, threads::LowPriority,
-};
-use reception::ReceptionWorker;
-
-/// The largest number of threads that verify submissions, and of those that verify peers' batches.
-const MAX_WORKER_COUNT: usize = 4;
+/// If a tick is due within this time, requests and batches wait for it. The pool collects them for
+/// about as long anyway, and each would otherwise wake the thread.
+const MAX_COLLECTION_TIME: Duration = Duration::from_millis(4);
 /// More signatures than this, which only a full block body has, are verified in parallel.
 const MAX_SEQUENTIAL_SIGNATURES: usize = 2_048;
 
@@ -68,121 +58,151 @@ impl BatchKeys for IdentityBatchKeys {
         signing_root: &Hash,
         signature: &[u8; 64],
     ) -> bool {
-        verify_identity_signature(origin, signing_root, signature)
+        self.verify_batches(&[(*origin, *signing_root, *signature)]) == [true]
+    }
+
+    fn verify_batches(&self, entries: &[SignedRoot]) -> Vec<bool> {
+        verify_identity_signatures(entries)
     }
 }
 
-/// Replays the intake log into `pool` and starts the threads. `batches` carries `Topic::Payments`,
-/// and `control` carries `Topic::PaymentControl`. `batch_notifier`, a bounded channel, is signalled
-/// after batches.
+type ClientRequest = (ClientId, Vec<Payment>, oneshot::Sender<Answer>);
+
+/// Submits payments to a running node.
+#[derive(Clone)]
+pub struct PaymentHandle {
+    view: PoolView,
+    /// The HTTP server bounds the requests in progress.
+    requests: Sender<ClientRequest>,
+}
+
+impl PaymentHandle {
+    /// The view of the node's pool.
+    pub fn get_pool(&self) -> &PoolView {
+        &self.view
+    }
+
+    /// Returns once the admitted payments are durable and replicated, or have timed out.
+    pub async fn submit_payments(&self, client: ClientId, payments: Vec<Payment>) -> Answer {
+        let (reply, answer) = oneshot::channel();
+        self.requests.send((client, payments, reply)).or(Err(Undecided))?;
+        answer.await.unwrap_or(Err(Undecided))
+    }
+}
+
+struct PoolDriver {
+    pool: Pool,
+    clock: Clock,
+    start_time: Instant,
+    requests: Receiver<ClientRequest>,
+    /// Keeps `requests` open after the HTTP server has stopped.
+    _handle: PaymentHandle,
+    request_count: RequestId,
+    replies: HashMap<RequestId, oneshot::Sender<Answer>>,
+}
+
+impl PoolDriver {
+    fn open(
+        mut pool: Pool,
+        clock: Clock,
+        directory: &DataDirectory,
+    ) -> anyhow::Result<(Self, PaymentHandle, BatchLog)> {
+        let (start_time, (sender, requests)) = (Instant::now(), unbounded());
+        let time = PoolTime { clock_ms: clock.read_ms(), uptime_ms: 0 };
+        let log =
+            BatchLog::open(time, directory, &mut pool).context("cannot open the intake log")?;
+        let handle = PaymentHandle { view: pool.get_view(), requests: sender };
+        let driver = Self {
+            pool,
+            clock,
+            start_time,
+            requests,
+            _handle: handle.clone(),
+            request_count: 0,
+            replies: HashMap::new(),
+        };
+        Ok((driver, handle, log))
+    }
+
+    fn pass_input(&mut self, input: PoolInput) {
+        let uptime_ms = self.start_time.elapsed().as_millis() as u64;
+        self.pool.handle_input(PoolTime { clock_ms: self.clock.read_ms(), uptime_ms }, input);
+    }
+
+    fn convert_request(&mut self, (client, payments, reply): ClientRequest) -> PoolInput {
+        self.request_count += 1;
+        self.replies.insert(self.request_count, reply);
+        PoolInput::Submit(self.request_count, client, payments)
+    }
+
+    fn run_core(
+        mut self,
+        inputs: &Receiver<PoolInput>,
+        [batches, control]: &[Receiver<Delivery>; 2],
+        admit_delivery: impl Fn(&Delivery) -> bool,
+        mut execute_effect: impl FnMut(Effect),
+    ) -> anyhow::Result<()> {
+        let convert_delivery = |delivery: Delivery| match admit_delivery(&delivery) {
+            true => PoolInput::Packet(delivery.sender, delivery.packet),
+            false => PoolInput::Tick,
+        };
+        let (requests, no_requests, no_batches) = (self.requests.clone(), never(), never());
+        let mut input = PoolInput::Tick;
+        loop {
+            self.pass_input(input);
+            // Only what is queued already, so that a flood delays no output.
+            inputs.try_iter().take(inputs.len()).for_each(|input| self.pass_input(input));
+            for deliveries in [control, batches] {
+                for delivery in deliveries.try_iter().take(deliveries.len()) {
+                    self.pass_input(convert_delivery(delivery));
+                }
+            }
+            for request in requests.try_iter().take(requests.len()) {
+                let input = self.convert_request(request);
+                self.pass_input(input);
+            }
+            while let Some(output) = self.pool.poll_output() {
+                execute_effect(output.into());
+            }
+            while let Some((id, answer)) = self.pool.poll_answer() {
+                // The client may have disconnected.
+                let _ = self.replies.remove(&id).map(|reply| reply.send(answer));
+            }
+            let timeout = Duration::from_millis(self.pool.get_next_wakeup())
+                .saturating_sub(self.start_time.elapsed());
+            let (requests, batches) = match timeout > MAX_COLLECTION_TIME {
+                true => (&requests, batches),
+                false => (&no_requests, &no_batches),
+            };
+            input = select_biased! {
+                recv(inputs) -> input => input?,
+                recv(control) -> delivery => convert_delivery(delivery?),
+                recv(batches) -> delivery => convert_delivery(delivery?),
+                recv(requests) -> request => self.convert_request(request?),
+                default(timeout) => PoolInput::Tick,
+            };
+        }
+    }
+}
+
+/// Replays the intake log into `pool` and starts its thread. `batches` carries `Topic::Payments`,
+/// and `control` carries `Topic::PaymentControl`. The log is for the node's workers.
 pub fn start_payment_driver(
     context: &DriverContext,
     directory: &DataDirectory,
-    pool: PaymentPool,
+    pool: Pool,
     batches: Receiver<Delivery>,
     control: Receiver<Delivery>,
-    batch_notifier: Sender<()>,
-) -> anyhow::Result<PaymentHandle> {
-    let log = BatchLog::open(context.clock.read_ms(), directory, pool.clone())
-        .context("cannot open the intake log")?;
-    let [(timer_notifier, timer_signals), (log_notifier, log_signals)] =
-        [(); 2].map(|()| mpsc::sync_channel(1));
-    let handle = PaymentHandle::new(pool, context.clock.clone(), timer_notifier, log_notifier);
-    let (DriverContext { clock, executor, .. }, log_handle) = (context.clone(), handle.clone());
-    spawn_core_thread("intake-log", move || {
-        run_log(&clock, &log_handle, log, &log_signals, |packet| executor.send_packet(packet))
+) -> anyhow::Result<(PaymentHandle, BatchLog)> {
+    let (driver, handle, log) = PoolDriver::open(pool, context.clock.clone(), directory)?;
+    let executor = context.executor.clone();
+    spawn_core_thread("pool", move || {
+        driver.run_core(
+            &executor.get_pool_inputs(),
+            &[batches, control],
+            |delivery| executor.admit_delivery(delivery),
+            |effect| executor.execute_effect(effect),
+        )
     });
-
-    let receiver = ReceptionWorker {
-        context: context.clone(),
-        handle: handle.clone(),
-        deliveries: batches,
-        queue: Arc::new(Mutex::new(ReceptionQueue::new(context.spec.clock))),
-        batch_notifier,
-    };
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    for index in 0..core_count.min(MAX_WORKER_COUNT) {
-        let (handle, receiver) = (handle.clone(), receiver.clone());
-        spawn_core_thread(&format!("submissions-{index}"), move || {
-            run_with_cpu_budget(LowPriority::Intake, || {
-                handle.run_next_micro_batch();
-                std::ops::ControlFlow::Continue(())
-            })
-        });
-        spawn_core_thread(&format!("batches-{index}"), move || receiver.run_groups());
-    }
-
-    let (timer_context, timer_handle) = (context.clone(), handle.clone());
-    spawn_core_thread("pool-timer", move || {
-        let DriverContext { clock, executor, .. } = &timer_context;
-        run_timer(clock, &timer_handle, &timer_signals, |packet| executor.send_packet(packet))
-    });
-    let (context, control_handle) = (context.clone(), handle.clone());
-    spawn_core_thread("pool-control", move || run_control(&context, &control_handle, &control));
-    Ok(handle)
-}
-
-fn run_timer(
-    clock: &Clock,
-    handle: &PaymentHandle,
-    signals: &mpsc::Receiver<()>,
-    send_packet: impl Fn(Outgoing),
-) -> anyhow::Result<()> {
-    let pool = handle.get_pool();
-    loop {
-        pool.handle_tick(clock.read_ms()).into_iter().for_each(&send_packet);
-        if pool.get_write_timeout_ms(clock.read_ms()).is_some() {
-            handle.notify_log();
-        }
-        let answer_timeout = handle.send_answers();
-        let pool_timeout = clock.compute_timeout(pool.get_next_wakeup(clock.read_ms()));
-        // `handle` holds the sender, so the only error is the timeout.
-        let _ = signals.recv_timeout(answer_timeout.into_iter().fold(pool_timeout, Ord::min));
-    }
-}
-
-fn run_log(
-    clock: &Clock,
-    handle: &PaymentHandle,
-    mut log: BatchLog,
-    signals: &mpsc::Receiver<()>,
-    send_packet: impl Fn(Outgoing),
-) -> anyhow::Result<()> {
-    let pool = handle.get_pool();
-    loop {
-        if let Some(write) = pool.poll_write(clock.read_ms()) {
-            log.append_write(&write).context("cannot append to the intake log")?;
-            log.finish_write(clock.read_ms()).into_iter().for_each(&send_packet);
-            handle.send_answers();
-            log.prune_segments().context("cannot prune the intake log")?;
-        }
-        match pool.get_write_timeout_ms(clock.read_ms()) {
-            Some(timeout_ms) => std::thread::sleep(Duration::from_millis(timeout_ms)),
-            None => signals.recv()?,
-        }
-    }
-}
-
-fn run_control(
-    DriverContext { clock, executor, .. }: &DriverContext,
-    handle: &PaymentHandle,
-    deliveries: &Receiver<Delivery>,
-) -> anyhow::Result<()> {
-    let peer_sets = executor.get_pool_peers();
-    loop {
-        let first = crossbeam_channel::select_biased! {
-            recv(peer_sets) -> peers => {
-                handle.get_pool().set_reachable_peers(clock.read_ms(), &peers?);
-                continue;
-            }
-            recv(deliveries) -> delivery => delivery?,
-        };
-        let group = std::iter::once(first).chain(deliveries.try_iter().take(deliveries.len()));
-        for delivery in group.filter(|delivery| executor.admit_delivery(delivery)) {
-            let Delivery { sender, packet, .. } = &delivery;
-            let answers = handle.get_pool().handle_control_packet(clock.read_ms(), *sender, packet);
-            answers.into_iter().for_each(|answer| executor.send_packet(answer));
-        }
-        handle.send_answers();
-    }
+    Ok((handle, log))
 }

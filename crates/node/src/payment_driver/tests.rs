@@ -2,6 +2,7 @@
 
 use std::thread::JoinHandle;
 
+use slotfin_core::Work;
 use slotfin_crypto::{NodeSecrets, WalletKey};
 use slotfin_ledger::{FinalizedState, Ledger};
 use slotfin_mempool::{Admission, ClientId, PoolSetup, Refusal, Undecided};
@@ -15,8 +16,6 @@ fn create_batch_keys(secrets: NodeSecrets) -> IdentityBatchKeys {
     let keys = Arc::new(KeyRing::new(secrets));
     IdentityBatchKeys { keys, sets: Arc::new(spec).into(), node: NodeIndex(0) }
 }
-
-use crate::Clock;
 
 struct TestPipeline {
     spec: Arc<ChainSpec>,
@@ -44,22 +43,25 @@ fn start_pipeline() -> TestPipeline {
 
     let disk = MemoryDisk::default();
     let directory = DataDirectory::open(Arc::new(disk.clone()), &spec).unwrap();
-    let pool = PaymentPool::new(setup);
-    let log = BatchLog::open(0, &directory, pool.clone()).unwrap();
-    let [(timer_notifier, timer_signals), (log_notifier, log_signals)] =
-        [(); 2].map(|()| mpsc::sync_channel(1));
-    let handle = PaymentHandle::new(pool, clock.clone(), timer_notifier, log_notifier);
-    for worker in [handle.clone(), handle.clone()] {
-        std::thread::spawn(move || {
-            loop {
-                worker.run_next_micro_batch();
-            }
-        });
-    }
-    let (timer_handle, log_handle) = (handle.clone(), handle.clone());
-    std::thread::spawn(move || run_timer(&clock, &timer_handle, &timer_signals, drop));
+    let (driver, handle, mut log) = PoolDriver::open(Pool::new(setup), clock, &directory).unwrap();
+    let ((input_sender, inputs), (write_sender, writes)) = (unbounded(), unbounded());
+    let result_sender = input_sender.clone();
+    let execute_effect = move |effect| match effect {
+        Effect::Run(Work::PoolTask(task)) => {
+            let result_sender = result_sender.clone();
+            rayon::spawn(move || result_sender.send(PoolInput::TaskDone(task.run())).unwrap());
+        }
+        Effect::Run(Work::SaveBatches(write)) => write_sender.send(write).unwrap(),
+        _ => {}
+    };
+    std::thread::spawn(move || {
+        driver.run_core(&inputs, &[never(), never()], |_| true, execute_effect)
+    });
     let log_thread = std::thread::spawn(move || {
-        run_log(&Clock::default(), &log_handle, log, &log_signals, drop)
+        for write in writes {
+            input_sender.send(PoolInput::WriteDone(log.append_write(&write)?))?;
+        }
+        Ok(())
     });
     TestPipeline { spec, disk, handle, log_thread }
 }
@@ -107,8 +109,7 @@ async fn a_failed_write_stops_the_log_and_acknowledges_nothing() {
     disk.fail_after(0);
     let payments = vec![sign_payment(&spec.chain_id, 1)];
     assert_eq!(handle.submit_payments(ClientId(0), payments).await, Err(Undecided));
-    let error = log_thread.join().unwrap().unwrap_err();
-    assert_eq!(error.to_string(), "cannot append to the intake log");
+    assert!(log_thread.join().unwrap().unwrap_err().is::<slotfin_storage::StorageError>());
 }
 
 #[test]
@@ -119,6 +120,10 @@ fn a_batch_signature_binds_its_origin_and_its_root() {
     assert!(keys.verify_batch(&signer.get_identity(), &root, &signature));
     assert!(!keys.verify_batch(&other.get_identity(), &root, &signature));
     assert!(!keys.verify_batch(&signer.get_identity(), &Hash([2; 32]), &signature));
+    let [valid, forged] =
+        [&signer, &other].map(|secrets| (secrets.get_identity(), root, signature));
+    assert_eq!(keys.verify_batches(&[valid, valid]), [true, true]);
+    assert_eq!(keys.verify_batches(&[valid, forged, valid]), [true, false, true]);
 }
 
 #[test]
@@ -142,17 +147,4 @@ async fn resubmissions_do_not_grow_the_intake_log() {
         [Ok(admission); 100]
     );
     assert_eq!(disk.get_used_bytes(), used_bytes);
-}
-
-#[tokio::test]
-async fn a_full_queue_refuses_only_unknown_ids() {
-    let TestPipeline { spec, handle, .. } = start_pipeline();
-    let [known, unknown] = [1, 2].map(|amount| sign_payment(&spec.chain_id, amount));
-    handle.submit_payments(ClientId(0), vec![known]).await.unwrap()[0].unwrap();
-    let results = handle.submit_payments(ClientId(0), vec![unknown; 40_000]).await.unwrap();
-    assert_eq!(results[0], Err(slotfin_mempool::Overload::Queue.into()));
-    assert_eq!(
-        handle.submit_payments(ClientId(0), [known, unknown].repeat(20_000)).await,
-        Err(Undecided)
-    );
 }

@@ -236,6 +236,7 @@ impl Replica {
         self.early_packets.enter_slot(slot);
         self.locks.expire_pending_locks(context);
         self.fetch_justified_blocks(None);
+        self.announce_topology();
         self.context.request_immediate_scan();
     }
 

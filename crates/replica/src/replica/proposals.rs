@@ -79,6 +79,12 @@ impl Replica {
         }
     }
 
+    pub(super) fn announce_topology(&mut self) {
+        let Roster { regions, .. } = self.build_roster();
+        let slow_nodes = self.context.uplinks().slow_nodes().clone();
+        self.context.push_output(ReplicaOutput::SetPoolTopology { regions, slow_nodes });
+    }
+
     fn build_roster(&self) -> Roster {
         let get_status = |node: NodeIndex| {
             if node == self.context.node() {

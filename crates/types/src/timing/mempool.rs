@@ -3,15 +3,29 @@
 use super::Timing;
 
 impl Timing {
-    /// The time after the sealing of its batch in which a payment must be replicated.
-    pub const fn replication_timeout_ms(self) -> u64 {
-        800
+    /// The time from a request's arrival in which it is answered. Clients give up after a second.
+    pub const fn answer_timeout_ms(self) -> u64 {
+        850
     }
 
-    /// The longest time for which a batch collects payments. It grows with `node_count`, which
-    /// bounds the number of batches that a node receives.
-    pub fn batch_period_ms(self, node_count: usize) -> u64 {
-        25 * (node_count as u64).div_ceil(16).min(16)
+    /// The time for which a request may wait for the send window or for verification.
+    pub const fn queue_timeout_ms(self) -> u64 {
+        300
+    }
+
+    /// The longest time for which a batch collects payments in a small network.
+    pub const fn batch_period_ms(self) -> u64 {
+        25
+    }
+
+    /// The shortest time between two batches of one origin in a large network.
+    pub const fn relayed_batch_period_ms(self) -> u64 {
+        100
+    }
+
+    /// The longest time for which a relay collects batches.
+    pub const fn relay_period_ms(self) -> u64 {
+        50
     }
 
     /// The period of a node's reports of the batches that it holds.

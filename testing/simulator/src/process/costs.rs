@@ -1,5 +1,6 @@
 //! The CPU time of everything but proofs. journal/simulator-cpu.md has the fit and its error.
 
+use slotfin_mempool::TaskSize;
 use slotfin_types::{ChainEvent, PartialCertificate, ProverProfile, Signatures};
 
 /// The share of a core's time that threads get when all of several cores are busy.
@@ -16,8 +17,14 @@ const RAW_VOTE_CHECK_MS: f64 = 0.11;
 
 /// The Ed25519 check of a relayed packet's origin.
 pub(super) const RELAY_SIGNATURE_US: f64 = 50.0;
-/// One Ed25519 check in a batch, with the payment's hashes.
-pub(super) const PAYMENT_CHECK_US: f64 = 15.0;
+/// One Ed25519 check in a batch.
+const PAYMENT_CHECK_US: f64 = 14.0;
+/// A payment's hashes and account look-ups.
+const PAYMENT_PREPARATION_US: f64 = 1.0;
+/// Copying a payment, or comparing it with the state.
+const PAYMENT_SCAN_US: f64 = 0.1;
+/// Verifying the origin of a relayed batch, and tracking that batch.
+pub(super) const RELAYED_BATCH_US: f64 = 40.0;
 /// A state machine's handling of one packet.
 pub(super) const HANDLING_US: f64 = 30.0;
 
@@ -40,6 +47,14 @@ impl MessageCost {
     pub fn estimate_us(&self, packet_count: usize, packet_bytes: u64) -> f64 {
         packet_count as f64 * (self.packet_us + self.kib_us * packet_bytes as f64 / 1024.0)
     }
+}
+
+/// The time of a task of the pool, in which each payment stands for `payment_scale`.
+pub(super) fn estimate_pool_task_ms(size: TaskSize, payment_scale: u32) -> f64 {
+    let payment_us = size.prepared_count as f64 * PAYMENT_PREPARATION_US
+        + size.signature_count as f64 * PAYMENT_CHECK_US
+        + size.scanned_count as f64 * PAYMENT_SCAN_US;
+    (payment_us * f64::from(payment_scale) + size.seal_count as f64 * RELAYED_BATCH_US) / 1e3
 }
 
 /// The time that the chain's thread takes before `event`. The later payments of a large block cost

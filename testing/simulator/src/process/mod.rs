@@ -18,25 +18,18 @@ use rand_chacha::ChaCha8Rng;
 use slotfin_adversary::Adversary;
 use slotfin_chain::{Chain, ChainInput, ChainView};
 use slotfin_core::{Effect, Interceptor, RelayFilter, ReplicaCore, WorkerQueue, Workers};
-use slotfin_mempool::{Answer, PaymentPool};
+use slotfin_mempool::{Answer, Pool, PoolInput, PoolView};
 use slotfin_replica::ReplicaInput;
 use slotfin_testkit::{conditions::NodeConditions, history::AuditEntry};
-use slotfin_types::{NodeIndex, Outgoing, Packet, PeerSet, Topic, UnixMs};
+use slotfin_types::{NodeIndex, Outgoing, Packet, PeerSet, Topic};
 
 use crate::{context::Context, network::TransportEvent};
-use payments::PaymentPath;
-pub(crate) use payments::RequestId;
+pub(crate) use slotfin_mempool::RequestId;
 use threads::Threads;
 use work::WorkQueue;
 
-/// The two clocks of a process.
-#[derive(Clone, Copy)]
-pub(crate) struct ProcessTime {
-    /// The node's clock, which faults can offset.
-    pub clock_ms: UnixMs,
-    /// A monotonic clock that stands still during a pause.
-    pub uptime_ms: u64,
-}
+/// The two clocks of a process. Faults can offset one, and the uptime stands still during a pause.
+pub(crate) type ProcessTime = slotfin_mempool::PoolTime;
 
 /// What processes did to the outside.
 #[derive(Default)]
@@ -68,11 +61,10 @@ pub(crate) struct Process {
     has_chain_input: bool,
     pub view: ChainView,
 
-    pub pool: PaymentPool,
+    pool_core: Pool,
+    pub pool: PoolView,
     audit_entries: Receiver<AuditEntry>,
-    payments: PaymentPath,
-    /// Whether the payment path had an input since it last ran.
-    has_payment_input: bool,
+    new_requests: Vec<PoolInput>,
     workers: Workers,
     threads: Threads,
     work_queues: [WorkQueue; WorkerQueue::ALL.len()],
@@ -113,24 +105,20 @@ impl Process {
         if is_chain_due {
             self.pass_chain_input(ChainInput::Tick);
         }
-        let mut pool_tick_ms = self.tick_times_ms[2];
-        self.has_payment_input |= is_pool_due;
-        loop {
-            if std::mem::take(&mut self.has_payment_input) {
-                pool_tick_ms = self.run_payment_path(effects)?;
-            }
-            self.run_due_steps(effects)?;
-            if !self.has_payment_input {
-                break;
-            }
+        for input in std::mem::take(&mut self.new_requests) {
+            self.pass_pool_input(input);
         }
+        if is_pool_due {
+            self.pass_pool_input(PoolInput::Tick);
+        }
+        self.run_due_steps(effects)?;
         effects.busy_ms += std::mem::take(&mut self.busy_ms);
         effects.cpu_ms += self.threads.cpu.take_busy_ms();
         effects.audit_entries.extend(self.audit_entries.try_iter());
         self.tick_times_ms = [
             self.replica.get_next_wakeup(now),
             self.chain.get_next_wakeup(now),
-            now + pool_tick_ms.saturating_sub(uptime_ms),
+            now + self.pool_core.get_next_wakeup().saturating_sub(uptime_ms),
         ]
         .map(|wakeup| uptime_ms.saturating_add(wakeup.saturating_sub(now).max(1)));
         Ok(())
@@ -179,7 +167,9 @@ impl Process {
             Topic::Blocks | Topic::Sync => {
                 self.pass_chain_input(ChainInput::Packet(peer, packet.clone()));
             }
-            Topic::Payments | Topic::PaymentControl => self.handle_pool_packet(peer, packet),
+            Topic::Payments | Topic::PaymentControl => {
+                self.pass_pool_input(PoolInput::Packet(peer, packet.clone()))
+            }
         }
     }
 
@@ -212,8 +202,12 @@ impl Process {
                 && let Some(output) = self.chain.poll_output()
             {
                 self.execute_effect(output.into());
+            } else if let Some(output) = self.pool_core.poll_output() {
+                self.has_chain_input = false;
+                self.execute_effect(output.into());
             } else {
                 self.has_chain_input = false;
+                effects.answers.extend(std::iter::from_fn(|| self.pool_core.poll_answer()));
                 return Ok(());
             }
         }
@@ -228,9 +222,7 @@ impl Process {
             }
             Effect::Replica(ReplicaInput::Chain(event)) => self.queue_chain_event(event),
             Effect::Replica(input) => self.replica.handle_input(self.time.clock_ms, input),
-            Effect::SetPoolPeers(peers) => {
-                self.pool.set_reachable_peers(self.time.clock_ms, &peers)
-            }
+            Effect::Pool(input) => self.pass_pool_input(input),
             Effect::Chain(input) => self.pass_chain_input(input),
             Effect::Run(work) => self.queue_work(work)?,
             Effect::SetPeers(peer_set) => effects.peer_set = Some(peer_set),

@@ -19,7 +19,7 @@ use slotfin_storage::{DataDirectory, EpochStore, MemoryDisk};
 use slotfin_testkit::{conditions::NodeConditions, history::AuditEntry};
 use slotfin_types::{NodeIndex, ValidatorSets};
 
-use super::{PaymentPath, Process, ProcessTime, costs::SLOWDOWN_RANGE, threads::Threads};
+use super::{Process, ProcessTime, costs::SLOWDOWN_RANGE, threads::Threads};
 use crate::{
     context::Context,
     signatures::{self, ChecksumKeys},
@@ -71,12 +71,12 @@ impl Process {
             verifier: keys.clone(),
             prover: keys.clone(),
         };
-        let OpenedChain { chain, executor, view, pool, restored } =
+        let OpenedChain { chain, executor, view, mut pool, restored } =
             open_chain(chain_setup, || {
                 FinalizedState::from_genesis(spec, &context.accounts[..], chain_seed)
                     .map_err(|error| error.to_string())
             })?;
-        let payments = PaymentPath::open(time.clock_ms, &directory, &pool)?;
+        let batch_log = slotfin_core::BatchLog::open(time, &directory, &mut pool)?;
         let replica_setup = ReplicaSetup {
             spec: sets.get_latest(),
             config: context.options.protocol.clone(),
@@ -100,6 +100,7 @@ impl Process {
                 }),
                 prover: keys,
                 chain: executor,
+                batch_log: batch_log.into(),
                 evidence: evidence_file.into(),
                 directory: directory.clone(),
             },
@@ -123,10 +124,10 @@ impl Process {
             has_chain_input: true,
 
             view,
-            pool,
+            pool: pool.get_view(),
+            pool_core: pool,
             audit_entries,
-            payments,
-            has_payment_input: false,
+            new_requests: Vec::new(),
             busy_ms: 0.0,
             tick_times_ms: [0; 3],
         })

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use slotfin_core::{Frame, Work, WorkerQueue};
 use slotfin_network::{CONNECTIONS_PER_PEER, TrafficClass};
 use slotfin_replica::ReplicaInput;
-use slotfin_types::{ChainEvent, NodeIndex, Outgoing, Packet, Topic};
+use slotfin_types::{ChainEvent, NodeIndex, Outgoing, Topic};
 
 use super::{
     Effects, Process,
     costs::{self, MessageCost},
     cpu::{Cpu, ThreadGroup},
 };
-use crate::network::TransportEvent;
+use crate::{background_traffic::TrafficRates, network::TransportEvent};
 
 /// The copies of a small packet leave in groups of this size.
 const COPIES_PER_STEP: usize = 16;
@@ -48,10 +48,11 @@ pub(super) struct Threads {
     replica: ThreadGroup,
     chain: ThreadGroup,
     pool: ThreadGroup,
-    batches: ThreadGroup,
     /// They sign together with the thread of [`WorkerQueue::Signer`].
     pub signing: ThreadGroup,
     pub workers: [ThreadGroup; WorkerQueue::ALL.len()],
+    /// The same threads while they exceed their CPU budget.
+    pub busy_workers: [Option<ThreadGroup>; WorkerQueue::ALL.len()],
 }
 
 impl Threads {
@@ -61,15 +62,23 @@ impl Threads {
         let transports =
             std::array::from_fn(|_| Transport { kernel: add_threads(1), network: add_threads(1) });
         let [replica, chain, pool, signing] = [1, 1, 1, core_count].map(add_threads);
-        let batches = cpu.add_threads(core_count, Some(2));
         let workers = WorkerQueue::ALL.map(|queue| {
             let niceness = match queue {
-                WorkerQueue::Store | WorkerQueue::Serve | WorkerQueue::Evidence => None,
+                WorkerQueue::Store
+                | WorkerQueue::Serve
+                | WorkerQueue::Evidence
+                | WorkerQueue::IntakeLog => None,
                 _ => Some(queue.get_niceness()),
             };
             cpu.add_threads(queue.get_thread_count(core_count), niceness)
         });
-        Self { cpu, slowdown, transports, replica, chain, pool, batches, signing, workers }
+        let busy_workers = WorkerQueue::ALL.map(|queue| {
+            let thread_count = queue.get_thread_count(core_count);
+            queue
+                .has_cpu_budget()
+                .then(|| cpu.add_threads(thread_count, Some(WorkerQueue::BUSY_NICENESS)))
+        });
+        Self { cpu, slowdown, transports, replica, chain, pool, signing, workers, busy_workers }
     }
 
     fn get_transport(&self, topic: Topic) -> Transport {
@@ -82,10 +91,15 @@ impl Threads {
 }
 
 impl Process {
-    /// Charges the process for receiving and sending `pair_rate` further packets a second.
-    pub fn set_background_traffic(&mut self, pair_rate: f64) {
+    /// Charges the process for the payment traffic that sampling leaves out.
+    pub fn set_background_traffic(
+        &mut self,
+        TrafficRates { pair_rate, relayed_rate }: TrafficRates,
+    ) {
         let Transport { kernel, network } = self.threads.get_transport(Topic::Payments);
-        let Threads { cpu, slowdown, pool, .. } = &mut self.threads;
+        let Threads { cpu, slowdown, pool, workers, .. } = &mut self.threads;
+        let relayed_load = relayed_rate * costs::RELAYED_BATCH_US / 1e6 * *slowdown;
+        cpu.set_background_load(workers[WorkerQueue::Batches as usize], relayed_load);
         for (group, pair_us) in [
             (kernel, costs::KERNEL_PAYMENT_PAIR_US),
             (network, costs::NETWORK_PAYMENT_PAIR_US),
@@ -133,13 +147,6 @@ impl Process {
             cost_us,
             Some(Step::ReportChainEvent(event.into())),
         );
-    }
-
-    /// Charges the signatures of all payments that those in `packet` stand for.
-    pub(super) fn charge_payment_checks(&mut self, packet: &Packet) {
-        let payment_count = crate::signatures::count_payments(&packet.body) as f64
-            * f64::from(self.context.payment_scale);
-        self.threads.push_step(self.threads.batches, payment_count * costs::PAYMENT_CHECK_US, None);
     }
 
     fn route_packet(&mut self, peer: NodeIndex, frame: Arc<Frame>) {

@@ -12,7 +12,7 @@ use slotfin_types::JobShape;
 
 use super::{
     Process,
-    costs::{PAIRING_CHECK_MS, SIGNATURE_MS, estimate_verification_ms},
+    costs::{PAIRING_CHECK_MS, SIGNATURE_MS, estimate_pool_task_ms, estimate_verification_ms},
     threads::Step,
 };
 
@@ -26,6 +26,17 @@ const MAX_OPERATIONS_BEFORE_CRASH: u64 = 12;
 pub(super) struct WorkQueue {
     waiting_items: VecDeque<Work>,
     running_count: usize,
+    /// The uptime until which the queue has used its CPU budget.
+    budget_end_ms: f64,
+}
+
+impl WorkQueue {
+    /// Charges each thread `duration_ms`. Returns whether it has used over a fifth of a core lately.
+    fn charge_budget(&mut self, uptime_ms: f64, duration_ms: f64) -> bool {
+        self.budget_end_ms =
+            self.budget_end_ms.clamp(uptime_ms, uptime_ms + 1e3) + 5.0 * duration_ms;
+        self.budget_end_ms > uptime_ms + 500.0
+    }
 }
 
 impl Process {
@@ -78,7 +89,11 @@ impl Process {
             Work::Task(Task::ProveProposal { .. }) => {
                 estimate_job_ms(JobShape { raw_votes: 1, ..JobShape::default() })
             }
+            Work::PoolTask(task) => {
+                estimate_pool_task_ms(task.compute_size(), self.context.payment_scale)
+            }
             Work::SaveEvidence(_)
+            | Work::SaveBatches(_)
             | Work::SaveReputation(_)
             | Work::ClearDataLoss
             | Work::SaveConflict { .. } => self.sample_fsync_ms(),
@@ -112,9 +127,12 @@ impl Process {
                 self.busy_ms += duration_ms;
             }
             self.work_queues[queue as usize].running_count += 1;
-            let (group, step) =
-                (self.threads.workers[queue as usize], Step::FinishWork(work.into()));
-            self.threads.cpu.push_work(group, duration_ms, Some(step));
+            let busy_group = self.threads.busy_workers[queue as usize].filter(|_| {
+                self.work_queues[queue as usize]
+                    .charge_budget(self.time.uptime_ms as f64, duration_ms / thread_count as f64)
+            });
+            let group = busy_group.unwrap_or(self.threads.workers[queue as usize]);
+            self.threads.cpu.push_work(group, duration_ms, Some(Step::FinishWork(work.into())));
         }
     }
 

@@ -1,0 +1,184 @@
+//! Shares block space, unexpired ids and new accounts by balance, because payments have no fees.
+//!
+//! A sender's *rank* is its use of a resource divided by its share of all money. The higher the
+//! rank, the lower the fill level of the resource at which the sender is refused. A flood thus fills
+//! a resource only up to its own level, and leaves the rest to senders of a better rank. Splitting a
+//! balance divides the use and the share alike, and gains nothing. Neither does moving it: use is
+//! counted between two finalized blocks, during which no finalized balance changes.
+//!
+//! Accounts are never freed, so their creation also has a lasting limit: see [`allowance`].
+
+pub(crate) mod allowance;
+mod limits;
+
+use std::collections::{BTreeMap, HashSet};
+
+use slotfin_ledger::{KeyedHasher, KeyedMap};
+use slotfin_types::AccountKey;
+
+pub(crate) use limits::{BATCH_TOLERANCE, StateLimits, admits_block, get_lifetime_slots};
+
+use crate::memory::Owner;
+
+/// The part of each resource that is shared between origins by stake. A node can use its share of
+/// it whatever the other nodes admit.
+pub(crate) const RESERVED_FRACTION: f64 = 0.5;
+/// Nobody is refused below this fill level.
+const MIN_LEVEL: f64 = 0.125;
+/// The level falls from 1 to 0 over this many doublings of the rank. The busiest of two million
+/// equal wallets, with 1% of the traffic, can then still fill a block.
+const LEVEL_DOUBLINGS: f64 = 45.0;
+/// Up to this level, a wallet of any balance may pay once in `RESERVE_BLOCKS` blocks.
+const RESERVE_LEVEL: f64 = 0.75;
+const RESERVE_BLOCKS: u64 = 16;
+
+/// The keyed hash of an account key. A collision has a probability of 2^-64.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct SenderHash(u64);
+
+impl SenderHash {
+    pub fn new(hasher: &KeyedHasher, key: &AccountKey) -> Self {
+        Self(hasher.hash_one(key))
+    }
+}
+
+/// The fill level below which a sender may use `usage`, if its balance entitles it to `fair_usage`.
+fn compute_level(usage: f64, fair_usage: f64, doubling_count: f64) -> f64 {
+    (1.0 - (usage / fair_usage).log2() / doubling_count).clamp(MIN_LEVEL, 1.0)
+}
+
+/// The use of each resource.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Usage {
+    pub payments: u32,
+    /// An id stays in the state until its expiry, so a payment is charged its lifetime in slots. A
+    /// charge of `x` in every slot occupies `x` ids.
+    pub id_slots: u32,
+    pub accounts: u32,
+}
+
+impl std::ops::Add for Usage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            payments: self.payments.saturating_add(other.payments),
+            id_slots: self.id_slots.saturating_add(other.id_slots),
+            accounts: self.accounts.saturating_add(other.accounts),
+        }
+    }
+}
+
+/// One resource, as one origin sees it.
+pub(crate) struct Resource {
+    pub capacity: f64,
+    /// What all origins use.
+    pub total_usage: f64,
+    pub origin_usage: f64,
+    /// The origin's fraction of stake.
+    pub origin_share: f64,
+}
+
+/// How a sender may use a resource.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Access {
+    ByBalance,
+    /// Only through the reserve for wallets that seldom pay.
+    ByReserve,
+    /// The rest is kept for senders of a better rank.
+    Outranked,
+    Full,
+}
+
+impl Resource {
+    /// The total usage, or less while the origin has used a smaller fraction of its reserved share.
+    pub fn get_effective_usage(&self) -> f64 {
+        self.total_usage.min(self.origin_usage / (self.origin_share * RESERVED_FRACTION))
+    }
+
+    /// `sender_usage` includes the payment in question.
+    pub fn grant_access(&self, sender_usage: u32, money_share: f64) -> Access {
+        let fill = self.get_effective_usage() / self.capacity;
+        let fair_usage = money_share * self.capacity;
+        if fill < MIN_LEVEL
+            || fill < compute_level(sender_usage.into(), fair_usage, LEVEL_DOUBLINGS)
+        {
+            Access::ByBalance
+        } else if fill < RESERVE_LEVEL {
+            Access::ByReserve
+        } else if fill < 1.0 {
+            Access::Outranked
+        } else {
+            Access::Full
+        }
+    }
+}
+
+/// The use by each sender and each origin since the last finalized block, at all entry nodes.
+pub(crate) struct UsageTable {
+    senders: KeyedMap<SenderHash, Usage>,
+    origins: BTreeMap<Owner, Usage>,
+    total: Usage,
+    reserve_users: HashSet<SenderHash, KeyedHasher>,
+    period_count: u64,
+}
+
+impl UsageTable {
+    pub fn new(hasher: &KeyedHasher) -> Self {
+        Self {
+            senders: KeyedMap::with_hasher(hasher.clone()),
+            origins: BTreeMap::new(),
+            total: Usage::default(),
+            reserve_users: HashSet::with_hasher(hasher.clone()),
+            period_count: 0,
+        }
+    }
+
+    pub fn total(&self) -> Usage {
+        self.total
+    }
+
+    pub fn get_sender_usage(&self, sender: SenderHash) -> Usage {
+        self.senders.get(&sender).copied().unwrap_or_default()
+    }
+
+    pub fn get_origin_usage(&self, origin: Owner) -> Usage {
+        self.origins.get(&origin).copied().unwrap_or_default()
+    }
+
+    pub fn add_usage(
+        &mut self,
+        origin: Owner,
+        charges: impl IntoIterator<Item = (SenderHash, Usage)>,
+    ) {
+        let origin_usage = self.origins.entry(origin).or_default();
+        for (sender, charge) in charges {
+            for usage in [self.senders.entry(sender).or_default(), origin_usage, &mut self.total] {
+                *usage = *usage + charge;
+            }
+        }
+    }
+
+    /// Whether `sender` may use a reserve for `max_user_count` wallets.
+    pub fn has_reserve_for(&self, sender: SenderHash, max_user_count: usize) -> bool {
+        self.reserve_users.len() < max_user_count
+            && !self.reserve_users.contains(&sender)
+            && !self.senders.contains_key(&sender)
+    }
+
+    pub fn use_reserve(&mut self, sender: SenderHash) {
+        self.reserve_users.insert(sender);
+    }
+
+    /// Follows a finalized block.
+    pub fn start_period(&mut self) {
+        let sender_count = self.senders.len();
+        self.senders.clear();
+        self.senders.shrink_to(2 * sender_count);
+        (self.origins, self.total) = Default::default();
+        self.period_count += 1;
+        if self.period_count.is_multiple_of(RESERVE_BLOCKS) {
+            self.reserve_users.clear();
+        }
+    }
+}

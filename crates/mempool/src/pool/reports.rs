@@ -1,0 +1,209 @@
+//! The periodic exchange of reports, from which a node repairs what it lacks and learns which
+//! batches it can propose.
+
+use std::collections::BTreeMap;
+
+use slotfin_types::NodeIndex;
+
+use super::Pool;
+use crate::availability::Availability;
+use crate::memory::Owner;
+use crate::peers::{Penalty, Quota};
+use crate::repair::Claim;
+use crate::routes::is_direct_network;
+use crate::store::Batch;
+use crate::view::Eligibility;
+use crate::wire::{
+    BatchName, BatchRange, ControlMessage, MAX_BATCH_PAYMENTS, Report, ReportedRange,
+};
+
+/// Before the end of each report period, a node sends its report, and then evaluates those that it
+/// has received, so that a proposer has a recent view.
+const REPORT_LEAD_MS: u64 = 100;
+const ASSESSMENT_LEAD_MS: u64 = 5;
+/// The number of positions that one report may make this node look up.
+const MAX_CLAIMED_POSITIONS: usize = 16_384;
+
+impl Pool {
+    /// The index of the last step that is due, and the time until the next. Step `2n + 2` is the
+    /// report of period `n`, and step `2n + 3` its assessment.
+    fn get_report_step(&self) -> (u64, u64) {
+        let period_ms = self.spec.clock.timing.batch_report_period_ms();
+        let phase_ms = (self.spec.genesis.genesis_time_ms + period_ms - REPORT_LEAD_MS) % period_ms;
+        let elapsed_ms = self.time.clock_ms + period_ms - phase_ms;
+        let (step_index, offset_ms) = (elapsed_ms / period_ms * 2, elapsed_ms % period_ms);
+        match (REPORT_LEAD_MS - ASSESSMENT_LEAD_MS).checked_sub(offset_ms) {
+            Some(remaining_ms @ 1..) => (step_index, remaining_ms),
+            _ => (step_index + 1, period_ms - offset_ms),
+        }
+    }
+
+    pub(super) fn get_report_wakeup(&self) -> u64 {
+        self.time.uptime_ms + self.get_report_step().1
+    }
+
+    pub(super) fn run_report_stage(&mut self) {
+        let (step_index, uptime_ms) = (self.get_report_step().0, self.time.uptime_ms);
+        let previous_index = std::mem::replace(&mut self.assessment.step_index, step_index);
+        if step_index == previous_index {
+            return;
+        }
+        self.retry_unresolved_ranges();
+        self.assess_batches();
+        if step_index / 2 == previous_index / 2 {
+            return;
+        }
+        self.send_report((step_index / 2).saturating_sub(1));
+        self.hand_over_batches();
+        self.proposed.expire_requests(self.slot - 2);
+        let timeout_ms = self.spec.clock.timing.batch_broadcast_timeout_ms();
+        self.queries.retain(|_, query_ms| uptime_ms < *query_ms + timeout_ms);
+        self.request_reported();
+    }
+
+    fn request_reported(&mut self) {
+        let uptime_ms = self.time.uptime_ms;
+        // For each origin with memory left, whether it is restricted. It then has room for little,
+        // so its batches are requested one at a time.
+        let origins =
+            BTreeMap::from_iter(self.reported.list_origins().into_iter().filter_map(|origin| {
+                let owner = self.find_owner(origin).filter(|owner| self.has_memory_for(*owner))?;
+                Some((origin, self.is_restricted(owner)))
+            }));
+        let mut first_positions = BTreeMap::new();
+        let requests = self.reported.poll_requests(uptime_ms, &mut self.rng, |position, peer| {
+            // Nodes without stake are not probed.
+            (self.routes.is_reachable(peer) || self.spec.membership.get_node_stake(peer).0 == 0)
+                && !self.peers.has_penalty(uptime_ms, peer, Penalty::Ignored)
+                && origins.get(&position.origin).is_some_and(|is_restricted| {
+                    !is_restricted
+                        || *first_positions.entry(position.origin).or_insert(position) == position
+                })
+        });
+        self.send_requests(requests);
+    }
+
+    fn send_report(&mut self, period_index: u64) {
+        // A peer in the previous epoch would count a removed node as a holder.
+        let is_retired = self.is_retired();
+        let batches = (self.store.iter_retained())
+            .filter(|batch| !is_retired || batch.status.needs_handover || self.is_own(batch));
+        let ranges = self.availability.create_ranges(self.time, batches);
+        let mut recipients = self.availability.list_recipients(self.node, period_index);
+        recipients.retain(|peer| self.routes.peers().contains(peer.to_usize()));
+        if !ranges.is_empty() {
+            self.send_message(recipients, &ControlMessage::Report(Report { period_index, ranges }));
+        }
+    }
+
+    pub(super) fn handle_report(&mut self, reporter: NodeIndex, report: &Report) {
+        let uptime_ms = self.time.uptime_ms;
+        let is_scheduled =
+            self.availability.record_report(self.time, reporter, report.period_index);
+        let (mut lookup_budget, mut remainders) = (MAX_CLAIMED_POSITIONS, Vec::new());
+        for ReportedRange { range, mean_payment_count } in &report.ranges {
+            let Some(remainder) = self.add_range_holder(reporter, *range) else { continue };
+            remainders.push(remainder);
+            if !self.find_owner(range.last.origin).is_some_and(|owner| self.has_memory_for(owner)) {
+                continue;
+            }
+            let payment_count = usize::from(*mean_payment_count).clamp(1, MAX_BATCH_PAYMENTS);
+            let claim = Claim { reporter, uptime_ms, payment_count, is_scheduled };
+            for position in remainder.iter_positions().take(lookup_budget) {
+                lookup_budget -= 1;
+                if self.is_position_vacant(position) {
+                    let charge_quota =
+                        || self.peers.charge_quota(uptime_ms, reporter, Quota::Claims, 1);
+                    self.reported.add_claim(position, claim, charge_quota);
+                }
+            }
+        }
+        if is_scheduled {
+            self.availability.defer_ranges(uptime_ms, reporter, remainders);
+        }
+    }
+
+    /// Adds `peer` as a holder of the batches of `range`. Returns the part that is not resolved.
+    fn add_range_holder(&mut self, peer: NodeIndex, range: BatchRange) -> Option<BatchRange> {
+        let (mut batches, remainder) = self.store.resolve_range(range);
+        // Further holders change nothing about a peer's batch that a quorum has.
+        let counts_all = self.is_retired();
+        batches.retain(|batch| {
+            !batch.status.holders.contains(peer.to_usize())
+                && (counts_all
+                    || self.is_own(batch)
+                    || !matches!(batch.eligibility, Eligibility::Expected(_)))
+        });
+        for name in Vec::from_iter(batches.into_iter().rev().map(Batch::get_name)) {
+            self.add_holder(name, peer);
+        }
+        remainder
+    }
+
+    /// Applies the reported ranges whose batches were still in transit.
+    fn retry_unresolved_ranges(&mut self) {
+        for (report_ms, reporter, ranges) in
+            self.availability.take_deferred_ranges(self.time.uptime_ms)
+        {
+            let remainders =
+                ranges.into_iter().filter_map(|range| self.add_range_holder(reporter, range));
+            let remainders = remainders.collect();
+            self.availability.defer_ranges(report_ms, reporter, remainders);
+        }
+    }
+
+    pub(super) fn assess_batches(&mut self) {
+        // Peers stop reporting a batch once a block holds it.
+        let unsettled = self.store.iter_retained().filter(|batch| {
+            batch.proposed_slot.is_none() && !matches!(batch.eligibility, Eligibility::Expected(_))
+        });
+        let (mut assessed, assessment) = (Vec::new(), &mut self.assessment);
+        assessment.restricted_count =
+            self.peers.count_penalized(self.time.uptime_ms, Penalty::Restricted);
+        assessment.unproposable_count =
+            assessment.faulty_owners.iter().map(|owner| self.store.get_waiting_count(*owner)).sum();
+        assessment.stalled_owners.clear();
+        for batch in unsettled {
+            let availability = self.availability.assess_batch(self.time, &batch.status);
+            if availability == Availability::Stalled {
+                assessment.stalled_owners.insert(batch.owner);
+            }
+            if (availability == Availability::Stalled || batch.status.has_unknown_sender)
+                && !assessment.faulty_owners.contains(&batch.owner)
+            {
+                assessment.unproposable_count += batch.pending_count;
+            }
+            assessed.push((batch.get_name(), availability));
+        }
+        for (name, availability) in assessed {
+            if let Some(status) = self.store.get_status_mut(name) {
+                status.availability = availability;
+            }
+            if matches!(availability, Availability::Quorum(_)) && !is_direct_network(&self.spec) {
+                self.release_batch(name, false);
+            }
+            self.update_eligibility(name);
+        }
+    }
+
+    /// Voters must fetch what they lack before they vote. A batch that is not yet reported widely is
+    /// therefore omitted if its origin is restricted or sent one that never
+    /// spread, or if it is this node's own
+    /// and may still be in the send queue. A replicated one may be acknowledged, so it is kept.
+    pub(super) fn update_eligibility(&mut self, name: BatchName) {
+        let Some(batch @ Batch { status, owner, .. }) = self.store.get_batch(name) else { return };
+        let is_suspect = self.is_own(batch)
+            || self.assessment.stalled_owners.contains(owner)
+            || self.is_restricted(*owner);
+        let eligibility = match status.availability {
+            _ if *owner == Owner::Proposals || status.has_unknown_sender => Eligibility::Excluded,
+            Availability::Quorum(time) => Eligibility::Expected(time),
+            _ if self.availability.is_widely_held(self.time.uptime_ms, status) => {
+                Eligibility::WidelyHeld
+            }
+            _ if is_suspect && !status.is_replicated => Eligibility::Excluded,
+            _ => Eligibility::Unconfirmed,
+        };
+        self.store.set_eligibility(name, eligibility);
+    }
+}

@@ -1,0 +1,223 @@
+//! A client's request from its arrival to its answer.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use slotfin_types::Payment;
+
+use super::Pool;
+use super::admission::Decision;
+use crate::fair_queue::FairQueue;
+use crate::sealer::EFFICIENT_BATCH_PAYMENTS;
+use crate::task::{MAX_RUNNING_TASKS, Request, ResultKind, TaskKind, compute_task_capacity};
+use crate::{Admission, Answer, ClientId, Overload, PoolTime, Refusal, RequestId, Undecided};
+
+/// A few requests wait for others until this long after the previous group, to share a signature
+/// check.
+const GROUP_PERIOD_MS: u64 = 4;
+const MAX_QUEUED_PAYMENTS: usize = 65_536;
+
+struct OpenRequest {
+    id: RequestId,
+    deadline_ms: u64,
+    payment_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Requests {
+    /// All unanswered requests by their numbers, in whichever stage they are.
+    open: BTreeMap<u64, OpenRequest>,
+    request_count: u64,
+    arrivals: Vec<Request>,
+    arrived_payment_count: usize,
+    next_group_ms: u64,
+    /// The requests that wait for the send window, or for a thread that verifies them.
+    queue: FairQueue<ClientId, Request>,
+    running_task_count: usize,
+    verifying_payment_count: usize,
+    /// The requests that wait for the replication of their batches, by their numbers.
+    decided: BTreeMap<u64, Decision>,
+    answers: VecDeque<(RequestId, Answer)>,
+}
+
+impl Pool {
+    /// The next answer to a [`crate::PoolInput::Submit`].
+    pub fn poll_answer(&mut self) -> Option<(RequestId, Answer)> {
+        self.requests.answers.pop_front()
+    }
+
+    /// Admits or refuses `payments` on the calling thread, without the queue and the send window.
+    /// An admission is no acknowledgement. Tests and benchmarks fill a pool with this.
+    pub fn admit_payments(
+        &mut self,
+        time: PoolTime,
+        payments: Vec<Payment>,
+    ) -> Vec<Result<Admission, Refusal>> {
+        self.set_time(time);
+        let requests = vec![Request::new(0, ClientId::default(), payments)];
+        let ResultKind::Prepared(mut requests) =
+            self.create_task(TaskKind::Prepare(requests)).run().0
+        else {
+            unreachable!("a task's result has the task's kind");
+        };
+        self.precheck_request(&mut requests[0]);
+        let ResultKind::Verified(mut requests) =
+            self.create_task(TaskKind::Verify(requests)).run().0
+        else {
+            unreachable!("a task's result has the task's kind");
+        };
+        self.decide_request(requests.remove(0)).results
+    }
+
+    pub(super) fn accept_request(
+        &mut self,
+        id: RequestId,
+        client: ClientId,
+        payments: Vec<Payment>,
+    ) {
+        let (requests, uptime_ms) = (&mut self.requests, self.time.uptime_ms);
+        let deadline_ms = uptime_ms + self.spec.clock.timing.answer_timeout_ms();
+        requests.request_count += 1;
+        let number = requests.request_count;
+        requests
+            .open
+            .insert(number, OpenRequest { id, deadline_ms, payment_count: payments.len() });
+        requests.arrived_payment_count += payments.len();
+        requests.arrivals.push(Request::new(number, client, payments));
+        if requests.arrived_payment_count >= compute_task_capacity(&self.spec) {
+            self.start_preparation();
+        }
+    }
+
+    fn start_preparation(&mut self) {
+        let requests = std::mem::take(&mut self.requests.arrivals);
+        self.requests.arrived_payment_count = 0;
+        self.requests.next_group_ms = self.time.uptime_ms + GROUP_PERIOD_MS;
+        self.start_task(TaskKind::Prepare(requests));
+    }
+
+    /// A refusal for load or finality is decided here, and so costs no signature work.
+    pub(super) fn finish_preparation(&mut self, requests: Vec<Request>) {
+        for mut request in requests {
+            if request.verified_count.is_none() {
+                self.precheck_request(&mut request);
+                let (client, cost) = (request.client, request.count_undecided());
+                if cost > 0 {
+                    self.requests.queue.push_item(self.time.uptime_ms, client, cost, request);
+                    continue;
+                }
+            }
+            self.finish_request(request);
+        }
+    }
+
+    pub(super) fn finish_verification(&mut self, requests: Vec<Request>) {
+        self.requests.running_task_count -= 1;
+        for request in requests {
+            self.requests.verifying_payment_count -= request.verified_count.unwrap_or(0);
+            self.finish_request(request);
+        }
+    }
+
+    fn finish_request(&mut self, mut request: Request) {
+        let number = request.number;
+        if !self.requests.open.contains_key(&number) {
+            return;
+        }
+        if self.needs_current_balances(&mut request) {
+            return self.requests.arrivals.push(request);
+        }
+        match self.decide_request(request) {
+            Decision { is_undecided: true, .. } => self.answer_request(number, Err(Undecided)),
+            Decision { results, positions, .. } if positions.is_empty() => {
+                self.answer_request(number, Ok(results));
+            }
+            decision => {
+                self.requests.decided.insert(number, decision);
+                self.sending.has_progress = true;
+            }
+        }
+    }
+
+    fn answer_request(&mut self, number: u64, answer: Answer) {
+        let Some(OpenRequest { id, payment_count, .. }) = self.requests.open.remove(&number) else {
+            return;
+        };
+        self.counters.undecided_payments += if answer.is_ok() { 0 } else { payment_count as u64 };
+        self.requests.answers.push_back((id, answer));
+    }
+
+    /// The number of payments that the send window can still take.
+    pub(super) fn get_send_capacity(&self) -> usize {
+        let used_count = self.sealer.open_payment_count() + self.requests.verifying_payment_count;
+        self.window.get_capacity(self.time.uptime_ms).saturating_sub(used_count)
+    }
+
+    pub(super) fn run_request_stage(&mut self) {
+        let uptime_ms = self.time.uptime_ms;
+        let Requests { arrivals, arrived_payment_count, next_group_ms, .. } = &self.requests;
+        if *arrived_payment_count >= EFFICIENT_BATCH_PAYMENTS
+            || (!arrivals.is_empty() && *next_group_ms <= uptime_ms)
+        {
+            self.start_preparation();
+        }
+        self.start_verification();
+        self.shed_requests();
+        if std::mem::take(&mut self.sending.has_progress) {
+            let replicated = self.requests.decided.extract_if(.., |_, decision| {
+                decision.positions.retain(|position| self.sending.is_unconfirmed(*position));
+                decision.positions.is_empty()
+            });
+            for (number, decision) in Vec::from_iter(replicated) {
+                self.answer_request(number, Ok(decision.results));
+            }
+        }
+        while let Some((&number, open)) = self.requests.open.first_key_value()
+            && open.deadline_ms <= uptime_ms
+        {
+            self.requests.decided.remove(&number);
+            self.answer_request(number, Err(Undecided));
+        }
+    }
+
+    fn start_verification(&mut self) {
+        while self.requests.running_task_count < MAX_RUNNING_TASKS
+            && self.requests.queue.total_cost() > 0
+            && let capacity @ 1.. = self.get_send_capacity()
+        {
+            let queued_count = self.requests.queue.total_cost();
+            let requests =
+                self.requests.queue.pop_items(capacity.min(compute_task_capacity(&self.spec)));
+            self.requests.verifying_payment_count +=
+                queued_count - self.requests.queue.total_cost();
+            self.requests.running_task_count += 1;
+            self.start_task(TaskKind::Verify(requests));
+        }
+    }
+
+    fn shed_requests(&mut self) {
+        let (uptime_ms, timeout_ms) =
+            (self.time.uptime_ms, self.spec.clock.timing.queue_timeout_ms());
+        while let Some(mut request) =
+            self.requests.queue.shed_item(uptime_ms, timeout_ms, MAX_QUEUED_PAYMENTS)
+        {
+            let overload = match self.get_send_capacity() {
+                0 => Overload::Replication,
+                _ => Overload::Queue,
+            };
+            let refusal = self.check_finality().map_or_else(Refusal::from, |()| overload.into());
+            request.iter_undecided().for_each(|submission| submission.refusal = Some(refusal));
+            self.finish_request(request);
+        }
+    }
+
+    pub(super) fn get_request_wakeup(&self) -> Option<u64> {
+        let Requests { arrivals, next_group_ms, queue, open, .. } = &self.requests;
+        let timeout_ms = self.spec.clock.timing.queue_timeout_ms();
+        let wakeups = [
+            arrivals.first().map(|_| *next_group_ms),
+            queue.get_oldest_arrival_ms().map(|arrival_ms| arrival_ms + timeout_ms),
+            open.values().next().map(|open| open.deadline_ms),
+        ];
+        wakeups.into_iter().flatten().min()
+    }
+}

@@ -1,0 +1,347 @@
+//! This node's batches from their sealing until enough nodes hold them, and its duty as a relay.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use slotfin_ledger::PreparedPayment;
+use slotfin_types::NodeIndex;
+
+use super::Pool;
+use crate::PoolOutput;
+use crate::fair_queue::FairQueue;
+use crate::memory::Owner;
+use crate::peers::Penalty;
+use crate::replication::Survey;
+use crate::routes::{MAX_RELAYED_PAYMENTS, is_direct_network};
+use crate::sealer::{compute_batch_capacity, limit_wait_ms};
+use crate::store::SealedBatch;
+use crate::wire::{BatchName, ControlMessage, OBSERVER_ORIGIN, Position, encode_sealed_batches};
+
+/// The payments and batches in one packet of a relay. It bounds the relay's upload, whatever faulty
+/// origins send.
+const MAX_RELAYED_ITEMS: usize = 512;
+/// A relay drops a batch after this many periods, because its origin then tries another relay.
+const MAX_RELAY_PERIODS: u64 = 4;
+/// Even at the end of a slot, a relay collects batches for this long.
+const MIN_RELAY_WAIT_MS: u64 = 15;
+
+/// A batch of this node that supports no acknowledgement yet.
+#[derive(Default)]
+struct UnconfirmedBatch {
+    /// `None` while the batch is open.
+    name: Option<BatchName>,
+    survey: Survey,
+    /// When peers were last sent the batch or asked about it.
+    query_ms: Option<u64>,
+}
+
+/// The first transmission of a batch over a relay or a tree.
+struct Transmission {
+    send_ms: u64,
+    name: BatchName,
+    relay: Option<NodeIndex>,
+}
+
+#[derive(Default)]
+pub(super) struct Sending {
+    unconfirmed: BTreeMap<Position, UnconfirmedBatch>,
+    /// Whether a request may have become answerable.
+    pub has_progress: bool,
+    /// Oldest first, until their one retransmission is due.
+    transmissions: VecDeque<Transmission>,
+    /// The batches that this node broadcasts as a relay, by origin.
+    relay_queue: FairQueue<NodeIndex, Arc<SealedBatch>>,
+    relay_due_ms: Option<u64>,
+}
+
+impl Sending {
+    pub fn is_unconfirmed(&self, position: Position) -> bool {
+        self.unconfirmed.contains_key(&position)
+    }
+}
+
+impl Pool {
+    /// Returns the position of the batch that takes `payment`.
+    pub(super) fn append_payment(&mut self, payment: PreparedPayment) -> Position {
+        let position = self.sealer.get_open_position();
+        if self.sealer.open_payment_count() == 0 {
+            self.sending.unconfirmed.insert(position, UnconfirmedBatch::default());
+        }
+        self.sealer.append_payment(&self.spec, self.time, payment);
+        let max_count = if self.routes.is_slow() { MAX_RELAYED_PAYMENTS } else { usize::MAX };
+        if self.sealer.open_payment_count()
+            >= compute_batch_capacity(self.block_limit.get_payment_count()).min(max_count)
+        {
+            self.seal_batch();
+        }
+        position
+    }
+
+    /// Seals, stores and sends the open batch, if there is one.
+    pub(super) fn seal_batch(&mut self) {
+        let uptime_ms = self.time.uptime_ms;
+        let Some(batch) = self.sealer.seal_batch(uptime_ms, &*self.shared.keys) else { return };
+        let (name, payment_count, status) =
+            (batch.seal.get_name(), batch.payments.len(), self.create_status());
+        let stored =
+            self.store.insert_batch(batch.clone(), Owner::Node(self.node), payment_count, status);
+        self.window.record_send(uptime_ms, stored.arrival_number, payment_count);
+        let unconfirmed = UnconfirmedBatch {
+            name: Some(name),
+            survey: Survey::default(),
+            query_ms: Some(uptime_ms),
+        };
+        self.sending.unconfirmed.insert(name.position, unconfirmed);
+        self.counters.sealed_batches += 1;
+        self.commit.push_batch(name);
+        self.update_eligibility(name);
+        let relay = self.send_batch(batch);
+        if !is_direct_network(&self.spec) {
+            self.query_holders(name.position);
+        }
+        if !is_direct_network(&self.spec) || relay.is_some() {
+            self.sending.transmissions.push_back(Transmission { send_ms: uptime_ms, name, relay });
+        }
+    }
+
+    /// Returns the relay, unless this node broadcasts the batch itself. A relay cannot prove that a
+    /// batch is an observer's.
+    fn send_batch(&mut self, batch: Arc<SealedBatch>) -> Option<NodeIndex> {
+        if (is_direct_network(&self.spec) && !self.routes.is_slow())
+            || batch.payments.len() > MAX_RELAYED_PAYMENTS
+            || batch.seal.header.position.origin == OBSERVER_ORIGIN
+        {
+            self.broadcast_batches(&[batch]);
+            return None;
+        }
+        let get_failure_ms =
+            |relay| self.peers.find_penalty_end(self.time.uptime_ms, relay, Penalty::Avoided);
+        let relay = self.routes.choose_relay(self.slot, get_failure_ms);
+        if relay == self.node {
+            self.relay_batch(batch);
+        } else {
+            let packet = encode_sealed_batches(self.slot, true, &[batch]);
+            self.outputs
+                .push_back(PoolOutput::Send(slotfin_types::Outgoing::to_node(relay, packet)));
+        }
+        Some(relay)
+    }
+
+    fn broadcast_batches(&mut self, batches: &[Arc<SealedBatch>]) {
+        let packet = encode_sealed_batches(self.slot, false, batches);
+        let packets = self.routes.address_members(&mut self.rng, &packet);
+        self.outputs.extend(packets.into_iter().map(PoolOutput::Send));
+    }
+
+    /// Queues a verified batch for this node's next packet as a relay.
+    pub(super) fn relay_batch(&mut self, batch: Arc<SealedBatch>) {
+        let (origin, cost) = (batch.seal.header.position.origin, batch.payments.len() + 1);
+        self.sending.relay_queue.push_item(self.time.uptime_ms, origin, cost, batch);
+        self.schedule_relay_packet();
+    }
+
+    /// All relays send at multiples of their period, so a receiver verifies their packets together.
+    fn schedule_relay_packet(&mut self) {
+        let timing = self.spec.clock.timing;
+        let period_ms = if is_direct_network(&self.spec) {
+            timing.batch_period_ms()
+        } else {
+            timing.relay_period_ms()
+        };
+        let wait_ms = period_ms - self.time.clock_ms % period_ms;
+        let wait_ms =
+            limit_wait_ms(self.spec.clock, self.time, wait_ms).max(wait_ms.min(MIN_RELAY_WAIT_MS));
+        if self.sending.relay_queue.total_cost() > 0 {
+            self.sending.relay_due_ms.get_or_insert(self.time.uptime_ms + wait_ms);
+        }
+    }
+
+    fn send_relay_packet(&mut self) {
+        let (queue, timing) = (&mut self.sending.relay_queue, self.spec.clock.timing);
+        let batches = queue.pop_items(MAX_RELAYED_ITEMS);
+        let timeout_ms = MAX_RELAY_PERIODS * timing.relay_period_ms();
+        let max_cost = MAX_RELAY_PERIODS as usize * MAX_RELAYED_ITEMS;
+        while queue.shed_item(self.time.uptime_ms, timeout_ms, max_cost).is_some() {}
+        self.counters.relayed_batches += batches.len() as u64;
+        self.broadcast_batches(&batches);
+        self.schedule_relay_packet();
+    }
+
+    /// Asks peers to confirm an unconfirmed batch: all in a small network, and otherwise a survey.
+    fn query_holders(&mut self, position: Position) {
+        let Some(UnconfirmedBatch { name: Some(name), survey, query_ms }) =
+            self.sending.unconfirmed.get_mut(&position)
+        else {
+            return;
+        };
+        let Some(batch) = self.store.get_batch(*name) else { return };
+        let is_reachable = |node| self.routes.is_reachable(node);
+        let mut peers = match is_direct_network(&self.spec) {
+            true => {
+                Vec::from_iter(self.spec.membership.iter_nodes().filter(|node| is_reachable(*node)))
+            }
+            false => {
+                Vec::from_iter(self.replication.extend_survey(survey, &mut self.rng, is_reachable))
+            }
+        };
+        peers.retain(|peer| *peer != self.node && !batch.status.holders.contains(peer.to_usize()));
+        *query_ms = Some(self.time.uptime_ms);
+        let message = ControlMessage::Query(*name);
+        self.send_message(peers, &message);
+    }
+
+    /// Follows the resubmission of a payment. Repair spreads its batch, so it needs no second copy.
+    pub(super) fn repeat_query(&mut self, position: Position) {
+        let (uptime_ms, timeout_ms) = (self.time.uptime_ms, self.window.get_delay_limit_ms());
+        let is_due = |batch: &UnconfirmedBatch| {
+            batch.query_ms.is_none_or(|query_ms| query_ms + timeout_ms <= uptime_ms)
+        };
+        if self.sending.unconfirmed.get(&position).is_some_and(is_due) {
+            self.query_holders(position);
+        }
+    }
+
+    pub(super) fn run_sending_stage(&mut self) {
+        let uptime_ms = self.time.uptime_ms;
+        if self.sealer.due_ms().is_some_and(|due_ms| due_ms <= uptime_ms) {
+            self.seal_batch();
+        }
+        let timeout_ms = self.window.get_delay_limit_ms();
+        let Sending { transmissions, unconfirmed, .. } = &mut self.sending;
+        let mut overdue = Vec::new();
+        while let Some(sent) = transmissions.pop_front_if(|sent| {
+            sent.send_ms + timeout_ms <= uptime_ms || !unconfirmed.contains_key(&sent.name.position)
+        }) {
+            overdue.extend(unconfirmed.contains_key(&sent.name.position).then_some(sent));
+        }
+        overdue.into_iter().for_each(|sent| self.retransmit_batch(sent));
+        if self.sending.relay_due_ms.take_if(|due_ms| *due_ms <= uptime_ms).is_some() {
+            self.send_relay_packet();
+        }
+    }
+
+    /// Sends an unconfirmed batch over another relay and tree, and asks more nodes. If most of those
+    /// asked hold it, asking more suffices. A full send window indicates congestion, which either
+    /// would worsen.
+    fn retransmit_batch(&mut self, Transmission { name, relay, .. }: Transmission) {
+        let (Some(batch), Some(unconfirmed)) =
+            (self.store.get_batch(name), self.sending.unconfirmed.get(&name.position))
+        else {
+            return;
+        };
+        let has_spread = unconfirmed.survey.has_majority(&batch.status.holders);
+        if let Some(relay) = relay.filter(|_| !has_spread) {
+            self.peers.penalize_peer(self.time.uptime_ms, relay, Penalty::Avoided);
+        }
+        if self.window.get_capacity(self.time.uptime_ms) == 0 {
+            return;
+        }
+        if !has_spread && name.position.origin != OBSERVER_ORIGIN {
+            self.counters.rebroadcast_batches += 1;
+            self.send_batch(batch.contents.clone());
+        }
+        self.query_holders(name.position);
+    }
+
+    pub(super) fn get_sending_wakeup(&self) -> Option<u64> {
+        let retransmission_ms = self
+            .sending
+            .transmissions
+            .front()
+            .map(|sent| sent.send_ms + self.window.get_delay_limit_ms());
+        [self.sealer.due_ms(), self.sending.relay_due_ms, retransmission_ms]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Records that `holder` has the batch on its disk.
+    pub(super) fn add_holder(&mut self, name: BatchName, holder: NodeIndex) {
+        let membership = &self.spec.membership;
+        let Some(status) = self.store.get_status_mut(name) else { return };
+        let is_new =
+            holder.to_usize() < membership.node_count() && status.holders.insert(holder.to_usize());
+        if is_new {
+            status.holder_stake = status.holder_stake + membership.get_node_stake(holder).0;
+        }
+        if is_new || holder == self.node {
+            self.evaluate_holders(name);
+        }
+    }
+
+    /// Derives whether the batch is replicated. This may release it from the send window, and
+    /// complete the acknowledgements that wait for it.
+    fn evaluate_holders(&mut self, name: BatchName) {
+        let Some(batch) = self.store.get_batch(name) else { return };
+        let (status, membership, is_own) =
+            (&batch.status, &self.spec.membership, self.is_own(batch));
+        let unconfirmed = is_own.then(|| self.sending.unconfirmed.get(&name.position)).flatten();
+        let survey = unconfirmed.map(|unconfirmed| &unconfirmed.survey);
+        let is_replicated = status.is_replicated
+            || ((survey.is_some() || membership.exceeds_one_third(status.holder_stake))
+                && self
+                    .replication
+                    .is_replicated(&status.holders, survey.unwrap_or(&Survey::default())));
+        // Waiting for a quorum holds admission to the speed of the nodes that finality needs. A node
+        // that is a quorum by itself must still not outrun its uplink.
+        let leaves_window = || match is_direct_network(&self.spec) {
+            true => {
+                membership.is_quorum(status.holder_stake)
+                    && (status.holders.iter().any(|holder| holder != self.node.to_usize())
+                        || membership.sum_node_stake(self.routes.peers()).0 == 0)
+            }
+            false => is_replicated,
+        };
+        if is_own && leaves_window() {
+            self.window.record_confirmation(self.time.uptime_ms, &batch.arrival_number);
+        }
+        if is_replicated
+            && status.segment_number.is_some()
+            && survey.is_some_and(|survey| {
+                self.replication.is_replicated_in_all_sets(&status.holders, survey)
+            })
+        {
+            self.sending.unconfirmed.remove(&name.position);
+            self.sending.has_progress = true;
+        }
+        if is_replicated != status.is_replicated
+            && let Some(status) = self.store.get_status_mut(name)
+        {
+            status.is_replicated = true;
+            self.update_eligibility(name);
+        }
+    }
+
+    /// Applies a new [`crate::replication::ReplicationRule`] to all batches. Surveys start over,
+    /// because their draws followed other stakes.
+    pub(super) fn recount_holders(&mut self, is_new_epoch: bool) {
+        let batches =
+            self.store.iter_retained().map(|batch| (batch.get_name(), self.is_own(batch)));
+        for (name, is_own) in Vec::from_iter(batches) {
+            if let Some(status) = self.store.get_status_mut(name) {
+                status.holder_stake = self.spec.membership.sum_node_stake(&status.holders);
+                status.is_replicated &= !is_new_epoch;
+            }
+            let was_unconfirmed = is_own && self.mark_unconfirmed(name);
+            self.evaluate_holders(name);
+            if was_unconfirmed {
+                self.query_holders(name.position);
+            }
+        }
+    }
+
+    /// Returns whether this node's batch was unconfirmed already.
+    pub(super) fn mark_unconfirmed(&mut self, name: BatchName) -> bool {
+        let batch = UnconfirmedBatch { name: Some(name), ..Default::default() };
+        self.sending.unconfirmed.insert(name.position, batch).is_some()
+    }
+
+    /// Releases what waits for a batch of this node that was decided, or that most peers report.
+    pub(super) fn release_batch(&mut self, name: BatchName, is_decided: bool) {
+        if let Some(batch) = self.store.get_batch(name).filter(|batch| self.is_own(batch)) {
+            self.window.release_batch(&batch.arrival_number);
+            self.sending.has_progress |=
+                is_decided && self.sending.unconfirmed.remove(&name.position).is_some();
+        }
+    }
+}

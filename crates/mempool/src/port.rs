@@ -1,0 +1,274 @@
+//! The chain's side of the pool: from batches to a block's manifest and back.
+//!
+//! A manifest names batches, or their first payments. The body is their concatenation in the order
+//! of their positions, without the payments that the block may not hold, so duplicates and expired
+//! payments need no encoding.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use slotfin_ledger::{BlockError, ExecutedBlock, Ledger, PreparedPayment};
+use slotfin_types::{BlockHeader, ChainSpec, Hash, Slot, UnixMs, ValidatorSet};
+use ssz::Encode as _;
+
+use crate::block_limit::compute_delayed_limit;
+use crate::fairness::{RESERVED_FRACTION, admits_block};
+use crate::interface::BlockEventKind;
+use crate::sealer::compute_batch_capacity;
+use crate::selection::{BlockBudget, Candidate};
+use crate::store::SealedBatch;
+use crate::view::{CatalogEntry, Eligibility};
+use crate::wire::{BatchRange, Manifest};
+use crate::{BlockEvent, PoolView};
+
+/// The result of [`PoolPort::resolve_manifest`].
+pub enum Resolution {
+    /// The pool holds every batch.
+    Ready(Candidates),
+    /// Batches are missing. The caller passes `ranges` to [`PoolPort::request_batches`].
+    Missing {
+        /// The parts of the manifest that end with a missing batch.
+        ranges: Vec<BatchRange>,
+        /// Whether earlier requests are being answered at a useful rate.
+        is_arriving: bool,
+    },
+    /// The manifest cannot describe the header's body.
+    Malformed,
+}
+
+/// Batches of verified payments, in the order of their positions, from which a body is derived.
+pub struct Candidates(Vec<BatchPart>);
+
+impl Candidates {
+    /// The payments of each batch, for [`Ledger::import_candidates`].
+    pub fn to_groups(&self) -> Vec<&[PreparedPayment]> {
+        self.0.iter().map(BatchPart::as_slice).collect()
+    }
+}
+
+/// Consecutive payments of a batch.
+struct BatchPart {
+    batch: Arc<SealedBatch>,
+    offsets: Range<usize>,
+}
+
+impl BatchPart {
+    fn as_slice(&self) -> &[PreparedPayment] {
+        &self.batch.payments[self.offsets.clone()]
+    }
+}
+
+/// Orders `parts` by position, and joins those of each batch into one that starts at offset 0.
+fn join_prefixes(mut parts: Vec<BatchPart>) -> Vec<BatchPart> {
+    parts.sort_by_cached_key(|part| (part.batch.seal.header.position, part.offsets.start));
+    parts.dedup_by(|next, previous| {
+        let is_same_batch = Arc::ptr_eq(&next.batch, &previous.batch);
+        if is_same_batch && next.offsets.start == previous.offsets.end {
+            previous.offsets.end = next.offsets.end;
+        }
+        is_same_batch
+    });
+    parts.retain(|part| part.offsets.start == 0);
+    parts
+}
+
+/// Reads the pool's latest snapshot, and collects the chain's events for the pool.
+pub struct PoolPort {
+    view: PoolView,
+    /// The chain's epoch, which the pool may not have entered yet.
+    spec: Arc<ChainSpec>,
+    events: VecDeque<BlockEventKind>,
+}
+
+impl PoolPort {
+    pub(crate) fn new(view: PoolView, spec: Arc<ChainSpec>) -> Self {
+        Self { view, spec, events: VecDeque::new() }
+    }
+
+    /// The next input for the pool.
+    pub fn poll_event(&mut self) -> Option<BlockEvent> {
+        self.events.pop_front().map(BlockEvent)
+    }
+
+    /// Enters the epoch of `spec`. Pending payments stay, and their holders count with the new stakes.
+    /// Acknowledgements also need holders in `next_set`, the set of an accepted change.
+    pub fn set_spec(&mut self, spec: Arc<ChainSpec>, next_set: Option<&ValidatorSet>) {
+        self.spec = spec.clone();
+        self.events.push_back(BlockEventKind::Epoch(spec, next_set.cloned()));
+    }
+
+    /// Builds and imports this node's block of `slot`, and returns it with its manifest. A block
+    /// that is built late in its slot is smaller.
+    pub fn build_block(
+        &mut self,
+        now: UnixMs,
+        ledger: &mut Ledger,
+        slot: Slot,
+        parent_root: Hash,
+    ) -> Result<(ExecutedBlock, Vec<u8>), BlockError> {
+        let max_count = self.get_block_limit_at(now, slot);
+        let budget = BlockBudget { max_count, block_limit: self.get_block_limit() };
+        let (mut candidates, mut selected) =
+            (self.list_candidates(max_count), Candidates(Vec::new()));
+        let (executed, is_used) = ledger.build_block(
+            slot,
+            self.view.0.node,
+            parent_root,
+            max_count,
+            |is_includable| {
+                let mut parts = Vec::new();
+                if !budget.has_capacity_for(&candidates) {
+                    for Candidate { batch, payment_count, .. } in &mut candidates {
+                        *payment_count =
+                            batch.as_slice().iter().filter(|copy| is_includable(copy)).count();
+                    }
+                    let decided =
+                        candidates.extract_if(.., |candidate| candidate.payment_count == 0);
+                    parts.extend(decided.map(|candidate| candidate.batch));
+                    budget.select_batches(&self.spec.membership, &mut candidates);
+                }
+                parts.extend(candidates.into_iter().map(|candidate| candidate.batch));
+                selected.0 = join_prefixes(parts);
+                selected.to_groups()
+            },
+        )?;
+
+        let used = selected.0.iter().zip(&is_used).filter(|(_, is_used)| **is_used);
+        let prefixes = (0..).zip(used.clone()).filter_map(|(index, (part, _))| {
+            (part.offsets.end < part.batch.payments.len())
+                .then_some((index, part.offsets.end as u16))
+        });
+        let ranges = BatchRange::from_seals(used.map(|(part, _)| &part.batch.seal));
+        let manifest = Manifest { ranges: ranges.clone(), prefixes: prefixes.collect() };
+        let payment_count = executed.ids.len();
+        self.events.push_back(BlockEventKind::Proposed { slot, payment_count, ranges });
+        Ok((executed, manifest.as_ssz_bytes()))
+    }
+
+    /// The batches that this node would propose, oldest first. One that is too large for a
+    /// block of `max_count` payments is several candidates.
+    fn list_candidates(&self, max_count: usize) -> Vec<Candidate<BatchPart>> {
+        let (snapshot, part_size) = (self.view.get_snapshot(), compute_batch_capacity(max_count));
+        let mut entries = Vec::from_iter(snapshot.catalog.values());
+        entries.retain(|entry| entry.eligibility != Eligibility::Excluded);
+        entries.sort_by_cached_key(|entry| entry.arrival_number);
+        let mut faulty_counts =
+            BTreeMap::from_iter(snapshot.faulty_owners.iter().map(|owner| (*owner, 0)));
+        entries.retain(|CatalogEntry { contents, owner, .. }| {
+            faulty_counts.get_mut(owner).is_none_or(|count| {
+                let reserved_count =
+                    owner.get_share(&self.spec.membership) * RESERVED_FRACTION * max_count as f64;
+                (std::mem::replace(count, *count + contents.payments.len()) as f64) < reserved_count
+            })
+        });
+        Vec::from_iter(entries.into_iter().flat_map(
+            |CatalogEntry { contents, owner, eligibility, .. }| {
+                (0..contents.payments.len()).step_by(part_size).map(|start| {
+                    let offsets = start..contents.payments.len().min(start + part_size);
+                    Candidate {
+                        payment_count: offsets.len(),
+                        batch: BatchPart { batch: contents.clone(), offsets },
+                        owner: *owner,
+                        is_widely_held: *eligibility != Eligibility::Unconfirmed,
+                    }
+                })
+            },
+        ))
+    }
+
+    /// Looks up the batches of a proposed block.
+    pub fn resolve_manifest(
+        &mut self,
+        now: UnixMs,
+        header: &BlockHeader,
+        manifest: &[u8],
+    ) -> Resolution {
+        let Some(Manifest { ranges, prefixes }) = Manifest::decode(manifest, header.payment_count)
+        else {
+            return Resolution::Malformed;
+        };
+        let (snapshot, slot) = (self.view.get_snapshot(), header.slot);
+        let (mut batches, mut remainders) = (Vec::new(), Vec::new());
+        for range in &ranges {
+            let entries =
+                snapshot.catalog.range(range.to_names()).map(|(_, entry)| &entry.contents);
+            let (held, remainder) = range.resolve(entries, |batch| &batch.seal);
+            batches.extend(held.into_iter().rev());
+            remainders.extend(remainder);
+        }
+        if !remainders.is_empty() {
+            let is_arriving = snapshot.progress_ends.get(&slot).is_some_and(|end| now <= *end);
+            return Resolution::Missing { ranges: remainders, is_arriving };
+        }
+        let to_part = |batch: &Arc<SealedBatch>| BatchPart {
+            offsets: 0..batch.payments.len(),
+            batch: batch.clone(),
+        };
+        let mut parts = Vec::from_iter(batches.into_iter().map(to_part));
+        for (index, payment_count) in prefixes {
+            let offsets = &mut parts[index as usize].offsets;
+            offsets.end = offsets.end.min(payment_count.into());
+        }
+        let held_count: usize = parts.iter().map(|part| part.offsets.len()).sum();
+        let payment_count = held_count.min(header.payment_count as usize);
+        self.events.push_back(BlockEventKind::Proposed { slot, payment_count, ranges });
+        Resolution::Ready(Candidates(parts))
+    }
+
+    /// Has the pool send the requests that are due for the missing batches of a proposal.
+    pub fn request_batches(&mut self, header: &BlockHeader, ranges: Vec<BatchRange>) {
+        self.events.push_back(BlockEventKind::Missing(*header, ranges));
+    }
+
+    /// Whether an imported block is under half of this node's limit, and yet omits a payment that a
+    /// quorum reported well before the block's slot. Limits differ between nodes, hence the half.
+    pub fn omits_payments(&self, now: UnixMs, ledger: &Ledger, executed: &ExecutedBlock) -> bool {
+        let (header, snapshot) = (&executed.block.header, self.view.get_snapshot());
+        let expected = snapshot.iter_expected(self.spec.clock, header.slot);
+        2 * (header.payment_count as usize) < self.get_block_limit_at(now, header.slot)
+            && ledger.omits_any_payment(&executed.root, expected.flat_map(|batch| &batch.payments))
+    }
+
+    /// Whether an imported block grows the state by more than honest nodes would have confirmed.
+    pub fn exceeds_state_limits(&self, ledger: &Ledger, executed: &ExecutedBlock) -> bool {
+        let size = self.view.0.state.lock_state().compute_size();
+        let new_account_count = ledger.count_new_accounts(&executed.root) as u64;
+        !admits_block(&self.spec.set.parameters, size, executed, new_account_count)
+    }
+
+    /// Has the pool remove a finalized block's payments, and those that expire with it. Call it
+    /// after `Ledger::finalize_block`, and only once status queries see the block: a payment is
+    /// then never `unknown` between `pending` and its terminal status.
+    pub fn remove_finalized(&mut self, executed: &ExecutedBlock) {
+        self.events
+            .push_back(BlockEventKind::Finalized(executed.block.header, Some(executed.clone())));
+    }
+
+    /// Has the pool remove what the finalized state has decided, after it advanced without blocks.
+    pub fn rescan_state(&mut self) {
+        let header = self.view.0.state.get_finalized_header();
+        self.events.push_back(BlockEventKind::Finalized(header, None));
+    }
+
+    /// Reports the time that a block took from the start of its execution until it was durable.
+    pub fn record_block_processing(&mut self, payment_count: usize, duration_ms: u64) {
+        self.events.push_back(BlockEventKind::Processed { payment_count, duration_ms });
+    }
+
+    /// Sets the slot of the latest finalized checkpoint, from which admission derives the lag.
+    pub fn set_finalized_checkpoint(&mut self, checkpoint_slot: Slot) {
+        self.events.push_back(BlockEventKind::Checkpoint(checkpoint_slot));
+    }
+
+    /// The largest number of payments for a block that this node builds on time.
+    pub fn get_block_limit(&self) -> usize {
+        let max_count = self.spec.set.parameters.max_block_payments as usize;
+        self.view.get_snapshot().stats.block_limit.min(max_count)
+    }
+
+    fn get_block_limit_at(&self, now: UnixMs, slot: Slot) -> usize {
+        let delay_ms = now.saturating_sub(self.spec.clock.get_slot_start(slot));
+        compute_delayed_limit(self.get_block_limit(), delay_ms)
+    }
+}

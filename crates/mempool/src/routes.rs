@@ -1,0 +1,180 @@
+//! Where batches are sent.
+//!
+//! In a small network an origin sends each batch to every member. In a large one most batches hold
+//! one payment, so origins send them to one of a few *relays*, which broadcast many in one packet.
+//! A node with a slow uplink uses a relay in any network.
+//! A relay is trusted with nothing: nodes that disagree about the relays only lose efficiency.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng as _};
+use rand_chacha::ChaCha8Rng;
+use slotfin_types::{
+    Bitfield, ChainSpec, NodeIndex, Outgoing, Packet, Regions, RelayTree, Slot, hash_parts,
+};
+
+/// Up to this size a node sends each batch, confirmation and report directly to every member.
+pub const MAX_DIRECT_NODES: usize = 32;
+/// The least numbers of relays in the network, and in each region.
+const MIN_RELAYS: usize = 8;
+const MIN_REGIONAL_RELAYS: usize = 2;
+/// A larger batch gains nothing from sharing a packet, and would multiply a relay's upload.
+pub(crate) const MAX_RELAYED_PAYMENTS: usize = 64;
+/// The relays change after this many slots.
+pub(crate) const RELAY_TERM_SLOTS: u64 = 8;
+/// A node relays on request if it ranks among this multiple of the relays, because peers may not
+/// reach those before it. If every node did, one origin could make all of them broadcast.
+const STANDBY_FACTOR: usize = 3;
+
+/// Whether the network of `spec` does without relays, surveys and sampled reports.
+pub(crate) fn is_direct_network(spec: &ChainSpec) -> bool {
+    spec.membership.node_count() <= MAX_DIRECT_NODES
+}
+
+struct RelayTerm {
+    number: u64,
+    relays: Vec<NodeIndex>,
+    is_on_standby: bool,
+}
+
+pub(crate) struct Routes {
+    spec: Arc<ChainSpec>,
+    node: NodeIndex,
+    /// The members that this node can reach, without itself.
+    peers: Bitfield,
+    regions: Regions,
+    slow_nodes: Bitfield,
+    /// Derived from the other fields on first use.
+    term: Option<RelayTerm>,
+}
+
+impl Routes {
+    /// Assumes that all members are reachable.
+    pub fn new(spec: Arc<ChainSpec>, node: NodeIndex) -> Self {
+        let (peers, regions, slow_nodes) = Default::default();
+        let mut routes = Self { spec, node, peers, regions, slow_nodes, term: None };
+        routes.set_peers(0..routes.spec.membership.node_count());
+        routes
+    }
+
+    /// Assumes that the new members are reachable.
+    pub fn set_spec(&mut self, spec: Arc<ChainSpec>) {
+        let new_members = self.spec.membership.node_count()..spec.membership.node_count();
+        self.spec = spec;
+        self.set_peers(self.peers.clone().iter().chain(new_members));
+    }
+
+    pub fn set_peers(&mut self, peers: impl Iterator<Item = usize>) {
+        let node_count = self.spec.membership.node_count();
+        self.peers =
+            peers.filter(|peer| *peer < node_count && *peer != self.node.to_usize()).collect();
+        self.term = None;
+    }
+
+    pub fn set_topology(&mut self, regions: Regions, slow_nodes: Bitfield) {
+        (self.regions, self.slow_nodes, self.term) = (regions, slow_nodes, None);
+    }
+
+    /// Whether this node's uplink is too slow for broadcasts.
+    pub fn is_slow(&self) -> bool {
+        self.slow_nodes.contains(self.node.to_usize())
+    }
+
+    pub fn peers(&self) -> &Bitfield {
+        &self.peers
+    }
+
+    /// Whether `node` is this node or a reachable member.
+    pub fn is_reachable(&self, node: NodeIndex) -> bool {
+        node == self.node || self.peers.contains(node.to_usize())
+    }
+
+    pub fn choose_peer(&self, rng: &mut impl Rng) -> Option<NodeIndex> {
+        let rank = rng.random_range(0..self.peers.len().max(1));
+        self.peers.find_nth(rank).map(|peer| NodeIndex(peer as u32))
+    }
+
+    /// The first reachable nodes of each region, in a public order that is weighted by stake.
+    fn list_relays(&self, term_number: u64, factor: usize) -> Vec<NodeIndex> {
+        let seed =
+            hash_parts(&[b"slotfin/relays", &self.spec.chain_id.0, &term_number.to_le_bytes()]);
+        let (mut rng, membership) = (ChaCha8Rng::from_seed(seed.0), &self.spec.membership);
+        let mut groups = BTreeMap::<u8, Vec<_>>::new();
+        for node in membership.iter_nodes() {
+            let (delay, stake) = (-rng.random::<f64>().ln(), membership.get_node_stake(node).0);
+            if stake > 0 && self.is_reachable(node) {
+                let rank =
+                    (self.slow_nodes.contains(node.to_usize()), (delay / stake as f64).to_bits());
+                groups.entry(self.regions.get_region(node)).or_default().push((rank, node));
+            }
+        }
+        let count = MIN_RELAYS.div_ceil(groups.len().max(1)).max(MIN_REGIONAL_RELAYS) * factor;
+        Vec::from_iter(groups.into_values().flat_map(|mut group| {
+            group.sort_unstable();
+            group.into_iter().take(count).map(|(_, node)| node)
+        }))
+    }
+
+    fn get_term(&mut self, slot: Slot) -> &RelayTerm {
+        let number = slot.0 / RELAY_TERM_SLOTS;
+        let term =
+            self.term.take().filter(|term| term.number == number).unwrap_or_else(|| RelayTerm {
+                number,
+                relays: self.list_relays(number, 1),
+                is_on_standby: (number.saturating_sub(1)..=number + 1)
+                    .any(|number| self.list_relays(number, STANDBY_FACTOR).contains(&self.node)),
+            });
+        self.term.insert(term)
+    }
+
+    /// Whether this node relays the batches of origins that ask for it.
+    pub fn is_relay(&mut self, slot: Slot) -> bool {
+        self.get_term(slot).is_on_standby
+    }
+
+    /// Prefers relays that have not failed, or failed longest ago, and then those of this region.
+    pub fn choose_relay(
+        &mut self,
+        slot: Slot,
+        get_failure_ms: impl Fn(NodeIndex) -> Option<u64>,
+    ) -> NodeIndex {
+        let relays = self.get_term(slot).relays.clone();
+        let get_rank = |relay: &NodeIndex| {
+            let is_remote = !self.regions.is_same_region(self.node, *relay);
+            (get_failure_ms(*relay), self.slow_nodes.contains(relay.to_usize()), is_remote)
+        };
+        let best_rank = relays.iter().map(get_rank).min();
+        let best = Vec::from_iter(relays.iter().filter(|relay| Some(get_rank(relay)) == best_rank));
+        let index =
+            ChaCha8Rng::seed_from_u64(self.node.0.into()).random_range(0..best.len().max(1));
+        best.get(index).map_or(self.node, |relay| **relay)
+    }
+
+    /// Addresses `packet` to all reachable members: directly, or over two hops, of which only the
+    /// first leaves a region.
+    pub fn address_members(&self, rng: &mut impl Rng, packet: &Packet) -> Vec<Outgoing> {
+        // Relay trees cannot name an observer.
+        let is_direct = is_direct_network(&self.spec)
+            || self.node.to_usize() >= self.spec.membership.node_count();
+        let regions = if is_direct { &Regions::default() } else { &self.regions };
+        let fanout = self.peers.len().isqrt().max(1) as u32;
+        let groups = regions.split_relay_members(&self.peers, usize::MAX);
+        Vec::from_iter(groups.into_iter().map(|(_, members, _)| {
+            let tree = RelayTree {
+                origin: self.node,
+                origin_fanout: (members.len() as u32).div_ceil(if is_direct {
+                    1
+                } else {
+                    fanout + 1
+                }),
+                fanout,
+                rotation: rng.random(),
+                spared: self.slow_nodes.intersection(&members),
+                members,
+                signature: None,
+            };
+            Outgoing::to_tree(tree, packet.clone())
+        }))
+    }
+}

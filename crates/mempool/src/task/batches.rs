@@ -1,0 +1,184 @@
+//! Decodes, authenticates and verifies peers' batches.
+
+use std::sync::Arc;
+
+use slotfin_ledger::{FinalizedState, prepare_payments};
+use slotfin_types::{AccountKey, ChainSpec, NodeIndex, Slot};
+
+use super::TaskSize;
+use crate::fairness::{SenderHash, Usage, get_lifetime_slots};
+use crate::memory::Owner;
+use crate::store::SealedBatch;
+use crate::validity::is_admissible_by_peer;
+use crate::view::{SharedState, SignatureCheck};
+use crate::wire::{BatchName, EncodedBatch};
+
+/// How a batch reached this node.
+#[derive(Clone, Copy)]
+pub(crate) struct Delivery {
+    pub name: BatchName,
+    /// The node that is accountable for the packet: the origin, a relay, or a peer that answers.
+    pub source: NodeIndex,
+    /// The origin's account, or `None` if the origin is not authenticated.
+    pub owner: Option<Owner>,
+    /// Whether this node is to relay the batch.
+    pub needs_relay: bool,
+}
+
+impl Delivery {
+    /// The member whose signature the batch needs. The transport has authenticated `source`, so an
+    /// origin's own packet needs none, unless this node passes it on.
+    pub fn find_signer(&self) -> Option<NodeIndex> {
+        match self.owner {
+            Some(Owner::Node(origin)) if origin != self.source || self.needs_relay => Some(origin),
+            _ => None,
+        }
+    }
+}
+
+/// A payment to a recipient without a finalized account.
+pub(crate) struct Creation {
+    pub recipient: AccountKey,
+    pub sender: SenderHash,
+    pub balance: u64,
+}
+
+/// A valid batch, with what the finalized state says about it.
+pub(crate) struct CheckedBatch {
+    pub contents: Arc<SealedBatch>,
+    pub pending_count: usize,
+    /// The senders without a finalized account.
+    pub unknown_senders: Vec<AccountKey>,
+    /// Only of new payments: an origin could otherwise use up a sender's share by repeating them.
+    pub charges: Vec<(SenderHash, Usage)>,
+    pub creations: Vec<Creation>,
+}
+
+pub(crate) enum Verdict {
+    Valid(CheckedBatch),
+    /// It does not match its id, or no honest node could have admitted it by this node's clock.
+    Unusable,
+    /// Its origin did not sign it, and no proposal needs it.
+    Forged,
+    /// A payment has an invalid signature.
+    Invalid {
+        payment_count: usize,
+    },
+}
+
+/// Batches that share one signature check.
+pub(crate) struct BatchGroup {
+    pub slot: Slot,
+    /// The current epoch and the previous one, whose keys signed batches that may still be pending.
+    pub specs: Vec<Arc<ChainSpec>>,
+    /// Each batch, with whether a proposal needs it even if it is not authentic.
+    pub batches: Vec<(Delivery, EncodedBatch, bool)>,
+}
+
+impl BatchGroup {
+    pub(super) fn compute_size(&self) -> TaskSize {
+        let count = self.batches.iter().map(|(_, batch, _)| batch.payment_count()).sum();
+        let seal_count =
+            self.batches.iter().filter_map(|(delivery, ..)| delivery.find_signer()).count();
+        TaskSize { prepared_count: count, signature_count: count, seal_count, scanned_count: 0 }
+    }
+
+    pub(super) fn check_batches(mut self, shared: &SharedState) -> Vec<(Delivery, Verdict)> {
+        self.authenticate_origins(shared);
+        let latest_slot = self.slot.max(shared.state.get_finalized_header().slot);
+        let (mut verdicts, mut decoded) = (Vec::new(), Vec::new());
+        for (delivery, batch, is_proposed) in self.batches {
+            if delivery.owner.is_none() && !is_proposed {
+                verdicts.push((delivery, Verdict::Forged));
+            } else if let Some(contents) = decode_batch(shared, latest_slot, &batch) {
+                decoded.push((delivery, contents));
+            } else {
+                verdicts.push((delivery, Verdict::Unusable));
+            }
+        }
+        // Decided payments are verified too, so that this node never serves an invalid batch.
+        let payments = decoded.iter().flat_map(|(_, batch)| &batch.payments);
+        let checks = shared
+            .verify_signatures(&Vec::from_iter(payments.map(|copy| (copy.id, &copy.payment))));
+        let (state, mut checks) = (shared.state.lock_state(), &checks[..]);
+        for (delivery, contents) in decoded {
+            let payment_count = contents.payments.len();
+            let checks = checks.split_off(..payment_count).unwrap_or_default();
+            let verdict = match checks.iter().all(|check| check.is_valid) {
+                true => Verdict::Valid(read_state(shared, &state, self.slot, contents, checks)),
+                false => Verdict::Invalid { payment_count },
+            };
+            verdicts.push((delivery, verdict));
+        }
+        verdicts
+    }
+
+    /// Clears the owner of each batch whose signature is needed and is not valid in any epoch.
+    fn authenticate_origins(&mut self, shared: &SharedState) {
+        let signed =
+            self.batches.iter_mut().filter(|(delivery, ..)| delivery.find_signer().is_some());
+        let mut unverified = Vec::from_iter(signed);
+        for spec in &self.specs {
+            let entries = Vec::from_iter(unverified.iter().map(|(delivery, batch, _)| {
+                let identity = spec.set.get_member(delivery.find_signer()?)?.identity;
+                Some((
+                    identity,
+                    batch.seal.id.compute_signing_root(&spec.chain_id),
+                    batch.seal.signature,
+                ))
+            }));
+            let known = Vec::from_iter(entries.iter().flatten().copied());
+            let mut results = shared.keys.verify_batches(&known).into_iter();
+            let mut validity = entries.iter().map(|entry| entry.and_then(|_| results.next()));
+            unverified.retain(|_| validity.next() != Some(Some(true)));
+        }
+        unverified.into_iter().for_each(|(delivery, ..)| delivery.owner = None);
+    }
+}
+
+fn decode_batch(
+    shared: &SharedState,
+    latest_slot: Slot,
+    batch: &EncodedBatch,
+) -> Option<SealedBatch> {
+    let (seal, payments) = (batch.seal, batch.decode_payments()?);
+    if !payments.iter().all(|payment| is_admissible_by_peer(latest_slot, payment)) {
+        return None;
+    }
+    let payments = prepare_payments(&shared.chain_id, &shared.state, &payments);
+    let id = seal.header.compute_id(payments.iter().map(|prepared| prepared.paid_leaf));
+    (id == seal.id).then_some(SealedBatch { seal, payments })
+}
+
+fn read_state(
+    shared: &SharedState,
+    state: &FinalizedState,
+    slot: Slot,
+    contents: SealedBatch,
+    checks: &[SignatureCheck],
+) -> CheckedBatch {
+    let unfunded = contents.payments.iter().filter(|copy| !state.has_sender(copy));
+    let unknown_senders = unfunded.map(|copy| copy.payment.sender).collect();
+    let (mut charges, mut creations) = (Vec::with_capacity(checks.len()), Vec::new());
+    let mut pending_count = 0;
+    for (copy, check) in contents.payments.iter().zip(checks) {
+        let is_pending = !state.is_terminal(&copy.id);
+        pending_count += usize::from(is_pending);
+        if is_pending && !check.is_stored {
+            let sender = SenderHash::new(&shared.hasher, &copy.payment.sender);
+            let id_slots = get_lifetime_slots(slot, &copy.id);
+            charges.push((sender, Usage { payments: 1, id_slots, accounts: 0 }));
+            if !state.has_recipient(copy) && state.has_sender(copy) {
+                let (recipient, balance) = (copy.payment.recipient, state.get_sender_balance(copy));
+                creations.push(Creation { recipient, sender, balance });
+            }
+        }
+    }
+    CheckedBatch {
+        contents: Arc::new(contents),
+        pending_count,
+        unknown_senders,
+        charges,
+        creations,
+    }
+}

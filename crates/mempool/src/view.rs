@@ -1,0 +1,152 @@
+//! What other threads read of the pool, without waiting for its owner.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::RwLock;
+use slotfin_ledger::{KeyedHasher, StateReader};
+use slotfin_types::{
+    Hash, NodeIndex, Payment, PaymentId, Slot, SlotClock, UnixMs, api::Retirement,
+};
+
+use crate::memory::Owner;
+use crate::payment_index::PaymentIndex;
+use crate::store::SealedBatch;
+use crate::wire::BatchName;
+use crate::{BatchKeys, PaymentVerifier, PoolStats};
+
+/// Bounds the time for which the pool waits for a reader of the index.
+const LOOKUPS_PER_LOCK: usize = 256;
+
+/// Whether this node would propose a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Eligibility {
+    Excluded,
+    /// Voters may have to fetch it.
+    Unconfirmed,
+    WidelyHeld,
+    /// A quorum has held it since this time, so any later proposer is expected to include it.
+    Expected(UnixMs),
+}
+
+#[derive(Clone)]
+pub(crate) struct CatalogEntry {
+    pub contents: Arc<SealedBatch>,
+    pub owner: Owner,
+    pub arrival_number: u64,
+    pub eligibility: Eligibility,
+}
+
+/// A persistent map: a clone takes constant time, and does not see later changes.
+pub(crate) type Catalog = rpds::RedBlackTreeMapSync<BatchName, CatalogEntry>;
+
+/// The pool after one of its steps.
+pub(crate) struct PoolSnapshot {
+    pub catalog: Catalog,
+    /// The origins of pending batches that no honest node could have admitted. Blocks hold only
+    /// their reserved shares, and may omit those. No honest acknowledgement rests on their batches.
+    pub faulty_owners: Arc<BTreeSet<Owner>>,
+    pub stats: PoolStats,
+    pub retirement: Option<Retirement>,
+    /// For each slot, until when the requested batches of its proposals count as arriving.
+    pub progress_ends: BTreeMap<Slot, UnixMs>,
+}
+
+impl PoolSnapshot {
+    /// The batches that an honest proposer of `slot` with capacity left would include.
+    pub fn iter_expected(
+        &self,
+        clock: SlotClock,
+        slot: Slot,
+    ) -> impl Iterator<Item = &SealedBatch> {
+        let expected = self.catalog.values().filter(move |entry| {
+            matches!(entry.eligibility, Eligibility::Expected(time)
+                if time + clock.timing.inclusion_margin_ms() <= clock.get_slot_start(slot))
+                && !self.faulty_owners.contains(&entry.owner)
+        });
+        expected.map(|entry| &*entry.contents)
+    }
+}
+
+/// What the pool shares with its tasks and its readers. Only the pool takes a write lock.
+pub(crate) struct SharedState {
+    pub chain_id: Hash,
+    pub node: NodeIndex,
+    pub hasher: KeyedHasher,
+    pub state: StateReader,
+    pub verifier: PaymentVerifier,
+    pub keys: Arc<dyn BatchKeys>,
+    pub index: Arc<RwLock<PaymentIndex>>,
+    pub snapshot: RwLock<Arc<PoolSnapshot>>,
+    pub verified_count: AtomicU64,
+}
+
+/// The result of [`SharedState::verify_signatures`] for one payment.
+#[derive(Clone, Copy)]
+pub(crate) struct SignatureCheck {
+    pub is_valid: bool,
+    /// Whether a stored batch has the payment's id.
+    pub is_stored: bool,
+}
+
+impl SharedState {
+    /// A signature that a stored copy has is not verified again.
+    pub fn verify_signatures(&self, entries: &[(PaymentId, &Payment)]) -> Vec<SignatureCheck> {
+        let mut checks = Vec::with_capacity(entries.len());
+        for chunk in entries.chunks(LOOKUPS_PER_LOCK) {
+            let index = self.index.read();
+            checks.extend(chunk.iter().map(|(id, payment)| {
+                let mut copies = index.iter_copies(*id).peekable();
+                let is_stored = copies.peek().is_some();
+                SignatureCheck {
+                    is_stored,
+                    is_valid: copies.any(|(_, copy)| copy.payment == **payment),
+                }
+            }));
+        }
+        let unknown = entries.iter().zip(&checks).filter(|(_, check)| !check.is_valid);
+        let unverified = Vec::from_iter(unknown.map(|((_, payment), _)| **payment));
+        self.verified_count.fetch_add(unverified.len() as u64, Ordering::Relaxed);
+        let results = (self.verifier)(&unverified);
+        for (check, is_valid) in checks.iter_mut().filter(|check| !check.is_valid).zip(results) {
+            check.is_valid = is_valid;
+        }
+        checks
+    }
+}
+
+/// A handle with which any thread reads a node's pool.
+#[derive(Clone)]
+pub struct PoolView(pub(crate) Arc<SharedState>);
+
+impl PoolView {
+    pub(crate) fn get_snapshot(&self) -> Arc<PoolSnapshot> {
+        self.0.snapshot.read().clone()
+    }
+
+    /// Whether a stored batch holds `id`, which the chain may have decided already. A status query
+    /// asks this first, and then the chain.
+    pub fn contains_payment(&self, id: &PaymentId) -> bool {
+        self.0.index.read().iter_copies(*id).next().is_some()
+    }
+
+    /// The pool's size and counters.
+    pub fn get_stats(&self) -> PoolStats {
+        let mut stats = self.get_snapshot().stats;
+        stats.counters.verified_signatures = self.0.verified_count.load(Ordering::Relaxed);
+        stats
+    }
+
+    /// `None` unless a change has removed this node.
+    pub fn get_retirement(&self) -> Option<Retirement> {
+        self.get_snapshot().retirement
+    }
+
+    /// Whether all signatures of a block body are valid.
+    pub fn has_valid_signatures(&self, payments: &[Payment]) -> bool {
+        let entries =
+            payments.iter().map(|payment| (payment.compute_id(&self.0.chain_id), payment));
+        self.0.verify_signatures(&Vec::from_iter(entries)).iter().all(|check| check.is_valid)
+    }
+}

@@ -1,0 +1,122 @@
+//! Large networks, in which relays broadcast the origins' batches. Node 0 is the entry node.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use slotfin_mempool::wire::{BatchPacket, BatchStream, ControlMessage, encode_batches};
+use slotfin_types::{NodeIndex, Packet, Slot, Topic};
+
+use crate::fixture::{BAD_SIGNATURE, create_payment};
+use crate::intake::TestIntake;
+use crate::network::TestNetwork;
+
+fn is_for_relay(packet: &Packet) -> bool {
+    packet.topic == Topic::Payments && BatchPacket::decode(packet).unwrap().needs_relay
+}
+
+/// Sends one payment, and returns the relay that node 0 used.
+fn find_relay(test: &mut TestIntake, reference: u64) -> NodeIndex {
+    let relay = Rc::new(Cell::new(None));
+    let seen_relay = relay.clone();
+    test.network.is_delivered = Box::new(move |packet, node| {
+        seen_relay.set(seen_relay.get().or(is_for_relay(packet).then_some(node)));
+        true
+    });
+    assert!(test.is_acknowledged(create_payment(9, 1, 5, reference)));
+    relay.get().unwrap()
+}
+
+#[test]
+fn a_node_s_packet_rate_does_not_grow_with_the_node_count() {
+    let [small_count, large_count] = [50, 200].map(|node_count| {
+        let mut network = TestNetwork::new(node_count as u32, 262_144);
+        for index in 0..500 {
+            network.advance_clock(500 + index);
+            network.submit_payment(index as usize % node_count, create_payment(index, 1, 5, 0));
+        }
+        network.advance_clock(1_200);
+        assert!(network.nodes.iter().all(|node| node.pool.get_stats().pending_payments == 500));
+        assert_eq!(network.sum_counter(|counters| counters.rebroadcast_batches), 0);
+        network.deliveries.take().len() / node_count
+    });
+    assert!(large_count <= small_count.min(250), "{small_count} and {large_count} packets");
+}
+
+#[test]
+fn a_silent_or_selective_relay_costs_one_failover() {
+    for served_count in [0, 30] {
+        let mut test = TestIntake::new(100, []);
+        let relay = find_relay(&mut test, 0);
+        test.network.is_delivered = Box::new(move |packet, node| {
+            node.0 < served_count || packet.relay.as_ref().is_none_or(|tree| tree.origin != relay)
+        });
+        let delays_ms = [0, 1, 2].map(|reference| {
+            let (answer, delay_ms) = test.send_request([create_payment(0, 1, 5, reference)]);
+            assert_eq!(test.network.count_holders(&answer.unwrap()[0].unwrap().id), 100);
+            delay_ms
+        });
+        assert!(delays_ms[0] < 500 && delays_ms[1].max(delays_ms[2]) < 200, "{delays_ms:?}");
+        assert_eq!(test.network.sum_counter(|counters| counters.rebroadcast_batches), 1);
+    }
+}
+
+#[test]
+fn relays_that_serve_only_the_nodes_of_earlier_surveys_obtain_no_acknowledgement() {
+    let (mut test, asked) = (TestIntake::new(200, []), Rc::new(RefCell::new(BTreeSet::new())));
+    let seen = asked.clone();
+    test.network.is_delivered = Box::new(move |packet, node| {
+        let is_query = packet.topic == Topic::PaymentControl
+            && matches!(ControlMessage::decode(packet), Some(ControlMessage::Query(_)));
+        seen.borrow_mut().extend(is_query.then_some(node));
+        true
+    });
+    assert!(test.is_acknowledged(create_payment(0, 1, 5, 0)));
+    assert!((13..30).contains(&asked.borrow().len()));
+    for node in &mut test.network.nodes[1..] {
+        node.is_disk_stalled = !asked.borrow().contains(&node.index);
+    }
+    assert!(!test.is_acknowledged(create_payment(0, 1, 5, 1)));
+}
+
+#[test]
+fn a_flooding_relay_delays_no_payment_that_it_has_relayed() {
+    let mut test = TestIntake { network: TestNetwork::new(40, 1_024) };
+    let relay = find_relay(&mut test, 0);
+    let TestIntake { network } = &mut test;
+    let mut stream = BatchStream::new(network.chain.spec.chain_id, relay, 0);
+    for reference in 0..12 {
+        let flood = (0..250).map(|sender| create_payment(sender, 0, 1, reference)).collect();
+        let packet = stream.seal_batch(&network.chain.get_keys(relay.0), flood).to_packet(Slot(0));
+        for node in network.nodes.iter().filter(|node| node.index != relay) {
+            node.handle_packet(network.now, relay, &packet);
+        }
+    }
+    assert_eq!(find_relay(&mut test, 1), relay);
+    test.network.isolated_nodes = [0, relay.to_usize()].into();
+    let block = test.network.run_slot(relay.to_usize() % 39 + 1).0.block;
+    assert!(block.payments.contains(&create_payment(9, 1, 5, 1)));
+}
+
+#[test]
+fn only_a_few_nodes_relay_and_none_relays_an_invalid_batch() {
+    let mut network = TestNetwork::new(100, 1_024);
+    for (origin, expected_counts) in [(0, 0..1), (1, 0..1), (2, 8..50)] {
+        let mut payment = create_payment(0, 1, 5, origin.into());
+        payment.signature.0[0] = if origin == 0 { BAD_SIGNATURE } else { 0 };
+        let mut stream = BatchStream::new(network.chain.spec.chain_id, NodeIndex(origin), 0);
+        let mut batch = stream.seal_batch(&network.chain.get_keys(origin), vec![payment]);
+        batch.seal.signature[0] ^= u8::from(origin == 1);
+        for needs_relay in [origin == 2, true] {
+            let packet =
+                encode_batches(Slot(0), needs_relay, [(&batch.seal, batch.payments.iter())]);
+            for node in &network.nodes[3..] {
+                node.handle_packet(network.now, NodeIndex(origin), &packet);
+            }
+        }
+        network.advance_clock(network.now + 100);
+        let relays =
+            network.nodes.iter().filter(|node| node.pool.get_stats().counters.relayed_batches > 0);
+        assert!(expected_counts.contains(&relays.count()), "origin {origin}");
+    }
+}
