@@ -142,6 +142,9 @@ async fn route_request(
     request: Box<Request<Incoming>>,
     open_request: &mut OpenRequest,
 ) -> ApiResult<Response> {
+    if !is_monitoring {
+        state.get_worker_waits().yield_to_answers().await;
+    }
     let (mut parts, body) = request.into_parts();
     // The body is read before any other refusal, so that the connection stays usable after one.
     let body = state.limits.read_body(client, parts.uri.path(), Body::new(body)).await?;

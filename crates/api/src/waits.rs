@@ -6,12 +6,12 @@ use std::{collections::BTreeSet, sync::Arc};
 use parking_lot::Mutex;
 use slab::Slab;
 use slotfin_types::{BlockHeader, Height, PaymentId, api::PaymentResponse};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, RwLock};
 
 use crate::{FinalizedBlock, state::SharedState};
 
-/// The waits that are woken together. Their answers share a few writes, and other requests are served
-/// between two such groups.
+/// The waits that are woken together. Their answers share a few writes, which a proxy forwards
+/// while the next group is being answered.
 const WAKE_GROUP_SIZE: usize = 128;
 
 /// The expiry slot of an id, its next 8 bytes, and a waiter's key. The lowest entries expire first.
@@ -65,16 +65,26 @@ impl Index {
 
 /// The waits of one worker.
 #[derive(Default)]
-pub(crate) struct WaitIndex(Mutex<Index>);
+pub(crate) struct WaitIndex {
+    index: Mutex<Index>,
+    /// Held for writing while waits are being answered.
+    admission: RwLock<()>,
+}
 
 impl WaitIndex {
+    /// Delays a new request until the worker has answered a block's waits. A merchant is waiting for
+    /// those, while a new payment has seconds until the next block.
+    pub(crate) async fn yield_to_answers(&self) {
+        drop(self.admission.read().await);
+    }
+
     /// Read it before the statuses that a wait starts from.
     pub(crate) fn get_generation(&self) -> u64 {
-        self.0.lock().generation
+        self.index.lock().generation
     }
 
     pub(crate) fn get_wait_count(&self) -> usize {
-        self.0.lock().waiters.len()
+        self.index.lock().waiters.len()
     }
 
     /// Notifies `signal` once one of `ids` may be terminal, or the node can no longer tell. `None` if
@@ -85,19 +95,19 @@ impl WaitIndex {
         generation: u64,
         signal: Arc<Notify>,
     ) -> Option<Wait<'a>> {
-        let mut index = self.0.lock();
+        let mut index = self.index.lock();
         (index.generation == generation).then(|| {
             index.last_sequence += 1;
             let wakeup = Some((index.last_sequence, signal));
             let key = index.waiters.insert(Waiter { wakeup, answers: Vec::new() });
             index.entries.extend(ids.iter().map(|id| create_entry(id, key)));
-            Wait { index: self, ids, key }
+            Wait { waits: self, ids, key }
         })
     }
 
     /// The waiters whose ids `blocks` include or expire; all waiters without `blocks`.
     fn select_wakeups(&self, blocks: Option<Vec<FinalizedBlock>>) -> Vec<Wakeup> {
-        let mut index = self.0.lock();
+        let mut index = self.index.lock();
         index.generation += 1;
         match blocks {
             Some(blocks) => blocks.iter().flat_map(|block| index.apply_block(block)).collect(),
@@ -110,7 +120,7 @@ impl WaitIndex {
 
 /// A registered wait. Dropping it removes its ids from the index.
 pub(crate) struct Wait<'a> {
-    index: &'a WaitIndex,
+    waits: &'a WaitIndex,
     ids: &'a [PaymentId],
     key: usize,
 }
@@ -118,7 +128,7 @@ pub(crate) struct Wait<'a> {
 impl Wait<'_> {
     /// The statuses from the blocks since the wait's start, sorted by id.
     pub(crate) fn into_answers(self) -> Vec<PaymentResponse> {
-        let mut answers = std::mem::take(&mut self.index.0.lock().waiters[self.key].answers);
+        let mut answers = std::mem::take(&mut self.waits.index.lock().waiters[self.key].answers);
         answers.sort_unstable_by_key(|answer| answer.id);
         answers
     }
@@ -126,7 +136,7 @@ impl Wait<'_> {
 
 impl Drop for Wait<'_> {
     fn drop(&mut self) {
-        let mut index = self.index.0.lock();
+        let mut index = self.waits.index.lock();
         for id in self.ids {
             index.entries.remove(&create_entry(id, self.key));
         }
@@ -148,6 +158,7 @@ pub(crate) async fn wake_waits(state: SharedState) {
         let mut wakeups = state.get_worker_waits().select_wakeups(blocks.filter(|_| may_wait));
         // A proxy sends consecutive requests on the same connection.
         wakeups.sort_unstable_by_key(|(sequence, _)| *sequence);
+        let _admission = state.get_worker_waits().admission.write().await;
         for group in wakeups.chunks(WAKE_GROUP_SIZE) {
             group.iter().for_each(|(_, signal)| signal.notify_one());
             // Unlike a yield, a new task runs only after all woken ones.
