@@ -15,7 +15,7 @@ use crate::{
     config::to_duration,
     connection_table::ConnectionTable,
     memory::{CONNECTION_BYTES, MemoryLimits, attach_guard},
-    quota::{FairQuota, Lease},
+    quota::{Capacity, FairQuota, Lease, RANK_UNIT_BYTES},
 };
 
 /// The largest body of a batch. 1,000 payments take about 400 KB.
@@ -37,6 +37,8 @@ pub(crate) struct Limits {
     request_rates: DefaultKeyedRateLimiter<IpAddr>,
     requests: FairQuota,
     bodies: FairQuota,
+    /// One unit for each event stream.
+    streams: FairQuota,
     /// The unused bytes for large response chunks and large request heads.
     pub(crate) buffer_quota: Arc<Semaphore>,
 }
@@ -51,6 +53,7 @@ impl Limits {
             connections: ConnectionTable::new(config),
             request_rates: DefaultKeyedRateLimiter::keyed(quota),
             requests: FairQuota::default(),
+            streams: FairQuota::default(),
             bodies: FairQuota::default(),
             buffer_quota: Arc::new(Semaphore::new(memory.buffer_bytes)),
         }
@@ -74,8 +77,8 @@ impl Limits {
     ) -> ApiResult<Lease> {
         let connection_bytes = self.connections.get_connection_count() as usize * CONNECTION_BYTES;
         let reserve_bytes = if may_use_reserve { self.memory.reserve_bytes } else { 0 };
-        let capacity_bytes = self.memory.request_bytes - connection_bytes + reserve_bytes;
-        (self.requests.acquire_lease(client, byte_count, capacity_bytes, Some(eviction_signal)))
+        let capacity = Capacity::new(self.memory.request_bytes - connection_bytes + reserve_bytes);
+        (self.requests.acquire_lease(client, byte_count, capacity, Some(eviction_signal)))
             .ok_or_else(|| create_memory_refusal(client))
     }
 
@@ -90,6 +93,28 @@ impl Limits {
             self.lease_request_memory(client, id_count * AWAITED_ID_BYTES, false, eviction_signal)
         };
         (id_count > 1).then(lease).transpose()
+    }
+
+    pub(crate) fn count_streams(&self) -> usize {
+        self.streams.get_used_bytes() / RANK_UNIT_BYTES
+    }
+
+    pub(crate) fn lease_stream(
+        &self,
+        client: IpAddr,
+        eviction_signal: &Arc<Notify>,
+    ) -> ApiResult<Lease> {
+        let max_count = self.config.max_event_streams;
+        let total_bytes = max_count as usize * RANK_UNIT_BYTES;
+        let capacity = Capacity { total_bytes, client_bytes: total_bytes };
+        self.streams
+            .acquire_lease(client, RANK_UNIT_BYTES, capacity, Some(eviction_signal))
+            .ok_or_else(|| {
+                ApiError::new(
+                    ErrorCode::Overloaded,
+                    format!("api.max_event_streams ({max_count}) is reached"),
+                )
+            })
     }
 
     /// Counts a request, which counts as several if it has many `body_bytes`.
@@ -160,14 +185,14 @@ impl Limits {
 
     fn lease_body_memory(&self, client: IpAddr, byte_count: usize) -> ApiResult<Lease> {
         self.check_request_rate(client, byte_count)?;
-        self.bodies.acquire_lease(client, byte_count, self.memory.body_bytes, None).ok_or_else(
-            || {
+        self.bodies
+            .acquire_lease(client, byte_count, Capacity::new(self.memory.body_bytes), None)
+            .ok_or_else(|| {
                 let message = format!(
                     "body of {byte_count} bytes exceeds the free buffer of client {client}"
                 );
                 ApiError::new(ErrorCode::Overloaded, message)
-            },
-        )
+            })
     }
 }
 

@@ -10,10 +10,23 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 /// Clients are ranked by their memory in this unit, so that most leases change no rank.
-const RANK_UNIT_BYTES: usize = 32 << 10;
+pub(crate) const RANK_UNIT_BYTES: usize = 32 << 10;
 
 /// The releases that each new lease processes, unless it needs their memory.
 const RELEASES_PER_LEASE: usize = 4;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Capacity {
+    pub(crate) total_bytes: usize,
+    pub(crate) client_bytes: usize,
+}
+
+impl Capacity {
+    /// One client gets three quarters of `total_bytes` at most.
+    pub(crate) fn new(total_bytes: usize) -> Self {
+        Self { total_bytes, client_bytes: total_bytes / 4 * 3 }
+    }
+}
 
 #[derive(Clone, Copy)]
 struct Allocation {
@@ -100,21 +113,21 @@ impl Default for FairQuota {
 }
 
 impl FairQuota {
-    /// Leases `byte_count` of `capacity_bytes`, of which one client gets three quarters at most. With
-    /// an `eviction_signal`, the holder must free the memory once that is notified.
+    /// Leases `byte_count` of `capacity`. With an `eviction_signal`, the holder must free the memory
+    /// once that is notified.
     pub(crate) fn acquire_lease(
         &self,
         client: IpAddr,
         byte_count: usize,
-        capacity_bytes: usize,
+        capacity: Capacity,
         eviction_signal: Option<&Arc<Notify>>,
     ) -> Option<Lease> {
         let mut usage = self.0.usage.lock();
         (0..RELEASES_PER_LEASE).try_for_each(|_| usage.process_release());
-        while usage.get_client_bytes(client) + byte_count > capacity_bytes / 4 * 3 {
+        while usage.get_client_bytes(client) + byte_count > capacity.client_bytes {
             usage.process_release()?;
         }
-        while usage.total_bytes + byte_count > capacity_bytes {
+        while usage.total_bytes + byte_count > capacity.total_bytes {
             let client_bytes = usage.get_client_bytes(client) + byte_count;
             usage.process_release().or_else(|| usage.evict_lease(client_bytes))?;
         }
@@ -176,7 +189,7 @@ mod tests {
                 quota.acquire_lease(
                     [10, 0, 0, host].into(),
                     RANK_UNIT_BYTES,
-                    120 * RANK_UNIT_BYTES,
+                    Capacity::new(120 * RANK_UNIT_BYTES),
                     Some(&signal),
                 )
             };

@@ -15,6 +15,7 @@ use axum::{
     response::{IntoResponse as _, Response},
 };
 use bytes::Bytes;
+use futures_util::{FutureExt as _, future::BoxFuture};
 use hyper::body::{Body as _, Frame, Incoming, SizeHint};
 use hyper_util::service::TowerToHyperService;
 use slotfin_types::api::ErrorCode;
@@ -110,17 +111,12 @@ async fn serve_request(
     } else if connection.refusal.is_some() || !(is_http2 || open_request.is_complete()) {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
-    // A client can leave the responses of all its streams unread, which only a reset frees.
-    let lease = (is_http2 && !connection.is_proxy).then(|| {
-        let body_bytes =
-            response.size_hint().exact().map_or(SMALL_CHUNK_BYTES, |size| size as usize);
-        let signal = &connection.activity.eviction_signal;
-        let lease =
-            state.limits.lease_request_memory(client, REQUEST_BYTES + body_bytes, true, signal);
-        lease.map(Arc::new).or(Err(io::ErrorKind::OutOfMemory))
-    });
-    let lease = lease.transpose()?;
-    Ok(response.map(|body| ResponseBody { body, lease, _request: Some(open_request) }))
+    let (parts, body) = response.into_parts();
+    let mut body = ResponseBody { body, _request: Some(open_request), ..ResponseBody::default() };
+    if is_http2 {
+        body.lease_memory(&state, &connection, client).or(Err(io::ErrorKind::OutOfMemory))?;
+    }
+    Ok(Response::from_parts(parts, body))
 }
 
 /// The memory of `request` without a large body, which has its own lease.
@@ -162,7 +158,31 @@ async fn route_request(
 pub(crate) struct ResponseBody {
     body: Body,
     lease: Option<Arc<Lease>>,
+    eviction: Option<BoxFuture<'static, ()>>,
     _request: Option<OpenRequest>,
+}
+
+impl ResponseBody {
+    /// A client can leave the responses of all its streams unread, which only a reset of its
+    /// connection frees. A proxy reads them, so only its streamed ones count, each by itself.
+    fn lease_memory(
+        &mut self,
+        state: &ApiState,
+        connection: &Connection,
+        client: IpAddr,
+    ) -> ApiResult<()> {
+        let body_bytes = self.body.size_hint().exact();
+        let signal = match (connection.is_proxy, body_bytes) {
+            (false, _) => connection.activity.eviction_signal.clone(),
+            (true, Some(_)) => return Ok(()),
+            (true, None) => Arc::default(),
+        };
+        let byte_count = REQUEST_BYTES + body_bytes.map_or(SMALL_CHUNK_BYTES, |size| size as usize);
+        self.lease =
+            Some(Arc::new(state.limits.lease_request_memory(client, byte_count, true, &signal)?));
+        self.eviction = connection.is_proxy.then(|| signal.notified_owned().boxed());
+        Ok(())
+    }
 }
 
 impl hyper::body::Body for ResponseBody {
@@ -173,6 +193,9 @@ impl hyper::body::Body for ResponseBody {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        if self.eviction.as_mut().is_some_and(|eviction| eviction.poll_unpin(context).is_ready()) {
+            return Poll::Ready(Some(Err(axum::Error::new("the response was evicted"))));
+        }
         Pin::new(&mut self.body).poll_frame(context).map_ok(|frame| match &self.lease {
             Some(lease) => frame.map_data(|data| attach_guard(data, lease.clone())),
             None => frame,

@@ -29,8 +29,7 @@ fn collect_node_samples(state: &ApiState, status: &StatusResponse) -> Vec<Sample
     let spec = backend.get_sets().get_latest();
     let validators = spec.membership.get_validators(backend.get_node_index());
     let peer_count = backend.get_peer_reports().iter().filter(|peer| peer.is_reachable).count();
-    let stream_count =
-        state.config.max_event_streams as usize - state.stream_permits.available_permits();
+    let stream_count = state.limits.count_streams();
     let start_time = to_seconds(state.metrics.start_time_ms);
     let body_bytes = state.limits.get_buffered_body_bytes() as u64;
     let blocker = status.signing_blocker.as_deref();

@@ -14,7 +14,7 @@ use slotfin_types::{
 };
 use tokio::{
     runtime::{self, Handle},
-    sync::{Semaphore, watch},
+    sync::watch,
 };
 
 use crate::{
@@ -58,7 +58,6 @@ pub(crate) struct ApiState {
     pub(crate) change_submissions: FairQueue,
     pub(crate) handovers: HandoverJson,
     pub(crate) scrapes: FairQueue,
-    pub(crate) stream_permits: Arc<Semaphore>,
     pub(crate) limits: Limits,
     pub(crate) metrics: Metrics,
     pub(crate) latency: LatencySampler,
@@ -91,7 +90,6 @@ impl ApiState {
             change_submissions: FairQueue::new("changes", 1),
             handovers: HandoverJson::new(backend.get_sets().clone()),
             scrapes: FairQueue::new("metrics scrapes", 1),
-            stream_permits: Arc::new(Semaphore::new(config.max_event_streams as usize)),
             limits: Limits::new(&config),
             metrics: Metrics::new(backend.get_time_ms())?,
             latency: LatencySampler::default(),

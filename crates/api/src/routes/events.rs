@@ -3,7 +3,7 @@
 //! A stream is a cursor over the finalized chain, not a subscription with a queue. It cannot skip a
 //! height, catching up and following the tip are one code path, and a slow client only falls behind.
 
-use std::{io, net::IpAddr, time::Duration};
+use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{
     Extension,
@@ -11,20 +11,15 @@ use axum::{
     http::HeaderMap,
     response::{IntoResponse, Response},
 };
-use slotfin_types::{
-    AccountKey, Height,
-    api::{ErrorCode, FINALIZED_BLOCK_EVENT},
-};
-use tokio::{
-    sync::OwnedSemaphorePermit,
-    time::{Instant, timeout_at},
-};
+use slotfin_types::{AccountKey, Height, api::FINALIZED_BLOCK_EVENT};
+use tokio::time::{Instant, timeout_at};
 
 use super::DataRouteErrors;
 use crate::{
-    ApiError, ApiResult,
+    ApiResult,
     block_reader::BlockReader,
     parameters::{QueryParameters, parse_parameter},
+    quota::Lease,
     state::SharedState,
     streaming::{BodySender, spawn_body},
 };
@@ -64,19 +59,19 @@ pub(super) async fn stream_events(
     let from_height = query.parse_value("from_height")?.map(Height);
     let first_height = parse_last_event_id(&headers)?.map(|height| height + 1).or(from_height);
     state.check_ready()?;
-    let permit = state.stream_permits.clone().try_acquire_owned().map_err(|_| {
-        let max_streams = state.config.max_event_streams;
-        ApiError::new(
-            ErrorCode::Overloaded,
-            format!("api.max_event_streams ({max_streams}) is reached"),
-        )
-    })?;
+    let eviction_signal = Arc::default();
+    let lease = state.limits.lease_stream(client, &eviction_signal)?;
     let next_height = first_height.unwrap_or_else(|| state.get_tip().height + 1);
     let stream =
-        EventStream { state: state.clone(), client, recipient, next_height, _permit: permit };
+        EventStream { state: state.clone(), client, recipient, next_height, _lease: lease };
     // Missing or pruned history can be an HTTP error only before the response starts.
     let first_event = stream.read_event().await?;
-    let body = spawn_body(&state, |sender| stream.send_events(first_event, sender));
+    let body = spawn_body(&state, |sender| async move {
+        tokio::select! {
+            result = stream.send_events(first_event, sender) => result,
+            () = eviction_signal.notified() => Err(io::ErrorKind::QuotaExceeded.into()),
+        }
+    });
     Ok((RESPONSE_HEADERS, body).into_response())
 }
 
@@ -91,7 +86,7 @@ struct EventStream {
     client: IpAddr,
     recipient: Option<AccountKey>,
     next_height: Height,
-    _permit: OwnedSemaphorePermit,
+    _lease: Lease,
 }
 
 impl EventStream {

@@ -87,3 +87,32 @@ async fn clients_that_fill_the_memory_with_waits_give_way_to_another() {
     });
     assert!(responses.iter().all(|response| response.status() == 200));
 }
+
+#[tokio::test]
+async fn a_client_with_all_event_streams_gives_one_up_for_another() {
+    let config = trust_loopback(ApiConfig { max_event_streams: 2, ..ApiConfig::default() });
+    let (server, client) = (TestServer::with_config(config), create_client());
+    let mut streams = Vec::new();
+    for (host, expected_status) in [(1, 200), (1, 200), (1, 429), (2, 200), (2, 429), (3, 429)] {
+        streams.push(forward_request(&client, &server, host, "/v1/events").await);
+        assert_eq!(streams.last().unwrap().status(), expected_status);
+    }
+    assert!(streams.remove(0).bytes().await.is_err());
+}
+
+#[tokio::test]
+async fn unread_responses_count_toward_the_memory() {
+    let server =
+        TestServer::with_config(ApiConfig { memory_bytes: 1 << 20, ..ApiConfig::default() });
+    let client =
+        Client::builder().no_proxy().http2_prior_knowledge().http2_initial_stream_window_size(1);
+    let (client, mut responses) = (client.build().unwrap(), Vec::new());
+    let url = format!("http://{}/openapi.json", server.address);
+    while let Ok(response) = client.get(&url).send().await.and_then(Response::error_for_status) {
+        responses.push(response);
+        assert!(responses.iter().flat_map(Response::content_length).sum::<u64>() < 1 << 20);
+    }
+    assert!(responses.len() > 1);
+    drop(responses);
+    server.wait_for_metric("slotfin_http_request_bytes", 0).await;
+}
