@@ -20,6 +20,7 @@ use tokio::{
 pub(crate) const MAX_HEAD_BYTES: usize = 64 << 10;
 /// `hyper` doubles its read buffer of 8 KiB, permanently, whenever one read fills it.
 const MAX_READ_BYTES: usize = (8 << 10) - 1;
+const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 /// A connection that has waited less than this for its client is not evicted.
 const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
 /// Applies only while a socket has unread input.
@@ -141,6 +142,7 @@ pub(crate) struct MonitoredSocket {
     buffer_quota: Arc<Semaphore>,
     /// For a read buffer that a large request head has grown.
     buffer_permit: Option<OwnedSemaphorePermit>,
+    is_first_read: bool,
 }
 
 impl MonitoredSocket {
@@ -149,7 +151,7 @@ impl MonitoredSocket {
         activity: Arc<Activity>,
         buffer_quota: Arc<Semaphore>,
     ) -> Self {
-        Self { reader, activity, buffer_quota, buffer_permit: None }
+        Self { reader, activity, buffer_quota, buffer_permit: None, is_first_read: true }
     }
 
     fn poll_socket_write(
@@ -177,7 +179,7 @@ impl AsyncRead for MonitoredSocket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let Self { reader, activity, buffer_quota, buffer_permit } = self.get_mut();
+        let Self { reader, activity, buffer_quota, buffer_permit, is_first_read } = self.get_mut();
         let mut progress = activity.progress.lock();
         if progress.is_http2 {
             return Pin::new(reader).poll_read(context, buffer);
@@ -189,6 +191,9 @@ impl AsyncRead for MonitoredSocket {
         let poll = Pin::new(&mut reader.take(MAX_READ_BYTES as u64)).poll_read(context, buffer);
         if poll.is_pending() {
             progress.read_stall_start.get_or_insert_with(Instant::now);
+        } else if std::mem::take(is_first_read) && buffer.filled().starts_with(HTTP2_PREFACE) {
+            // Many frames can arrive before the first request is passed on.
+            progress.is_http2 = true;
         } else if progress.open_request_count == 0 {
             progress.head_bytes += buffer.filled().len() - previous_bytes;
         }

@@ -4,10 +4,12 @@ use futures_util::{StreamExt as _, future::join_all, stream::FuturesUnordered};
 use reqwest::{Client, Response};
 use slotfin_api::ApiConfig;
 use slotfin_types::api::{BlockResponse, ErrorCode, PaymentResponse};
+use tokio::io::AsyncReadExt as _;
 
 use crate::{
     client::{TestServer, assert_error},
     fake_node::create_payment,
+    limits::send_bytes,
     waits::format_wait_path,
 };
 
@@ -115,4 +117,14 @@ async fn unread_responses_count_toward_the_memory() {
     assert!(responses.len() > 1);
     drop(responses);
     server.wait_for_metric("slotfin_http_request_bytes", 0).await;
+}
+
+#[tokio::test]
+async fn a_burst_of_first_frames_does_not_count_as_a_large_request_head() {
+    let server =
+        TestServer::with_config(ApiConfig { memory_bytes: 1 << 20, ..ApiConfig::default() });
+    let (settings, ping) = (b"\0\0\0\x04\0\0\0\0\0", b"\0\0\x08\x06\0\0\0\0\x0012345678");
+    let frames = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &settings[..], &ping.repeat(1_000)].concat();
+    let mut answers = vec![0; 1_000 * ping.len()];
+    send_bytes(&server, &frames).await.read_exact(&mut answers).await.unwrap();
 }
