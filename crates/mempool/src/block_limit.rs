@@ -10,8 +10,10 @@ const MIN_BLOCK_DIVISOR: usize = 64;
 /// overlaps the aggregation of votes.
 const PROCESSING_BUDGET_MS: u64 = 1_600;
 /// A slot with less than this fraction of `max_block_payments` did not fail for its size. Faulty
-/// proposers can fail slots at will, so failed slots lower the limit to half of that at most.
+/// proposers can fail slots at will, so failed slots lower the limit to that at most.
 const LARGE_BLOCK_DIVISOR: usize = 4;
+/// Fewer payments than this fraction are no backlog, and admission allows at least as many.
+const MIN_DRAINED_DIVISOR: usize = 16;
 /// The limit regains this fraction of `max_block_payments` with each other finalized block, and
 /// the second fraction if that block was less than half full.
 const GROWTH_DIVISORS: [usize; 2] = [32, 8];
@@ -25,9 +27,21 @@ pub(crate) fn compute_delayed_limit(block_limit: usize, delay_ms: u64) -> usize 
     block_limit.div_ceil(1 << (delay_ms / HALVING_DELAY_MS).min(MAX_HALVINGS))
 }
 
+/// The numbers of payments of a slot whose block is finalized.
+pub(crate) struct SlotOutcome {
+    /// In its largest proposal.
+    pub proposed_count: usize,
+    /// Expected, but in no proposal.
+    pub omitted_count: usize,
+    /// In the block, if it was finalized in time.
+    pub timely_count: usize,
+}
+
 pub(crate) struct BlockLimit {
     payment_count: usize,
     max_payment_count: usize,
+    /// The recent size of the blocks that left payments waiting.
+    drained_count: usize,
     /// The clock's slot at the last decrease. The limit does not change again in that slot.
     decrease_slot: Option<Slot>,
     /// Whether the last block took at most half of the budget.
@@ -41,6 +55,7 @@ impl BlockLimit {
         Self {
             payment_count: max_payment_count,
             max_payment_count,
+            drained_count: max_payment_count,
             decrease_slot: None,
             has_spare_time: true,
         }
@@ -58,15 +73,29 @@ impl BlockLimit {
         }
     }
 
-    /// Records a finalized block. `offered_count` payments were proposed or available for its slot,
-    /// and `timely_count` were finalized in time.
-    pub fn record_finalized(&mut self, slot: Slot, offered_count: usize, timely_count: usize) {
+    /// The block size by which admission measures the backlog. Other proposers may be slower than this
+    /// node, and smaller blocks of its own would not help then.
+    pub fn get_drained_count(&self) -> usize {
+        self.drained_count.min(self.payment_count)
+    }
+
+    /// Records a finalized block in the clock's `slot`.
+    pub fn record_finalized(&mut self, slot: Slot, outcome: SlotOutcome) {
+        let SlotOutcome { proposed_count, omitted_count, timely_count } = outcome;
+        let min_count = self.max_payment_count.div_ceil(MIN_DRAINED_DIVISOR);
+        self.drained_count =
+            match (proposed_count + omitted_count).saturating_sub(timely_count) > min_count {
+                true => self.drained_count.midpoint(timely_count).max(min_count),
+                false => (self.drained_count + self.drained_count.div_ceil(2))
+                    .min(self.max_payment_count),
+            };
         let large_count = self.max_payment_count / LARGE_BLOCK_DIVISOR;
-        if offered_count >= large_count && timely_count < offered_count.min(self.payment_count) / 2
+        if proposed_count >= large_count
+            && timely_count < proposed_count.min(self.payment_count) / 2
         {
-            self.decrease_limit(slot, offered_count, large_count / 2);
+            self.decrease_limit(slot, proposed_count, large_count);
         } else if self.has_spare_time && self.decrease_slot != Some(slot) {
-            let divisor = GROWTH_DIVISORS[usize::from(2 * offered_count < self.payment_count)];
+            let divisor = GROWTH_DIVISORS[usize::from(2 * proposed_count < self.payment_count)];
             self.payment_count = (self.payment_count + self.max_payment_count.div_ceil(divisor))
                 .min(self.max_payment_count);
         }
@@ -92,6 +121,27 @@ mod tests {
 
     const MAX_COUNT: usize = 262_144;
 
+    fn create_outcome(proposed_count: usize, timely_count: usize) -> SlotOutcome {
+        SlotOutcome { proposed_count, omitted_count: 0, timely_count }
+    }
+
+    #[test]
+    fn small_blocks_of_others_lower_admission_while_payments_remain_but_not_the_limit() {
+        let mut limit = BlockLimit::new(1_000);
+        for (omitted_count, expected_count) in [(60, 1_000), (900, 200), (0, 1_000)] {
+            for slot in 0..12 {
+                limit.record_finalized(
+                    Slot(slot),
+                    SlotOutcome { omitted_count, ..create_outcome(200, 200) },
+                );
+            }
+            assert_eq!(
+                (limit.get_drained_count(), limit.get_payment_count()),
+                (expected_count, 1_000)
+            );
+        }
+    }
+
     #[test]
     fn one_outlier_leaves_capacity_for_three_slots_of_the_measured_load() {
         let mut limit = BlockLimit::new(MAX_COUNT);
@@ -104,17 +154,17 @@ mod tests {
     #[test]
     fn a_large_block_that_loses_its_slot_lowers_the_limit_for_several_slots() {
         let mut limit = BlockLimit::new(MAX_COUNT);
-        for (slot, offered_count, timely_count, expected_count) in [
+        for (slot, proposed_count, timely_count, expected_count) in [
             (1, 36_000, 0, MAX_COUNT),
             (2, 200_000, 200_000, MAX_COUNT),
             (3, 200_000, 60_000, 150_000),
             (4, 400_000, 150_000, 158_192),
         ] {
-            limit.record_finalized(Slot(slot), offered_count, timely_count);
+            limit.record_finalized(Slot(slot), create_outcome(proposed_count, timely_count));
             assert_eq!(limit.get_payment_count(), expected_count);
         }
-        (5..40).for_each(|slot| limit.record_finalized(Slot(slot), MAX_COUNT, 0));
-        assert_eq!(limit.get_payment_count(), MAX_COUNT / 8);
+        (5..40).for_each(|slot| limit.record_finalized(Slot(slot), create_outcome(MAX_COUNT, 0)));
+        assert_eq!(limit.get_payment_count(), MAX_COUNT / 4);
     }
 
     #[test]
@@ -124,7 +174,7 @@ mod tests {
             (0..30).for_each(|slot| limit.record_processing(Slot(slot), max_count, u64::MAX));
             assert_eq!(limit.get_payment_count(), expected_floor);
             limit.record_processing(Slot(30), 0, 0);
-            (30..70).for_each(|slot| limit.record_finalized(Slot(slot), 0, 0));
+            (30..70).for_each(|slot| limit.record_finalized(Slot(slot), create_outcome(0, 0)));
             assert_eq!(limit.get_payment_count(), max_count);
         }
     }

@@ -337,7 +337,7 @@ impl Pool {
     /// The backlog must also fit the blocks after an accepted change.
     fn get_admission_block_size(&self) -> usize {
         let next_size = self.admission.next_parameters.map(|next| next.max_block_payments as usize);
-        self.block_limit.get_payment_count().min(next_size.unwrap_or(usize::MAX))
+        self.block_limit.get_drained_count().min(next_size.unwrap_or(usize::MAX))
     }
 
     /// Adds the open batch to `stored_count`, and subtracts what no honest proposer would take.

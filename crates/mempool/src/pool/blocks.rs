@@ -10,6 +10,7 @@ use slotfin_types::{BlockHeader, Height, Slot, hash_parts};
 
 use super::Pool;
 use crate::BlockEvent;
+use crate::block_limit::SlotOutcome;
 use crate::interface::BlockEventKind;
 use crate::memory::Owner;
 use crate::peers::Penalty;
@@ -116,11 +117,13 @@ impl Pool {
         let expected = snapshot.iter_expected(self.spec.clock, slot);
         let omitted = (expected.filter_map(|batch| self.store.get_batch(batch.seal.get_name())))
             .filter(|batch| batch.proposed_slot.is_none());
-        let offered_count =
-            proposed_count + omitted.map(|batch| batch.pending_count).sum::<usize>();
+        let omitted_count = omitted.map(|batch| batch.pending_count).sum::<usize>();
         let timely_count =
             if self.slot < slot + LATE_SLOT_COUNT { payment_count as usize } else { 0 };
-        self.block_limit.record_finalized(self.slot, offered_count, timely_count);
+        self.block_limit.record_finalized(
+            self.slot,
+            SlotOutcome { proposed_count, omitted_count, timely_count },
+        );
     }
 
     fn list_missing_positions(&self, ranges: &[BatchRange]) -> Vec<Position> {
