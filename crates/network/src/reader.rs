@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// A connection is read at no more than this many frames in each window of its [`RateLimit`].
-const FRAMES_PER_WINDOW: usize = 1_000;
+const FRAMES_PER_WINDOW: u32 = 1_000;
 
 pub(crate) struct Reader<'a, R> {
     pub input: SegmentReader<'a, R>,
@@ -28,7 +28,7 @@ pub(crate) struct Reader<'a, R> {
 
 impl<R: AsyncRead + Unpin> Reader<'_, R> {
     pub async fn read_frames(mut self) -> Result<Infallible, ConnectionError> {
-        let mut rate_limit = RateLimit::new(FRAMES_PER_WINDOW);
+        let rate_limit = RateLimit::new(FRAMES_PER_WINDOW);
         loop {
             rate_limit.admit_item().await;
             self.read_frame().await?;

@@ -2,10 +2,11 @@
 
 use std::{future::poll_fn, io, mem::MaybeUninit, pin::Pin, time::Duration};
 
+use governor::{DefaultDirectRateLimiter, Quota};
 use slotfin_core::MarkerAcknowledgement;
 use tokio::{
     io::{AsyncRead, AsyncReadExt as _, ReadBuf},
-    time::{Instant, sleep_until},
+    time::sleep,
 };
 
 use crate::{
@@ -17,30 +18,24 @@ use crate::{
 
 const RATE_WINDOW: Duration = Duration::from_millis(100);
 /// Data segments of the largest size, each with a marker, reach 10 Gbit/s at this rate.
-const SEGMENTS_PER_WINDOW: usize = 4_000;
+const SEGMENTS_PER_WINDOW: u32 = 4_000;
 /// The plaintext size of a TLS record.
 const DISCARD_BUFFER_BYTES: usize = 16 << 10;
 
 /// Admits a number of items in each `RATE_WINDOW`.
-pub(crate) struct RateLimit {
-    max_count: usize,
-    count: usize,
-    window_end: Instant,
-}
+pub(crate) struct RateLimit(DefaultDirectRateLimiter);
 
 impl RateLimit {
-    pub fn new(max_count: usize) -> Self {
-        Self { max_count, count: 0, window_end: Instant::now() + RATE_WINDOW }
+    pub fn new(max_count: u32) -> Self {
+        let quota = Quota::with_period(RATE_WINDOW / max_count).zip(max_count.try_into().ok());
+        let (quota, burst_count) = quota.expect("max_count is positive");
+        Self(DefaultDirectRateLimiter::direct(quota.allow_burst(burst_count)))
     }
 
-    pub async fn admit_item(&mut self) {
-        if self.count == self.max_count {
-            if Instant::now() < self.window_end {
-                sleep_until(self.window_end).await;
-            }
-            *self = Self::new(self.max_count);
+    pub async fn admit_item(&self) {
+        while self.0.check().is_err() {
+            sleep(RATE_WINDOW).await;
         }
-        self.count += 1;
     }
 }
 
