@@ -7,7 +7,7 @@ use std::rc::Rc;
 use slotfin_mempool::wire::{BatchPacket, BatchStream, ControlMessage, encode_batches};
 use slotfin_types::{NodeIndex, Packet, Slot, Topic};
 
-use crate::fixture::{BAD_SIGNATURE, create_payment};
+use crate::fixture::{BAD_SIGNATURE, SLOT_MS, create_payment};
 use crate::intake::TestIntake;
 use crate::network::TestNetwork;
 
@@ -84,10 +84,12 @@ fn a_flooding_relay_delays_no_payment_that_it_has_relayed() {
     let mut test = TestIntake { network: TestNetwork::new(40, 1_024) };
     let relay = find_relay(&mut test, 0);
     let TestIntake { network } = &mut test;
+    network.run_slot(1);
+    network.advance_clock(2 * SLOT_MS);
     let mut stream = BatchStream::new(network.chain.spec.chain_id, relay, 0);
-    for reference in 0..12 {
-        let flood = (0..250).map(|sender| create_payment(sender, 0, 1, reference)).collect();
-        let packet = stream.seal_batch(&network.chain.get_keys(relay.0), flood).to_packet(Slot(0));
+    for reference in 0..8 {
+        let flood = (0..256).map(|sender| create_payment(sender, 0, 1, reference)).collect();
+        let packet = stream.seal_batch(&network.chain.get_keys(relay.0), flood).to_packet(Slot(2));
         for node in network.nodes.iter().filter(|node| node.index != relay) {
             node.handle_packet(network.now, relay, &packet);
         }
