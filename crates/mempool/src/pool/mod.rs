@@ -12,7 +12,6 @@ mod admission;
 mod blocks;
 mod control;
 mod durability;
-mod hubs;
 mod reception;
 mod reports;
 mod requests;
@@ -75,7 +74,6 @@ pub struct Pool {
     sealer: Sealer,
     window: SendWindow<u64>,
     sending: sending::Sending,
-    hubs: hubs::Hubs,
     replication: ReplicationRule,
     routes: Routes,
     peers: PeerTable,
@@ -131,7 +129,6 @@ impl Pool {
             admission: admission::AdmissionState::new(&hasher, header.slot),
             sealer: Sealer::new(stream, hasher.clone()),
             window: SendWindow::new(max_block_payments),
-            hubs: Default::default(),
             sending: Default::default(),
             replication: ReplicationRule::new(&spec.membership, None),
             routes: Routes::new(spec.clone(), node),
@@ -211,7 +208,6 @@ impl Pool {
             self.run_sweep_stage();
             self.run_reception_stage();
             self.run_sending_stage();
-            self.run_hub_stage();
             self.run_report_stage();
             self.run_write_stage();
             self.run_request_stage();

@@ -152,10 +152,6 @@ impl Pool {
         self.reception.running_task_count -= 1;
         for (delivery, verdict) in verdicts {
             let is_source_faulty = match verdict {
-                Verdict::Valid(batch) if delivery.needs_relay => {
-                    self.adopt_payments(&batch.contents);
-                    continue;
-                }
                 Verdict::Valid(batch) => {
                     self.store_batch(&delivery, batch);
                     self.relay_delivery(&delivery);

@@ -55,10 +55,6 @@ pub(super) struct Sending {
 }
 
 impl Sending {
-    pub fn confirm_position(&mut self, position: Position) {
-        self.has_progress |= self.unconfirmed.remove(&position).is_some();
-    }
-
     pub fn is_unconfirmed(&self, position: Position) -> bool {
         self.unconfirmed.contains_key(&position)
     }
@@ -85,9 +81,6 @@ impl Pool {
     pub(super) fn seal_batch(&mut self) {
         let uptime_ms = self.time.uptime_ms;
         let Some(batch) = self.sealer.seal_batch(uptime_ms, &*self.shared.keys) else { return };
-        if self.forward_batch(&batch) {
-            return;
-        }
         let (name, payment_count, status) =
             (batch.seal.get_name(), batch.payments.len(), self.create_status());
         let stored =
@@ -114,7 +107,7 @@ impl Pool {
     /// Returns the relay, unless this node broadcasts the batch itself. A relay cannot prove that a
     /// batch is an observer's.
     fn send_batch(&mut self, batch: Arc<SealedBatch>) -> Option<NodeIndex> {
-        if !self.routes.is_slow()
+        if (is_direct_network(&self.spec) && !self.routes.is_slow())
             || batch.payments.len() > MAX_RELAYED_PAYMENTS
             || batch.seal.header.position.origin == OBSERVER_ORIGIN
         {

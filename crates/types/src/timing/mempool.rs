@@ -20,7 +20,7 @@ impl Timing {
 
     /// The shortest time between two batches of one origin in a large network.
     pub const fn relayed_batch_period_ms(self) -> u64 {
-        50
+        100
     }
 
     /// The longest time for which a relay collects batches.
