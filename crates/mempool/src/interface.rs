@@ -49,12 +49,12 @@ pub enum PoolInput {
     Packet(NodeIndex, Packet),
     /// The peers that answer probes. Admission stops while they lack a quorum.
     ReachablePeers(Bitfield),
-    /// Hints for the choice of relays.
+    /// Hints for the choice of relays and of the batch period.
     Topology {
         /// The groups of nodes with short round trips.
         regions: Regions,
-        /// The nodes whose uplinks are too slow for relaying.
-        slow_nodes: Bitfield,
+        /// The nodes' upload rates.
+        uplinks: slotfin_types::Uplinks,
     },
     /// An event from [`crate::PoolPort::poll_event`].
     Block(BlockEvent),

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_types::{
-    Bitfield, ChainSpec, NodeIndex, Outgoing, Packet, Regions, RelayTree, Slot, hash_parts,
+    Bitfield, ChainSpec, NodeIndex, Outgoing, Packet, Payment, Regions, RelayTree, Slot, Uplinks,
+    hash_parts,
 };
 
 /// Up to this size a node sends each batch, confirmation and report directly to every member.
@@ -44,7 +45,7 @@ pub(crate) struct Routes {
     /// The members that this node can reach, without itself.
     peers: Bitfield,
     regions: Regions,
-    slow_nodes: Bitfield,
+    uplinks: Uplinks,
     /// Derived from the other fields on first use.
     term: Option<RelayTerm>,
 }
@@ -52,8 +53,8 @@ pub(crate) struct Routes {
 impl Routes {
     /// Assumes that all members are reachable.
     pub fn new(spec: Arc<ChainSpec>, node: NodeIndex) -> Self {
-        let (peers, regions, slow_nodes) = Default::default();
-        let mut routes = Self { spec, node, peers, regions, slow_nodes, term: None };
+        let (peers, regions, uplinks) = Default::default();
+        let mut routes = Self { spec, node, peers, regions, uplinks, term: None };
         routes.set_peers(0..routes.spec.membership.node_count());
         routes
     }
@@ -72,13 +73,31 @@ impl Routes {
         self.term = None;
     }
 
-    pub fn set_topology(&mut self, regions: Regions, slow_nodes: Bitfield) {
-        (self.regions, self.slow_nodes, self.term) = (regions, slow_nodes, None);
+    pub fn set_topology(&mut self, regions: Regions, uplinks: Uplinks) {
+        (self.regions, self.uplinks, self.term) = (regions, uplinks, None);
     }
 
     /// Whether this node's uplink is too slow for broadcasts.
     pub fn is_slow(&self) -> bool {
-        self.slow_nodes.contains(self.node.to_usize())
+        self.uplinks.is_slow(self.node)
+    }
+
+    /// A proposer may include a batch from its first copy on, so on limited links the last copy must
+    /// follow within a batch period.
+    pub fn get_max_batch_payments(&self) -> usize {
+        if self.is_slow() {
+            return MAX_RELAYED_PAYMENTS;
+        }
+        if !self.uplinks.are_limited() || !is_direct_network(&self.spec) {
+            return usize::MAX;
+        }
+        let upload_bytes = Payment::ENCODED_BYTES * self.spec.membership.node_count();
+        let period_ms = self.spec.clock.timing.limited_batch_period_ms() as f64;
+        (period_ms / self.uplinks.predict_upload_ms(self.node, upload_bytes)).ceil() as usize
+    }
+
+    pub fn uplinks(&self) -> &Uplinks {
+        &self.uplinks
     }
 
     pub fn peers(&self) -> &Bitfield {
@@ -104,8 +123,7 @@ impl Routes {
         for node in membership.iter_nodes() {
             let (delay, stake) = (-rng.random::<f64>().ln(), membership.get_node_stake(node).0);
             if stake > 0 && self.is_reachable(node) {
-                let rank =
-                    (self.slow_nodes.contains(node.to_usize()), (delay / stake as f64).to_bits());
+                let rank = (self.uplinks.is_slow(node), (delay / stake as f64).to_bits());
                 groups.entry(self.regions.get_region(node)).or_default().push((rank, node));
             }
         }
@@ -142,7 +160,7 @@ impl Routes {
         let relays = self.get_term(slot).relays.clone();
         let get_rank = |relay: &NodeIndex| {
             let is_remote = !self.regions.is_same_region(self.node, *relay);
-            (get_failure_ms(*relay), self.slow_nodes.contains(relay.to_usize()), is_remote)
+            (get_failure_ms(*relay), self.uplinks.is_slow(*relay), is_remote)
         };
         let best_rank = relays.iter().map(get_rank).min();
         let best = Vec::from_iter(relays.iter().filter(|relay| Some(get_rank(relay)) == best_rank));
@@ -170,7 +188,7 @@ impl Routes {
                 }),
                 fanout,
                 rotation: rng.random(),
-                spared: self.slow_nodes.intersection(&members),
+                spared: self.uplinks.slow_nodes().intersection(&members),
                 members,
                 signature: None,
             };

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use slotfin_ledger::{KeyedHasher, PreparedPayment};
-use slotfin_types::{ChainSpec, NodeIndex, PaymentId, SlotClock};
+use slotfin_types::{ChainSpec, NodeIndex, PaymentId, SlotClock, Uplinks};
 
 use crate::routes::is_direct_network;
 use crate::store::SealedBatch;
@@ -67,7 +67,13 @@ impl Sealer {
 
     /// In a small network all origins seal at multiples of the batch period, so a receiver verifies
     /// their batches together. In a large one the relays do that, and an idle origin seals at once.
-    pub fn append_payment(&mut self, spec: &ChainSpec, time: PoolTime, payment: PreparedPayment) {
+    pub fn append_payment(
+        &mut self,
+        spec: &ChainSpec,
+        uplinks: &Uplinks,
+        time: PoolTime,
+        payment: PreparedPayment,
+    ) {
         self.ids.insert(payment.id);
         self.payments.push(payment);
         let is_direct = is_direct_network(spec);
@@ -76,10 +82,14 @@ impl Sealer {
                 .map_or(0, |seal_ms| u64::saturating_sub(seal_ms + period_ms, time.uptime_ms))
         };
         let timing = spec.clock.timing;
+        let (period_ms, min_period_ms) = match uplinks.are_limited() {
+            true => (timing.limited_batch_period_ms(), timing.limited_batch_period_ms()),
+            false => (timing.batch_period_ms(), MIN_SEAL_PERIOD_MS),
+        };
         let wait_ms = match self.payments.len() {
-            1 if is_direct => timing.batch_period_ms() - time.clock_ms % timing.batch_period_ms(),
+            1 if is_direct => period_ms - time.clock_ms % period_ms,
             1 => get_remaining_ms(timing.relayed_batch_period_ms()),
-            EFFICIENT_BATCH_PAYMENTS if is_direct => get_remaining_ms(MIN_SEAL_PERIOD_MS),
+            EFFICIENT_BATCH_PAYMENTS if is_direct => get_remaining_ms(min_period_ms),
             _ => return,
         };
         let due_ms = time.uptime_ms + limit_wait_ms(spec.clock, time, wait_ms);

@@ -116,8 +116,8 @@ pub enum ReplicaOutput {
     SetPoolTopology {
         /// The groups of nodes with short round trips.
         regions: slotfin_types::Regions,
-        /// The nodes whose uplinks are too slow for relaying.
-        slow_nodes: slotfin_types::Bitfield,
+        /// The nodes' upload rates.
+        uplinks: slotfin_types::Uplinks,
     },
     /// Signs a vote for the local prover alone, and changes no watermark (R5).
     PrepareVotes(Vote),

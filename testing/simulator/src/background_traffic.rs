@@ -46,9 +46,14 @@ impl BackgroundTraffic {
 fn estimate_rates(scenario: &Scenario, timing: Timing, tps: f64) -> TrafficRates {
     let node_count = scenario.network.nodes;
     let is_direct = node_count <= slotfin_mempool::MAX_DIRECT_NODES;
-    let period_s =
-        if is_direct { timing.batch_period_ms() } else { timing.relayed_batch_period_ms() } as f64
-            / 1e3;
+    let is_limited =
+        scenario.network.node_mbit_s < slotfin_types::Uplinks::LIMITED_BELOW_MBIT_S.into();
+    let period_ms = match (is_direct, is_limited) {
+        (true, false) => timing.batch_period_ms(),
+        (true, true) => timing.limited_batch_period_ms(),
+        (false, _) => timing.relayed_batch_period_ms(),
+    };
+    let period_s = period_ms as f64 / 1e3;
     let weights = (1..=node_count).map(|rank| (rank as f64).powf(-scenario.traffic.entry_skew));
     let payments_per_weight = tps * period_s / weights.clone().sum::<f64>();
     let batch_count: f64 = weights.map(|weight| 1.0 - (-weight * payments_per_weight).exp()).sum();

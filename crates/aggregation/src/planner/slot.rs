@@ -292,9 +292,12 @@ impl<'a> SlotPlanner<'a> {
         };
         let end_ms = start_ms + jobs.iter().map(|job| job.duration_ms).sum::<f64>();
         let verified_ms = end_ms + self.latency.predict_publication_ms(1, 1, last_job.shape.depth);
-        // On limited links, its broadcast must not delay the next slot either.
-        let end_ms = if self.latency.uplinks().are_limited() { verified_ms } else { end_ms };
-        (self.signing_delay_ms + end_ms <= self.timing.slot_ms() as f64).then_some(RootPlan {
+        // On limited links, a later broadcast would keep the slot's last batches out of the next block.
+        let (end_ms, deadline_ms) = match self.latency.uplinks().are_limited() {
+            true => (verified_ms, self.timing.merge_deadline_ms()),
+            false => (end_ms, self.timing.slot_ms()),
+        };
+        (self.signing_delay_ms + end_ms <= deadline_ms as f64).then_some(RootPlan {
             jobs,
             start_ms,
             verified_ms,

@@ -193,9 +193,7 @@ impl Pool {
                 self.routes.set_peers(peers.iter());
                 self.update_quorum();
             }
-            PoolInput::Topology { regions, slow_nodes } => {
-                self.routes.set_topology(regions, slow_nodes)
-            }
+            PoolInput::Topology { regions, uplinks } => self.routes.set_topology(regions, uplinks),
             PoolInput::Block(event) => self.handle_block_event(event),
             PoolInput::TaskDone(result) => self.handle_task_result(result),
             PoolInput::WriteDone(segment_number) => self.finish_write(segment_number),

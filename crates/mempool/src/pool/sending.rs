@@ -67,8 +67,8 @@ impl Pool {
         if self.sealer.open_payment_count() == 0 {
             self.sending.unconfirmed.insert(position, UnconfirmedBatch::default());
         }
-        self.sealer.append_payment(&self.spec, self.time, payment);
-        let max_count = if self.routes.is_slow() { MAX_RELAYED_PAYMENTS } else { usize::MAX };
+        self.sealer.append_payment(&self.spec, self.routes.uplinks(), self.time, payment);
+        let max_count = self.routes.get_max_batch_payments();
         if self.sealer.open_payment_count()
             >= compute_batch_capacity(self.block_limit.get_payment_count()).min(max_count)
         {

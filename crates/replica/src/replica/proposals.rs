@@ -81,8 +81,8 @@ impl Replica {
 
     pub(super) fn announce_topology(&mut self) {
         let Roster { regions, .. } = self.build_roster();
-        let slow_nodes = self.context.uplinks().slow_nodes().clone();
-        self.context.push_output(ReplicaOutput::SetPoolTopology { regions, slow_nodes });
+        let uplinks = self.context.uplinks().clone();
+        self.context.push_output(ReplicaOutput::SetPoolTopology { regions, uplinks });
     }
 
     fn build_roster(&self) -> Roster {

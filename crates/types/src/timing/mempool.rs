@@ -18,6 +18,11 @@ impl Timing {
         25
     }
 
+    /// The same on limited links, where the headers and answers of small batches cost too much.
+    pub const fn limited_batch_period_ms(self) -> u64 {
+        100
+    }
+
     /// The shortest time between two batches of one origin in a large network.
     pub const fn relayed_batch_period_ms(self) -> u64 {
         100
