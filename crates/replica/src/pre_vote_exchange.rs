@@ -131,7 +131,9 @@ impl PreVoteExchange {
         if self.missing_root.replace(root) != Some(root) {
             self.fetches.retain_items(|_| false);
             let due_time = now + timing.pre_vote_step_ms(hop_ms) + import_ms;
-            for announcer in announcers.iter().rev().take(MAX_HOLDERS) {
+            let mut announcers = Vec::from_iter(announcers.iter().rev());
+            announcers.sort_by_key(|announcer| context.uplinks().is_slow(**announcer));
+            for announcer in announcers.into_iter().take(MAX_HOLDERS) {
                 self.fetches.add_holder(root, *announcer, due_time);
             }
         }

@@ -11,6 +11,8 @@ pub(crate) struct SlotView<'a> {
     pub fork_choice: &'a ForkChoice,
     pub reputation: &'a Reputation,
     pub live_nodes: &'a Bitfield,
+    /// They get no turn, because voters fetch from the proposer what they lack.
+    pub slow_nodes: &'a Bitfield,
     pub lock: Checkpoint,
     pub finalized_round: Round,
     /// Whether the previous slot's pre-vote was contested, and that slot has no certificate.
@@ -53,7 +55,10 @@ impl SlotView<'_> {
             !self.is_penalized(ranking[*rank])
                 && match candidates.get(rank) {
                     Some(candidate) => self.is_viable(candidate),
-                    None => self.live_nodes.contains(ranking[*rank].to_usize()),
+                    None => {
+                        let index = ranking[*rank].to_usize();
+                        self.live_nodes.contains(index) && !self.slow_nodes.contains(index)
+                    }
                 }
         };
         let mut is_validating = false;

@@ -92,7 +92,9 @@ impl Replica {
             .map(|offset| NodeIndex(((start_index + offset) % node_count) as u32))
             .filter(|node| reachable_peers.contains(node.to_usize()) && Some(*node) != sender)
             .filter(|node| hosts.contains(node.to_usize()));
-        sender.into_iter().chain(signers).take(MAX_HOLDERS).collect()
+        let mut holders = Vec::from_iter(sender.into_iter().chain(signers).take(MAX_HOLDERS));
+        holders.sort_by_key(|holder| self.context.uplinks().is_slow(*holder));
+        holders
     }
 
     pub(super) fn fetch_justified_blocks(&mut self, sender: Option<NodeIndex>) {

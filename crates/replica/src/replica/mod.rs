@@ -398,6 +398,7 @@ impl Replica {
             reputation: &self.reputation,
             follows_split: self.split_slot == Some(slot - 1) && self.get_lock_slot() < slot - 1,
             live_nodes: self.detector.live_nodes(),
+            slow_nodes: self.context.uplinks().slow_nodes(),
             lock: self.locks.lock().checkpoint,
             finalized_round: self.locks.finalized().checkpoint.round,
             hop_ms: self.detector.hop_ms(),

@@ -19,6 +19,7 @@ struct SlotState {
     fork_choice: ForkChoice,
     reputation: Reputation,
     live_nodes: Bitfield,
+    slow_nodes: Bitfield,
 }
 
 impl SlotState {
@@ -32,6 +33,7 @@ impl SlotState {
             fork_choice,
             reputation: Reputation::default(),
             live_nodes: (0..NODE_COUNT).collect(),
+            slow_nodes: Bitfield::default(),
         }
     }
 
@@ -58,6 +60,7 @@ impl SlotState {
             fork_choice: &self.fork_choice,
             reputation: &self.reputation,
             live_nodes: &self.live_nodes,
+            slow_nodes: &self.slow_nodes,
             lock: Checkpoint { round: self.context.get_vote_round(SLOT - 1), root },
             finalized_round: Round(0),
             follows_split: false,
@@ -89,6 +92,15 @@ fn turns_skip_dead_proposers_and_invalid_blocks_and_wait_for_validation() {
     state.store.set_validity(root, Validity::Invalid);
     assert_eq!(state.list_proposal_offsets(), [None, None, Some(0), Some(300)]);
     assert_eq!(state.decide_vote(), (Choice::Head(SLOT), 2_000));
+}
+
+#[test]
+fn a_node_with_a_slow_uplink_has_no_turn_but_its_block_counts() {
+    let mut state = SlotState::new();
+    state.slow_nodes.insert(state.get_node(0).to_usize());
+    assert_eq!(state.list_proposal_offsets(), [None, Some(0), Some(300), Some(450)]);
+    let root = state.add_proposal(0, Validity::Valid);
+    assert_eq!(state.decide_vote(), (Choice::Proposal(root), 0));
 }
 
 #[test]
