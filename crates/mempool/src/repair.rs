@@ -36,6 +36,8 @@ const MIN_BUDGET_PAYMENTS: usize = 64;
 pub(crate) struct Claim {
     pub reporter: NodeIndex,
     pub uptime_ms: u64,
+    /// The time for which the batch may still wait behind its sender's proofs.
+    pub queue_ms: u64,
     pub payment_count: usize,
     pub is_scheduled: bool,
 }
@@ -74,7 +76,7 @@ impl ReportedBatches {
         // The smallest claimed size counts, so that a false claim cannot postpone the request.
         let latest = self.claims.entry(position).or_insert(claim);
         *latest = Claim { payment_count: latest.payment_count.min(claim.payment_count), ..claim };
-        let due_time = claim.uptime_ms + self.timing.batch_repair_delay_ms();
+        let due_time = claim.uptime_ms + claim.queue_ms + self.timing.batch_repair_delay_ms();
         self.scheduler.add_holder(position, claim.reporter, due_time);
     }
 
@@ -220,6 +222,7 @@ mod tests {
         Vec::from_iter((0..20_000).step_by(250).map(|time| {
             for (origin, &(batch_count, payment_count)) in (0..).map(NodeIndex).zip(origins) {
                 let claim = Claim {
+                    queue_ms: 0,
                     reporter: NodeIndex(1),
                     uptime_ms: time,
                     payment_count,

@@ -4,16 +4,14 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use slotfin_types::{
-    ChainCommand, ChainSpec, Membership, NodeIndex, Outgoing, PROOF_BYTES, Packet, Round, Slot,
-    Timing, Topic, UnixMs, Uplinks,
+    ChainCommand, ChainSpec, Membership, NodeIndex, Outgoing, Packet, Round, Slot, Timing, Topic,
+    UnixMs, Uplinks,
 };
 
 use crate::{ReplicaOutput, message::ControlMessage};
 
 /// A requested scan waits 1 ms for this many nodes, so that a burst of changes shares one.
 const NODES_PER_SCAN_DELAY_MS: u64 = 32;
-/// The usual number of proofs in the answer to a pull on limited links.
-const PROOFS_PER_ANSWER: usize = 8;
 
 pub(crate) struct Context {
     spec: Arc<ChainSpec>,
@@ -61,12 +59,6 @@ impl Context {
 
     pub fn set_uplinks(&mut self, uplinks: Uplinks) {
         self.uplinks = uplinks;
-    }
-
-    /// The time that limited links add to the timeouts of certificate pulls.
-    pub fn predict_certificate_transfer_ms(&self) -> u64 {
-        let transfer_ms = self.uplinks.predict_transfer_ms(PROOFS_PER_ANSWER * PROOF_BYTES);
-        if self.uplinks.are_limited() { transfer_ms as u64 } else { 0 }
     }
 
     pub fn timing(&self) -> Timing {

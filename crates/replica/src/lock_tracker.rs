@@ -107,7 +107,7 @@ impl LockTracker {
     /// The lock round that every peer holds by now unless it is catching up.
     pub fn get_settled_lock_round(&self, context: &Context) -> Round {
         let settling_ms =
-            context.timing().lock_settling_ms() + context.predict_certificate_transfer_ms();
+            context.timing().lock_settling_ms() + context.uplinks().predict_proof_burst_ms();
         if context.now().abs_diff(self.locked_at) >= settling_ms {
             self.lock.checkpoint.round
         } else {

@@ -56,6 +56,8 @@ impl Uplinks {
     pub const LIMITED_BELOW_MBIT_S: u16 = 192;
     /// A node is *slow* if it has at most this rate, and at most half of the typical rate.
     const MAX_SLOW_MBIT_S: u16 = 80;
+    /// The usual bound on the proofs that a limited link uploads in one round.
+    const BURST_PROOF_COUNT: usize = 8;
 
     /// `reported_mbit_s` is by node index. 0, or no entry, stands for an unmeasured link.
     pub fn new(membership: &Membership, reported_mbit_s: &[u16]) -> Self {
@@ -116,6 +118,13 @@ impl Uplinks {
     /// The time of `byte_count` bytes on the typical link.
     pub fn predict_transfer_ms(&self, byte_count: usize) -> f64 {
         Self::compute_transfer_ms(byte_count, self.typical_mbit_s)
+    }
+
+    /// The time for which one round's proofs occupy the typical link, or 0 unless that is limited.
+    /// It extends the timeouts of whatever waits for them or behind them.
+    pub fn predict_proof_burst_ms(&self) -> u64 {
+        u64::from(self.are_limited())
+            * self.predict_transfer_ms(Self::BURST_PROOF_COUNT * crate::PROOF_BYTES) as u64
     }
 
     /// The time of `byte_count` bytes on the link of `node`.

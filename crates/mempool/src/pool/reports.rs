@@ -23,6 +23,9 @@ const REPORT_LEAD_MS: u64 = 100;
 const ASSESSMENT_LEAD_MS: u64 = 5;
 /// The number of positions that one report may make this node look up.
 const MAX_CLAIMED_POSITIONS: usize = 16_384;
+/// A node asks a slow peer in one of this many report periods. Most nodes thus get a batch from the
+/// first ones that asked.
+const SLOW_PEER_PERIOD_COUNT: u64 = 16;
 
 impl Pool {
     /// The index of the last step that is due, and the time until the next. Step `2n + 2` is the
@@ -71,9 +74,13 @@ impl Pool {
                 Some((origin, self.is_restricted(owner)))
             }));
         let mut first_positions = BTreeMap::new();
+        let period_count = SLOW_PEER_PERIOD_COUNT.min(self.spec.membership.node_count() as u64);
+        let may_ask_slow_peers =
+            (self.assessment.step_index / 2 + u64::from(self.node.0)).is_multiple_of(period_count);
         let requests = self.reported.poll_requests(uptime_ms, &mut self.rng, |position, peer| {
             // Nodes without stake are not probed.
             (self.routes.is_reachable(peer) || self.spec.membership.get_node_stake(peer).0 == 0)
+                && (may_ask_slow_peers || !self.routes.uplinks().is_slow(peer))
                 && !self.peers.has_penalty(uptime_ms, peer, Penalty::Ignored)
                 && origins.get(&position.origin).is_some_and(|is_restricted| {
                     !is_restricted
@@ -101,6 +108,7 @@ impl Pool {
         let is_scheduled =
             self.availability.record_report(self.time, reporter, report.period_index);
         let (mut lookup_budget, mut remainders) = (MAX_CLAIMED_POSITIONS, Vec::new());
+        let queue_ms = self.routes.uplinks().predict_proof_burst_ms();
         for ReportedRange { range, mean_payment_count } in &report.ranges {
             let Some(remainder) = self.add_range_holder(reporter, *range) else { continue };
             remainders.push(remainder);
@@ -108,7 +116,7 @@ impl Pool {
                 continue;
             }
             let payment_count = usize::from(*mean_payment_count).clamp(1, MAX_BATCH_PAYMENTS);
-            let claim = Claim { reporter, uptime_ms, payment_count, is_scheduled };
+            let claim = Claim { reporter, uptime_ms, queue_ms, payment_count, is_scheduled };
             for position in remainder.iter_positions().take(lookup_budget) {
                 lookup_budget -= 1;
                 if self.is_position_vacant(position) {

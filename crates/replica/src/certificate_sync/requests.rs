@@ -82,7 +82,7 @@ impl Requests {
             }
         }
         let initial_timeout_ms =
-            context.timing().pull_timeout_ms(hop_ms) + context.predict_certificate_transfer_ms();
+            context.timing().pull_timeout_ms(hop_ms) + context.uplinks().predict_proof_burst_ms();
         let policy = RetryPolicy {
             initial_timeout_ms,
             max_timeout_ms: initial_timeout_ms,

@@ -174,7 +174,7 @@ impl Replica {
         let repair_end = self.aggregator.find_repair_end(claim.lock_round);
         let (context, timing) = (&self.context, self.context.timing());
         let delay_ms = if is_counting || repair_end > Some(context.now()) {
-            timing.pull_delay_ms() + context.predict_certificate_transfer_ms()
+            timing.pull_delay_ms() + context.uplinks().predict_proof_burst_ms()
         } else {
             0
         };
