@@ -20,6 +20,8 @@ pub const MAX_DIRECT_NODES: usize = 32;
 /// The least numbers of relays in the network, and in each region.
 const MIN_RELAYS: usize = 8;
 const MIN_REGIONAL_RELAYS: usize = 2;
+/// Limited links have this multiple of the relays, because each relay uploads several copies.
+const LIMITED_RELAY_FACTOR: usize = 4;
 /// A larger batch gains nothing from sharing a packet, and would multiply a relay's upload.
 pub(crate) const MAX_RELAYED_PAYMENTS: usize = 64;
 /// The relays change after this many slots.
@@ -127,6 +129,7 @@ impl Routes {
                 groups.entry(self.regions.get_region(node)).or_default().push((rank, node));
             }
         }
+        let factor = factor * if self.uplinks.are_limited() { LIMITED_RELAY_FACTOR } else { 1 };
         let count = MIN_RELAYS.div_ceil(groups.len().max(1)).max(MIN_REGIONAL_RELAYS) * factor;
         Vec::from_iter(groups.into_values().flat_map(|mut group| {
             group.sort_unstable();

@@ -1,17 +1,16 @@
 //! Answers certificate pulls in order of arrival, at a bounded rate.
 //!
-//! A certificate of raw votes has several megabytes, and its traffic class precedes that of blocks.
-//! Unpaced answers fill the upload, so peers cannot fetch the certified blocks, fall further behind
-//! and pull again. With pacing, the first peers catch up and then serve the others.
+//! A certificate of raw votes has several megabytes. If all answers shared the link, none would
+//! arrive before the next was due. With pacing, the first peers catch up and then serve the others.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use slotfin_types::{NodeIndex, Outgoing, Packet, Topic, UnixMs};
+use slotfin_types::{NodeIndex, Outgoing, Packet, Topic, UnixMs, Uplinks};
 
 use crate::{ReplicaOutput, context::Context, lock_tracker::LockTracker, message::Progress};
 
-/// Answers take at most the inverse of this as their share of the node's upload rate.
-const UPLINK_SHARE_DIVISOR: usize = 4;
+/// Answers leave at the node's upload rate, up to this.
+const MAX_MBIT_S: u16 = 250;
 /// Answers may run this far ahead of that rate.
 const BURST_MS: u64 = 200;
 
@@ -24,7 +23,7 @@ pub(crate) struct CertificateServer {
     /// What each peer was sent in this slot on its current connection. A repeated request only
     /// means that the answer is still in transit.
     sent: BTreeMap<NodeIndex, Progress>,
-    /// When the answers so far will have left at that share.
+    /// When the answers so far will have left at that rate.
     busy_until: UnixMs,
 }
 
@@ -82,6 +81,13 @@ impl CertificateServer {
         held: Progress,
     ) {
         let (finalized, lock) = (locks.finalized(), locks.lock());
+        // A peer with the current lock can vote, and a proof would delay a slow node's next votes.
+        if context.uplinks().is_slow(context.node())
+            && held.lock_round >= lock.checkpoint.round
+            && lock.checkpoint.round.to_slot() + 1 >= context.slot()
+        {
+            return;
+        }
         // A finality proof from the next slot's vote round is also that slot's certificate.
         let lock_round_after_proof = (finalized.certificate.as_deref())
             .filter(|_| finalized.checkpoint.round > held.finalized_round)
@@ -96,9 +102,9 @@ impl CertificateServer {
                 let packet = Packet::new(Topic::Certificates, context.slot(), certificate)
                     .pad_to(certificate.get_wire_bytes())
                     .into_answer();
-                let byte_count = packet.get_wire_bytes() * UPLINK_SHARE_DIVISOR;
+                let mbit_s = context.uplinks().get_mbit_s(context.node()).min(MAX_MBIT_S);
                 let duration_ms =
-                    context.uplinks().predict_upload_ms(context.node(), byte_count).ceil() as u64;
+                    Uplinks::compute_transfer_ms(packet.get_wire_bytes(), mbit_s).ceil() as u64;
                 self.busy_until = self.busy_until.max(context.now()) + duration_ms;
                 context.push_output(ReplicaOutput::Send(Outgoing::to_node(peer, packet)));
             }

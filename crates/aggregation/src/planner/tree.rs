@@ -202,8 +202,9 @@ impl<'a> TreeBuilder<'a> {
     /// the root prover. The prover of another child is the backup.
     fn place_merge(&mut self, child_indexes: &mut [usize]) -> Option<()> {
         child_indexes.sort_by_key(|index| self.positions[*index].end_ms as u64);
-        let preferred_node =
-            self.take_preferred_merger(self.positions[*child_indexes.last()?].node);
+        let preferred_node = self
+            .take_preferred_merger(self.positions[*child_indexes.last()?].node)
+            .filter(|node| !self.latency.uplinks().is_slow(*node));
         let children = child_indexes.iter().map(|index| &self.positions[*index]);
         let shape = (children.clone().map(|child| make_parent_shape(child.shape)))
             .reduce(combine_shapes)

@@ -206,7 +206,7 @@ impl Pool {
         if self.sealer.due_ms().is_some_and(|due_ms| due_ms <= uptime_ms) {
             self.seal_batch();
         }
-        let timeout_ms = self.window.get_delay_limit_ms();
+        let timeout_ms = self.get_retransmission_timeout_ms();
         let Sending { transmissions, unconfirmed, .. } = &mut self.sending;
         let mut overdue = Vec::new();
         while let Some(sent) = transmissions.pop_front_if(|sent| {
@@ -243,12 +243,16 @@ impl Pool {
         self.query_holders(name.position);
     }
 
+    fn get_retransmission_timeout_ms(&self) -> u64 {
+        self.window.get_delay_limit_ms() + 2 * self.routes.uplinks().predict_proof_burst_ms()
+    }
+
     pub(super) fn get_sending_wakeup(&self) -> Option<u64> {
         let retransmission_ms = self
             .sending
             .transmissions
             .front()
-            .map(|sent| sent.send_ms + self.window.get_delay_limit_ms());
+            .map(|sent| sent.send_ms + self.get_retransmission_timeout_ms());
         [self.sealer.due_ms(), self.sending.relay_due_ms, retransmission_ms]
             .into_iter()
             .flatten()
