@@ -34,7 +34,10 @@ impl Connection {
     pub fn compute_turn(&self) -> Option<(Priority, u64)> {
         let is_writable = self.is_open && self.unwritten_bytes < MAX_UNWRITTEN_BYTES;
         let (priority, sequence) = self.queue.get_next_turn().filter(|_| is_writable)?;
-        Some((priority, if priority == Priority::Answers { self.grant_sequence } else { sequence }))
+        // A started certificate blocks its connection's votes, so only one is started.
+        let takes_turns = priority == Priority::Answers
+            && self.queue.get_first_frame()?.packet.topic != slotfin_types::Topic::Certificates;
+        Some((priority, if takes_turns { self.grant_sequence } else { sequence }))
     }
 
     /// A connection loses nothing, so a request for a second copy has only crossed the first.

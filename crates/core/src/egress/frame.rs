@@ -48,8 +48,21 @@ impl Frame {
     }
 
     /// The order within one connection: current blocks pass history.
-    pub(super) fn get_rank(&self) -> (Priority, bool) {
-        (self.priority, self.packet.topic == Topic::Sync)
+    pub(super) fn get_rank(&self) -> (Priority, bool, u64) {
+        (self.priority, self.packet.topic == Topic::Sync, self.get_turn_order(0))
+    }
+
+    /// Orders frames by `sequence`, but votes of a later slot come first. A backlog from before the
+    /// rate was known then costs its own slot only.
+    pub(super) fn get_turn_order(&self, sequence: u64) -> u64 {
+        const SEQUENCES_PER_SLOT: u64 = 1 << 30;
+        match self.priority {
+            Priority::Votes => {
+                let slot_offset = self.packet.slot.0.saturating_mul(SEQUENCES_PER_SLOT);
+                (u64::MAX / 2).saturating_sub(slot_offset) + sequence
+            }
+            _ => sequence,
+        }
     }
 
     /// The share of a queue's capacity.

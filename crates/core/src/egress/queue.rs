@@ -100,6 +100,10 @@ impl FrameQueue {
         self.digests.get_count(Some(digest)) > 0
     }
 
+    pub fn get_first_frame(&self) -> Option<&Frame> {
+        self.entries.front().map(|entry| &*entry.frame)
+    }
+
     /// The first entry, unless its frame has started.
     pub fn get_unstarted_entry(&self) -> Option<&Entry> {
         self.entries.front().filter(|_| self.offset == 0)
@@ -108,7 +112,8 @@ impl FrameQueue {
     /// The priority and the sequence of the next grant. A frame that has started inherits those of
     /// the entry that it blocks, but is always paced.
     pub fn get_next_turn(&self) -> Option<(Priority, u64)> {
-        let get_turn = |entry: &Entry| (entry.frame.priority, entry.sequence);
+        let get_turn =
+            |entry: &Entry| (entry.frame.priority, entry.frame.get_turn_order(entry.sequence));
         let first = self.entries.front().map(get_turn)?;
         let blocked = self.entries.get(1).map(get_turn).filter(|turn| turn.0 > Priority::Control);
         Some(blocked.map_or(first, |blocked| blocked.min(first)))
