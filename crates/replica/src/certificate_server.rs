@@ -78,15 +78,21 @@ impl CertificateServer {
         context: &mut Context,
         locks: &LockTracker,
         peer: NodeIndex,
-        held: Progress,
+        mut held: Progress,
     ) {
         let (finalized, lock) = (locks.finalized(), locks.lock());
-        // A peer with the current lock can vote, and a proof would delay a slow node's next votes.
-        if context.uplinks().is_slow(context.node())
-            && held.lock_round >= lock.checkpoint.round
-            && lock.checkpoint.round.to_slot() + 1 >= context.slot()
+        // A peer that is locked on the finalized checkpoint can vote without its proof. On a limited
+        // link that proof would delay a higher lock, and on a slow one also this node's next votes.
+        let (uplinks, lock_round) = (context.uplinks(), lock.checkpoint.round);
+        if held.lock_round >= finalized.checkpoint.round
+            && (uplinks.is_limited(context.node())
+                && held.lock_round < lock_round
+                && lock.certificate.is_some()
+                || uplinks.is_slow(context.node())
+                    && held.lock_round.to_slot() + 1 >= context.slot()
+                    && held.lock_round >= lock_round)
         {
-            return;
+            held.finalized_round = finalized.checkpoint.round;
         }
         // A finality proof from the next slot's vote round is also that slot's certificate.
         let lock_round_after_proof = (finalized.certificate.as_deref())
