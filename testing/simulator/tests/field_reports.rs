@@ -61,7 +61,12 @@ fn twice_the_provers_are_no_slower_and_no_busier() {
         many.stages_ms.justified.max.unwrap() <= few.stages_ms.justified.max.unwrap(),
         "{few}\n{many}"
     );
-    assert!(many.summary.node.mean_cores <= few.summary.node.mean_cores);
+    // The proving and verification time of a node and slot.
+    let [few_ms, many_ms] = [(few, 16), (many, 32)].map(|(report, node_count)| {
+        let busy_ms: u64 = report.slot_usage.iter().map(|usage| usage.busy_ms).sum();
+        busy_ms as f64 / (node_count * report.slot_usage.len()) as f64
+    });
+    assert!(many_ms <= few_ms, "{many_ms} ms with 32 nodes, {few_ms} ms with 16");
 }
 
 #[test]
