@@ -9,6 +9,7 @@ import { pollOtherNodes, waitUntilOverdue } from "./hedging.js";
 import { normalizeKey } from "./hex.js";
 import { isTerminal, type Node } from "./node.js";
 import { type ClientOptions, convertError, isConclusive, NodePool } from "./node-pool.js";
+import { SigningQueue } from "./signing-queue.js";
 import type {
   Account,
   Block,
@@ -51,6 +52,7 @@ export type SettlementResult = TerminalStatus | NotAcceptedError | UndecidedErro
 /** A client of several nodes of one chain. An aborted `signal` leaves a payment undecided. */
 export class Client {
   readonly #pool: NodePool;
+  readonly #signingQueue = new SigningQueue();
 
   constructor(urls: string[], options: ClientOptions = {}) {
     this.#pool = new NodePool(urls, options);
@@ -113,10 +115,10 @@ export class Client {
     signal?: AbortSignal,
   ): Promise<SignedPayment> {
     const [chainId, expirySlot] = await this.#chooseExpirySlot(signal);
-    return wallet.signPayment(chainId, transfer, expirySlot);
+    return this.#signingQueue.signPayment(wallet, chainId, transfer, expirySlot);
   }
 
-  /** `signPayment` for each of `transfers`, but faster. Rejects if any one is invalid. */
+  /** `signPayment` for each of `transfers`. Rejects if any one is invalid. */
   async signPayments(
     wallet: Wallet,
     transfers: readonly Transfer[],

@@ -175,3 +175,14 @@ test("an overdue answer or block is requested from other nodes", {
     if (block.height === 2) break;
   }
 });
+
+test("concurrent signing calls each get their own payment or error", async (context) => {
+  const client = await createClient(context, () => {});
+  const signAmount = (amount: bigint) =>
+    client.signPayment(wallet, { recipient: wallet.account, amount }).then(
+      ({ payment }) => payment.amount,
+      (error) => error.name,
+    );
+  assert.deepEqual(await Promise.all([1n, 2n, 3n].map(signAmount)), ["1", "2", "3"]);
+  assert.deepEqual(await Promise.all([1n, 0n, 3n].map(signAmount)), ["1", "RangeError", "3"]);
+});
