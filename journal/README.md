@@ -57,6 +57,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [block-json-and-event-streams](block-json-and-event-streams.md): rendering a block for thousands of streams.
 - [clients-and-genesis-input](clients-and-genesis-input.md): client errors and balance files.
 - [payrolls](payrolls.md): paying a row once from any file, ambiguous commas, mistyped ids and overwritten files.
+- [hedged-requests](hedged-requests.md): when a client asks a second node, and what merchants of single wallets see.
 - [stale-answers](stale-answers.md): stale nodes, forks under a follower, and other silent wrong answers.
 - [client-batching](client-batching.md): 10,000 settlements, linear event parsing, and curves in TypeScript.
 - [receipt-serving](receipt-serving.md): receipts that do not rehash their block, and their threads.

@@ -48,3 +48,16 @@ of order `L`. Decompression alone would pass half of all mistyped keys instead o
 
 Validator keys come from a trusted genesis, so only their sum is checked. A verifier's first receipt
 still decodes every signer: 2.9 s with 1,024 validators, against 0.19 s for the next 200 receipts.
+
+## Signing many payments
+
+Signing 10,000 payments took 2.0 to 2.4 s. Of 200 µs for each, the recipient's check took 85, including 31 for one field inversion, and the signature only 32. `signPayments` uses one inversion for all recipients, and signs on Node's thread pool while it checks them: 1.0 to 1.1 s, in two runs on a busy machine. Avoiding typed-array views gained nothing measurable by itself. Worker threads were not built, because bundlers need configuration for them.
+
+The benchmark now includes signing. On one VM of eight cores, shared with four nodes at 3,000 tx/s, in three runs of 68b3239:
+
+| Calls | Signing, s | Slowest quarter of each run, s |
+|---|--:|--:|
+| `signPayments`, `settlePayments` | 1.2 to 2.3 | 7.09, 6.84, 6.76 |
+| 10,000 of `signPayment`, `settlePayment` | 2.5 to 4.1 | 10.00, 8.69, 8.72 |
+
+The second row missed the 8 s, so concurrent `signPayment` calls are now signed together. They are collected for one microtask; the requests' timer would add a millisecond to each sequential call. Signing went from 3.0, 3.4 and 3.0 s to 2.2, 2.0 and 2.1 s, alternating on a busy machine. The whole benchmark was not repeated.

@@ -30,3 +30,18 @@ A retry goes to a node whose last status was `ready`, as behind a load balancer.
 - **Waiting for unanswered payments.** An invalid payment whose request was cut by a kill might have taken effect, so the drain waited 60 s for its expiry. Only acknowledged payments are promised a terminal status, and only they are awaited.
 
 The generator was still 28 s late in that second `overload.toml` run, where it got under 2 cores for most of the burst. Its figures at 8 nodes need a quiet machine.
+
+## Several machines
+
+At 512 nodes, one client with four threads sent 11 diagnostic requests a second to each node, listed all ready nodes in every 5 ms tick, and ended with 900 status requests for each node. Once acknowledgements passed its timeout, retries saturated it for good.
+
+| Cost | Now |
+|---|---|
+| Statuses, metrics and slots | Each host samples its own nodes, still every 100 ms. Sampling less often from the client would have weakened the lag check. The client reads at most 1,000 statuses a second, only to choose nodes. |
+| Ready nodes | Listed again only after a change. |
+| Final statuses | One batch request for each node, and one single request for each id. |
+| Sending | Generators take every n-th tick. Dividing by node would make each draw the whole workload. |
+
+One event stream and the final reads of the chain and of 100 balances remain for each node. Each generator could track its own payments, but would then parse every block. Instead the client copies their submissions every 50 ms and lists the chain once, four blocks at a time.
+
+A latency now starts on one machine and ends on another. The client's clock was up to 70 ms from that of host 0, so all adopt that one, to half of a round trip of 1 to 3 ms.
