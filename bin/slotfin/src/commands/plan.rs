@@ -23,11 +23,13 @@ use slotfin_types::{
     Timing, Uplinks,
 };
 
+/// The share of a link that a node measures. The rest carries the headers of IP, TCP and TLS.
+const PAYLOAD_PERCENT: u64 = 95;
 /// What a node uploads for probes, statuses, and the headers, receipts and reports of batches. Their
 /// periods grow with the node count, so this hardly does.
 const CONTROL_BYTES_PER_S: u64 = 125_000;
 /// The share of the remaining uplink that batches fill. They yield to each burst of proofs.
-const BATCH_UTILIZATION_PERCENT: u64 = 85;
+const BATCH_UTILIZATION_PERCENT: u64 = 75;
 
 /// The network to plan for.
 #[derive(clap::Args)]
@@ -164,11 +166,15 @@ fn predict_slot(args: &Args, prover_count: u32) -> anyhow::Result<Prediction> {
     };
     let site_count = args.sites.unwrap_or(prover_count);
     let anchors: Vec<_> = (0..prover_count).map(|index| NodeIndex(index % site_count)).collect();
+    let payload_bytes_per_s = u64::from(args.link_mbit_s) * 125_000 * PAYLOAD_PERCENT / 100;
     let roster = Roster {
         hop_ms: args.rtt_ms / 2,
         regions: Regions::from_anchors(&anchors),
         verifier_core_count: args.verifier_cores,
-        upload_mbit_s: vec![args.link_mbit_s.try_into().unwrap_or(u16::MAX); prover_count as usize],
+        upload_mbit_s: vec![
+            (payload_bytes_per_s / 125_000).max(1).try_into().unwrap_or(u16::MAX);
+            prover_count as usize
+        ],
         ..Roster::default()
     };
     let mut planner = Planner::new(Arc::new(spec), config);
@@ -201,7 +207,7 @@ fn predict_slot(args: &Args, prover_count: u32) -> anyhow::Result<Prediction> {
         shedding: plans.shedding,
         aggregation_mbit_s: (aggregation_bytes_per_s / 12_500) as f64 / 10.0,
         max_uplink_tps: u64::from(justified_at_ms <= timing.slot_ms())
-            * predict_max_tps(args.link_mbit_s, aggregation_bytes_per_s, prover_count.into()),
+            * predict_max_tps(payload_bytes_per_s, aggregation_bytes_per_s, prover_count.into()),
         vote_tree,
         confirm_tree,
     })
@@ -209,9 +215,9 @@ fn predict_slot(args: &Args, prover_count: u32) -> anyhow::Result<Prediction> {
 
 /// Each payment crosses an uplink once for each other node. Clients leave a node that refuses them,
 /// which spreads those copies over all uplinks.
-fn predict_max_tps(link_mbit_s: u32, aggregation_bytes_per_s: u64, node_count: u64) -> u64 {
-    let free_bytes_per_s = (u64::from(link_mbit_s) * 125_000)
-        .saturating_sub(aggregation_bytes_per_s + CONTROL_BYTES_PER_S);
+fn predict_max_tps(payload_bytes_per_s: u64, aggregation_bytes_per_s: u64, node_count: u64) -> u64 {
+    let free_bytes_per_s =
+        payload_bytes_per_s.saturating_sub(aggregation_bytes_per_s + CONTROL_BYTES_PER_S);
     let network_bytes_per_s = free_bytes_per_s * BATCH_UTILIZATION_PERCENT / 100 * node_count;
     network_bytes_per_s / (Payment::ENCODED_BYTES as u64 * (node_count - 1).max(1))
 }
@@ -329,6 +335,22 @@ mod tests {
     use clap::{Args as _, FromArgMatches as _};
 
     use super::*;
+
+    #[test]
+    fn the_predicted_load_follows_the_uplink() {
+        for (mbit_s, expected_shedding, expected_tps) in [
+            ("3", Shedding::NoConfirmRound, 0..1),
+            ("10", Shedding::NoConfirmRound, 3_000..4_500),
+            ("30", Shedding::FewerProofs, 9_000..15_500),
+            ("1000", Shedding::None, 500_000..800_000),
+        ] {
+            let command = Args::augment_args(clap::Command::new("plan"));
+            let matches = command.get_matches_from(["plan", "--link-mbit-s", mbit_s]);
+            let prediction = predict_slot(&Args::from_arg_matches(&matches).unwrap(), 16).unwrap();
+            assert_eq!(prediction.shedding, expected_shedding, "{mbit_s} Mbit/s");
+            assert!(expected_tps.contains(&prediction.max_uplink_tps), "{mbit_s} Mbit/s");
+        }
+    }
 
     #[test]
     fn min_provers_is_the_boundary_of_fits() {
