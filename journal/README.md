@@ -27,6 +27,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [million-validators](million-validators.md): the planner's cost, and what limits 262,144 and 1,048,576 validators.
 - [raw-vote-preemption](raw-vote-preemption.md): why equivocators made a working tree look broken.
 - [aggregation-fallbacks](aggregation-fallbacks.md): four ways in which a fallback made a slot worse.
+- [planning-by-bytes](planning-by-bytes.md): plans, relay trees and timeouts on slow uplinks.
 - [slot-critical-path](slot-critical-path.md): the time of a slot outside proving: signing, broadcasts and verification.
 - [load-failure-baselines](load-failure-baselines.md): reproducing the three load failures with flat aggregators.
 
