@@ -115,17 +115,20 @@ impl<'a> BudgetPlanner<'a> {
             return (Shedding::FewerProofs, raw_rounds);
         }
 
-        // The first vote round within its half of the budget, or else the smallest. None is made
-        // late for the sake of its size: finality comes first, and payments get what remains.
+        // A vote round must end in time, then fit the budget, then leave an interval of slack, and
+        // last fit its half of the budget. Finality comes first, and payments get what remains.
         let no_round = Plan { is_shed: true, ..raw_rounds.1.clone() };
-        let deadline_ms = self.spec.clock.timing.merge_deadline_ms();
+        let timing = self.spec.clock.timing;
         let rounds = (candidates.into_iter().chain([raw_rounds]))
             .map(|(vote, _)| (Plan { root: None, ..vote }, no_round.clone()))
             .min_by_key(|rounds| {
                 let justified_ms = rounds.0.get_signing_delay_ms() + rounds.0.certificate_ms as u64;
+                let upload_bytes = self.predict_upload_bytes(rounds);
                 (
-                    justified_ms.max(deadline_ms),
-                    self.predict_upload_bytes(rounds).max(budget_bytes / 2),
+                    justified_ms.max(timing.max_justification_offset_ms()),
+                    upload_bytes.max(budget_bytes),
+                    justified_ms.max(timing.merge_deadline_ms()),
+                    upload_bytes.max(budget_bytes / 2),
                 )
             })
             .unwrap_or_default();
