@@ -16,7 +16,7 @@ use super::{
 use crate::{
     AggregationConfig, Plan,
     job::{JobCost, make_parent_shape},
-    plan::RootPlan,
+    plan::{Position, RootPlan},
     round::can_carry_raw_votes,
 };
 
@@ -230,14 +230,45 @@ impl<'a> SlotPlanner<'a> {
             },
         )?;
         if is_raw_allowed {
-            return (plan.certificate_ms <= budget_ms).then_some(plan);
+            return (plan.certificate_ms <= budget_ms).then(|| self.omit_late_leaves(plan));
         }
+        // A job that has not started by the slot's end waits for the next slot's leaf. The pre-vote
+        // and R6 have taken four exchanges among all nodes before the release.
+        let exchanges_ms = 4 * Timing::exchange_ms(self.spec.membership.node_count());
+        let last_start_ms =
+            plan.certificate_positions.last().map_or(0.0, |index| plan.positions[*index].start_ms);
         // The proofs must be verified before those of the next vote round arrive.
         let next_proof_ms = vote.iter_tops().map(|top| top.end_ms).reduce(f64::min).unwrap_or(0.0);
         let overrun_ms = self.timing.max_confirm_job_overrun_ms() as f64;
-        let is_shed = plan.get_last_job_end_ms() > job_budget_ms + overrun_ms
+        let is_shed = last_start_ms + exchanges_ms as f64 > job_budget_ms
             || plan.certificate_ms > job_budget_ms + overrun_ms.max(next_proof_ms);
         Some(Plan { is_shed, ..plan })
+    }
+
+    /// Keeps only the first of the early leaves of `confirm` that would end long after its
+    /// certificate. The others would take CPU time from its verification, so their votes stay raw.
+    fn omit_late_leaves(&self, mut confirm: Plan) -> Plan {
+        if self.latency.uplinks().are_limited()
+            || confirm.positions.iter().any(|position| position.shape.depth > 0)
+        {
+            return confirm;
+        }
+        let is_late = |leaf: &Position| {
+            leaf.is_early
+                && leaf.end_ms > confirm.certificate_ms + self.signing_delay_ms
+                && leaf.shape.raw_votes == self.votes.count_host_votes(leaf.node)
+        };
+        let mut late_indexes: Vec<_> = (0..confirm.positions.len())
+            .filter(|index| is_late(&confirm.positions[*index]))
+            .collect();
+        late_indexes.sort_by_key(|index| confirm.positions[*index].end_ms as u64);
+        let omitted: Bitfield = late_indexes.into_iter().skip(1).collect();
+        for index in &mut confirm.certificate_positions {
+            *index -= omitted.count_below(*index);
+        }
+        let positions = confirm.positions.into_iter().enumerate();
+        let kept = positions.filter(|(index, _)| !omitted.contains(*index));
+        Plan { positions: kept.map(|(_, leaf)| leaf).collect(), ..confirm }
     }
 
     pub fn plan_rounds(&self, vote_piece_limit: usize) -> (Plan, Plan) {

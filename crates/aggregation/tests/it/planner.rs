@@ -125,7 +125,7 @@ fn first_merges_stay_inside_a_region() {
 #[test]
 fn a_confirm_round_is_shed_only_if_it_would_delay_the_next_slot() {
     for (validator_count, node_count, verifier_core_count, is_shed) in
-        [(65_536, 256, 4, false), (262_144, 1_000, 4, false), (262_144, 1_000, 2, true)]
+        [(65_536, 256, 4, false), (262_144, 496, 4, false), (262_144, 1_000, 4, true)]
     {
         let roster = Roster { hop_ms: 60, verifier_core_count, ..Roster::default() };
         let spec = make_even_spec(validator_count, node_count);
