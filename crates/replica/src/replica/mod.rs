@@ -163,6 +163,8 @@ impl Replica {
             }
             ReplicaInput::UploadRate(mbit_s) => {
                 self.upload_mbit_s = mbit_s;
+                // The answers so far were timed at the previous rate.
+                self.certificate_server.discard_timers();
                 self.context.command_chain(ChainCommand::SetUploadRate(mbit_s));
             }
             ReplicaInput::Chain(event) => self.handle_chain_event(event),
