@@ -23,7 +23,7 @@ use crate::{
 /// The time that one partial fewer is worth to a node with one verifier core: every node downloads
 /// and verifies each partial.
 const PARTIAL_COST_MS: f64 = 30.0;
-/// The same for a partial that arrives while the verifiers and the links are idle.
+/// The same for an extra partial that arrives while the verifiers and the links are idle.
 const EARLY_PARTIAL_COST_MS: f64 = 10.0;
 /// The time that it is worth for every leaf to depend on its own host alone.
 const REMOTE_VOTES_COST_MS: f64 = 30.0;
@@ -219,7 +219,7 @@ impl<'a> TreeSearch<'a> {
             }
             let early_merges =
                 EarlyMerges { unmerged_count, min_fan_in, end_fan_in: fan_in, count_per_fan_in };
-            let early_child_count = unmerged_count + early_merges.iter_fan_ins().sum::<usize>();
+            let early_child_count = early_merges.count_children();
             let late_count = (needed_count - early_child_count).div_ceil(fan_in);
             let merge_count = (top_count - early_child_count).div_ceil(fan_in);
             let mut higher = candidate.clone();
@@ -245,7 +245,8 @@ impl<'a> TreeSearch<'a> {
         let is_late = certificate_ms > goal.deadline_ms;
         let has_reserve = !self.list_early_confirmers(candidate.workload).is_empty()
             || candidate.levels.iter().any(|level| level.reserve_count > 0);
-        let early_count = candidate.levels.last().map_or(0, |top| top.early_merges.count_proofs());
+        let early_count =
+            candidate.levels.last().map_or(0, |top| top.early_merges.count_extra_proofs());
         let partial_costs_ms = PARTIAL_COST_MS * partial_count.saturating_sub(early_count) as f64
             + EARLY_PARTIAL_COST_MS * early_count as f64;
         let side_costs_ms = partial_costs_ms / self.latency.core_count() as f64

@@ -31,6 +31,15 @@ pub(super) struct EarlyMerges {
 }
 
 impl EarlyMerges {
+    /// The number of proofs beyond those that large merges of the same children would give.
+    pub fn count_extra_proofs(self) -> usize {
+        self.count_proofs() - self.count_children().checked_div(self.end_fan_in).unwrap_or(0)
+    }
+
+    pub fn count_children(self) -> usize {
+        self.unmerged_count + self.iter_fan_ins().sum::<usize>()
+    }
+
     pub fn count_proofs(self) -> usize {
         self.unmerged_count + (self.end_fan_in - self.min_fan_in) * self.count_per_fan_in
     }
