@@ -26,7 +26,8 @@ pub(crate) enum Quota {
 pub(crate) enum Penalty {
     /// It sent an invalid signature, which is expensive to find. Its batches are not read.
     Ignored,
-    /// It broke a rule of admission. Its new batches are stored only within its share of a block.
+    /// It broke a rule of admission, or signed two batches at one position. Its new batches are
+    /// stored only within its share of a block.
     Restricted,
     /// The same, on evidence that a block which this node lacks could explain.
     Suspected,

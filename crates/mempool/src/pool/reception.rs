@@ -231,6 +231,14 @@ impl Pool {
             _ => self.choose_owner(&Delivery { owner: None, ..*delivery }),
         };
         let Some(owner) = owner else { return };
+        if let Some(signer @ Owner::Node(origin)) = delivery.owner
+            && self
+                .store
+                .iter_at(name.position)
+                .any(|other| other.owner == signer && other.get_name() != name)
+        {
+            self.peers.penalize_peer(self.time.uptime_ms, origin, Penalty::Restricted);
+        }
         if owner != Owner::Proposals {
             self.check_origin_admission(owner, &batch);
             let superseded = self

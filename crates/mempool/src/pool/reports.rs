@@ -161,10 +161,10 @@ impl Pool {
     }
 
     pub(super) fn assess_batches(&mut self) {
-        // Peers stop reporting a batch once a block holds it.
-        let unsettled = self.store.iter_retained().filter(|batch| {
-            batch.proposed_slot.is_none() && !matches!(batch.eligibility, Eligibility::Expected(_))
-        });
+        let unsettled = self
+            .store
+            .iter_retained()
+            .filter(|batch| !matches!(batch.eligibility, Eligibility::Expected(_)));
         let (mut assessed, assessment) = (Vec::new(), &mut self.assessment);
         assessment.restricted_count =
             self.peers.count_penalized(self.time.uptime_ms, Penalty::Restricted);
@@ -172,6 +172,11 @@ impl Pool {
             assessment.faulty_owners.iter().map(|owner| self.store.get_waiting_count(*owner)).sum();
         assessment.stalled_owners.clear();
         for batch in unsettled {
+            // Peers stop reporting a batch once a block holds it.
+            if batch.proposed_slot.is_some() {
+                assessed.push((batch.get_name(), batch.status.availability));
+                continue;
+            }
             let availability = self.availability.assess_batch(self.time, &batch.status);
             if availability == Availability::Stalled {
                 assessment.stalled_owners.insert(batch.owner);
