@@ -165,11 +165,13 @@ impl AvailabilityTracker {
         }
     }
 
-    /// Whether most nodes hold the batch, or no peer has reported anything to the contrary.
+    /// Whether most nodes hold the batch, or it is new and no peer has reported anything.
     pub fn is_widely_held(&self, uptime_ms: u64, status: &BatchStatus) -> bool {
         matches!(status.availability, Availability::Majority | Availability::Quorum(_)) || {
             let poll = self.poll_reporters(uptime_ms, status);
-            poll.reporter_count == 0 || 2 * poll.holder_stake > poll.polled_stake
+            let is_new =
+                uptime_ms < status.arrival_ms + self.spec.clock.timing.batch_broadcast_timeout_ms();
+            (is_new && poll.reporter_count == 0) || 2 * poll.holder_stake > poll.polled_stake
         }
     }
 

@@ -19,7 +19,7 @@ pub enum Topic {
     Certificates,
     /// Payment batches and their repair. For the payment pool; payments class.
     Payments,
-    /// Receipts, announcements and requests of batches. For the payment pool; control class.
+    /// Confirmations, reports and requests of batches. For the payment pool; control class.
     PaymentControl,
     /// Bodies of unfinalized blocks. For the chain; chain class, ahead of `Sync`.
     Blocks,

@@ -205,13 +205,15 @@ impl Pool {
     /// and may still be in the send queue. A replicated one may be acknowledged, so it is kept.
     pub(super) fn update_eligibility(&mut self, name: BatchName) {
         let Some(batch @ Batch { status, owner, .. }) = self.store.get_batch(name) else { return };
-        let is_suspect = self.is_own(batch)
-            || self.assessment.stalled_owners.contains(owner)
-            || self.is_restricted(*owner);
+        let is_restricted = self.is_restricted(*owner);
+        let is_suspect =
+            is_restricted || self.is_own(batch) || self.assessment.stalled_owners.contains(owner);
         let eligibility = match status.availability {
             _ if *owner == Owner::Proposals || status.has_unknown_sender => Eligibility::Excluded,
             Availability::Quorum(time) => Eligibility::Expected(time),
-            _ if self.availability.is_widely_held(self.time.uptime_ms, status) => {
+            _ if !is_restricted
+                && self.availability.is_widely_held(self.time.uptime_ms, status) =>
+            {
                 Eligibility::WidelyHeld
             }
             _ if is_suspect && !status.is_replicated => Eligibility::Excluded,

@@ -211,3 +211,13 @@ fn a_resubmitted_payment_of_an_unfunded_sender_enters_no_honest_batch() {
     let id = network.submit_payment(1, create_payment(0, 1, 5, 0));
     assert_eq!(*network.run_slot(2).0.ids, [id]);
 }
+
+#[test]
+fn old_batches_that_no_peer_reports_fill_only_a_small_part_of_a_block() {
+    let mut network = TestNetwork::new(7, 16_384);
+    for index in 0..20 {
+        send_batch(&network, [1], &seal_batch(&network.chain, 0, index, create_flood(index)));
+    }
+    network.isolated_nodes = [1].into();
+    assert!((250..=500).contains(&network.run_slot(1).0.ids.len()));
+}
