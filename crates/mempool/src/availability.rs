@@ -165,13 +165,15 @@ impl AvailabilityTracker {
         }
     }
 
-    /// Whether most nodes hold the batch, or it is new and no peer has reported anything.
-    pub fn is_widely_held(&self, uptime_ms: u64, status: &BatchStatus) -> bool {
+    /// Whether most nodes hold the batch, or no peer has reported anything. Silence says nothing
+    /// about a peer's old batch: peers also fall silent while all that they hold is proposed.
+    pub fn is_widely_held(&self, uptime_ms: u64, status: &BatchStatus, is_own: bool) -> bool {
         matches!(status.availability, Availability::Majority | Availability::Quorum(_)) || {
             let poll = self.poll_reporters(uptime_ms, status);
             let is_new =
                 uptime_ms < status.arrival_ms + self.spec.clock.timing.batch_broadcast_timeout_ms();
-            (is_new && poll.reporter_count == 0) || 2 * poll.holder_stake > poll.polled_stake
+            ((is_new || is_own) && poll.reporter_count == 0)
+                || 2 * poll.holder_stake > poll.polled_stake
         }
     }
 

@@ -129,7 +129,8 @@ impl Pool {
                 && name.position.origin == source
                 && batch.payment_count() <= MAX_RELAYED_PAYMENTS
                 && self.routes.is_relay(self.slot);
-            let delivery = Delivery { name, source, owner, needs_relay };
+            let delivery =
+                Delivery { name, source, owner, needs_relay, is_broadcast: packet.relay.is_some() };
             if self.choose_owner(&delivery).is_some() {
                 selected.push((delivery, batch, is_proposed));
             } else {
@@ -160,7 +161,7 @@ impl Pool {
                 Verdict::Unusable => false,
                 // A relay has verified the seal, unless its epoch differs. A serving peer need not have.
                 Verdict::Forged => {
-                    !self.reported.is_requested_from(delivery.name.position, delivery.source)
+                    delivery.is_broadcast
                         && self.admission.next_parameters.is_none()
                         && self.check_finality().is_ok()
                 }
@@ -260,6 +261,9 @@ impl Pool {
         self.store.insert_batch(contents, owner, pending_count, status);
         self.update_eligibility(name);
         self.counters.received_batches += 1;
+        if owner == Owner::Node(self.node) {
+            self.mark_unconfirmed(name);
+        }
         if let Some(slot) = proposed_slot {
             self.store.mark_proposed(name, slot);
         }

@@ -212,7 +212,11 @@ impl Pool {
             _ if *owner == Owner::Proposals || status.has_unknown_sender => Eligibility::Excluded,
             Availability::Quorum(time) => Eligibility::Expected(time),
             _ if !is_restricted
-                && self.availability.is_widely_held(self.time.uptime_ms, status) =>
+                && self.availability.is_widely_held(
+                    self.time.uptime_ms,
+                    status,
+                    self.is_own(batch),
+                ) =>
             {
                 Eligibility::WidelyHeld
             }

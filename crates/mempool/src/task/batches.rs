@@ -23,6 +23,8 @@ pub(crate) struct Delivery {
     pub owner: Option<Owner>,
     /// Whether this node is to relay the batch.
     pub needs_relay: bool,
+    /// Whether `source` sent it over a relay tree, and so not as an answer.
+    pub is_broadcast: bool,
 }
 
 impl Delivery {

@@ -131,6 +131,7 @@ fn a_segment_of_the_log_is_needed_while_one_of_its_batches_is_pending() {
         network.advance_clock(network.now + 100);
         let write = network.nodes[0].log.take().pop().unwrap();
         assert_eq!(write.needed_segments.unwrap().1.len(), expected_count);
+        network.isolated_nodes.clear();
     }
 }
 
@@ -167,4 +168,16 @@ fn a_step_of_the_clock_changes_no_timeout() {
             assert_eq!(pool.poll_answer(), expected);
         }
     }
+}
+
+#[test]
+fn an_own_batch_that_a_peer_returns_after_a_disk_loss_needs_new_confirmations() {
+    let (mut test, payment) = (TestIntake::new(7, 2..7), create_payment(0, 1, 5, 0));
+    assert_eq!(test.send_request([payment]).0, Err(Undecided));
+    test.network.nodes[0] = test.network.chain.start_node(0, 1);
+    test.network.advance_clock(3_000);
+    assert_eq!(test.network.nodes[0].pool.get_stats().pending_payments, 1);
+    assert_eq!(test.send_request([payment]).0, Err(Undecided));
+    test.network.isolated_nodes.clear();
+    assert!(test.is_acknowledged(payment));
 }
