@@ -43,8 +43,7 @@ impl RedirectTable {
     /// The time in milliseconds within which the queued answers leave. Votes go first, and on a
     /// limited uplink their plan may take half of a slot.
     fn predict_delay_ms(&self, timing: Timing) -> u64 {
-        let is_limited = (self.upload_mbit_s)
-            .is_some_and(|mbit_s| mbit_s.get() < Uplinks::LIMITED_BELOW_MBIT_S.into());
+        let is_limited = Uplinks::is_rate_limited(self.upload_mbit_s);
         self.backlog_us / 1_000 + if is_limited { timing.slot_ms() / 2 } else { 0 }
     }
 

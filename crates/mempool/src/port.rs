@@ -22,6 +22,9 @@ use crate::view::{CatalogEntry, Eligibility};
 use crate::wire::{BatchRange, Manifest};
 use crate::{BlockEvent, PoolView};
 
+/// A larger distance from the finalized checkpoint is a stall.
+const MAX_LAG_SLOTS: u64 = 3;
+
 /// The result of [`PoolPort::resolve_manifest`].
 pub enum Resolution {
     /// The pool holds every batch.
@@ -79,11 +82,24 @@ pub struct PoolPort {
     /// The chain's epoch, which the pool may not have entered yet.
     spec: Arc<ChainSpec>,
     events: VecDeque<BlockEventKind>,
+    checkpoint_slot: Slot,
+    is_uplink_limited: bool,
 }
 
 impl PoolPort {
     pub(crate) fn new(view: PoolView, spec: Arc<ChainSpec>) -> Self {
-        Self { view, spec, events: VecDeque::new() }
+        Self {
+            view,
+            spec,
+            events: VecDeque::new(),
+            checkpoint_slot: Slot(0),
+            is_uplink_limited: false,
+        }
+    }
+
+    /// Sets the measured rate of this node's uplink.
+    pub fn set_upload_rate(&mut self, mbit_s: Option<std::num::NonZeroU32>) {
+        self.is_uplink_limited = slotfin_types::Uplinks::is_rate_limited(mbit_s);
     }
 
     /// The next input for the pool.
@@ -99,7 +115,8 @@ impl PoolPort {
     }
 
     /// Builds and imports this node's block of `slot`, and returns it with its manifest. A block
-    /// that is built late in its slot is smaller.
+    /// that is built late in its slot is smaller. So is one that must end a stall over a limited
+    /// uplink: the voters that have returned lack its batches.
     pub fn build_block(
         &mut self,
         now: UnixMs,
@@ -107,7 +124,7 @@ impl PoolPort {
         slot: Slot,
         parent_root: Hash,
     ) -> Result<(ExecutedBlock, Vec<u8>), BlockError> {
-        let max_count = self.get_block_limit_at(now, slot);
+        let max_count = self.get_block_limit_at(now, slot, self.is_uplink_limited);
         let budget = BlockBudget { max_count, block_limit: self.get_block_limit() };
         let (mut candidates, mut selected) =
             (self.list_candidates(max_count), Candidates(Vec::new()));
@@ -226,7 +243,7 @@ impl PoolPort {
     pub fn omits_payments(&self, now: UnixMs, ledger: &Ledger, executed: &ExecutedBlock) -> bool {
         let (header, snapshot) = (&executed.block.header, self.view.get_snapshot());
         let expected = snapshot.iter_expected(self.spec.clock, header.slot);
-        2 * (header.payment_count as usize) < self.get_block_limit_at(now, header.slot)
+        2 * (header.payment_count as usize) < self.get_block_limit_at(now, header.slot, true)
             && ledger.omits_any_payment(&executed.root, expected.flat_map(|batch| &batch.payments))
     }
 
@@ -258,6 +275,7 @@ impl PoolPort {
 
     /// Sets the slot of the latest finalized checkpoint, from which admission derives the lag.
     pub fn set_finalized_checkpoint(&mut self, checkpoint_slot: Slot) {
+        self.checkpoint_slot = checkpoint_slot;
         self.events.push_back(BlockEventKind::Checkpoint(checkpoint_slot));
     }
 
@@ -267,8 +285,11 @@ impl PoolPort {
         self.view.get_snapshot().stats.block_limit.min(max_count)
     }
 
-    fn get_block_limit_at(&self, now: UnixMs, slot: Slot) -> usize {
-        let delay_ms = now.saturating_sub(self.spec.clock.get_slot_start(slot));
+    fn get_block_limit_at(&self, now: UnixMs, slot: Slot, is_uplink_limited: bool) -> usize {
+        let delay_ms = match is_uplink_limited && slot > self.checkpoint_slot + MAX_LAG_SLOTS {
+            true => u64::MAX,
+            false => now.saturating_sub(self.spec.clock.get_slot_start(slot)),
+        };
         compute_delayed_limit(self.get_block_limit(), delay_ms)
     }
 }

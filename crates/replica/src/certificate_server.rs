@@ -113,8 +113,8 @@ impl CertificateServer {
                     Uplinks::compute_transfer_ms(packet.get_wire_bytes(), mbit_s).ceil() as u64;
                 self.busy_until = self.busy_until.max(context.now()) + duration_ms;
                 context.push_output(ReplicaOutput::Send(Outgoing::to_node(peer, packet)));
+                self.sent.insert(peer, locks.get_durable_progress());
             }
         }
-        self.sent.insert(peer, locks.get_durable_progress());
     }
 }

@@ -105,6 +105,11 @@ impl Uplinks {
         self.get_mbit_s(node) < Self::LIMITED_BELOW_MBIT_S
     }
 
+    /// Whether a link with the measured rate `mbit_s` is limited.
+    pub fn is_rate_limited(mbit_s: Option<std::num::NonZeroU32>) -> bool {
+        mbit_s.is_some_and(|mbit_s| mbit_s.get() < Self::LIMITED_BELOW_MBIT_S.into())
+    }
+
     /// Whether the typical link is limited.
     pub fn are_limited(&self) -> bool {
         self.typical_mbit_s < Self::LIMITED_BELOW_MBIT_S

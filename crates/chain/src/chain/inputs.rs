@@ -48,7 +48,10 @@ impl Chain {
                 peer,
                 EpochStatus { epoch, change: None },
             ),
-            ChainCommand::SetUploadRate(mbit_s) => self.dispatcher.set_upload_rate(mbit_s),
+            ChainCommand::SetUploadRate(mbit_s) => {
+                self.dispatcher.set_upload_rate(mbit_s);
+                self.importer.pool_mut().set_upload_rate(mbit_s);
+            }
             ChainCommand::SetHead(root) => self.importer.pin_head(root),
             ChainCommand::SetReachablePeers(peers) => {
                 self.epoch_sync.set_reachable_peers(&mut self.context, &peers);
