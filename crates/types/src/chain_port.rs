@@ -71,6 +71,8 @@ pub enum ChainCommand {
     SetReachablePeers(Bitfield),
     /// The measured rate of the uplink in Mbit/s; `None` if it has never been full.
     SetUploadRate(Option<std::num::NonZeroU32>),
+    /// A new session with the peer began, so the requests and answers of the previous one are lost.
+    ResetPeer(NodeIndex),
 }
 
 /// A notification from the chain.

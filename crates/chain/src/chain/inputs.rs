@@ -48,6 +48,7 @@ impl Chain {
                 peer,
                 EpochStatus { epoch, change: None },
             ),
+            ChainCommand::ResetPeer(peer) => self.context.peers.reset_peer(peer),
             ChainCommand::SetUploadRate(mbit_s) => {
                 self.dispatcher.set_upload_rate(mbit_s);
                 self.importer.pool_mut().set_upload_rate(mbit_s);

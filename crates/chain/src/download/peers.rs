@@ -36,6 +36,8 @@ struct Window {
     answered_send_time: u64,
     /// When the peer expects its queued answers to have left.
     backlog_end_time: u64,
+    /// Earlier requests went to a previous session.
+    session_start_time: u64,
 }
 
 static NEW_WINDOW: Window = Window::new();
@@ -50,6 +52,7 @@ impl Window {
             answer_time: 0,
             answered_send_time: 0,
             backlog_end_time: 0,
+            session_start_time: 0,
         }
     }
 
@@ -58,8 +61,9 @@ impl Window {
     fn has_timed_out(&self, now: u64, timing: Timing, send_time: u64, queued_bytes: u64) -> bool {
         let is_queued = self.answered_send_time <= send_time;
         let start_time = if is_queued { send_time.max(self.answer_time) } else { send_time };
-        let start_time = start_time.max(self.backlog_end_time.min(send_time + timing.slot_ms()));
-        now >= start_time + timing.download_timeout_ms(queued_bytes, self.latency_ms)
+        let backlog_end_time = self.backlog_end_time.min(send_time + timing.max_backlog_ms());
+        now >= (start_time + timing.download_timeout_ms(queued_bytes, self.latency_ms))
+            .max(backlog_end_time + timing.download_timeout_ms(queued_bytes, INITIAL_LATENCY_MS))
     }
 }
 
@@ -90,6 +94,17 @@ impl PeerTable {
 
     pub fn set_reachable_peers(&mut self, peers: &Bitfield) {
         self.reachable_peers = peers.iter().map(|index| NodeIndex(index as u32)).collect();
+    }
+
+    pub fn reset_peer(&mut self, peer: NodeIndex) {
+        if let Some(window) = self.windows.get_mut(&peer) {
+            *window = Window { session_start_time: self.clock_ms, ..Window::new() };
+        }
+    }
+
+    /// Whether a request to `peer` was lost with its session.
+    pub(super) fn is_request_lost(&self, peer: NodeIndex, send_time: u64) -> bool {
+        send_time < self.get_window(peer).session_start_time
     }
 
     pub fn record_fault(&mut self, now: UnixMs, peer: NodeIndex) {

@@ -214,6 +214,7 @@ impl StateDownload {
                 max_height: height,
                 part,
                 slice,
+                accepts_all_balances: request.accepts_all_balances || part.base_account_count == 0,
                 ..request
             })
         }));

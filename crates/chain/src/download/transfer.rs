@@ -55,6 +55,9 @@ pub(super) struct Transfer {
     failed_pass_count: u32,
     backoff_start: Option<UnixMs>,
     redirects: Vec<PartRedirect>,
+    /// The time and the number of received parts at the start or at the last recheck.
+    last_recheck: Option<(u64, u32)>,
+    has_rechecked: bool,
 }
 
 impl Transfer {
@@ -71,6 +74,8 @@ impl Transfer {
             failed_pass_count: 0,
             backoff_start: None,
             redirects: Vec::new(),
+            last_recheck: None,
+            has_rechecked: false,
         }
     }
 
@@ -158,7 +163,7 @@ impl Transfer {
         }
     }
 
-    /// A holder redirects each request once, and delays it by at most a slot.
+    /// A holder redirects each request once, and delays it by a bounded time.
     pub fn handle_redirect(
         &mut self,
         context: &mut Context,
@@ -175,7 +180,7 @@ impl Transfer {
         let (now, peer) = (context.peers.get_clock_ms(), redirect.peer);
         let is_usable =
             context.peers.is_reachable(peer) && !context.peers.is_penalized(context.now, peer);
-        let max_timeout_ms = if is_usable { context.get_timing().slot_ms() } else { 0 };
+        let max_timeout_ms = if is_usable { context.get_timing().max_backlog_ms() } else { 0 };
         let end_time = now + redirect.timeout_ms.min(max_timeout_ms);
         self.redirects.push(PartRedirect {
             index,
@@ -208,6 +213,7 @@ impl Transfer {
             return;
         }
         self.expire_requests(context);
+        self.recheck_peers(context);
         let candidates = self.list_candidates_of_pass(context, topic);
         let mut requested_parts = self.received_parts.clone();
         self.requests.iter().for_each(|request| _ = requested_parts.insert(request.index as usize));
@@ -281,7 +287,21 @@ impl Transfer {
         })
     }
 
+    /// In a slow download, other peers receive the data too. So those that lacked it are asked again.
+    fn recheck_peers(&mut self, context: &Context) {
+        let current = (context.peers.get_clock_ms(), self.get_received_count());
+        let (time, received_count) = *self.last_recheck.get_or_insert(current);
+        if current.0 >= time + context.get_timing().download_recheck_ms()
+            && current.1 > received_count
+        {
+            (self.last_recheck, self.has_rechecked) = (Some(current), true);
+            self.failed_peers.retain(|peer| context.peers.is_penalized(context.now, *peer));
+        }
+    }
+
     fn expire_requests(&mut self, context: &mut Context) {
+        self.requests
+            .retain(|request| !context.peers.is_request_lost(request.peer, request.send_time));
         while let Some(&PartRequest { peer, .. }) = self.requests.iter().find(|request| {
             context.peers.has_timed_out(
                 context.get_timing(),
@@ -334,7 +354,7 @@ impl Transfer {
         let asked_peers = self.asked_peers.iter().copied().filter(is_usable);
         let mut candidates = Vec::new();
         for (includes_others, includes_penalized) in
-            [(topic == Topic::Sync, false), (true, false), (true, true)]
+            [(topic == Topic::Sync || self.has_rechecked, false), (true, false), (true, true)]
         {
             let others = peers.iter_reachable().take_while(|_| includes_others);
             let new_peers = peers.iter_holders(&self.holders).chain(others).filter(is_usable);

@@ -21,12 +21,12 @@ pub(super) const MAX_PAGES_PER_PART: u32 = 8;
 /// Consecutive chunks of a snapshot, relative to the requester's state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct DifferencePart {
+    /// The first chunk. Chunk 0 is the summary.
+    pub first_chunk: u32,
     /// The height of the requester's state.
     pub base_height: Height,
     /// The number of accounts in that state.
     pub base_account_count: u32,
-    /// The first chunk. Chunk 0 is the summary.
-    pub first_chunk: u32,
     /// 1, or up to 8 for pages whose keys the requester holds.
     pub chunk_count: u32,
 }

@@ -90,6 +90,12 @@ impl DifferenceVerifier {
                 {
                     last.chunk_count += 1;
                 }
+                // Equal requests let syncing nodes with different bases serve each other.
+                _ if matches!(chunk, Chunk::Ids(_)) => parts.push(DifferencePart {
+                    first_chunk,
+                    chunk_count: 1,
+                    ..DifferencePart::default()
+                }),
                 _ => {
                     parts.push(DifferencePart { first_chunk, ..DifferencePart::for_summary(&base) })
                 }

@@ -155,6 +155,7 @@ impl Replica {
             ReplicaInput::Packet(peer, packet) => self.handle_packet(peer, packet),
             ReplicaInput::PeerConnected(peer) => {
                 self.certificate_server.record_connection(peer);
+                self.context.command_chain(ChainCommand::ResetPeer(peer));
                 self.pre_votes.send_own_list(&mut self.context, vec![peer]);
                 self.detector.record_connection(&mut self.context, peer);
             }

@@ -57,6 +57,16 @@ impl Timing {
         1_500 + 2 * backlog_ms
     }
 
+    /// The longest delay of a request that a peer's reported backlog or redirect can cause.
+    pub const fn max_backlog_ms(self) -> u64 {
+        2 * self.slot_ms()
+    }
+
+    /// The interval at which a download that makes progress asks the peers that lacked its data.
+    pub const fn download_recheck_ms(self) -> u64 {
+        1_000
+    }
+
     /// The interval between requests to the peer of a redirect, until it holds the part.
     pub const fn redirect_retry_ms(self) -> u64 {
         100
