@@ -25,6 +25,8 @@ use crate::{
 /// backfill ends. It is used if it skips this many payments (10 MB), or this many downloads.
 const MIN_SKIPPED_PAYMENT_COUNT: u64 = 1 << 16;
 const MIN_SKIPPED_BLOCK_COUNT: u64 = 512;
+/// A sync by blocks that a later target has overtaken is slow, so this fraction of those payments suffices.
+const SLOW_SYNC_DIVISOR: u64 = 4;
 
 /// What a step of the sync achieved.
 pub(crate) enum SyncStep {
@@ -209,8 +211,14 @@ impl StateSync {
         {
             sync.has_tried_state = false;
             self.start_state_download_if_far(importer);
-        } else if sync.merge_successor() {
-            self.start_state_download_if_far(importer);
+        } else if sync.state.is_none() && sync.has_linked_successor() {
+            let counts =
+                sync.chain.headers.iter().map(|(_, header)| u64::from(header.payment_count));
+            let skipped_count = self.layout.scale_count(counts.sum());
+            if skipped_count >= MIN_SKIPPED_PAYMENT_COUNT / SLOW_SYNC_DIVISOR {
+                sync.merge_successor();
+                sync.start_state_download(importer, skipped_count * Payment::ENCODED_BYTES as u64);
+            }
         }
         Ok(())
     }
@@ -270,8 +278,11 @@ impl StateSync {
         if sync.state.is_none() && !sync.has_tried_state && sync.is_stalled(bodies) {
             sync.start_state_download(importer, u64::MAX);
         }
-        let state_height = sync.state.as_ref().map(StateDownload::get_height);
-        if state_height.is_some() || tree.contains(&sync.chain.next_root) {
+        // Bodies that are in download are dropped only once a peer has offered the state.
+        let state =
+            sync.state.as_ref().filter(|state| state.has_summary() || !sync.has_merged_successor);
+        let state_height = state.map(StateDownload::get_height);
+        if sync.state.is_some() || tree.contains(&sync.chain.next_root) {
             sync.request_successor_headers(context, finality);
             sync.state.iter_mut().for_each(|state| state.send_requests(context));
             let successor = sync.successor.iter().filter(|(_, chain)| chain.next_root == sync.root);
@@ -316,18 +327,16 @@ impl ActiveSync {
         self.chain.is_stalled() || next_block.is_some_and(|(root, _)| bodies.is_stalled(root))
     }
 
-    /// Moves the target to its successor, once, if no state is in download. Only a child's header
-    /// verifies the target's own state, which may be the only one that peers hold.
-    fn merge_successor(&mut self) -> bool {
-        let is_due = self.state.is_none() && !self.has_merged_successor;
-        let Some((root, chain)) =
-            self.successor.take_if(|(_, chain)| is_due && chain.next_root == self.root)
-        else {
-            return false;
-        };
-        self.chain.headers.extend(chain.headers);
-        (self.root, self.has_merged_successor) = (root, true);
-        true
+    fn has_linked_successor(&self) -> bool {
+        self.successor.as_ref().is_some_and(|(_, chain)| chain.next_root == self.root)
+    }
+
+    /// Moves the target to its successor, whose headers verify the states that peers now hold.
+    fn merge_successor(&mut self) {
+        if let Some((root, chain)) = self.successor.take() {
+            self.chain.headers.extend(chain.headers);
+            (self.root, self.has_merged_successor) = (root, true);
+        }
     }
 
     fn request_successor_headers(&mut self, context: &mut Context, finality: &Finality) {

@@ -68,6 +68,10 @@ impl StateDownload {
                 && self.summary_request.min_height == self.min_height)
     }
 
+    pub fn has_summary(&self) -> bool {
+        self.attempt.is_some()
+    }
+
     pub fn is_complete(&self) -> bool {
         self.attempt
             .as_ref()
