@@ -100,6 +100,15 @@ fn copies_leave_one_at_a_time_in_ring_order_at_the_ceiling() {
 }
 
 #[test]
+fn peers_take_turns_with_whole_answers() {
+    let mut driver = Driver::new(4, 8);
+    for (peer, label) in [(0, 1), (0, 3), (1, 2), (1, 4)] {
+        driver.send_packet([peer], &make_packet(Topic::Sync, label, 100_000));
+    }
+    assert_eq!([(); 4].map(|()| driver.collect_labels(100)), [[1], [2], [3], [4]]);
+}
+
+#[test]
 fn a_frame_is_not_queued_again_until_its_copy_is_acknowledged_or_old() {
     let (mut driver, proof) = (Driver::new(4, 8), make_packet(Topic::Partials, 1, 100_000));
     let answer = proof.clone().into_answer();

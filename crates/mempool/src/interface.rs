@@ -95,4 +95,6 @@ pub(crate) enum BlockEventKind {
     Finalized(BlockHeader, Option<ExecutedBlock>),
     /// The slot of the latest finalized checkpoint.
     Checkpoint(Slot),
+    /// Whether the chain is downloading finalized blocks or states.
+    Syncing(bool),
 }

@@ -84,6 +84,7 @@ pub struct PoolPort {
     events: VecDeque<BlockEventKind>,
     checkpoint_slot: Slot,
     is_uplink_limited: bool,
+    is_syncing: bool,
 }
 
 impl PoolPort {
@@ -94,6 +95,14 @@ impl PoolPort {
             events: VecDeque::new(),
             checkpoint_slot: Slot(0),
             is_uplink_limited: false,
+            is_syncing: false,
+        }
+    }
+
+    /// Sets whether the chain is downloading finalized blocks or states.
+    pub fn set_syncing(&mut self, is_syncing: bool) {
+        if std::mem::replace(&mut self.is_syncing, is_syncing) != is_syncing {
+            self.events.push_back(BlockEventKind::Syncing(is_syncing));
         }
     }
 

@@ -37,6 +37,7 @@ impl Chain {
             return false;
         }
         let is_syncing = self.are_fetches_paused();
+        self.importer.pool_mut().set_syncing(is_syncing);
         let (context, tree, bodies) = (&mut self.context, self.importer.tree(), &mut self.bodies);
         context.peers.expire_requests(context.now, context.get_timing());
         let mut windows =

@@ -22,7 +22,7 @@ pub(super) struct Connection {
     pub is_open: bool,
     /// Its key among the connections that can take a grant.
     pub turn: Option<(Priority, u64)>,
-    /// The sequence at its last grant.
+    /// The sequence at the end of its last turn.
     pub grant_sequence: u64,
     pub unwritten_bytes: u64,
     pub markers: MarkerLog,

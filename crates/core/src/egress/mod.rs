@@ -46,6 +46,8 @@ const MARKER_INTERVAL_MS_PER_PEER: u64 = 16;
 /// has asked another peer, or needs something newer.
 const ANSWER_TIMEOUT_MS: u64 = 1_000;
 
+/// An answer keeps its turn up to this size, because its recipient can only use or relay all of it.
+const MAX_TURN_BYTES: u64 = 2 << 20;
 /// A probe without data goes to this many peers, so that it does not measure a single path.
 const PADDING_RECIPIENT_COUNT: usize = 4;
 
@@ -264,7 +266,9 @@ impl Egress {
         let mut grant = Grant { connection: id, frame, range, marker_id: None };
         let byte_count = grant.get_byte_count();
         self.sequence += 1;
-        connection.grant_sequence = self.sequence;
+        if grant.is_last() || grant.range.end > MAX_TURN_BYTES {
+            connection.grant_sequence = self.sequence;
+        }
         connection.unwritten_bytes += byte_count;
         let is_probe = self.link.pacer.is_probing();
         self.link.pacer.record_grant(priority, byte_count);

@@ -33,6 +33,8 @@ pub(super) struct Finality {
     header: BlockHeader,
     /// Whether no sweep has started since `header` was set.
     needs_sweep: bool,
+    /// No batch is requested meanwhile: it would delay the sync, which may make it needless.
+    pub is_syncing: bool,
     unswept_blocks: Vec<ExecutedBlock>,
     /// A finished sweep. It is applied once status queries see the state that it has read.
     finished_sweep: Option<Box<Sweep>>,
@@ -47,6 +49,7 @@ impl Finality {
         let (unswept_blocks, finished_sweep, swept_header, proposal_sizes) = Default::default();
         Self {
             header,
+            is_syncing: false,
             needs_sweep: true,
             unswept_blocks,
             finished_sweep,
@@ -92,6 +95,8 @@ impl Pool {
                     self.store.mark_proposed(name, slot);
                 }
             }
+            BlockEventKind::Syncing(is_syncing) => self.finality.is_syncing = is_syncing,
+            BlockEventKind::Missing(..) if self.finality.is_syncing => {}
             BlockEventKind::Missing(header, ranges) => self.request_proposed(&header, &ranges),
             BlockEventKind::Processed { payment_count, duration_ms } => {
                 self.block_limit.record_processing(self.slot, payment_count, duration_ms);

@@ -65,6 +65,9 @@ impl Pool {
     }
 
     fn request_reported(&mut self) {
+        if self.finality.is_syncing {
+            return;
+        }
         let uptime_ms = self.time.uptime_ms;
         // For each origin with memory left, whether it is restricted. It then has room for little,
         // so its batches are requested one at a time.
