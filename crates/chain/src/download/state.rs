@@ -219,7 +219,6 @@ impl StateDownload {
                 part,
                 slice,
                 accepts_all_balances: request.accepts_all_balances || part.base_account_count == 0,
-                ..request
             })
         }));
         let (base_height, part_count) = (request.part.base_height, requests.len() as u32);

@@ -117,7 +117,7 @@ impl Link {
         let estimate = self.pacer.bytes_per_ms();
         tracing::trace!(now_ms, %peer, estimate, ?delivery);
         if let Some(sample) =
-            self.detector.add_delivery(now_ms, peer, delivery, estimate, peer_count)
+            self.detector.add_delivery(now_ms, peer, delivery, &self.pacer, peer_count)
         {
             let bytes_per_ms = sample.bytes_per_ms.clamp(MIN_BYTES_PER_MS, estimate);
             let path_bytes = bytes_per_ms * self.scaled_round_trip_ms / 16;

@@ -19,6 +19,8 @@ const MIN_PROBE_BYTES: u64 = 32 << 10;
 const PROBE_INTERVAL_FACTOR: u64 = 16;
 /// The same for probes of an idle link, which consist of padding.
 const IDLE_PROBE_INTERVAL_FACTOR: u64 = 48;
+/// Bounds the life of an estimate that is too low.
+const MAX_PROBE_INTERVAL_MS: u64 = 3_000;
 
 /// The bytes in the link's queue.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,6 +57,8 @@ pub(super) struct Pacer {
     /// The rate at that time.
     probed_bytes_per_ms: u64,
     wait_start_ms: Option<u64>,
+    /// When `backlog` was last empty.
+    idle_time_ms: u64,
 }
 
 impl Pacer {
@@ -67,6 +71,7 @@ impl Pacer {
             last_probe_ms: None,
             probed_bytes_per_ms: bytes_per_ms,
             wait_start_ms: None,
+            idle_time_ms: 0,
         }
     }
 
@@ -82,6 +87,10 @@ impl Pacer {
         self.probe_bytes > 0
     }
 
+    pub fn get_busy_ms(&self) -> u64 {
+        self.time_ms - self.idle_time_ms
+    }
+
     pub fn get_backlog_ms(&self) -> u64 {
         self.backlog.total_bytes / self.bytes_per_ms
     }
@@ -90,6 +99,9 @@ impl Pacer {
         let elapsed_ms = now_ms - std::mem::replace(&mut self.time_ms, now_ms);
         let sent_bytes = elapsed_ms.saturating_mul(self.bytes_per_ms);
         self.backlog = self.backlog.map_bytes(|count| count.saturating_sub(sent_bytes));
+        if self.backlog.total_bytes == 0 && self.wait_start_ms.is_none() {
+            self.idle_time_ms = now_ms;
+        }
     }
 
     /// A clear gain lets the next probe start at once.
@@ -141,9 +153,9 @@ impl Pacer {
 
     fn start_probe(&mut self, round_trip_ms: u64, interval_factor: u64) -> Option<u64> {
         let probe_ms = PROBE_MS + round_trip_ms;
-        let is_due = self
-            .last_probe_ms
-            .is_none_or(|time_ms| time_ms + interval_factor * probe_ms <= self.time_ms);
+        let is_due = self.last_probe_ms.is_none_or(|time_ms| {
+            time_ms + (interval_factor * probe_ms).min(MAX_PROBE_INTERVAL_MS) <= self.time_ms
+        });
         // Behind a queue, a probe would show nothing.
         let max_backlog_bytes = TARGET_BACKLOG_MS * self.bytes_per_ms + 2 * self.get_grant_bytes();
         (is_due && self.backlog.total_bytes <= max_backlog_bytes).then(|| {

@@ -248,3 +248,38 @@ fn one_download_reaches_ten_gigabits_within_a_second() {
     bench.run_traffic(1_000, |bench| bench.send_packet(Topic::Sync, 1_200_000, 1..2));
     bench.assert_rate(10_000, ());
 }
+
+#[test]
+fn heavy_loss_and_jitter_leave_a_usable_rate_that_soon_recovers() {
+    let mut failures = Vec::new();
+    for (node_count, round_trip_ms) in [(4, 0), (7, 200), (16, 30), (16, 200)] {
+        for (jitter_ms, loss_percent, has_proofs) in
+            [(500, 0.0, true), (500, 0.0, false), (0, 30.0, true), (0, 30.0, false)]
+        {
+            let mut bench = Bench::new(node_count, 1_000, round_trip_ms);
+            let send_traffic = |bench: &mut Bench| {
+                has_proofs.then(|| bench.send_proofs());
+                bench.send_batches(1);
+            };
+            bench.run_traffic(2_000, send_traffic);
+            let impairment = Impairment { delay_ms: 0, jitter_ms, loss_percent };
+            bench.set_fault(0..1, FaultKind::Delay(impairment));
+            bench.run_traffic(60_000, send_traffic);
+            bench.set_fault(0..0, FaultKind::Delay(impairment));
+            bench.run_traffic(8_000, send_traffic);
+            let min_mbit_s = bench.reports.iter().flatten().min().copied().unwrap_or(1_000);
+            // At this rate, a broadcast takes less than 2 s.
+            if min_mbit_s < node_count || bench.get_mbit_s() < 200 {
+                failures.push((
+                    node_count,
+                    round_trip_ms,
+                    jitter_ms,
+                    has_proofs,
+                    min_mbit_s,
+                    bench.get_mbit_s(),
+                ));
+            }
+        }
+    }
+    assert_eq!(failures, []);
+}
