@@ -22,7 +22,7 @@ const MAX_QUEUED_BYTES: usize = 24 << 20;
 const PACKET_OVERHEAD_BYTES: usize = 256;
 /// Origins seal at the same times, so the batches of one site arrive within about this time.
 const GROUP_DELAY_MS: u64 = 3;
-/// The shortest time between two groups of small batches.
+/// The shortest time between two groups, unless one is full.
 const MIN_GROUP_PERIOD_MS: u64 = 10;
 /// Before and after a slot's start, a block waits for batches, so no packet waits for others.
 const URGENT_BEFORE_SLOT_MS: u64 = 100;
@@ -60,12 +60,13 @@ impl Pool {
             (source, packet),
         );
         let offset_ms = self.time.clock_ms.saturating_sub(clock.get_slot_start(self.slot));
-        let waits = byte_count < EFFICIENT_BATCH_PAYMENTS * Payment::ENCODED_BYTES
-            && reception.queue.total_cost() < get_group_bytes(&self.spec)
+        let waits = reception.queue.total_cost() < get_group_bytes(&self.spec)
             && (URGENT_AFTER_SLOT_MS..clock.timing.slot_ms() - URGENT_BEFORE_SLOT_MS)
                 .contains(&offset_ms);
+        let is_small = byte_count < EFFICIENT_BATCH_PAYMENTS * Payment::ENCODED_BYTES;
+        let delay_ms = if is_small { GROUP_DELAY_MS } else { 0 };
         let due_ms = match waits {
-            true => (reception.group_ms + MIN_GROUP_PERIOD_MS).max(uptime_ms + GROUP_DELAY_MS),
+            true => (reception.group_ms + MIN_GROUP_PERIOD_MS).max(uptime_ms + delay_ms),
             false => uptime_ms,
         };
         reception.due_ms =
