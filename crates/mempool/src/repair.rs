@@ -181,19 +181,26 @@ impl ProposedBatches {
         holders: &[NodeIndex],
     ) -> Vec<(Position, NodeIndex)> {
         self.has_progress |= positions.is_empty();
+        let is_arriving = self.progress_ends.get(&slot).is_some_and(|end| uptime_ms as f64 <= *end);
+        // Each arrival causes a call, so the batches that are still awaited must cost little.
+        let is_awaited = |position: &Position| is_arriving && self.requested.contains(position);
         for position in positions {
             if self.slots.len() < MAX_PROPOSED_ITEMS || self.slots.contains_key(position) {
                 self.slots.entry(*position).and_modify(|old| *old = slot.max(*old)).or_insert(slot);
-                holders
-                    .iter()
-                    .for_each(|peer| self.scheduler.add_holder(*position, *peer, uptime_ms));
+                for peer in if is_awaited(position) { &[] } else { holders } {
+                    self.scheduler.add_holder(*position, *peer, uptime_ms);
+                }
             }
         }
-        let is_arriving = self.progress_ends.get(&slot).is_some_and(|end| uptime_ms as f64 <= *end);
-        let requests = self.scheduler.poll_requests(uptime_ms, &PROPOSED_POLICY, |position, _| {
-            positions.binary_search(position).is_ok()
-                && !(is_arriving && self.requested.contains(position))
-        });
+        let is_selected = |position: &Position| {
+            positions.binary_search(position).is_ok() && !is_awaited(position)
+        };
+        let requests = self.scheduler.poll_selected_requests(
+            uptime_ms,
+            &PROPOSED_POLICY,
+            is_selected,
+            |_, _| true,
+        );
         self.requested.extend(requests.iter().map(|(position, _)| *position));
         requests
     }

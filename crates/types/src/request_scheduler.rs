@@ -141,6 +141,17 @@ impl<K: Ord + Clone> RequestScheduler<K> {
         &mut self,
         now: UnixMs,
         policy: &RetryPolicy,
+        admit_request: impl FnMut(&K, NodeIndex) -> bool,
+    ) -> Vec<(K, NodeIndex)> {
+        self.poll_selected_requests(now, policy, |_| true, admit_request)
+    }
+
+    /// Like [`Self::poll_requests`], but ranks no holders of an item unless `is_selected` holds.
+    pub fn poll_selected_requests(
+        &mut self,
+        now: UnixMs,
+        policy: &RetryPolicy,
+        is_selected: impl Fn(&K) -> bool,
         mut admit_request: impl FnMut(&K, NodeIndex) -> bool,
     ) -> Vec<(K, NodeIndex)> {
         let mut requests = Vec::new();
@@ -155,6 +166,9 @@ impl<K: Ord + Clone> RequestScheduler<K> {
             for holder in item.holders.iter_mut().filter(|holder| holder.is_awaited) {
                 holder.is_awaited = false;
                 self.penalties.record_failure(now, holder.peer);
+            }
+            if !is_selected(key) {
+                continue;
             }
             let mut candidates: Vec<_> = item.holders.iter_mut().collect();
             candidates.sort_by_cached_key(|holder| {
