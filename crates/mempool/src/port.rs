@@ -137,6 +137,10 @@ impl PoolPort {
         let budget = BlockBudget { max_count, block_limit: self.get_block_limit() };
         let (mut candidates, mut selected) =
             (self.list_candidates(max_count), Candidates(Vec::new()));
+        // Every voter would fetch the other batches from this node, and no block would be in time.
+        if self.is_uplink_limited && slot >= self.checkpoint_slot + MAX_LAG_SLOTS {
+            candidates.retain(|candidate| candidate.is_widely_held);
+        }
         let (executed, is_used) = ledger.build_block(
             slot,
             self.view.0.node,
