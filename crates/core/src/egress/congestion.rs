@@ -24,7 +24,8 @@ const RECIPIENT_WINDOW_MS: u64 = 1_000;
 const MIN_RECIPIENT_MAJORITY: usize = 6;
 /// A sample near the estimate counts once the link has been busy for this time.
 const MIN_BUSY_MS: u64 = 1_000;
-const MAX_NOISE_DELAY_MS: u64 = 600;
+/// The limit on `noise_delay_ms` after one detection, and after several within its lifetime.
+const MAX_NOISE_DELAYS_MS: [u64; 2] = [600, 2_000];
 const NOISE_LIFETIME_MS: u64 = 30_000;
 const MAX_HISTORY_LENGTH: usize = 1_024;
 
@@ -102,11 +103,16 @@ impl CongestionDetector {
         }
         let mut samples = Vec::from_iter(std::mem::take(&mut self.samples).into_values());
         samples.sort_by_key(|sample| sample.bytes_per_ms);
-        self.last_detection_ms = now_ms;
+        let is_repeated = self.get_noise_delay_ms(now_ms) > 0;
         let max_delay_ms = samples.iter().map(|sample| sample.excess_delay_ms).max()?;
-        self.noise_delay_ms = MAX_NOISE_DELAY_MS.min(max_delay_ms * 3 / 2);
+        self.noise_delay_ms = MAX_NOISE_DELAYS_MS[usize::from(is_repeated)].min(2 * max_delay_ms);
+        self.last_detection_ms = now_ms;
         // Samples are noisy. The lower bound soon corrects a low one, but a high one costs a burst.
         samples.get(samples.len() / 2).copied()
+    }
+
+    fn get_noise_delay_ms(&self, now_ms: u64) -> u64 {
+        if now_ms < self.last_detection_ms + NOISE_LIFETIME_MS { self.noise_delay_ms } else { 0 }
     }
 
     fn record_departure(&mut self, now_ms: u64, delivery: &Delivery) {
@@ -129,8 +135,7 @@ impl CongestionDetector {
         // On an idle link, TCP spreads a burst over up to a round trip.
         if excess_delay_ms < MIN_EXCESS_DELAY_MS + MIN_GROWTH_MS.max(delivery.round_trip_ms)
             || grant_time_ms < self.last_detection_ms
-            || (excess_delay_ms < self.noise_delay_ms
-                && now_ms < self.last_detection_ms + NOISE_LIFETIME_MS)
+            || excess_delay_ms < self.get_noise_delay_ms(now_ms)
         {
             return None;
         }

@@ -16,6 +16,8 @@ use super::{
 const BYTES_PER_MS_PER_MBIT_S: u64 = 125;
 /// The estimate before any evidence. Probes raise it within a few round trips.
 const INITIAL_BYTES_PER_MS: u64 = 1_000 * BYTES_PER_MS_PER_MBIT_S;
+/// From this rate on, the link changes no plan, so it is neither reported nor probed while idle.
+const UNLIMITED_BYTES_PER_MS: u64 = INITIAL_BYTES_PER_MS / 2;
 const MIN_BYTES_PER_MS: u64 = BYTES_PER_MS_PER_MBIT_S;
 /// Bounds the pause after a detection, because unacknowledged bytes may already have left.
 const MAX_DRAIN_MS: u64 = 1_000;
@@ -57,7 +59,7 @@ impl Link {
 
     /// See [`super::Egress::poll_rate_change`].
     pub fn poll_rate_change(&mut self, now_ms: u64) -> Option<Option<NonZeroU32>> {
-        let is_limiting = self.pacer.bytes_per_ms() < INITIAL_BYTES_PER_MS;
+        let is_limiting = self.pacer.bytes_per_ms() < UNLIMITED_BYTES_PER_MS;
         let mbit_s = NonZeroU32::new(self.get_mbit_s()).filter(|_| is_limiting);
         let has_changed = match (self.reported_mbit_s, mbit_s) {
             (Some(old), Some(new)) => old.get().abs_diff(new.get()) > old.get() / 8,
@@ -86,7 +88,7 @@ impl Link {
     /// Returns the bytes of padding to send now. A node with a low rate is given little to send, so
     /// its traffic alone would never show that the link has recovered.
     pub fn start_idle_probe(&mut self, now_ms: u64) -> Option<u64> {
-        if self.pacer.bytes_per_ms() >= INITIAL_BYTES_PER_MS.min(self.max_bytes_per_ms) {
+        if self.pacer.bytes_per_ms() >= UNLIMITED_BYTES_PER_MS.min(self.max_bytes_per_ms) {
             return None;
         }
         let byte_count = self.pacer.start_idle_probe(self.scaled_round_trip_ms / 16)?;
