@@ -52,6 +52,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [shared-core](shared-core.md): one core under the node and the simulator, the signer, and Byzantine behavior as interceptors.
 - [transport](transport.md): connections, stall detection, fault injection, and 999 peers at once.
 - [wide-area-transport](wide-area-transport.md): TCP with BBR against QUIC, under delay and loss.
+- [upload-scheduler](upload-scheduler.md): one send queue at a measured rate, its false detections, and catch-up over slow links.
 - [node-start-up](node-start-up.md): start-up time with 65,536 validators, and with 20 million wallets.
 - [http-server](http-server.md): limits and the cost of a request.
 - [acknowledgement-latency](acknowledgement-latency.md): the stages of an acknowledgement, and the CPU budget of the intake threads.

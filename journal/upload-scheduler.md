@@ -1,0 +1,84 @@
+# One upload scheduler with a measured rate
+
+## Problem
+
+At 30 Mbit/s the customer's network reached lag 14 and let 15,221 acknowledged payments expire,
+although its load needs 15. A node assumed 100, 200, 512 or 1,000 Mbit/s in four places and measured
+nothing. The simulator and the injected cap hid this, because they gave control and proofs a priority
+that sockets lack: of 516 seeds with slow uplinks, 31 failed with that priority and 151 without.
+
+At 50 Mbit/s, 38% of proof bytes were duplicates, because an announcement overtook its proof and
+peers pulled it. Sync answers waited 2 to 4 s behind new batches.
+
+A prototype in the simulator showed that no single measure suffices. Of the 31 seeds, with equal
+shares, 29 failed; with a scheduler alone 30; with requests first, the rate in plans, no duplicates,
+catch-up first or a byte budget added singly 29, 27, 23, 22 or 16; and with all of them 9 (11 of the
+516). It saw only ideal acknowledgements, and compared all overdue bytes with one round trip, so one
+slow receiver would have lowered its rate.
+
+## Options for the estimate
+
+Only the last was built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| The kernel's counters (`TCP_INFO`) | Needs `unsafe` and Linux, and sees neither the injected cap nor the simulator |
+| One window of unacknowledged bytes | Each retransmission and each silent peer closes it, on a fast link too |
+| Pace at twice the best delivery rate, and back off on the smallest delay | With fair queueing a light flow is never late, so priorities never hold |
+| A lower bound raises it, and a vote of the peers lowers it | Chosen |
+
+Receivers acknowledge markers with their own clock. Bytes that were granted after one time and had
+left by another give a lower bound that loss and slow receivers can only loosen. Pacing at that bound
+builds no queue, and a short burst now and then tests for more. Lowering needs a growing delay to over
+a third of the peers.
+
+## What went wrong
+
+| Seen | Cause | Change |
+|---|---|---|
+| 5% loss pulled 1,000 Mbit/s down to 11 (simulated) | Two retransmissions look like growth, and late peers accumulated over 3 s | Three steps of growth on one connection, and waits that overlap: no report at 1% or 5% |
+| 5 Mbit/s measured as 8 | Equal flows reach their markers together, and the count began with the first | The sample also divides by the whole wait |
+| A recovered link stayed at 5 Mbit/s | A slow node is given nothing to send | Padding probes an idle link |
+| 120 of 511 slow seeds failed | A closed session left its half-sent frame in the order of turns, which blocked all answers | Fixed, with a property test; with the plans by bytes, 13 failed |
+| A fall from 30 to 10 Mbit/s took 9 to 21 s on shaped links, and lag reached 4 | Packets of 60 KB and a full way back group the acknowledgements; the highest sample won | Samples by departure time, and their median: 2 to 4 s, lag 2 |
+| 500 ms of jitter or 30% loss left fast nodes at 1 to 3 Mbit/s, and stalled 6 of 20,000 seeds | Each false detection lengthens the bursts, which makes the next likelier | A sample needs 96 KiB, no overtaking, and twice the delay of the previous detection. Five of the six pass; a node under such a fault still measures too little |
+
+## Shaped links
+
+Seven nodes on their own 2-core virtual machines, 1,500 tx/s, a round trip of 30 ms, capped outside
+the processes, MTU 60,000. One run for each row. The figures are the pacing rates of all nodes.
+
+| Condition | Commit | Mbit/s |
+|---|---|---|
+| 30 Mbit/s | c17046d | 28 to 30, with dips to 23 for up to 4 s |
+| Two peers paused for 15 s | c17046d | 27 to 30 |
+| From 10 to 30 Mbit/s, with 2% loss | c17046d | 27 or 28 within 4 s |
+| Then no cap, 120 ms and 2% loss | c17046d | Over 300 after 22 to 28 s, once the old round trip is forgotten |
+| From 30 to 10 Mbit/s | 12bee6b and the download changes below | 5 to 10 within 4 s, then 7 to 10 |
+
+## Catch-up behind the scheduler
+
+Most remaining failures had one host with two thirds of stake that finalizes a burst of 40 MB alone.
+The promise allows a longer exemption where the missed bytes cannot cross the links in time. It is
+not used: a state difference takes 32 bytes for each payment, 3.5 s for that burst at 20 Mbit/s.
+The failures were waste:
+
+| Waste | Change | Failing, of the seeds followed |
+|---|---|---|
+| The simulator padded one part of a difference to 9 MB | Slices of the real size | 15 to 12 of 15 |
+| A restarted holder served no state, and a sync never reconsidered | Both fixed | 12 to 9 |
+| A holder's backlog ignored its votes, so requesters timed out and were then served directly | Count half a slot | 9 to 7 |
+| Full blocks during a stall, which the returning voter had to download | An eighth of the limit | 8 to 7 of 17 |
+| A request lost with its session waited 13 s; a peer that lacked one part was never asked again | Reset on connection; ask again each second | Fixes seed 18025, and 8879 newly fails |
+| Interleaved answers all ended late, so none could be relayed | Whole answers in turn | 12 to 9 of 24 |
+| Batch repair took half of the holder's link | No batch requests during a sync | 12 to 12 alone, and to 6 with the row above |
+
+These seeds sit at the limits, so each change moves some in both directions.
+
+## Limits
+
+- Peers are counted, not weighed by stake. Many small faulty nodes can lower the estimate until the
+  next probe.
+- A receiver that lies about its clock can raise it, up to the behavior without a scheduler.
+- The first burst after a start or a fall enters the sockets unpaced.
+- Nothing measures a downlink.
