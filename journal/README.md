@@ -44,6 +44,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [fork-import](fork-import.md): importing blocks and long forks.
 - [chain-sync](chain-sync.md): sync, snapshots and repair.
 - [catch-up](catch-up.md): striped downloads, states served from memory, and what limited a returning node.
+- [state-difference](state-difference.md): voting before the missed blocks arrive, against executing them, and syncing nodes that serve each other.
 - [block-storage](block-storage.md): one file for each block, written once.
 - [payment-index](payment-index.md): an index inside each block file, against an LSM tree.
 
