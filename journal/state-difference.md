@@ -35,6 +35,8 @@ Executing blocks is now bound by their download, at about 80 MB/s, and misses bo
 
 In the first run a healed node reconnected after 0.4 s, had the summary after 1.4 s and the difference after 3.3 s, and finalized the newest block after 4.0 s. The link's roofline for 72 MB and one block is 0.7 s at 1 Gbit/s; most of the rest is round trips of 150 ms on new connections. A wiped node adds 3 s for its keys and the genesis accounts, and R7's wait of 2 to 6 s. Backfill ended 10 to 18 s after the return.
 
+`fleet/catch-up-many.toml` passed one run at 89fa92c, with two nodes on each of 24 8-core machines: p99 6.28 s and p99.9 6.86 s. The first vote came 9.5 s after the heal, 8.9 s after the kill and 9.2 s after the wipe. The heal has little margin. All twelve nodes had applied their difference after 5.2 s, but three then missed a slot and needed a second one. The cause is not known, and three simulated runs do not show it. Candidates are that an unfinalized block is fetched only from its named holders, and that a proposal waits while its missing batches keep arriving.
+
 ## What a gap costs
 
 - **The snapshot.** Snapshot sync wrote its state on the store queue, ahead of the tip. The 800 MB take 4 to 8 s, more than the rest of the sync. It is now written in the background. A node that loses power first keeps its durable tip, answers `syncing`, and syncs its state again.

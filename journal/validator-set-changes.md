@@ -110,3 +110,5 @@ The first version counted only from a completed recovery. In 800 fresh seeds, 90
 | 21396 | Liars split two slots and withhold their leaves in the third. Its confirm round started 235 ms before the slot's end, and its fallback came after it. | After two slots without a certificate, the confirm round falls back within the slot. |
 | 22207 | Liars sign conflicting batches, and two nodes fall behind. | It has passed since bodies are verified part by part. The cause was not traced. |
 | 800812, 801144 | Packet loss and a flood, in one case with a third of stake down. In 800812 no confirm round of four slots in a row reached the node in time, and no handover was near. | They stopped failing through other changes; no rule was made for them. |
+
+At 23527e4, 12 of seeds 800000..802000 exceed a time limit, against 21 on 6266c6c, and none violates safety. The seeds now draw other faults and more slow uplinks, so the counts are not strictly comparable. The redrawn 800812 is among the 12. In 800509 a quorum returns to an unfinalized terminal block on 25 Mbit/s uplinks with 200 ms round trips. Its confirm round ends in the next slot, so the new epoch's first block is still too late, and has lag 5 for a second.
