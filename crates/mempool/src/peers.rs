@@ -21,7 +21,7 @@ pub(crate) enum Quota {
     ExcessPayments,
 }
 
-/// The consequence of a fault. None drops or delays a batch that this node has confirmed.
+/// The consequence of a fault. None delays a replicated batch of an honest origin.
 #[derive(Clone, Copy)]
 pub(crate) enum Penalty {
     /// It sent an invalid signature, which is expensive to find. Its batches are not read.
@@ -31,6 +31,8 @@ pub(crate) enum Penalty {
     Restricted,
     /// The same, on evidence that a block which this node lacks could explain.
     Suspected,
+    /// It signed two batches at one position. Only its batches that a quorum holds are proposed.
+    Equivocator,
     /// A batch that it should have relayed was not confirmed in time. Other relays are preferred.
     Avoided,
 }
@@ -39,7 +41,7 @@ impl Penalty {
     fn get_slot_count(self) -> u64 {
         match self {
             Self::Ignored | Self::Suspected => 2,
-            Self::Restricted => 150,
+            Self::Restricted | Self::Equivocator => 150,
             Self::Avoided => RELAY_TERM_SLOTS,
         }
     }

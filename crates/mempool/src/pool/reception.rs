@@ -240,6 +240,7 @@ impl Pool {
                 .any(|other| other.owner == signer && other.get_name() != name)
         {
             self.peers.penalize_peer(self.time.uptime_ms, origin, Penalty::Restricted);
+            self.peers.penalize_peer(self.time.uptime_ms, origin, Penalty::Equivocator);
         }
         if owner != Owner::Proposals {
             self.check_origin_admission(owner, &batch);

@@ -211,9 +211,12 @@ impl Pool {
         let is_restricted = self.is_restricted(*owner);
         let is_suspect =
             is_restricted || self.is_own(batch) || self.assessment.stalled_owners.contains(owner);
+        let is_equivocator = matches!(owner, Owner::Node(origin)
+            if self.peers.has_penalty(self.time.uptime_ms, *origin, Penalty::Equivocator));
         let eligibility = match status.availability {
             _ if *owner == Owner::Proposals || status.has_unknown_sender => Eligibility::Excluded,
             Availability::Quorum(time) => Eligibility::Expected(time),
+            _ if is_equivocator => Eligibility::Excluded,
             _ if !is_restricted
                 && self.availability.is_widely_held(
                     self.time.uptime_ms,

@@ -221,3 +221,15 @@ fn old_batches_that_no_peer_reports_fill_only_a_small_part_of_a_block() {
     network.isolated_nodes = [1].into();
     assert!((250..=500).contains(&network.run_slot(1).0.ids.len()));
 }
+
+#[test]
+fn a_replicated_batch_is_not_proposed_after_a_conflicting_one() {
+    let mut network = TestNetwork::new(7, 1_000);
+    network.advance_clock(SLOT_MS - 500);
+    for (nonce, recipients) in [(0, 1..4), (1, 4..7)] {
+        let batch = seal_batch(&network.chain, 0, 0, [create_payment(0, 1, 5, nonce)]);
+        send_batch(&network, recipients, &batch);
+    }
+    assert_eq!(network.run_slot(1).0.ids.len(), 1);
+    assert_eq!(*network.run_slot(4).0.ids, []);
+}
