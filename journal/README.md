@@ -34,6 +34,10 @@ One entry for each design decision: the problem, the options with their figures,
 ## Payments, chain and storage
 
 - [payment-pool](payment-pool.md): named batches, sealing and admission.
+- [pool-state-machine](pool-state-machine.md): one owner for the pool, what that deleted, and which deletions failed.
+- [lost-acknowledged-payments](lost-acknowledged-payments.md): resubmissions, leaving nodes and changes of the set.
+- [payment-relays](payment-relays.md): relays against hubs, and surveys in place of receipts.
+- [fairness-by-balance](fairness-by-balance.md): sharing block space, ids and new accounts.
 - [replicated-acknowledgements](replicated-acknowledgements.md): exact and sampled receipts, and why holders write to disk.
 - [batch-flow-control](batch-flow-control.md): hash-chained batches, the send window, fair blocks, floods and omissions.
 - [overload-control](overload-control.md): the adaptive block limit, thread priorities, and measured capacity.
