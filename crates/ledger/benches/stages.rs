@@ -72,6 +72,8 @@ fn run_block([proposer, validator]: &mut [TestNode; 2], payments: &[Payment]) ->
         for batch in &batches {
             validator.handle_packet(now, proposer.index, &batch.packet);
         }
+        // The last batches wait a few milliseconds for others to be verified with.
+        validator.handle_tick(now + 45);
     });
     let (proposal, build_ms) = measure_ms(|| proposer.build_on_tip(slot));
     let (block, validate_ms) = measure_ms(|| validator.import_manifest(&proposal).unwrap());
