@@ -60,6 +60,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [upload-scheduler](upload-scheduler.md): one send queue at a measured rate, its false detections, and catch-up over slow links.
 - [node-start-up](node-start-up.md): start-up time with 65,536 validators, and with 20 million wallets.
 - [http-server](http-server.md): limits and the cost of a request.
+- [waits-and-proxies](waits-and-proxies.md): 50,000 waits behind a proxy, and abuse of the API.
 - [acknowledgement-latency](acknowledgement-latency.md): the stages of an acknowledgement, and the CPU budget of the intake threads.
 - [block-json-and-event-streams](block-json-and-event-streams.md): rendering a block for thousands of streams.
 - [clients-and-genesis-input](clients-and-genesis-input.md): client errors and balance files.
