@@ -211,14 +211,6 @@ impl StateSync {
         {
             sync.has_tried_state = false;
             self.start_state_download_if_far(importer);
-        } else if sync.state.is_none() && sync.has_linked_successor() {
-            let counts =
-                sync.chain.headers.iter().map(|(_, header)| u64::from(header.payment_count));
-            let skipped_count = self.layout.scale_count(counts.sum());
-            if skipped_count >= MIN_SKIPPED_PAYMENT_COUNT / SLOW_SYNC_DIVISOR {
-                sync.merge_successor();
-                sync.start_state_download(importer, skipped_count * Payment::ENCODED_BYTES as u64);
-            }
         }
         Ok(())
     }
@@ -277,6 +269,19 @@ impl StateSync {
         sync.state.take_if(|state| state.has_failed());
         if sync.state.is_none() && !sync.has_tried_state && sync.is_stalled(bodies) {
             sync.start_state_download(importer, u64::MAX);
+        }
+        if sync.state.is_none() && sync.has_linked_successor() {
+            let counts = sync
+                .chain
+                .headers
+                .iter()
+                .take(WINDOW_BLOCK_COUNT)
+                .map(|(_, header)| u64::from(header.payment_count));
+            let skipped_count = self.layout.scale_count(counts.sum());
+            if skipped_count >= MIN_SKIPPED_PAYMENT_COUNT / SLOW_SYNC_DIVISOR {
+                sync.merge_successor();
+                sync.start_state_download(importer, skipped_count * Payment::ENCODED_BYTES as u64);
+            }
         }
         // Bodies that are in download are dropped only once a peer has offered the state.
         let state =
