@@ -10,6 +10,7 @@ use crate::{
     disk::{open_if_present, open_or_create, replace_file},
     double_buffer::{list_copy_paths, read_newest_value},
     error::tolerate_data_loss,
+    manifest::MANIFEST_NAME,
     record,
     watermarks::WATERMARKS_NAME,
 };
@@ -117,6 +118,9 @@ fn detect_data_loss(disk: &dyn Disk, stored: Option<&NodeRecord>) -> Result<Opti
         && is_any_file_replaced(disk, record)?
     {
         return Ok(Some(DataLoss::Replaced));
+    }
+    if stored.is_none() && open_if_present(disk, MANIFEST_NAME)?.is_some() {
+        return Ok(Some(DataLoss::Restored));
     }
     let has_tip = has_value(disk, TIP_NAME)?;
     let mut is_corrupt = (stored.is_none() && open_if_present(disk, NODE_RECORD_NAME)?.is_some())

@@ -178,6 +178,7 @@ fn a_backup_with_any_damaged_file_is_refused() {
             let message = result.err().unwrap_or_else(|| panic!("{path} is restored")).to_string();
             assert!(message.contains(&path), "{path}: {message}");
             assert!(verify_disk(&damaged).defect_count > 0, "{path}");
+            assert!(open_directory(&damaged).unwrap().get_data_loss().is_some(), "{path}");
         }
     }
     assert_eq!((report.block_count, report.data_loss), (3, Some(DataLoss::Restored)));
