@@ -63,3 +63,13 @@ Two planned changes were not built:
 
 Nodes also staggered their first snapshots before the state's size was known. With 20 million wallets,
 all of them then fell into the last fifth of the interval.
+
+### On real processes
+
+`rolling-restart.toml` passed three runs at e4c163b, with four nodes on each 8-core machine. A start took
+0.55 s at the median, and 47 of the 48 first votes came within 2.8 to 7.3 s. **One took 8.5 s, against a
+target of 8.** The five slowest starts were on its machine, and this one took 2.0 s. R7
+and the wait for the next slot take up to 6 s, whatever the start costs.
+
+In `fleet/catch-up-many.toml` a killed node loaded 20 million wallets and 30 blocks in 2.6 s, and
+enabled signing 3.9 s after its start. [State differences](state-difference.md) has the first votes.

@@ -63,3 +63,45 @@ The prototype had reported 1,112 to 708 for arrival, 1,000 to 200 for a build, 1
 ## What is left
 
 On one core a build is still three times its roofline. The rest is page faults, the copy of the body and the second pass over the candidates. The two serial steps are about two fifths of the wall time on four cores. At 600,000 payments the whole build is 83 ms of a p99 near 6 s, so we stopped.
+
+## On real processes
+
+All runs used separate 8-core virtual machines with AVX-512 IFMA. Their speeds differ, their hosts took up to a fifth of their time, and tunnels on their own cores carried the traffic.
+
+### The highest rate
+
+`fleet/capacity-150000.toml` with 16 nodes and two load generators. The first five runs used 0352c8c with the grouping of 3d7869b.
+
+| Offered | Refused | p99, s | p99.9, s | Cores and MiB of a node | Checks |
+|--:|--:|--:|--:|---|---|
+| 150,000, three runs | 0 | 5.73, 5.65, 5.64 | 5.97, 5.80, 5.78 | 3.2 to 3.3, 1,305 | passed |
+| 175,000 | 0 | 5.72 | 5.91 | 3.5, 1,468 | passed |
+| 200,000 | 39% | infinite | | 4.0, 3,550 | **failed**: clock lag 4, and an unfinished drain |
+| 200,000, at 32bc59c | 0 | 6.61 | 11.87 | 3.9, 2,352 | passed |
+
+At 200,000 tx/s the slowest nodes fall behind their peers' batches. They then request batches and bodies, which adds to their work. In the failed run, ranking the holders of those requests took half of one node's pool thread. 32bc59c removes that, but other changes and a quieter host lie between the two runs, so its own gain is unknown.
+
+| Limit for one node | Cost of a payment | Roofline, tx/s |
+|---|---|--:|
+| CPU, with the tunnel | about 25 µs, a third of it in peers' batches | 300,000, and 270,000 on the busiest machine |
+| Peers' batches, which use at most four threads | 9 µs, against 3.4 for a signature alone | 440,000 |
+| `max_block_payments` at its maximum | | 262,144 |
+| The proposal, before the first backup's at 300 ms | 0.21 to 0.25 µs at the median | 300,000 |
+| The disk, at 170 to 260 MB/s | 570 bytes: block, intake log and snapshots | 300,000 |
+
+So the bottleneck is the CPU time of the busiest machines, at three quarters of its roofline, and signatures are its largest part. The executing threads use 0.2 of a node's 3.3 cores.
+
+With four nodes, 150,000 tx/s passed twice, at 6.07 and 5.93 s. An earlier run failed because the checker fell behind in reading 200 MB of JSON a slot; from 5548ae4 on it kept up. At 250,000 tx/s, builds on the saturated machines took up to 600 ms and lost slots to backups. Then 187,000 tx/s were finalized, the rest was refused, and the lag stayed at 1.
+
+### 50,000 tx/s
+
+`capacity.toml`, two nodes on each machine, alternately. The new code is e4c163b with the grouping of 3d7869b.
+
+| | p99, s | Cores of a node | Proposal, vote and finality in the median slot, ms |
+|---|---|---|---|
+| 6266c6c | 6.45, 6.45, 6.43 | 2.02, 2.01, 2.01 | 163, 356, 2,360 |
+| New | 6.19, 6.14, 6.05 | 1.92, 1.90, 1.92 | 86, 242, 2,017 |
+
+**The target of 400 ms less is missed**: the pairs differ by 261, 314 and 384 ms. Only about 110 ms of that precede the vote, and the rest is from aggregation. We had expected 320 ms from execution, because the prototype's machine took 1 µs a payment, where these take 0.7 under load. A block that took no time at all would gain another 220 ms.
+
+Two other comparisons of 60 s gave more: 6.27 against 6.78 s at 860d765, and 6.22 against 38.5 s where one machine was slow and 6266c6c failed. In the latter the new pool used 2.16 cores, because it verified each batch of 64 payments by itself. With a shortest period of 10 ms between signature checks it uses the 1.9 above, on other machines, and the median acknowledgement takes 28 ms instead of 21.
