@@ -27,6 +27,9 @@ times are indicative. From `cargo bench -p slotfin-storage --bench chain_store`:
 Random receipts over more history than the cache holds still cost one pass over a block each. They
 have their own queue, so they do not delay new blocks.
 
+A new block is no longer hashed for its first receipt: execution passes on the roots of its chunks. The gain
+of that change alone was not measured; by the table, it removes a wait of 6 to 48 ms from each block.
+
 ## Threads and fairness
 
 One node at 3,000 payments/s, with the `receipts` benchmark of `slotfin-client`. CPU time is the
@@ -45,3 +48,20 @@ The third pays with the second client's latency.
 
 With 260,000 payments a block the same node served 4,861 of 9,000 a second, in one run at a load
 average above 90. HTTP threads yield to other work, so that run does not show the node's limit.
+
+## The priority of the HTTP threads
+
+Above a fifth of a core, a thread moved to niceness 6. The target rate takes about a quarter of a core on each
+of four threads. An earlier experiment on shared cores had a p99 of 220 to 330 ms with that rule, and 105 ms
+without it. One run each on 8-core virtual machines, at 9,000 receipts and 3,000 payments a second, with
+execution's tree:
+
+| Budget of a thread | Four nodes and the client on eight cores: p50, p99, ms | Added finalization time, ms | One node on its own four cores: p99, ms |
+|---|---|--:|--:|
+| 20% | 6.2, 76 | 207 | 3.9 |
+| 50% (chosen) | 2.3, 89 | 222 | 4.8 |
+| No limit | 3.5, 86 | 285 | not run |
+
+The expected gain at p99 did not appear: the verifying client was starved too, and its delay counts. Half a
+core lowers the median at about the same cost to finality, and still demotes a flood. A profile is flat, with
+SHA-256 and file reads at about a tenth each, so serving new blocks from memory was not built.
