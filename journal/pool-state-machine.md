@@ -52,13 +52,19 @@ verification threads matters in both directions: 2 and 14 each failed a scenario
 | Reception | 1.02 µs | 0.47 µs |
 | Admission | 1.95 µs | 0.49 µs |
 
-Admission is four times its roofline; `check_load` is the top symbol of its profile.
+Admission is four times its roofline. Its profile is flat: the largest part in the pool is the cache miss
+on each sender's usage, which is looked up one payment at a time.
 
 ## Open
 
 - A host with more than two thirds of stake acknowledges alone, so it can admit a burst faster than its
-  uplink carries it (`simulate --random`, seeds 5250 and 7994).
-- Conflicting batches on uplinks of 20 to 50 Mbit/s delay finality by 4 or 5 slots (`--random --changes`,
-  seeds 903296 and 905205). It was up to 17 until equivocating origins were restricted and only their batches
+  uplink carries it. Seeds 5250 and 7994 of `simulate --random` showed that. They pass now, but
+  nothing in the pool addresses it.
+- **Known failure:** in `simulate --random --changes --seed 903296`, conflicting batches on slow uplinks
+  cause a clock lag of 5 slots. It was 17 until equivocating origins were restricted and only their batches
   that a quorum holds were proposed. Two ideas gained nothing: not requesting queued batches under
   congestion, and no repair while finality lags.
+- One real run of `fleet/catch-up-many.toml` (48 nodes, 89fa92c) passed with an acknowledgement p99 of 2.05 s
+  and a maximum of 32 s. The cause is unknown: shortened to 64 s and simulated with one payment in 60, it has
+  597 ms and 8.6 s, and with 32 nodes, which need no relays, 411 ms and 3.9 s. One suspect is that an
+  origin with a full send window neither repeats a batch nor extends its survey.
