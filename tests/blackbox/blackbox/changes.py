@@ -11,12 +11,17 @@ from random import Random
 from .client import fetch_sample, open_session
 from .cluster import Cluster, sleep_until
 from .devnet import generate_node_keys
+from .load import MAX_BATCH_SIZE, SUBMIT_TIMEOUT_S, submit_batch
 from .processes import CommandError, has_signal_handler, run_command
-from .records import Run, ValidatorSet, get_time_ms
+from .records import SLOT_MS, Run, ValidatorSet, get_time_ms
+from .workload import BURST_FACTOR, Workload
 
 CHANGE_TIMEOUT_S = 150
 TWO_CHANGES_DURATION_MS = 120_000
 RETRY_INTERVAL_S = 1
+MIN_BLOCK_PAYMENTS = MAX_BATCH_SIZE // 2
+PAYROLL_OFFSET_MS = 300
+"""The time in a slot at which its block is proposed, but not yet finalized."""
 PEER_HEADER = "[[network.peers]]\n"
 
 
@@ -27,6 +32,14 @@ class PlannedChange:
     """The next epoch's stake of each node; 0 for one that is no member."""
     max_block_payments: int
     rotated_node: int | None
+
+
+def draw_block_limit(run: Run, random: Random) -> int:
+    """Half of the limits are small: they carry the mean load, but not a burst."""
+    large_limit = random.randrange(200_000, 262_144)
+    slot_payment_count = run.tps * SLOT_MS // 1000
+    small_limit = (BURST_FACTOR - 1) * slot_payment_count + large_limit % slot_payment_count
+    return large_limit if large_limit % 2 else max(MIN_BLOCK_PAYMENTS, small_limit)
 
 
 def draw_changes(run: Run) -> list[PlannedChange]:
@@ -44,7 +57,7 @@ def draw_changes(run: Run) -> list[PlannedChange]:
         if index == change_count - 1:
             stakes[random.choice(genesis_nodes)] = 0
         offset_ms = int(duration_ms * 0.8 * (index + random.uniform(0.1, 0.6)) / change_count)
-        block_limit = random.randrange(200_000, 262_144)
+        block_limit = draw_block_limit(run, random)
         staying_nodes = [node for node in genesis_nodes if stakes[node]]
         rotated_node = random.choice(staying_nodes) if index == 0 else None
         changes.append(
@@ -77,6 +90,7 @@ class Operators:
         self.directory = cluster.directory
         self.genesis_flag = f"--genesis={self.directory / 'genesis.json'}"
         self.random = Random(f"operators/{self.run.seed}")
+        self.workload = Workload(self.run, worker_index=-1, worker_count=1)
         self.last_error = ""
         self.key_files = [f"keys/node-{node}.key.json" for node in cluster.nodes]
 
@@ -120,11 +134,14 @@ class Operators:
         required_nodes = {*joiners, *rotated_nodes}
         accepted_files = await self._collect_acceptances(change, change_file, required_nodes)
         next_set = derive_next_set(current, change_file, change.node_stakes)
+        next_set.max_block_payments = change.max_block_payments
         self.run.validator_sets.append(next_set)
+        payroll_task = asyncio.create_task(self._send_payroll(current, next_set))
         while not await self._has_finalized_last_epoch(self._list_healthy_nodes()[0]):
             await self._try_command(self._list_healthy_nodes(), "submit", *accepted_files)
             await asyncio.sleep(RETRY_INTERVAL_S)
         next_set.finalized_ms = get_time_ms()
+        await payroll_task
         for node, lines in old_key_lines.items():
             self._retire_keys(node, lines)
             await self._reload_nodes()
@@ -133,6 +150,17 @@ class Operators:
                 self.last_error = f"the leaving node {node} does not report retirement.may_stop"
                 await asyncio.sleep(RETRY_INTERVAL_S)
             self.cluster.remove_node(node)
+
+    async def _send_payroll(self, current: ValidatorSet, next_set: ValidatorSet) -> None:
+        """Send a full batch that just misses the terminal block, to a leaving node if possible."""
+        payroll = self.workload.draw_payroll(MAX_BATCH_SIZE, get_time_ms())
+        next_slot = self.run.get_slot(get_time_ms()) + 1
+        await sleep_until(self.run.get_slot_start_ms(next_slot) + PAYROLL_OFFSET_MS)
+        members = [node for node in self._list_healthy_nodes() if current.node_stakes[node]]
+        node = min(members or current.list_members(), key=next_set.node_stakes.__getitem__)
+        self.cluster.history.submissions += payroll
+        async with open_session(SUBMIT_TIMEOUT_S) as session:
+            await submit_batch(session, self.run, node, payroll)
 
     async def _generate_next_keys(self, node: int) -> Path:
         """Return the public file. It is named after the first index that no node has."""
@@ -217,8 +245,10 @@ class Operators:
 
     async def _may_stop_node(self, node: int) -> bool:
         async with open_session(RETRY_INTERVAL_S) as session:
-            status = (await fetch_sample(session, self.run, node)).status
-        return status is not None and status.retirement is not None and status.retirement.may_stop
+            sample = await fetch_sample(session, self.run, node)
+        if sample.may_stop():
+            self.cluster.history.stop_samples.append(sample)
+        return sample.may_stop()
 
     def _list_healthy_nodes(self) -> list[int]:
         """Return the nodes without an active fault in random order, or all if there are none."""

@@ -39,14 +39,16 @@ async def fetch_sample(session: aiohttp.ClientSession, run: Run, node: int) -> S
 
 
 async def fetch_query(
-    session: aiohttp.ClientSession, run: Run, node: int, route: Route, key: str, suffix: str = ""
+    session: aiohttp.ClientSession, run: Run, node: int, route: Route, key: str, wait_ms: int = 0
 ) -> tuple[Query, bytes] | None:
     """Return the record and the body, or None without an answer."""
     sent_ms = get_time_ms()
+    suffix = f"?wait_ms={wait_ms}" if wait_ms else ""
     url = run.get_url(node, PATH_TEMPLATES[route].format(key) + suffix)
     response = await fetch_body(session, url)
     if response is None:
         return None
     http_status, body = response
     answer = ANSWER_DECODER.decode(body)
-    return Query(node, route, key, sent_ms, get_time_ms(), http_status, answer), body
+    query = Query(node, route, key, sent_ms, get_time_ms(), http_status, answer, wait_ms=wait_ms)
+    return query, body

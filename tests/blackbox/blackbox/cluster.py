@@ -75,6 +75,9 @@ class Cluster:
         self.directory = directory
         self.history = history
         self.nodes = range(len(history.run.api_ports))
+        self.genesis_configurations = {
+            path: path.read_bytes() for path in directory.glob("node-*.toml")
+        }
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.active_faults: list[Fault] = []
         self.absences: dict[int, Fault] = {}
@@ -117,6 +120,17 @@ class Cluster:
     def kill_nodes(self) -> None:
         for node in self.nodes:
             self._kill_node(node)
+
+    def restart_with_empty_disks(self) -> None:
+        """Start only the genesis nodes, as first configured. The run's data moves to `run-data`."""
+        self.kill_nodes()
+        self.expected_detections.clear()
+        (self.directory / "data").rename(self.directory / "run-data")
+        for path, configuration in self.genesis_configurations.items():
+            path.write_bytes(configuration)
+        for node in self.history.run.validator_sets[0].list_members():
+            self._get_data_directory(node).mkdir(parents=True)
+            self._start_node(node)
 
     async def inject_fault(self, planned: Fault) -> None:
         """Run `planned`, and record it with the times at which it took effect."""

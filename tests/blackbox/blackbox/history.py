@@ -28,6 +28,10 @@ class History(msgspec.Struct):
     faults: list[Fault] = msgspec.field(default_factory=list)
     submissions: list[Submission] = msgspec.field(default_factory=list)
     samples: list[Sample] = msgspec.field(default_factory=list)
+    stop_samples: list[Sample] = msgspec.field(default_factory=list)
+    """The status on which each leaving node was stopped."""
+    empty_disk_samples: list[Sample] = msgspec.field(default_factory=list)
+    """The statuses after the run, when all genesis nodes have restarted with empty disks."""
     queries: list[Query] = msgspec.field(default_factory=list)
     deliveries: list[Delivery] = msgspec.field(default_factory=list)
     blocks_by_digest: dict[str, Block] = msgspec.field(default_factory=dict)

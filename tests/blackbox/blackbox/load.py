@@ -72,6 +72,19 @@ async def post_payments(
     return [answer] * len(batch)
 
 
+async def submit_batch(
+    session: aiohttp.ClientSession, run: Run, node: int, batch: list[Submission]
+) -> None:
+    """Append one attempt to each submission of `batch`."""
+    sent_ms = get_time_ms()
+    answers = await post_payments(session, run.get_url(node, "/v1/payments"), batch)
+    answered_ms = get_time_ms()
+    for submission, answer in zip(batch, answers, strict=True):
+        status = str(answer.status) if answer.id == submission.id else "wrong_id"
+        outcome = answer.error.code if answer.error else status
+        submission.attempts.append(Attempt(node, answered_ms, not answer.error, outcome, sent_ms))
+
+
 class LoadWorker:
     def __init__(self, run: Run, worker_index: int, worker_count: int) -> None:
         self.run = run
@@ -121,24 +134,16 @@ class LoadWorker:
         self.retries_by_tick[(get_time_ms() + delay_ms) // TICK_MS + 1].append(submission)
 
     async def _send_batch(self, node: int, batch: list[Submission]) -> None:
-        url = self.run.get_url(node, "/v1/payments")
-        sent_ms = get_time_ms()
-        answers = await post_payments(self.submit_session, url, batch)
-        answered_ms = get_time_ms()
-        for submission, answer in zip(batch, answers, strict=True):
-            if answer.error:
-                self._handle_failure(
-                    submission, Attempt(node, answered_ms, False, answer.error.code, sent_ms)
-                )
+        await submit_batch(self.submit_session, self.run, node, batch)
+        for submission in batch:
+            if not (attempt := submission.attempts[-1]).is_acknowledged:
+                self._handle_failure(submission, attempt)
                 continue
-            status = str(answer.status) if answer.id == submission.id else "wrong_id"
-            submission.attempts.append(Attempt(node, answered_ms, True, status, sent_ms))
             self.accepting_nodes.add(node)
             if self.random.random() < WAIT_FRACTION:
                 self.tasks.create_task(self._wait_for_status(submission.id))
 
     def _handle_failure(self, submission: Submission, attempt: Attempt) -> None:
-        submission.attempts.append(attempt)
         if attempt.outcome not in RETRYABLE_OUTCOMES:
             return
         self.accepting_nodes.discard(attempt.node)
@@ -148,8 +153,9 @@ class LoadWorker:
 
     async def _wait_for_status(self, payment_id: str) -> None:
         node = self.random.choice(self.nodes)
-        suffix = f"?wait_ms={WAIT_MS}"
-        result = await fetch_query(self.wait_session, self.run, node, "payment", payment_id, suffix)
+        result = await fetch_query(
+            self.wait_session, self.run, node, "payment", payment_id, WAIT_MS
+        )
         if result:
             self.queries.append(result[0])
 

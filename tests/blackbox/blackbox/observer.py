@@ -16,6 +16,7 @@ from .records import Answer, Block, Delivery, Query, Receipt, Route, get_time_ms
 from .workload import MERCHANT_ACCOUNT
 
 SAMPLE_INTERVAL_S = 0.15
+BACKFILL_SAMPLE_INTERVAL_S = 0.02
 READ_TIMEOUT_S = 8
 ROUTE_WEIGHTS: dict[Route, int] = {"payment": 12, "account": 8, "block": 4, "receipt": 1}
 
@@ -57,14 +58,16 @@ class Observer:
     async def _poll_node(self, session: aiohttp.ClientSession, node: int) -> None:
         """Alternate statuses and reads, so that each read lies between two statuses."""
         while True:
-            self.history.samples.append(await fetch_sample(session, self.run, node))
+            sample = await fetch_sample(session, self.run, node)
+            self.history.samples.append(sample)
             route = self.random.choices(list(ROUTE_WEIGHTS), list(ROUTE_WEIGHTS.values()))[0]
             if result := await fetch_query(session, self.run, node, route, self._draw_key(route)):
                 query, body = result
                 self.history.queries.append(query)
                 if route == "receipt" and query.http_status == 200:
                     self.history.receipts.append(msgspec.json.decode(body, type=Receipt))
-            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            is_backfilling = sample.is_ready() and sample.status and sample.status.sync_progress
+            await asyncio.sleep(BACKFILL_SAMPLE_INTERVAL_S if is_backfilling else SAMPLE_INTERVAL_S)
 
     def _draw_key(self, route: Route) -> str:
         """Half of the keys come from the newest block that any node has finalized."""

@@ -55,6 +55,7 @@ class ValidatorSet(Struct):
     validator_nodes: list[int]
     submitted_ms: int = 0
     finalized_ms: int | None = 0
+    max_block_payments: int = 262_144
 
     def list_members(self) -> list[int]:
         return [node for node, stake in enumerate(self.node_stakes) if stake]
@@ -179,6 +180,10 @@ class Retirement(Struct, gc=False):
     may_stop: bool
 
 
+class SyncProgress(Struct, gc=False):
+    stage: str
+
+
 class NodeStatus(Struct, gc=False):
     sync_state: str
     head: Tip
@@ -187,6 +192,7 @@ class NodeStatus(Struct, gc=False):
     validator_count: int
     total_stake: str
     retirement: Retirement | None = None
+    sync_progress: SyncProgress | None = None
 
 
 class Sample(Struct, gc=False):
@@ -199,6 +205,9 @@ class Sample(Struct, gc=False):
 
     def is_ready(self) -> bool:
         return self.status is not None and self.status.sync_state == "ready"
+
+    def may_stop(self) -> bool:
+        return bool(self.status and self.status.retirement and self.status.retirement.may_stop)
 
 
 class ApiError(Struct, gc=False):
@@ -230,6 +239,7 @@ class Query(Struct, array_like=True, gc=False):
     http_status: int
     answer: Answer
     is_final: bool = False
+    wait_ms: int = 0
 
 
 class BlockPayment(Struct, gc=False):

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from .analysis import Analysis
 from .checks import find_violations
+from .checks.backfill import list_backfill_refusals
 from .checks.coverage import count_evidence
 from .checks.liveness import (
     find_stable_intervals,
@@ -130,6 +131,13 @@ def build_report(analysis: Analysis) -> Report:
     optional_evidence = {
         "reads_with_503": sum(query.http_status == 503 for query in history.queries),
         "stale_refusals": error_codes["no_finality"],
+        "backfill_refusals": sum(1 for _ in list_backfill_refusals(analysis)),
+        "aborted_waits": sum(
+            query.wait_ms > 0
+            and query.http_status == 503
+            and query.answered_ms > query.sent_ms + 1000
+            for query in history.queries
+        ),
         "restores": len(history.restores),
         "restored_nodes": history.restored_node_count,
         "changes": len(history.run.validator_sets) - 1,
@@ -150,7 +158,8 @@ def build_report(analysis: Analysis) -> Report:
             for fault in sorted(history.faults, key=lambda fault: fault.start_ms)
         ],
         changes=[
-            f"nodes {item.list_members()}, submitted at {analysis.format_time(item.submitted_ms)}, "
+            f"nodes {item.list_members()}, max_block_payments {item.max_block_payments}, "
+            f"submitted at {analysis.format_time(item.submitted_ms)}, "
             f"with finality at {analysis.format_time(analysis.find_epoch_start_ms(epoch))}"
             for epoch, item in enumerate(history.run.validator_sets[1:], 1)
         ],

@@ -17,11 +17,12 @@ from .final_read import read_final_state, read_handovers, verify_receipts
 from .history import History
 from .observer import READ_TIMEOUT_S, Observer
 from .processes import kill_process, reserve_ports, start_process
-from .records import Query, Run, Submission, get_time_ms, read_records
+from .records import SLOT_MS, Query, Run, Submission, get_time_ms, read_records
 from .schedule import draw_schedule
 
 START_TIMEOUT_MS = 180_000
 DRAIN_TIMEOUT_MS = 60_000
+EMPTY_DISK_OBSERVATION_MS = 4 * SLOT_MS
 WORKER_START_MS = 2000
 TPS_PER_WORKER = 1500
 
@@ -66,6 +67,20 @@ async def run_load_workers(run: Run, directory: Path) -> None:
             await asyncio.sleep(0.25)
 
 
+async def observe_empty_disks(cluster: Cluster) -> None:
+    """Empty all disks, and sample the genesis nodes until each has answered for 4 slots."""
+    cluster.restart_with_empty_disks()
+    history = cluster.history
+    deadline_ms = get_time_ms() + START_TIMEOUT_MS
+    async with open_session(READ_TIMEOUT_S) as session:
+        while get_time_ms() < deadline_ms:
+            samples = [await fetch_sample(session, history.run, node) for node in cluster.processes]
+            if all(sample.status for sample in samples):
+                history.empty_disk_samples += samples
+                deadline_ms = min(deadline_ms, get_time_ms() + EMPTY_DISK_OBSERVATION_MS)
+            await asyncio.sleep(0.5)
+
+
 async def drive_cluster(cluster: Cluster, duration_s: int, load_directory: Path) -> None:
     history, run = cluster.history, cluster.history.run
     cluster.apply_faults()
@@ -83,13 +98,14 @@ async def drive_cluster(cluster: Cluster, duration_s: int, load_directory: Path)
         )
         tip_height = await wait_for_finality(cluster, run.get_last_expiry_slot(), DRAIN_TIMEOUT_MS)
         observer_task.cancel()
-    history.submissions = read_records(load_directory, "submissions-*.jsonl", Submission)
+    history.submissions += read_records(load_directory, "submissions-*.jsonl", Submission)
     history.queries += read_records(load_directory, "queries-*.jsonl", Query)
     shutil.rmtree(load_directory)
     await read_handovers(history, cluster.list_present_nodes())
     if tip_height is not None:
         await read_final_state(history, cluster.list_present_nodes(), tip_height)
         await verify_receipts(history, cluster.binary, cluster.directory)
+    await observe_empty_disks(cluster)
 
 
 def record_history(settings: Settings, seed: int, run_directory: Path) -> History:

@@ -1,7 +1,7 @@
 """Draws overlapping faults from the seed.
 
 They affect less than a third of the stake of every epoch, except for at most one outage, which
-removes the quorum.
+removes the quorum, and one period in which all uplinks are slow.
 """
 
 from collections.abc import Iterable
@@ -23,8 +23,17 @@ MINORITY_KINDS: list[FaultKind] = [
 ]
 CUT_KINDS: list[FaultKind] = ["cut", "one_way_cut"]
 OUTAGE_KINDS: list[FaultKind] = ["partition", "pause", "kill"]
-MISBEHAVIORS = ["equivocate", "withhold", "invalid", "false_prevote", "replay", "false_status"]
+MISBEHAVIOR_GROUPS = [
+    ["equivocate"],
+    ["withhold", "censor"],
+    ["invalid", "poison_proofs"],
+    ["false_prevote"],
+    ["replay", "inflate_proofs"],
+    ["false_status", "faulty_relay"],
+]
 SLOW_UPLOADS_MBIT_S = [2, 5, 10, 25]
+SLOW_NETWORK_UPLOADS_MBIT_S = [30, 50]
+SLOW_NETWORK_PROBABILITY = 0.5
 OUTAGE_PROBABILITY = 0.6
 CUT_PERIOD_SLOTS = 15
 CUT_SERIES_SLOTS = 6
@@ -95,6 +104,16 @@ class Scheduler:
         end_ms = min(start_ms + random.randrange(4000, 24_000), run.end_ms)
         self.faults.append(Fault(kind, sorted(nodes), start_ms, end_ms))
 
+    def add_slow_network(self) -> None:
+        """Cap every uplink for an eighth of the run, at a rate that carries the mean load."""
+        random, run = self.random, self.run
+        duration_ms = run.end_ms - run.start_ms
+        start_ms = run.start_ms + int(random.uniform(0.05, 0.8) * duration_ms)
+        nodes = list(range(len(run.api_ports)))
+        fault = Fault("slow_uplink", nodes, start_ms, start_ms + duration_ms // 8)
+        fault.upload_mbit_s = random.choice(SLOW_NETWORK_UPLOADS_MBIT_S)
+        self.faults.append(fault)
+
     def _draw_fault(self, kind: FaultKind, start_ms: int) -> Fault:
         random = self.random
         duration_ms = random.randrange(200, random.choice([3000, 10_000, 25_000]))
@@ -111,7 +130,8 @@ class Scheduler:
             fault.upload_mbit_s = random.choice(SLOW_UPLOADS_MBIT_S)
             duration_ms += 2 * SLOT_MS
         elif kind == "byzantine":
-            fault.misbehavior = random.choice(MISBEHAVIORS)
+            misbehaviors = random.choice(MISBEHAVIOR_GROUPS)
+            fault.misbehavior = misbehaviors[duration_ms % len(misbehaviors)]
             duration_ms += 4 * SLOT_MS
         fault.end_ms = min(start_ms + duration_ms, self.run.end_ms)
         return fault
@@ -153,4 +173,6 @@ def draw_schedule(run: Run, changes: list[PlannedChange]) -> list[Fault]:
     if scheduler.random.random() < OUTAGE_PROBABILITY:
         scheduler.add_outage()
     scheduler.add_cuts()
+    if scheduler.random.random() < SLOW_NETWORK_PROBABILITY:
+        scheduler.add_slow_network()
     return sorted(scheduler.faults, key=lambda fault: fault.start_ms)

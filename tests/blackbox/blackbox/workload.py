@@ -60,6 +60,11 @@ class Workload:
             self._sign_submission(kind, sender_index, scheduled_ms) for _ in range(payment_count)
         ]
 
+    def draw_payroll(self, payment_count: int, scheduled_ms: int) -> list[Submission]:
+        """Return funded payments for one request, which is not retried."""
+        sender_indexes = self.random.choices(range(self.funded_count), k=payment_count)
+        return [self._sign_submission("payroll", index, scheduled_ms) for index in sender_indexes]
+
     def _draw_hot_index(self) -> int:
         """Draw a wallet index from a log-uniform distribution: Zipf with exponent 1."""
         return int(self.funded_count ** self.random.random()) - 1

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from blackbox.history import History
 from blackbox.records import (
+    NEVER_MS,
     SLOT_MS,
     Answer,
     ApiError,
@@ -17,6 +18,9 @@ from blackbox.records import (
     FaultKind,
     NodeStatus,
     Query,
+    Retirement,
+    Sample,
+    SyncProgress,
 )
 
 from .example_history import (
@@ -542,6 +546,96 @@ def fail_verification_of_paid_receipt(history: History) -> None:
 @register_defect("receipts")
 def pass_verification_of_declined_receipt(history: History) -> None:
     history.verifications[DECLINED].error = None
+
+
+def remove_first_node(history: History) -> None:
+    """Node 0 leaves the set after height 10, and is stopped in slot 15."""
+    add_change(history, terminal_height=10)
+    history.run.validator_sets[1].node_stakes[0] = 0
+    history.faults.append(Fault("absence", [0], 15 * SLOT_MS, NEVER_MS))
+
+
+@register_defect("streams")
+def stall_stream_of_leaving_node(history: History) -> None:
+    remove_first_node(history)
+    history.deliveries = [item for item in history.deliveries if item.node or item.height <= 10]
+
+
+def report_may_stop(history: History, finalized_epoch: int) -> None:
+    status = replace(build_status(10 + finalized_epoch), retirement=Retirement(may_stop=True))
+    status.finalized.epoch = finalized_epoch
+    history.stop_samples.append(Sample(0, 12 * SLOT_MS, 12 * SLOT_MS, status))
+
+
+@register_defect("retirement")
+def allow_stop_before_finality_of_new_set(history: History) -> None:
+    remove_first_node(history)
+    report_may_stop(history, finalized_epoch=0)
+
+
+@register_defect("retirement")
+def allow_stop_of_member(history: History) -> None:
+    add_change(history, terminal_height=10)
+    report_may_stop(history, finalized_epoch=1)
+
+
+@register_defect("inclusion")
+def drop_payment_of_leaving_node(history: History) -> None:
+    remove_first_node(history)
+    history.submissions[EXPIRED].attempts = [Attempt(0, 10 * SLOT_MS, True, "pending")]
+
+
+@register_defect("block_limits")
+def exceed_block_limit_of_new_epoch(history: History) -> None:
+    add_change(history, terminal_height=1)
+    history.run.validator_sets[1].max_block_payments = 1
+
+
+@register_defect("empty_disks")
+def start_second_chain(history: History) -> None:
+    history.empty_disk_samples[0].status = build_status(1, "syncing")
+
+
+@register_defect("backfill")
+def refuse_old_block_without_sync_progress(history: History) -> None:
+    answer = Answer(error=ApiError("syncing"))
+    history.queries.append(Query(0, "block", "5", 11 * SLOT_MS, 11 * SLOT_MS, 503, answer))
+
+
+def start_backfill(history: History) -> None:
+    status = replace(build_status(10), sync_progress=SyncProgress("backfill"))
+    set_status(history, range(10, 11), status)
+
+
+def add_wait(history: History, index: int, slots: range, answer: Answer) -> None:
+    """Node 0 holds a wait for submission `index` throughout `slots`."""
+    times = (slots.start * SLOT_MS, slots.stop * SLOT_MS)
+    payment_id, http_status = history.submissions[index].id, 503 if answer.error else 200
+    history.queries.append(
+        Query(0, "payment", payment_id, *times, http_status, answer, wait_ms=30_000)
+    )
+
+
+@register_defect("statuses")
+def report_skipped_payment_as_expired(history: History) -> None:
+    start_backfill(history)
+    add_wait(history, PAID, range(11, 11), Answer(history.submissions[PAID].id, "expired"))
+
+
+@register_defect("waits")
+def end_undecided_wait_early(history: History) -> None:
+    add_wait(history, EXPIRED, range(14, 15), Answer(status="pending"))
+
+
+@register_defect("waits")
+def answer_wait_late(history: History) -> None:
+    add_wait(history, PAID, range(2, 4), history.queries[PAID].answer)
+
+
+@register_defect("waits")
+def hold_wait_without_quorum(history: History) -> None:
+    add_fault(history, "partition", [0], range(14, 18))
+    add_wait(history, EXPIRED, range(14, 16), Answer(error=ApiError("no_finality")))
 
 
 @register_defect("run")

@@ -104,6 +104,7 @@ def add_payments(history: History) -> None:
     history.queries = [
         Query(0, "payment", str(answer.id), END_MS, END_MS, 200, answer, True) for answer in answers
     ]
+    history.queries[PAID].wait_ms = 30_000
     balance = Answer(balance="1", height=SLOT_COUNT - 1)
     history.queries.append(
         Query(0, "account", derive_wallet(0).account, END_MS, END_MS, 200, balance)
@@ -160,5 +161,6 @@ def build_history() -> History:
     add_payments(history)
     add_receipt(history)
     history.restores.append(Restore(0, 6 * SLOT_MS, DataSummary(5, get_root(5), "restored")))
+    history.empty_disk_samples.append(Sample(0, END_MS, END_MS, build_status(0, "recovering")))
     history.peak_rss_bytes = dict.fromkeys(NODES, 700 * 2**20)
     return history

@@ -105,6 +105,27 @@ def test_byzantine_node_may_equivocate_and_drop_its_payments() -> None:
     assert find_violations(Analysis(history)) == {}
 
 
+def test_old_block_may_be_refused_during_backfill() -> None:
+    history = build_history()
+    defects.refuse_old_block_without_sync_progress(history)
+    defects.start_backfill(history)
+    assert find_violations(Analysis(history)) == {}
+
+
+def test_wait_may_continue_on_the_side_with_a_quorum() -> None:
+    history = build_history()
+    defects.hold_wait_without_quorum(history)
+    history.faults[0].nodes = [1]
+    assert "waits" not in find_violations(Analysis(history))
+
+
+def test_removed_node_may_stop_after_finality_of_new_set() -> None:
+    history = build_history()
+    defects.remove_first_node(history)
+    defects.report_may_stop(history, finalized_epoch=1)
+    assert not {"retirement", "streams"} & find_violations(Analysis(history)).keys()
+
+
 def test_saved_history_gives_the_same_verdict(tmp_path: Path) -> None:
     history = build_history()
     defects.sign_double_vote(history)

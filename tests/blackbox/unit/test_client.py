@@ -18,7 +18,7 @@ from blackbox.payments import (
 )
 from blackbox.processes import reserve_ports
 from blackbox.records import Fault, FaultKind, Run, ValidatorSet
-from blackbox.schedule import MISBEHAVIORS, draw_schedule, is_below_third
+from blackbox.schedule import MISBEHAVIOR_GROUPS, draw_schedule, is_below_third
 from blackbox.timeline import Interval, build_segments
 from blackbox.workload import KINDS, Workload
 
@@ -81,7 +81,11 @@ def test_only_the_outage_removes_the_quorum() -> None:
     for seed in range(200):
         run, faults = draw_run(seed)
         assert (run, faults) == draw_run(seed)
-        outages = [fault for fault in faults if not is_minority(run, fault.nodes)]
+        outages = [
+            fault
+            for fault in faults
+            if fault.kind != "slow_uplink" and not is_minority(run, fault.nodes)
+        ]
         minority_faults = [fault for fault in faults if fault not in outages]
         assert minority_faults and len(outages) <= 1
         segments = build_segments(run, minority_faults, Interval(run.start_ms, run.end_ms))
@@ -99,7 +103,7 @@ def test_schedules_have_every_kind_and_less_than_a_third_of_byzantine_stake() ->
         )
         all_faults += faults
     assert {fault.kind for fault in all_faults} == set(get_args(FaultKind)) - {"absence"}
-    assert {fault.misbehavior for fault in all_faults} == {None, *MISBEHAVIORS}
+    assert {fault.misbehavior for fault in all_faults} == {None}.union(*MISBEHAVIOR_GROUPS)
 
 
 def test_workload_has_every_kind_and_distinct_ids() -> None:

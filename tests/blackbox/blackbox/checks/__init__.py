@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from ..analysis import Analysis
 from . import (
     answers,
+    backfill,
     chain,
     coverage,
     epochs,
@@ -17,6 +18,7 @@ from . import (
     signatures,
     staleness,
     submissions,
+    waits,
 )
 
 CHECKS: dict[str, Callable[[Analysis], Iterator[str]]] = {
@@ -48,6 +50,11 @@ CHECKS: dict[str, Callable[[Analysis], Iterator[str]]] = {
     "restores": restores.check_restores,
     "epochs": epochs.check_epochs,
     "handovers": epochs.check_handovers,
+    "block_limits": epochs.check_block_limits,
+    "retirement": epochs.check_retirement,
+    "empty_disks": restores.check_empty_disks,
+    "backfill": backfill.check_backfill,
+    "waits": waits.check_waits,
     "run": coverage.check_run,
 }
 

@@ -9,6 +9,7 @@ from ..payments import MAX_EXPIRY_DISTANCE_SLOTS, encode_body
 from ..records import DISK_LOSS_KINDS, SLOT_MS
 from ..timeline import Interval
 from ..workload import MERCHANT_ACCOUNT
+from .liveness import find_stable_intervals
 
 MAX_STREAM_DELAY_MS = 3 * SLOT_MS
 
@@ -87,7 +88,27 @@ def check_isolation(analysis: Analysis) -> Iterator[str]:
                 yield f"the partitioned nodes {sorted(side)} finalized slot {max(slots)}"
 
 
+def find_stalled_streams(analysis: Analysis) -> Iterator[str]:
+    """A stable node, also a leaving one, streams each height within 3 slots of reporting it."""
+    for node in analysis.nodes:
+        events = [
+            delivery
+            for delivery in analysis.history.deliveries
+            if (delivery.node, delivery.source) == (node, "stream")
+        ]
+        for start_ms, end_ms in find_stable_intervals(analysis, node):
+            for time_ms in range(end_ms, start_ms + MAX_STREAM_DELAY_MS, -SLOT_MS):
+                expected_height = analysis.get_reported_height(node, time_ms - MAX_STREAM_DELAY_MS)
+                heights = (event.height for event in events if event.received_ms <= time_ms)
+                if max(heights, default=0) < expected_height:
+                    yield (
+                        f"the stream of node {node} lacked height {expected_height} "
+                        f"at {analysis.format_time(time_ms)}"
+                    )
+
+
 def check_streams(analysis: Analysis) -> Iterator[str]:
+    yield from find_stalled_streams(analysis)
     streamed_heights = dict.fromkeys(analysis.nodes, 0)
     for delivery in analysis.history.deliveries:
         node, height = delivery.node, delivery.height

@@ -19,6 +19,8 @@ def count_evidence(analysis: Analysis) -> dict[str, int]:
         "balances": answer_counts["account"],
         "receipts": len(history.receipts),
         "verified_receipts": len(history.verifications),
+        "waits": sum(query.wait_ms > 0 for query in history.queries),
+        "empty_disk_samples": len(history.empty_disk_samples),
         "memory_peaks": len(history.peak_rss_bytes),
         "lag_samples": sum(1 for _ in measure_lags(analysis)),
         "signatures": sum(len(entry.validators) for entry in history.audit_entries),

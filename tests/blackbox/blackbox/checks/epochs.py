@@ -33,3 +33,28 @@ def check_handovers(analysis: Analysis) -> Iterator[str]:
     for node, handovers in analysis.history.handovers.items():
         if defect := verifier.find_handover_defect(handovers, len(analysis.run.validator_sets) - 1):
             yield f"/v1/handovers of node {node} {defect}"
+
+
+def check_block_limits(analysis: Analysis) -> Iterator[str]:
+    terminal_heights = analysis.history.index_terminal_headers()
+    for height, block in analysis.chain.items():
+        epoch = sum(terminal_height < height for terminal_height in terminal_heights)
+        leaf_count = block.payment_count + (height in terminal_heights)
+        for validator_set in analysis.run.validator_sets[epoch : epoch + 1]:
+            if leaf_count > (limit := validator_set.max_block_payments):
+                yield f"height {height} has {leaf_count} leaves, over max_block_payments {limit}"
+
+
+def check_retirement(analysis: Analysis) -> Iterator[str]:
+    """A leaving node is killed once it says `may_stop`, so `inclusion` checks its payments."""
+    sets = analysis.run.validator_sets
+    for sample in (*analysis.history.samples, *analysis.history.stop_samples):
+        if not sample.status or not sample.may_stop():
+            continue
+        epoch = sample.status.finalized.epoch
+        stakes = [item.node_stakes[sample.node] for item in sets[: epoch + 1]]
+        if stakes[-1] or not any(stakes):
+            yield (
+                f"node {sample.node} reported may_stop at {analysis.format_time(sample.sent_ms)} "
+                f"with finality in epoch {epoch}, before it had left the set"
+            )

@@ -1,4 +1,4 @@
-"""Checks what `slotfin restore` wrote from a backup of `slotfin backup`."""
+"""Checks what `slotfin restore` wrote from a backup of `slotfin backup`, and a total disk loss."""
 
 from collections.abc import Iterator
 
@@ -25,3 +25,9 @@ def check_restores(analysis: Analysis) -> Iterator[str]:
             disk_losses = analysis.find_faults(restore.node, DISK_LOSS_KINDS, span)
             if height < reported_height and not disk_losses:
                 yield f"{restore} lacks height {reported_height}, which preceded the backup"
+
+
+def check_empty_disks(analysis: Analysis) -> Iterator[str]:
+    for sample in analysis.history.empty_disk_samples:
+        if (status := sample.status) and (sample.is_ready() or status.head.height > 0):
+            yield f"node {sample.node} started a second chain after all disks were lost: {status}"
