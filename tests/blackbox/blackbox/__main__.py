@@ -1,6 +1,7 @@
 """Runs slotfin networks under load and random faults. Exits with 1 if a promise is violated."""
 
 import argparse
+import asyncio
 import gc
 import os
 import secrets
@@ -15,9 +16,10 @@ import msgspec
 from .analysis import Analysis
 from .devnet import Settings
 from .history import load_history, save_history
+from .hosts import Host
 from .processes import MAX_NODE_COUNT
 from .report import build_report, format_verdict
-from .runner import record_history
+from .runner import record_history, run_host
 
 MINIMUM_VALUES = {"runs": 1, "duration_s": 20, "nodes": 4, "wallets": 1000, "tps": 1}
 
@@ -38,7 +40,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--tps", type=int, default=3000, help="payments a second; bursts triple it")
     parser.add_argument("--out", type=Path, default=Path("out/blackbox"), help="output directory")
     parser.add_argument("--recheck", type=Path, metavar="FILE", help="only check a history.msgpack")
+    parser.add_argument("--hosts", nargs="+", default=[], help="machines that run the nodes")
+    parser.add_argument("--client", metavar="HOST:PORT", help="the client's address, for --hosts")
+    parser.add_argument("--host-index", type=int, help="be this one of --hosts, not the client")
     arguments = parser.parse_args()
+    if arguments.hosts and None in (arguments.client, arguments.seed):
+        parser.error("--hosts requires --client and --seed")
+    if arguments.host_index not in (None, *range(len(arguments.hosts))):
+        parser.error(f"--host-index is {arguments.host_index}, which is no index into --hosts")
     for name, minimum in MINIMUM_VALUES.items():
         if (value := getattr(arguments, name)) < minimum:
             parser.error(f"--{name.replace('_', '-')} is {value}, but must be at least {minimum}")
@@ -50,12 +59,17 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def execute_run(settings: Settings, seed: int, output_directory: Path) -> bool:
-    """Return whether the run passed. Only a failed run keeps its history and its nodes' files."""
+def create_run_directory(seed: int, output_directory: Path) -> Path:
     output_directory.mkdir(parents=True, exist_ok=True)
     run_directory = Path(tempfile.mkdtemp(prefix=f"seed-{seed}-", dir=output_directory)).resolve()
     print(f"seed {seed}: running in {run_directory}", flush=True)
-    history = record_history(settings, seed, run_directory)
+    return run_directory
+
+
+def execute_run(settings: Settings, seed: int, output_directory: Path) -> bool:
+    """Return whether the run passed. Only a failed run keeps its history and its nodes' files."""
+    run_directory = create_run_directory(seed, output_directory)
+    history = asyncio.run(record_history(settings, seed, run_directory))
     has_passed = False
     try:
         report = build_report(Analysis(history))
@@ -87,10 +101,18 @@ def main() -> int:
         arguments.wallets,
         arguments.tps,
         arguments.duration_s,
+        tuple(arguments.hosts),
+        arguments.client,
     )
     first_seed = secrets.randbelow(10**9) if arguments.seed is None else arguments.seed
+    seeds = range(first_seed, first_seed + arguments.runs)
+    if arguments.host_index is not None:
+        for seed in seeds:
+            host = Host(settings, seed, arguments.host_index)
+            asyncio.run(run_host(host, create_run_directory(seed, arguments.out)))
+        return 0
     failed_seeds = []
-    for seed in range(first_seed, first_seed + arguments.runs):
+    for seed in seeds:
         try:
             if not execute_run(settings, seed, arguments.out):
                 failed_seeds.append(seed)

@@ -4,11 +4,13 @@ import asyncio
 import json
 import shutil
 import signal
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from .client import fetch_sample, open_session
+from .client import fetch_body, fetch_sample, open_session
 from .cluster import Cluster, sleep_until
 from .devnet import generate_node_keys
 from .load import MAX_BATCH_SIZE, SUBMIT_TIMEOUT_S, submit_batch
@@ -66,6 +68,19 @@ def draw_changes(run: Run) -> list[PlannedChange]:
     return changes
 
 
+def generate_change_keys(binary: Path, directory: Path, run: Run) -> None:
+    """Write the joiner's keys, and the rotated ones under the first index that no node has."""
+    validator_nodes = run.validator_sets[0].validator_nodes
+    joiner, rotated_node = len(run.api_ports) - 1, draw_changes(run)[0].rotated_node
+    assert rotated_node is not None
+    for index, node, validator_count in (
+        (joiner, joiner, len(validator_nodes) // joiner),
+        (joiner + 1, rotated_node, validator_nodes.count(rotated_node)),
+    ):
+        address = run.get_peer_address(node)
+        generate_node_keys(binary, directory / "keys", index, address, validator_count)
+
+
 def derive_next_set(current: ValidatorSet, change_file: Path, stakes: list[int]) -> ValidatorSet:
     """Validators are numbered in the order of their nodes, from 0 in each epoch."""
     updates = {
@@ -99,7 +114,7 @@ class Operators:
             await sleep_until(change.start_ms)
             try:
                 async with asyncio.timeout(CHANGE_TIMEOUT_S):
-                    await self._make_change(change, self.directory / f"change-{epoch}.json")
+                    await self._make_change(change, epoch)
             except TimeoutError:
                 self.cluster.history.errors.append(
                     f"the change to epoch {epoch} took over {CHANGE_TIMEOUT_S} s; "
@@ -107,12 +122,10 @@ class Operators:
                 )
                 return
 
-    async def _make_change(self, change: PlannedChange, change_file: Path) -> None:
+    async def _make_change(self, change: PlannedChange, epoch: int) -> None:
         current = self.run.validator_sets[-1]
+        change_file = self.directory / f"change-{epoch}.json"
         flags = self._list_proposal_flags(current, change)
-        rotated_nodes = [] if change.rotated_node is None else [change.rotated_node]
-        for node in rotated_nodes:
-            flags.append(f"--rotate={node}={await self._generate_next_keys(node)}")
         await self._retry_command("propose", self.genesis_flag, f"--out={change_file}", *flags)
         approvers: list[int] = []
         candidates = current.list_members()
@@ -122,6 +135,25 @@ class Operators:
             key_flag = self._get_key_flag(approvers[-1])
             await self._retry_command("approve", change_file, self.genesis_flag, key_flag)
         await self._retry_command("submit", change_file)
+        async with self._reconfigure_nodes(change) as required_nodes:
+            accepted_files = await self._collect_acceptances(change, change_file, required_nodes)
+            next_set = derive_next_set(current, change_file, change.node_stakes)
+            next_set.max_block_payments = change.max_block_payments
+            self.run.validator_sets.append(next_set)
+            payroll_task = asyncio.create_task(self._send_payroll(current, next_set))
+            while not await self._has_finalized_epoch(epoch):
+                await self._try_command(self._list_healthy_nodes(), "submit", *accepted_files)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+            next_set.finalized_ms = get_time_ms()
+        await payroll_task
+
+    @asynccontextmanager
+    async def _reconfigure_nodes(self, change: PlannedChange) -> AsyncIterator[set[int]]:
+        """Enter once `change` is pending, and exit once its set has finality.
+
+        Yields the nodes with new keys.
+        """
+        rotated_nodes = [] if change.rotated_node is None else [change.rotated_node]
         joiners = {node for node in self.cluster.absences if change.node_stakes[node]}
         for node in joiners:
             self.cluster.add_node(node)
@@ -131,22 +163,14 @@ class Operators:
                 self._edit_configuration(peer, PEER_HEADER, PEER_HEADER + entry + PEER_HEADER)
         old_key_lines = {node: self._add_next_key_file(node) for node in rotated_nodes}
         await self._reload_nodes()
-        required_nodes = {*joiners, *rotated_nodes}
-        accepted_files = await self._collect_acceptances(change, change_file, required_nodes)
-        next_set = derive_next_set(current, change_file, change.node_stakes)
-        next_set.max_block_payments = change.max_block_payments
-        self.run.validator_sets.append(next_set)
-        payroll_task = asyncio.create_task(self._send_payroll(current, next_set))
-        while not await self._has_finalized_last_epoch(self._list_healthy_nodes()[0]):
-            await self._try_command(self._list_healthy_nodes(), "submit", *accepted_files)
-            await asyncio.sleep(RETRY_INTERVAL_S)
-        next_set.finalized_ms = get_time_ms()
-        await payroll_task
+        yield {*joiners, *rotated_nodes}
         for node, lines in old_key_lines.items():
             self._retire_keys(node, lines)
             await self._reload_nodes()
-        for node in set(current.list_members()) - set(next_set.list_members()):
-            while not await self._may_stop_node(node):
+        for node in self.cluster.list_present_nodes():
+            if change.node_stakes[node]:
+                continue
+            while node in self.cluster.local_nodes and not await self._may_stop_node(node):
                 self.last_error = f"the leaving node {node} does not report retirement.may_stop"
                 await asyncio.sleep(RETRY_INTERVAL_S)
             self.cluster.remove_node(node)
@@ -161,15 +185,6 @@ class Operators:
         self.cluster.history.submissions += payroll
         async with open_session(SUBMIT_TIMEOUT_S) as session:
             await submit_batch(session, self.run, node, payroll)
-
-    async def _generate_next_keys(self, node: int) -> Path:
-        """Return the public file. It is named after the first index that no node has."""
-        node_count = len(self.cluster.nodes)
-        peer_port = self.run.api_ports[node] + node_count
-        validator_count = self.run.validator_sets[-1].validator_nodes.count(node)
-        arguments = (self.directory / "keys", node_count, peer_port, validator_count)
-        await asyncio.to_thread(generate_node_keys, self.cluster.binary, *arguments)
-        return self._get_public_file(node_count)
 
     def _add_next_key_file(self, node: int) -> str:
         """Return the configuration lines that name both key files."""
@@ -213,6 +228,9 @@ class Operators:
                 flags.append(f"--add={self._get_public_file(node)}={stake}")
             else:
                 flags.append(f"--stake={node}={stake}")
+        if (rotated_node := change.rotated_node) is not None:
+            public_file = self._get_public_file(len(self.cluster.nodes))
+            flags.append(f"--rotate={rotated_node}={public_file}")
         return flags
 
     async def _collect_acceptances(
@@ -237,10 +255,9 @@ class Operators:
             await asyncio.gather(*map(accept_change, nodes))
         return list(accepted_files.values())
 
-    async def _has_finalized_last_epoch(self, node: int) -> bool:
-        epoch = len(self.run.validator_sets) - 1
+    async def _has_finalized_epoch(self, epoch: int) -> bool:
         async with open_session(RETRY_INTERVAL_S) as session:
-            sample = await fetch_sample(session, self.run, node)
+            sample = await fetch_sample(session, self.run, self._list_healthy_nodes()[0])
         return sample.status is not None and sample.status.finalized.epoch >= epoch
 
     async def _may_stop_node(self, node: int) -> bool:
@@ -274,3 +291,25 @@ class Operators:
                 print(get_time_ms(), error, file=log)
             return False
         return True
+
+
+class HostOperators(Operators):
+    """Reconfigures the nodes of one host as the network reports the client's changes."""
+
+    async def _make_change(self, change: PlannedChange, epoch: int) -> None:
+        while not await self._is_change_known(epoch):
+            await asyncio.sleep(RETRY_INTERVAL_S / 4)
+        async with self._reconfigure_nodes(change):
+            while not await self._has_finalized_epoch(epoch):
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _is_change_known(self, epoch: int) -> bool:
+        url = self.run.get_url(self._list_healthy_nodes()[0], "/v1/validators")
+        async with open_session(RETRY_INTERVAL_S) as session:
+            response = await fetch_body(session, url)
+        if response is None or response[0] != 200:
+            return False
+        validators = json.loads(response[1])
+        pending_change = validators["pending_change"]
+        latest_set = pending_change["next_set"] if pending_change else validators["current_set"]
+        return bool(latest_set["epoch"] >= epoch)

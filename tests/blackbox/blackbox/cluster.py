@@ -70,11 +70,12 @@ def is_link_blocked(fault: Fault, sender: int, receiver: int) -> bool:
 
 
 class Cluster:
-    def __init__(self, binary: Path, directory: Path, history: History) -> None:
+    def __init__(self, binary: Path, directory: Path, history: History, local_nodes: range) -> None:
         self.binary = binary
         self.directory = directory
         self.history = history
         self.nodes = range(len(history.run.api_ports))
+        self.local_nodes = local_nodes
         self.genesis_configurations = {
             path: path.read_bytes() for path in directory.glob("node-*.toml")
         }
@@ -94,7 +95,8 @@ class Cluster:
     def remove_node(self, node: int) -> None:
         """Keep `node` stopped until `add_node`."""
         absence = self.absences[node] = Fault("absence", [node], get_time_ms(), NEVER_MS)
-        self.history.faults.append(absence)
+        if node in self.local_nodes:
+            self.history.faults.append(absence)
         self.active_faults.append(absence)
         self._kill_node(node)
 
@@ -106,7 +108,7 @@ class Cluster:
 
     def apply_faults(self) -> None:
         """Bring every link and process into the state that `active_faults` requires."""
-        for node in self.nodes:
+        for node in self.local_nodes:
             self._write_fault_file(node)
             kinds = {fault.kind for fault in self.active_faults if node in fault.nodes}
             if kinds & RESTART_KINDS:
@@ -128,15 +130,20 @@ class Cluster:
         (self.directory / "data").rename(self.directory / "run-data")
         for path, configuration in self.genesis_configurations.items():
             path.write_bytes(configuration)
-        for node in self.history.run.validator_sets[0].list_members():
+        for node in set(self.local_nodes) & set(self.history.run.validator_sets[0].list_members()):
             self._get_data_directory(node).mkdir(parents=True)
             self._start_node(node)
 
-    async def inject_fault(self, planned: Fault) -> None:
-        """Run `planned`, and record it with the times at which it took effect."""
+    async def inject_faults(self, schedule: list[Fault]) -> None:
+        """Run the faults, and record them in the order of `schedule`."""
+        self.history.faults.extend(await asyncio.gather(*map(self._inject_fault, schedule)))
+
+    async def _inject_fault(self, planned: Fault) -> Fault:
+        """Run `planned`, and return it with the times at which it took effect."""
+        local_targets = [node for node in planned.nodes if node in self.local_nodes]
         preparations = {
             node: asyncio.create_task(self._prepare_disk(node, planned))
-            for node in planned.nodes
+            for node in local_targets
             if planned.backup_age_ms
         }
         await sleep_until(planned.start_ms)
@@ -151,13 +158,14 @@ class Cluster:
         if planned.kind in DISK_LOSS_KINDS:
             # Waiting for a slow preparation could overlap later faults, beyond a third of stake.
             disks = {node: task.result() for node, task in preparations.items() if task.done()}
-            for node in planned.nodes:
+            for node in local_targets:
                 await self._replace_disk(node, disks.get(node), planned)
         await sleep_until(planned.end_ms)
         self.active_faults.remove(planned)
         self.apply_faults()
-        self.history.faults.append(replace(planned, start_ms=start_ms, end_ms=get_time_ms()))
+        fault = replace(planned, start_ms=start_ms, end_ms=get_time_ms())
         await asyncio.gather(*preparations.values())
+        return fault
 
     async def _prepare_disk(self, node: int, fault: Fault) -> OldDisk | None:
         """Copy the node's data, or back it up and restore it into a staging directory."""

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from .records import MEMORY_BUDGET_MIB, Run, ValidatorSet
+from .records import LOOPBACK_IP, MEMORY_BUDGET_MIB, Run, ValidatorSet
 
 
 @dataclass(frozen=True)
@@ -19,6 +19,10 @@ class Settings:
     wallet_count: int
     tps: int
     duration_s: int
+    hosts: tuple[str, ...]
+    """The machines that run the nodes. If it is empty, the client runs them."""
+    client_address: str
+    """The HOST:PORT at which `hosts` reach the client."""
 
 
 def write_devnet(binary: Path, flags: dict[str, object]) -> str:
@@ -33,14 +37,14 @@ def update_json_file(path: Path, **fields: str) -> None:
 
 
 def generate_node_keys(
-    binary: Path, key_directory: Path, index: int, peer_port: int, validator_count: int
+    binary: Path, key_directory: Path, index: int, address: str, validator_count: int
 ) -> None:
     """Write the key file and the public file of `node-<index>`.
 
     A node with a fault file needs a devnet identity, so that of `index` replaces the random one.
     """
     name, larger_devnet = f"node-{index}", key_directory / "larger-devnet"
-    flags = [f"--address=127.0.0.1:{peer_port}", f"--validators={validator_count}"]
+    flags = [f"--address={address}", f"--validators={validator_count}"]
     subprocess.check_output([binary, "keygen", "node", name, f"--out={key_directory}", *flags])
     sizes = {"nodes": index + 1, "validators": index + 1, "wallets": 1000}
     write_devnet(binary, {"dir": larger_devnet, **sizes})
@@ -54,22 +58,22 @@ def generate_node_keys(
 def prepare_joiner(settings: Settings, directory: Path, api_port: int, peer_port: int) -> None:
     """`api_port` and `peer_port` are those of node 0."""
     node = settings.node_count
-    name, validator_count = f"node-{node}", settings.validator_count // settings.node_count
-    generate_node_keys(settings.binary, directory / "keys", node, peer_port + node, validator_count)
+    name = f"node-{node}"
     configuration = (directory / "node-0.toml").read_text().replace("node-0", name)
     for port in (api_port, peer_port):
-        configuration = configuration.replace(
-            f'listen = "127.0.0.1:{port}"', f'listen = "127.0.0.1:{port + node}"'
-        )
+        configuration = re.sub(f'(listen = ".*):{port}"', rf'\1:{port + node}"', configuration)
     (directory / f"{name}.toml").write_text(configuration)
     (directory / "data" / name).mkdir(parents=True)
     (directory / "logs" / f"{name}.log").touch()
 
 
-def prepare_devnet(settings: Settings, seed: int, directory: Path, first_port: int) -> Run:
+def prepare_devnet(
+    settings: Settings, seed: int, directory: Path, first_port: int, genesis_time_ms: int
+) -> Run:
     """Only prepares the files: as the nodes' parent, this process sees their exit codes."""
     random = Random(f"stake/{seed}")
     peer_port = first_port + settings.node_count + 1
+    hosts = settings.hosts or (LOOPBACK_IP,)
     flags = {
         "dir": directory,
         "seed": seed,
@@ -78,8 +82,9 @@ def prepare_devnet(settings: Settings, seed: int, directory: Path, first_port: i
         "wallets": settings.wallet_count,
         "stake": f"zipf:{random.uniform(0.4, 1.0):.2f}",
         "placement": f"zipf:{random.uniform(0.1, 0.7):.2f}",
-        "hosts": "127.0.0.1",
-        "listen-ip": "127.0.0.1",
+        "genesis-time-ms": genesis_time_ms,
+        "hosts": ",".join(hosts),
+        "listen-ip": LOOPBACK_IP if set(hosts) == {LOOPBACK_IP} else "0.0.0.0",
         "api-port": first_port,
         "peer-port": peer_port,
         "set": f"memory.budget_mib={MEMORY_BUDGET_MIB}",
@@ -95,11 +100,12 @@ def prepare_devnet(settings: Settings, seed: int, directory: Path, first_port: i
     return Run(
         seed=seed,
         chain_id=chain_id,
-        genesis_time_ms=genesis["genesis_time_ms"],
+        genesis_time_ms=genesis_time_ms,
         api_ports=list(range(first_port, peer_port)),
         validator_sets=[genesis_set],
         wallet_count=settings.wallet_count,
         tps=settings.tps,
-        start_ms=genesis["genesis_time_ms"],
-        end_ms=genesis["genesis_time_ms"],
+        start_ms=genesis_time_ms,
+        end_ms=genesis_time_ms + settings.duration_s * 1000,
+        hosts=hosts,
     )

@@ -32,8 +32,9 @@ async def read_response(reader: asyncio.StreamReader) -> tuple[int, bytes]:
 
 async def read_keys(history: History, node: int, route: Route, keys: list[str]) -> None:
     """Uses HTTP pipelining, which aiohttp lacks, to read a million statuses in seconds."""
-    reader, writer = await asyncio.open_connection("127.0.0.1", history.run.api_ports[node])
-    request_template = f"GET {PATH_TEMPLATES[route]} HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n"
+    host = history.run.get_host(node)
+    reader, writer = await asyncio.open_connection(host, history.run.api_ports[node])
+    request_template = f"GET {PATH_TEMPLATES[route]} HTTP/1.1\r\nHost: {host}\r\n\r\n"
     remaining_keys = list(keys)
     with closing(writer):
         while batch := remaining_keys[-PIPELINE_DEPTH:]:

@@ -13,6 +13,7 @@ MEMORY_BUDGET_MIB = 341
 """The default budget of a machine with 1 GiB."""
 EPOCH_SHIFT = 32
 """A round has its epoch in the bits above these."""
+LOOPBACK_IP = "127.0.0.1"
 NEVER_MS = 2**62
 NO_ANSWER = "no_answer"
 """A timeout or a broken connection: the request may have had an effect."""
@@ -82,6 +83,7 @@ class Run(Struct):
     tps: int
     start_ms: int
     end_ms: int
+    hosts: tuple[str, ...] = (LOOPBACK_IP,)
 
     def find_active_sets(self, time_ms: int) -> list[ValidatorSet]:
         """Return the set in effect at `time_ms`, or both sets during a handover."""
@@ -102,8 +104,14 @@ class Run(Struct):
         """Return the slot by which every valid payment of the run is decided."""
         return self.get_slot(self.end_ms) + 6
 
+    def get_host(self, node: int) -> str:
+        return self.hosts[node % len(self.hosts)]
+
+    def get_peer_address(self, node: int) -> str:
+        return f"{self.get_host(node)}:{self.api_ports[node] + len(self.api_ports)}"
+
     def get_url(self, node: int, path: str) -> str:
-        return f"http://127.0.0.1:{self.api_ports[node]}{path}"
+        return f"http://{self.get_host(node)}:{self.api_ports[node]}{path}"
 
 
 class Fault(Struct):

@@ -4,17 +4,19 @@ import asyncio
 import math
 import shutil
 import sys
+from collections.abc import Awaitable
 from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
 
-from .changes import Operators, draw_changes
+from .changes import Operators, draw_changes, generate_change_keys
 from .client import fetch_sample, open_session
 from .cluster import Cluster
 from .devnet import Settings, prepare_devnet
 from .final_read import read_final_state, read_handovers, verify_receipts
 from .history import History
+from .hosts import Exchange, Host
 from .observer import READ_TIMEOUT_S, Observer
 from .processes import kill_process, reserve_ports, start_process
 from .records import SLOT_MS, Query, Run, Submission, get_time_ms, read_records
@@ -81,20 +83,22 @@ async def observe_empty_disks(cluster: Cluster) -> None:
             await asyncio.sleep(0.5)
 
 
-async def drive_cluster(cluster: Cluster, duration_s: int, load_directory: Path) -> None:
+async def drive_cluster(cluster: Cluster, exchange: Exchange, load_directory: Path) -> None:
     history, run = cluster.history, cluster.history.run
     cluster.apply_faults()
     if await wait_for_finality(cluster, 1, START_TIMEOUT_MS) is None:
         return
+    duration_ms = run.end_ms - run.start_ms
     run.start_ms = get_time_ms() + WORKER_START_MS
-    run.end_ms = run.start_ms + duration_s * 1000
+    run.end_ms = run.start_ms + duration_ms
+    exchange.publish_value("start", run)
     async with asyncio.TaskGroup() as tasks:
         observer_task = tasks.create_task(Observer(history).watch_nodes())
         changes = draw_changes(run)
         await asyncio.gather(
             run_load_workers(run, load_directory),
             Operators(cluster).make_changes(changes),
-            *map(cluster.inject_fault, draw_schedule(run, changes)),
+            cluster.inject_faults(draw_schedule(run, changes)),
         )
         tip_height = await wait_for_finality(cluster, run.get_last_expiry_slot(), DRAIN_TIMEOUT_MS)
         observer_task.cancel()
@@ -105,17 +109,35 @@ async def drive_cluster(cluster: Cluster, duration_s: int, load_directory: Path)
     if tip_height is not None:
         await read_final_state(history, cluster.list_present_nodes(), tip_height)
         await verify_receipts(history, cluster.binary, cluster.directory)
-    await observe_empty_disks(cluster)
+    exchange.publish_value("end", True)
 
 
-def record_history(settings: Settings, seed: int, run_directory: Path) -> History:
-    devnet_directory = run_directory / "devnet"
+async def run_nodes(cluster: Cluster, driver: Awaitable[None]) -> None:
+    try:
+        await driver
+        await observe_empty_disks(cluster)
+    finally:
+        cluster.kill_nodes()
+    cluster.history.read_audit_logs(cluster.directory / "audit")
+
+
+async def record_history(settings: Settings, seed: int, run_directory: Path) -> History:
+    directory = run_directory / "devnet"
     with reserve_ports(2 * (settings.node_count + 1)) as first_port:
-        history = History(prepare_devnet(settings, seed, devnet_directory, first_port))
-        cluster = Cluster(settings.binary, devnet_directory, history)
-        try:
-            asyncio.run(drive_cluster(cluster, settings.duration_s, run_directory / "load"))
-        finally:
-            cluster.kill_nodes()
-    history.read_audit_logs(devnet_directory / "audit")
-    return history
+        run = prepare_devnet(settings, seed, directory, first_port, get_time_ms())
+        generate_change_keys(settings.binary, directory, run)
+        exchange = Exchange()
+        exchange.publish_value("genesis", run)
+        key_files = (directory / "keys").glob("*.json")
+        exchange.publish_value("keys", {path.name: path.read_bytes() for path in key_files})
+        local_nodes = range(0 if settings.hosts else len(run.api_ports))
+        cluster = Cluster(settings.binary, directory, History(run), local_nodes)
+        async with exchange.serve_hosts(settings, cluster.history):
+            await run_nodes(cluster, drive_cluster(cluster, exchange, run_directory / "load"))
+    return cluster.history
+
+
+async def run_host(host: Host, run_directory: Path) -> None:
+    cluster = await host.prepare_cluster(run_directory / "devnet")
+    await run_nodes(cluster, host.follow_schedule(cluster))
+    await host.upload_history(cluster.history)
