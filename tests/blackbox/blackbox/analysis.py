@@ -85,6 +85,12 @@ class Analysis:
         times, maxima = self._height_reports[node]
         return maxima[bisect_left(times, before_ms)]
 
+    def get_block_limit(self, height: int) -> int:
+        """Return the number of payments that fit `height`. A change takes the space of one."""
+        terminal_heights, sets = self.history.index_terminal_headers(), self.run.validator_sets
+        epoch = sum(terminal_height < height for terminal_height in terminal_heights)
+        return sets[min(epoch, len(sets) - 1)].max_block_payments - (height in terminal_heights)
+
     def find_faults(self, node: int, kinds: frozenset[str], span: Interval) -> list[Fault]:
         """Return the faults of `kinds` that target `node` and overlap `span`."""
         return [

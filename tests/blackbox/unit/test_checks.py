@@ -126,6 +126,18 @@ def test_removed_node_may_stop_after_finality_of_new_set() -> None:
     assert not {"retirement", "streams"} & find_violations(Analysis(history)).keys()
 
 
+@pytest.mark.parametrize(("payment_count", "is_violation"), [(449, True), (450, False)])
+def test_payment_may_be_refused_only_while_blocks_are_full(
+    payment_count: int, is_violation: bool
+) -> None:
+    history = build_history()
+    defects.refuse_payment_without_fault(history)
+    history.run.validator_sets[0].max_block_payments = 500
+    for block in history.blocks_by_digest.values():
+        block.payment_count = payment_count
+    assert ("inclusion" in find_violations(Analysis(history))) == is_violation
+
+
 def test_saved_history_gives_the_same_verdict(tmp_path: Path) -> None:
     history = build_history()
     defects.sign_double_vote(history)

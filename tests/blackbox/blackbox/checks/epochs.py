@@ -36,13 +36,9 @@ def check_handovers(analysis: Analysis) -> Iterator[str]:
 
 
 def check_block_limits(analysis: Analysis) -> Iterator[str]:
-    terminal_heights = analysis.history.index_terminal_headers()
     for height, block in analysis.chain.items():
-        epoch = sum(terminal_height < height for terminal_height in terminal_heights)
-        leaf_count = block.payment_count + (height in terminal_heights)
-        for validator_set in analysis.run.validator_sets[epoch : epoch + 1]:
-            if leaf_count > (limit := validator_set.max_block_payments):
-                yield f"height {height} has {leaf_count} leaves, over max_block_payments {limit}"
+        if block.payment_count > (limit := analysis.get_block_limit(height)):
+            yield f"height {height} has {block.payment_count} payments, over its limit of {limit}"
 
 
 def check_retirement(analysis: Analysis) -> Iterator[str]:

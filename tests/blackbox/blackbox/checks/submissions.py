@@ -21,6 +21,7 @@ from .liveness import find_stable_intervals
 
 ADMISSION_TIMEOUT_MS = 4 * SLOT_MS
 FINALITY_TIMEOUT_MS = 5 * SLOT_MS
+FULL_BLOCK_SHARE = 0.9
 
 
 def is_refusal_correct(analysis: Analysis, submission: Submission, attempt: Attempt) -> bool:
@@ -157,6 +158,15 @@ def find_overdue_payments(analysis: Analysis) -> Iterator[Submission]:
                 break
 
 
+def list_overloaded_slots(analysis: Analysis) -> list[Interval]:
+    """Return the slot before each full block. The promises allow refusals under overload."""
+    return [
+        Interval(*map(analysis.run.get_slot_start_ms, (block.slot - 1, block.slot)))
+        for height, block in analysis.chain.items()
+        if block.payment_count >= FULL_BLOCK_SHARE * analysis.get_block_limit(height)
+    ]
+
+
 def check_inclusion(analysis: Analysis) -> Iterator[str]:
     """No acknowledged payment is overdue, and no valid one is refused for long by stable nodes."""
     for submission in find_overdue_payments(analysis):
@@ -164,6 +174,7 @@ def check_inclusion(analysis: Analysis) -> Iterator[str]:
             f"payment {submission.id} was not finalized 5 slots with a quorum after its "
             f"acknowledgement: {submission.attempts[-3:]}"
         )
+    overloaded_slots = list_overloaded_slots(analysis)
     stable_intervals = [
         interval for node in analysis.nodes for interval in find_stable_intervals(analysis, node)
     ]
@@ -172,8 +183,13 @@ def check_inclusion(analysis: Analysis) -> Iterator[str]:
         if is_accepted or submission.kind not in ORDINARY_KINDS:
             continue
         expiry_ms = analysis.run.get_slot_start_ms(submission.payment.expiry_slot)
-        if any(
-            min(end_ms, expiry_ms) - max(start_ms, submission.scheduled_ms) >= ADMISSION_TIMEOUT_MS
+        spans = (
+            Interval(max(start_ms, submission.scheduled_ms), min(end_ms, expiry_ms))
             for start_ms, end_ms in stable_intervals
+        )
+        if any(
+            span.end_ms - span.start_ms - measure_overlap_ms(overloaded_slots, span)
+            >= ADMISSION_TIMEOUT_MS
+            for span in spans
         ):
             yield f"valid payment {submission.id} was never accepted: {submission.attempts[-3:]}"
