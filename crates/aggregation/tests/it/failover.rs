@@ -171,3 +171,16 @@ fn fallback_traffic_is_bounded_when_every_host_loses_its_prover() {
     let (mean_count, max_count) = (counts.clone().sum::<usize>() / 600, counts.max().unwrap());
     assert!(mean_count <= 300 && max_count <= 2_400, "mean {mean_count}, max {max_count}");
 }
+
+#[test]
+fn raw_confirm_votes_replace_more_lost_leaves_than_there_are_spare_ones() {
+    let mut cluster = make_cluster(4_092, 12);
+    let leaves = cluster.nodes[0].aggregator.get_report().confirm_plan.positions;
+    assert_eq!(leaves.len(), 10);
+    cluster.run_until(1, 1_200);
+    let victims: Vec<_> = leaves.iter().take(4).map(|leaf| leaf.node.to_usize()).collect();
+    cluster.kill_nodes(&victims, 2_000);
+    cluster.run_until(2, 0);
+    let finalized = cluster.get_worst_quorum(Slot(1).to_confirm_round());
+    assert!(finalized.min_depth.is_none() && finalized.time_ms <= 2_100, "{finalized:?}");
+}

@@ -27,7 +27,7 @@ fn nodes_verify_no_more_partials_than_a_quorum_needs() {
     let mut cluster = Cluster::new(make_even_spec(4_096, 16), &AggregationConfig::default());
     cluster.run_until(2, 0);
     for node in &cluster.nodes {
-        // One child, 6 of the 7 top partials, 11 of the 16 confirm leaves, and the root.
+        // One child, 6 of the 7 top partials, 11 confirm leaves, and the root.
         assert!(node.aggregator.get_report().counters.verification_count <= 19);
     }
 }
@@ -108,7 +108,7 @@ fn a_large_confirm_round_verifies_leaves_while_its_merges_run() {
     let [justified, finalized] = [Slot(1).to_vote_round(), Slot(1).to_confirm_round()]
         .map(|round| cluster.get_worst_quorum(round));
     assert_eq!((justified.min_depth, finalized.min_depth), (Some(1), Some(0)));
-    // On two cores, 86 leaves take 946 ms to verify. Merges of four take 739 ms, plus 440 ms.
+    // Merges of four alone would take 739 ms, plus 440 ms of verification on two cores.
     assert!(
         finalized.time_ms - justified.time_ms - SIGNING_MS < 1_100,
         "{justified:?}, {finalized:?}"

@@ -40,8 +40,13 @@ impl Harness {
 
     /// The same replica one slot before `SLOT`, before its first input.
     pub fn start(rank: usize) -> Self {
-        let validators = (0..NODE_COUNT as u32).map(|index| (NodeIndex(index), 1));
-        let spec = Arc::new(ChainSpec::new(Genesis::without_keys(NODE_COUNT, validators)).unwrap());
+        Self::start_in_network(NODE_COUNT, rank)
+    }
+
+    /// [`Harness::start`] in a network of `node_count` nodes.
+    pub fn start_in_network(node_count: usize, rank: usize) -> Self {
+        let validators = (0..node_count as u32).map(|index| (NodeIndex(index), 1));
+        let spec = Arc::new(ChainSpec::new(Genesis::without_keys(node_count, validators)).unwrap());
         let ranking = rank_proposers(&spec, SLOT);
         let setup = ReplicaSetup {
             restored: RestoredChain {

@@ -2,6 +2,7 @@
 
 mod fuzz;
 mod harness;
+mod large_networks;
 mod proposals;
 mod pulls;
 mod relays;

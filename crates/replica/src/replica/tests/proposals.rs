@@ -121,3 +121,20 @@ fn duties_wait_for_a_missing_block_only_if_it_is_finalized() {
         assert_eq!(run_slot(&mut harness), (expected_root, expected_root));
     }
 }
+
+#[test]
+fn only_the_first_proposers_block_is_prepared_before_its_validation() {
+    for (rank, is_prepared) in [(0, true), (1, false)] {
+        let mut harness = Harness::new(3);
+        harness.run_until(SLOT_START_MS);
+        let signed = harness.create_proposal(rank);
+        let root = signed.proposal.header.compute_root();
+        harness.pass_verified_proposal(signed);
+        let prepared_root = harness.outputs.iter().find_map(|output| match output {
+            ReplicaOutput::PrepareVotes(vote) => Some(vote.target.root),
+            _ => None,
+        });
+        assert_eq!(prepared_root, is_prepared.then_some(root));
+        assert_ne!(run_slot(&mut harness).1, Some(root));
+    }
+}

@@ -132,3 +132,19 @@ fn a_finality_proof_that_is_also_the_lock_certificate_is_sent_once() {
     let is_certificate = |output: &&ReplicaOutput| matches!(output, ReplicaOutput::Send(sent) if sent.packet.topic == Topic::Certificates);
     assert_eq!(harness.outputs.iter().filter(is_certificate).count(), 1);
 }
+
+#[test]
+fn a_pull_waits_while_the_received_partials_claim_a_quorum() {
+    let mut harness = Harness::new(3);
+    let peer = harness.ranking[0];
+    for mut partial in harness.create_leaves(2) {
+        let signature = BlsSignature::default();
+        partial.signatures = Signatures::Proof(Proof { depth: 1, signature, repeats: Vec::new() });
+        let packet = slotfin_aggregation::encode_counted_partial(Slot(1), &partial);
+        harness.pass_input(ReplicaInput::Packet(peer, packet));
+    }
+    harness.claim_lock(2);
+    assert_eq!(harness.answer_pulls(2_000, None), 0);
+    assert!(harness.finish_tasks(false) > 0);
+    assert_eq!(harness.answer_pulls(200, None), 1);
+}
