@@ -19,7 +19,7 @@ pub(crate) struct Context {
     pub uplinks: Uplinks,
     /// The bytes of partials, own or relayed, that have not left yet at this node's rate.
     queued_bytes: usize,
-    /// The last slot that followed two without a certificate. Unless it finalizes, the lag exceeds 3.
+    /// The last slot that followed one without a certificate. Unless it finalizes, the lag can exceed 3.
     pub critical_slot: Option<Slot>,
     pub now: UnixMs,
     /// The earliest pending deadline that `poll_deadline` saw during the latest input.
@@ -48,7 +48,7 @@ impl Context {
     }
 
     pub fn record_own_vote(&mut self, vote: &Vote) {
-        if self.spec.get_lock_slot(vote.source.round) + 2 < vote.get_slot() {
+        if self.spec.get_lock_slot(vote.source.round) + 1 < vote.get_slot() {
             self.critical_slot = Some(vote.get_slot());
         }
     }

@@ -63,6 +63,8 @@ impl Schedule {
             self.get_end_time(context)
         } else if let Some(repair_end) = self.find_repair_end(context) {
             repair_end
+        } else if let Some(time) = self.find_last_fallback_time(context) {
+            time
         } else if is_next_slot_reserved {
             self.get_slot_end(context)
         } else if self.round.is_confirm() && !has_raw_fallback(context) {
@@ -70,6 +72,13 @@ impl Schedule {
         } else {
             self.get_slot_end(context) + self.plan.get_signing_delay_ms()
         }
+    }
+
+    /// For a confirm round that decides the lag: when it must fall back to end within the slot. Any
+    /// other leaves a later fallback to the next vote round.
+    fn find_last_fallback_time(&self, context: &Context) -> Option<UnixMs> {
+        (context.critical_slot == Some(self.round.to_slot()) && has_raw_fallback(context))
+            .then(|| self.get_end_time(context).saturating_sub(self.plan.get_fallback_step_ms()))
     }
 
     /// The end of the interval in which the round should have its certificate.
@@ -108,12 +117,7 @@ impl Schedule {
         let timeout_ms = self.plan.get_tree_timeout_ms();
         match self.vote_time {
             Some(vote_time) if self.round.is_confirm() => {
-                // Otherwise a fallback after the slot's end is left to the next vote round.
-                let is_critical = context.critical_slot == Some(self.round.to_slot());
-                let latest_time = match is_critical && has_raw_fallback(context) {
-                    true => end_time.saturating_sub(self.plan.get_fallback_step_ms()),
-                    false => UnixMs::MAX,
-                };
+                let latest_time = self.find_last_fallback_time(context).unwrap_or(UnixMs::MAX);
                 latest_time.min(vote_time + timeout_ms)
             }
             Some(vote_time) if context.config.pacing == Pacing::Eager => {
