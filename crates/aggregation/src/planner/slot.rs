@@ -29,6 +29,9 @@ const ROOT_SEARCH_MARGIN_MS: f64 = 200.0;
 /// The search for a timely root starts at this many partials, since one prover merges them all.
 const MAX_ROOT_PARTIAL_COUNT: usize = 16;
 
+/// A confirm round keeps one late leaf for this many leaves, in case a needed one is lost.
+const LEAVES_PER_SPARE: usize = 10;
+
 /// When a plan has its root proof, best first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum RootTiming {
@@ -245,7 +248,7 @@ impl<'a> SlotPlanner<'a> {
         Some(Plan { is_shed, ..plan })
     }
 
-    /// Keeps only the first of the early leaves of `confirm` that would end long after its
+    /// Keeps only a few of the early leaves of `confirm` that would end long after those of its
     /// certificate. The others would take CPU time from its verification, so their votes stay raw.
     fn omit_late_leaves(&self, mut confirm: Plan) -> Plan {
         if self.latency.uplinks().are_limited()
@@ -255,14 +258,15 @@ impl<'a> SlotPlanner<'a> {
         }
         let is_late = |leaf: &Position| {
             leaf.is_early
-                && leaf.end_ms > confirm.certificate_ms + self.signing_delay_ms
+                && leaf.end_ms > confirm.get_last_job_end_ms() + self.signing_delay_ms
                 && leaf.shape.raw_votes == self.votes.count_host_votes(leaf.node)
         };
         let mut late_indexes: Vec<_> = (0..confirm.positions.len())
             .filter(|index| is_late(&confirm.positions[*index]))
             .collect();
         late_indexes.sort_by_key(|index| confirm.positions[*index].end_ms as u64);
-        let omitted: Bitfield = late_indexes.into_iter().skip(1).collect();
+        let spare_count = (confirm.positions.len() / LEAVES_PER_SPARE).max(1);
+        let omitted: Bitfield = late_indexes.into_iter().skip(spare_count).collect();
         for index in &mut confirm.certificate_positions {
             *index -= omitted.count_below(*index);
         }
