@@ -24,6 +24,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [aggregation-alternatives](aggregation-alternatives.md): certificate sizes, backups and tree shapes, compared.
 - [early-proving](early-proving.md): proving leaves before their release, and what each overlap gains.
 - [regions](regions.md): measuring regions, and keeping merges and relays inside them.
+- [large-networks](large-networks.md): from 10.9 to 7.5 s at 65,536 validators, and bounding the fallbacks of a cut.
 - [million-validators](million-validators.md): the planner's cost, and what limits 262,144 and 1,048,576 validators.
 - [raw-vote-preemption](raw-vote-preemption.md): why equivocators made a working tree look broken.
 - [aggregation-fallbacks](aggregation-fallbacks.md): four ways in which a fallback made a slot worse.

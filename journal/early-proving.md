@@ -80,3 +80,32 @@ more pieces. `confirm_piece_limit` selects between the two:
 A job was limited to one interval, which would be 400 ms: less than any merge. The limit now stays
 at 795 ms for short slots. `customer.toml` then has a p99 of 3,258 ms, and `third-down.toml` 3,657 ms
 (p99.9 5,030 ms). Proofs take 0.75 cores instead of 0.41, and no root proof fits into a slot.
+
+## Pairs after all
+
+Above, triples beat pairs because eight mergers leave too few provers for a quorum of confirm leaves.
+That assumed that every merger also proves a vote leaf. Until the certificate each node has time for two
+jobs, so 16 nodes have 32. Seven pairs need 14 leaves and 7 merges, which leaves exactly 11 for confirm
+leaves. Two mergers prove their confirm leaf first, and their own votes stay in the reserve. Any six of
+the seven proofs justify the block. With the leaf starting at the proposal's arrival, the simulator,
+still without its CPU model, went from 1,255 to 1,137 ms.
+
+In the first version, some slots took 1,449 ms. When one of those two mergers proposed, it
+judged its confirm leaf too late and skipped it. The decision now follows the plan, and the spare proof
+covers that merger.
+
+On one 32-core machine, with a 48 s `customer.toml` whose burst lasts 10 s, three alternating runs each:
+
+| Commit | p99, ms | Median slot finalized, ms | Cores of a node |
+|---|---|---|---|
+| 6266c6c | 5,708, 5,554, 5,560 | 1,541, 1,496, 1,491 | 0.880, 0.828, 0.835 |
+| d570b13: pairs | 5,463, 5,456, 5,434 | 1,402, 1,418, 1,400 | 0.876, 0.851, 0.844 |
+
+Six proofs cost more to verify than four. Meanwhile the five other mergers proved spare confirm leaves,
+which took 5 of the 32 cores and ended after finality. Only one in ten nodes now proves a spare leaf.
+If more leaves are lost, raw votes replace them at the cut-off time, by the plan about 200 ms later than
+a spare leaf would.
+
+Two gains were left. A merge could start while its inputs are still being verified (22 ms). The
+proposer's job could follow its leaves (up to 161 ms on 8 nodes, where no proof is spare), but a busy
+prover would then shed it, and so never pay for it.
