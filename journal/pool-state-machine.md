@@ -68,3 +68,7 @@ on each sender's usage, which is looked up one payment at a time.
   and a maximum of 32 s. The cause is unknown: shortened to 64 s and simulated with one payment in 60, it has
   597 ms and 8.6 s, and with 32 nodes, which need no relays, 411 ms and 3.9 s. One suspect is that an
   origin with a full send window neither repeats a batch nor extends its survey.
+- `tests/blackbox/run.sh --nodes 6 --seed 938411263` (ec1fdba) left 2,168 acknowledged payments overdue: after
+  three failed slots, blocks were at 40% of the maximum and grew by a 32nd of it. The limit now grows up to four
+  times as fast while more than a block waits. A unit test covers that arithmetic, but the run was not
+  repeated, and a limit that has fallen further can still make a full backlog overdue.

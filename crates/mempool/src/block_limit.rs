@@ -15,7 +15,7 @@ const LARGE_BLOCK_DIVISOR: usize = 4;
 /// Fewer payments than this fraction are no backlog, and admission allows at least as many.
 const MIN_DRAINED_DIVISOR: usize = 16;
 /// The limit regains this fraction of `max_block_payments` with each other finalized block, and
-/// the second fraction if that block was less than half full.
+/// the second fraction if that block was less than half full. A deep backlog allows up to the second.
 const GROWTH_DIVISORS: [usize; 2] = [32, 8];
 /// A block is halved for each such delay after the start of its slot, at most `MAX_HALVINGS` times.
 const HALVING_DELAY_MS: u64 = 300;
@@ -96,8 +96,12 @@ impl BlockLimit {
             self.decrease_limit(slot, proposed_count, large_count);
         } else if self.has_spare_time && self.decrease_slot != Some(slot) {
             let divisor = GROWTH_DIVISORS[usize::from(2 * proposed_count < self.payment_count)];
-            self.payment_count = (self.payment_count + self.max_payment_count.div_ceil(divisor))
-                .min(self.max_payment_count);
+            // A backlog of several blocks was acknowledged under a higher limit, and is due regardless.
+            let backlog_growth = (omitted_count.saturating_sub(self.payment_count))
+                .min(timely_count / 2)
+                .min(self.max_payment_count / GROWTH_DIVISORS[1]);
+            let growth = self.max_payment_count.div_ceil(divisor).max(backlog_growth);
+            self.payment_count = (self.payment_count + growth).min(self.max_payment_count);
         }
     }
 
@@ -165,6 +169,20 @@ mod tests {
         }
         (5..40).for_each(|slot| limit.record_finalized(Slot(slot), create_outcome(MAX_COUNT, 0)));
         assert_eq!(limit.get_payment_count(), MAX_COUNT / 4);
+    }
+
+    #[test]
+    fn a_backlog_from_before_two_failed_slots_drains_within_five_slots() {
+        let (mut limit, mut omitted_count) = (BlockLimit::new(MAX_COUNT), 5 * MAX_COUNT / 2);
+        (0..2)
+            .for_each(|slot| limit.record_finalized(Slot(slot), create_outcome(MAX_COUNT / 2, 0)));
+        for slot in 2..7 {
+            let block_count = limit.get_payment_count().min(omitted_count);
+            omitted_count -= block_count;
+            let outcome = SlotOutcome { omitted_count, ..create_outcome(block_count, block_count) };
+            limit.record_finalized(Slot(slot), outcome);
+        }
+        assert_eq!(omitted_count, 0);
     }
 
     #[test]
