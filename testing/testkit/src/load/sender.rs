@@ -188,13 +188,15 @@ async fn dispatch_ticks(session: Arc<Session>) {
                 *node = entry_nodes[position / session.run.scenario.network.nodes];
             }
             let node = *node;
-            let batch = batches.entry(node).or_default();
+            // A congested node answers 504 for a whole request if one payment is pending at a peer.
+            // First attempts in that request would be retried too, and fail further requests.
+            let batch = batches.entry((node, attempt.failure_count > 0)).or_default();
             batch.push(attempt);
             if batch.len() == max_batch_length {
                 tokio::spawn(send_batch(session.clone(), node, std::mem::take(batch)));
             }
         }
-        for (node, batch) in batches.into_iter().filter(|(_, batch)| !batch.is_empty()) {
+        for ((node, _), batch) in batches.into_iter().filter(|(_, batch)| !batch.is_empty()) {
             tokio::spawn(send_batch(session.clone(), node, batch));
         }
         sleep_until(session.run.start_ms + (tick + 1) * TICK_MS).await;
