@@ -73,6 +73,8 @@ pub struct Plan {
     pub(crate) hop_ms: u64,
     /// The time of one proof on the typical link, if that is limited.
     pub(crate) proof_transfer_ms: u64,
+    /// The largest number of raw votes that one host sends to other provers.
+    pub(crate) max_delegated_votes: usize,
     pub(crate) regions: Regions,
     pub(crate) is_shed: bool,
     /// Children precede their parents.

@@ -74,7 +74,8 @@ impl<'a> BudgetPlanner<'a> {
             * self.uplinks.predict_transfer_ms(PROOF_BYTES) as u64;
         let [vote, confirm] = [rounds.0, rounds.1].map(|mut plan| {
             self.add_reserve_leaves(&mut plan);
-            Arc::new(Plan { id, proof_transfer_ms, ..plan })
+            let max_delegated_votes = self.count_max_delegated_votes(&plan);
+            Arc::new(Plan { id, proof_transfer_ms, max_delegated_votes, ..plan })
         });
         Plans { vote, confirm, shedding, upload_bytes }
     }
@@ -175,6 +176,18 @@ impl<'a> BudgetPlanner<'a> {
         let sender_count = live_nodes.iter().filter(|node| !self.uplinks.is_slow(**node)).count();
         (submitted_bytes + broadcast_bytes * live_nodes.len().saturating_sub(1))
             / sender_count.max(1)
+    }
+
+    fn count_max_delegated_votes(&self, plan: &Plan) -> usize {
+        let mut vote_counts = vec![0; self.spec.membership.node_count()];
+        for (route, source) in plan.iter_sources() {
+            if let Source::Votes { host, ranks, .. } = source
+                && *host != plan.positions[route.position_index].node
+            {
+                vote_counts[host.to_usize()] += ranks.len();
+            }
+        }
+        vote_counts.into_iter().max().unwrap_or(0)
     }
 
     /// Has each reserve host prove its own votes where that shrinks them, so that they cross its

@@ -18,7 +18,7 @@ const RELAY_FANOUT: usize = 8;
 const MIN_LIMITED_FANOUT: usize = 3;
 const MAX_LIMITED_FANOUT: usize = 64;
 /// The fanout on limited links of a partial that has no share of the relays.
-const UNPLANNED_LIMITED_FANOUT: usize = 4;
+pub(super) const UNPLANNED_LIMITED_FANOUT: usize = 4;
 /// A limited link that uploads all copies of a wide tree within this time uses that tree.
 const MAX_WIDE_UPLOAD_MS: f64 = 40.0;
 

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use slotfin_types::{Interval, Pacing, Round, UnixMs};
+use slotfin_types::{Interval, Pacing, RAW_VOTE_BYTES, Round, UnixMs};
 
-use super::shedding::has_raw_fallback;
+use super::{routes::UNPLANNED_LIMITED_FANOUT, shedding::has_raw_fallback};
 use crate::{Plan, context::Context};
 
 pub(crate) struct Schedule {
@@ -99,7 +99,11 @@ impl Schedule {
             !self.round.is_confirm() && context.uplinks.are_limited() && !has_raw_fallback(context);
         let (vote_time, slot_end) =
             (self.vote_time.filter(|_| is_awaited)?, self.get_slot_end(context));
-        let duration_ms = self.plan.get_tree_timeout_ms() + 2 * self.plan.get_fallback_step_ms();
+        // If its provers fail, a host broadcasts the votes that it delegated.
+        let raw_bytes = self.plan.max_delegated_votes * RAW_VOTE_BYTES * UNPLANNED_LIMITED_FANOUT;
+        let raw_ms = context.uplinks.predict_transfer_ms(raw_bytes) as u64;
+        let step_ms = self.plan.get_fallback_step_ms();
+        let duration_ms = self.plan.get_tree_timeout_ms() + step_ms + step_ms.max(raw_ms + step_ms / 2);
         Some(
             (vote_time + duration_ms)
                 .clamp(slot_end, slot_end + context.spec.clock.timing.slot_ms()),
