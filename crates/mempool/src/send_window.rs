@@ -12,6 +12,8 @@ const BASE_DELAY_PERIOD_MS: u64 = 16_000;
 /// The window's bounds as divisors of `max_block_payments`: by default 512 and 65,536 payments.
 const MIN_WINDOW_DIVISOR: usize = 512;
 const MAX_WINDOW_DIVISOR: usize = 4;
+/// On a slow link, the copies of 512 payments would be queued for seconds.
+const MIN_WINDOW_BATCHES: usize = 3;
 
 struct SentBatch {
     send_ms: u64,
@@ -24,6 +26,7 @@ pub(crate) struct SendWindow<K> {
     outstanding_count: usize,
     size: usize,
     min_size: usize,
+    default_min_size: usize,
     max_size: usize,
     /// The times and payment counts of the confirmations within the delay limit.
     confirmations: VecDeque<(u64, usize)>,
@@ -43,12 +46,20 @@ impl<K: Ord> SendWindow<K> {
             outstanding_count: 0,
             size: max_size,
             min_size,
+            default_min_size: min_size,
             max_size,
             confirmations: VecDeque::new(),
             min_delays_ms: [None; 2],
             period_index: 0,
             congestion_ms: None,
         }
+    }
+
+    /// Bounds the smallest window by the `payment_count` of a batch that suits the link.
+    pub fn set_batch_size(&mut self, payment_count: usize) {
+        self.min_size =
+            payment_count.saturating_mul(MIN_WINDOW_BATCHES).clamp(1, self.default_min_size);
+        self.size = self.size.max(self.min_size);
     }
 
     pub fn size(&self) -> usize {
@@ -176,5 +187,15 @@ mod tests {
         assert_eq!(window.get_capacity(500), 0);
         window.release_batch(&1);
         assert!(window.get_capacity(500) >= 10_000);
+    }
+
+    #[test]
+    fn the_smallest_window_follows_the_batch_size() {
+        let mut window = SendWindow::new(262_144);
+        window.set_batch_size(50);
+        window.record_send(0, 0, 50);
+        assert_eq!(window.get_capacity(1_000), 100);
+        window.set_batch_size(usize::MAX);
+        assert_eq!(window.get_capacity(1_000), 462);
     }
 }

@@ -103,7 +103,8 @@ impl Schedule {
         let raw_bytes = self.plan.max_delegated_votes * RAW_VOTE_BYTES * UNPLANNED_LIMITED_FANOUT;
         let raw_ms = context.uplinks.predict_transfer_ms(raw_bytes) as u64;
         let step_ms = self.plan.get_fallback_step_ms();
-        let duration_ms = self.plan.get_tree_timeout_ms() + step_ms + step_ms.max(raw_ms + step_ms / 2);
+        let duration_ms =
+            self.plan.get_tree_timeout_ms() + step_ms + step_ms.max(raw_ms + step_ms / 2);
         Some(
             (vote_time + duration_ms)
                 .clamp(slot_end, slot_end + context.spec.clock.timing.slot_ms()),

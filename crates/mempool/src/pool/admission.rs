@@ -176,7 +176,7 @@ impl Pool {
         locations.max().unwrap_or(Location::Nowhere)
     }
 
-    fn is_congested(&self) -> bool {
+    pub(super) fn is_congested(&self) -> bool {
         self.window.was_congested(self.time.uptime_ms, 2 * self.spec.clock.timing.slot_ms())
     }
 

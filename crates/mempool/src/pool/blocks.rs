@@ -154,8 +154,14 @@ impl Pool {
             let index = usize::from(rank >= PROPOSER_REQUESTER_COUNT).min(holders.len());
             holders.insert(index, header.proposer);
         }
-        let requests =
-            self.proposed.poll_requests(self.time.uptime_ms, header.slot, &positions, &holders);
+        let queue_ms = self.routes.uplinks().predict_proof_burst_ms() / 2;
+        let requests = self.proposed.poll_requests(
+            self.time.uptime_ms,
+            header.slot,
+            &positions,
+            &holders,
+            queue_ms,
+        );
         self.send_requests(requests);
     }
 

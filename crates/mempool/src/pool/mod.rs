@@ -193,7 +193,10 @@ impl Pool {
                 self.routes.set_peers(peers.iter());
                 self.update_quorum();
             }
-            PoolInput::Topology { regions, uplinks } => self.routes.set_topology(regions, uplinks),
+            PoolInput::Topology { regions, uplinks } => {
+                self.routes.set_topology(regions, uplinks);
+                self.window.set_batch_size(self.routes.get_max_batch_payments());
+            }
             PoolInput::Block(event) => self.handle_block_event(event),
             PoolInput::TaskDone(result) => self.handle_task_result(result),
             PoolInput::WriteDone(segment_number) => self.finish_write(segment_number),

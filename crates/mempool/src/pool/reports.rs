@@ -26,6 +26,9 @@ const MAX_CLAIMED_POSITIONS: usize = 16_384;
 /// A node asks a slow peer in one of this many report periods. Most nodes thus get a batch from the
 /// first ones that asked.
 const SLOW_PEER_PERIOD_COUNT: u64 = 16;
+/// On congested links, the last copy of a batch may follow the first by this many bursts of proofs.
+/// An earlier request would fetch a duplicate, which delays the next batches.
+const CONGESTED_QUEUE_BURSTS: u64 = 4;
 
 impl Pool {
     /// The index of the last step that is due, and the time until the next. Step `2n + 2` is the
@@ -111,7 +114,9 @@ impl Pool {
         let is_scheduled =
             self.availability.record_report(self.time, reporter, report.period_index);
         let (mut lookup_budget, mut remainders) = (MAX_CLAIMED_POSITIONS, Vec::new());
-        let queue_ms = self.routes.uplinks().predict_proof_burst_ms();
+        let burst_count = if self.is_congested() { CONGESTED_QUEUE_BURSTS } else { 1 };
+        let queue_ms = (burst_count * self.routes.uplinks().predict_proof_burst_ms())
+            .min(self.spec.clock.timing.slot_ms());
         for ReportedRange { range, mean_payment_count } in &report.ranges {
             let Some(remainder) = self.add_range_holder(reporter, *range) else { continue };
             remainders.push(remainder);
