@@ -74,3 +74,26 @@ fn the_confirm_round_is_dropped_while_the_uplinks_are_slow_and_returns_with_them
     // 10 of the 25 slots have slow uplinks.
     assert!((12..=16).contains(&report.summary.slots.finalized_in_slot), "{report}");
 }
+
+#[test]
+fn a_large_host_has_time_to_broadcast_the_votes_that_its_provers_withhold() {
+    let text = "name = 'large host'
+        seed = 1
+        duration_s = 60
+        load = [{ tps = 1 }]
+        [network]
+        nodes = 9
+        validators = 2304
+        wallets = 256
+        stake = 'equal'
+        placement = 'zipf:2'
+        node_mbit_s = 50
+        [[fault]]
+        at_s = 10
+        duration_s = 40
+        kind = 'byzantine'
+        behavior = 'withhold'
+        target = 'nodes:1,2,3,5,6,7,8'";
+    let report = simulate_passing(&Scenario::from_toml(text).unwrap());
+    assert!(report.summary.max_lag_slots <= 2, "{report}");
+}
