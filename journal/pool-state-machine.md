@@ -72,3 +72,7 @@ on each sender's usage, which is looked up one payment at a time.
   three failed slots, blocks were at 40% of the maximum and grew by a 32nd of it. The limit now grows up to four
   times as fast while more than a block waits. A unit test covers that arithmetic, but the run was not
   repeated, and a limit that has fallen further can still make a full backlog overdue.
+- Without a backlog or congestion, a payment is admitted during its expiry slot, whose block is usually
+  proposed already. In one run with power loss and partitions (756151d), 1,563 of 1,721 acknowledged payments
+  that expired were of this kind. Refusing them in `check_expiry_margin` changes the API's documented answers,
+  so the manual and both checkers would have to follow.
