@@ -99,7 +99,7 @@ A recovery does two things. The exchange of locks prevents surround votes and fo
 - So the repeated wait counts from the later of the first completion and the time by which a quorum *of the new set* had answered, each peer under its current boot id.
 - R9 must hold again, against the new set, when the recovery completes. A pause, a clock step or a skew discards the recorded times, and the whole wait applies.
 
-The handover model has no clock and no wait, so this leaves its states and results unchanged, and it is no evidence for the argument. The simulator's signature check is the test.
+The handover model has no clock and no wait, so this leaves its states and results unchanged, and it is no evidence for the argument. A later [model with a clock](safety-review-2.md) showed that the quorum's answers also need a common nonce.
 
 The first version counted only from a completed recovery. In 800 fresh seeds, 900249 and 900742 then showed the same lag for restarted joiners, which have no recovery in the old epoch. For them the first completion is the first time that R9 holds. All are pinned in `scenarios/regressions/`, except 900249.
 

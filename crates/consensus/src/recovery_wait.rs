@@ -1,27 +1,49 @@
 //! When the wait of a recovery starts (R7, R19).
 //!
 //! The wait skips the slots in which an earlier process of this node may have signed. That process
-//! was superseded once a quorum had answered this one, whatever epoch either was in. So a recovery
-//! that is repeated in a later epoch needs no second wait, if that epoch's quorum answered earlier.
+//! was superseded once a quorum knew this one at one instant, whatever epoch either was in. So a
+//! recovery that is repeated in a later epoch needs no second wait, if that was earlier for its set.
 
 use std::collections::BTreeMap;
 
 use slotfin_types::{Membership, NodeIndex, Stake, UnixMs};
 
+use crate::RecoveryAnswer;
+
 /// Times on one process's clock. It is reset when that clock has jumped or is skewed.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RecoveryWait {
     first_completion_time: Option<UnixMs>,
-    /// The boot id of each peer, and when that process first answered a probe.
-    first_answers: BTreeMap<NodeIndex, (u64, UnixMs)>,
+    contacts: BTreeMap<NodeIndex, Contact>,
+}
+
+/// A peer's process, which knew this one's boot id while the nonces from `first_nonce` through
+/// `last_nonce` were sent. A restarted peer has forgotten that id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Contact {
+    boot_id: u64,
+    first_answer_time: UnixMs,
+    first_nonce: u64,
+    last_nonce: u64,
 }
 
 impl RecoveryWait {
-    /// Records an answer of `peer`, of any epoch.
-    pub fn record_answer(&mut self, now: UnixMs, peer: NodeIndex, boot_id: u64) {
-        if self.first_answers.get(&peer).is_none_or(|(known_id, _)| *known_id != boot_id) {
-            self.first_answers.insert(peer, (boot_id, now));
+    /// Records `answer` of `peer`, of any epoch. `next_nonce` is above every nonce that was sent.
+    pub fn record_answer(
+        &mut self,
+        now: UnixMs,
+        peer: NodeIndex,
+        answer: RecoveryAnswer,
+        next_nonce: u64,
+    ) {
+        let RecoveryAnswer { boot_id, nonce, .. } = answer;
+        let new_contact =
+            Contact { boot_id, first_answer_time: now, first_nonce: next_nonce, last_nonce: nonce };
+        let contact = self.contacts.entry(peer).or_insert(new_contact);
+        if contact.boot_id != boot_id {
+            *contact = new_contact;
         }
+        contact.last_nonce = contact.last_nonce.max(nonce);
     }
 
     /// Records that R9 holds for a node without validators, which completes its recovery.
@@ -30,23 +52,29 @@ impl RecoveryWait {
     }
 
     /// Records that `node` completes a recovery in the epoch of `membership`, and returns the start
-    /// of its wait: the first completion, or the first answers of a quorum if those were later.
+    /// of its wait: the first completion, or the first contact with a whole quorum if that was later.
     pub fn complete_recovery(
         &mut self,
         now: UnixMs,
         membership: &Membership,
         node: NodeIndex,
     ) -> UnixMs {
-        let peers = self.first_answers.iter().filter(|(peer, _)| **peer != node);
-        let mut answers: Vec<_> =
-            peers.map(|(peer, (_, time))| (*time, *peer)).chain([(0, node)]).collect();
-        answers.sort_unstable();
+        // As in R7, this is a sweep over the bounds of the ranges of nonces.
+        let mut bounds = vec![(0, false, 0, node)];
+        for (&peer, &Contact { first_answer_time, first_nonce, last_nonce, .. }) in &self.contacts {
+            if peer != node && first_nonce <= last_nonce {
+                bounds.push((first_nonce, false, first_answer_time, peer));
+                bounds.push((last_nonce, true, first_answer_time, peer));
+            }
+        }
+        bounds.sort_unstable();
         let mut stake = Stake(0);
-        let quorum_answer = answers.into_iter().find(|(_, peer)| {
-            stake = stake + membership.get_node_stake(*peer).0;
+        let quorum_bound = bounds.into_iter().find(|(_, is_end, _, peer)| {
+            let peer_stake = membership.get_node_stake(*peer).0;
+            stake = if *is_end { stake - peer_stake } else { stake + peer_stake };
             membership.is_quorum(stake)
         });
-        let quorum_time = quorum_answer.map_or(now, |(time, _)| time);
+        let quorum_time = quorum_bound.map_or(now, |(_, _, time, _)| time);
         quorum_time.max(*self.first_completion_time.get_or_insert(now))
     }
 }
@@ -61,12 +89,19 @@ mod tests {
             |nodes: [u32; 3]| Membership::from_hosts(5, nodes.map(|node| (NodeIndex(node), 1)));
         let (old_set, new_set, node) = (create_set([0, 1, 2]), create_set([0, 3, 4]), NodeIndex(0));
         let mut wait = RecoveryWait::default();
-        wait.record_answer(100, NodeIndex(1), 7);
+        let record_answer = |wait: &mut RecoveryWait, time, peer, boot_id| {
+            let answer = RecoveryAnswer { boot_id, nonce: time, report: Default::default() };
+            wait.record_answer(time, NodeIndex(peer), answer, time + 1);
+        };
+        record_answer(&mut wait, 100, 1, 7);
+        record_answer(&mut wait, 500, 1, 7);
         assert_eq!(wait.complete_recovery(500, &old_set, node), 500);
         assert_eq!(wait.complete_recovery(9_000, &old_set, node), 500);
         assert_eq!(wait.complete_recovery(9_000, &new_set, node), 9_000);
-        for (time, boot_id, expected_start) in [(700, 7, 700), (800, 7, 700), (8_000, 8, 8_000)] {
-            wait.record_answer(time, NodeIndex(3), boot_id);
+        for (time, boot_id, expected_start) in
+            [(700, 7, 9_000), (800, 7, 700), (8_000, 8, 9_000), (8_100, 8, 8_000)]
+        {
+            record_answer(&mut wait, time, 3, boot_id);
             assert_eq!(wait.complete_recovery(9_000, &new_set, node), expected_start);
         }
     }

@@ -11,6 +11,11 @@ use crate::{ReplicaOutput, SigningBlocker, SyncState, context::Context, message:
 /// ready. Otherwise its first answers would exceed the promised lag.
 const MAX_READY_LAG_SLOTS: u64 = 2;
 
+fn convert_answer(Answer { probe, status, .. }: &Answer) -> RecoveryAnswer {
+    let report = DiskReport { lock_round: status.progress.lock_round, data_loss: status.data_loss };
+    RecoveryAnswer { boot_id: status.boot_id, nonce: probe.nonce, report }
+}
+
 pub(crate) struct Readiness {
     node: NodeIndex,
     has_validators: bool,
@@ -113,10 +118,16 @@ impl Readiness {
         }
     }
 
-    /// Records that the process `boot_id` of `peer` has answered a probe, in any epoch.
-    pub fn record_contact(&mut self, now: UnixMs, peer: NodeIndex, boot_id: u64) {
+    /// Records `answer` of `peer`, of any epoch. `next_nonce` is that of this process's next probe.
+    pub fn record_contact(
+        &mut self,
+        now: UnixMs,
+        peer: NodeIndex,
+        answer: &Answer,
+        next_nonce: u64,
+    ) {
         if !self.is_ready {
-            self.wait.record_answer(now, peer, boot_id);
+            self.wait.record_answer(now, peer, convert_answer(answer), next_nonce);
         }
     }
 
@@ -128,13 +139,9 @@ impl Readiness {
         next_nonce: u64,
         lock_round: Round,
     ) {
-        let (Some(recovery), Answer { probe, status, .. }) = (&mut self.recovery, answer) else {
-            return;
-        };
-        let report =
-            DiskReport { lock_round: status.progress.lock_round, data_loss: status.data_loss };
-        let answer = RecoveryAnswer { boot_id: status.boot_id, nonce: probe.nonce, report };
-        recovery.record_answer(peer, answer, next_nonce, lock_round);
+        if let Some(recovery) = &mut self.recovery {
+            recovery.record_answer(peer, convert_answer(answer), next_nonce, lock_round);
+        }
     }
 
     /// The peers that recovery asks again now, without waiting for their periodic probes.

@@ -11,6 +11,7 @@ mod early_proving;
 mod handover;
 mod lock_transfer;
 mod recovery;
+mod recovery_wait;
 mod voting;
 
 use std::{fmt::Debug, hash::Hash};
@@ -20,6 +21,7 @@ pub use early_proving::{EarlyProvingAblation, EarlyProvingFailure, EarlyProvingM
 pub use handover::{HandoverDraft, HandoverInvariant, HandoverModel, SetChange};
 pub use lock_transfer::{LockTransferAblation, LockTransferModel};
 pub use recovery::{DiskFaults, RecoveryAblation, RecoveryModel};
+pub use recovery_wait::{RecoveryWaitAblation, RecoveryWaitModel};
 use slotfin_types::{ChainSpec, Genesis, Membership, NodeIndex};
 use stateright::{Checker, HasDiscoveries, Model};
 pub use voting::{VotingAblation, VotingModel};

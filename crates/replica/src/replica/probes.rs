@@ -75,7 +75,12 @@ impl Replica {
         self.handle_status(peer, status);
         self.witness.record_answer(self.context.membership(), peer, status.boot_id, probe.nonce);
         let lock_round = self.locks.lock().checkpoint.round;
-        self.readiness.record_contact(self.context.now(), peer, status.boot_id);
+        self.readiness.record_contact(
+            self.context.now(),
+            peer,
+            &answer,
+            self.detector.next_nonce(),
+        );
         self.readiness.record_answer(peer, &answer, self.detector.next_nonce(), lock_round);
         if self.detector.record_answer(&mut self.context, peer, &answer)
             && self.readiness.get_blocker().is_some()
