@@ -207,3 +207,19 @@ fn a_quorum_of_too_many_pieces_waits_for_a_better_piece() {
     let certificate = tally.add_partial(membership, build_partial(vote, &Vec::from_iter(0..20)));
     assert_eq!(certificate.unwrap().get_finalized(membership), Some(vote.source));
 }
+
+#[test]
+fn large_validators_with_invented_sources_do_not_block_an_honest_quorum() {
+    // Nodes 0 and 1 are faulty. They hold 128 of the stake of 408, in validators of twice the size.
+    let faulty_hosts = (0..64).map(|index| (NodeIndex(index / 32), 2));
+    let honest_hosts = (0..280).map(|index| (NodeIndex(2 + index / 40), 1));
+    let membership = &Membership::from_hosts(9, faulty_hosts.chain(honest_hosts));
+    let (mut tally, vote) = (Tally::default(), build_vote(2, 8, ROOT));
+    for signer in 0..64 {
+        let source = Checkpoint { root: Hash([100 + signer as u8; 32]), ..vote.source };
+        tally.add_partial(membership, build_partial(Vote { source, ..vote }, &[signer]));
+    }
+    let certificate = (Vec::from_iter(64..344).chunks(40))
+        .find_map(|signers| tally.add_partial(membership, build_partial(vote, signers)));
+    assert_eq!(certificate.unwrap().get_justified(membership), Ok(vote.target));
+}

@@ -225,8 +225,14 @@ impl Certificate {
         Some(self.pieces.first()?.vote.target.round.to_epoch())
     }
 
-    /// Checks that a certificate may consist of all of `pieces`. The largest honest fallback has one
+    /// The most pieces, and the most raw signatures and repeats. The largest honest fallback has one
     /// piece for each host and each 256 validators, and one entry for each validator.
+    fn compute_count_limits(membership: &Membership) -> [usize; 2] {
+        let validator_count = membership.validator_count();
+        [32 + 2 * membership.count_hosts() + validator_count / 256, 2 * validator_count]
+    }
+
+    /// Checks that a certificate may consist of all of `pieces`.
     pub fn check_limits<'a>(
         membership: &Membership,
         pieces: impl IntoIterator<Item = &'a PartialCertificate>,
@@ -238,10 +244,10 @@ impl Certificate {
             entry_count += piece.count_entries();
             byte_count += ssz::BYTES_PER_LENGTH_OFFSET + piece.ssz_bytes_len();
         }
-        let validator_count = membership.validator_count();
+        let [max_piece_count, max_entry_count] = Self::compute_count_limits(membership);
         [
-            ("pieces", piece_count, 32 + 2 * membership.count_hosts() + validator_count / 256),
-            ("raw signatures and repeats", entry_count, 2 * validator_count),
+            ("pieces", piece_count, max_piece_count),
+            ("raw signatures and repeats", entry_count, max_entry_count),
             ("bytes", byte_count, Packet::MAX_BODY_BYTES),
         ]
         .into_iter()

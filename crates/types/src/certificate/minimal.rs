@@ -80,7 +80,26 @@ impl Certificate {
         membership: &Membership,
         pieces: impl IntoIterator<Item = &'a PartialCertificate>,
     ) -> Self {
-        let (mut selected, stake) = select_by_added_stake(membership, Vec::from_iter(pieces));
+        let pieces = Vec::from_iter(pieces);
+        let smallest = Self::select_by_cost(membership, &pieces, |piece| {
+            piece.get_wire_bytes() + RAW_VOTE_BYTES * (1 + piece.count_entries())
+        });
+        if Self::check_limits(membership, &smallest.pieces).is_ok() {
+            return smallest;
+        }
+        // Single votes of large validators take the fewest bytes, but each source needs a piece.
+        let [max_piece_count, max_entry_count] = Self::compute_count_limits(membership);
+        Self::select_by_cost(membership, &pieces, |piece| {
+            max_entry_count + max_piece_count * piece.count_entries()
+        })
+    }
+
+    fn select_by_cost(
+        membership: &Membership,
+        pieces: &[&PartialCertificate],
+        get_cost: impl Fn(&PartialCertificate) -> usize,
+    ) -> Self {
+        let (mut selected, stake) = select_by_added_stake(membership, pieces, get_cost);
         remove_unnecessary_pieces(membership, &mut selected, stake);
         let (mut pieces, mut signers) = (Vec::new(), Bitfield::default());
         let mut raw_votes = BTreeMap::<Vote, Vec<(usize, BlsSignature)>>::new();
@@ -112,11 +131,12 @@ impl Certificate {
     }
 }
 
-/// Greedy set cover: takes the piece with the most new stake for its size, until there is a quorum.
+/// Greedy set cover: takes the piece with the most new stake for its cost, until there is a quorum.
 /// Returns the pieces and their stake. A rank only falls, so it is updated when its piece is first.
 fn select_by_added_stake<'a>(
     membership: &Membership,
-    pieces: Vec<&'a PartialCertificate>,
+    pieces: &[&'a PartialCertificate],
+    get_cost: impl Fn(&PartialCertificate) -> usize,
 ) -> (Vec<&'a PartialCertificate>, Stake) {
     let (mut selected, mut signers, mut stake) = (Vec::new(), Bitfield::default(), Stake(0));
     let mut ranking: BinaryHeap<_> =
@@ -126,8 +146,7 @@ fn select_by_added_stake<'a>(
     {
         let piece = pieces[index];
         let added_stake = membership.sum_validator_stake(&piece.signers.difference(&signers));
-        let cost = piece.get_wire_bytes() + RAW_VOTE_BYTES * (1 + piece.count_entries());
-        let rank = (u128::from(added_stake.0) << 64) / cost as u128;
+        let rank = (u128::from(added_stake.0) << 64) / get_cost(piece) as u128;
         if rank == previous_rank {
             signers.insert_all(&piece.signers);
             stake = stake + added_stake.0;
