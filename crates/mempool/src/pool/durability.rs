@@ -150,7 +150,11 @@ impl Pool {
                 (seal.get_name(), prepare_payments(&shared.chain_id, &shared.state, batch));
             let state = shared.state.lock_state();
             let pending_count = payments.iter().filter(|copy| !state.is_terminal(&copy.id)).count();
-            if pending_count == 0 || !self.is_position_vacant(name.position) {
+            // An observer's own batch follows a forged one in the log, and replaces it again.
+            if pending_count == 0
+                || !(self.remove_unauthenticated_batch(name.position)
+                    || self.is_position_vacant(name.position))
+            {
                 continue;
             }
             let status = BatchStatus {

@@ -8,7 +8,7 @@ use crate::memory::Owner;
 use crate::peers::{Penalty, Quota};
 use crate::routes::MAX_RELAYED_PAYMENTS;
 use crate::sealer::{EFFICIENT_BATCH_PAYMENTS, get_origin};
-use crate::store::BatchStatus;
+use crate::store::{Batch, BatchStatus};
 use crate::task::{
     BatchGroup, CheckedBatch, Delivery, MAX_RUNNING_TASKS, TaskKind, Verdict, compute_task_capacity,
 };
@@ -193,6 +193,14 @@ impl Pool {
             && !self.store.is_retired(position)
     }
 
+    /// Removes a batch at `position` that a member served as an observer's, and may have forged.
+    /// Returns whether there was one.
+    pub(super) fn remove_unauthenticated_batch(&mut self, position: Position) -> bool {
+        let batch =
+            self.store.iter_at(position).find(|batch| batch.owner == Owner::UnknownObserver);
+        batch.map(Batch::get_name).inspect(|name| self.store.remove_batch(*name)).is_some()
+    }
+
     /// The first authentic batch at a position is retained, if its origin has memory left. Any other
     /// is stored only for a proposal that waits for it.
     fn choose_owner(&self, delivery: &Delivery) -> Option<Owner> {
@@ -244,13 +252,7 @@ impl Pool {
         }
         if owner != Owner::Proposals {
             self.check_origin_admission(owner, &batch);
-            let superseded = self
-                .store
-                .iter_at(name.position)
-                .find(|other| other.owner == Owner::UnknownObserver);
-            if let Some(name) = superseded.map(|other| other.get_name()) {
-                self.store.remove_batch(name);
-            }
+            self.remove_unauthenticated_batch(name.position);
             self.reported.complete_request(name.position, source);
             self.commit.push_batch(name);
         }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use slotfin_mempool::wire::{BatchMessage, BatchStream, ControlMessage};
+use slotfin_mempool::wire::{
+    BatchMessage, BatchRange, BatchStream, ControlMessage, OBSERVER_ORIGIN, Report, ReportedRange,
+};
 use slotfin_types::{Bitfield, NodeIndex, Outgoing, Packet, Payment, RelayTree, Slot};
 
 use crate::fixture::{BAD_SIGNATURE, SLOT_MS, TestChain, TestNode, create_payment};
@@ -232,4 +234,28 @@ fn a_replicated_batch_is_not_proposed_after_a_conflicting_one() {
     }
     assert_eq!(network.run_slot(1).0.ids.len(), 1);
     assert_eq!(*network.run_slot(4).0.ids, []);
+}
+
+#[test]
+fn a_forged_batch_does_not_displace_an_observer_s_confirmed_one_after_a_restart() {
+    let mut network = TestNetwork::new(4, 1_000);
+    let (chain_id, observer) = (network.chain.spec.chain_id, NodeIndex(4));
+    let [forged, authentic] = [0, 1].map(|reference| {
+        let mut stream = BatchStream::new(chain_id, OBSERVER_ORIGIN, 7);
+        stream.seal_batch(&network.chain.get_keys(0), vec![create_payment(0, 1, 5, reference)])
+    });
+    let range =
+        ReportedRange { range: BatchRange::from_seals([&forged.seal])[0], mean_payment_count: 1 };
+    let report = ControlMessage::Report(Report { period_index: 0, ranges: vec![range] });
+    let node = &network.nodes[1];
+    node.handle_packet(0, NodeIndex(0), &report.to_packet(Slot(0)));
+    node.handle_tick(600);
+    node.handle_packet(600, NodeIndex(0), &forged.to_packet(Slot(0)));
+    node.handle_tick(620);
+    assert_eq!(node.pool.get_stats().counters.received_batches, 1);
+    let mut answers = node.handle_packet(640, observer, &authentic.to_packet(Slot(0)));
+    answers.extend(node.handle_tick(660));
+    assert!(answers.iter().any(|answer| answer.recipients == [observer]));
+    network.restart_node(1);
+    assert_eq!(network.count_holders(&authentic.payments[0].compute_id(&chain_id)), 1);
 }
