@@ -91,3 +91,14 @@ fn genesis_is_reproducible_and_never_overwritten() {
     });
     assert_eq!(api_ports, [8100, 8101, 8102, 8103]);
 }
+
+#[test]
+fn genesis_prints_the_first_step_with_its_warning() {
+    let output = Workspace::with_keys().run_command(GENESIS_COMMAND);
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(
+        text.contains("slotfin accept-checkpoint genesis --config")
+            && text.contains("Never repeat"),
+        "{text}"
+    );
+}

@@ -84,10 +84,15 @@ fn measurement_noise_does_not_change_the_plan() {
 
 #[test]
 fn large_networks_justify_on_one_level_of_merges_within_half_a_slot() {
-    for (validator_count, node_count) in [(4_096, 4_096), (16_384, 64), (65_536, 256)] {
+    for (validator_count, node_count, max_partial_count) in
+        [(4_096, 4_096, 16), (16_384, 64, 16), (65_536, 256, 32)]
+    {
         let spec = make_even_spec(validator_count, node_count);
         let vote = Planner::new(spec, Default::default()).get_plans(&Roster::default()).vote;
-        assert!(vote.get_certificate_depth() == Some(1) && vote.get_partial_count() <= 56);
+        assert!(
+            vote.get_certificate_depth() == Some(1)
+                && vote.get_partial_count() <= max_partial_count
+        );
         assert!(vote.to_report().predicted_certificate_ms <= 2_000);
     }
 }

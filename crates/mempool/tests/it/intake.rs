@@ -1,7 +1,10 @@
 //! When a request is acknowledged, refused or left undecided. Node 0 is the entry node.
 
-use slotfin_mempool::{Answer, ClientId, Overload, PoolInput, Refusal, Undecided};
-use slotfin_types::{Payment, UnixMs};
+use slotfin_mempool::{
+    Answer, BatchKeys as _, ClientId, MAX_RUNNING_TASKS, Overload, PoolInput, PoolOutput, PoolTime,
+    Refusal, Undecided,
+};
+use slotfin_types::{Outcome, Payment, UnixMs, hash_parts};
 
 use crate::fixture::create_payment;
 use crate::network::TestNetwork;
@@ -85,6 +88,8 @@ fn a_duplicate_of_a_peer_s_payment_is_acknowledged_without_waiting_for_reports()
     test.network.advance_clock(530);
     let (answer, delay_ms) = test.send_request([payment]);
     assert!(answer.is_ok() && delay_ms <= 30, "{answer:?} after {delay_ms} ms");
+    let counters = test.network.nodes[0].pool.get_stats().counters;
+    assert_eq!(counters.sealed_batches, 1, "only an own batch supports an acknowledgement");
     assert_eq!(test.network.run_slot(3).0.block.payments, [payment]);
 }
 
@@ -164,7 +169,7 @@ fn a_step_of_the_clock_changes_no_timeout() {
         node.pass_input(5_000, PoolInput::Submit(7, ClientId(0), vec![create_payment(0, 1, 5, 0)]));
         let mut pool = node.machine.into_inner();
         for (uptime_ms, expected) in [(5_849, None), (5_850, Some((7, Err(Undecided))))] {
-            pool.run_inline(slotfin_mempool::PoolTime { clock_ms, uptime_ms }, PoolInput::Tick);
+            pool.run_inline(PoolTime { clock_ms, uptime_ms }, PoolInput::Tick);
             assert_eq!(pool.poll_answer(), expected);
         }
     }
@@ -180,4 +185,45 @@ fn an_own_batch_that_a_peer_returns_after_a_disk_loss_needs_new_confirmations() 
     assert_eq!(test.send_request([payment]).0, Err(Undecided));
     test.network.isolated_nodes.clear();
     assert!(test.is_acknowledged(payment));
+}
+
+#[test]
+fn a_request_that_no_thread_verifies_in_time_is_refused_without_effect() {
+    let mut pool = TestIntake::new(4, []).network.nodes.remove(0).machine.into_inner();
+    let last_id = MAX_RUNNING_TASKS as u64;
+    for id in 0..=last_id {
+        let time = PoolTime::from_clock(500 + 10 * id);
+        pool.handle_input(
+            time,
+            PoolInput::Submit(id, ClientId(0), vec![create_payment(0, 1, 5, id)]),
+        );
+        let Some(PoolOutput::Run(preparation)) = pool.poll_output() else {
+            panic!("request {id} has no task")
+        };
+        pool.handle_input(time, PoolInput::TaskDone(preparation.run()));
+        // The verification never ends.
+        while pool.poll_output().is_some() {}
+    }
+    pool.run_inline(PoolTime::from_clock(800 + 10 * last_id), PoolInput::Tick);
+    assert_eq!(pool.poll_answer(), Some((last_id, Ok(vec![Err(Overload::Queue.into())]))));
+    assert_eq!(pool.get_view().get_stats().pending_payments, 0);
+}
+
+#[test]
+fn a_pending_batch_in_the_log_format_of_commit_6266c6c_reaches_the_peers() {
+    let (mut network, payment) = (TestNetwork::new(4, 1_000), create_payment(0, 1, 5, 0));
+    // Origin 0, sequence 9, the previous id, and the sample seed that is now reserved.
+    let header = [&[0; 4][..], &9u64.to_le_bytes(), &[7; 16], &[5; 4]].concat();
+    let digest =
+        hash_parts(&[b"slotfin/batch-id/v1", &header, &payment.compute_leaf(Outcome::Paid).0]);
+    let root = hash_parts(&[b"slotfin/batch/v1", &network.chain.spec.chain_id.0, &digest.0[..16]]);
+    let signature = network.chain.get_keys(0).sign_batch(&root);
+    let seals = [&header[..], &digest.0[..16], &signature, &1u32.to_le_bytes()].concat();
+    network.nodes[1].machine.get_mut().restore_record(
+        PoolTime::from_clock(0),
+        0,
+        &[payment],
+        &seals,
+    );
+    assert_eq!(network.run_slot(3).0.block.payments, [payment]);
 }
