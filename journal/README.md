@@ -86,6 +86,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [black-box-audit](black-box-audit.md): checking replication, stale reads, memory, restores and set changes from outside, and what that found.
 - [strict-checks](strict-checks.md): exemptions that a short fault cannot abuse, and the check of acknowledged payments.
 - [safety-review](safety-review.md): a model's review of the safety code and of the changed tests.
+- [safety-review-2](safety-review-2.md): the second such review: a double vote, a blocked certificate and a dropped batch.
 - [fault-search](fault-search.md): searching for the faults with the highest lag.
 - [load-generator](load-generator.md): offering and timing 90,000 payments a second.
 - [change-workflow](change-workflow.md): how operators, receipts and scenarios handle a change of the validator set.
