@@ -33,7 +33,6 @@ MISBEHAVIOR_GROUPS = [
 ]
 SLOW_UPLOADS_MBIT_S = [2, 5, 10, 25]
 SLOW_NETWORK_UPLOADS_MBIT_S = [30, 50]
-SLOW_NETWORK_PROBABILITY = 0.5
 OUTAGE_PROBABILITY = 0.6
 CUT_PERIOD_SLOTS = 15
 CUT_SERIES_SLOTS = 6
@@ -105,10 +104,17 @@ class Scheduler:
         self.faults.append(Fault(kind, sorted(nodes), start_ms, end_ms))
 
     def add_slow_network(self) -> None:
-        """Cap every uplink for an eighth of the run, at a rate that carries the mean load."""
+        """Cap every uplink for an eighth of the run, at a rate that carries the mean load.
+
+        In half of the runs, this begins as a wiped node returns, so that its backfill lasts.
+        """
         random, run = self.random, self.run
         duration_ms = run.end_ms - run.start_ms
+        follows_wipe = random.random() >= 0.5
         start_ms = run.start_ms + int(random.uniform(0.05, 0.8) * duration_ms)
+        if follows_wipe:
+            return_times = (fault.end_ms for fault in self.faults if fault.kind == "wipe")
+            start_ms = min(max(return_times, default=start_ms), run.end_ms - duration_ms // 8)
         nodes = list(range(len(run.api_ports)))
         fault = Fault("slow_uplink", nodes, start_ms, start_ms + duration_ms // 8)
         fault.upload_mbit_s = random.choice(SLOW_NETWORK_UPLOADS_MBIT_S)
@@ -173,6 +179,5 @@ def draw_schedule(run: Run, changes: list[PlannedChange]) -> list[Fault]:
     if scheduler.random.random() < OUTAGE_PROBABILITY:
         scheduler.add_outage()
     scheduler.add_cuts()
-    if scheduler.random.random() < SLOW_NETWORK_PROBABILITY:
-        scheduler.add_slow_network()
+    scheduler.add_slow_network()
     return sorted(scheduler.faults, key=lambda fault: fault.start_ms)
