@@ -177,9 +177,10 @@ class Operators:
 
     async def _send_payroll(self, current: ValidatorSet, next_set: ValidatorSet) -> None:
         """Send a full batch that just misses the terminal block, to a leaving node if possible."""
-        payroll = self.workload.draw_payroll(MAX_BATCH_SIZE, get_time_ms())
         next_slot = self.run.get_slot(get_time_ms()) + 1
-        await sleep_until(self.run.get_slot_start_ms(next_slot) + PAYROLL_OFFSET_MS)
+        scheduled_ms = self.run.get_slot_start_ms(next_slot) + PAYROLL_OFFSET_MS
+        payroll = self.workload.draw_payroll(MAX_BATCH_SIZE, scheduled_ms)
+        await sleep_until(scheduled_ms)
         members = [node for node in self._list_healthy_nodes() if current.node_stakes[node]]
         node = min(members or current.list_members(), key=next_set.node_stakes.__getitem__)
         self.cluster.history.submissions += payroll
