@@ -74,6 +74,22 @@ On one idle 32-core machine, alternating, with `scripts/bench-wallets 36`. The l
 | Acknowledgement p99, ms | 383 to 548 | 119 to 178 |
 | Median finality against batches, ms | +38, +13, -6 | +17, +10, +31 |
 
+## Abuse
+
+All four abuses ran for 30 minutes against the same 4-core node, at `0352c8c`. The three API abuses each
+came from one address at a time, and the dust from 256.
+
+| | Result |
+|---|---|
+| 3,000 payments a second | 5,397,699 of 5,397,699 finalized; p99 5.89 s, slowest 6.56 s |
+| 10 a second to new accounts | 17,800 of 17,800; p99 5.84 and 5.91 s at the two proxies |
+| `/health` and `/health/live` | all answered; p99 0.22 s from the wallets' machine, and slowest 2.2 s from the abusers' |
+| The node | 1.8 cores, 892 MiB; finality at 1.54 s in the median slot, 2.35 s in the slowest |
+| Abandoned waits, malformed bodies | 1.28 million, and 139,184 of 1 MB |
+| 12,000 waits for 120 invented ids | held to the memory that others left; 3.5 million retries got 429 |
+| 0.1% of the money | funded 10,000 wallets in 3.2 s, which then created 514 of 18 million accounts |
+| Dust between those wallets | 8.9 of 18 million admitted |
+
 ## Wrong guesses
 
 - **Serving other requests between groups keeps everything responsive.** New requests then took most of a
