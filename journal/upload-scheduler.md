@@ -55,6 +55,13 @@ the processes, MTU 60,000. One run for each row. The figures are the pacing rate
 | From 10 to 30 Mbit/s, with 2% loss | c17046d | 27 or 28 within 4 s |
 | Then no cap, 120 ms and 2% loss | c17046d | Over 300 after 22 to 28 s, once the old round trip is forgotten |
 | From 30 to 10 Mbit/s | 12bee6b and the download changes below | 5 to 10 within 4 s, then 7 to 10 |
+| 30 Mbit/s | 9400a1a | 29 to 31 |
+| From 30 to 10 Mbit/s | 9400a1a | 3 to 5 after 4 to 8 s, then 8 to 10 from 14 s on |
+| From 10 to 30 Mbit/s, with 2% loss | 9400a1a | 28 or 29 within 4 s |
+
+The run on 9400a1a failed after the fall: lag 5 for 6.5 s, and 2,649 of 180,000 payments overdue. None
+expired. The stricter samples against jitter lie between the two runs and may delay the detection.
+One run of each does not show that.
 
 ## Catch-up behind the scheduler
 
@@ -73,7 +80,37 @@ The failures were waste:
 | Interleaved answers all ended late, so none could be relayed | Whole answers in turn | 12 to 9 of 24 |
 | Batch repair took half of the holder's link | No batch requests during a sync | 12 to 12 alone, and to 6 with the row above |
 
-These seeds sit at the limits, so each change moves some in both directions.
+These seeds sit at the limits, so each change moves some in both directions. Later, a proposer with a
+limited uplink and lag 3 was also restricted to widely held batches.
+
+## Random seeds
+
+About one seed in seven draws slow or mixed uplinks. No seed violated safety.
+
+| Seeds | Build | Liveness failures |
+|---|---|---|
+| 0..20004 | Before the stricter samples | 49 |
+| 100000..120004, not used for tuning | 9400a1a | 33 |
+
+| Kind of the 33 | Count | Seeds |
+|---|---|---|
+| A `bandwidth` fault | 20 | 106227 and 117479 (lag 12), 107415 (lag 9), 109107 (clock lag 16), 101669 (inclusion) and others |
+| Every uplink at 20 to 50 Mbit/s | 8 | 105090, 108409, 110358, 110957, 114036, 114106, 115312, 116716 |
+| Fast links with a loss fault, measured as 1 or 2 Mbit/s | 2 | 105554, 115155 |
+| Fast links, cause unknown | 3 | 111128, 115455, 116075 |
+
+## Cost on fast links
+
+The commits before (3fa7ee4) and after (7e2ff83) the scheduler, by the p99 of finality in ms:
+
+| Scenario | Before | After |
+|---|---|---|
+| `customer.toml`, simulated | 5,231 | 5,233 |
+| `capacity.toml`, simulated | 6,946 | 6,936 |
+| `capacity.toml` for 40 s on processes, three runs | 29,237, 6,060 and 8,829 | 7,770, 7,092 and 8,535 |
+
+The host of the last row was too noisy to show a difference of 30 ms. The median CPU time was equal.
+On a loaded machine, one connection carried 3,610 Mbit/s, and 972 under a cap of 1,000.
 
 ## Limits
 
@@ -81,4 +118,6 @@ These seeds sit at the limits, so each change moves some in both directions.
   next probe.
 - A receiver that lies about its clock can raise it, up to the behavior without a scheduler.
 - The first burst after a start or a fall enters the sockets unpaced.
+- Heavy loss or jitter can still lower the estimate of a fast link to 1 or 2 Mbit/s.
+- Padding takes 2 to 11% of an idle link below 500 Mbit/s.
 - Nothing measures a downlink.
