@@ -172,14 +172,13 @@ impl ProposedBatches {
 
     /// Returns the due requests for the ascending `positions` of a proposal of `slot`. None is
     /// repeated while batches are arriving, because the rest is probably queued behind them.
-    /// `holders` are in the order of preference, and their answers may be queued for `queue_ms`.
+    /// `holders` are in the order of preference.
     pub fn poll_requests(
         &mut self,
         uptime_ms: u64,
         slot: Slot,
         positions: &[Position],
         holders: &[NodeIndex],
-        queue_ms: u64,
     ) -> Vec<(Position, NodeIndex)> {
         self.has_progress |= positions.is_empty();
         let is_arriving = self.progress_ends.get(&slot).is_some_and(|end| uptime_ms as f64 <= *end);
@@ -196,13 +195,12 @@ impl ProposedBatches {
         let is_selected = |position: &Position| {
             positions.binary_search(position).is_ok() && !is_awaited(position)
         };
-        let policy = RetryPolicy {
-            initial_timeout_ms: PROPOSED_POLICY.initial_timeout_ms + queue_ms,
-            max_timeout_ms: PROPOSED_POLICY.max_timeout_ms + queue_ms,
-            ..PROPOSED_POLICY
-        };
-        let requests =
-            self.scheduler.poll_selected_requests(uptime_ms, &policy, is_selected, |_, _| true);
+        let requests = self.scheduler.poll_selected_requests(
+            uptime_ms,
+            &PROPOSED_POLICY,
+            is_selected,
+            |_, _| true,
+        );
         self.requested.extend(requests.iter().map(|(position, _)| *position));
         requests
     }

@@ -154,14 +154,8 @@ impl Pool {
             let index = usize::from(rank >= PROPOSER_REQUESTER_COUNT).min(holders.len());
             holders.insert(index, header.proposer);
         }
-        let queue_ms = self.routes.uplinks().predict_proof_burst_ms() / 2;
-        let requests = self.proposed.poll_requests(
-            self.time.uptime_ms,
-            header.slot,
-            &positions,
-            &holders,
-            queue_ms,
-        );
+        let requests =
+            self.proposed.poll_requests(self.time.uptime_ms, header.slot, &positions, &holders);
         self.send_requests(requests);
     }
 
