@@ -15,6 +15,8 @@ use crate::{Admission, Answer, ClientId, Overload, PoolTime, Refusal, RequestId,
 /// check.
 const GROUP_PERIOD_MS: u64 = 4;
 const MAX_QUEUED_PAYMENTS: usize = 65_536;
+/// Admission pauses for a late vote round if its proofs occupy the links for this fraction of a slot.
+const SLOW_BURST_DIVISOR: u64 = 8;
 
 struct OpenRequest {
     id: RequestId,
@@ -146,8 +148,19 @@ impl Pool {
         self.requests.answers.push_back((id, answer));
     }
 
+    /// Whether a vote round has outlasted its slot on slow links that payments congest.
+    fn is_delaying_votes(&self) -> bool {
+        self.slot > self.admission.checkpoint_slot + 2
+            && self.is_congested()
+            && self.routes.uplinks().predict_proof_burst_ms() * SLOW_BURST_DIVISOR
+                >= self.spec.clock.timing.slot_ms()
+    }
+
     /// The number of payments that the send window can still take.
     pub(super) fn get_send_capacity(&self) -> usize {
+        if self.is_delaying_votes() {
+            return 0;
+        }
         let used_count = self.sealer.open_payment_count() + self.requests.verifying_payment_count;
         self.window.get_capacity(self.time.uptime_ms).saturating_sub(used_count)
     }
