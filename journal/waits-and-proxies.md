@@ -90,6 +90,12 @@ came from one address at a time, and the dust from 256.
 | 0.1% of the money | funded 10,000 wallets in 3.2 s, which then created 514 of 18 million accounts |
 | Dust between those wallets | 8.9 of 18 million admitted |
 
+Each abuse then ran alone for 45 s on the same chain. The p99 was 5.55 to 5.59 s under the API abuses, without
+a failure, and 5.63 to 5.70 s under dust. There the same money, now above its allowance, funded 3,448 more
+wallets, and **1 of 425 honest payments to new accounts was refused for 30 s**. Its sender was not recorded.
+An average wallet's allowance is about five accounts, and the busiest had created about 13, so it probably
+depended on the shared reserve that the flooder had just taken.
+
 ## Wrong guesses
 
 - **Serving other requests between groups keeps everything responsive.** New requests then took most of a
