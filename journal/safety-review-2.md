@@ -1,6 +1,6 @@
 # Second review of the safety code and of the changed tests
 
-A model that wrote none of the code read it against the rules, from 6266c6c up to 9ab5a88, and the changed tests up to 9400a1a. This is one reading, not a proof. Only the three fixed faults were reproduced, each in a model or a unit test and none on real processes. Every other verdict is an argument, and model-labelled.
+A model that wrote none of the code read it against the rules, from 6266c6c up to 9ab5a88, and the changed tests up to 9400a1a. This is one reading, not a proof. Only the fixed faults were reproduced, each in a model or a unit test and none on real processes. Every other verdict is an argument, and model-labelled.
 
 ## Scope
 
@@ -92,4 +92,4 @@ Each sentence of the 19 reported faults has a fix. All have a test, except these
 | The final reads ask each node for all ids in one request | Every node still answers for every id, and each id is read singly once. |
 | Random scenarios have more faults | Stricter, but a seed now draws another scenario, so only pinned files are regressions. |
 | The black-box checker allows refusals in the slot before a block that is 90% full | Weaker, with cause: its runs now draw small block limits. The deadline of acknowledged payments is unchanged. |
-| The load generator sends retries apart from first attempts | An easier workload. On congested links, one payment that is pending at a peer makes its whole request undecided, and scenarios no longer show that. |
+| The load generator sends retries apart from first attempts | An easier workload. On congested links, one payment that is pending at a peer makes its whole request undecided. Both shipped clients still mixed the two, so scenarios no longer measured what they do. They now keep a call's retries apart from new payments, and each has a test that failed first. |

@@ -145,7 +145,7 @@ export class Client {
   async submitPayment(signed: SignedPayment, signal?: AbortSignal): Promise<PaymentStatus> {
     let isUndecided = false;
     const submitToNode = (node: Node, signal?: AbortSignal) =>
-      node.submitPayment(signed.payment, signal).catch((error) => {
+      node.submitPayment(signed.payment, isUndecided, signal).catch((error) => {
         // The request may have had an effect, or a pruned block may hold the payment.
         isUndecided ||= ["no_response", "pruned"].includes(convertError(node.url, error).code);
         throw error;

@@ -27,6 +27,7 @@ export class Node extends Endpoint {
     this.fetchJson<NodeStatus>("/v1/status", { signal }),
   );
   readonly #submissions = new Batcher(MIN_REQUEST_INTERVAL_MS, this.#sendSubmissions.bind(this));
+  readonly #resubmissions = new Batcher(MIN_REQUEST_INTERVAL_MS, this.#sendSubmissions.bind(this));
   readonly #lookups = new Batcher(0, this.#sendWaits.bind(this));
   readonly #waits = new Batcher(MIN_WAIT_INTERVAL_MS, this.#sendWaits.bind(this));
 
@@ -34,8 +35,17 @@ export class Node extends Endpoint {
     return (await this.#statusRequests.sendItem(null, signal))[0];
   }
 
-  async submitPayment(payment: Payment, signal?: AbortSignal): Promise<PaymentStatus> {
-    return this.#selectItem(...(await this.#submissions.sendItem(payment, signal)));
+  /**
+   * A payment that `isUndecided` may be pending at another node. That can make its whole request
+   * undecided, so it shares none with new payments.
+   */
+  async submitPayment(
+    payment: Payment,
+    isUndecided: boolean,
+    signal?: AbortSignal,
+  ): Promise<PaymentStatus> {
+    const batcher = isUndecided ? this.#resubmissions : this.#submissions;
+    return this.#selectItem(...(await batcher.sendItem(payment, signal)));
   }
 
   /** The status of `id` once it is terminal, or after `durationMs`, which may be 0. */

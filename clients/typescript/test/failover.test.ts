@@ -186,3 +186,24 @@ test("concurrent signing calls each get their own payment or error", async (cont
   assert.deepEqual(await Promise.all([1n, 2n, 3n].map(signAmount)), ["1", "2", "3"]);
   assert.deepEqual(await Promise.all([1n, 0n, 3n].map(signAmount)), ["1", "RangeError", "3"]);
 });
+
+test("undecided and new payments never share a request", async (context) => {
+  const amounts = new Set<string>();
+  /** For each request, whether each of its payments is a retry. */
+  const requests: boolean[][] = [];
+  const client = await createClient(context, async (request, response) => {
+    const payments: { amount: string }[] = [JSON.parse(await text(request))].flat();
+    requests.push(payments.map(({ amount }) => amounts.has(amount)));
+    for (const { amount } of payments) amounts.add(amount);
+    response.writeHead(504).end();
+  });
+  const submissions = Array.from({ length: 40 }, async (_, index) => {
+    const transfer = { recipient: wallet.account, amount: BigInt(index + 1) };
+    const payment = wallet.signPayment(OPTIONS.chainId, transfer, 15);
+    await new Promise((resolve) => setTimeout(resolve, 2 * index));
+    await assert.rejects(client.submitPayment(payment), UndecidedError);
+  });
+  await Promise.all(submissions);
+  assert(requests.flat().includes(true));
+  assert(requests.every((areRetries) => new Set(areRetries).size === 1));
+});

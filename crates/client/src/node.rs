@@ -29,6 +29,7 @@ pub(crate) struct Node {
     pub(crate) is_chain_checked: AtomicBool,
     status_requests: Batcher<(), Result<StatusResponse, ClientError>>,
     submissions: Batcher<Payment, BatchResult>,
+    resubmissions: Batcher<Payment, BatchResult>,
     lookups: Batcher<Wait, BatchResult>,
     waits: Batcher<Wait, BatchResult>,
 }
@@ -47,6 +48,7 @@ impl Node {
             is_chain_checked: false.into(),
             status_requests: Batcher::new(MIN_REQUEST_INTERVAL),
             submissions: Batcher::new(MIN_REQUEST_INTERVAL),
+            resubmissions: Batcher::new(MIN_REQUEST_INTERVAL),
             lookups: Batcher::new(Duration::ZERO),
             waits: Batcher::new(MIN_WAIT_INTERVAL),
         }
@@ -58,13 +60,17 @@ impl Node {
         (*self.status_requests.send_item((), send).await.0).clone()
     }
 
+    /// A payment that `is_undecided` may be pending at another node. That can make its whole request
+    /// undecided, so it shares none with new payments.
     pub(crate) async fn submit_payment(
         &self,
         payment: &Payment,
+        is_undecided: bool,
     ) -> Result<PaymentResponse, ClientError> {
         let endpoint = self.endpoint.clone();
         let send = |payments| send_submissions(endpoint, payments);
-        let (result, index) = self.submissions.send_item(*payment, send).await;
+        let batcher = if is_undecided { &self.resubmissions } else { &self.submissions };
+        let (result, index) = batcher.send_item(*payment, send).await;
         self.select_item(&result, index)
     }
 

@@ -69,7 +69,8 @@ impl Client {
     ) -> Result<PaymentResponse, SubmitError> {
         let is_undecided = &AtomicBool::new(false);
         let submission = self.try_nodes(|node| async move {
-            node.submit_payment(&signed.payment).await.inspect_err(|error| {
+            let result = node.submit_payment(&signed.payment, is_undecided.load(Relaxed)).await;
+            result.inspect_err(|error| {
                 // The request may have had an effect, or a pruned block may hold the payment.
                 if matches!(error, ClientError::NoResponse { .. })
                     || error.get_code() == Some(ErrorCode::Pruned)

@@ -394,3 +394,31 @@ async fn a_wait_stays_at_one_node_until_its_block_is_due() {
     // The mock's clock is at the start of a slot, so the next block is due in 6.5 s.
     assert!(start.elapsed() >= Duration::from_millis(6_500));
 }
+
+#[tokio::test]
+async fn undecided_and_new_payments_never_share_a_request() {
+    // For each request, whether each of its payments is new.
+    let (requests, amounts) =
+        (Arc::new(Mutex::new(Vec::new())), Arc::new(Mutex::new(std::collections::BTreeSet::new())));
+    let recorded_requests = Arc::clone(&requests);
+    let router = Router::new().fallback(move |body: String| async move {
+        let payments: Vec<Payment> = serde_json::from_str(&body)
+            .unwrap_or_else(|_| vec![serde_json::from_str(&body).unwrap()]);
+        let are_new = Vec::from_iter(
+            payments.iter().map(|payment| amounts.lock().unwrap().insert(payment.amount)),
+        );
+        recorded_requests.lock().unwrap().push(are_new);
+        StatusCode::GATEWAY_TIMEOUT
+    });
+    let client = &start_nodes([router]).await;
+    let payment = sign_vector(client).await.payment;
+    let submit_payment = async |amount| {
+        tokio::time::sleep(Duration::from_millis(2 * amount)).await;
+        let signed = SignedPayment::new(&CHAIN_ID, Payment { amount, ..payment });
+        client.submit_payment(&signed).await.unwrap_err();
+    };
+    stream::iter(1..=40).for_each_concurrent(None, submit_payment).await;
+    let requests = requests.lock().unwrap();
+    assert!(requests.iter().any(|are_new| are_new.contains(&false)));
+    assert!(requests.iter().all(|are_new| !are_new.contains(&!are_new[0])), "{requests:?}");
+}
