@@ -1,6 +1,6 @@
 # Second review of the safety code and of the changed tests
 
-A model that wrote none of the code read it against the rules, from 6266c6c up to 9ab5a88, and the changed tests up to 9400a1a. This is one reading, not a proof. Only the fixed faults were reproduced, each in a model or a unit test and none on real processes. Every other verdict is an argument, and model-labelled.
+A model that wrote none of the code read it against the rules, from 6266c6c up to 9ab5a88, and the changed tests up to fe319eb. This is one reading, not a proof. Only the fixed faults were reproduced, each in a model or a unit test and none on real processes. Every other verdict is an argument, and model-labelled.
 
 ## Scope
 
