@@ -100,11 +100,16 @@ On one 32-core machine, with a 48 s `customer.toml` whose burst lasts 10 s, thre
 |---|---|---|---|
 | 6266c6c | 5,708, 5,554, 5,560 | 1,541, 1,496, 1,491 | 0.880, 0.828, 0.835 |
 | d570b13: pairs | 5,463, 5,456, 5,434 | 1,402, 1,418, 1,400 | 0.876, 0.851, 0.844 |
+| 6266c6c, second series | 5,693, 5,581, 5,553 | 1,539, 1,511, 1,512 | 0.861, 0.839, 0.833 |
+| 9400a1a: one spare leaf, and the new pool | 5,464, 5,438, 5,402 | 1,386, 1,382, 1,373 | 0.886, 0.872, 0.865 |
 
 Six proofs cost more to verify than four. Meanwhile the five other mergers proved spare confirm leaves,
 which took 5 of the 32 cores and ended after finality. Only one in ten nodes now proves a spare leaf.
 If more leaves are lost, raw votes replace them at the cut-off time, by the plan about 200 ms later than
 a spare leaf would.
+
+Proving and verifying now take 0.383 cores against 0.390. The node as a whole takes 4% more, mostly in
+the pool's and the network's threads, so the target of no more CPU is missed.
 
 Two gains were left. A merge could start while its inputs are still being verified (22 ms). The
 proposer's job could follow its leaves (up to 161 ms on 8 nodes, where no proof is spare), but a busy

@@ -82,6 +82,35 @@ Large certificates had one more loop. A node that verified more slowly than a pe
 to 37 MB again. It now pulls nothing while its own pieces claim a quorum. [S] At 262,144 validators,
 that and the two changes for direct leaves took certificate traffic from 15 to 5 MB for each node and slot.
 
+## Results
+
+One run each. The simulator samples only 60 to 1,500 payments at these sizes, so its p99 is rough. A
+*short* run has 20 to 32 s of load, with the burst and a cut of 12 to 16 s.
+
+| Validators / nodes | | p99 before the fault, s | p99 of the run, s | Lag | Verdict |
+|---|---|--:|--:|--:|---|
+| 65,536 / 256 | [R] | | 7.47 | 2 | passed |
+| | [S] | | 7.35 | 1 | passed |
+| the same in five sites | [S] | | 7.56 | 1 | passed |
+| 4,096 / 512 | [R] | 7.09 | 10.84 | 2 | passed; the target of 8.5 s is missed |
+| | [S] | 6.72 | 8.08 | 2 | passed |
+| 4,096 / 1,000 | [S] short | | 13.3 | 3 | passed |
+| | [S] 136 s | 7.39 | 35.8 | **9** | **failed** |
+| 262,144 / 496 | [S] short | 9.79 | 11.6 | 3 | passed |
+| 262,144 / 1,000 | [S] short | | 13.9 | 3 | passed; the target of 13 s is missed |
+
+At 6266c6c, half of the payments on 512 nodes were never finalized. Now all 570,000 are. The slot after
+the cut sets the p99: its votes were signed at 2,073 ms and justified it at 3,502, too late for a
+confirm round. The simulator's median finality is 3% early at 256 nodes and 8% at 512, but it
+underestimates a cut.
+
+**1,000 nodes do not survive the cut yet**, and the short run hid that. The slot of the cut is justified
+at 3,639 ms. The next vote needs 95% of the remaining nodes to hold that lock (R6), and comes at 2,081.
+That leaves no time for merges, so the round falls back and ends after its slot, and the next vote is
+later still. In the short run the burst ended first. In the long one no block was finalized for six
+slots. We suspect the few nodes that must pull a large certificate and verify it on busy cores, but did
+not trace them.
+
 ## The replica's work
 
 A signer set had one bit for each validator, so each copy or difference of a piece of 262 signers among
@@ -100,6 +129,5 @@ enough. The encoding is unchanged. The gain was not timed by itself.
 - [S] R6 takes 640 ms at 1,000 nodes on two cores: three messages to and from each peer. Two would do if
   the second listed the reports that its sender had seen, since intervals that overlap pairwise share an
   instant. That changes the rule and needs a clique of a quorum, and was not built.
-- After a cut at 1,000 nodes, each late certificate delays the next vote, which then has no time for its
-  merges and falls back again. This lasts three slots.
+- Simulating 262,144 validators on 1,000 nodes exhausted 32 GB after about ten slots.
 - The planner takes about three times as long as before, on the replica's thread, whenever the roster changes.
