@@ -49,6 +49,14 @@ last row took part in the fit. Latency is from submission to finality, in second
 
 The last row's median time to finality is 3,868 ms against 4,341. Its real p99 came from a cliff for late
 confirm rounds, which this shorter run without a burst did not reach. The flood failed while the simulator's
-payment path still verified every queued batch at once, whatever its threads' backlog.
+payment path still verified every queued batch at once, whatever its threads' backlog. With the pool as a
+state machine it passes, but is still too slow: a p99 of 8.2 s, against 5.9 s on real processes.
+
+Two later runs, with other plans and with relays, took no part in the fit. Their median times to finality:
+
+| Scenario | Real, ms | Simulated, ms | Error |
+|---|--:|--:|--:|
+| `validators-65536` | 3,304 | 3,202 | -3% |
+| `nodes-512` | 2,910 | 2,671 | -8% |
 
 A random seed takes 0.55 core-seconds instead of 0.4.
