@@ -69,11 +69,45 @@ two halves of the honest nodes voting in alternate slots.
 
 ## Real processes
 
-REAL
+Sixteen 2-core machines with one node each, a cap outside the processes and a 30 ms round trip. Each row is
+one run of `customer-N-mbit.toml`. The simulator's figures are of 0fccf8e, with the same cores and round trip.
+
+| Mbit/s | Code | p99 of admitted | Lag | tx/s | Overdue | Simulator |
+|--:|---|--:|--:|--:|--:|---|
+| 50 | the first planner, 25 ms batches | 9.49 s | | | | |
+| 50 | shortly before 09bbef8 | 6.71 s | 1 | 4,125 | 0 | 6.19 s |
+| 30 | the first planner, 25 ms batches | 11.74 s | | | | |
+| 30 | 09bbef8 | 11.91 s | 2 | 4,125 | 0 | |
+| 30 | e5624c1, with retries in their own requests | 8.83 s | 2 | 4,125 | 0 | 7.08 s |
+| 10 | f7924dd | 54.8 s | 5 | 2,460 | 1 | |
+| 10 | a smaller window, and all requests later | 64.7 s | 11 | 2,780 | 22,871 | |
+| 10 | dc08f87, the same; one machine was lost near the end | | 11 | 3,169 | 15,349 | |
+| 10 | 0fccf8e | 61.6 s | 5 | 3,599 | 0 | 50.9 s, lag 2 |
+
+The targets of 6.5 s at 50 Mbit/s and of lag 3 at 10 are missed. In the last run the lag exceeded 3 only after
+the load had ended; the cause is not known. The simulator is 8%, 20% and 17% too fast. In the burst the
+machines were 80 to 90% busy at 30 Mbit/s, partly with their network tunnel, and jobs ran 30 to 50% over the model.
+
+- **Packets cost CPU time.** In 48 s runs at 50 Mbit/s, batch periods of 25, 100 and 200 ms gave 7.39, 6.63 and 6.69 s.
+- **A 504 spreads through mixed requests.** A congested node does not copy a payment that is pending at a peer,
+  and answers 504 for the whole request. The load generator mixed retries with new payments, which were then
+  retried too: 3.5 million attempts. It now separates them. The node is unchanged, so any client that mixes
+  them can still cause this. The fix is an undecided result for each payment, which changes the API.
+- **Repair fetched what was only queued.** At 10 Mbit/s a node made 17,594 requests while it received 11,958 batches.
+  With a smallest window of three batches and later repair, it made 553 for 16,936.
+- **Later repeats of a proposal's requests were a mistake**, and are reverted. At 7 Mbit/s in the simulator, three
+  seeds had lags of 8, 9 and 14 with them, and 8, 8 and 9 without. Pausing admission while a vote round is
+  late gave 5, 5 and 7.
 
 ## Left
 
 - Below about 7 Mbit/s a round at 4,096 validators outlasts the slot. At 5, finality continues with a lag of up to 8.
+  Under overload with a 30 ms round trip, the lag can exceed 3 from 8 Mbit/s down.
 - A node learns its rate only from a burst. If all links fall from 1,000 to 10 Mbit/s at once, or a quorum needs
   a slow node that is still unmeasured, the lag reaches 4 to 7 once.
 - A host of most validators on a limited link must upload most of its votes raw, and its fallbacks are megabytes.
+  The next round now waits for them: random seed 14705 went from lag 15 to 5, and 12023 from a clock lag of 4 to 12
+  on one node. Withholders are judged only in rounds with a certificate, so during a stall they keep their duties.
+- Random seeds that still failed on liveness when last run: 323 (lag 17), 3876, 4460, 5613, 5868, 6566, 6672, 8150,
+  11430, 12023, 12984, 14705, 17313 and 19252.
+- The pause of admission and the later repair under congestion have no test of their own.
