@@ -95,6 +95,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [separate-machines](separate-machines.md): one scenario file on many machines, without a control channel.
 - [fault-runs](fault-runs.md): the fault runs on real processes, and the causes of those that failed.
 - [final-runs](final-runs.md): what real processes showed after the pre-vote, the mempool and epochs.
+- [scenario-series](scenario-series.md): the scenario files and sweeps on one commit, with the missed targets and failing seeds.
 - [first-release-figures](first-release-figures.md): the measurements of the first release.
 - [upgrade-check](upgrade-check.md): a network of the released version, upgraded with its history and its clients.
 - [first-working-commit](first-working-commit.md): the reference for later measurements.
