@@ -84,6 +84,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [relay-authentication](relay-authentication.md): origin signatures on relayed packets, and their cost.
 - [history-checker](history-checker.md): what counts as healthy, and as evidence.
 - [black-box-audit](black-box-audit.md): checking replication, stale reads, memory, restores and set changes from outside, and what that found.
+- [black-box-runs](black-box-runs.md): the black-box checker on 16 nodes and several machines, under power loss, and its earlier runs.
 - [strict-checks](strict-checks.md): exemptions that a short fault cannot abuse, and the check of acknowledged payments.
 - [safety-review](safety-review.md): a model's review of the safety code and of the changed tests.
 - [safety-review-2](safety-review-2.md): the second such review: a double vote, a blocked certificate and a dropped batch.
