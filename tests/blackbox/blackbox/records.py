@@ -14,6 +14,8 @@ MEMORY_BUDGET_MIB = 341
 EPOCH_SHIFT = 32
 """A round has its epoch in the bits above these."""
 LOOPBACK_IP = "127.0.0.1"
+MAX_CLOCK_OFFSET_MS = 50
+"""A bound on the offset between the clocks of the client and of a separate host."""
 NEVER_MS = 2**62
 NO_ANSWER = "no_answer"
 """A timeout or a broken connection: the request may have had an effect."""
@@ -96,6 +98,11 @@ class Run(Struct):
 
     def get_slot(self, time_ms: int) -> int:
         return (time_ms - self.genesis_time_ms) // SLOT_MS
+
+    def get_earliest_node_slot(self, time_ms: int) -> int:
+        """Return a lower bound on a node's own slot at the client's `time_ms`."""
+        has_one_clock = set(self.hosts) == {LOOPBACK_IP}
+        return self.get_slot(time_ms if has_one_clock else time_ms - MAX_CLOCK_OFFSET_MS)
 
     def get_slot_start_ms(self, slot: int) -> int:
         return self.genesis_time_ms + slot * SLOT_MS

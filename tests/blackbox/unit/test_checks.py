@@ -138,6 +138,15 @@ def test_payment_may_be_refused_only_while_blocks_are_full(
     assert ("inclusion" in find_violations(Analysis(history))) == is_violation
 
 
+@pytest.mark.parametrize(("offset_ms", "is_violation"), [(49, False), (50, True)])
+def test_separate_host_becomes_stale_by_its_own_clock(offset_ms: int, is_violation: bool) -> None:
+    history = build_history()
+    history.run.hosts = ("host-a", "host-b")
+    defects.serve_balance_while_stale(history)
+    history.queries[-1].sent_ms += offset_ms
+    assert ("staleness" in find_violations(Analysis(history))) == is_violation
+
+
 def test_saved_history_gives_the_same_verdict(tmp_path: Path) -> None:
     history = build_history()
     defects.sign_double_vote(history)

@@ -36,7 +36,8 @@ def check_staleness(analysis: Analysis) -> Iterator[str]:
         for sample in analysis.samples[claim.node][index : index + 1]:
             if sample.status is None:
                 continue
-            lag = analysis.run.get_slot(claim.sent_ms) - sample.status.finalized.checkpoint_slot
+            slot = analysis.run.get_earliest_node_slot(claim.sent_ms)
+            lag = slot - sample.status.finalized.checkpoint_slot
             span = Interval(claim.sent_ms, sample.answered_ms)
             if lag > MAX_LAG_SLOTS and not analysis.find_faults(claim.node, RESTART_KINDS, span):
                 yield f"{claim} was answered with lag {lag} at {analysis.format_time(span[0])}"
