@@ -39,6 +39,10 @@ Each has a bad history in the unit tests. The released 6266c6c also ran seed 614
 - **Random reads meet a backfill.** The first three 16-node runs had no `syncing` answer from a ready
   node. Half of the runs now slow all uplinks while a wiped node returns, and the report counts these
   answers as `backfill_refusals`.
+- **All clocks agree.** `staleness` used the client's clock, but the promise is about the node's. It failed
+  answers from the first 4 ms of a slot, all from a host that was 10 ms behind. Separate hosts now get
+  50 ms. Another host then proved to be 73 ms behind, and failed seed 439199590 with answers from the
+  first 52 ms. The tolerance was not raised again: the checker should measure each host's offset.
 - **Few validators need little CPU.** 36 nodes with 144 validators gave 8 cores a load average of 200.
 
 `flood` and `conflicting_batches` were not tried: `execution` requires that a client sent every payment
@@ -64,7 +68,9 @@ safety promise.
 | 756151d | 16, full, 24, power loss | 640217 | pass; without the exemption for full blocks, 4,721 refusals fail `inclusion` |
 | 741dda1 | 6, full, 24 | 938411263 | pass |
 | 741dda1 | 36, 300 tx/s, 24 | 238511218 | pass |
-@ROWS@
+| 741dda1 | 16, full, 24 | 306086850 | pass |
+| 741dda1 | 16, full, 24 | 330325436 | **fails `staleness`**; the same history passes with the clock tolerance |
+| fe319eb | 16, full, 24 | 168162908, 278199295 | pass |
 
 Further runs on the overloaded 8-core machines were stopped to free them, and their verdicts were not read.
 
@@ -79,6 +85,44 @@ In the first power-loss run, 1,721 acknowledged payments expired, and none was o
 acknowledged in their own expiry slot, 661 of them ordinary payments that had been retried for 15 slots.
 The other 158 had one or two slots left. The manual allows this, but a 202 after the last possible
 block is of no use to a wallet, and a refusal would be.
+
+## Power loss
+
+The checker's client and checks ran with faults from outside: 17 nodes on six virtual machines of 4 cores,
+whose power loss drops every unsynced write to the data directories. The audit logs were on another disk.
+The script that drove this depends on those machines, and is not in the repository.
+
+| Time, s | Event |
+|--:|---|
+| 18 to 29 | One machine loses power. |
+| 44 to 65 | One machine is partitioned. |
+| 88 | A change that adds a node is submitted. |
+| 91 to 98 | All machines lose power. |
+| 130 to 145 | The machines are partitioned into halves. |
+| 175 to 197 | One machine is partitioned. |
+| 178 | A change that removes a node and limits blocks to 30,000 payments is submitted. |
+| 182 to 188, 222 to 227 | All machines lose power. |
+
+## Upgrade from 6266c6c
+
+This follows [upgrade-check](upgrade-check.md), with 4 nodes, 64 validators, 20,000 wallets and 1,000 tx/s.
+The history had 22 blocks, 80,000 payments, snapshots, a change of stake and a payroll. All nodes were
+stopped under load just after an acknowledgement, once by SIGTERM and once by SIGKILL. Both passed on
+ec1fdba, 756151d and 5697350. At first the load after the upgrade did not start, because `slotfin load`
+refuses a network whose total stake has changed. The runs on ec1fdba therefore lacked it, and the first
+two on 756151d were discarded.
+
+| Check | Result on 5697350, in both runs |
+|---|---|
+| All nodes are healthy | within 3.6 s |
+| Every old block on each node, and a statement | identical |
+| About 18,800 balances | equal to a replay of the chain |
+| The acknowledged payment | finalized in the next block |
+| The old payroll, repeated with the new binary | pays nothing |
+| A second change; a wiped node; a node restored from an old backup | each works under load |
+| Released command line, Rust client and TypeScript client | pay, and verify receipts of all three epochs; the clients follow from height 1 |
+| `verify-data` | no defect |
+| The released binary on an upgraded directory | refuses its format version |
 
 ## Earlier runs
 
