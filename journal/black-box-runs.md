@@ -79,12 +79,28 @@ and another had 5 Mbit/s. Blocks then grew only from 13,000 to 26,000 payments i
 acknowledged payments were overdue. Its pass on 741dda1 had three times the cores, so it shows no fix.
 Commit 39a020f later let the block limit grow faster under a backlog. The cause of the lag is unknown.
 
+## Runs on 5697350
+
+[Promises](../docs/promises.md#runs) has the results. Ten seeds were planned, and 865595963 was added once
+the clock had spoiled 439199590. The ten began before `staleness` had its tolerance. Without it, 889050452
+and 438025241 also failed that check, with three answers from the first 12 ms of a slot; their saved
+histories were checked again. Seed 938411263 passed on 6 nodes and 8 cores, in one run.
+
+- **362151641.** The refused payments that the report lists are from slot 34. Uplinks had 50 Mbit/s until
+  slot 37, two nodes sent false pre-votes, and there were short partitions. The blocks of slots 34 to 38
+  held 4,888 to 19,906 payments, under a limit of 25,472. All nodes were then down for 22 s, and the
+  payments expired in the backlog. Refusals on slow uplinks are allowed, but these should carry the mean
+  load, so the check got no exemption.
+- **438025241.** Two other nodes on the same side ended their waits after 4.6 s. The late one had applied a
+  state difference and finalized a block 2 s into the partition. The cause was not established.
+
 ## Acknowledged payments that expire
 
 In the first power-loss run, 1,721 acknowledged payments expired, and none was overdue. 1,563 were
 acknowledged in their own expiry slot, 661 of them ordinary payments that had been retried for 15 slots.
 The other 158 had one or two slots left. The manual allows this, but a 202 after the last possible
-block is of no use to a wallet, and a refusal would be.
+block is of no use to a wallet, and a refusal would be. On 5697350, 1,513 expired, all signed to expire
+within two slots.
 
 ## Power loss
 
