@@ -117,3 +117,24 @@ Six commands ended in 1.5 to 3.5 minutes. The three of the last row were stopped
 still running, and a search prints nothing before its end. Their stacks were in ordinary simulation steps, and their
 memory stayed near 100 MiB. Two spent about half of their samples in `LiveVotes::sum_stake` and a generic fold, so the planner
 may just be slow for their fleets. A loop in which virtual time does not advance is not ruled out.
+
+Those seeds were then run one by one. 119 of 120 ended within about 12 minutes each, without a violation, at lag 2 and a
+p99 of at most 10.75 s. Most take under 80 s. Five took over 350 s, and about half of their stack samples were in the
+planner, in different rounds of a progressing run. So the planner is slow for some uneven fleets. It runs on the replica's thread,
+and the simulator does not charge its time, so that needs a profile.
+
+## The full customer file against the last release
+
+One 32-core machine, alternately. Every run passed, and nothing was refused or expired.
+
+| Commit | p50, ms | p99 | p99.9 | Cores | MiB | Time that the machine's cores waited for their host, s |
+|---|--:|--:|--:|--:|--:|--:|
+| 6266c6c | 3,740 | 5,868 | 6,041 | 0.85 | 306 | 187 |
+| fe319eb | 3,743 | 5,965 | 6,168 | 0.91 | 326 | 352 |
+| 6266c6c | 3,634 | 5,621 | 5,754 | 0.85 | 303 | 49 |
+| fe319eb | 3,521 | 5,570 | 5,698 | 0.89 | 321 | 26 |
+| 6266c6c | 3,676 | 5,752 | 6,006 | 0.85 | 306 | 82 |
+| fe319eb | 4,125 | 6,643 | 7,198 | 0.91 | 334 | 1,062 |
+
+Sorted by the last column, the six runs are also sorted by p99, so they neither show nor exclude a change in latency.
+The target of 5.45 s is not shown on the full file. CPU time is 5% higher in every pair.
