@@ -15,7 +15,7 @@ use crate::{
 
 /// The version of every file format in the directory. It rises whenever an older release would
 /// ignore or misread a file that this one writes. All lower versions are read.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// The entries that show that a directory holds a chain's data.
 const DATA_NAMES: [&str; 5] = ["blocks", "intake", "snapshots", "tip.0", "watermarks.0"];
 /// The recorded owner of an observer's directory.
