@@ -1,6 +1,6 @@
 //! The guards of a data directory, on the real file system.
 
-use std::{fs, path::Path, sync::Arc};
+use std::{fs, path::Path, process::Command, sync::Arc};
 
 use slotfin_storage::*;
 use slotfin_types::*;
@@ -79,4 +79,18 @@ fn check_format_upgrade(old_version: u32) {
             break;
         }
     }
+}
+
+/// A child holds copies of all descriptors between its fork and its exec.
+#[test]
+fn a_dropped_lock_is_released_while_another_thread_spawns_processes() {
+    let root = tempfile::tempdir().unwrap();
+    let disk = RealDisk::new(root.path());
+    let spawner = std::thread::spawn(|| {
+        (0..200).for_each(|_| assert!(Command::new("true").status().unwrap().success()));
+    });
+    while !spawner.is_finished() {
+        drop(disk.acquire_lock().unwrap());
+    }
+    spawner.join().unwrap();
 }
