@@ -124,18 +124,23 @@ fn build_tree(file: &BlockFile) -> Result<BlockTree> {
     let hash_chunks = |indexes: Range<u32>| -> Result<Vec<Hash>> {
         indexes.map(|index| Ok(merkle::compute_root(read_chunk(file, index)?.leaves))).collect()
     };
-    // Unlike a shared pool, these threads inherit the caller's low priority.
+    // Unlike a shared pool, these threads inherit the caller's low priority. The caller hashes the
+    // first part, and each part for which no thread can be created.
     let chunk_roots = std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..chunk_count)
+        let parts: Vec<_> = (0..chunk_count)
             .step_by(MAX_CHUNKS_PER_THREAD as usize)
             .map(|start| {
-                scope.spawn(move || {
-                    hash_chunks(start..chunk_count.min(start + MAX_CHUNKS_PER_THREAD))
-                })
+                let hash_part =
+                    move || hash_chunks(start..chunk_count.min(start + MAX_CHUNKS_PER_THREAD));
+                let thread = (start > 0)
+                    .then(|| std::thread::Builder::new().spawn_scoped(scope, hash_part).ok());
+                (hash_part, thread.flatten())
             })
             .collect();
-        (threads.into_iter())
-            .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        (parts.into_iter())
+            .map(|(hash_part, thread)| {
+                thread.and_then(|thread| thread.join().ok()).unwrap_or_else(hash_part)
+            })
             .collect::<Result<Vec<_>>>()
     })?;
     assemble_tree(file, chunk_roots.concat())?.ok_or_else(|| create_mismatch_error(file))

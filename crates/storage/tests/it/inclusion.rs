@@ -85,3 +85,19 @@ fn a_cached_block_is_read_only_in_part_and_a_corrupt_part_is_reported() {
     assert_eq!(prove(&prover, 0), Err(HistoryError::Missing));
     assert_eq!(store.get_reader().get_missing_ranges().len(), 1);
 }
+
+/// No thread can be created with this stack size, and one test thread is the main thread.
+#[test]
+fn branches_are_built_when_no_thread_can_be_created() {
+    let output = std::process::Command::new(std::env::current_exe().unwrap())
+        .args([
+            "--test-threads=1",
+            "--exact",
+            "inclusion::each_branch_equals_that_of_the_whole_tree",
+        ])
+        .env("RUST_MIN_STACK", (1u64 << 60).to_string())
+        .output()
+        .unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && text.contains("1 passed"), "{text}");
+}
