@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc};
 
 use slotfin_replica::ReplicaSetup;
-use slotfin_types::{ChainSpec, NodeIndex, Packet, UnixMs};
+use slotfin_types::{NodeIndex, Packet, UnixMs, ValidatorSets};
 
 use crate::Effect;
 
@@ -31,7 +31,7 @@ pub trait Interceptor: Send + Sync {
     }
 }
 
-type CreateInterceptor = dyn Fn(&Arc<ChainSpec>, NodeIndex) -> Arc<dyn Interceptor> + Send + Sync;
+type CreateInterceptor = dyn Fn(&ValidatorSets, NodeIndex) -> Arc<dyn Interceptor> + Send + Sync;
 
 /// Creates the interceptor of each process that starts.
 #[derive(Clone)]

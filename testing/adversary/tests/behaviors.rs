@@ -5,24 +5,31 @@ use std::sync::Arc;
 
 use slotfin_adversary::create_devnet_factory;
 use slotfin_core::{Effect, Interceptor, Work};
+use slotfin_crypto::NodeSecrets;
 use slotfin_replica::{
     ReplicaInput, SignRequest,
     message::{ControlMessage, Status},
 };
 use slotfin_types::{
-    BlockHeader, BlsSignature, ChainSpec, Checkpoint, Genesis, Hash, NodeIndex, Outgoing, Packet,
-    PartialCertificate, Proposal, Roster, Round, Signatures, SignedProposal, Slot, Topic, Verified,
-    Vote, Watermarks,
+    BlockHeader, BlsSignature, ChainSpec, Checkpoint, Epoch, Genesis, Hash, NodeIndex, Outgoing,
+    Packet, PartialCertificate, Proposal, Roster, Round, Signatures, SignedProposal, Slot, Topic,
+    ValidatorIndex, ValidatorSets, Verified, Vote, Watermarks,
 };
 use ssz::Decode as _;
 
 const NODE_COUNT: usize = 9;
 const SIGNATURE: BlsSignature = BlsSignature([7; 48]);
 
+fn assign_keys(spec: &mut ChainSpec, secrets: &NodeSecrets) {
+    spec.set.nodes[0].as_mut().unwrap().identity = secrets.get_identity();
+    spec.set.validators[0].public_key = secrets.compute_public_keys()[0].0;
+}
+
 fn create_adversary(behavior: Option<&str>) -> Arc<dyn Interceptor> {
     let validators = (0..NODE_COUNT as u32).map(|index| (NodeIndex(index), 1));
-    let spec = ChainSpec::new(Genesis::without_keys(NODE_COUNT, validators)).unwrap();
-    let adversary = create_devnet_factory().0(&Arc::new(spec), NodeIndex(0));
+    let mut spec = ChainSpec::new(Genesis::without_keys(NODE_COUNT, validators)).unwrap();
+    assign_keys(&mut spec, &NodeSecrets::derive_devnet(NodeIndex(0), &[ValidatorIndex(0)]));
+    let adversary = create_devnet_factory().0(&Arc::new(spec).into(), NodeIndex(0));
     adversary.select_behavior(behavior).unwrap();
     adversary
 }
@@ -126,4 +133,38 @@ fn a_false_status_claims_a_higher_lock() {
 fn an_unknown_behavior_is_refused_with_the_known_names() {
     let error = format!("{:#}", create_adversary(None).select_behavior(Some("other")).unwrap_err());
     assert!(error.contains("`other`") && error.contains("`equivocate`"), "{error}");
+}
+
+#[test]
+fn after_a_change_each_behavior_uses_the_new_epoch_and_the_rotated_keys() {
+    let validators = (0..NODE_COUNT as u32).map(|index| (NodeIndex(index), 1));
+    let mut spec = ChainSpec::new(Genesis::without_keys(NODE_COUNT, validators)).unwrap();
+    let sets = ValidatorSets::from(Arc::new(spec.clone()));
+    let adversary = create_devnet_factory().0(&sets, NodeIndex(0));
+    let rotated = NodeSecrets::derive_devnet(NodeIndex(12), &[ValidatorIndex(14)]);
+    spec.epoch = Epoch(1);
+    assign_keys(&mut spec, &rotated);
+    assert!(sets.append_spec(Arc::new(spec.clone())));
+
+    for behavior in
+        ["false_prevote", "false_status", "poison_proofs", "inflate_proofs", "equivocate"]
+    {
+        adversary.select_behavior(Some(behavior)).unwrap();
+        let status =
+            create_broadcast(Topic::Control, 8, &ControlMessage::Status(Status::default()));
+        assert_eq!(list_sent_packets(&*adversary, status)[0].packet.epoch, Epoch(1), "{behavior}");
+    }
+
+    let lock = Checkpoint { round: Epoch(1).to_anchor_round(), ..Checkpoint::default() };
+    let signed =
+        SignedProposal { proposal: Proposal { lock, ..create_proposal() }, signature: SIGNATURE };
+    let verified = Box::new(Verified::assume_verified(signed.clone()));
+    adversary.rewrite_effect(0, Effect::Replica(ReplicaInput::ProposalSigned(verified)));
+    let broadcast = create_broadcast(Topic::Control, 8, &ControlMessage::Proposal(signed));
+    let body = &list_sent_packets(&*adversary, broadcast)[1].packet.body;
+    let Ok(ControlMessage::Proposal(second)) = ControlMessage::from_ssz_bytes(body) else {
+        panic!("the second half gets no proposal");
+    };
+    let expected = rotated.sign_proposal(&spec.chain_id, second.proposal.clone()).unwrap();
+    assert_eq!(second.signature, expected.signature);
 }

@@ -36,8 +36,8 @@ pub struct BaselineSchedule {
 impl BaselineSchedule {
     /// Creates the interceptor of every node.
     pub fn into_factory(self) -> InterceptorFactory {
-        InterceptorFactory(Arc::new(move |spec, node| {
-            Arc::new(BaselineInterceptor::new(spec, node, self.clone()))
+        InterceptorFactory(Arc::new(move |sets, node| {
+            Arc::new(BaselineInterceptor::new(&sets.get_latest(), node, self.clone()))
         }))
     }
 }
