@@ -1,0 +1,61 @@
+//! Clocks that are skewed or step.
+
+use crate::harness::{check_faults, format_fault, format_lasting_fault};
+
+const HOUR_MS: i64 = 3_600_000;
+
+fn format_skew(skew_ms: i64) -> String {
+    format!("kind = 'clock_skew', skew_ms = {skew_ms}")
+}
+
+#[test]
+fn finality_resumes_after_a_long_forward_step_of_less_than_a_quorum() {
+    check_faults(5, &[format_fault(20.0, 20.0, "nodes:0,1,2", &format_skew(HOUR_MS))]);
+}
+
+#[test]
+fn finality_resumes_after_a_brief_or_backward_step_of_any_share_of_stake() {
+    for target in ["nodes:0,1,2", "nodes:0,1,2,3", "all"] {
+        for (skew_ms, duration_s) in [(HOUR_MS, 0.133), (HOUR_MS, 7.0), (-HOUR_MS, 20.0)] {
+            check_faults(5, &[format_fault(20.0, duration_s, target, &format_skew(skew_ms))]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "liveness is violated")]
+fn known_issue_finality_resumes_after_a_long_forward_step_of_a_quorum() {
+    check_faults(5, &[format_fault(20.0, 20.0, "all", &format_skew(HOUR_MS))]);
+}
+
+/// No third of stake can confirm the correction, because node 3 is down.
+#[test]
+fn finality_resumes_after_the_correction_of_clocks_that_were_behind_since_the_start() {
+    let faults = [
+        format_lasting_fault("nodes:3", "kind = 'kill'"),
+        format_fault(20.0, 1.0, "nodes:0,1", "kind = 'kill'"),
+        format_fault(20.5, 20.0, "nodes:0,1", &format_skew(-HOUR_MS)),
+    ];
+    check_faults(4, &faults);
+}
+
+#[test]
+fn a_majority_that_restarts_with_fast_clocks_signs_no_future_slot() {
+    let faults = [
+        format_fault(20.0, 1.0, "nodes:0,1,2", "kind = 'kill'"),
+        format_fault(20.5, 20.0, "nodes:0,1,2", &format_skew(HOUR_MS)),
+    ];
+    check_faults(5, &faults);
+}
+
+#[test]
+fn clocks_on_opposite_sides_of_the_true_time_form_a_quorum() {
+    for faulty_node_keys in ["kind = 'kill'", "kind = 'byzantine', behavior = 'withhold'"] {
+        let faults = [
+            format_lasting_fault("nodes:0", &format_skew(999)),
+            format_lasting_fault("nodes:1,2,3", &format_skew(-999)),
+            format_lasting_fault("nodes:3", faulty_node_keys),
+        ];
+        check_faults(4, &faults);
+    }
+}

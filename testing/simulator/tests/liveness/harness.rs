@@ -1,0 +1,51 @@
+//! Builds small scenarios, and runs each with several seeds.
+
+use std::num::NonZeroU32;
+
+use rayon::prelude::*;
+use slotfin_simulator::{Options, simulate_scenario};
+use slotfin_testkit::scenario::Scenario;
+
+const DURATION_S: f64 = 100.0;
+
+pub fn format_fault(at_s: f64, duration_s: f64, target: &str, keys: &str) -> String {
+    format!("{{ at_s = {at_s}, duration_s = {duration_s}, target = '{target}', {keys} }}")
+}
+
+pub fn format_lasting_fault(target: &str, keys: &str) -> String {
+    format_fault(4.0, DURATION_S, target, keys)
+}
+
+/// Each node has four validators. A `tps` of 0 gives no load.
+pub fn build_scenario(node_count: usize, tps: u32, faults: &[String]) -> Scenario {
+    let load = if tps > 0 { format!("{{ tps = {tps} }}") } else { String::new() };
+    let text = format!(
+        "name = 'liveness'\nseed = 1\nduration_s = {DURATION_S}\nload = [{load}]\n\
+         network = {{ nodes = {node_count}, validators = {}, profile = 'leanvm' }}\n\
+         fault = [{}]",
+        4 * node_count,
+        faults.join(", ")
+    );
+    Scenario::from_toml(&text).unwrap()
+}
+
+pub fn create_options() -> Options {
+    Options { payment_scale: NonZeroU32::new(50), ..Options::default() }
+}
+
+/// Each of the seeds 1 to `seed_count` must pass all history checks.
+pub fn check_seeds(scenario: &Scenario, options: &Options, seed_count: u64) {
+    let list_violations = |seed| {
+        let report = simulate_scenario(&Scenario { seed, ..scenario.clone() }, options).unwrap();
+        report.summary.violations.into_iter().map(move |violation| (seed, violation))
+    };
+    let violations: Vec<_> =
+        (1..=seed_count).into_par_iter().flat_map_iter(list_violations).collect();
+    let is_safe = violations.iter().all(|(_, violation)| violation.kind.is_liveness());
+    assert!(is_safe, "safety is violated: {violations:#?}\n{scenario:?}");
+    assert!(violations.is_empty(), "liveness is violated: {violations:#?}\n{scenario:?}");
+}
+
+pub fn check_faults(node_count: usize, faults: &[String]) {
+    check_seeds(&build_scenario(node_count, 300, faults), &create_options(), 4);
+}

@@ -1,0 +1,5 @@
+//! Finality continues under the faults that the fault model tolerates.
+#![cfg(test)]
+
+mod clocks;
+mod harness;
