@@ -101,10 +101,12 @@ pub fn is_supersession_proven(
     node: NodeIndex,
     reporters: &Bitfield,
 ) -> bool {
-    let peer_count = membership.iter_nodes().filter(|peer| *peer != node).count();
-    let reporter_stake = u128::from(membership.sum_node_stake(reporters).0);
-    reporters.count_below(membership.node_count()) >= peer_count.min(2)
-        && 3 * reporter_stake > u128::from(membership.total_stake().0)
+    let is_peer = |peer: &NodeIndex| *peer != node && membership.get_node_stake(*peer).0 > 0;
+    let peers: Bitfield =
+        membership.iter_nodes().filter(is_peer).map(NodeIndex::to_usize).collect();
+    let reporters = reporters.intersection(&peers);
+    reporters.len() >= peers.len().min(2)
+        && membership.exceeds_one_third(membership.sum_node_stake(&reporters))
 }
 
 #[cfg(test)]
@@ -164,6 +166,18 @@ mod tests {
             (LATE, 2, 7, true, Deferred),
             (EARLY, 8, 9, false, Accepted),
         ]);
+    }
+
+    #[test]
+    fn removed_nodes_count_neither_as_peers_nor_as_reporters() {
+        for (stakes, reporters, expected) in
+            [(&[(0, 1), (3, 1)][..], &[3][..], true), (&[(0, 1), (2, 1), (3, 2)], &[1, 3], false)]
+        {
+            let hosts = stakes.iter().map(|&(node, stake)| (NodeIndex(node), stake));
+            let (membership, reporters) =
+                (Membership::from_hosts(4, hosts), reporters.iter().copied().collect());
+            assert_eq!(is_supersession_proven(&membership, NodeIndex(0), &reporters), expected);
+        }
     }
 
     #[test]
