@@ -23,6 +23,10 @@ impl EarlyPackets {
         });
     }
 
+    pub fn remove_sender(&mut self, sender: NodeIndex) {
+        self.0.remove(&sender);
+    }
+
     /// Drops the packets of slots that are not adjacent to `slot` (R13).
     pub fn enter_slot(&mut self, slot: Slot) {
         self.0.retain(|_, packets| {
