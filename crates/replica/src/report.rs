@@ -25,15 +25,18 @@ pub enum SyncState {
 pub enum SigningBlocker {
     /// It hosts no validators.
     NoValidators,
-    /// Recovery is incomplete (R7).
+    /// Recovery, or the wait that follows it, is incomplete (R7).
     Recovering,
     /// Of the quorum that answers, the nodes without the `data_loss` flag hold at most a third of
     /// stake (R7).
     DataLoss,
     /// Less than a quorum answers its probes (R9).
     NoQuorumConnected,
-    /// Its clock is too far from the stake-weighted median (R9).
+    /// Its clock is too far from those of its peers (R9).
     ClockSkew,
+    /// A signature has been pending for 2 slots, or it has neither voted nor saved a lock for 3
+    /// slots.
+    Stalled,
 }
 
 /// The replica's current state. Cheap to produce.

@@ -2,14 +2,14 @@
 
 use slotfin_aggregation::AggregationReport;
 
-use crate::{Equivocation, PeerReport, Replica, ReplicaStatus, SlotRecord};
+use crate::{Equivocation, PeerReport, Replica, ReplicaStatus, SigningBlocker, SlotRecord};
 
 impl Replica {
     /// The current state.
     pub fn get_status(&self) -> ReplicaStatus {
         ReplicaStatus {
             sync_state: self.readiness.get_sync_state(),
-            signing_blocker: self.readiness.get_blocker(),
+            signing_blocker: self.find_signing_blocker(),
             data_loss: self.readiness.get_data_loss(),
             head: self.head,
             justified: self.locks.lock().checkpoint,
@@ -20,6 +20,13 @@ impl Replica {
             clock_offset_ms: self.readiness.get_clock_offset_ms(),
             uplink: self.get_uplink_status(),
         }
+    }
+
+    fn find_signing_blocker(&self) -> Option<SigningBlocker> {
+        let is_stalled = self.stall_detector.is_stalled(self.context.now(), self.context.timing());
+        (self.readiness.get_blocker())
+            .or((!self.can_sign()).then_some(SigningBlocker::Recovering))
+            .or(is_stalled.then_some(SigningBlocker::Stalled))
     }
 
     /// The last [`crate::ReplicaInput::UploadRate`].

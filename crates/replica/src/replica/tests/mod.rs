@@ -7,3 +7,4 @@ mod proposals;
 mod pulls;
 mod relays;
 mod signing;
+mod stalls;

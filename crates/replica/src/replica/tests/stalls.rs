@@ -1,0 +1,53 @@
+//! A node that does not vote reports a signing blocker.
+
+use slotfin_types::*;
+
+use super::harness::{Harness, SLOT_MS, SLOT_START_MS};
+use crate::{ReplicaInput, ReplicaOutput, SignRequest, SigningBlocker};
+
+/// The blocker, and whether the node announces that it does duties.
+fn get_signing_state(harness: &Harness) -> (Option<SigningBlocker>, bool) {
+    let replica = &harness.replica;
+    let has_duties = replica.announced_status.first_duty_slot <= replica.context.slot();
+    (replica.get_status().signing_blocker, has_duties)
+}
+
+#[test]
+fn a_signer_that_does_not_answer_for_2_slots_is_reported_until_it_answers() {
+    let mut harness = Harness::new(1);
+    harness.run_until(SLOT_START_MS + 2 * SLOT_MS + 1_990);
+    assert_eq!(get_signing_state(&harness), (None, true));
+    harness.run_until(SLOT_START_MS + 4 * SLOT_MS - 10);
+    assert_eq!(get_signing_state(&harness), (Some(SigningBlocker::Stalled), false));
+
+    let last_vote = harness.outputs.iter().rev().find_map(|output| match output {
+        ReplicaOutput::Sign(_, SignRequest::Vote(vote)) => Some(*vote),
+        _ => None,
+    });
+    let vote = last_vote.unwrap();
+    assert_eq!(vote.get_slot(), harness.replica.context.slot());
+    harness.pass_input(ReplicaInput::VotesSigned(Verified::assume_verified(PartialCertificate {
+        vote,
+        signers: [harness.ranking[1].to_usize()].into_iter().collect(),
+        signatures: Signatures::Raw(vec![BlsSignature::default()]),
+    })));
+    assert_eq!(get_signing_state(&harness), (None, true));
+}
+
+#[test]
+fn a_node_that_lacks_the_finalized_block_for_3_slots_is_reported() {
+    let mut harness = Harness::new(1);
+    let [source, target] =
+        [2, 3].map(|round| Checkpoint { round: Round(round), root: Hash([7; 32]) });
+    harness.count_raw_votes(Vote { source, target });
+    harness.run_until(SLOT_START_MS + 3 * SLOT_MS + 10);
+    assert_eq!(get_signing_state(&harness).0, Some(SigningBlocker::Stalled));
+}
+
+#[test]
+fn the_wait_after_a_recovery_is_reported() {
+    let mut harness = Harness::new(1);
+    assert_eq!(get_signing_state(&harness), (Some(SigningBlocker::Recovering), false));
+    harness.run_until(SLOT_START_MS);
+    assert_eq!(get_signing_state(&harness), (None, true));
+}
