@@ -1,5 +1,6 @@
 //! One replica among scripted peers. Whole networks are tested in the simulator.
 
+mod bans;
 mod fuzz;
 mod harness;
 mod large_networks;
