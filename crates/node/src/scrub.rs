@@ -1,5 +1,6 @@
 //! Reads the stored history slowly and forever. A read that fails its checksum makes the chain
 //! fetch the block again, so corruption is repaired while peers still have intact copies.
+//! It first links all headers to the tip, which records those that an earlier release did not.
 
 use std::time::Duration;
 
@@ -18,7 +19,12 @@ pub(crate) fn start_scrub(reader: ChainReader) {
     // With a random start, frequent restarts still cover all heights.
     let mut height = Height(rand::random_range(0..=reader.get_tip().height.0));
     LowPriority::Background.spawn_thread("scrub", move || {
+        let mut linked_header = reader.get_tip();
         loop {
+            // It stops above a missing block or at a failed write, and continues from there.
+            while let Ok(Some(parent)) = reader.link_parent(&linked_header) {
+                linked_header = parent;
+            }
             let interval_ms = read_next_block(&reader, &mut height) as u64 / BYTES_PER_MS;
             std::thread::sleep(Duration::from_millis(interval_ms.max(MIN_READ_INTERVAL_MS)));
         }
@@ -29,7 +35,7 @@ pub(crate) fn start_scrub(reader: ChainReader) {
 fn read_next_block(reader: &ChainReader, height: &mut Height) -> usize {
     let heights = reader.get_first_retained_height()..reader.get_tip().height - MIN_DEPTH;
     *height = Some(*height + 1).filter(|next| heights.contains(next)).unwrap_or(heights.start);
-    reader.read_block_bytes(*height).map_or(0, |bytes| bytes.len())
+    reader.scrub_block(*height).unwrap_or(0)
 }
 
 #[cfg(test)]

@@ -12,9 +12,10 @@ use crate::{
         block_file::{self, BlockFile, STAGED_DIRECTORY},
         block_writer::BlockContents,
         history::{History, check_commit_record},
+        pruned_headers,
     },
     data_directory::read_format_version,
-    disk::open_if_present,
+    disk::{list_data_files, open_if_present},
     double_buffer,
     epochs::EPOCHS_DIRECTORY,
     intake::{self, INTAKE_DIRECTORY},
@@ -99,6 +100,7 @@ pub fn verify_directory(
     verifier.verify_snapshots()?;
     verifier.verify_intake_log()?;
     verifier.verify_epoch_files()?;
+    verifier.verify_headers()?;
     Ok(verifier.report)
 }
 
@@ -251,7 +253,7 @@ impl Verifier<'_> {
 
     fn verify_staged_blocks(&mut self) -> Result<()> {
         let finalized_counts = (self.report.block_count, self.report.payment_count);
-        for name in self.directory.disk.list_directory(STAGED_DIRECTORY)? {
+        for name in list_data_files(&*self.directory.disk, STAGED_DIRECTORY)? {
             self.verify_block_file(&format!("{STAGED_DIRECTORY}/{name}"))?;
         }
         (self.report.block_count, self.report.payment_count) = finalized_counts;
@@ -272,17 +274,27 @@ impl Verifier<'_> {
 
     fn verify_epoch_files(&mut self) -> Result<()> {
         let disk = &self.directory.disk;
-        let names = disk.list_directory(EPOCHS_DIRECTORY)?;
-        for name in names.iter().filter(|name| !name.ends_with(".partial")) {
+        for name in list_data_files(&**disk, EPOCHS_DIRECTORY)? {
             let file = disk.open_file(&format!("{EPOCHS_DIRECTORY}/{name}"), OpenMode::Read)?;
             self.record_data_loss(record::read_value::<Vec<u8>>(&*file, 0))?;
         }
         Ok(())
     }
 
+    fn verify_headers(&mut self) -> Result<()> {
+        let disk = &*self.directory.disk;
+        for path in pruned_headers::list_segment_paths(disk)? {
+            let result = pruned_headers::read_segment(&*disk.open_file(&path, OpenMode::Read)?);
+            for error in self.record_data_loss(result)?.into_iter().flat_map(|(_, errors)| errors) {
+                self.record_data_loss::<()>(Err(error))?;
+            }
+        }
+        Ok(())
+    }
+
     fn verify_intake_log(&mut self) -> Result<()> {
         let disk = &self.directory.disk;
-        for name in disk.list_directory(INTAKE_DIRECTORY)? {
+        for name in list_data_files(&**disk, INTAKE_DIRECTORY)? {
             let file = disk.open_file(&format!("{INTAKE_DIRECTORY}/{name}"), OpenMode::Read)?;
             let count = &mut self.report.intake_payment_count;
             let result =

@@ -12,14 +12,11 @@ use slotfin_types::{Hash, Height, MAX_EXPIRY_SLOTS, Outcome, PaymentId, Slot};
 
 use super::{
     ChainReader, HistoryError,
-    block_file::{BlockFile, BlockSummary, format_finalized_path},
+    block_file::{BlockFile, BlockSummary},
     payment_index::{self, BloomFilter},
     reader::View,
 };
 use crate::{OpenMode, Result};
-
-/// Further corrupt indexes are queued when a look-up finds them again.
-const MAX_QUEUED_INDEX_REBUILDS: usize = 1024;
 
 /// Where the finalized chain holds a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -196,15 +193,7 @@ impl PaymentSearch<'_> {
             })),
             Err(error) => {
                 self.reader.get_view().history.check_stored(height)?;
-                // The rebuild reads the block, and reports it as missing if that is corrupt too.
-                let mut queue = self.reader.corrupt_indexes.lock();
-                let is_queued = error.is_data_loss()
-                    && queue.len() < MAX_QUEUED_INDEX_REBUILDS
-                    && queue.insert(height);
-                drop(queue);
-                if is_queued {
-                    tracing::warn!(%error, %height, "a payment index is unreadable");
-                }
+                self.reader.queue_repair(height, &error);
                 Err(HistoryError::Missing)
             }
         }
@@ -212,7 +201,7 @@ impl PaymentSearch<'_> {
 
     fn search_index(&self, summary: &BlockSummary) -> Result<Option<(u32, Outcome)>> {
         let (directory, height) = (&self.reader.directory, summary.header.height);
-        let open_file = || directory.disk.open_file(&format_finalized_path(height), OpenMode::Read);
+        let open_file = || self.reader.open_file(height, OpenMode::Read).map(|opened| opened.file);
         let (cache, layout) = (self.get_cache(height.0), summary.get_run_layout());
         if let Some(cache) = cache {
             let filter = get_or_load(&cache.filter, || layout.read_filter(&*open_file()?))?;

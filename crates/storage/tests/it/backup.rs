@@ -218,3 +218,48 @@ fn a_copy_of_a_used_directory_fails_or_names_each_record_that_it_omits() {
         }
     }
 }
+
+#[test]
+fn a_block_that_is_staged_for_backfill_is_not_copied_to_the_height_below_its_gap() {
+    let (disk, chain) = (MemoryDisk::default(), make_chain(1, 8, 2));
+    let (mut store, _) = open_store(&disk);
+    finalize_each(&mut store, &chain[1..=2]);
+    store.finalize_after_gap(&certify_block(&chain[8], 2), &chain[8..]).unwrap();
+    drop(store);
+    for operation_count in 0.. {
+        let disk = disk.copy_deep();
+        let (mut store, _) = open_store(&disk);
+        disk.fail_after(operation_count);
+        let is_complete = store.backfill_block(&chain[7], None).is_ok();
+        disk.fail_after(u64::MAX);
+        copy_disk(&disk, &MemoryDisk::default()).unwrap();
+        if is_complete {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_copy_keeps_the_proofs_of_a_conflict() {
+    let [disk, backup, restored] = [(); 3].map(|()| MemoryDisk::default());
+    open_directory(&disk).unwrap().save_conflict(&[None, None]).unwrap();
+    copy_disk(&disk, &backup).unwrap();
+    copy_disk(&backup, &restored).unwrap();
+    assert!(open_directory(&restored).unwrap().find_conflict().unwrap().is_some());
+    backup.remove_file("conflict.json").unwrap();
+    assert!(copy_disk(&backup, &MemoryDisk::default()).is_err());
+}
+
+#[test]
+fn a_stray_file_in_any_directory_fails_no_copy() {
+    let (root, chain) = (tempfile::tempdir().unwrap(), make_chain(1, 3, 2));
+    let disk = Arc::new(RealDisk::new(root.path()));
+    let directory = DataDirectory::open(disk.clone(), &make_spec()).unwrap();
+    finalize_each(&mut ChainStore::open(&directory).unwrap().0, &chain[1..]);
+    for name in ["blocks", "blocks/00000000", "epochs", "headers", "intake", "snapshots", "staged"]
+    {
+        disk.create_directory(name).unwrap();
+        std::fs::write(root.path().join(name).join(".DS_Store"), "not a record").unwrap();
+    }
+    assert_eq!(copy_disk(&*disk, &MemoryDisk::default()).unwrap().block_count, 3);
+}

@@ -13,3 +13,4 @@ mod handovers;
 mod inclusion;
 mod interchange;
 mod lookup;
+mod repair;

@@ -1,0 +1,155 @@
+//! Well-formed block files that are not the chain's, and intact files that a read could not reach.
+
+use std::sync::Arc;
+
+use slotfin_storage::*;
+use slotfin_types::*;
+
+use crate::fixtures::*;
+
+fn format_block_path(height: u64) -> String {
+    format!("blocks/00000000/{height:012}.block")
+}
+
+fn create_disk(chain: &[Arc<Block>]) -> MemoryDisk {
+    let disk = MemoryDisk::default();
+    finalize_each(&mut open_store(&disk).0, &chain[1..]);
+    disk
+}
+
+fn copy_file(source: &MemoryDisk, destination: &MemoryDisk, path: &str) {
+    let file = source.open_file(path, OpenMode::Read).unwrap();
+    let bytes = file.read_at(0, file.get_length().unwrap() as usize).unwrap();
+    destination.open_file(path, OpenMode::Create).unwrap().write_at(0, &bytes).unwrap();
+}
+
+fn assert_no_wrong_answer(reader: &ChainReader, blocks: &[Arc<Block>]) {
+    for block in blocks {
+        let allowed = [Ok(Block::clone(block)), Err(HistoryError::Missing)];
+        assert!(allowed.contains(&reader.read_block(block.header.height)));
+        for (id, expected) in list_expected_lookups(block) {
+            assert!([Ok(expected), Err(HistoryError::Missing)].contains(&reader.find_payment(&id)));
+        }
+    }
+}
+
+#[test]
+fn consecutive_files_of_another_chain_are_never_served() {
+    let (chain, foreign_disk) = (make_chain(1, 8, 2), create_disk(&make_chain(2, 8, 2)));
+    for heights in (1..=8).flat_map(|first| (first..=8).map(move |last| first..=last)) {
+        for is_running in [false, true] {
+            let disk = create_disk(&chain);
+            let running_store = is_running.then(|| open_store(&disk).0);
+            running_store
+                .iter()
+                .for_each(|store| assert_blocks_served(&store.get_reader(), &chain));
+            for height in heights.clone() {
+                copy_file(&foreign_disk, &disk, &format_block_path(height));
+            }
+            let mut store = running_store.unwrap_or_else(|| open_store(&disk).0);
+            assert_no_wrong_answer(&store.get_reader(), &chain);
+            backfill_all(&mut store, &chain).unwrap();
+            assert_blocks_served(&store.get_reader(), &chain);
+        }
+    }
+}
+
+#[test]
+fn without_recorded_headers_files_of_another_chain_are_found_by_their_descendants() {
+    let (chain, foreign_disk) = (make_chain(1, 8, 2), create_disk(&make_chain(2, 8, 2)));
+    for heights in (1..=8).flat_map(|first| (first..=8).map(move |last| first..=last)) {
+        let disk = create_disk(&chain);
+        disk.remove_file("headers/00000000.headers").unwrap();
+        heights.for_each(|height| copy_file(&foreign_disk, &disk, &format_block_path(height)));
+        let mut store = open_store(&disk).0;
+        assert_no_wrong_answer(&store.get_reader(), &chain);
+        backfill_all(&mut store, &chain).unwrap();
+        assert_blocks_served(&store.get_reader(), &chain);
+    }
+}
+
+#[test]
+fn files_that_return_after_a_failed_read_are_served_without_a_peer() {
+    let chain = make_chain(1, 9, 2);
+    let (intact_disk, foreign_disk) = (create_disk(&chain), create_disk(&make_chain(2, 8, 2)));
+    for is_restarted in [false, true] {
+        let disk = create_disk(&chain[..=6]);
+        let mut store = open_store(&disk).0;
+        let paths = [3, 4].map(format_block_path);
+        paths.iter().for_each(|path| disk.remove_file(path).unwrap());
+        assert_eq!(store.get_reader().read_block(Height(3)), Err(HistoryError::Missing));
+
+        paths.iter().for_each(|path| copy_file(&foreign_disk, &disk, path));
+        store.stage_block(&chain[7]).unwrap();
+        finalize_each(&mut store, &chain[7..=7]);
+        assert!(!store.get_reader().is_stored(Height(4)));
+
+        paths.iter().for_each(|path| copy_file(&intact_disk, &disk, path));
+        if is_restarted {
+            drop(store);
+            store = open_store(&disk).0;
+        } else {
+            store.stage_block(&chain[8]).unwrap();
+        }
+        assert_blocks_served(&store.get_reader(), &chain[..=7]);
+    }
+}
+
+#[test]
+fn a_torn_proof_is_discarded_at_the_start_or_after_its_first_read() {
+    let chain = make_chain(1, 100, 2);
+    let disk = create_disk(&chain);
+    for height in [3, 98] {
+        let file = disk.open_file(&format_block_path(height), OpenMode::Update).unwrap();
+        file.set_length(file.get_length().unwrap() - 10).unwrap();
+    }
+    let mut store = open_store(&disk).0;
+    assert_eq!(verify_disk(&disk).defect_count, 1);
+    assert_blocks_served(&store.get_reader(), &chain);
+    store.rebuild_indexes().unwrap();
+    assert_eq!(verify_disk(&disk).defects, [""; 0]);
+}
+
+#[test]
+fn linking_from_the_tip_finds_foreign_blocks_that_came_with_their_headers() {
+    let (chain, foreign_disk) = (make_chain(1, 200, 2), create_disk(&make_chain(2, 200, 2)));
+    let disk = create_disk(&chain);
+    let paths = (1..=150).map(format_block_path).chain(["headers/00000000.headers".into()]);
+    paths.for_each(|path| copy_file(&foreign_disk, &disk, &path));
+    let mut store = open_store(&disk).0;
+    let (reader, mut header) = (store.get_reader(), chain[200].header);
+    while header.height > Height(1) {
+        backfill_all(&mut store, &chain).unwrap();
+        header = reader.link_parent(&header).unwrap().unwrap_or(header);
+    }
+    assert_blocks_served(&reader, &chain);
+}
+
+#[test]
+fn a_scrub_finds_damage_in_any_record_of_a_block_file() {
+    let chain = make_chain(1, 6, 2);
+    let disk = create_disk(&chain);
+    let mut store = open_store(&disk).0;
+    let height = chain[..6].iter().max_by_key(|block| block.payments.len()).unwrap().header.height;
+    let open_file = || disk.open_file(&format_block_path(height.0), OpenMode::Update).unwrap();
+    let bytes = open_file().read_at(0, open_file().get_length().unwrap() as usize).unwrap();
+    for (offset, byte) in (0..).zip(&bytes).step_by(7) {
+        open_file().write_at(0, &bytes).unwrap();
+        open_file().write_at(offset, &[!byte]).unwrap();
+        let _ = store.get_reader().scrub_block(height);
+        store.rebuild_indexes().unwrap();
+        backfill_all(&mut store, &chain).unwrap();
+        assert_eq!(verify_disk(&disk).defects, [""; 0], "offset {offset}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a foreign block is served")]
+fn known_issue_foreign_blocks_that_came_with_their_headers_are_served_until_they_are_linked() {
+    let (chain, foreign_chain) = (make_chain(1, 8, 2), make_chain(2, 8, 2));
+    let (disk, foreign_disk) = (create_disk(&chain), create_disk(&foreign_chain));
+    let paths = (1..=6).map(format_block_path).chain(["headers/00000000.headers".into()]);
+    paths.for_each(|path| copy_file(&foreign_disk, &disk, &path));
+    let header = open_store(&disk).0.get_reader().read_header(Height(2));
+    assert_ne!(header, Ok(foreign_chain[2].header), "a foreign block is served");
+}
