@@ -1,9 +1,11 @@
 //! The server's own counters, and the Prometheus encoding of all metrics. Other components keep
 //! plain statistics, which become [`Sample`]s at each scrape.
 
+use std::collections::BTreeMap;
+
 use prometheus::{
-    Counter, Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry,
-    TextEncoder, core::Collector,
+    Counter, Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, TextEncoder,
+    core::Collector as _, proto::MetricFamily,
 };
 use slotfin_types::{UnixMs, api::ErrorCode};
 
@@ -36,13 +38,13 @@ impl Sample {
         Self { options: self.options.const_label(name, value), ..self }
     }
 
-    fn into_collector(self) -> prometheus::Result<Box<dyn Collector>> {
+    fn into_families(self) -> prometheus::Result<Vec<MetricFamily>> {
         Ok(if self.options.name.ends_with("_total") {
-            Box::new(
-                Counter::with_opts(self.options).inspect(|counter| counter.inc_by(self.value))?,
-            )
+            Counter::with_opts(self.options)
+                .inspect(|counter| counter.inc_by(self.value))?
+                .collect()
         } else {
-            Box::new(Gauge::with_opts(self.options).inspect(|gauge| gauge.set(self.value))?)
+            Gauge::with_opts(self.options).inspect(|gauge| gauge.set(self.value))?.collect()
         })
     }
 }
@@ -98,18 +100,33 @@ impl Metrics {
     }
 
     /// The Prometheus text of these metrics, of the process and of `samples`. It reads `/proc`.
+    ///
+    /// It uses no `Registry`, which identifies a series by a weak hash of its labels. Peers choose
+    /// some labels, and could make two series collide.
     pub(crate) fn encode_text(&self, samples: Vec<Sample>) -> prometheus::Result<String> {
-        let registry = Registry::new();
-        registry.register(Box::new(self.finality_latency.clone()))?;
-        registry.register(Box::new(self.accepted_payments.clone()))?;
-        registry.register(Box::new(self.refused_payments.clone()))?;
-        registry.register(Box::new(self.requests.clone()))?;
-        registry.register(Box::new(self.errors.clone()))?;
-        #[cfg(target_os = "linux")]
-        registry.register(Box::new(prometheus::process_collector::ProcessCollector::for_self()))?;
+        let mut collected = vec![
+            self.finality_latency.collect(),
+            self.accepted_payments.collect(),
+            self.refused_payments.collect(),
+            self.requests.collect(),
+            self.errors.collect(),
+            #[cfg(target_os = "linux")]
+            prometheus::process_collector::ProcessCollector::for_self().collect(),
+        ];
         for sample in samples {
-            registry.register(sample.into_collector()?)?;
+            collected.push(sample.into_families()?);
         }
-        TextEncoder::new().encode_to_string(&registry.gather())
+        let mut families = BTreeMap::new();
+        for mut family in collected.into_iter().flatten() {
+            let series = family.take_metric();
+            if !series.is_empty() {
+                families
+                    .entry(family.name().to_owned())
+                    .or_insert(family)
+                    .mut_metric()
+                    .extend(series);
+            }
+        }
+        TextEncoder::new().encode_to_string(&Vec::from_iter(families.into_values()))
     }
 }

@@ -8,12 +8,12 @@ use slotfin_aggregation::AggregationReport;
 use slotfin_replica::{Equivocation, PeerReport, SlotRecord};
 use slotfin_types::{
     BlockHeader, BlsSignature, Epoch, Hash, NodeIndex, PartialCertificate, SignedProposal, Slot,
-    text::decimal,
+    api::ErrorCode, text::decimal,
 };
 use ssz::Encode;
 use utoipa::ToSchema;
 
-use crate::{ApiResult, samples::collect_samples, state::SharedState};
+use crate::{ApiError, ApiResult, samples::collect_samples, state::SharedState};
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct SlotsResponse {
@@ -73,8 +73,9 @@ pub(super) async fn get_metrics(
 ) -> ApiResult<impl IntoResponse> {
     let scraped = state.clone();
     let encode = move || Ok(scraped.metrics.encode_text(collect_samples(&scraped)));
-    let text =
-        state.scrapes.run_read(client, encode).await?.expect("metric names are valid and distinct");
+    let text = state.scrapes.run_read(client, encode).await?.map_err(|cause| {
+        ApiError::new(ErrorCode::Syncing, format!("cannot encode the metrics: {cause}"))
+    })?;
     Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))
 }
 
