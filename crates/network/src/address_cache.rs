@@ -1,11 +1,21 @@
 //! Reuses the resolution of a peer's address, which costs more CPU time than a connection attempt.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    io,
+    net::{SocketAddr, ToSocketAddrs as _},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
 
 const MAX_AGE: Duration = Duration::from_secs(5);
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
+
+type LookupResult = io::Result<Vec<SocketAddr>>;
 
 struct Resolution {
     address: String,
@@ -14,25 +24,79 @@ struct Resolution {
 }
 
 /// The last successful resolution for one peer.
-#[derive(Default)]
-pub(crate) struct AddressCache(Mutex<Option<Resolution>>);
+pub(crate) struct AddressCache {
+    resolution: Mutex<Option<Resolution>>,
+    /// The address whose look-up is running. A look-up cannot be cancelled, so attempts share it.
+    pending_lookup: tokio::sync::Mutex<Option<(String, oneshot::Receiver<LookupResult>)>>,
+    look_up_address: fn(&str) -> LookupResult,
+}
+
+impl Default for AddressCache {
+    fn default() -> Self {
+        Self {
+            resolution: Mutex::default(),
+            pending_lookup: Default::default(),
+            look_up_address: |address| Ok(address.to_socket_addrs()?.collect()),
+        }
+    }
+}
 
 impl AddressCache {
-    /// The socket addresses of `address`, a `host:port`, as of at most `MAX_AGE` ago.
-    pub async fn resolve_address(&self, address: &str) -> std::io::Result<Vec<SocketAddr>> {
-        if let Some(cached) = &*self.0.lock()
-            && cached.address == address
-            && Instant::now() < cached.expiry
-        {
-            return Ok(cached.socket_addresses.clone());
+    /// Whether a socket address of the last resolution satisfies `predicate`.
+    pub fn has_address(&self, predicate: impl Fn(&SocketAddr) -> bool) -> bool {
+        self.resolution.lock().iter().flat_map(|cached| &cached.socket_addresses).any(predicate)
+    }
+
+    /// The socket addresses of `address`, a `host:port`, as of at most `MAX_AGE` ago. If the resolver
+    /// fails or exceeds `LOOKUP_TIMEOUT`, they are the last known ones.
+    pub async fn resolve_address(&self, address: &str) -> LookupResult {
+        match self.get_cached_addresses(address) {
+            Some((cached, true)) => Ok(cached),
+            Some((cached, false)) => {
+                let result = timeout(LOOKUP_TIMEOUT, self.refresh_resolution(address)).await;
+                Ok(result.ok().and_then(Result::ok).unwrap_or(cached))
+            }
+            None => timeout(MAX_AGE, self.refresh_resolution(address)).await?,
         }
-        let socket_addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
-        *self.0.lock() = Some(Resolution {
+    }
+
+    /// The last resolution of `address`, and whether it is unexpired.
+    fn get_cached_addresses(&self, address: &str) -> Option<(Vec<SocketAddr>, bool)> {
+        let resolution = self.resolution.lock();
+        let cached = resolution.as_ref().filter(|cached| cached.address == address)?;
+        Some((cached.socket_addresses.clone(), Instant::now() < cached.expiry))
+    }
+
+    async fn refresh_resolution(&self, address: &str) -> LookupResult {
+        let mut pending_lookup = self.pending_lookup.lock().await;
+        if let Some((cached, true)) = self.get_cached_addresses(address) {
+            return Ok(cached);
+        }
+        let socket_addresses = if let Ok(literal) = address.parse() {
+            vec![literal]
+        } else {
+            let (_, receiver) = match &mut *pending_lookup {
+                Some(lookup) if lookup.0 == address => lookup,
+                other => other.insert((address.into(), self.start_lookup(address.into())?)),
+            };
+            let result = receiver.await;
+            *pending_lookup = None;
+            result.map_err(io::Error::other)??
+        };
+        *self.resolution.lock() = Some(Resolution {
             address: address.into(),
             socket_addresses: socket_addresses.clone(),
             expiry: Instant::now() + MAX_AGE,
         });
         Ok(socket_addresses)
+    }
+
+    /// Unlike Tokio's `lookup_host`, this does not panic if the operating system refuses a thread.
+    fn start_lookup(&self, address: String) -> io::Result<oneshot::Receiver<LookupResult>> {
+        let ((sender, receiver), look_up_address) = (oneshot::channel(), self.look_up_address);
+        let builder = std::thread::Builder::new().name("resolver".into());
+        builder.spawn(move || drop(sender.send(look_up_address(&address))))?;
+        Ok(receiver)
     }
 }
 
@@ -45,12 +109,34 @@ mod tests {
         for (address, remaining_s, expected_port) in
             [("127.0.0.1:1", 600, 9), ("127.0.0.1:1", 0, 1), ("127.0.0.1:2", 600, 2)]
         {
-            let cache = AddressCache(Mutex::new(Some(Resolution {
+            let cache = AddressCache::default();
+            *cache.resolution.lock() = Some(Resolution {
                 address: "127.0.0.1:1".into(),
                 socket_addresses: vec![([127, 0, 0, 1], 9).into()],
                 expiry: Instant::now() + Duration::from_secs(remaining_s),
-            })));
+            });
             assert_eq!(cache.resolve_address(address).await.unwrap()[0].port(), expected_port);
+        }
+    }
+
+    #[tokio::test]
+    async fn an_expired_resolution_is_used_while_the_resolver_fails_or_hangs() {
+        let resolvers: [fn(&str) -> LookupResult; 2] = [
+            |_| Err(io::ErrorKind::NotFound.into()),
+            |_| {
+                std::thread::sleep(Duration::from_secs(60));
+                Ok(Vec::new())
+            },
+        ];
+        for look_up_address in resolvers {
+            let cache = AddressCache { look_up_address, ..AddressCache::default() };
+            let expected = vec![([127, 0, 0, 1], 9).into()];
+            *cache.resolution.lock() = Some(Resolution {
+                address: "peer:9".into(),
+                socket_addresses: expected.clone(),
+                expiry: Instant::now(),
+            });
+            assert_eq!(cache.resolve_address("peer:9").await.unwrap(), expected);
         }
     }
 }

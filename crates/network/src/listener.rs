@@ -1,10 +1,11 @@
 //! Accepts connections, authenticates them, and passes each to its peer's session task.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::{
     net::{TcpListener, TcpStream},
-    task::{AbortHandle, JoinSet},
+    task::JoinSet,
     time::{Instant, sleep},
 };
 
@@ -13,13 +14,13 @@ use crate::{
     error::{ConnectionError, run_with_timeout},
     fault::TRANSPORT_HANDSHAKE_FLIGHTS,
     handshake::exchange_hellos,
+    pending_handshakes::{
+        HandshakeStage, PendingHandshake, SPARE_HANDSHAKES, convert_to_source, select_evicted_index,
+    },
     state::NetworkState,
     tls,
 };
 
-/// Concurrent handshakes beyond those that all peers together can need. On overflow the oldest is
-/// dropped, so idle sockets cannot lock peers out.
-const SPARE_HANDSHAKES: usize = 128;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// After a heal all peers dial at once, and a SYN beyond the backlog costs its sender a second.
 const LISTEN_BACKLOG: i32 = 4_096;
@@ -37,7 +38,7 @@ pub(crate) fn register_listener(listener: std::net::TcpListener) -> std::io::Res
 }
 
 pub(crate) async fn accept_connections(state: Arc<NetworkState>, listener: TcpListener) {
-    let (mut tasks, mut handshakes) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
+    let (mut tasks, mut handshakes) = (JoinSet::new(), Vec::<PendingHandshake>::new());
     loop {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -48,32 +49,39 @@ pub(crate) async fn accept_connections(state: Arc<NetworkState>, listener: TcpLi
             }
         };
         while tasks.try_join_next().is_some() {}
-        handshakes.retain(|handshake| !handshake.is_finished());
-        let max_handshakes =
-            SPARE_HANDSHAKES + CONNECTIONS_PER_PEER * state.get_table().peers.len();
-        if handshakes.len() >= max_handshakes
-            && let Some(oldest) = handshakes.pop_front()
+        handshakes.retain(|handshake| !handshake.task.is_finished());
+        let table = state.get_table();
+        if handshakes.len() >= SPARE_HANDSHAKES + CONNECTIONS_PER_PEER * table.peers.len()
+            && let Some(index) = select_evicted_index(&handshakes)
         {
-            oldest.abort();
+            handshakes.remove(index).task.abort();
             // A socket is closed before the next one is accepted.
             tasks.join_next().await;
         }
-        let state = state.clone();
-        handshakes.push_back(tasks.spawn(async move {
+        let source = convert_to_source(address.ip());
+        let is_known_source = table.peers_by_identity.values().any(|peer| peer.has_source(source));
+        let stage = Arc::new(Mutex::new(HandshakeStage::Silent));
+        let (state, task_stage) = (state.clone(), stage.clone());
+        let task = tasks.spawn(async move {
             let timeout = state.get_table().timeouts.get_handshake_timeout();
-            let handshake = authenticate_socket(&state, socket);
+            let handshake = authenticate_socket(&state, socket, source, &task_stage);
             if let Err(error) = run_with_timeout(timeout, "the handshake", handshake).await {
                 tracing::debug!(%address, %error, "refused a connection");
             }
-        }));
+        });
+        handshakes.push(PendingHandshake { source, is_known_source, stage, task });
     }
 }
 
 async fn authenticate_socket(
     state: &Arc<NetworkState>,
     socket: TcpStream,
+    source: IpAddr,
+    stage: &Mutex<HandshakeStage>,
 ) -> Result<(), ConnectionError> {
     let start = Instant::now();
+    socket.peek(&mut [0]).await?;
+    *stage.lock() = HandshakeStage::Started;
     let table = state.get_table();
     let tls = table.tls.clone();
     let handshake = async move { tls.accept_stream(socket).await };
@@ -82,6 +90,8 @@ async fn authenticate_socket(
     else {
         return exchange_hellos(state, table.epoch, None, stream, None, start).await.map(drop);
     };
+    *stage.lock() = HandshakeStage::Authenticated;
+    *peer.last_source.lock() = Some(source);
     if peer.link.is_blocked() {
         // Across a real partition this attempt would not have passed TCP's handshake.
         peer.link.wait_until_unblocked().await;

@@ -1,12 +1,13 @@
 //! Keeps one session with a peer. A session lasts as long as its control connection, which either
-//! side may dial; that side also dials the connections of the other classes.
+//! side may dial; that side also dials the connections of the other classes. A session also ends
+//! if one of those stays absent, because only then do both sides dial again.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use tokio::{
     sync::mpsc,
     task::JoinSet,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
@@ -18,6 +19,7 @@ use crate::{
     inbox::ControlEvent,
     peer_table::AddedPeer,
     state::{NetworkState, Peer},
+    timeouts::Timeouts,
 };
 
 /// How long the side that is not the preferred dialer waits, which makes crossed dials rare.
@@ -113,21 +115,29 @@ impl SessionTask {
     async fn run_session(
         &mut self,
         control: Connection,
-        data_tasks: &mut PerClass<JoinSet<ConnectionError>>,
+        data_tasks: &mut PerClass<JoinSet<()>>,
     ) -> (ConnectionError, Option<Connection>) {
         let (session, start) = (control.info, Instant::now());
-        if session.is_dialer {
-            for class in
-                TrafficClass::ALL.into_iter().filter(|class| *class != TrafficClass::Control)
-            {
+        let timeouts = self.state.get_table().timeouts;
+        for class in TrafficClass::ALL.into_iter().filter(|class| *class != TrafficClass::Control) {
+            if session.is_dialer {
                 let purpose = Purpose { class, ..session.purpose };
-                data_tasks[class].spawn(redial_forever(self.create_dialer(), purpose));
+                data_tasks[class].spawn(redial_until_timeout(
+                    self.create_dialer(),
+                    purpose,
+                    timeouts,
+                ));
+            } else {
+                data_tasks[class].spawn(sleep(timeouts.get_handshake_timeout()));
             }
         }
         let mut transfer = pin!(control.transfer_packets());
         loop {
             let connection = tokio::select! {
                 error = &mut transfer => return (error, None),
+                () = wait_for_any_task(data_tasks) => {
+                    return (ConnectionError::Timeout("a data connection"), None);
+                }
                 () = self.peer.wait_until_removed() => return (ConnectionError::Removed, None),
                 Some(connection) = self.accepted_connections.recv() => connection,
             };
@@ -139,7 +149,7 @@ impl SessionTask {
             } else if !session.is_dialer && session_id == session.purpose.session_id {
                 // A queue has one consumer at a time.
                 data_tasks[class].shutdown().await;
-                data_tasks[class].spawn(connection.transfer_packets());
+                data_tasks[class].spawn(transfer_until_timeout(connection, timeouts));
             }
         }
     }
@@ -159,8 +169,30 @@ impl SessionTask {
     }
 }
 
-async fn redial_forever(mut dialer: Dialer, purpose: Purpose) -> ConnectionError {
-    loop {
-        dialer.dial_peer(purpose).await.transfer_packets().await;
+/// Returns once the peer has accepted no connection for the handshake timeout.
+async fn redial_until_timeout(mut dialer: Dialer, purpose: Purpose, timeouts: Timeouts) {
+    while let Ok(connection) =
+        timeout(timeouts.get_handshake_timeout(), dialer.dial_peer(purpose)).await
+    {
+        connection.transfer_packets().await;
     }
+}
+
+/// Returns once the accepted `connection` has failed, and its replacement is overdue.
+async fn transfer_until_timeout(connection: Connection, timeouts: Timeouts) {
+    let round_trip = connection.info.round_trip;
+    let replacement_timeout = match connection.transfer_packets().await {
+        ConnectionError::Timeout(_) => timeouts.get_replacement_timeout(round_trip),
+        _ => timeouts.get_handshake_timeout(),
+    };
+    sleep(replacement_timeout).await;
+}
+
+async fn wait_for_any_task(tasks: &mut PerClass<JoinSet<()>>) {
+    poll_fn(|context| {
+        let has_ended =
+            |class| matches!(tasks[class].poll_join_next(context), Poll::Ready(Some(_)));
+        if TrafficClass::ALL.into_iter().any(has_ended) { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
 }

@@ -1,6 +1,7 @@
 //! What the handle and all connection tasks share: the table of peers and the node-wide limits.
 
 use std::{
+    net::IpAddr,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -28,6 +29,7 @@ use crate::{
     handshake_thread::HandshakeThread,
     inbox::{InboxSenders, Quota},
     peer_table::{AddedPeer, PeerSettings, PeerTable},
+    pending_handshakes::convert_to_source,
     received_markers::ReceivedMarkers,
     statistics::{Counter, Counters},
     uplink::Uplink,
@@ -42,6 +44,8 @@ pub(crate) struct Peer {
     pub identity: NodeIdentity,
     pub address: Mutex<Option<String>>,
     pub address_cache: AddressCache,
+    /// Where its last authenticated connection came from.
+    pub last_source: Mutex<Option<IpAddr>>,
     /// Whether a later table lacks this peer, which ends its session task.
     pub is_removed: watch::Sender<bool>,
     pub received_markers: ReceivedMarkers,
@@ -67,6 +71,7 @@ impl Peer {
             identity,
             address: Mutex::default(),
             address_cache: AddressCache::default(),
+            last_source: Mutex::default(),
             is_removed: watch::Sender::default(),
             received_markers: ReceivedMarkers::default(),
             quotas: PerClass::from_fn(|class| Quota::new(get_peer_quota_bytes(class))),
@@ -84,6 +89,12 @@ impl Peer {
 
     pub async fn wait_until_removed(&self) {
         self.is_removed.subscribe().wait_for(|is_removed| *is_removed).await.ok();
+    }
+
+    /// Whether its connections are expected from `source`.
+    pub fn has_source(&self, source: IpAddr) -> bool {
+        *self.last_source.lock() == Some(source)
+            || self.address_cache.has_address(|address| convert_to_source(address.ip()) == source)
     }
 
     pub fn is_connected(&self) -> bool {

@@ -27,6 +27,12 @@ impl Timeouts {
         (Duration::from_secs(2) + 2 * (self.get_extra_delay() + round_trip)).min(MAX_STALL_TIMEOUT)
     }
 
+    /// How long the accepting side waits for the replacement of a connection that it found silent.
+    /// The dialer redials only if the close reaches it, which takes four of `round_trip`.
+    pub fn get_replacement_timeout(self, round_trip: Duration) -> Duration {
+        Duration::from_millis(1_500) + 4 * round_trip + self.node_count * Duration::from_millis(10)
+    }
+
     fn get_extra_delay(self) -> Duration {
         self.node_count.min(1_000) * Duration::from_millis(1)
     }

@@ -2,9 +2,12 @@
 
 #![allow(clippy::unwrap_used, reason = "a failed setup step fails the test")]
 
+mod data_connections;
 mod delivery;
 mod epochs;
+mod forwarder;
 #[path = "../../../storage/tests/it/handovers.rs"]
 mod handovers;
+mod handshake_flood;
 mod harness;
 mod sessions;
