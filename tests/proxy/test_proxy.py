@@ -2,6 +2,7 @@
 
 import json
 import os
+import socket
 import subprocess
 import time
 import unittest
@@ -9,6 +10,7 @@ from http.client import HTTPConnection
 
 NODE_ADDRESS, PROXY_ADDRESS = os.environ["NODE_ADDRESS"], os.environ["PROXY_ADDRESS"]
 TIMEOUT_S = 60
+WAIT_PATH = f"/v1/payments/{'f' * 64}?wait_ms=120000"
 
 
 class ProxyTest(unittest.TestCase):
@@ -18,6 +20,19 @@ class ProxyTest(unittest.TestCase):
         connection = HTTPConnection(address, timeout=TIMEOUT_S, source_address=(client, 0))
         self.addCleanup(connection.close)
         connection.request("GET", path, headers={"X-Forwarded-For": "192.0.2.1"})
+        return connection
+
+    def send_bytes(self, request: bytes, client: str) -> socket.socket:
+        """The socket's buffers are small, so that a response stalls unless it is read."""
+        connection = socket.socket()
+        self.addCleanup(connection.close)
+        connection.settimeout(TIMEOUT_S)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 536)
+        connection.bind((client, 0))
+        host, port = PROXY_ADDRESS.split(":")
+        connection.connect((host, int(port)))
+        connection.sendall(request)
         return connection
 
     def wait_for_metric(self, expected_line: str) -> None:
@@ -49,6 +64,32 @@ class ProxyTest(unittest.TestCase):
         for connection in waits:
             connection.close()
         self.wait_for_metric("slotfin_http_waits 0")
+
+    def test_an_invalid_request_ends_no_wait_of_another_client(self) -> None:
+        self.wait_for_metric("slotfin_http_waits 0")
+        self.send_request(WAIT_PATH, "127.0.0.3")
+        self.wait_for_metric("slotfin_http_waits 1")
+        for target, headers, expected_statuses in [
+            (b"/v1/status?caf\xe9", b"", [b"400"]),
+            (b"/v1/payments/caf\xe9", b"", [b"400"]),
+            (b"/v1/status", b"x: caf\xe9\r\n", [b"200"]),
+            (b"/v1/status", b"x:\n" * 3900, [b"431", b"502"]),
+        ]:
+            request = b"GET %s HTTP/1.1\r\nHost: 127.0.0.1\r\n%s\r\n" % (target, headers)
+            status_line = self.send_bytes(request, "127.0.0.4").recv(12)
+            self.assertIn(status_line[9:], expected_statuses, target)
+            self.wait_for_metric("slotfin_http_waits 1")
+
+    def test_a_large_response_does_not_use_the_shared_connections(self) -> None:
+        """Unread, it would fill their window. Only a connection of its own has this limit."""
+        for _ in range(32):
+            response = self.send_request("/v1/events", "127.0.0.5").getresponse()
+            if response.status == 429 and b"share of api.max_connections" in response.read():
+                break
+            time.sleep(0.1)
+        else:
+            self.fail("one client has as many event streams as api.max_connections")
+        self.assertEqual(self.send_request("/v1/blocks/0", "127.0.0.6").getresponse().status, 200)
 
     def test_limits_apply_to_the_real_client(self) -> None:
         requests = [self.send_request("/v1/status", "127.0.0.7") for _ in range(200)]

@@ -67,7 +67,16 @@ impl BlockCache {
         }
     }
 
-    pub(crate) async fn read_header(&self, height: Height) -> ApiResult<BlockHeader> {
+    pub(crate) async fn read_header(
+        &self,
+        client: IpAddr,
+        height: Height,
+    ) -> ApiResult<BlockHeader> {
+        let _client_permit = self.clients.admit_client(client).await?;
+        self.load_header(height).await
+    }
+
+    async fn load_header(&self, height: Height) -> ApiResult<BlockHeader> {
         let backend = self.backend.clone();
         self.reads.run_read(move || backend.read_header(height)).await
     }
@@ -80,7 +89,7 @@ impl BlockCache {
     ) -> ApiResult<Arc<BlockJson>> {
         if height > tip {
             // A poll for the next block must not hold its entry while it waits for this refusal.
-            self.read_header(height).await?;
+            self.read_header(client, height).await?;
         }
         let entry = self.get_entry(height);
         let get_usable =
@@ -141,7 +150,7 @@ impl BlockCache {
         if is_live {
             return Ok(BlockJson::new(run_blocking(read).await??, None));
         }
-        let payment_count = self.read_header(height).await?.payment_count;
+        let payment_count = self.load_header(height).await?.payment_count;
         let memory_permit = self.acquire_memory(payment_count).await?;
         Ok(BlockJson::new(self.reads.run_read(read).await?, Some(memory_permit)))
     }

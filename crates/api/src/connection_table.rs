@@ -147,9 +147,16 @@ impl ConnectionTable {
         }
         *entries.client_counts.entry(client).or_default() += 1;
         entries.last_id += 1;
-        let (id, activity) = (entries.last_id, Arc::<Activity>::default());
+        let (id, activity) = (entries.last_id, Arc::new(Activity::new(is_proxy)));
         entries.connections.insert(id, (client, activity.clone()));
         Ok(ConnectionPermit { activity, id, entries: self.entries.clone() })
+    }
+
+    /// The connections that the HTTP/1.1 requests of all proxied clients, and of one, may occupy.
+    /// The rest stays free for the proxies' shared connections and for refusals.
+    pub(crate) fn get_proxied_limits(&self) -> [u32; 2] {
+        let count = self.total_limit.count;
+        [count - count / 8, self.client_limit.count.min(count - count / 4)]
     }
 
     pub(crate) fn get_connection_count(&self) -> u32 {

@@ -19,13 +19,16 @@ pub(crate) const NO_QUORUM_MESSAGE: &str = "less than two thirds of stake answer
     /v1/peers, and check that its network.peers lists every current member and, for an observer, \
     that their network.observers list it";
 
-/// The most specific cause; `None` exactly if the node is ready, not stale, and reaches a quorum.
+/// The most specific cause; `None` exactly if the node is ready, is not stale, reaches a quorum,
+/// and admits payments.
 pub(crate) fn diagnose_status(
     state: &ApiState,
     status: &StatusResponse,
     &ReplicaStatus { signing_blocker: blocker, is_quorum_reachable, .. }: &ReplicaStatus,
 ) -> Option<Diagnosis> {
-    if status.is_ready() && !status.is_stale && is_quorum_reachable {
+    let is_finalizing = status.is_ready() && !status.is_stale && is_quorum_reachable;
+    let admission = state.check_admission(is_finalizing);
+    if is_finalizing && admission.is_ok() {
         return None;
     }
     let StatusResponse {
@@ -51,6 +54,8 @@ pub(crate) fn diagnose_status(
         ("before_genesis", format!("genesis_time_ms is {remaining_s} s ahead of the clock"))
     } else if !is_quorum_reachable || blocker == Some(SigningBlocker::NoQuorumConnected) {
         ("no_quorum_connected", NO_QUORUM_MESSAGE.into())
+    } else if let Err(refusal) = admission {
+        ("no_quorum_connected", refusal.0.message)
     } else if state.detect_sync_stall(status) && !is_backfilling(status) {
         let message = format!(
             "the sync at height {height} makes no progress: no connected peer serves the blocks \

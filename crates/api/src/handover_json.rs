@@ -3,6 +3,7 @@
 use std::{convert::Infallible, sync::Arc};
 
 use axum::{
+    Extension,
     body::Body,
     http::header::{CONTENT_LENGTH, CONTENT_TYPE},
     response::{IntoResponse, Response},
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use slotfin_types::{Epoch, Handover, ValidatorSets};
 use tokio::sync::Mutex;
 
-use crate::{ApiResult, blocking::run_blocking};
+use crate::{ApiResult, blocking::run_blocking, request::BufferedBytes};
 
 type EncodedHandover = (Arc<Handover>, Bytes);
 
@@ -54,11 +55,17 @@ impl HandoverJson {
         }
         let selected = encodings.iter().take(last.0 as usize).skip(first.0 as usize);
         let items = selected.flat_map(|(_, json)| [Bytes::from(","), json.clone()]).skip(1);
+        let buffered_bytes = Extension(BufferedBytes(prefix.len()));
         let mut chunks = vec![Bytes::from(prefix), "[".into()];
         chunks.extend(items.chain(["]".into(), suffix.into()]));
         let length = [(CONTENT_LENGTH, chunks.iter().map(Bytes::len).sum::<usize>())];
         let stream = futures_util::stream::iter(chunks.into_iter().map(Ok::<_, Infallible>));
-        Ok(([(CONTENT_TYPE, "application/json")], length, Body::from_stream(stream))
+        Ok((
+            [(CONTENT_TYPE, "application/json")],
+            length,
+            buffered_bytes,
+            Body::from_stream(stream),
+        )
             .into_response())
     }
 }

@@ -1,6 +1,6 @@
 //! The limits that apply to every route: request rate, open requests and request bodies.
 
-use std::{net::IpAddr, num::NonZeroU32, sync::Arc};
+use std::{net::IpAddr, num::NonZeroU32, pin::pin, sync::Arc};
 
 use axum::body::Body;
 use bytes::Bytes;
@@ -29,6 +29,14 @@ pub(crate) const MAX_PAYMENT_BODY_BYTES: usize = 8 << 10;
 const CLIENT_BODY_BYTES_PER_SECOND: u64 = 64 << 20;
 /// An awaited id, in its request and in the index.
 const AWAITED_ID_BYTES: usize = 112;
+/// The step in which the memory of a body without a declared length grows.
+const BODY_GROWTH_BYTES: usize = 64 << 10;
+
+/// [`CONNECTION_BYTES`] of an HTTP/2 connection's tables.
+pub(crate) struct Http2Lease {
+    _lease: Lease,
+    _counter: Arc<()>,
+}
 
 pub(crate) struct Limits {
     config: ApiConfig,
@@ -36,6 +44,10 @@ pub(crate) struct Limits {
     pub(crate) connections: ConnectionTable,
     request_rates: DefaultKeyedRateLimiter<IpAddr>,
     requests: FairQuota,
+    /// Each [`Http2Lease`] in `requests` holds a clone.
+    http2_lease_counter: Arc<()>,
+    /// One unit for each HTTP/1.1 request from a proxy.
+    proxied_connections: FairQuota,
     bodies: FairQuota,
     /// One unit for each event stream.
     streams: FairQuota,
@@ -53,6 +65,8 @@ impl Limits {
             connections: ConnectionTable::new(config),
             request_rates: DefaultKeyedRateLimiter::keyed(quota),
             requests: FairQuota::default(),
+            http2_lease_counter: Arc::default(),
+            proxied_connections: FairQuota::default(),
             streams: FairQuota::default(),
             bodies: FairQuota::default(),
             buffer_quota: Arc::new(Semaphore::new(memory.buffer_bytes)),
@@ -64,7 +78,35 @@ impl Limits {
     }
 
     pub(crate) fn get_request_bytes(&self) -> usize {
-        self.requests.get_used_bytes()
+        let table_bytes = (Arc::strong_count(&self.http2_lease_counter) - 1) * CONNECTION_BYTES;
+        self.requests.get_used_bytes().saturating_sub(table_bytes)
+    }
+
+    pub(crate) fn lease_http2_memory(
+        &self,
+        client: IpAddr,
+        eviction_signal: &Arc<Notify>,
+    ) -> ApiResult<Http2Lease> {
+        let lease = self.lease_request_memory(client, CONNECTION_BYTES, true, eviction_signal)?;
+        Ok(Http2Lease { _lease: lease, _counter: self.http2_lease_counter.clone() })
+    }
+
+    /// Counts a proxy's HTTP/1.1 connection toward the `client` whose request occupies it.
+    pub(crate) fn lease_proxied_connection(
+        &self,
+        client: IpAddr,
+        eviction_signal: &Arc<Notify>,
+    ) -> ApiResult<Lease> {
+        let [total_bytes, client_bytes] =
+            self.connections.get_proxied_limits().map(|count| count as usize * RANK_UNIT_BYTES);
+        let capacity = Capacity { total_bytes, client_bytes };
+        self.proxied_connections
+            .acquire_lease(client, RANK_UNIT_BYTES, capacity, Some(eviction_signal))
+            .ok_or_else(|| {
+                let message =
+                    format!("client {client} has reached its share of api.max_connections");
+                ApiError::new(ErrorCode::Overloaded, message)
+            })
     }
 
     /// Leases memory that connections do not use, and the reserve too if `may_use_reserve`.
@@ -137,7 +179,8 @@ impl Limits {
     }
 
     /// Reads a whole body, within the limits on its size, its time, the client's rate and the memory
-    /// of all bodies, toward which it counts until it is dropped.
+    /// of all bodies, toward which it counts until it is dropped. Until it is complete, a client that
+    /// holds less can evict it.
     pub(crate) async fn read_body(
         &self,
         client: IpAddr,
@@ -165,34 +208,48 @@ impl Limits {
         declared_bytes: usize,
         max_bytes: usize,
     ) -> ApiResult<Bytes> {
-        let (mut chunks, mut bytes, mut lease) = (body.into_data_stream(), Vec::new(), None);
+        let (mut bytes, mut leases, mut leased_bytes) = (Vec::new(), Vec::new(), 0);
+        let refuse = |byte_count: usize| {
+            let byte_count = byte_count.max(declared_bytes);
+            let message =
+                format!("body of {byte_count} bytes exceeds the free buffer of client {client}");
+            ApiError::new(ErrorCode::Overloaded, message)
+        };
+        let (signal, capacity) = (Arc::<Notify>::default(), Capacity::new(self.memory.body_bytes));
+        let mut chunks = pin!(body.into_data_stream().take_until(signal.notified()));
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|cause| {
                 ApiError::new(ErrorCode::Malformed, format!("body is incomplete: {cause}"))
             })?;
             let byte_count = bytes.len() + chunk.len();
             check_body_size(byte_count, max_bytes)?;
-            if byte_count > MAX_PAYMENT_BODY_BYTES && lease.is_none() {
+            if byte_count > MAX_PAYMENT_BODY_BYTES.max(leased_bytes) {
                 // A chunked body declares no length.
-                let reserved_bytes = if declared_bytes == 0 { max_bytes } else { declared_bytes };
-                lease = Some(self.lease_body_memory(client, reserved_bytes)?);
-                bytes.reserve(declared_bytes.saturating_sub(bytes.len()));
+                let required_bytes = if declared_bytes < byte_count {
+                    byte_count.next_multiple_of(BODY_GROWTH_BYTES)
+                } else {
+                    self.check_request_rate(client, declared_bytes)?;
+                    declared_bytes
+                };
+                let added_bytes = required_bytes - leased_bytes;
+                let lease = self.bodies.acquire_lease(client, added_bytes, capacity, Some(&signal));
+                leases.push(lease.ok_or_else(|| refuse(byte_count))?);
+                leased_bytes = required_bytes;
+                bytes.reserve(required_bytes - bytes.len());
             }
             bytes.extend_from_slice(&chunk);
         }
-        Ok(if lease.is_some() { attach_guard(bytes, lease) } else { bytes.into() })
-    }
-
-    fn lease_body_memory(&self, client: IpAddr, byte_count: usize) -> ApiResult<Lease> {
-        self.check_request_rate(client, byte_count)?;
-        self.bodies
-            .acquire_lease(client, byte_count, Capacity::new(self.memory.body_bytes), None)
-            .ok_or_else(|| {
-                let message = format!(
-                    "body of {byte_count} bytes exceeds the free buffer of client {client}"
-                );
-                ApiError::new(ErrorCode::Overloaded, message)
-            })
+        // An eviction ends `chunks` early, so this also refuses a truncated body.
+        leases
+            .iter_mut()
+            .try_for_each(Lease::disable_eviction)
+            .ok_or_else(|| refuse(bytes.len()))?;
+        if leases.is_empty() {
+            return Ok(bytes.into());
+        } else if declared_bytes == 0 {
+            self.check_request_rate(client, bytes.len())?;
+        }
+        Ok(attach_guard(bytes, leases))
     }
 }
 

@@ -161,6 +161,16 @@ pub(crate) struct Lease {
 }
 
 impl Lease {
+    /// Makes the lease last until it is dropped. `None` if it is already evicted.
+    pub(crate) fn disable_eviction(&mut self) -> Option<()> {
+        if let Some(sequence) = self.allocation.sequence {
+            let mut usage = self.quota.usage.lock();
+            usage.clients.get_mut(&self.allocation.client)?.evictable_leases.remove(&sequence)?;
+            self.allocation.sequence = None;
+        }
+        Some(())
+    }
+
     pub(crate) fn is_evicted(&self) -> bool {
         let (Allocation { client, sequence, .. }, usage) =
             (self.allocation, self.quota.usage.lock());

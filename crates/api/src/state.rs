@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures_util::{StreamExt as _, stream};
 use slotfin_replica::{ReplicaStatus, SyncState};
 use slotfin_types::{
     BlockHeader, PaymentId,
@@ -32,9 +33,9 @@ use crate::{
 };
 
 const MAX_CONCURRENT_LOOKUPS: usize = 8;
+/// The look-ups of one request that share a change of threads.
+const LOOKUPS_PER_READ: usize = 16;
 const MAX_CONCURRENT_RECEIPTS: usize = 8;
-/// For each client. With fewer, the workers idle while permits pass between them.
-const MAX_CONCURRENT_INLINE_RECEIPTS: usize = 128;
 /// Each of these hashes a whole block.
 const MAX_CONCURRENT_UNCACHED_RECEIPTS: usize = 2;
 const MAX_CONCURRENT_STATEMENTS: usize = 4;
@@ -51,11 +52,11 @@ pub(crate) struct ApiState {
     pub(crate) is_stopping: watch::Sender<bool>,
     pub(crate) blocks: BlockCache,
     pub(crate) receipts: FairQueue,
-    pub(crate) inline_receipts: FairQueue,
     pub(crate) uncached_receipts: FairQueue,
     pub(crate) status_batches: FairQueue,
     pub(crate) statements: FairQueue,
     pub(crate) change_submissions: FairQueue,
+    pub(crate) set_summaries: FairQueue,
     pub(crate) handovers: HandoverJson,
     pub(crate) scrapes: FairQueue,
     pub(crate) limits: Limits,
@@ -79,7 +80,6 @@ impl ApiState {
             is_stopping: watch::Sender::new(false),
             blocks: BlockCache::new(backend.clone(), MemoryLimits::new(config.memory_bytes)),
             receipts: FairQueue::new("receipts", MAX_CONCURRENT_RECEIPTS),
-            inline_receipts: FairQueue::new("receipts", MAX_CONCURRENT_INLINE_RECEIPTS),
             uncached_receipts: FairQueue::new(
                 "receipts of old blocks",
                 MAX_CONCURRENT_UNCACHED_RECEIPTS,
@@ -88,6 +88,7 @@ impl ApiState {
             status_batches: FairQueue::new("batches of statuses", MAX_CONCURRENT_STATUS_BATCHES),
             statements: FairQueue::new("statements", MAX_CONCURRENT_STATEMENTS),
             change_submissions: FairQueue::new("changes", 1),
+            set_summaries: FairQueue::new("validator sets", 1),
             handovers: HandoverJson::new(backend.get_sets().clone()),
             scrapes: FairQueue::new("metrics scrapes", 1),
             limits: Limits::new(&config),
@@ -150,6 +151,17 @@ impl ApiState {
         Err(ApiError::new(ErrorCode::NoFinality, message.to_owned()))
     }
 
+    /// Refuses with 503 if the pool refuses every payment although the node `is_otherwise_healthy`.
+    pub(crate) fn check_admission(&self, is_otherwise_healthy: bool) -> ApiResult<()> {
+        let admission = self.backend.check_admission();
+        let is_closed = is_otherwise_healthy && admission.is_err();
+        if self.staleness.detect_closed_admission(is_closed, Instant::now()) {
+            admission
+        } else {
+            Ok(())
+        }
+    }
+
     /// The waits of the calling worker.
     pub(crate) fn get_worker_waits(&self) -> &WaitIndex {
         let worker_id = Handle::current().id();
@@ -207,14 +219,47 @@ impl ApiState {
         client: IpAddr,
         id: PaymentId,
     ) -> ApiResult<PaymentResponse> {
+        self.find_payments(client, &[id]).await.remove(0)
+    }
+
+    /// [`ApiState::find_payment`] for each of `ids`, with concurrent disk reads.
+    pub(crate) async fn find_payments(
+        &self,
+        client: IpAddr,
+        ids: &[PaymentId],
+    ) -> Vec<ApiResult<PaymentResponse>> {
         let freshness = self.check_current();
-        let payment = match self.backend.find_recent_payment(&id) {
-            Some(result) => result?,
-            None => {
-                let backend = self.backend.clone();
-                self.lookups.run_read(client, move || backend.read_payment(&id)).await?
+        let reads: Vec<_> =
+            ids.chunks(LOOKUPS_PER_READ).map(|ids| self.read_payments(client, ids)).collect();
+        let results = stream::iter(reads).buffered(MAX_CONCURRENT_LOOKUPS).concat().await;
+        let check_freshness = |payment: PaymentResponse| {
+            if payment.status.is_terminal() {
+                Ok(payment)
+            } else {
+                freshness.clone().map(|()| payment)
             }
         };
-        if payment.status.is_terminal() { Ok(payment) } else { freshness.map(|()| payment) }
+        results.into_iter().map(|result| result.and_then(check_freshness)).collect()
+    }
+
+    async fn read_payments(
+        &self,
+        client: IpAddr,
+        ids: &[PaymentId],
+    ) -> Vec<ApiResult<PaymentResponse>> {
+        tokio::task::consume_budget().await;
+        let known: Vec<_> =
+            ids.iter().map(|id| (*id, self.backend.find_recent_payment(id))).collect();
+        if known.iter().all(|(_, result)| result.is_some()) {
+            return known.into_iter().filter_map(|(_, result)| result).collect();
+        }
+        let backend = self.backend.clone();
+        let complete_result =
+            move |(id, result): (_, Option<_>)| result.unwrap_or_else(|| backend.read_payment(&id));
+        let read = move || Ok(known.into_iter().map(complete_result).collect());
+        self.lookups
+            .run_read(client, read)
+            .await
+            .unwrap_or_else(|error| vec![Err(error); ids.len()])
     }
 }

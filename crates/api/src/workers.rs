@@ -11,6 +11,8 @@ use tokio::{
 use crate::server::SHUTDOWN_TIMEOUT;
 
 const STEP_DURATION: Duration = Duration::from_millis(100);
+/// For each worker. The queues of all kinds of reads together admit fewer.
+const MAX_BLOCKING_THREADS: usize = 32;
 
 type WorkerStep<'a> = &'a mut (dyn FnMut() -> ControlFlow<()> + Send);
 
@@ -40,10 +42,15 @@ pub(crate) fn start_worker(
     let runtime = Builder::new_current_thread()
         .thread_name("api-blocking")
         .on_thread_start(hooks.prepare_blocking_thread)
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .thread_keep_alive(Duration::MAX)
         // Other threads wake acknowledgements and events, which must not wait behind a flood.
         .global_queue_interval(2)
         .enable_all()
         .build()?;
+    // Tokio panics if the operating system refuses a blocking thread while it has none. So one starts
+    // now, and none ends.
+    runtime.spawn_blocking(|| {});
     let handle = runtime.handle().clone();
     let thread = std::thread::Builder::new().name("api".to_owned()).spawn(move || {
         (hooks.run_worker)(&mut || runtime.block_on(wait_for_step_end(&mut stop_signal)));

@@ -187,8 +187,9 @@ impl ChainView {
         }
     }
 
-    /// The state lists every included id that has not expired, so this needs no block.
-    fn is_undecided(&self, id: &PaymentId) -> bool {
+    /// Whether `id` is certainly neither included nor expired. The state lists every included id that
+    /// has not expired, so this needs no block.
+    pub fn is_undecided(&self, id: &PaymentId) -> bool {
         let published = self.0.published.read();
         published.is_state_at_tip && !self.0.state.lock_state().is_terminal(id)
     }

@@ -27,6 +27,17 @@ pub fn read_payment(
     Ok(PaymentResponse::without_block(*id, status))
 }
 
+/// [`read_payment`] from memory alone; `None` if `id` may be terminal.
+pub fn find_undecided_payment(
+    chain: &ChainView,
+    pool: &PoolView,
+    id: &PaymentId,
+) -> Option<PaymentResponse> {
+    let status =
+        if pool.contains_payment(id) { PaymentStatus::Pending } else { PaymentStatus::Unknown };
+    chain.is_undecided(id).then(|| PaymentResponse::without_block(*id, status))
+}
+
 /// What the chain is downloading; `None` if it lacks nothing.
 pub fn get_sync_progress(chain: &ChainView) -> Option<SyncProgress> {
     let progress = chain.get_progress();

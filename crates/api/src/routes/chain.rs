@@ -61,7 +61,7 @@ pub(super) async fn get_block(
         freshness?;
     }
     if has_payments == Some(false) {
-        let header = state.blocks.read_header(Height(height)).await?;
+        let header = state.blocks.read_header(client, Height(height)).await?;
         let has_change = state.backend.get_sets().is_terminal_height(header.height);
         return Ok(Json(describe_header(&header, has_change)).into_response());
     }

@@ -102,15 +102,12 @@ async fn read_statuses(
     let is_batch = ids.len() > answers.len() + 1;
     let _turn =
         if is_batch { Some(state.status_batches.wait_for_turn(client).await?) } else { None };
-    let mut results = Vec::with_capacity(ids.len());
-    for id in ids {
-        results.push(match answers.binary_search_by_key(id, |answer| answer.id) {
-            Ok(index) => Ok(answers[index]),
-            Err(_) => state.find_payment(client, *id).await,
-        });
-        tokio::task::consume_budget().await;
-    }
-    Ok(results)
+    let find_answer = |id: &PaymentId| {
+        answers.binary_search_by_key(id, |answer| answer.id).ok().map(|index| Ok(answers[index]))
+    };
+    let other_ids: Vec<_> = ids.iter().copied().filter(|id| find_answer(id).is_none()).collect();
+    let mut other_results = state.find_payments(client, &other_ids).await.into_iter();
+    Ok(ids.iter().filter_map(|id| find_answer(id).or_else(|| other_results.next())).collect())
 }
 
 /// The status of a payment.
@@ -210,15 +207,8 @@ pub(super) async fn get_receipt(
     let (is_new, is_cached) =
         (state.get_tip().height < height + LIVE_BLOCK_COUNT, backend.are_receipts_cached(height));
     let read_receipt = move || backend.read_receipt(&id, height);
-    let receipt = match (is_new, is_cached) {
-        // The block is in the page cache, and a change of threads would cost more than the receipt.
-        (true, true) => {
-            state.inline_receipts.wait_for_turn(client).await.and_then(|_turn| read_receipt())
-        }
-        (false, false) => state.uncached_receipts.run_read(client, read_receipt).await,
-        _ => state.receipts.run_read(client, read_receipt).await,
-    }?;
-    let receipt = receipt.ok_or_else(create_error)?;
+    let queue = if is_new || is_cached { &state.receipts } else { &state.uncached_receipts };
+    let receipt = queue.run_read(client, read_receipt).await?.ok_or_else(create_error)?;
     let Some(epoch) = receipt.finality_proof.get_epoch().filter(|epoch| *epoch > first_epoch)
     else {
         return Ok(Json(receipt).into_response());

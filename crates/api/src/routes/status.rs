@@ -40,7 +40,7 @@ pub(super) async fn get_status(State(state): State<SharedState>) -> Json<StatusR
 
 /// Whether the node answers all data requests and takes payments. Route traffic by it.
 #[utoipa::path(get, path = "/health", tag = "node", responses(
-    (status = 200, description = "The node is ready, is not stale, and reaches a quorum.", body = HealthResponse),
+    (status = 200, description = "The node is ready, is not stale, reaches a quorum, and admits payments.", body = HealthResponse),
     (status = 503, description = "`syncing` or `no_finality`.", body = ErrorResponse),
 ))]
 pub(super) async fn get_health(
@@ -50,6 +50,7 @@ pub(super) async fn get_health(
     if !state.status.borrow().is_quorum_reachable {
         return Err(ApiError::new(ErrorCode::NoFinality, NO_QUORUM_MESSAGE.into()));
     }
+    state.check_admission(true)?;
     Ok(Json(HealthResponse { status: READY_SYNC_STATE }))
 }
 
@@ -99,7 +100,8 @@ pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
         retirement: backend.get_retirement(),
         signing_blocker: status.signing_blocker.map(get_variant_name),
         data_loss: status.data_loss.map(get_variant_name),
-        live_stake: status.live_stake.0,
+        // The replica learns of a new set a moment after `get_sets` shows it.
+        live_stake: status.live_stake.0.min(spec.membership.total_stake().0),
         total_stake: spec.membership.total_stake().0,
         clock_offset_ms: status.clock_offset_ms,
         uplink: status.uplink,

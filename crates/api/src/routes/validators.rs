@@ -53,9 +53,18 @@ pub(super) fn parse_first_epoch(query: &QueryParameters) -> ApiResult<Epoch> {
 ///
 /// It is answered while the node is not ready, too.
 #[utoipa::path(get, path = "/v1/validators", tag = "validators",
-    responses((status = 200, description = "The set.", body = ValidatorsResponse)))]
-pub(super) async fn get_validators(State(state): State<SharedState>) -> Json<ValidatorsResponse> {
-    let (backend, pending) = (&*state.backend, state.backend.get_pending_change());
+    responses((status = 200, description = "The set.", body = ValidatorsResponse), DataRouteErrors))]
+pub(super) async fn get_validators(
+    State(state): State<SharedState>,
+    Extension(client): Extension<IpAddr>,
+) -> ApiResult<Json<ValidatorsResponse>> {
+    let backend = state.backend.clone();
+    state.set_summaries.run_read(client, move || Ok(describe_sets(&*backend))).await
+}
+
+/// Its time is linear in the number of validators.
+fn describe_sets(backend: &dyn Backend) -> Json<ValidatorsResponse> {
+    let pending = backend.get_pending_change();
     let spec = backend.get_sets().get_latest();
     let pending = pending.filter(|approved| approved.signed.change.epoch == spec.epoch);
     Json(ValidatorsResponse {

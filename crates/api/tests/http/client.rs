@@ -15,7 +15,7 @@ use slotfin_types::api::{ErrorCode, ErrorResponse};
 use crate::fake_node::FakeNode;
 
 /// Only turns a hang into a failure.
-const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct TestServer {
     pub node: Arc<FakeNode>,

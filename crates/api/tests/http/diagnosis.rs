@@ -62,3 +62,22 @@ async fn the_status_and_the_metrics_show_the_upload_rate_and_the_shedding() {
         assert!(metrics.lines().any(|line| line == expected_line), "{expected_line}");
     }
 }
+
+#[tokio::test]
+async fn a_node_whose_pool_refuses_every_payment_for_its_clock_is_unhealthy() {
+    let server = TestServer::start();
+    (0..3).for_each(|_| server.node.finalize_block(Vec::new()));
+    server.node.state.lock().refusal = Some(slotfin_types::api::ErrorCode::NoFinality);
+    crate::client::wait_until(async || server.get("/health").await.status() == 503).await;
+    assert_eq!(server.get_json("/v1/status").await["diagnosis"]["code"], "clock_behind_chain");
+    server.node.state.lock().refusal = None;
+    assert_eq!(server.get("/health").await.status(), 200);
+}
+
+#[tokio::test]
+async fn the_live_stake_of_a_previous_set_does_not_exceed_the_total_stake() {
+    let server = TestServer::start();
+    server.node.status.send_modify(|status| status.live_stake.0 = 4);
+    let status = server.get_json("/v1/status").await;
+    assert_eq!(status["live_stake"], status["total_stake"]);
+}

@@ -22,7 +22,7 @@ async fn forward_request(client: &Client, server: &TestServer, host: u8, path: &
     request.header("x-forwarded-for", format!("192.0.2.{host}")).send().await.unwrap()
 }
 
-fn trust_loopback(config: ApiConfig) -> ApiConfig {
+pub fn trust_loopback(config: ApiConfig) -> ApiConfig {
     ApiConfig { trusted_proxies: vec!["127.0.0.1".to_owned().try_into().unwrap()], ..config }
 }
 

@@ -169,3 +169,25 @@ async fn the_largest_change_reaches_the_node_and_a_larger_body_does_not() {
     let response = read_until_closed(send_bytes(&server, head).await).await;
     assert!(response.starts_with("HTTP/1.1 413") && response.contains("too_large"), "{response}");
 }
+
+#[tokio::test]
+async fn a_request_may_have_256_headers() {
+    let request = format!("GET /health HTTP/1.0\r\n{}\r\n", "x: y\r\n".repeat(256));
+    let server = TestServer::start();
+    let response = read_until_closed(send_bytes(&server, request.as_bytes()).await).await;
+    assert!(response.starts_with("HTTP/1.0 200"), "{response}");
+}
+
+#[tokio::test]
+async fn one_client_of_an_http1_proxy_cannot_occupy_all_connections() {
+    let config = ApiConfig { max_connections: 16.try_into().unwrap(), ..ApiConfig::default() };
+    let server = TestServer::with_config(crate::http2::trust_loopback(config));
+    let open_stream = async |client| {
+        let request = server.build_request(reqwest::Method::GET, "/v1/events");
+        request.header("x-forwarded-for", client).send().await.unwrap()
+    };
+    let streams = join_all((0..12).map(|_| open_stream("192.0.2.1"))).await;
+    assert!(streams.iter().all(|stream| stream.status() == 200));
+    assert_error(open_stream("192.0.2.1").await, 429, ErrorCode::Overloaded, &["192.0.2.1"]).await;
+    assert_eq!(open_stream("192.0.2.2").await.status(), 200);
+}

@@ -2,6 +2,7 @@
 
 #![expect(clippy::unwrap_used, reason = "test helpers fail by panicking")]
 
+mod bodies;
 mod client;
 mod cors;
 mod diagnosis;
@@ -9,10 +10,13 @@ mod events;
 mod evidence;
 mod fake_node;
 mod http2;
+mod http2_limits;
 mod limits;
 mod memory;
+mod metrics;
 mod queries;
 mod receipts;
+mod slow_disk;
 mod staleness;
 mod statement;
 mod submission;

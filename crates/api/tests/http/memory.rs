@@ -2,7 +2,7 @@
 
 use slotfin_api::ApiConfig;
 use slotfin_types::api::{BlockResponse, ErrorCode};
-use tokio::io::AsyncReadExt as _;
+use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 
 use crate::{
     client::{TestServer, assert_error, wait_until},
@@ -90,4 +90,23 @@ async fn a_large_request_head_is_accepted_only_while_the_budget_holds_it() {
     let large_body = serde_json::to_vec(&vec![create_payment(1, 0); 100]).unwrap();
     assert_eq!(server.post("/v1/payments/batch", large_body).await.status(), 200);
     assert_eq!(server.get("/v1/blocks/0").await.json::<BlockResponse>().await.unwrap().height.0, 0);
+}
+
+#[tokio::test]
+async fn an_unread_http1_response_counts_toward_the_memory() {
+    let server = TestServer::with_config(ApiConfig {
+        send_timeout_ms: 600_000.try_into().unwrap(),
+        ..ApiConfig::default()
+    });
+    let body = format!("[{}]", vec![format!("{:?}", "z".repeat(80)); 1_000].join(","));
+    let request =
+        format!("POST /v1/payments/batch HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4 << 10).unwrap();
+    let mut socket = socket.connect(server.address).await.unwrap();
+    socket.write_all(request.as_bytes()).await.unwrap();
+    socket.read_u8().await.unwrap();
+    assert!(!server.has_metric_line("slotfin_http_request_bytes 0").await);
+    drop(socket);
+    server.wait_for_metric("slotfin_http_request_bytes", 0).await;
 }

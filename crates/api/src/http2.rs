@@ -1,0 +1,71 @@
+//! What bounds an HTTP/2 connection beyond the limits of `h2`: its memory, and the cancellation of
+//! one of its streams.
+
+use std::{io, net::IpAddr, sync::Arc};
+
+use futures_util::future::select;
+use tokio::sync::Notify;
+
+use crate::{limits::Http2Lease, memory::CONNECTION_BYTES, state::SharedState};
+
+/// The input that `h2` decodes before the streams' tasks run, and before its output is written.
+pub(crate) const MAX_READ_CREDIT_BYTES: usize = 4 << 10;
+/// The buffers and tables of `h2` with all streams open and a full credit of minimal frames.
+const MAX_CONNECTION_BYTES: usize = 512 << 10;
+/// A request of 12 bytes takes up to 1.5 KiB in those tables.
+const MEMORY_BYTES_PER_INPUT_BYTE: usize = 128;
+
+tokio::task_local! {
+    static RESET_SIGNAL: Arc<Notify>;
+}
+
+/// The signal that resets the calling task's HTTP/2 stream; `None` on HTTP/1.1.
+pub(crate) fn get_reset_signal() -> Option<Arc<Notify>> {
+    RESET_SIGNAL.try_with(Arc::clone).ok()
+}
+
+/// Runs each stream until its reset signal. A response body cannot end its own stream, because
+/// `hyper` does not poll it while the flow-control window is closed.
+#[derive(Clone, Copy)]
+pub(crate) struct StreamExecutor;
+
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamExecutor {
+    fn execute(&self, stream: F) {
+        let signal = Arc::<Notify>::default();
+        // Boxed, because the task would otherwise hold it twice.
+        let stream = Box::pin(RESET_SIGNAL.scope(signal.clone(), stream));
+        tokio::spawn(async move {
+            select(stream, std::pin::pin!(signal.notified())).await;
+        });
+    }
+}
+
+/// Charges a client for the tables of its connection. They never shrink, so neither does this.
+pub(crate) struct ConnectionMemory {
+    state: SharedState,
+    client: IpAddr,
+    input_bytes: usize,
+    leases: Vec<Http2Lease>,
+}
+
+impl ConnectionMemory {
+    pub(crate) fn new(state: SharedState, client: IpAddr) -> Self {
+        Self { state, client, input_bytes: 0, leases: Vec::new() }
+    }
+
+    /// Leases what `h2` may allocate for `byte_count` more bytes of input.
+    pub(crate) fn record_input(
+        &mut self,
+        byte_count: usize,
+        eviction_signal: &Arc<Notify>,
+    ) -> io::Result<()> {
+        self.input_bytes = (self.input_bytes + byte_count).min(MAX_CONNECTION_BYTES);
+        let required_bytes = (self.input_bytes * MEMORY_BYTES_PER_INPUT_BYTE)
+            .min(MAX_CONNECTION_BYTES - CONNECTION_BYTES);
+        while self.leases.len() * CONNECTION_BYTES < required_bytes {
+            let lease = self.state.limits.lease_http2_memory(self.client, eviction_signal);
+            self.leases.push(lease.or(Err(io::ErrorKind::OutOfMemory))?);
+        }
+        Ok(())
+    }
+}
