@@ -18,9 +18,11 @@ const STARTUP_SLOTS: u64 = 5;
 pub(crate) const NO_QUORUM_MESSAGE: &str = "less than two thirds of stake answers this node; see \
     /v1/peers, and check that its network.peers lists every current member and, for an observer, \
     that their network.observers list it";
+const SIGNING_BLOCKED_MESSAGE: &str = "the node signs nothing; see signing_blocker, and check that \
+    the volumes of data_dir and audit_log accept writes";
 
 /// The most specific cause; `None` exactly if the node is ready, is not stale, reaches a quorum,
-/// and admits payments.
+/// admits payments, and signs unless it has no validators.
 pub(crate) fn diagnose_status(
     state: &ApiState,
     status: &StatusResponse,
@@ -28,7 +30,8 @@ pub(crate) fn diagnose_status(
 ) -> Option<Diagnosis> {
     let is_finalizing = status.is_ready() && !status.is_stale && is_quorum_reachable;
     let admission = state.check_admission(is_finalizing);
-    if is_finalizing && admission.is_ok() {
+    let is_signing_blocked = blocker.is_some_and(|cause| cause != SigningBlocker::NoValidators);
+    if is_finalizing && admission.is_ok() && !is_signing_blocked {
         return None;
     }
     let StatusResponse {
@@ -55,7 +58,7 @@ pub(crate) fn diagnose_status(
     } else if !is_quorum_reachable || blocker == Some(SigningBlocker::NoQuorumConnected) {
         ("no_quorum_connected", NO_QUORUM_MESSAGE.into())
     } else if let Err(refusal) = admission {
-        ("no_quorum_connected", refusal.0.message)
+        ("admission_closed", refusal.0.message)
     } else if state.detect_sync_stall(status) && !is_backfilling(status) {
         let message = format!(
             "the sync at height {height} makes no progress: no connected peer serves the blocks \
@@ -70,6 +73,8 @@ pub(crate) fn diagnose_status(
         ("data_loss", message.into())
     } else if blocker == Some(SigningBlocker::Recovering) {
         ("recovering", "the node is waiting for the locks of two thirds of stake".into())
+    } else if is_finalizing {
+        ("signing_blocked", SIGNING_BLOCKED_MESSAGE.into())
     } else if 3 * u128::from(live_stake) < 2 * u128::from(total_stake) {
         let message = format!(
             "live stake is {live_stake} of {total_stake}, less than two thirds; see /v1/peers"
@@ -110,7 +115,7 @@ pub(crate) async fn log_diagnoses(state: &ApiState) {
         let summary = match (status.is_ready(), status.is_stale) {
             (false, _) => "not ready",
             (true, true) => "not finalizing",
-            (true, false) => "refusing payments",
+            (true, false) => "not signing, or refusing payments",
         };
         match status.diagnosis {
             Some(Diagnosis { code, message }) if is_starting => {

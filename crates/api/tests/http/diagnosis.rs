@@ -81,3 +81,14 @@ async fn the_live_stake_of_a_previous_set_does_not_exceed_the_total_stake() {
     let status = server.get_json("/v1/status").await;
     assert_eq!(status["live_stake"], status["total_stake"]);
 }
+
+#[tokio::test]
+async fn a_validator_that_finalizes_but_cannot_sign_has_a_diagnosis() {
+    let server = TestServer::start();
+    server.node.status.send_modify(|status| {
+        status.signing_blocker = Some(slotfin_replica::SigningBlocker::ClockSkew);
+        status.clock_offset_ms = 3_000;
+    });
+    assert_eq!(server.get_json("/v1/status").await["diagnosis"]["code"], "clock_skew");
+    assert_eq!(server.get("/health").await.status(), 200);
+}
