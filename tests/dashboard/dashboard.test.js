@@ -310,6 +310,65 @@ describe("dashboard", () => {
     await waitForText('#peers li[data-severity="inactive"]', /west.*retired/);
   });
 
+  test("shows a change of stake alone", async () => {
+    await editResponses("/v1/validators", (body) => {
+      const previous_set = structuredClone(body.current_set);
+      previous_set.nodes[1].stake += "0";
+      body.last_change = { id: "ef".repeat(32), height: 1, slot: 1, previous_set };
+    });
+    await waitForText("#validators tr", /node-1.*changed stake/);
+    await waitForText("#validators tr", /node-2.*stayed/);
+  });
+
+  test("warns of an id whose expiry slot is mistyped", async () => {
+    const [{ id }] = (await waitForNonEmptyBlock()).payments;
+    await submitQuery(`9${id.slice(1)}`);
+    await waitForText("#lookup-result", "No payment with this id was found");
+    assert.equal(await page.locator('#lookup-result [data-severity="healthy"]').count(), 0);
+  });
+
+  test("does not say that an observer missed a slot", async () => {
+    await editResponses("/v1/status", (status) => {
+      Object.assign(status, { node_index: null, signing_blocker: "no_validators" });
+    });
+    await editResponses("/v1/slots", ({ slots }) => {
+      const times = { validated_ms: null, voted_ms: null, justified_ms: null, root_ms: null };
+      for (const record of slots)
+        Object.assign(record, times, { proposer: null, finalized_ms: 1234 });
+    });
+    await waitForText("#slowest-step", "finalization, 1,234 ms");
+    await waitForText("#timeline-title", /proposed by node \d$/);
+    await waitForText("#missed-deadlines", "No deadline was missed.");
+  });
+
+  test("does not say that a block that it voted for was finalized without it", async () => {
+    await editResponses("/v1/slots", ({ slots }) => {
+      for (const record of slots) record.finalized_ms = null;
+    });
+    await waitForText("#history", "finalized here with a later slot");
+  });
+
+  test("does not report a stall on a removed node", async () => {
+    await editResponses("/v1/status", (status) => {
+      status.current_slot += 10;
+      status.retirement = { may_stop: true };
+    });
+    await waitForText("#banner", /A change has removed this node[\s\S]*may be stopped/);
+  });
+
+  test("shows a latency in a wide bucket as a range, with the period that it covers", async () => {
+    const name = "slotfin_finality_latency_seconds_bucket";
+    const buckets = `${name}{le="32"} 0\n${name}{le="64"} 9\n${name}{le="+Inf"} 9`;
+    const body = `lean_node_start_time_seconds 1\n${buckets}\n`;
+    await page.route("**/metrics", (route) => route.fulfill({ body }));
+    await waitForText("#latency", "p99 32.0–64.0 s");
+    await page.evaluate(() => {
+      const readTime = performance.now.bind(performance);
+      performance.now = () => readTime() + 600_000;
+    });
+    await waitForText("#latency", /last [67]\d\d s/);
+  });
+
   test("fits a narrow screen", async () => {
     await page.setViewportSize({ width: 390, height: 800 });
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);

@@ -8,6 +8,8 @@ const SLOW_PROVER_PERCENT = 200;
 /** The titles of the causes that only the node can detect. @type {Record<string, string>} */
 const REPORTED_CAUSE_TITLES = {
   clock_behind_chain: "This node's clock is behind the chain",
+  admission_closed: "This node refuses all payments",
+  signing_blocked: "This node cannot sign",
   history_unavailable: "No peer has the history that this node needs",
 };
 
@@ -65,6 +67,12 @@ function diagnoseNode(snapshot) {
     const detail = `Slot 0 starts in ${formatCount((status.genesis_time_ms - status.time_ms) / 1000)} s.`;
     return { severity: "warning", title: "Waiting for genesis", detail };
   }
+  if (status.retirement) {
+    const detail = status.retirement.may_stop
+      ? "It has handed over its blocks and payments, and may be stopped."
+      : "Keep it running until it has handed over its blocks and payments.";
+    return { severity: "warning", title: "A change has removed this node", detail };
+  }
   const title = REPORTED_CAUSE_TITLES[status.diagnosis?.code ?? ""];
   if (title) return { severity: "critical", title, detail: "" };
   if (status.signing_blocker === "clock_skew") {
@@ -98,6 +106,7 @@ function findFailedStep({ status, slots, peers }) {
   if (peers.some((peer) => peer.is_live && getFinalizedSlot(peer) >= recentSlot)) {
     return "this node is behind its peers";
   }
+  if (status.signing_blocker === "no_validators") return "this observer receives no finality proof";
   if (record?.justified_ms != null) return "checkpoints are justified but not confirmed";
   if (record?.voted_ms != null) return "votes do not reach a certificate";
   return record?.proposer == null ? "no block is proposed" : "this node does not vote";

@@ -24,7 +24,7 @@ function drawSlot(toY, x, width, record, block) {
     const y = toY(timeMs);
     return [createSvg("rect", { class: `bar ${className}`, x, y, width, height: BOTTOM - y })];
   });
-  const failure = block ? "finalized without this node" : "not finalized at this node";
+  const failure = block ? "finalized here with a later slot" : "not finalized at this node";
   const outcome = finalized_ms === null ? failure : `finalized at ${finalized_ms} ms`;
   const tooltip = `Slot ${slot}: ${formatCount((block ?? record).payment_count)} payments, ${outcome}`;
   const group = createSvg("g", {}, createSvg("title", {}, tooltip), ...bars);

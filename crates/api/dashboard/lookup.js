@@ -96,6 +96,20 @@ function describeMissingPayment({ status, expiry_slot }) {
   return { elements, isFinal: false };
 }
 
+/**
+ * An empty account's key cannot be distinguished from an id with a mistyped expiry slot.
+ * @param {{balance: string, height: number}} account @returns {LookupResult}
+ */
+function describeUnknownHex({ balance, height }) {
+  const elements = [
+    createHeadline("warning", "No payment with this id was found"),
+    createHtml("p", { class: "note" }, "Check the id. If it is the key of an account:"),
+    createHeadline("inactive", "Account"),
+    createFieldList({ balance, height }),
+  ];
+  return { elements, isFinal: false };
+}
+
 /** @param {string} query @returns {Promise<LookupResult>} */
 async function resolveQuery(query) {
   if (/^\d[\d,]{0,25}$/.test(query)) return describeBlock(query.replaceAll(",", ""));
@@ -112,9 +126,8 @@ async function resolveQuery(query) {
   // An id starts with its expiry slot. Hardly any key starts with a slot that a payment can have.
   const [account, status] = await Promise.all([fetchAccount(), fetchJson("v1/status")]);
   const isPossibleId = payment.expiry_slot <= status.current_slot + MAX_EXPIRY_SLOTS;
-  return isPossibleId && account.balance === "0"
-    ? describeMissingPayment(payment)
-    : describeAccount(account);
+  if (account.balance !== "0") return describeAccount(account);
+  return isPossibleId ? describeMissingPayment(payment) : describeUnknownHex(account);
 }
 
 /** @param {Error} error @returns {LookupResult} */

@@ -1,6 +1,8 @@
 // Derives recent latency and refusals from successive scrapes of /metrics.
 
 const WINDOW_MS = 60_000;
+/** In a wider bucket, an interpolated quantile could be far from every sample. */
+const MAX_INTERPOLATED_WIDTH = 1;
 
 export class MetricsWindow {
   /**
@@ -22,7 +24,11 @@ export class MetricsWindow {
   }
 
   describePeriod() {
-    return this.#scrapes[0].values.size === 0 ? "since start" : "last minute";
+    const [oldest] = this.#scrapes;
+    if (oldest.values.size === 0) return "since start";
+    // A gap in the polling lengthens the window.
+    const periodMs = this.#scrapes[this.#scrapes.length - 1].timeMs - oldest.timeMs;
+    return periodMs < 1.05 * WINDOW_MS ? "last minute" : `last ${Math.round(periodMs / 1000)} s`;
   }
 
   /**
@@ -40,7 +46,7 @@ export class MetricsWindow {
   }
 
   /**
-   * Interpolates within a histogram's bucket, as Prometheus does. Null without samples.
+   * The bounds of a quantile, which are one interpolated value in a narrow bucket. Null without samples.
    * @param {string} name @param {number} quantile
    */
   estimateQuantile(name, quantile) {
@@ -49,8 +55,13 @@ export class MetricsWindow {
     if (rank === 0) return null;
     const index = buckets.findIndex((bucket) => bucket.count >= rank);
     const [lower, upper] = [buckets[index - 1] ?? { label: "0", count: 0 }, buckets[index]];
-    if (upper.label === "+Inf") return Number(lower.label);
+    const [min, max] = [
+      Number(lower.label),
+      upper.label === "+Inf" ? Infinity : Number(upper.label),
+    ];
+    if (max - min > MAX_INTERPOLATED_WIDTH) return { min, max };
     const fraction = (rank - lower.count) / (upper.count - lower.count);
-    return Number(lower.label) + fraction * (Number(upper.label) - Number(lower.label));
+    const value = min + fraction * (max - min);
+    return { min: value, max: value };
   }
 }

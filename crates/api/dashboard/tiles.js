@@ -38,8 +38,11 @@ function createChainTiles({ head, justified, finalized, current_slot }) {
 /** @param {MetricsWindow} metrics */
 function createLatencyTile(metrics) {
   const [median, tail] = [0.5, 0.99].map((quantile) => {
-    const seconds = metrics.estimateQuantile("slotfin_finality_latency_seconds", quantile);
-    return seconds === null ? "–" : `${seconds.toFixed(1)} s`;
+    const bounds = metrics.estimateQuantile("slotfin_finality_latency_seconds", quantile);
+    if (bounds === null) return "–";
+    const [min, max] = [bounds.min.toFixed(1), bounds.max.toFixed(1)];
+    if (bounds.max === Infinity) return `over ${min} s`;
+    return min === max ? `${min} s` : `${min}–${max} s`;
   });
   return createTile(
     "latency",

@@ -2,6 +2,7 @@
 // are the planned proof trees, with one row for each prover.
 
 import { createSvg, findElement, formatCount } from "./dom.js";
+import { isVoterInSlot } from "./validators.js";
 
 const INTERVALS = ["propose", "vote", "aggregate", "merge", "confirm"];
 /** Each marker's label, field in a slot record, deadline in intervals, and row index. */
@@ -39,15 +40,15 @@ let latestStatus;
 /** @param {SlotRecord} record */
 function listMilestones(record) {
   const intervalMs = latestStatus.slot_duration_ms / INTERVALS.length;
-  const isVoter = latestStatus.signing_blocker !== "no_validators";
-  return MILESTONES.filter(([, field]) => isVoter || field !== "voted_ms").map(
-    ([name, field, intervalCount, rowIndex]) => {
-      const [timeMs, deadlineMs] = [record[field], intervalCount * intervalMs];
-      const severity = timeMs === null ? "critical" : timeMs > deadlineMs ? "warning" : "healthy";
-      const label = `${name}: ${timeMs === null ? "none" : `${formatCount(timeMs)} ms`}`;
-      return { label, severity, timeMs, deadlineMs, rowIndex };
-    },
-  );
+  const isVoter = isVoterInSlot(latestStatus, record.slot);
+  return MILESTONES.filter(
+    ([, field]) => isVoter || field === "finalized_ms" || record[field] !== null,
+  ).map(([name, field, intervalCount, rowIndex]) => {
+    const [timeMs, deadlineMs] = [record[field], intervalCount * intervalMs];
+    const severity = timeMs === null ? "critical" : timeMs > deadlineMs ? "warning" : "healthy";
+    const label = `${name}: ${timeMs === null ? "none" : `${formatCount(timeMs)} ms`}`;
+    return { label, severity, timeMs, deadlineMs, rowIndex };
+  });
 }
 
 /** The completed steps, slowest first. @param {SlotRecord} record */
@@ -225,7 +226,8 @@ function renderChart({ record, jobs, plans }) {
 function describeBlock({ record, block }) {
   const { proposer, payment_count } = block ?? record;
   if (proposer === null) return "this node has received no block";
-  const note = record.proposer === null ? "; this node missed the slot" : "";
+  const isMissed = record.proposer === null && isVoterInSlot(latestStatus, record.slot);
+  const note = isMissed ? "; this node missed the slot" : "";
   return `${formatCount(payment_count)} payments, proposed by node ${proposer}${note}`;
 }
 

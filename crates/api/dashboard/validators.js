@@ -5,6 +5,16 @@ import { createHtml, findElement, formatCount } from "./dom.js";
 /** A set of 1,000 nodes is 250 KB, and changes rarely. */
 const POLL_PERIOD_MS = 4000;
 
+/** @type {CompletedChange | null} */
+let lastChange = null;
+
+/** Whether the node had to vote in `slot`. @param {NodeStatus} status @param {number} slot */
+export function isVoterInSlot({ node_index, signing_blocker }, slot) {
+  if (node_index === null || signing_blocker === "no_validators") return false;
+  if (!lastChange || slot > lastChange.slot) return true;
+  return lastChange.previous_set.nodes.some(({ node }) => node === node_index);
+}
+
 /** @param {SetSummary} set */
 function describeSet({ epoch, validator_count, nodes }) {
   return `epoch ${epoch}: ${formatCount(validator_count)} validators on ${formatCount(nodes.length)} nodes`;
@@ -18,13 +28,14 @@ function describeWeight(member, set) {
 
 /**
  * @param {Member | undefined} member @param {Member | undefined} next
- * @param {string[]} verbs For a node that leaves, joins, replaces keys or stays.
+ * @param {string[]} verbs For a node that leaves, joins, replaces keys, changes stake or stays.
  */
-function selectVerb(member, next, [leave, join, rotate, stay]) {
+function selectVerb(member, next, [leave, join, rotate, reweight, stay]) {
   if (!next) return member ? leave : "";
   if (!member) return join;
   const hasNewKeys = member.identity !== next.identity || member.operator_key !== next.operator_key;
-  return hasNewKeys ? rotate : stay;
+  if (hasNewKeys) return rotate;
+  return member.stake === next.stake ? stay : reweight;
 }
 
 /** @param {SetSummary} set @param {SetSummary} nextSet */
@@ -58,6 +69,7 @@ function createRow(tag, texts) {
 /** @param {Validators} validators */
 function renderValidators(validators) {
   const { current_set: current, pending_change: pending, last_change: last } = validators;
+  lastChange = last;
   findElement("#validator-summary").textContent = describeChanges(validators);
   const sets = [last?.previous_set, current, pending?.next_set].map(
     (set) => new Map(set?.nodes.map((member) => [member.node, member])),
@@ -71,9 +83,18 @@ function renderValidators(validators) {
       `${node}`,
       name,
       member ? describeWeight(member, current) : "",
-      last ? selectVerb(previous, member, ["left", "joined", "replaced keys", "stayed"]) : null,
+      last
+        ? selectVerb(previous, member, [
+            "left",
+            "joined",
+            "replaced keys",
+            "changed stake",
+            "stayed",
+          ])
+        : null,
       pending
-        ? selectVerb(member, next, ["leaves", "joins", "replaces keys", "stays"]) + nextWeight
+        ? selectVerb(member, next, ["leaves", "joins", "replaces keys", "changes stake", "stays"]) +
+          nextWeight
         : null,
     ]);
   });
