@@ -147,8 +147,10 @@ impl BodyDownload {
         if self.verified_parts.len() == self.part_roots.len() {
             let parts = Vec::from_iter(self.verified_parts.values().cloned());
             match parts.len() {
-                1 => self
-                    .complete_download(FetchedBlock::from_parts(self.header, &parts), self.purpose),
+                1 => self.complete_download(
+                    FetchedBlock::from_parts(&context.sets, self.header, &parts),
+                    self.purpose,
+                ),
                 _ => context.start_task(Task::AssembleBody(self.header, parts)),
             }
         }

@@ -1,0 +1,62 @@
+//! The encoding of the chain's messages, for tests that inspect or forge them.
+
+use std::sync::Arc;
+
+use slotfin_types::{
+    BlockHeader, CertifiedCheckpoint, Hash, Height, Outcome, Packet, Payment, SignedChange, Slot,
+    Topic,
+};
+use ssz_derive::{Decode, Encode};
+
+pub const HEADERS_SELECTOR: u8 = 4;
+pub const BODY_SELECTOR: u8 = 5;
+pub const STATE_SELECTOR: u8 = 6;
+/// The format version and the offset of the message.
+const PREFIX: [u8; 5] = [1, 5, 0, 0, 0];
+
+#[derive(Encode, Decode)]
+pub struct HeadersRequest {
+    pub root: Hash,
+    pub height: Option<Height>,
+    pub min_height: Height,
+    pub max_count: u32,
+}
+
+#[derive(Encode, Decode)]
+pub struct HeaderRun {
+    pub request: HeadersRequest,
+    pub headers: Vec<BlockHeader>,
+}
+
+#[derive(Encode, Decode)]
+pub struct BodyRequest {
+    pub root: Hash,
+    pub height: Height,
+    part_index: u32,
+    includes_proof: bool,
+}
+
+#[derive(Encode, Decode)]
+pub struct BodyPart {
+    pub request: BodyRequest,
+    payments: Vec<Payment>,
+    outcomes: Vec<Outcome>,
+    change: Option<Arc<SignedChange>>,
+    part_roots: Vec<Hash>,
+    pub proof: Option<CertifiedCheckpoint>,
+}
+
+/// The union selector of the message in `packet`; `None` for a packet of the pool.
+pub fn get_selector(packet: &Packet) -> Option<u8> {
+    matches!(packet.topic, Topic::Sync | Topic::Blocks).then(|| packet.body[PREFIX.len()])
+}
+
+pub fn decode_message<T: ssz::Decode>(packet: &Packet) -> T {
+    T::from_ssz_bytes(&packet.body[PREFIX.len() + 1..]).unwrap()
+}
+
+pub fn encode_message(selector: u8, value: &impl ssz::Encode) -> Packet {
+    let mut packet = Packet::new(Topic::Sync, Slot(0), &0u8);
+    packet.body = [&PREFIX[..], &[selector], &value.as_ssz_bytes()].concat().into();
+    packet
+}
