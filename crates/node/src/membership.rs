@@ -100,6 +100,7 @@ impl LocalNode {
         };
         EpochStore::new(directory).load_handovers(&sets)?;
         let (latest, identities) = (sets.get_latest(), list_identities(&keys));
+        directory.bind_to_identities(identities.clone())?;
         let member = identities.iter().find_map(|identity| latest.set.find_node(identity));
         if let Some(node) = member.filter(|node| !keys.holds_keys(&latest.set, *node)) {
             secrets.check_validators(&latest, node).map_err(anyhow::Error::msg).with_context(

@@ -3,13 +3,19 @@
 //! The version and the chain id are the *name* of an empty marker file. It is created atomically,
 //! and no corruption of file contents can make a directory pass for another chain's or the reverse.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use parking_lot::Mutex;
-use slotfin_types::{BlockHeader, ChainSpec, DataLoss, Hash, NodeIndex};
+use slotfin_types::{BlockHeader, ChainSpec, DataLoss, Hash, NodeIdentity, NodeIndex};
 
 use crate::{
-    ChainStore, Disk, DiskLock, OpenMode, Result, StorageError, manifest::MANIFEST_NAME,
+    ChainStore, Disk, DiskLock, OpenMode, Result, StorageError,
+    chain::{TIP_NAME, history::History},
+    double_buffer::read_newest_value,
+    manifest::MANIFEST_NAME,
     node_record::NodeRecord,
 };
 
@@ -30,6 +36,10 @@ pub struct DataDirectory {
     pub(crate) genesis_header: BlockHeader,
     genesis_node_count: usize,
     record: Arc<Mutex<NodeRecord>>,
+    /// Until it is set, changes of `record` stay in memory.
+    is_initialized: Arc<AtomicBool>,
+    /// Whether this process has a key of the last process that ran on the directory.
+    has_recorded_key: Arc<AtomicBool>,
     _lock: Arc<DiskLock>,
 }
 
@@ -82,7 +92,9 @@ pub(crate) fn check_owner(
     let has_joined = recorded == Some(OBSERVER)
         && (expected.to_usize() >= genesis_node_count
             || !disk.list_directory(crate::epochs::EPOCHS_DIRECTORY)?.is_empty());
-    let Some(found) = recorded.filter(|found| *found != expected && !has_joined) else {
+    let is_unknown = [recorded, node].contains(&Some(DataDirectory::UNKNOWN_OWNER));
+    let Some(found) = recorded.filter(|found| *found != expected && !has_joined && !is_unknown)
+    else {
         return Ok(expected);
     };
     let [found, expected] = [found, expected].map(|owner| match owner {
@@ -94,6 +106,10 @@ pub(crate) fn check_owner(
 }
 
 impl DataDirectory {
+    /// The owner of a restored copy whose node has no index yet. Any node may adopt that copy, which
+    /// is safe because it has the `data_loss` flag.
+    pub const UNKNOWN_OWNER: NodeIndex = NodeIndex(u32::MAX - 1);
+
     /// The node that owns the directory on `disk`; `None` for an observer or without a record.
     pub fn read_owner(disk: &dyn Disk) -> Result<Option<NodeIndex>> {
         Ok(NodeRecord::read_file(disk)?
@@ -105,33 +121,49 @@ impl DataDirectory {
     /// or of another chain or a newer format version, is refused and left unchanged. An older one
     /// gets the current version first. A detected loss of data durably sets the `data_loss` flag.
     pub fn open(disk: Arc<dyn Disk>, spec: &ChainSpec) -> Result<Self> {
+        let directory = Self::open_deferred(disk, spec)?;
+        directory.initialize_files()?;
+        Ok(directory)
+    }
+
+    /// Like [`DataDirectory::open`], but changes no file until [`DataDirectory::initialize_files`],
+    /// so that the caller can first check the owner.
+    pub fn open_deferred(disk: Arc<dyn Disk>, spec: &ChainSpec) -> Result<Self> {
         disk.create_directory("")?;
         let directory = Self::acquire_lock(disk.clone(), spec)?;
+        let is_data = |name: &String| DATA_NAMES.contains(&name.as_str());
+        if list_markers(&*disk, spec.chain_id)?.is_empty()
+            && let Some(name) = disk.list_directory("")?.into_iter().find(is_data)
+        {
+            let description = format!(
+                "it contains {name:?} but no marker file, so its chain is unknown; empty the \
+                 directory or, if the data is of this chain, create an empty file {}",
+                format_marker_name(spec.chain_id)
+            );
+            return Err(StorageError::from_corruption(disk.resolve_path(""), description));
+        }
+        *directory.record.lock() = NodeRecord::inspect_disk(&*disk)?;
+        Ok(directory)
+    }
+
+    /// Writes the current marker and the node record, and removes the manifest of a copy.
+    pub fn initialize_files(&self) -> Result<()> {
+        let disk = &*self.disk;
         let (markers, marker_name) =
-            (list_markers(&*disk, spec.chain_id)?, format_marker_name(spec.chain_id));
+            (list_markers(disk, self.chain_id)?, format_marker_name(self.chain_id));
         for (name, _) in markers.iter().filter(|(_, version)| *version < FORMAT_VERSION) {
             disk.rename_file(name, &marker_name)?;
         }
         if markers.is_empty() {
-            let is_data = |name: &String| DATA_NAMES.contains(&name.as_str());
-            if let Some(name) = disk.list_directory("")?.into_iter().find(is_data) {
-                let description = format!(
-                    "it contains {name:?} but no marker file, so its chain is unknown; empty the \
-                     directory or, if the data is of this chain, create an empty file {marker_name}"
-                );
-                return Err(StorageError::from_corruption(disk.resolve_path(""), description));
-            }
             disk.open_file(&marker_name, OpenMode::Create)?;
         }
         disk.sync_directory("")?;
-        let mut record = NodeRecord::inspect_disk(&*disk)?;
-        record.adopt_files(&*disk)?;
-        disk.remove_file(MANIFEST_NAME)?;
-        *directory.record.lock() = record;
-        Ok(directory)
+        self.record.lock().adopt_files(disk)?;
+        self.is_initialized.store(true, Ordering::SeqCst);
+        disk.remove_file(MANIFEST_NAME)
     }
 
-    /// Like [`DataDirectory::open`], but writes nothing and refuses an uninitialized directory.
+    /// Like [`DataDirectory::open_deferred`], but refuses an uninitialized directory.
     pub fn open_existing(disk: Arc<dyn Disk>, spec: &ChainSpec) -> Result<Self> {
         let directory = Self::acquire_lock(disk.clone(), spec)?;
         read_format_version(&*disk, spec.chain_id)?;
@@ -147,6 +179,8 @@ impl DataDirectory {
             genesis_header: spec.genesis_header,
             genesis_node_count: spec.genesis.nodes.len(),
             record: Arc::default(),
+            is_initialized: Arc::default(),
+            has_recorded_key: Arc::default(),
         })
     }
 
@@ -158,16 +192,47 @@ impl DataDirectory {
         Ok(recorded.is_some())
     }
 
-    /// Like [`DataDirectory::check_node`], and durably records `node` as the owner.
+    /// Like [`DataDirectory::check_node`], and durably records `node` as the owner. Taking
+    /// over from an observer sets the `data_loss` flag, unless this process has that observer's key.
     pub fn bind_to_node(&self, node: Option<NodeIndex>) -> Result<()> {
         self.check_node(node)?;
-        self.update_record(|record| record.owner = Some(node.unwrap_or(OBSERVER)))
+        let is_other_node = node.is_some() && !self.has_recorded_key.load(Ordering::SeqCst);
+        self.update_record(|record| {
+            if record.owner.replace(node.unwrap_or(OBSERVER)) == Some(OBSERVER) && is_other_node {
+                record.data_loss.get_or_insert(DataLoss::Replaced);
+            }
+        })
+    }
+
+    /// Records the `identities` of this process. No index identifies an observer or a joining node,
+    /// so other keys on its directory set the `data_loss` flag.
+    pub fn bind_to_identities(&self, identities: Vec<NodeIdentity>) -> Result<()> {
+        self.update_record(|record| {
+            let has_recorded_key =
+                identities.iter().any(|identity| record.identities.contains(identity));
+            self.has_recorded_key.store(has_recorded_key, Ordering::SeqCst);
+            if !has_recorded_key
+                && !record.identities.is_empty()
+                && record.owner.is_none_or(|owner| owner == OBSERVER)
+            {
+                record.data_loss.get_or_insert(DataLoss::Replaced);
+            }
+            record.identities = identities;
+        })
+    }
+
+    /// The header of the finalized tip. It writes nothing.
+    pub fn read_tip(&self) -> Result<BlockHeader> {
+        let history = read_newest_value::<History>(&*self.disk, TIP_NAME)?;
+        Ok(history.map_or(self.genesis_header, |history| history.tip))
     }
 
     /// Durably removes the recorded owner if it is a node that satisfies `predicate`.
     pub fn clear_owner_if(&self, predicate: impl FnOnce(NodeIndex) -> bool) -> Result<()> {
         self.update_record(|record| {
-            record.owner.take_if(|owner| *owner != OBSERVER && predicate(*owner));
+            record.owner.take_if(|owner| {
+                ![OBSERVER, Self::UNKNOWN_OWNER].contains(owner) && predicate(*owner)
+            });
         })
     }
 
@@ -184,13 +249,15 @@ impl DataDirectory {
     /// Clears the `data_loss` flag on an operator's word that the chain continues from the block
     /// `root`, which must be the finalized tip. Returns that block's header.
     pub fn accept_checkpoint(&self, root: Hash) -> Result<BlockHeader> {
-        let tip = ChainStore::open(self)?.1.finalized_header;
+        let tip = self.read_tip()?;
         let (tip_root, height) = (tip.compute_root(), tip.height);
         let reason = if tip_root != root {
             format!("its finalized block is {tip_root} at height {height}, not {root}")
         } else if tip == self.genesis_header && !self.disk.list_directory("blocks")?.is_empty() {
             "it has finalized blocks but no commit record; restore it or empty it".into()
         } else {
+            self.initialize_files()?;
+            ChainStore::open(self)?;
             return self.set_data_loss(None).map(|()| tip);
         };
         Err(StorageError::Refused { path: self.disk.resolve_path(""), reason })
@@ -207,10 +274,10 @@ impl DataDirectory {
         let mut record = self.record.lock();
         let mut updated = record.clone();
         update(&mut updated);
-        if updated != *record {
+        if updated != *record && self.is_initialized.load(Ordering::SeqCst) {
             updated.write_file(&*self.disk)?;
-            *record = updated;
         }
+        *record = updated;
         Ok(())
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Saves alternate between the files `<name>.0` and `<name>.1`, so a torn write damages only the
 //! copy that is being replaced. Each holds one record: `sequence number (u64 LE) || SSZ value`.
+//! An empty record is a placeholder, which tells a buffer without a value from an emptied one.
 
 use std::{collections::BTreeSet, marker::PhantomData};
 
@@ -28,6 +29,9 @@ pub(crate) fn read_copy<T: Decode>(file: &dyn DiskFile) -> Result<Option<(u64, T
         return Ok(None);
     }
     let payload = record::read_payload(file, 0)?;
+    if payload.is_empty() {
+        return Ok(None);
+    }
     let (number, value) = payload.split_at(payload.len().min(8));
     Ok(Some((record::decode_payload(file, 0, number)?, record::decode_payload(file, 0, value)?)))
 }

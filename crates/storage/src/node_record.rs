@@ -1,11 +1,11 @@
 //! The record of a data directory's owner and of its `data_loss` flag (R7), and the detection of
 //! lost data. A kill or a power loss is never detected as one.
 
-use slotfin_types::{DataLoss, NodeIndex};
+use slotfin_types::{DataLoss, NodeIdentity, NodeIndex};
 use ssz_derive::{Decode, Encode};
 
 use crate::{
-    Disk, FileId, OpenMode, Result,
+    Disk, DiskFile, FileId, OpenMode, Result,
     chain::{LOCK_NAME, TIP_NAME},
     disk::{open_if_present, open_or_create, replace_file},
     double_buffer::{list_copy_paths, read_newest_value},
@@ -26,6 +26,12 @@ pub(crate) struct NodeRecord {
     pub data_loss: Option<DataLoss>,
     /// The ids of the tracked files; empty in a copy, until its first use.
     file_ids: Vec<FileId>,
+    /// The identities of the last process that ran on the directory; none before format version 3.
+    #[ssz(skip_serializing, skip_deserializing)]
+    pub identities: Vec<NodeIdentity>,
+    /// Whether each tracked buffer has held a value or a placeholder; false before format version 3.
+    #[ssz(skip_serializing, skip_deserializing)]
+    has_placeholders: bool,
 }
 
 fn iter_tracked_paths() -> impl Iterator<Item = String> {
@@ -46,7 +52,7 @@ pub(crate) fn is_buffer_corrupt(disk: &dyn Disk, name: &str) -> Result<bool> {
 impl NodeRecord {
     /// The record of a copy of the directory of `owner`.
     pub(crate) fn for_copy(owner: Option<NodeIndex>) -> Self {
-        Self { owner, data_loss: Some(DataLoss::Restored), file_ids: Vec::new() }
+        Self { owner, data_loss: Some(DataLoss::Restored), ..Self::default() }
     }
 
     /// Whether no node has opened the directory since it was copied.
@@ -57,11 +63,37 @@ impl NodeRecord {
     /// The stored record; `None` if it is absent or corrupt.
     pub(crate) fn read_file(disk: &dyn Disk) -> Result<Option<Self>> {
         let Some(file) = open_if_present(disk, NODE_RECORD_NAME)? else { return Ok(None) };
-        tolerate_data_loss(record::read_value(&*file, 0))
+        tolerate_data_loss(Self::decode_file(&*file))
+    }
+
+    /// Reads the record of any format version.
+    pub(crate) fn decode_file(file: &dyn DiskFile) -> Result<Self> {
+        match record::read_value(file, 0) {
+            Ok((record, identities, has_placeholders)) => {
+                Ok(Self { identities, has_placeholders, ..record })
+            }
+            Err(_) => record::read_value(file, 0),
+        }
+    }
+
+    /// The first copies of the tracked buffers that have lost all their content.
+    pub(crate) fn list_emptied_paths(&self, disk: &dyn Disk) -> Result<Vec<String>> {
+        let mut paths = Vec::new();
+        for name in TRACKED_NAMES {
+            if self.has_placeholders && is_buffer_empty(disk, name)? {
+                let [first_path, _] = list_copy_paths(name);
+                paths.push(first_path);
+            }
+        }
+        Ok(paths)
     }
 
     pub(crate) fn write_file(&self, disk: &dyn Disk) -> Result<()> {
-        replace_file(disk, NODE_RECORD_NAME, &record::encode_value(self))
+        replace_file(
+            disk,
+            NODE_RECORD_NAME,
+            &record::encode_value(&(self, &self.identities, self.has_placeholders)),
+        )
     }
 
     /// The stored record, with the flag set if `disk` shows a loss. It writes nothing.
@@ -83,18 +115,33 @@ impl NodeRecord {
         disk.sync_directory("")?;
         self.write_file(disk)?;
         for name in TRACKED_NAMES {
-            if is_buffer_corrupt(disk, name)? {
+            if is_buffer_corrupt(disk, name)? || is_buffer_empty(disk, name)? {
                 truncate_buffer(disk, name)?;
+            } else if !self.has_placeholders {
+                // An earlier process may have ended before its fsync.
+                disk.open_file(&list_copy_paths(name)[0], OpenMode::Update)?.sync_data()?;
             }
+        }
+        if !std::mem::replace(&mut self.has_placeholders, true) {
+            self.write_file(disk)?;
         }
         Ok(())
     }
 }
 
-/// Empties both copies of the double buffer `name`.
+/// Replaces both copies of the double buffer `name` by a placeholder.
 pub(crate) fn truncate_buffer(disk: &dyn Disk, name: &str) -> Result<()> {
     let paths = list_copy_paths(name);
-    paths.iter().try_for_each(|path| disk.open_file(path, OpenMode::Create)?.sync_data())
+    paths.iter().try_for_each(|path| disk.open_file(path, OpenMode::Create)?.sync_data())?;
+    let first_copy = disk.open_file(&paths[0], OpenMode::Update)?;
+    first_copy.write_at(0, &record::encode_value(&Vec::<u8>::new()))?;
+    first_copy.sync_data()
+}
+
+fn is_buffer_empty(disk: &dyn Disk, name: &str) -> Result<bool> {
+    let first_copy = open_if_present(disk, &list_copy_paths(name)[0])?;
+    let length = first_copy.map_or(Ok(0), |file| file.get_length())?;
+    Ok(length == 0 && !has_value(disk, name)?)
 }
 
 fn is_any_file_replaced(disk: &dyn Disk, record: &NodeRecord) -> Result<bool> {
@@ -127,6 +174,9 @@ fn detect_data_loss(disk: &dyn Disk, stored: Option<&NodeRecord>) -> Result<Opti
         || (!has_tip && !disk.list_directory("blocks")?.is_empty());
     for name in TRACKED_NAMES {
         is_corrupt |= is_buffer_corrupt(disk, name)?;
+    }
+    if let Some(record) = stored {
+        is_corrupt |= !record.list_emptied_paths(disk)?.is_empty();
     }
     // A directory with a chain but no record is from a release that kept none.
     let is_empty = stored.is_none() && !has_tip && !has_value(disk, LOCK_NAME)?;

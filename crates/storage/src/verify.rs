@@ -78,8 +78,12 @@ pub fn verify_directory(
     if let Ok(format_version) = read_format_version(disk, directory.chain_id) {
         verifier.record_data_loss(check_manifest(disk, format_version))?;
     }
-    if let Some(file) = open_if_present(disk, NODE_RECORD_NAME)? {
-        verifier.record_data_loss(record::read_value::<NodeRecord>(&*file, 0))?;
+    if let Some(file) = open_if_present(disk, NODE_RECORD_NAME)?
+        && let Some(record) = verifier.record_data_loss(NodeRecord::decode_file(&*file))?
+    {
+        for path in record.list_emptied_paths(disk)? {
+            verifier.add_defect_at(&path, "it has lost its content");
+        }
     }
     verifier.report.watermarks = verifier.verify_buffer(WATERMARKS_NAME)?.unwrap_or_default();
     let lock = verifier.verify_buffer::<CertifiedCheckpoint>(LOCK_NAME)?;

@@ -7,11 +7,11 @@ use std::{
 };
 
 use slotfin_node::NodeConfig;
-use slotfin_storage::{RealDisk, copy_directory};
+use slotfin_storage::{DataDirectory, RealDisk, copy_directory};
 use slotfin_types::ChainSpec;
 
 use super::{
-    data_options::{DataOptions, find_directory_owner, load_sets},
+    data_options::{DataOptions, find_directory_owner, find_node_index, load_sets},
     output::Output,
     verify_data::{create_progress_printer, create_proof_verifier},
 };
@@ -62,11 +62,16 @@ fn copy_and_report(
     output: &Output,
 ) -> anyhow::Result<ExitCode> {
     let sets = load_sets(config, spec, source)?;
+    let mut owner = find_directory_owner(config, &sets, source)?;
+    // Keys that a later change introduces may be those of the backup's node, or of any other.
+    if destination == config.data_dir && find_node_index(config, &sets)?.is_none() {
+        owner = owner.and(Some(DataDirectory::UNKNOWN_OWNER));
+    }
     let report = copy_directory(
         &RealDisk::new(source),
         Arc::new(RealDisk::new(destination)),
         spec,
-        find_directory_owner(config, &sets, source)?,
+        owner,
         &create_proof_verifier(sets, source)?,
         &mut create_progress_printer("read"),
     )?;

@@ -4,6 +4,7 @@
 
 mod blocked_files;
 mod deployment;
+mod foreign_files;
 mod harness;
 mod membership;
 mod monitoring;

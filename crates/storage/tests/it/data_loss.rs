@@ -32,13 +32,15 @@ fn overwrite_files(disk: &MemoryDisk, prefix: &str, bytes: &[u8]) {
 #[test]
 fn a_detected_loss_sets_the_flag_until_the_finalized_block_is_accepted() {
     type Damage = fn(&MemoryDisk);
-    let cases: [(Damage, _); 9] = [
+    let cases: [(Damage, _); 11] = [
         (|disk| overwrite_files(disk, "tip.1", b"torn"), None),
         (|disk| disk.remove_file("node-record").unwrap(), None),
         (|disk| disk.renew_file_ids(), Some(DataLoss::Replaced)),
         (|disk| disk.remove_file("watermarks.1").unwrap(), Some(DataLoss::Replaced)),
         (|disk| overwrite_files(disk, "watermarks.", b"corrupt"), Some(DataLoss::Corrupt)),
         (|disk| overwrite_files(disk, "lock.", b"corrupt"), Some(DataLoss::Corrupt)),
+        (|disk| overwrite_files(disk, "watermarks.", b""), Some(DataLoss::Corrupt)),
+        (|disk| overwrite_files(disk, "lock.", b""), Some(DataLoss::Corrupt)),
         (|disk| overwrite_files(disk, "staged/", b"corrupt"), Some(DataLoss::Corrupt)),
         (|disk| overwrite_files(disk, "node-record", b"corrupt"), Some(DataLoss::Corrupt)),
         (|disk| overwrite_files(disk, "node-record", b""), Some(DataLoss::Corrupt)),
@@ -80,4 +82,12 @@ fn a_directory_keeps_its_node_unless_an_observer_joins_after_genesis() {
         let result = open_directory(&disk).unwrap().bind_to_node(second);
         assert_eq!(result.is_ok(), is_accepted, "{first:?}, then {second:?}");
     }
+}
+
+#[test]
+fn a_node_that_adopts_the_directory_of_an_observer_has_lost_data() {
+    let disk = create_intact_disk();
+    open_directory(&disk).unwrap().bind_to_node(None).unwrap();
+    open_directory(&disk).unwrap().bind_to_node(Some(NodeIndex(1))).unwrap();
+    assert_eq!(read_flag(&disk), Some(DataLoss::Replaced));
 }

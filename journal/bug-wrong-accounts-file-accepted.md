@@ -1,0 +1,11 @@
+# A wrong accounts file did not stop a node that had a snapshot
+
+**Found by** the operator review (a model).
+
+**Cause.** The file was read only to build the genesis state, so the error appeared after the next disk loss.
+
+**Fix.** Each start compares its hash with `accounts_hash`.
+
+**Cost.** A start reads the file: 80 MB for 2 million wallets.
+
+**Test.** `foreign_files::a_wrong_accounts_file_is_refused_beside_a_snapshot`.
