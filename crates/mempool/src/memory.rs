@@ -45,16 +45,38 @@ pub(crate) struct MemoryQuota {
     configured_bytes: Option<usize>,
     max_block_payments: usize,
     stored_bytes: usize,
+    /// The bytes above the first half that may have been stored under a higher limit. Confirmed
+    /// batches cannot be dropped, so these bytes do not count against the second half.
+    surplus_bytes: usize,
     owner_bytes: BTreeMap<Owner, usize>,
 }
 
 impl MemoryQuota {
     pub fn new(configured_bytes: Option<usize>, max_block_payments: usize) -> Self {
-        Self { configured_bytes, max_block_payments, stored_bytes: 0, owner_bytes: BTreeMap::new() }
+        Self {
+            configured_bytes,
+            max_block_payments,
+            stored_bytes: 0,
+            surplus_bytes: 0,
+            owner_bytes: BTreeMap::new(),
+        }
     }
 
+    /// Applies the limit to further batches, whatever is stored.
     pub fn set_max_block_payments(&mut self, max_block_payments: usize) {
         self.max_block_payments = max_block_payments;
+        self.surplus_bytes = self.count_bytes_above_half();
+    }
+
+    /// The bytes that origins use, and their limit.
+    fn compute_origin_bytes(&self) -> (usize, usize) {
+        let proposal_bytes = self.owner_bytes.get(&Owner::Proposals).unwrap_or(&0);
+        (self.stored_bytes - proposal_bytes, self.get_max_bytes() - self.get_max_bytes() / 6)
+    }
+
+    fn count_bytes_above_half(&self) -> usize {
+        let (used_bytes, max_bytes) = self.compute_origin_bytes();
+        used_bytes.saturating_sub(max_bytes / 2)
     }
 
     fn get_max_bytes(&self) -> usize {
@@ -74,20 +96,18 @@ impl MemoryQuota {
     pub fn remove_bytes(&mut self, owner: Owner, byte_count: usize) {
         self.stored_bytes -= byte_count;
         *self.owner_bytes.entry(owner).or_default() -= byte_count;
+        self.surplus_bytes = self.surplus_bytes.min(self.count_bytes_above_half());
     }
 
     /// Whether `owner` may store one more batch.
     pub fn has_capacity(&self, membership: &Membership, owner: Owner) -> bool {
-        let get_bytes = |owner| self.owner_bytes.get(&owner).copied().unwrap_or(0);
-        let (proposal_bytes, max_proposal_bytes) =
-            (get_bytes(Owner::Proposals), self.get_max_bytes() / 6);
+        let owner_bytes = self.owner_bytes.get(&owner).copied().unwrap_or(0);
+        let (used_bytes, max_bytes) = self.compute_origin_bytes();
         if owner == Owner::Proposals {
-            return proposal_bytes < max_proposal_bytes;
+            return owner_bytes < self.get_max_bytes() - max_bytes;
         }
-        let (used_bytes, max_bytes) =
-            (self.stored_bytes - proposal_bytes, self.get_max_bytes() - max_proposal_bytes);
         used_bytes < max_bytes / 2
-            || (used_bytes < max_bytes
-                && (get_bytes(owner) as f64) < owner.get_share(membership) * max_bytes as f64)
+            || (used_bytes - self.surplus_bytes < max_bytes
+                && (owner_bytes as f64) < owner.get_share(membership) * max_bytes as f64)
     }
 }

@@ -1,4 +1,5 @@
-//! A removed node's duty to pass its pending payments to the new validator set (R20).
+//! A removed node's duty to pass its pending payments to the new validator set (R20). Any node has
+//! that duty for the batches of an identity that the new set does not know.
 
 use std::collections::BTreeSet;
 
@@ -18,20 +19,25 @@ impl Pool {
     }
 
     pub(super) fn hand_over_batches(&mut self) {
-        if !self.is_retired() || self.retirement.is_some_and(|retirement| retirement.may_stop) {
+        if self.retirement.is_some_and(|retirement| retirement.may_stop) {
             return;
         }
-        let anchor_height = self.spec.get_anchor_header().height;
+        let (is_retired, anchor_height) = (self.is_retired(), self.spec.get_anchor_header().height);
         let height = self.finality.get_swept_height().unwrap_or(anchor_height);
         let remaining =
             Vec::from_iter(self.store.iter_retained().filter(|Batch { status, .. }| {
-                status.needs_handover && !status.has_unknown_sender && !status.is_replicated
+                (is_retired || status.has_replaced_origin)
+                    && status.needs_handover
+                    && !status.has_unknown_sender
+                    && !status.is_replicated
             }));
-        let may_stop = remaining.is_empty() && height > anchor_height;
-        let remaining_payment_count = remaining.iter().map(|batch| batch.pending_count).sum();
-        self.retirement = Some(Retirement { may_stop, remaining_payment_count });
-        if may_stop {
-            tracing::info!("this removed node has handed over its payments");
+        if is_retired {
+            let may_stop = remaining.is_empty() && height > anchor_height;
+            let remaining_payment_count = remaining.iter().map(|batch| batch.pending_count).sum();
+            self.retirement = Some(Retirement { may_stop, remaining_payment_count });
+            if may_stop {
+                tracing::info!("this removed node has handed over its payments");
+            }
         }
         let foreign = remaining.into_iter().filter(|batch| !self.is_own(batch));
         for name in Vec::from_iter(foreign.map(Batch::get_name)) {
