@@ -13,6 +13,7 @@ from pathlib import Path
 
 import requests
 import schemathesis
+from near_expiry import check_overload_is_near_expiry
 
 TIMEOUT_S = 120
 DOCUMENT = (Path(__file__).parents[2] / "docs" / "api.md").read_text(encoding="utf-8")
@@ -53,6 +54,18 @@ def read_first_event(api_url, query):
     return json.loads(line.removeprefix(b"data: "))
 
 
+def retry_until_expired(operation, payment):
+    """A payment whose expiry slot has begun gets 429 until that slot is finalized, and then 422."""
+    case, deadline = operation.Case(body=payment), time.monotonic() + TIMEOUT_S
+    while (response := case.call(timeout=TIMEOUT_S)).status_code == 429:
+        operation.validate_response(response)
+        check_overload_is_near_expiry(None, response, case)
+        assert time.monotonic() < deadline, response.text
+        time.sleep(0.2)
+    assert response.status_code == 422, response.text
+    assert response.json()["error"]["code"] == "expired", response.text
+
+
 def main(api_url):
     example = load_example()
     wait_until_ready(api_url)
@@ -85,6 +98,16 @@ def main(api_url):
     )
     (entry,) = (entry for entry in block["payments"] if entry["id"] == payment_id)
     assert event == block | {"payments": [entry]}, event
+
+    # The request follows the start of a slot, so it usually precedes that slot's finality.
+    get_status = schema["/v1/status"]["GET"]
+    expiry_slot = call_operation(get_status, 200)["current_slot"] + 1
+    while call_operation(get_status, 200)["current_slot"] < expiry_slot:
+        time.sleep(0.02)
+    _, late_payment = example["sign_payment"](
+        chain_id, example["derive_wallet"](0), recipient, 5, expiry_slot, bytes([1] * 16)
+    )
+    retry_until_expired(schema["/v1/payments"]["POST"], late_payment)
     print(payment_id)
 
 

@@ -6,7 +6,7 @@ slotfin_bin=$(realpath "${SLOTFIN_BIN:?must be the path of the slotfin binary}")
 test_directory=$(realpath "$(dirname "$0")")
 
 python3 -m venv "$test_directory/.venv"
-export PATH=$test_directory/.venv/bin:$PATH
+export PATH=$test_directory/.venv/bin:$PATH PYTHONDONTWRITEBYTECODE=1
 pip install --quiet --disable-pip-version-check --requirement "$test_directory/requirements.txt"
 
 run_directory=$(mktemp -d)
@@ -31,4 +31,5 @@ cp "$test_directory/generated_client.rs" generated/src/main.rs
 cp "$test_directory/../../Cargo.lock" generated
 RUSTFLAGS=--allow=warnings cargo run --quiet --manifest-path generated/Cargo.toml \
   --target-dir generated/target --no-default-features -- "$api_url" "$PAYMENT_ID"
-schemathesis --config-file "$test_directory/schemathesis.toml" run "$api_url/openapi.json"
+PYTHONPATH=$test_directory SCHEMATHESIS_HOOKS=near_expiry \
+  schemathesis --config-file "$test_directory/schemathesis.toml" run "$api_url/openapi.json"

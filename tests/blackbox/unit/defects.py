@@ -183,9 +183,21 @@ def include_refused_payment(history: History) -> None:
     history.submissions[PAID].attempts = [Attempt(0, 5010, False, "overloaded")]
 
 
+@register_defect("admission")
+def acknowledge_payment_too_late_for_its_last_block(history: History) -> None:
+    time_ms = 16 * SLOT_MS - 1500
+    history.submissions[EXPIRED].attempts = [Attempt(2, time_ms, True, "pending", time_ms)]
+
+
+@register_defect("inclusion")
+def drop_payment_with_short_expiry(history: History) -> None:
+    history.submissions[EXPIRED].attempts = [Attempt(2, 14 * SLOT_MS, True, "pending")]
+
+
 @register_defect("resolution")
 @register_defect("freshness")
 def leave_payment_unknown(history: History) -> None:
+    drop_payment_with_short_expiry(history)
     history.queries[EXPIRED].answer.status = "unknown"
 
 

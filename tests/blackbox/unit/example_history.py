@@ -84,7 +84,7 @@ def add_payments(history: History) -> None:
     history.submissions = [
         build_submission("double_spend", PAID, Attempt(0, 5010, True, "pending")),
         build_submission("double_spend", DECLINED, Attempt(1, 5010, True, "pending")),
-        build_submission("short_expiry", EXPIRED, Attempt(2, 14 * SLOT_MS, True, "pending")),
+        build_submission("short_expiry", EXPIRED, Attempt(2, 14 * SLOT_MS, False, "undecided")),
         build_submission("bad_signature", INVALID, Attempt(3, 5010, False, "bad_signature")),
     ]
     block = history.blocks_by_digest[str(PAYMENT_HEIGHT)]

@@ -20,16 +20,12 @@ class ExpiryClaim(NamedTuple):
 
 
 def list_expiry_claims(analysis: Analysis) -> Iterator[ExpiryClaim]:
-    """A refusal after the expiry slot follows from the clock alone, and is no claim."""
     for query in analysis.history.queries:
         if query.answer.status == "expired":
             yield ExpiryClaim(query.node, query.answered_ms, query.key)
     for submission in analysis.history.submissions:
         for attempt in submission.attempts:
-            if attempt.outcome == "expired" and (
-                attempt.is_acknowledged
-                or analysis.run.get_slot(attempt.answered_ms) <= submission.payment.expiry_slot
-            ):
+            if attempt.outcome == "expired":
                 yield ExpiryClaim(attempt.node, attempt.answered_ms, submission.id)
 
 
