@@ -10,6 +10,15 @@ pub(crate) fn get_peer_quota_bytes(class: TrafficClass) -> usize {
     if class == TrafficClass::Control { 2 << 20 } else { 16 << 20 }
 }
 
+/// The bytes of `class` from one origin after which a node forwards no more of them in that slot.
+pub(crate) fn get_relay_quota_bytes(class: TrafficClass) -> usize {
+    match class {
+        TrafficClass::Control => 8 << 20,
+        TrafficClass::Consensus | TrafficClass::Chain => 32 << 20,
+        TrafficClass::Payments => 128 << 20,
+    }
+}
+
 /// One value for each traffic class.
 #[derive(Default)]
 pub(crate) struct PerClass<T>([T; CONNECTIONS_PER_PEER]);

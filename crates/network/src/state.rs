@@ -21,7 +21,9 @@ use tokio::{
 
 use crate::{
     address_cache::AddressCache,
-    class::{CONNECTIONS_PER_PEER, PerClass, get_peer_quota_bytes},
+    class::{
+        CONNECTIONS_PER_PEER, PerClass, TrafficClass, get_peer_quota_bytes, get_relay_quota_bytes,
+    },
     connection::Connection,
     error::{ConnectionError, SetupError},
     fault::{Link, UploadCap},
@@ -52,6 +54,8 @@ pub(crate) struct Peer {
     pub quotas: PerClass<Quota>,
     /// The relayed packets whose origin is this peer.
     pub relay_filters: PerClass<Mutex<RelayFilter>>,
+    /// The bytes of those packets that were forwarded in a slot of the local clock.
+    forwarded_bytes: PerClass<Mutex<(Slot, usize)>>,
     pub boots: Mutex<BootRegistry>,
     pub link: Link,
     /// The program version in its last accepted hello.
@@ -76,6 +80,7 @@ impl Peer {
             received_markers: ReceivedMarkers::default(),
             quotas: PerClass::from_fn(|class| Quota::new(get_peer_quota_bytes(class))),
             relay_filters: PerClass::default(),
+            forwarded_bytes: PerClass::default(),
             boots: Mutex::default(),
             link: Link::default(),
             version: Mutex::default(),
@@ -108,6 +113,15 @@ impl Peer {
             false => egress.close_session(self.node),
         });
         self.is_connected.store(is_connected, Ordering::Relaxed);
+    }
+
+    /// Counts `packet`, whose origin is this peer. Returns whether its quota permits forwarding it.
+    fn admit_forwarding(&self, packet: &Packet, current_slot: Slot) -> bool {
+        let class = TrafficClass::from_topic(packet.topic);
+        let mut usage = self.forwarded_bytes[class].lock();
+        let used_bytes = if usage.0 == current_slot { usage.1 } else { 0 };
+        *usage = (current_slot, used_bytes + packet.get_wire_bytes());
+        used_bytes < get_relay_quota_bytes(class)
     }
 
     /// Whether a warning may be logged now. At most one is in each `WARNING_INTERVAL`.
@@ -200,7 +214,11 @@ impl NetworkState {
     pub fn forward_packet(&self, packet: &Packet) {
         let Some(tree) = &packet.relay else { return };
         let children = tree.get_children(self.node);
-        if !children.is_empty() && !self.is_relay_disabled.load(Ordering::Relaxed) {
+        if !children.is_empty()
+            && !self.is_relay_disabled.load(Ordering::Relaxed)
+            && let Some(origin) = self.get_table().peers.get(&tree.origin)
+            && origin.admit_forwarding(packet, self.get_current_slot())
+        {
             self.queue_packet(children, packet.clone());
         }
     }

@@ -10,4 +10,5 @@ mod forwarder;
 mod handovers;
 mod handshake_flood;
 mod harness;
+mod relay_flood;
 mod sessions;
