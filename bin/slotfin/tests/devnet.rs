@@ -131,3 +131,11 @@ fn separate_machines_prepare_one_genesis_and_their_own_node() {
     let config = std::fs::read_to_string(second.join("node-1.toml")).unwrap();
     assert!(config.contains("0.0.0.0:9101") && config.contains("127.0.0.2:9102"), "{config}");
 }
+
+#[test]
+fn a_flag_for_separate_machines_is_refused_without_prepare_only() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments =
+        format!("devnet --peer-port 9 --api-port 0 --duration-s 1 --dir 0 {SIZE_FLAGS}");
+    assert_output(directory.path(), &arguments, 2, "--peer-port");
+}

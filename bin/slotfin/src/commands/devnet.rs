@@ -11,6 +11,8 @@ use slotfin_testkit::{
 use slotfin_types::ProverProfile;
 
 const SEPARATE_MACHINES: &str = "Separate machines";
+/// Beside one of these, `clap` does not enforce `requires = "prepare_only"`.
+const RUN_FLAGS: [&str; 2] = ["tps", "duration_s"];
 
 /// The arguments of `slotfin devnet`.
 #[derive(clap::Args)]
@@ -58,19 +60,19 @@ pub struct Args {
     #[arg(long, value_name = "MS")]
     genesis_time_ms: Option<u64>,
     /// Write the files and start nothing; equal flags give an equal genesis on every machine
-    #[arg(long, help_heading = SEPARATE_MACHINES, conflicts_with_all = ["tps", "duration_s"])]
+    #[arg(long, help_heading = SEPARATE_MACHINES, conflicts_with_all = RUN_FLAGS)]
     prepare_only: bool,
     /// Comma-separated hosts; node i runs on host i modulo their number [default: loopback]
-    #[arg(long, help_heading = SEPARATE_MACHINES, requires = "prepare_only", value_delimiter = ',')]
+    #[arg(long, help_heading = SEPARATE_MACHINES, requires = "prepare_only", conflicts_with_all = RUN_FLAGS, value_delimiter = ',')]
     hosts: Vec<String>,
     /// Node i accepts peers on this port plus i
-    #[arg(long, help_heading = SEPARATE_MACHINES, requires = "prepare_only", default_value_t = 9100)]
+    #[arg(long, help_heading = SEPARATE_MACHINES, requires = "prepare_only", conflicts_with_all = RUN_FLAGS, default_value_t = 9100)]
     peer_port: u16,
     /// Address that the nodes bind [default: 0.0.0.0 with --hosts, otherwise 127.0.0.1]
-    #[arg(long, help_heading = SEPARATE_MACHINES, requires = "prepare_only")]
+    #[arg(long, help_heading = SEPARATE_MACHINES, requires = "prepare_only", conflicts_with_all = RUN_FLAGS)]
     listen_ip: Option<IpAddr>,
     /// Write the key and the configuration of this node only
-    #[arg(long, help_heading = SEPARATE_MACHINES, requires_all = ["prepare_only", "genesis_time_ms"])]
+    #[arg(long, help_heading = SEPARATE_MACHINES, requires_all = ["prepare_only", "genesis_time_ms"], conflicts_with_all = RUN_FLAGS)]
     node_index: Option<usize>,
 }
 
