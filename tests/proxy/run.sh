@@ -7,7 +7,8 @@ cd "$(dirname "$0")/../.."
 # shellcheck source=devnet.sh
 source tests/proxy/devnet.sh
 start_devnet --nodes 1 --validators 4 --wallets 100 --tps 0 \
-  --set api.max_connections=32 --set api.max_requests_per_second_per_client=20
+  --set api.max_connections=32 --set api.max_requests_per_second_per_client=20 \
+  --set api.send_timeout_ms=5000
 start_proxy
 SLOTFIN_BIN=$SLOTFIN_BIN NODE_ADDRESS=$node_address PROXY_ADDRESS=$proxy_address \
   python3 tests/proxy/test_proxy.py --verbose

@@ -6,10 +6,16 @@ import socket
 import subprocess
 import time
 import unittest
+from contextlib import suppress
 from http.client import HTTPConnection
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 NODE_ADDRESS, PROXY_ADDRESS = os.environ["NODE_ADDRESS"], os.environ["PROXY_ADDRESS"]
 TIMEOUT_S = 60
+# run.sh sets api.send_timeout_ms to this.
+SEND_TIMEOUT_S = 5
+SHORT_WAIT_PATH = f"/v1/payments/{'f' * 64}?wait_ms=500"
 WAIT_PATH = f"/v1/payments/{'f' * 64}?wait_ms=120000"
 
 
@@ -23,10 +29,10 @@ class ProxyTest(unittest.TestCase):
         return connection
 
     def send_bytes(self, request: bytes, client: str) -> socket.socket:
-        """The socket's buffers are small, so that a response stalls unless it is read."""
         connection = socket.socket()
         self.addCleanup(connection.close)
         connection.settimeout(TIMEOUT_S)
+        # With small buffers, a response stalls unless it is read.
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 536)
         connection.bind((client, 0))
@@ -90,6 +96,60 @@ class ProxyTest(unittest.TestCase):
         else:
             self.fail("one client has as many event streams as api.max_connections")
         self.assertEqual(self.send_request("/v1/blocks/0", "127.0.0.6").getresponse().status, 200)
+        self.doCleanups()
+        self.wait_for_metric("slotfin_http_event_streams 0")
+
+    @unittest.expectedFailure
+    def test_known_issue_the_proxy_disconnects_a_client_that_reads_nothing(self) -> None:
+        head = b"GET /openapi.json HTTP/1.1\r\nHost: 127.0.0.1\r\n"
+        requests = (head + b"\r\n") * 19 + head + b"Connection: close\r\n\r\n"
+        connection = self.send_bytes(requests, "127.0.0.10")
+        time.sleep(2 * SEND_TIMEOUT_S)
+        with connection.makefile("rb") as responses, suppress(ConnectionResetError):
+            self.assertLess(responses.read().count(b"HTTP/1.1 "), 20)
+
+    def test_a_tls_request_for_another_host_is_refused(self) -> None:
+        directory = Path(self.enterContext(TemporaryDirectory()))
+        with socket.create_server(("127.0.0.11", 0)) as listener:
+            port = listener.getsockname()[1]
+        options = "admin off\nskip_install_trust\nauto_https disable_redirects"
+        config = Path("deploy/Caddyfile").read_text().replace("admin off", options)
+        (directory / "Caddyfile").write_text(config)
+        environment = os.environ | {
+            "SLOTFIN_SITE": f"localhost:{port}",
+            "SLOTFIN_API": NODE_ADDRESS,
+            "SLOTFIN_PROXY_IP": "127.0.0.11",
+            "XDG_CONFIG_HOME": str(directory),
+            "XDG_DATA_HOME": str(directory),
+        }
+        proxy = subprocess.Popen(
+            ["caddy", "run"], cwd=directory, env=environment, stderr=subprocess.DEVNULL
+        )
+        self.addCleanup(self.enterContext(proxy).kill)
+        for host, expected_status in [("localhost", b"200"), ("other.test", b"421")]:
+            command = (
+                "curl --silent --insecure --noproxy * --retry 60 --retry-delay 1 "
+                "--retry-all-errors --output /dev/null --write-out %{http_code} "
+                f"--header Host:{host} --resolve localhost:{port}:127.0.0.11 "
+                f"https://localhost:{port}/health/live"
+            )
+            self.assertEqual(subprocess.check_output(command.split()), expected_status)
+
+    def assert_answer_after_half_close(self, path: str, headers: str, expected: bytes) -> None:
+        request = f"GET {path} HTTP/1.1\r\nHost: 127.0.0.1\r\n{headers}\r\n"
+        connection = self.send_bytes(request.encode(), "127.0.0.9")
+        connection.shutdown(socket.SHUT_WR)
+        with connection.makefile("rb") as response:
+            self.assertIn(expected, response.read())
+
+    def test_a_client_that_closes_its_sending_side_gets_its_answer(self) -> None:
+        self.assert_answer_after_half_close("/v1/blocks/99999", "", b"not_found")
+        self.assert_answer_after_half_close("/health", "", b"ready")
+        self.assert_answer_after_half_close(SHORT_WAIT_PATH, "Connection: close\r\n", b"unknown")
+
+    @unittest.expectedFailure
+    def test_known_issue_a_half_close_does_not_end_a_wait_on_a_persistent_connection(self) -> None:
+        self.assert_answer_after_half_close(WAIT_PATH, "", b"unknown")
 
     def test_limits_apply_to_the_real_client(self) -> None:
         requests = [self.send_request("/v1/status", "127.0.0.7") for _ in range(200)]

@@ -70,12 +70,20 @@ async fn a_backlog_of_header_reads_does_not_precede_another_client_s_read() {
 
 /// Without one, Tokio panics at the first read for which the operating system refuses a thread.
 #[tokio::test]
-async fn a_blocking_thread_exists_before_the_first_read() {
-    static HAS_STARTED: AtomicBool = AtomicBool::new(false);
-    let prepare_blocking_thread = || HAS_STARTED.store(true, Ordering::Relaxed);
+async fn a_blocking_thread_outlasts_tokio_s_idle_timeout() {
+    static HAS_ENDED: AtomicBool = AtomicBool::new(false);
+    struct ThreadGuard;
+    impl Drop for ThreadGuard {
+        fn drop(&mut self) {
+            HAS_ENDED.store(true, Ordering::Relaxed);
+        }
+    }
+    thread_local!(static GUARD: ThreadGuard = const { ThreadGuard });
+    let prepare_blocking_thread = || GUARD.with(|_| {});
     let hooks = ThreadHooks { prepare_blocking_thread, ..ThreadHooks::default() };
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let _server =
         ApiServer::start(ApiConfig::default(), listener, Arc::new(FakeNode::new()), hooks);
-    wait_until(async || HAS_STARTED.load(Ordering::Relaxed)).await;
+    tokio::time::sleep(std::time::Duration::from_secs(12)).await;
+    assert!(!HAS_ENDED.load(Ordering::Relaxed));
 }
