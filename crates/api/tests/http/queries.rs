@@ -210,3 +210,11 @@ async fn an_address_is_accepted_wherever_a_key_is() {
     assert_eq!(server.post("/v1/payments", body.to_string()).await.status(), 202);
     assert!(server.node.state.lock().pending_ids.contains(&server.node.compute_id(&payment)));
 }
+
+#[tokio::test]
+async fn no_cache_may_store_an_answer() {
+    let server = TestServer::start();
+    for path in [&format!("/v1/accounts/{:064}", 1), "/v1/status", "/v1/blocks/9"] {
+        assert_eq!(server.get(path).await.headers()["cache-control"], "no-store", "{path}");
+    }
+}
