@@ -1,10 +1,15 @@
 //! A node whose input or log is a FIFO that does not make progress.
 
+use std::{io::Write as _, net::TcpStream, process::Command};
+
 use serde_json::Value;
 
 use rustix::process::Signal;
 
-use crate::{harness::TestNetwork, support::wait_until};
+use crate::{
+    harness::TestNetwork,
+    support::{wait_for_value, wait_until},
+};
 
 #[test]
 fn the_stored_status_is_served_while_the_state_loads() {
@@ -35,4 +40,22 @@ fn a_node_finalizes_and_stops_although_its_standard_error_is_full() {
     node.wait_until_finalized(&node.submit_payment(1));
     node.send_signal(Signal::TERM);
     node.assert_exit(0, "");
+}
+
+#[test]
+fn a_stalled_read_of_a_recent_payment_blocks_no_other_request() {
+    let network = TestNetwork::create_files(1);
+    let node = network.start_ready_nodes(1).remove(0);
+    let route = format!("/v1/payments/{}?wait_ms=120000", node.submit_payment(1));
+    let height = wait_for_value(|| node.send_request(&route, None)["height"].as_u64());
+    let fifo_path = network.get_path("fifo");
+    assert!(Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+    let block_path = network.get_path(&format!("data-0/blocks/00000000/{height:012}.block"));
+    std::fs::rename(fifo_path, block_path).unwrap();
+    let _sockets = [(); 8].map(|()| {
+        let mut socket = TcpStream::connect(&node.api_address).unwrap();
+        socket.write_all(format!("GET {route} HTTP/1.1\r\n\r\n").as_bytes()).unwrap();
+        assert_eq!(node.send_request("/health/live", None)["status"], "live");
+        socket
+    });
 }

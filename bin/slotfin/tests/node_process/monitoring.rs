@@ -73,3 +73,14 @@ fn metrics_cover_the_disk_the_peers_and_every_alert() {
         assert!(text.contains(&format!("\n{name}")), "an alert uses the unknown metric {name}");
     }
 }
+
+#[test]
+fn a_node_that_refuses_payments_for_its_slow_clock_is_unhealthy() {
+    let network = create_network(4);
+    let nodes = network.start_ready_nodes(4);
+    network.write_file("0.faults", r#"{"clock_skew_ms": -20000}"#);
+    wait_until(|| nodes[0].send_request("/health", None)["error"]["code"] == "no_finality");
+    wait_for_diagnosis(&nodes[0], "clock_skew");
+    fs::remove_file(network.get_path("0.faults")).unwrap();
+    wait_until(|| nodes[0].send_request("/health", None)["status"] == "ready");
+}
