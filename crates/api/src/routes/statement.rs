@@ -66,14 +66,12 @@ pub(super) async fn get_statement(
         (Bounds::from_query(&query)?, query.parse_value::<PageCursor>("cursor")?);
     let first_page_height = cursor.and_then(|cursor| cursor.first_page_height);
     state.check_ready()?;
-    if first_page_height.is_none() {
-        wait_for_last_block(&state, &bounds).await?;
-    }
+    wait_for_required_blocks(&state, &bounds, cursor).await?;
     let (freshness, tip, backend) = (state.check_current(), state.get_tip(), state.backend.clone());
     let read_page = move || {
         let mut positions = resolve_positions(&*backend, &bounds, cursor, order, tip.height)?;
         let last_header = match first_page_height {
-            Some(height) if height < tip.height => backend.read_header(height)?,
+            Some(height) if height != tip.height => backend.read_header(height)?,
             _ => tip,
         };
         let is_open_ended = bounds.is_open_after(backend.get_spec(), &last_header);
@@ -138,31 +136,58 @@ fn parse_range(query: &QueryParameters, start_name: &str, end_name: &str) -> Api
     Ok(start..end)
 }
 
-/// Waits for the last block below an upper bound that has passed, or may have by another clock or
-/// at another node. The statement that starts at that bound would omit the block too.
-async fn wait_for_last_block(state: &ApiState, bounds: &Bounds) -> ApiResult<()> {
+/// Waits for the blocks that the request presupposes, if another node may have finalized them:
+/// - those of `cursor` and the one below `from_height`, so that `height` never falls between requests;
+/// - the last one below an upper bound, which the statement that starts there would omit too.
+async fn wait_for_required_blocks(
+    state: &ApiState,
+    bounds: &Bounds,
+    cursor: Option<PageCursor>,
+) -> ApiResult<()> {
     let (spec, mut changes) = (state.backend.get_spec(), state.subscribe_changes());
-    let latest_time_ms = state.backend.get_time_ms() + MAX_CLOCK_SKEW_MS;
+    let clock_lag_ms =
+        state.backend.subscribe_status().borrow().clock_offset_ms.min(0).unsigned_abs();
+    let latest_time_ms =
+        (state.backend.get_time_ms() + MAX_CLOCK_SKEW_MS).saturating_add(clock_lag_ms);
     let tip = state.get_tip();
-    let highest_height = tip.height.0 + (spec.clock.get_slot(latest_time_ms) - tip.slot.0).0;
-    let bound = if bounds.times_ms.end <= latest_time_ms {
-        format!("before_time_ms {}", bounds.times_ms.end)
-    } else if bounds.heights.end <= highest_height + 1 {
-        format!("before_height {}", bounds.heights.end)
+    let highest_height = tip.height + (spec.clock.get_slot(latest_time_ms) - tip.slot.0).0;
+
+    let first_page_height = cursor.and_then(|cursor| cursor.first_page_height);
+    let cursor_height = cursor.map(|cursor| cursor.position.height).max(first_page_height);
+    if let Some(height) = cursor_height.filter(|height| *height > highest_height) {
+        state.check_current().and_then(|()| state.check_quorum())?;
+        let message = format!(
+            "cursor is of another chain: it has height {height}, expected at most {highest_height}"
+        );
+        return Err(ApiError::new(ErrorCode::NotFound, message));
+    }
+    let min_height = Some(Height(bounds.heights.start.saturating_sub(1)))
+        .filter(|height| *height <= highest_height)
+        .max(cursor_height);
+    let passed_bound = if first_page_height.is_some() {
+        None
+    } else if bounds.times_ms.end <= latest_time_ms {
+        Some(format!("before_time_ms {}", bounds.times_ms.end))
     } else {
-        return Ok(());
+        (bounds.heights.end <= highest_height.0 + 1)
+            .then(|| format!("before_height {}", bounds.heights.end))
     };
-    let wait = async {
-        while bounds.is_open_after(spec, &state.get_tip()) {
-            state.check_current()?;
-            let _ = changes.changed().await;
+    let describe_missing_block = |tip: BlockHeader| match (min_height, &passed_bound) {
+        (Some(height), _) if height > tip.height => Some(format!("height {height}")),
+        (_, Some(bound)) if bounds.is_open_after(spec, &tip) => {
+            Some(format!("the last block below {bound}"))
         }
-        Ok(())
+        _ => None,
     };
-    tokio::time::timeout(LAST_BLOCK_TIMEOUT, wait).await.map_err(|_| {
-        let message = format!("the last block below {bound} is not finalized yet");
-        ApiError::new(ErrorCode::Syncing, message)
-    })?
+    let deadline = tokio::time::Instant::now() + LAST_BLOCK_TIMEOUT;
+    while let Some(block) = describe_missing_block(state.get_tip()) {
+        state.check_current()?;
+        if tokio::time::timeout_at(deadline, changes.changed()).await.is_err() {
+            let message = format!("{block} is not finalized yet at this node");
+            return Err(ApiError::new(ErrorCode::Syncing, message));
+        }
+    }
+    Ok(())
 }
 
 /// The positions that `bounds` and `cursor` allow. They may end above the tip.
@@ -206,10 +231,17 @@ fn find_first_height_at(
     time_ms: UnixMs,
     tip_height: Height,
 ) -> ApiResult<Option<Height>> {
-    let is_earlier = |height| -> ApiResult<bool> {
+    search_heights(tip_height, |height| {
         Ok(backend.get_spec().clock.get_slot_start(backend.read_header(Height(height))?.slot)
             < time_ms)
-    };
+    })
+}
+
+/// The lowest height from 1 to `tip_height` for which `is_earlier` is false.
+fn search_heights(
+    tip_height: Height,
+    mut is_earlier: impl FnMut(u64) -> ApiResult<bool>,
+) -> ApiResult<Option<Height>> {
     // An unavailable block counts as earlier, because history is pruned and backfilled below the
     // stored blocks. The last read confirms that guess for the one block that matters.
     let (mut low, mut high) = (1, tip_height.0 + 1);
@@ -221,7 +253,10 @@ fn find_first_height_at(
             high = middle;
         }
     }
-    is_earlier(low - 1)?;
+    if low > 1 && !is_earlier(low - 1)? {
+        let message = format!("height {} was missing during the search for a time", low - 1);
+        return Err(ApiError::new(ErrorCode::Syncing, message));
+    }
     Ok(Some(Height(low)).filter(|height| *height <= tip_height))
 }
 
@@ -250,5 +285,31 @@ fn describe_entry(
         height: header.height,
         slot: header.slot,
         time_ms: spec.clock.get_slot_start(header.slot),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_that_is_backfilled_during_the_search_does_not_move_a_time_bound() {
+        for (expected, backfilled_height) in
+            (1..=9).flat_map(|bound| (1..=9).map(move |height| (bound, height)))
+        {
+            let mut is_missing = true;
+            let result = search_heights(Height(9), |height| {
+                if height == backfilled_height && std::mem::take(&mut is_missing) {
+                    return Err(ApiError::new(ErrorCode::Syncing, String::new()));
+                }
+                Ok(height < expected)
+            });
+            match result {
+                Ok(height) => assert_eq!(height, Some(Height(expected))),
+                Err(error) => {
+                    assert!(error.0.code == ErrorCode::Syncing && backfilled_height >= expected)
+                }
+            }
+        }
     }
 }

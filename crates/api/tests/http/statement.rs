@@ -119,3 +119,34 @@ async fn a_reversed_range_is_refused() {
     }
     assert!(read_amounts(&server, "from_height=3&before_height=3").await.is_empty());
 }
+
+#[tokio::test]
+async fn a_lagging_node_never_reports_a_height_below_that_of_an_earlier_page() {
+    let current_server = start_server_with_chain();
+    let last_block = vec![create_payment(61, 0), create_payment(62, 0)];
+    current_server.node.finalize_block(last_block.clone());
+    let mut queries = vec!["from_height=7".to_owned()];
+    for query in ["order=desc&limit=3", "order=desc&limit=1", "limit=11"] {
+        let page = current_server.get_json(&format_path(query)).await;
+        queries.push(format!("{query}&cursor={}", page["next_cursor"].as_str().unwrap()));
+    }
+    let checks = queries.iter().map(async |query| {
+        let (lagging_server, path) = (start_server_with_chain(), format_path(query));
+        lagging_server.node.state.lock().time_ms = 150_000;
+        assert_error(lagging_server.get(&path).await, 503, ErrorCode::Syncing, &["height 6"]).await;
+        lagging_server.node.finalize_block(last_block.clone());
+        assert_eq!(lagging_server.get_json(&path).await["height"], 6, "{query}");
+    });
+    futures_util::future::join_all(checks).await;
+}
+
+#[tokio::test]
+async fn a_node_whose_clock_is_behind_judges_an_upper_bound_by_the_clocks_of_its_peers() {
+    let server = start_server_with_chain();
+    server.node.state.lock().time_ms = 140_000;
+    server.node.status.send_modify(|status| status.clock_offset_ms = -5_000);
+    let checks = ["before_time_ms=144001", "before_height=7"].map(async |query| {
+        assert_error(server.get(&format_path(query)).await, 503, ErrorCode::Syncing, &[]).await;
+    });
+    futures_util::future::join_all(checks).await;
+}
