@@ -2,12 +2,26 @@
 //!
 //! The key is `SHA-256(account)[..8] || height (u64 BE) || index (u32 BE)`, so a reader confirms the
 //! account against the payment. The value is `outcome || CRC-32 of the payment (u32 LE)`.
+//!
+//! Each indexed block also has a marker, whose key is `"indexed/" || height (u64 BE)`.
 
 use slotfin_types::{AccountKey, Height, Outcome, Payment, hash_parts, statement::Position};
 use ssz::{Decode as _, Encode as _};
 
 pub(crate) type EntryKey = [u8; 20];
 pub(crate) type EntryValue = [u8; 5];
+
+pub(crate) const MARKER_PREFIX: &[u8] = b"indexed/";
+pub(crate) const MARKER_VALUE: &[u8] = b"all";
+
+pub(crate) fn encode_marker_key(height: Height) -> Vec<u8> {
+    [MARKER_PREFIX, &height.0.to_be_bytes()].concat()
+}
+
+/// `None` if `key` is not that of a marker.
+pub(crate) fn decode_marker_key(key: &[u8]) -> Option<Height> {
+    Some(Height(u64::from_be_bytes(key.strip_prefix(MARKER_PREFIX)?.try_into().ok()?)))
+}
 
 pub(crate) fn encode_key(account: &AccountKey, position: Position) -> EntryKey {
     let mut key = EntryKey::default();

@@ -9,7 +9,10 @@ use slotfin_types::{
     statement::{Page, PageRequest},
 };
 
-use crate::{IndexError, page::PageReader, panic_marker::mark_on_panic, store::Store};
+use crate::{
+    IndexError, file_checks::check_files, page::PageReader, panic_marker::mark_on_panic,
+    store::Store,
+};
 
 /// A file in the database's directory, so that a rebuild removes it.
 const PANIC_MARKER_NAME: &str = "panicked";
@@ -40,15 +43,18 @@ impl AccountIndex {
     /// The first payments of `request`. Fails if the first unsearched block is unavailable, or if
     /// too many are not yet indexed.
     pub fn read_page(&self, request: &PageRequest) -> Result<Page, HistoryError> {
-        PageReader::new(&self.reader, self.store.read().as_deref(), &self.read_error, request)
-            .read_page()
+        mark_on_panic(&self.get_marker_path(), || {
+            PageReader::new(&self.reader, self.store.read().as_deref(), &self.read_error, request)
+                .read_page()
+        })
     }
 
     /// Indexes the highest stored block that is not yet covered, and returns whether there was one.
     /// After an error, the next call opens the index again, or starts to rebuild it.
     pub fn index_next_block(&self) -> Result<bool, IndexError> {
         let read_error = self.read_error.lock().take();
-        read_error.map_or_else(|| self.update_store(), Err).or_else(|error| {
+        let update_store = || mark_on_panic(&self.get_marker_path(), || self.update_store());
+        read_error.map_or_else(update_store, Err).or_else(|error| {
             let store = self.store.write().take();
             drop(store);
             if error.needs_rebuild() {
@@ -60,6 +66,11 @@ impl AccountIndex {
             }
             Err(error)
         })
+    }
+
+    /// Undetected damage may cause a panic inside the database. That must not repeat at each start.
+    fn get_marker_path(&self) -> PathBuf {
+        self.directory.join(PANIC_MARKER_NAME)
     }
 
     fn update_store(&self) -> Result<bool, IndexError> {
@@ -81,13 +92,12 @@ impl AccountIndex {
     }
 
     fn open_store(&self) -> Result<Arc<Store>, IndexError> {
-        // A corrupt file may abort the process inside the database. That must not repeat forever.
-        let marker_path = self.directory.join(PANIC_MARKER_NAME);
-        if marker_path.exists() {
+        if self.get_marker_path().exists() {
             return Err(IndexError::Panicked);
         }
         std::fs::create_dir_all(&self.directory)?;
-        let store = Arc::new(mark_on_panic(marker_path, || Store::open(&self.directory))?);
+        check_files(&self.directory)?;
+        let store = Arc::new(Store::open(&self.directory)?);
         let read_root =
             |height: Height| self.reader.read_header(height).map(|header| header.compute_root());
         // After a restore, the chain may be shorter than the indexed one, or another one.

@@ -6,6 +6,7 @@
 
 mod entry;
 mod error;
+mod file_checks;
 mod index;
 mod page;
 mod panic_marker;

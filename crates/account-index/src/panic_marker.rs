@@ -1,25 +1,42 @@
 //! Records a panic in a file before it ends the process. A signal or a power loss records nothing.
 
-use std::{cell::RefCell, path::PathBuf, sync::Once};
+use std::{
+    cell::RefCell,
+    path::{Path, PathBuf},
+    sync::Once,
+};
+
+use parking_lot::Mutex;
+
+/// The database flushes and compacts on a thread of this name.
+const WORKER_THREAD_NAME: &str = "fjall:worker";
+
+/// The marker of the index that was last used. A node has only one.
+static WORKER_MARKER_PATH: Mutex<Option<PathBuf>> = Mutex::new(None);
 
 thread_local! {
     static MARKER_PATH: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
 }
 
-/// Runs `action`, and creates the file `marker_path` if it panics.
-pub(crate) fn mark_on_panic<T>(marker_path: PathBuf, action: impl FnOnce() -> T) -> T {
+/// Runs `action`, and creates the file `marker_path` if it panics or if the database's worker does.
+pub(crate) fn mark_on_panic<T>(marker_path: &Path, action: impl FnOnce() -> T) -> T {
     static HOOK_INSTALLATION: Once = Once::new();
     // A release build aborts on a panic, so only a hook runs.
     HOOK_INSTALLATION.call_once(|| {
         let previous_hook = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |information| {
-            if let Ok(Some(path)) = MARKER_PATH.try_with(RefCell::take) {
+            let path = match std::thread::current().name() {
+                Some(WORKER_THREAD_NAME) => WORKER_MARKER_PATH.lock().clone(),
+                _ => MARKER_PATH.try_with(RefCell::take).unwrap_or_default(),
+            };
+            if let Some(path) = path {
                 let _ = std::fs::write(path, information.to_string());
             }
             previous_hook(information);
         }));
     });
-    MARKER_PATH.set(Some(marker_path));
+    *WORKER_MARKER_PATH.lock() = Some(marker_path.into());
+    MARKER_PATH.set(Some(marker_path.into()));
     let result = action();
     MARKER_PATH.set(None);
     result

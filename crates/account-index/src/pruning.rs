@@ -11,7 +11,7 @@ use fjall::compaction::filter::{
 };
 use slotfin_types::Height;
 
-use crate::entry::decode_position;
+use crate::entry::{decode_marker_key, decode_position};
 
 /// Clones share their limit.
 #[derive(Clone, Default)]
@@ -38,7 +38,9 @@ impl Factory for PruningFilter {
 impl CompactionFilter for PruningFilter {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
         let limit = Height(self.first_retained_height.load(SeqCst));
-        let is_pruned = decode_position(item.key()).is_some_and(|position| position.height < limit);
+        let entry_height = decode_position(item.key()).map(|position| position.height);
+        let is_pruned =
+            entry_height.or(decode_marker_key(item.key())).is_some_and(|height| height < limit);
         Ok(if is_pruned { Verdict::Destroy } else { Verdict::Keep })
     }
 }

@@ -1,5 +1,5 @@
-//! The LSM tree. A block's entries and the record of the covered heights are one atomic batch, so a
-//! crash only shortens the coverage.
+//! The LSM tree. A block's entries, its marker and the record of the covered heights are one atomic
+//! batch. Damage can lose any batch and keep later ones, so a height is covered only with its marker.
 
 use std::{path::Path, sync::Arc};
 
@@ -13,7 +13,9 @@ use slotfin_types::{Block, Hash, Height, statement::Position};
 
 use crate::{
     IndexError,
-    entry::{encode_key, encode_value},
+    entry::{
+        MARKER_PREFIX, MARKER_VALUE, decode_marker_key, encode_key, encode_marker_key, encode_value,
+    },
     pruning::PruningFilter,
 };
 
@@ -53,12 +55,14 @@ impl Store {
         let entries =
             database.keyspace("entries-v1", || options.max_memtable_size(MEMTABLE_BYTES))?;
         let coverage = entries.get(COVERAGE_KEY)?.map(|value| serde_json::from_slice(&value));
-        Ok(Self {
-            entries,
-            database,
-            coverage: Mutex::new(coverage.transpose()?.unwrap_or_default()),
-            pruning,
-        })
+        let mut coverage: Coverage = coverage.transpose()?.unwrap_or_default();
+        let mut marked_heights = RangeSet::new();
+        for marker in entries.prefix(MARKER_PREFIX) {
+            marked_heights
+                .extend(decode_marker_key(&marker.key()?).map(|height| height..height + 1));
+        }
+        coverage.heights = coverage.heights.intersection(&marked_heights).collect();
+        Ok(Self { entries, database, coverage: Mutex::new(coverage), pruning })
     }
 
     pub(crate) fn get_coverage(&self) -> Coverage {
@@ -80,6 +84,7 @@ impl Store {
         entries.dedup();
         let mut batch = self.database.batch();
         entries.into_iter().for_each(|(key, value)| batch.insert(&self.entries, key, value));
+        batch.insert(&self.entries, encode_marker_key(height), MARKER_VALUE);
         let mut coverage = self.get_coverage();
         coverage.heights.insert(height..height + 1);
         coverage.highest_block =
