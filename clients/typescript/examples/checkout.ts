@@ -14,7 +14,10 @@ import {
   writeFileSync,
 } from "node:fs";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type BlockPayment, Client, type Hex, NodeError } from "../src/index.js";
+
+const RETRY_DELAY_MS = 1_000;
 
 export interface ShopState {
   chainId?: Hex;
@@ -87,26 +90,41 @@ async function releaseOrders(
   }
 }
 
+/** A new shop starts at the oldest block of any node that answers. Undefined if none does. */
+async function createState(nodes: string[]): Promise<ShopState | undefined> {
+  const options = { retryTimeoutMs: 0, onFailure: reportFailure };
+  const requests = nodes.map((url) => new Client([url], options).getNodeStatus().catch(() => []));
+  const statuses = (await Promise.all(requests)).flat();
+  const chainId = statuses[0]?.chain_id;
+  if (!chainId) return undefined;
+  const heights = statuses
+    .filter((status) => status.chain_id === chainId)
+    .map((status) => status.first_retained_height);
+  const nextHeight = Math.max(1, Math.min(...heights));
+  if (nextHeight > 1)
+    console.error(`starting at height ${nextHeight}: the nodes have pruned earlier payments`);
+  return { chainId, nextHeight, releases: {} };
+}
+
+function reportFailure(error: NodeError): void {
+  console.error(`retrying after ${error.message}`);
+}
+
 async function runShop(directory: string, account: string, nodes: string[]): Promise<void> {
-  const state = loadState(directory) ?? { nextHeight: 1, releases: {} };
-  const client = new Client(nodes, {
-    chainId: state.chainId,
-    retryTimeoutMs: Infinity,
-    onFailure: (error) => console.error(`retrying after ${error.message}`),
-  });
-  for (;;) {
+  for (; ; await sleep(RETRY_DELAY_MS)) {
+    const savedState = loadState(directory);
+    const state = savedState ?? (await createState(nodes));
+    if (!state) continue;
+    const client = new Client(nodes, {
+      chainId: state.chainId,
+      retryTimeoutMs: savedState ? Infinity : 0,
+      onFailure: reportFailure,
+    });
     try {
       return await releaseOrders(client, directory, account, state);
     } catch (error) {
-      // Only a new shop may skip pruned blocks. One with a saved cursor would lose payments.
-      if (!(error instanceof NodeError && error.code === "pruned") || loadState(directory))
-        throw error;
-      const { first_retained_height } = await client.getNodeStatus();
-      if (first_retained_height <= state.nextHeight) throw error;
-      state.nextHeight = first_retained_height;
-      console.error(
-        `starting at height ${state.nextHeight}: the nodes have pruned earlier payments`,
-      );
+      // Only a new shop chooses its height again. One with a saved cursor would lose payments.
+      if (!(error instanceof NodeError) || savedState) throw error;
     }
   }
 }

@@ -84,3 +84,26 @@ test("the checkout skips pruned blocks only without a saved cursor", TIMEOUT, as
   writeFileSync(statePath, JSON.stringify({ nextHeight: 5, releases: {} }));
   await assert.rejects(runShop(), /NodeError: .* pruned/);
 });
+
+test(
+  "a new checkout starts at the oldest block of any node that answers",
+  TIMEOUT,
+  async (context) => {
+    const script = fileURLToPath(new URL("../examples/checkout.js", import.meta.url));
+    const longHistory = await startNode(context, sendFork);
+    const shortHistory = await startNode(context, createRefusal(410, "pruned"), undefined, {
+      first_retained_height: 15,
+    });
+    const failed = `${await startNode(context, (_, response) => response.destroy())}/failed`;
+    for (const firstUrl of [shortHistory, failed]) {
+      const directory = mkdtempSync(join(tmpdir(), "slotfin-shop-"));
+      context.after(() => rmSync(directory, { recursive: true }));
+      const args = [script, directory, wallet.address, firstUrl, longHistory];
+      await assert.rejects(
+        promisify(execFile)(process.execPath, args, { signal: context.signal }),
+        /ForkError/,
+      );
+      assert.equal(JSON.parse(readFileSync(join(directory, "state.json"), "utf8")).nextHeight, 10);
+    }
+  },
+);

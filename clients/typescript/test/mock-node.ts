@@ -18,11 +18,18 @@ export async function startNode(
   context: TestContext,
   handleRequest: RequestListener,
   chainId = CHAIN_ID,
+  statusFields = {},
 ) {
   const server = createServer((request, response) => {
     if (request.url === "/v1/status")
       response.end(
-        JSON.stringify({ chain_id: chainId, first_retained_height: 9, ...FAST_CLOCK, ...PROGRESS }),
+        JSON.stringify({
+          chain_id: chainId,
+          first_retained_height: 9,
+          ...FAST_CLOCK,
+          ...PROGRESS,
+          ...statusFields,
+        }),
       );
     else handleRequest(request, response);
   });
