@@ -9,6 +9,7 @@ import { pollOtherNodes, waitUntilOverdue } from "./hedging.js";
 import { normalizeKey } from "./hex.js";
 import { isTerminal, type Node } from "./node.js";
 import { type ClientOptions, convertError, isConclusive, NodePool } from "./node-pool.js";
+import { computeId, encodeMessage } from "./payment-format.js";
 import { SigningQueue } from "./signing-queue.js";
 import type {
   Account,
@@ -18,6 +19,7 @@ import type {
   PaymentStatus,
   Receipt,
   SignedPayment,
+  StatementEnd,
   StatementEntry,
   StatementPage,
   TerminalStatus,
@@ -27,8 +29,8 @@ import type { Wallet } from "./wallet.js";
 
 /** The time after which a lost payment is known to be `expired`. */
 const EXPIRY_SLOT_COUNT = 15;
-/** Signing asks a node for the current slot at most this often. */
-const MAX_STATUS_AGE_MS = 500;
+/** A node refuses a submission with one of these only if its chain lacks the payment. */
+const LOOKUP_REFUSAL_CODES = ["insufficient_funds", "expiry_too_far"];
 /** The batches of this many payments fit the request buffer that a node grants one client. */
 const MAX_CONCURRENT_SETTLEMENTS = 32_000;
 
@@ -48,6 +50,18 @@ export interface StatementOptions {
 }
 
 export type SettlementResult = TerminalStatus | NotAcceptedError | UndecidedError;
+
+/** An upper bound whose last block another node may have finalized by `timeMs`. */
+function describePassedBound(
+  { beforeHeight = Infinity, beforeTimeMs = Infinity }: StatementOptions,
+  { genesis_time_ms, slot_duration_ms, finalized }: NodeStatus,
+  timeMs: number,
+): string | undefined {
+  if (beforeTimeMs <= timeMs) return `beforeTimeMs ${beforeTimeMs}`;
+  const slot = Math.floor((timeMs - genesis_time_ms) / slot_duration_ms);
+  const highestHeight = finalized.height + Math.max(0, slot - finalized.slot);
+  return beforeHeight <= highestHeight + 1 ? `beforeHeight ${beforeHeight}` : undefined;
+}
 
 /** A client of several nodes of one chain. An aborted `signal` leaves a payment undecided. */
 export class Client {
@@ -79,7 +93,7 @@ export class Client {
   async getPaymentStatus(id: Hex, signal?: AbortSignal): Promise<PaymentStatus> {
     const normalizedId = normalizeKey("id", id);
     return this.#pool.tryNodes(
-      (node, signal) => node.waitForStatus(normalizedId, 0, signal),
+      (node, signal) => this.#fetchPaymentStatus(node, normalizedId, 0, signal),
       signal,
     );
   }
@@ -105,9 +119,9 @@ export class Client {
   }
 
   /**
-   * Signs a payment that expires in 15 slots, and does not submit it. A later call with the same
-   * arguments gives another payment, because the expiry slot is part of the id. Refuses a recipient
-   * that is no valid public key.
+   * Signs a payment that expires in 15 slots, and does not submit it. Equal transfers with a
+   * `reference` are one payment within a slot, and different ones in different slots, so give each
+   * debt its own. Refuses a recipient that is no valid public key.
    */
   async signPayment(
     wallet: Wallet,
@@ -118,20 +132,27 @@ export class Client {
     return this.#signingQueue.signPayment(wallet, chainId, transfer, expirySlot);
   }
 
-  /** `signPayment` for each of `transfers`. Rejects if any one is invalid. */
+  /** `signPayment` for each of `transfers`. Rejects if any one is invalid, or if two have one id. */
   async signPayments(
     wallet: Wallet,
     transfers: readonly Transfer[],
     signal?: AbortSignal,
   ): Promise<SignedPayment[]> {
     const [chainId, expirySlot] = await this.#chooseExpirySlot(signal);
-    return wallet.signPayments(chainId, transfers, expirySlot);
+    const payments = await wallet.signPayments(chainId, transfers, expirySlot);
+    const indexes = new Map<Hex, number>();
+    for (const [index, { id }] of payments.entries()) {
+      if (indexes.has(id))
+        throw new RangeError(
+          `transfers[${index}] equals transfers[${indexes.get(id)}], so only one would be paid; give it another reference`,
+        );
+      indexes.set(id, index);
+    }
+    return payments;
   }
 
   async #chooseExpirySlot(signal?: AbortSignal): Promise<[chainId: Hex, expirySlot: number]> {
-    const sample = this.#pool.lastStatus;
-    const isRecent = sample && performance.now() - sample.timeMs < MAX_STATUS_AGE_MS;
-    const status = isRecent ? sample.status : await this.getNodeStatus(signal);
+    const status = await this.#pool.fetchClockStatus(signal);
     // A node with a wrong clock would otherwise give an expiry slot that all others refuse.
     const slot = status.current_slot - Math.trunc(status.clock_offset_ms / status.slot_duration_ms);
     return [status.chain_id, slot + EXPIRY_SLOT_COUNT];
@@ -145,7 +166,9 @@ export class Client {
   async submitPayment(signed: SignedPayment, signal?: AbortSignal): Promise<PaymentStatus> {
     let isUndecided = false;
     const submitToNode = (node: Node, signal?: AbortSignal) =>
-      node.submitPayment(signed.payment, isUndecided, signal).catch((error) => {
+      node.submitPayment(signed.payment, isUndecided, signal).catch(async (error) => {
+        if (isConclusive(convertError(node.url, error)))
+          await this.#pool.fetchCheckedStatus(node, signal);
         // The request may have had an effect, or a pruned block may hold the payment.
         isUndecided ||= ["no_response", "pruned"].includes(convertError(node.url, error).code);
         throw error;
@@ -157,6 +180,7 @@ export class Client {
       // The refusal `expired` excludes only future blocks. The status covers all of them.
       if (error.code === "expired") {
         const response = await this.getPaymentStatus(signed.id, signal).catch(() => undefined);
+        this.#checkPaymentChain(signed);
         if (response && response.status !== "unknown") return response;
         isUndecided = true;
       }
@@ -174,14 +198,15 @@ export class Client {
       const response = await this.submitPayment(signed, signal);
       if (isTerminal(response)) return response;
     } catch (error) {
-      // No node has looked the id up, and an earlier call may have submitted it.
-      if (error instanceof NotAcceptedError && !isConclusive(error.cause))
-        throw new UndecidedError(signed.id, error.cause);
-      if (!(error instanceof UndecidedError)) throw error;
+      // An earlier call may have submitted the payment.
+      if (error instanceof NotAcceptedError) await this.#confirmRefusal(signed, error, signal);
+      else if (!(error instanceof UndecidedError)) throw error;
     }
-    return this.#pollStatus(signed.id, signed, signal).catch((error) => {
+    const response = await this.#pollStatus(signed.id, signed, signal).catch((error) => {
       throw error instanceof NodeError ? new UndecidedError(signed.id, error) : error;
     });
+    if (response.status === "expired") this.#checkPaymentChain(signed);
+    return response;
   }
 
   /** `settlePayment` for each of `payments`, in batches. Gives each one's status or error, in order. */
@@ -219,27 +244,88 @@ export class Client {
     return followBlocks(this.#pool, normalizeAccount(recipient), cursor, signal);
   }
 
-  /** Yields the debits and credits of `account`. One of the nodes must keep the account index. */
+  /**
+   * Yields the debits and credits of `account`, and returns the height as of which they are complete.
+   * If an upper bound has passed by this machine's clock, they are all that it includes. One of the
+   * nodes must keep the account index.
+   */
   async *listAccountPayments(
     account: Account,
     options: StatementOptions = {},
-  ): AsyncGenerator<StatementEntry, void> {
+  ): AsyncGenerator<StatementEntry, StatementEnd> {
     const { signal, ...bounds } = options;
     const query = new URLSearchParams();
     for (const [name, value] of Object.entries(bounds)) {
       if (value !== undefined) query.set(name.replace(/[A-Z]/g, "_$&").toLowerCase(), `${value}`);
     }
+    const [path, timeMs] = [`/v1/accounts/${normalizeAccount(account)}/payments`, Date.now()];
+    const fetchPage = async (node: Node, signal?: AbortSignal) => {
+      const page = await node.fetchJson<StatementPage>(`${path}?${query}`, { signal });
+      const status = await this.#pool.fetchCheckedStatus(node, signal);
+      // The first page has fixed the end of a descending statement.
+      const isEndFixed = bounds.order === "desc" && query.has("cursor");
+      const bound =
+        page.is_open_ended && !isEndFixed && describePassedBound(bounds, status, timeMs);
+      if (!bound) return page;
+      const detail = `${bound} has passed by this machine's clock, but not by the node's, so payments above height ${page.height} would be missing`;
+      throw new NodeError(node.url, "syncing", detail);
+    };
     for (;;) {
-      const path = `/v1/accounts/${normalizeAccount(account)}/payments?${query}`;
-      const page = await this.#getJson<StatementPage>(path, signal);
-      yield* page.payments;
-      if (page.next_cursor === null) return;
-      query.set("cursor", page.next_cursor);
+      const { payments, next_cursor, height, is_open_ended } = await this.#pool.tryNodes(
+        fetchPage,
+        signal,
+      );
+      yield* payments;
+      if (next_cursor === null) return { height, is_open_ended };
+      query.set("cursor", next_cursor);
     }
   }
 
   #getJson<T>(path: string, signal?: AbortSignal): Promise<T> {
-    return this.#pool.tryNodes((node, signal) => node.fetchJson<T>(path, { signal }), signal);
+    return this.#pool.tryNodes(async (node, signal) => {
+      const answer = await node.fetchJson<T>(path, { signal });
+      await this.#pool.fetchCheckedStatus(node, signal);
+      return answer;
+    }, signal);
+  }
+
+  /** The status of `id` at `node` once it is terminal, or after `durationMs`, which may be 0. */
+  async #fetchPaymentStatus(node: Node, id: Hex, durationMs: number, signal?: AbortSignal) {
+    const response = await node.waitForStatus(id, durationMs, signal);
+    if (response.status === "expired") await this.#pool.fetchCheckedStatus(node, signal);
+    return response;
+  }
+
+  /** Throws unless `signed` is a payment of this client's chain, whose nodes know no other. */
+  #checkPaymentChain(signed: SignedPayment): void {
+    const chainId = this.#pool.lastStatus?.status.chain_id;
+    try {
+      if (
+        !chainId ||
+        computeId(encodeMessage(chainId, signed.payment)) === normalizeKey("id", signed.id)
+      )
+        return;
+    } catch {
+      // A malformed payment has no id on any chain, and the node's refusal names its defect.
+      return;
+    }
+    const detail = `chain_id is ${chainId}, on which the payment has another id`;
+    throw new UndecidedError(
+      signed.id,
+      new NodeError(this.#pool.preferredNode.url, "wrong_chain", detail),
+    );
+  }
+
+  /** Throws `error` only if a node of the payment's chain has also looked up its id in vain. */
+  async #confirmRefusal(signed: SignedPayment, error: NotAcceptedError, signal?: AbortSignal) {
+    const undecided = new UndecidedError(signed.id, error.cause);
+    if (!isConclusive(error.cause)) throw undecided;
+    this.#checkPaymentChain(signed);
+    if (LOOKUP_REFUSAL_CODES.includes(error.cause.code)) throw error;
+    const { status } = await this.getPaymentStatus(signed.id, signal).catch((cause) => {
+      throw cause instanceof NodeError ? undecided : cause;
+    });
+    if (status === "unknown" || status === "expired") throw error;
   }
 
   async #pollStatus(
@@ -263,7 +349,7 @@ export class Client {
     const slot = Number.parseInt(id.slice(0, 8), 16) + 1 - EXPIRY_SLOT_COUNT;
     await waitUntilOverdue(this.#pool, slot, signal);
     const pollNode = async (node: Node, intervalMs: number) => {
-      const response = await node.waitForStatus(id, intervalMs, signal);
+      const response = await this.#fetchPaymentStatus(node, id, intervalMs, signal);
       return isTerminal(response) ? response : undefined;
     };
     const [node, response] = await pollOtherNodes(this.#pool, awaitedNode, pollNode, signal);
@@ -280,7 +366,7 @@ export class Client {
     let previousNode: Node | undefined;
     const pollNode = (node: Node) => {
       previousNode = node;
-      return node.waitForStatus(id, this.#pool.stallTimeoutMs, signal);
+      return this.#fetchPaymentStatus(node, id, this.#pool.stallTimeoutMs, signal);
     };
     for (;;) {
       const startMs = performance.now();

@@ -80,6 +80,10 @@ export async function* followBlocks(
   start: Cursor,
   signal?: AbortSignal,
 ): AsyncGenerator<Block, never> {
+  if (!Number.isSafeInteger(start.fromHeight) || start.fromHeight < 0)
+    throw new RangeError(
+      `fromHeight is "${start.fromHeight}" of type ${typeof start.fromHeight}, expected an integer number of at least 0`,
+    );
   let cursor = {
     ...start,
     parentRoot: start.parentRoot && normalizeKey("parentRoot", start.parentRoot),

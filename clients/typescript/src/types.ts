@@ -61,7 +61,14 @@ export type StatementEntry = BlockPayment & {
   time_ms: number;
 };
 
-export interface StatementPage {
+export interface StatementEnd {
+  /** The statement is complete as of this height. */
+  height: number;
+  /** Whether a block above `height` may be within the bounds. */
+  is_open_ended: boolean;
+}
+
+export interface StatementPage extends StatementEnd {
   payments: StatementEntry[];
   next_cursor: string | null;
 }

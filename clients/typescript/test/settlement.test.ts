@@ -5,6 +5,7 @@ import type { RequestListener } from "node:http";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { Client, NotAcceptedError, type Payment, UndecidedError } from "../src/index.js";
+import { computeId, encodeMessage } from "../src/payment-format.js";
 import {
   createClient,
   createRefusal,
@@ -75,10 +76,10 @@ test("many payments share few requests and keep their own results", async (conte
     });
     response.end(JSON.stringify(answers));
   });
-  const payments = Array.from({ length: 2_500 }, (_, index) => ({
-    id: `${index}`.padStart(64, "0"),
-    payment: { ...signed.payment, amount: `${index}` },
-  }));
+  const payments = Array.from({ length: 2_500 }, (_, index) => {
+    const payment = { ...signed.payment, amount: `${index}` };
+    return { id: computeId(encodeMessage(OPTIONS.chainId, payment)), payment };
+  });
   const { signal } = context;
   const settleSingly = () =>
     Promise.all(

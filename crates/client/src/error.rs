@@ -65,6 +65,11 @@ impl ClientError {
                 .get_code()
                 .is_some_and(|code| !matches!(code, ErrorCode::Pruned | ErrorCode::NotIndexed))
     }
+
+    /// Whether a node refuses a submission in this way only if its chain lacks the payment.
+    pub(crate) fn follows_lookup(&self) -> bool {
+        matches!(self.get_code(), Some(ErrorCode::InsufficientFunds | ErrorCode::ExpiryTooFar))
+    }
 }
 
 /// Why a payment has no status. Only the status `expired` or `declined` proves that a payment will
@@ -85,7 +90,7 @@ impl SubmitError {
     /// `NotAccepted` only if a node has looked `id` up in its chain and then refused the payment.
     pub fn cover_earlier_calls(self, id: PaymentId) -> Self {
         match self {
-            Self::NotAccepted(cause) if !cause.is_conclusive() => Self::Undecided(id, cause),
+            Self::NotAccepted(cause) if !cause.follows_lookup() => Self::Undecided(id, cause),
             error => error,
         }
     }

@@ -38,9 +38,9 @@ impl SignedPayment {
 }
 
 impl Client {
-    /// Signs a payment that expires in 15 slots, and does not submit it. A later call with the same
-    /// arguments gives another payment, because the expiry slot is part of the id. Refuses a
-    /// `recipient` that is no valid public key.
+    /// Signs a payment that expires in 15 slots, and does not submit it. Calls with the same
+    /// arguments give one payment within a slot, and different ones in different slots, so give each
+    /// debt its own `reference`. Refuses a `recipient` that is no valid public key.
     pub async fn sign_payment(
         &self,
         wallet: &WalletKey,
@@ -70,6 +70,9 @@ impl Client {
         let is_undecided = &AtomicBool::new(false);
         let submission = self.try_nodes(|node| async move {
             let result = node.submit_payment(&signed.payment, is_undecided.load(Relaxed)).await;
+            if result.as_ref().is_err_and(ClientError::is_conclusive) {
+                self.fetch_checked_status(node).await?;
+            }
             result.inspect_err(|error| {
                 // The request may have had an effect, or a pruned block may hold the payment.
                 if matches!(error, ClientError::NoResponse { .. })
@@ -86,7 +89,9 @@ impl Client {
         // The refusal `expired` excludes only future blocks. The status covers all of them.
         if error.get_code() == Some(ErrorCode::Expired) {
             return match self.get_payment_status(signed.id).await {
-                Ok(response) if response.status != PaymentStatus::Unknown => Ok(response),
+                Ok(response) if response.status != PaymentStatus::Unknown => {
+                    self.check_payment_chain(signed).map(|()| response)
+                }
                 _ => Err(SubmitError::Undecided(signed.id, error)),
             };
         }
@@ -97,6 +102,28 @@ impl Client {
         })
     }
 
+    /// Like [`Client::submit_payment`], for a payment that an earlier call may have submitted. It
+    /// fails with `NotAccepted` only if a node of the payment's chain has also looked up its id.
+    pub async fn resubmit_payment(
+        &self,
+        signed: &SignedPayment,
+    ) -> Result<PaymentResponse, SubmitError> {
+        let refusal = match self.submit_payment(signed).await {
+            Err(SubmitError::NotAccepted(cause)) if cause.is_conclusive() => cause,
+            result => return result.map_err(|error| error.cover_earlier_calls(signed.id)),
+        };
+        self.check_payment_chain(signed)?;
+        if !refusal.follows_lookup() {
+            let Ok(response) = self.get_payment_status(signed.id).await else {
+                return Err(SubmitError::Undecided(signed.id, refusal));
+            };
+            if !matches!(response.status, PaymentStatus::Unknown | PaymentStatus::Expired) {
+                return Ok(response);
+            }
+        }
+        Err(SubmitError::NotAccepted(refusal))
+    }
+
     /// Submits `signed`, which may be a stored payment, and waits for its terminal status. Submits it
     /// again if the nodes have lost it. Safe to repeat and to cancel. Concurrent calls share their
     /// requests.
@@ -104,8 +131,7 @@ impl Client {
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        let submission = self.submit_payment(signed).await;
-        match submission.map_err(|error| error.cover_earlier_calls(signed.id)) {
+        match self.resubmit_payment(signed).await {
             Ok(response) if response.status.is_terminal() => Ok(response),
             Err(error @ SubmitError::NotAccepted(_)) => Err(error),
             _ => self.wait_for_submitted(signed).await,
@@ -130,8 +156,12 @@ impl Client {
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        (self.poll_status(signed.id, Some(signed)).await)
-            .map_err(|error| SubmitError::Undecided(signed.id, error))
+        let response = (self.poll_status(signed.id, Some(signed)).await)
+            .map_err(|error| SubmitError::Undecided(signed.id, error))?;
+        if response.status == PaymentStatus::Expired {
+            self.check_payment_chain(signed)?;
+        }
+        Ok(response)
     }
 
     /// Waits until the payment is `finalized`, `declined` or `expired`. This lasts as long as
@@ -150,7 +180,7 @@ impl Client {
             // With the default expiry, this is the first slot after the signature.
             self.wait_until_overdue(id.get_expiry_slot() + 1 - EXPIRY_SLOT_COUNT).await;
             let polls = self.poll_other_nodes(first_index, |node, duration| async move {
-                let response = node.wait_for_status(id, duration, self.batches_waits).await?;
+                let response = self.fetch_payment_status(node, id, duration).await?;
                 Ok(response.status.is_terminal().then_some(response))
             });
             polls.await
@@ -174,7 +204,7 @@ impl Client {
         loop {
             let min_interval = sleep(self.options.retry_delay);
             let poll = self.try_nodes_from(first_index, None, |node| async move {
-                node.wait_for_status(id, self.get_stall_timeout(), self.batches_waits).await
+                self.fetch_payment_status(node, id, self.get_stall_timeout()).await
             });
             let (index, response) = match poll.await {
                 // Every node is stale while finality is stalled.

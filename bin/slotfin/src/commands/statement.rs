@@ -61,15 +61,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         limit: Some(PAGE_PAYMENT_COUNT),
         ..StatementQuery::default()
     };
-    let start_time_ms = Timestamp::now().as_millisecond().try_into()?;
     args.nodes.run_with_client(async |client| {
         let mut page = client.list_account_payments(account, &query).await?;
-        let has_end_passed = args.before_time_ms.is_some_and(|time_ms| time_ms <= start_time_ms);
-        anyhow::ensure!(
-            !(has_end_passed && page.is_open_ended),
-            "--before has passed by this machine's clock, but not by the node's, so later \
-             payments would be missing; correct the clock, or repeat the command later"
-        );
         let mut output = BufWriter::new(std::io::stdout().lock());
         writeln!(output, "{HEADER}")?;
         loop {
@@ -79,7 +72,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             if query.cursor.is_none() {
                 eprintln!("complete as of height {}", page.height);
                 if page.is_open_ended {
-                    eprintln!("for later payments, use --from-height {}", page.height + 1);
+                    let next_height = (page.height + 1).max(query.from_height.unwrap_or_default());
+                    eprintln!("for later payments, use --from-height {next_height}");
                 }
                 return Ok(ExitCode::SUCCESS);
             }
