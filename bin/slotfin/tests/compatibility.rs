@@ -31,12 +31,21 @@ fn offline_commands_read_every_version_1_file() {
         assert_eq!(report[field], *value, "{field}");
     }
     let watermarks = "source round 10, target round 11, proposal slot 5";
-    // A version 1 directory does not record its node, so its last proposal identifies it.
-    let export = "watermarks export out.json --data-dir data/north --config";
-    assert_output(directory, &format!("{export} south.toml"), 1, "is by node 0, but key_file");
-    assert_output(directory, &format!("{export} north.toml"), 0, watermarks);
-    let record = &read_json(directory.join("out.json"))["data"][0]["signed_attestations"][0];
-    assert_eq!(record["target_epoch"], "11");
+    // A version 1 directory does not record its node, so its export must be safe for any key.
+    let genesis_time_ms =
+        read_json(directory.join("genesis.json"))["genesis_time_ms"].as_u64().unwrap();
+    let time_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let current_slot = (time_ms - genesis_time_ms) / 4_000;
+    for name in ["north", "south"] {
+        let export =
+            format!("watermarks export {name}.json --data-dir data/north --config {name}.toml");
+        assert_output(directory, &export, 0, watermarks);
+        let record = &read_json(directory.join(format!("{name}.json")))["data"][0];
+        let parse_number =
+            |path| record.pointer(path).unwrap().as_str().unwrap().parse::<u64>().unwrap();
+        assert!(parse_number("/signed_attestations/0/target_epoch") > 2 * current_slot);
+        assert!(parse_number("/signed_blocks/0/slot") >= current_slot);
+    }
     run_json_command(directory, "receipt verify receipt.json --genesis genesis.json");
     for name in ["south.key.json", "shop.key.json"] {
         NodeSecrets::read_file(&directory.join(name)).unwrap();

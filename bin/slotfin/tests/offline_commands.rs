@@ -89,6 +89,13 @@ fn an_operator_verifies_a_node_and_moves_its_watermarks() {
     let export = fs::read_to_string(root.path().join("export.json")).unwrap();
     fs::write(root.path().join("older.json"), export.replace("\"7\"", "\"2\"")).unwrap();
     assert_command("watermarks import older.json --data-dir new", 0, stored);
+    let mut merged = support::read_json(root.path().join("export.json"));
+    let mut other_record = merged["data"][0].clone();
+    other_record["pubkey"] = format!("0x{}", BlsPublicKey::default()).into();
+    merged["data"].as_array_mut().unwrap().push(other_record);
+    fs::write(root.path().join("merged.json"), merged.to_string()).unwrap();
+    assert_command("watermarks import merged.json --data-dir new", 0, stored);
+    assert_command("watermarks export merged.json", 1, "it is not overwritten");
     fs::write(root.path().join("future.json"), export.replace("\"7\"", "\"4000000000\"")).unwrap();
     assert_command("watermarks import future.json", 1, "slot 2000000000");
 
