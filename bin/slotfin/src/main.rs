@@ -1,7 +1,17 @@
 //! The `slotfin` command line: process-wide settings, then one subcommand.
 
+/// Shadows the standard macro in all modules. That one panics if standard error is closed or full,
+/// which would end a payroll halfway.
+macro_rules! eprintln {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($argument)*);
+    }};
+}
+
 mod commands;
 mod logging;
+mod usage_error;
 
 use std::{io, process::ExitCode};
 
@@ -41,10 +51,16 @@ fn run_command(command_line: CommandLine) -> anyhow::Result<ExitCode> {
     command_line.command.run()
 }
 
+/// An error of a socket has its library's type, so a plain broken pipe is from a closed output.
+fn is_output_closed(error: &anyhow::Error) -> bool {
+    error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe)
+}
+
 fn main() -> ExitCode {
-    run_command(CommandLine::parse()).unwrap_or_else(|error| {
-        // An error of a socket has its library's type, so this one is from a closed output.
-        if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) {
+    let command_line = CommandLine::try_parse()
+        .unwrap_or_else(|error| usage_error::exit_with_error::<CommandLine>(error));
+    run_command(command_line).unwrap_or_else(|error| {
+        if is_output_closed(&error) {
             return BROKEN_PIPE_EXIT_CODE.into();
         }
         eprintln!("error: {error:#}");

@@ -39,14 +39,33 @@ impl Output {
         if response.reason.is_some() {
             text += ": insufficient funds";
         }
-        self.print_result(response, &text)?;
-        Ok(match response.status {
+        let exit_code = match response.status {
             PaymentStatus::Declined | PaymentStatus::Expired => ExitCode::FAILURE,
             PaymentStatus::Pending | PaymentStatus::Unknown if has_waited => {
                 UNDECIDED_EXIT_CODE.into()
             }
             _ => ExitCode::SUCCESS,
-        })
+        };
+        self.print_verdict(response, &text, exit_code)
+    }
+
+    /// Prints the outcome of payments, and returns `exit_code`. If the output fails, the exit code is
+    /// 1 only if `exit_code` is, because a script takes 1 for "not paid".
+    pub fn print_verdict(
+        self,
+        value: &impl Serialize,
+        text: &str,
+        exit_code: ExitCode,
+    ) -> anyhow::Result<ExitCode> {
+        match self.print_result(value, text) {
+            Err(error) if exit_code != ExitCode::FAILURE && !crate::is_output_closed(&error) => {
+                eprintln!(
+                    "error: cannot write standard output: {error}. Do not pay again; the result is: {text}"
+                );
+                Ok(UNDECIDED_EXIT_CODE.into())
+            }
+            result => result.map(|_| exit_code),
+        }
     }
 
     /// Returns `result`, after printing its error as JSON if that was requested.

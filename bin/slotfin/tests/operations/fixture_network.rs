@@ -1,6 +1,6 @@
 //! The chain that the first release created, on reserved ports.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command};
 
 use serde_json::{Value, json};
 use slotfin_testkit::{ReservedPort, reserve_ports};
@@ -72,6 +72,10 @@ impl FixtureNetwork {
         NAMES.iter().fold(arguments.into(), |text, name| {
             text.replace(&format!("@{name}"), &format!("--node {}", self.get_addresses(name)[0]))
         })
+    }
+
+    pub fn build_command(&self, arguments: &str) -> Command {
+        create_command(self.get_directory(), &self.expand_arguments(arguments))
     }
 
     #[track_caller]

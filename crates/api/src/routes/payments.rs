@@ -10,7 +10,7 @@ use axum::{
 use bytes::Bytes;
 use slotfin_types::{
     PaymentId, Receipt,
-    api::{BatchItem, ErrorCode, ErrorResponse, PaymentResponse},
+    api::{BatchItem, ErrorCode, ErrorResponse, PaymentResponse, PaymentStatus},
 };
 use tokio::time::{Instant, timeout_at};
 use utoipa::{
@@ -200,7 +200,13 @@ pub(super) async fn get_receipt(
     let wait_duration = parse_wait_duration(query)?;
     let payment = StatusQuery { id, wait_duration }.read_status(&state, client).await?;
     let create_error = || {
-        let message = format!("id {id} has no receipt: its status is {}", payment.status);
+        let message = match payment.status {
+            // Any 32 bytes that start with a past slot have this status.
+            PaymentStatus::Expired => format!(
+                "id {id} has no receipt: it is mistyped, or its payment was never finalized on this chain"
+            ),
+            status => format!("id {id} has no receipt: its status is {status}"),
+        };
         ApiError::new(ErrorCode::NotFound, message)
     };
     let (height, backend) = (payment.height.ok_or_else(create_error)?, state.backend.clone());

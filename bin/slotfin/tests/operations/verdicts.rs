@@ -1,0 +1,69 @@
+//! The wallet commands never report "not paid" for a payment that is paid.
+
+use std::{collections::HashSet, fs::File};
+
+use crate::{
+    fixture_network::FixtureNetwork,
+    network::RETRY_FLAG,
+    support::{ChildGuard, run_command},
+};
+
+/// Also returns a command that pays 1, and waits.
+fn start_network() -> (ChildGuard, FixtureNetwork, String) {
+    let network = FixtureNetwork::new();
+    let node = network.start_node("north", |_| {});
+    network.wait_until_ready("north");
+    let payee = network.read_json("receipt.json")["payment"]["recipient"].take();
+    let command = format!(
+        "pay --key-file payer.wallet.json @north {RETRY_FLAG} --to {} --amount 1 --wait",
+        payee.as_str().unwrap()
+    );
+    (node, network, command)
+}
+
+#[test]
+fn a_failed_output_neither_aborts_a_payment_nor_denies_it() {
+    let (_node, network, command) = start_network();
+    let open_full_device = || File::create("/dev/full").unwrap();
+    let (code, text) = run_command(network.build_command(&command).stdout(open_full_device()));
+    assert!(code == Some(3) && text.contains("finalized at height"), "{code:?}: {text}");
+    let (code, text) = run_command(network.build_command(&command).stderr(open_full_device()));
+    assert!(code == Some(0) && text.contains("finalized at height"), "{code:?}: {text}");
+}
+
+#[test]
+fn equal_commands_in_one_slot_each_pay() {
+    let (_node, network, command) = start_network();
+    let command = format!("{command} --reference {:032}", 7);
+    let ids = std::thread::scope(|scope| {
+        let threads = [(); 6].map(|()| scope.spawn(|| network.expect_success(&command)));
+        threads.map(|thread| thread.join().unwrap()["id"].to_string())
+    });
+    assert_eq!(HashSet::from(ids).len(), 6);
+}
+
+#[test]
+fn a_mistyped_id_is_not_reported_as_expired() {
+    let (_node, network, _) = start_network();
+    let command = format!("receipt fetch 00000001{:056} @north {RETRY_FLAG}", 7);
+    let (code, text) = run_command(&mut network.build_command(&command));
+    assert!(code == Some(1) && text.contains("mistyped") && !text.contains("expired"), "{text}");
+}
+
+#[test]
+fn a_usage_error_is_printed_as_json_and_without_passwords() {
+    let network = FixtureNetwork::new();
+    for arguments in [
+        "status --node 127.0.0.1:1 http://user:secret@127.0.0.1:2",
+        "balance --node 127.0.0.1:1 user:secret@127.0.0.1:2,user:secret@127.0.0.1:3",
+        "pay --devnet-wallet 0 --amount=http://user:secret@127.0.0.1:2",
+    ] {
+        let output = network.build_command(arguments).arg("--json").output().unwrap();
+        assert!(
+            output.status.code() == Some(2) && !format!("{output:?}").contains("secret"),
+            "{output:?}"
+        );
+        let object: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(object["error"]["message"].as_str().unwrap().contains("***@127.0.0.1"), "{object}");
+    }
+}
