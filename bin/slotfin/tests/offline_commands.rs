@@ -76,6 +76,7 @@ fn an_operator_verifies_a_node_and_moves_its_watermarks() {
         support::assert_output(root.path(), &arguments, exit_code, expected);
     };
     let running_node = create_node(root.path());
+    running_node.bind_to_node(Some(NodeIndex(0))).unwrap();
     assert_command("watermarks export", 1, "in use by another process");
     assert_command("verify-data", 1, "in use by another process");
     drop(running_node);

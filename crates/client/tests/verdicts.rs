@@ -193,20 +193,21 @@ async fn the_expiry_slot_follows_the_clock_of_a_healthy_node() {
 
 #[tokio::test]
 async fn each_payment_of_an_undecided_batch_gets_its_own_result() {
+    let submit_pair = async |first_result: Value| {
+        let body =
+            Json(json!({ "status": "undecided", "message": "", "results": [first_result, null] }));
+        let router =
+            Router::new().route("/v1/payments/batch", post((StatusCode::GATEWAY_TIMEOUT, body)));
+        let client = create_client(&[&start_node(router).await.url]);
+        client.get_node_status().await.unwrap();
+        let payments = [1, 2].map(|amount| create_payment(CHAIN_ID, amount));
+        let (first, second) =
+            tokio::join!(client.submit_payment(&payments[0]), client.submit_payment(&payments[1]));
+        assert_undecided(second);
+        first
+    };
     let pending = PaymentResponse::without_block(PaymentId::default(), PaymentStatus::Pending);
-    let results = [json!(pending), Value::Null, create_refusal(ErrorCode::InsufficientFunds).1.0];
-    let body = Json(json!({ "status": "undecided", "message": "", "results": results }));
-    let router =
-        Router::new().route("/v1/payments/batch", post((StatusCode::GATEWAY_TIMEOUT, body)));
-    let client = create_client(&[&start_node(router).await.url]);
-    client.get_node_status().await.unwrap();
-    // Tasks that are runnable together share one batch.
-    let [accepted, undecided, refused] = [1, 2, 3].map(|amount| {
-        let client = client.clone();
-        tokio::spawn(async move { client.submit_payment(&create_payment(CHAIN_ID, amount)).await })
-    });
-    assert_eq!(accepted.await.unwrap(), Ok(pending));
-    assert_undecided(undecided.await.unwrap());
-    let refused = refused.await.unwrap();
+    assert_eq!(submit_pair(json!(pending)).await, Ok(pending));
+    let refused = submit_pair(create_refusal(ErrorCode::InsufficientFunds).1.0).await;
     assert!(matches!(refused, Err(SubmitError::NotAccepted(_))), "{refused:?}");
 }

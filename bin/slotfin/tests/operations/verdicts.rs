@@ -2,6 +2,9 @@
 
 use std::{collections::HashSet, fs::File};
 
+use slotfin_client::SignedPayment;
+use slotfin_types::{Hash, Payment};
+
 use crate::{
     fixture_network::FixtureNetwork,
     network::RETRY_FLAG,
@@ -43,11 +46,23 @@ fn equal_commands_in_one_slot_each_pay() {
 }
 
 #[test]
-fn a_mistyped_id_is_not_reported_as_expired() {
+fn a_mistyped_id_or_one_of_another_chain_is_not_reported_as_expired() {
     let (_node, network, _) = start_network();
     let command = format!("receipt fetch 00000001{:056} @north {RETRY_FLAG}", 7);
     let (code, text) = run_command(&mut network.build_command(&command));
     assert!(code == Some(1) && text.contains("mistyped") && !text.contains("expired"), "{text}");
+
+    let own_chain_id =
+        network.fetch_route("north", "/v1/status")["chain_id"].as_str().unwrap().parse().unwrap();
+    for (chain_id, expected_code, expected_text) in
+        [(own_chain_id, 1, "expired"), (Hash::default(), 3, "check --node")]
+    {
+        let signed =
+            SignedPayment::new(&chain_id, Payment { expiry_slot: 1, ..Payment::default() });
+        network.write_file("payments.jsonl", &serde_json::to_string(&signed).unwrap());
+        let command = format!("status {} --state-dir . @north {RETRY_FLAG}", signed.id);
+        network.expect_output(&command, expected_code, expected_text);
+    }
 }
 
 #[test]
