@@ -7,11 +7,11 @@ use std::sync::{
 
 use slotfin_chain::{ChainConfig, ChainError, ChainSetup, ChainView, OpenedChain, open_chain};
 use slotfin_ledger::{FinalizedState, Seed};
-use slotfin_storage::{DataDirectory, Disk as _, MemoryDisk, OpenMode};
+use slotfin_storage::{DataDirectory, Disk as _, EpochStore, MemoryDisk, OpenMode};
 use slotfin_types::{
     AccountKey, BlsSignature, Certificate, ChainEvent, ChainSpec, Checkpoint, Genesis, Hash,
-    NodeIndex, PartialCertificate, Payment, PaymentSignature, Proof, Signatures, UnixMs, Vote,
-    hash_parts,
+    NodeIndex, PartialCertificate, Payment, PaymentSignature, Proof, Signatures, UnixMs,
+    ValidatorSets, Vote, hash_parts,
 };
 
 pub const ACCOUNT_COUNT: u64 = 200;
@@ -62,6 +62,8 @@ pub enum Behavior {
 pub struct Node {
     pub disk: MemoryDisk,
     pub config: ChainConfig,
+    /// The specs after epoch 0 that a trusted checkpoint proves.
+    pub trusted_specs: Vec<Arc<ChainSpec>>,
     pub process: Option<OpenedChain>,
     pub boot_count: u64,
     pub behavior: Behavior,
@@ -90,11 +92,15 @@ impl Node {
             (self.verified_count.clone(), self.skips_verification);
         // `VALID_SIGNATURES` stands for the aggregate signature of all validators.
         let validator_count = spec.membership.validator_count();
+        let directory = DataDirectory::open(Arc::new(self.disk.clone()), spec).unwrap();
+        let sets = ValidatorSets::from(spec.clone());
+        self.trusted_specs.iter().for_each(|spec| assert!(sets.append_spec(spec.clone())));
+        EpochStore::new(&directory).load_handovers(&sets).unwrap();
         let setup = ChainSetup {
-            sets: spec.clone().into(),
+            sets,
             config: self.config.clone(),
             node,
-            directory: DataDirectory::open(Arc::new(self.disk.clone()), spec).unwrap(),
+            directory,
             seed,
             pool_config: Default::default(),
             batch_keys: Arc::new(crate::batch_keys::UncheckedBatchKeys),
