@@ -109,3 +109,13 @@ fn rebuilds_the_state_when_every_node_has_lost_its_snapshots() {
         );
     }
 }
+
+#[test]
+fn replays_a_long_chain_from_its_own_disk_if_no_peer_answers() {
+    let mut cluster = Cluster::new(4, 2);
+    cluster.finalize_slots(4 * SNAPSHOT_INTERVAL_BLOCKS, 5);
+    cluster.nodes[1].partition = 1;
+    cluster.remove_files(1, ".snapshot");
+    cluster.run_for(SLOT_MS);
+    cluster.assert_same_history(1, 0);
+}
