@@ -53,7 +53,7 @@ fn is_assigned(sets: &ValidatorSets, keys: &KeyRing, node: NodeIndex) -> bool {
     })
 }
 
-/// The index of `keys` in the latest set, or else in the pending change, or else in an earlier set.
+/// The index of `keys` in the latest set, or else as a pending joiner, or else in an earlier set.
 fn find_index(
     sets: &ValidatorSets,
     keys: &KeyRing,
@@ -65,7 +65,9 @@ fn find_index(
     }
     let pending = (EpochStore::new(directory).read_pending_change()?)
         .filter(|signed| signed.change.epoch == latest.epoch);
-    let mut updates = pending.iter().flat_map(|signed| &signed.change.nodes);
+    // A rotation's index belongs to its current keys until the handover.
+    let mut updates = (pending.iter().flat_map(|signed| &signed.change.nodes))
+        .filter(|update| update.node.to_usize() >= latest.set.nodes.len());
     let joiner =
         updates.rfind(|update| identities.contains(&update.identity)).map(|update| update.node);
     let known_indexes = sets.map_identities();

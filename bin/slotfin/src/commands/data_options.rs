@@ -9,7 +9,7 @@ use anyhow::Context as _;
 use slotfin_crypto::NodeSecrets;
 use slotfin_node::{NodeConfig, read_checkpoint, read_genesis};
 use slotfin_storage::{DataDirectory, EpochStore, RealDisk};
-use slotfin_types::{ChainSpec, NodeIndex, ValidatorSets};
+use slotfin_types::{ChainSpec, Epoch, NodeIndex, ValidatorSets};
 
 /// Overrides work as in `slotfin node`, so that both use the same data directory.
 #[derive(clap::Args)]
@@ -70,8 +70,9 @@ pub fn find_node_index(
     Ok(held_secrets.filter_map(|secrets| indexes.get(&secrets.get_identity()).copied()).max())
 }
 
-/// [`find_node_index`], or the owner of `data_directory` for validator keys that a change after its
-/// last handover may have introduced. The node checks that owner once it has learned its index.
+/// [`find_node_index`], or the owner of `data_directory` for keys that have had that index, and for
+/// validator keys that a change after its last handover may have introduced.
+/// The node checks that owner once it has learned its index.
 pub fn find_directory_owner(
     config: &NodeConfig,
     sets: &ValidatorSets,
@@ -79,9 +80,11 @@ pub fn find_directory_owner(
 ) -> anyhow::Result<Option<NodeIndex>> {
     let index = find_node_index(config, sets)?;
     let secrets = NodeSecrets::read_file(&config.key_file)?;
-    if index.is_some() || secrets.check_validators(&sets.get_latest(), NodeIndex::OBSERVER).is_ok()
-    {
-        return Ok(index);
-    }
-    Ok(DataDirectory::read_owner(&RealDisk::new(data_directory))?)
+    let owner = DataDirectory::read_owner(&RealDisk::new(data_directory))?;
+    let mut specs = (0..).map_while(|epoch| sets.get_for_epoch(Epoch(epoch)));
+    let has_had_index =
+        specs.any(|spec| owner.is_some() && spec.set.find_node(&secrets.get_identity()) == owner);
+    let may_get_index = index.is_none()
+        && secrets.check_validators(&sets.get_latest(), NodeIndex::OBSERVER).is_err();
+    Ok(if has_had_index || may_get_index { owner } else { index })
 }

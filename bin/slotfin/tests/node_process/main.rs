@@ -8,6 +8,7 @@ mod foreign_files;
 mod harness;
 mod membership;
 mod monitoring;
+mod recovery;
 mod refusals;
 mod restores;
 mod stopping;

@@ -1,0 +1,196 @@
+//! The guards of a disaster recovery, and directories and keys across changes of the validator set.
+
+use std::{fs, net::TcpListener};
+
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{NodeProcess, TestNetwork},
+    support::{assert_output, run_json_command, wait_for_value, wait_until},
+};
+
+/// Node 0 is a quorum by itself.
+fn create_network(node_count: u32) -> TestNetwork {
+    let mut network = TestNetwork::create_files(node_count);
+    network.genesis.slot_duration_ms = 2_000;
+    network.genesis.validators[0].stake = 100;
+    network.write_genesis();
+    for index in std::mem::take(&mut *network.new_nodes.lock().unwrap()) {
+        expect_success(&network, &format!("accept-checkpoint genesis --config {index}.toml"));
+    }
+    network
+}
+
+#[track_caller]
+fn expect_success(network: &TestNetwork, arguments: &str) {
+    assert_output(&network.get_path(""), arguments, 0, "");
+}
+
+#[track_caller]
+fn expect_failure(network: &TestNetwork, arguments: &str, expected_text: &str) {
+    assert_output(&network.get_path(""), arguments, 1, expected_text);
+}
+
+fn read_config(network: &TestNetwork, index: usize) -> Value {
+    let text = fs::read_to_string(network.get_path(&format!("{index}.toml"))).unwrap();
+    toml::from_str(&text).unwrap()
+}
+
+fn edit_config(network: &TestNetwork, index: usize, edit: impl FnOnce(&mut Value)) {
+    let mut config = read_config(network, index);
+    edit(&mut config);
+    config.as_object_mut().unwrap().retain(|_, value| !value.is_null());
+    network.write_file(&format!("{index}.toml"), toml::to_string(&config).unwrap());
+}
+
+fn get_status(node: &NodeProcess) -> Value {
+    node.send_request("/v1/status", None)
+}
+
+fn wait_for_blocks(node: &NodeProcess, block_count: u64) {
+    let get_height = || get_status(node)["finalized"]["height"].as_u64();
+    let height = wait_for_value(get_height);
+    wait_until(|| get_height() >= Some(height + block_count));
+}
+
+/// The command that accepts the finalized block of the stopped node `index`.
+fn format_acceptance(network: &TestNetwork, index: usize) -> String {
+    let report =
+        run_json_command(&network.get_path(""), &format!("verify-data --config {index}.toml"));
+    let root = report["finalized_root"].as_str().unwrap();
+    format!("accept-checkpoint {root} --config {index}.toml")
+}
+
+/// Node 0, which is `node`, approves the change that `flags` describe and makes it pending.
+fn submit_change(network: &TestNetwork, node: &NodeProcess, flags: &str) {
+    let _ = fs::remove_file(network.get_path("change.json"));
+    for command in [
+        &format!("propose --genesis genesis.json {flags}"),
+        "approve change.json --genesis genesis.json --key 0.key",
+        "submit change.json",
+    ] {
+        expect_success(network, &format!("change {command} --node {}", node.api_address));
+    }
+}
+
+/// Also writes all handovers to `checkpoint.json`.
+fn finalize_change(network: &TestNetwork, node: &NodeProcess, flags: &str) {
+    submit_change(network, node, flags);
+    for command in
+        ["accept change.json --genesis genesis.json --key 0.key", "submit change.json --wait"]
+    {
+        expect_success(network, &format!("change {command} --node {}", node.api_address));
+    }
+    network.write_file("checkpoint.json", node.send_request("/v1/handovers", None).to_string());
+}
+
+#[test]
+fn genesis_is_refused_beside_a_peer_that_accepts_the_connection_and_does_not_answer() {
+    let network = create_network(2);
+    let address = read_config(&network, 0)["network"]["listen"].take();
+    let listener = TcpListener::bind(address.as_str().unwrap()).unwrap();
+    std::thread::spawn(move || drop(listener.accept()));
+    expect_failure(&network, "accept-checkpoint genesis --config 1.toml", "gave no answer");
+}
+
+#[test]
+fn an_outdated_checkpoint_is_refused_beside_a_running_peer() {
+    let network = create_network(2);
+    let mut nodes = network.start_ready_nodes(2);
+    nodes.truncate(1);
+    wait_for_blocks(&nodes[0], 3);
+    expect_failure(&network, &format_acceptance(&network, 1), "is outdated");
+}
+
+#[test]
+fn a_recovery_from_before_a_known_handover_needs_its_rejection() {
+    let network = create_network(1);
+    let node = network.start_ready_nodes(1).remove(0);
+    expect_success(&network, "backup backup --config 0.toml");
+    finalize_change(&network, &node, "--stake 0=200");
+    let height = node.send_request("/v1/handovers", None)[0]["header"]["height"].take();
+    let terminal_root = node.send_request(&format!("/v1/blocks/{height}"), None)["root"].take();
+    let rejection = format!("reject-handover {}", terminal_root.as_str().unwrap());
+    drop(node);
+    expect_failure(&network, &format!("{rejection} --config 0.toml"), "it has finalized");
+
+    fs::remove_dir_all(network.get_path("data-0")).unwrap();
+    expect_success(&network, "restore backup --config 0.toml");
+    let acceptance = format_acceptance(&network, 0);
+    edit_config(&network, 0, |config| config["checkpoint_file"] = json!("checkpoint.json"));
+    expect_failure(&network, &acceptance, &rejection);
+    let node = network.start_node(0);
+    wait_until(|| node.read_log().contains("started"));
+    drop(node);
+    edit_config(&network, 0, |config| config["checkpoint_file"] = Value::Null);
+    expect_failure(&network, &acceptance, &rejection);
+
+    expect_success(&network, &format!("{rejection} --config 0.toml"));
+    expect_success(&network, &acceptance);
+    assert_eq!(get_status(&network.start_ready_nodes(1)[0])["epoch"], 0);
+    edit_config(&network, 0, |config| config["checkpoint_file"] = json!("checkpoint.json"));
+    network.start_node(0).assert_exit(1, "contradicts the trusted checkpoint");
+}
+
+#[test]
+fn status_fails_for_a_ready_node_that_lacks_a_block() {
+    let network = create_network(1);
+    edit_config(&network, 0, |config| config["chain"] = json!({ "snapshot_interval_blocks": 1 }));
+    wait_for_blocks(&network.start_ready_nodes(1)[0], 3);
+    let node = network.start_ready_nodes(1).remove(0);
+    fs::remove_file(network.get_path("data-0/blocks/00000000/000000000001.block")).unwrap();
+    assert_eq!(node.send_request("/v1/blocks/1", None)["error"]["code"], "syncing");
+    expect_failure(&network, &format!("status --node {}", node.api_address), "backfill");
+}
+
+#[test]
+fn an_observer_takes_the_index_of_a_rotation_only_at_the_handover() {
+    let network = create_network(2);
+    let address = read_config(&network, 2)["network"]["listen"].take();
+    let address = address.as_str().unwrap();
+    expect_success(&network, &format!("keygen node next --address {address} --validators 1"));
+    let identity =
+        crate::support::read_json(network.get_path("next.public.json"))["identity"].take();
+    edit_config(&network, 0, |config| config["network"]["observers"] = json!([identity]));
+    edit_config(&network, 2, |config| {
+        (config["key_file"], config["fault_file"]) = (json!("next.key.json"), Value::Null);
+    });
+    let (member, observer) = (network.start_ready_nodes(1).remove(0), network.start_node(2));
+    observer.wait_until_ready();
+    submit_change(&network, &member, "--rotate 1=next.public.json");
+    wait_until(|| observer.send_request("/v1/validators", None)["pending_change"].is_object());
+    wait_for_blocks(&member, 2);
+    assert_eq!(get_status(&observer).get("node_index"), Some(&Value::Null));
+
+    finalize_change(&network, &member, "--rotate 1=next.public.json");
+    wait_until(|| get_status(&observer)["node_index"] == 1);
+    observer.wait_until_ready();
+}
+
+#[test]
+fn a_node_that_has_joined_again_restores_a_backup_of_its_earlier_index() {
+    let network = create_network(2);
+    let mut nodes = network.start_ready_nodes(2);
+    nodes.truncate(1);
+    expect_success(&network, "backup backup --config 1.toml");
+    let validator = &network.genesis.validators[1];
+    let public_file = json!({
+        "format_version": 1, "name": "again", "identity": network.genesis.nodes[1].identity,
+        "address": read_config(&network, 1)["network"]["listen"],
+        "validators": [{
+            "public_key": validator.public_key,
+            "proof_of_possession": validator.proof_of_possession,
+        }],
+    });
+    network.write_file("1.public.json", public_file.to_string());
+    finalize_change(&network, &nodes[0], "--remove 1");
+    finalize_change(&network, &nodes[0], "--add 1.public.json=1");
+
+    fs::remove_dir_all(network.get_path("data-1")).unwrap();
+    edit_config(&network, 1, |config| config["checkpoint_file"] = json!("checkpoint.json"));
+    expect_success(&network, "restore backup --config 1.toml");
+    expect_success(&network, "mark-restored --config 1.toml");
+    let node = network.start_node(1);
+    node.wait_until_ready();
+    assert_eq!(get_status(&node)["node_index"], 2);
+}
