@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    AccountKey, BlockHeader, Hash, Height, Outcome, Payment, Slot, UnixMs, api::BlockPayment,
+    AccountKey, BlockHeader, Hash, Height, Outcome, Payment, PaymentSignature, Slot, UnixMs,
+    api::BlockPayment,
 };
 
 /// A payment's position in the finalized chain.
@@ -146,6 +147,10 @@ pub struct StatementEntry {
     /// The start of that slot, in Unix milliseconds.
     #[schema(value_type = u64)]
     pub time_ms: UnixMs,
+    /// The signature in the block, which the id does not cover. Absent for a credit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub signature: Option<PaymentSignature>,
 }
 
 /// A page of a statement.

@@ -285,6 +285,7 @@ fn describe_entry(
         height: header.height,
         slot: header.slot,
         time_ms: spec.clock.get_slot_start(header.slot),
+        signature: (payment.sender == account).then_some(payment.signature),
     }
 }
 

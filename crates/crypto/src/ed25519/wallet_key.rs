@@ -1,5 +1,9 @@
 //! Wallet keys, which sign payments.
 
+use ed25519_dalek::{
+    VerifyingKey,
+    hazmat::{ExpandedSecretKey, raw_sign},
+};
 use slotfin_types::{AccountKey, Hash, Payment, PaymentSignature, Reference, hash_parts};
 
 use super::{SignatureBackend, signing_key::SigningKey};
@@ -75,6 +79,18 @@ impl WalletKey {
             Payment { sender: self.account, recipient, amount, expiry_slot, reference, signature };
         payment.signature = self.signing_key.sign_payment(chain_id, &payment);
         payment
+    }
+
+    /// Another valid signature of this wallet's `payment`, different in each call. An id excludes the
+    /// signature, so the finalized signature shows which of several signers of one id was included.
+    pub fn create_unique_signature(&self, chain_id: &Hash, payment: &Payment) -> PaymentSignature {
+        let mut key = ExpandedSecretKey::from(&self.seed);
+        // The nonce still depends on the secret prefix and on the message, as in RFC 8032.
+        key.hash_prefix = hash_parts(&[&key.hash_prefix, &generate_seed()]).0;
+        let message = payment.encode_message(chain_id);
+        PaymentSignature(
+            raw_sign::<sha2::Sha512>(&key, &message, &VerifyingKey::from(&key)).to_bytes(),
+        )
     }
 }
 
