@@ -8,7 +8,13 @@ import { type Cursor, followBlocks } from "./follower.js";
 import { pollOtherNodes, waitUntilOverdue } from "./hedging.js";
 import { normalizeKey } from "./hex.js";
 import { isTerminal, type Node } from "./node.js";
-import { type ClientOptions, convertError, isConclusive, NodePool } from "./node-pool.js";
+import {
+  type ClientOptions,
+  computeCurrentSlot,
+  convertError,
+  isConclusive,
+  NodePool,
+} from "./node-pool.js";
 import { computeId, encodeMessage } from "./payment-format.js";
 import { SigningQueue } from "./signing-queue.js";
 import type {
@@ -153,9 +159,7 @@ export class Client {
 
   async #chooseExpirySlot(signal?: AbortSignal): Promise<[chainId: Hex, expirySlot: number]> {
     const status = await this.#pool.fetchClockStatus(signal);
-    // A node with a wrong clock would otherwise give an expiry slot that all others refuse.
-    const slot = status.current_slot - Math.trunc(status.clock_offset_ms / status.slot_duration_ms);
-    return [status.chain_id, slot + EXPIRY_SLOT_COUNT];
+    return [status.chain_id, computeCurrentSlot(status) + EXPIRY_SLOT_COUNT];
   }
 
   /**
@@ -163,7 +167,16 @@ export class Client {
    * Concurrent calls share their requests.
    * @throws {NotAcceptedError | UndecidedError}
    */
-  async submitPayment(signed: SignedPayment, signal?: AbortSignal): Promise<PaymentStatus> {
+  submitPayment(signed: SignedPayment, signal?: AbortSignal): Promise<PaymentStatus> {
+    return this.#submitToNodes(signed, undefined, signal);
+  }
+
+  /** With `minSlot`, a node gets the payment only once it has finalized that slot. */
+  async #submitToNodes(
+    signed: SignedPayment,
+    minSlot?: number,
+    signal?: AbortSignal,
+  ): Promise<PaymentStatus> {
     let isUndecided = false;
     const submitToNode = (node: Node, signal?: AbortSignal) =>
       node.submitPayment(signed.payment, isUndecided, signal).catch(async (error) => {
@@ -174,7 +187,14 @@ export class Client {
         throw error;
       });
     try {
-      return await this.#pool.tryNodes(submitToNode, signal);
+      return await this.#pool.tryNodes(async (node, signal) => {
+        if (
+          minSlot !== undefined &&
+          (await this.#pool.fetchCheckedStatus(node, signal)).finalized.checkpoint_slot < minSlot
+        )
+          throw new NodeError(node.url, "syncing", `slot ${minSlot} is not finalized yet`);
+        return submitToNode(node, signal);
+      }, signal);
     } catch (error) {
       if (!(error instanceof NodeError)) throw error;
       // The refusal `expired` excludes only future blocks. The status covers all of them.
@@ -195,7 +215,7 @@ export class Client {
    */
   async settlePayment(signed: SignedPayment, signal?: AbortSignal): Promise<TerminalStatus> {
     try {
-      const response = await this.submitPayment(signed, signal);
+      const response = await this.#resubmitPayment(signed, signal);
       if (isTerminal(response)) return response;
     } catch (error) {
       // An earlier call may have submitted the payment.
@@ -314,6 +334,19 @@ export class Client {
       signed.id,
       new NodeError(this.#pool.preferredNode.url, "wrong_chain", detail),
     );
+  }
+
+  /** A node that lags by a few blocks refuses a payment that they have funded and finalized. */
+  async #resubmitPayment(signed: SignedPayment, signal?: AbortSignal): Promise<PaymentStatus> {
+    try {
+      return await this.submitPayment(signed, signal);
+    } catch (error) {
+      if (!(error instanceof NotAcceptedError && isConclusive(error.cause))) throw error;
+    }
+    const status = await this.#pool.fetchClockStatus(signal).catch((error) => {
+      throw error instanceof NodeError ? new UndecidedError(signed.id, error) : error;
+    });
+    return this.#submitToNodes(signed, computeCurrentSlot(status), signal);
   }
 
   /** Throws `error` only if a node of the payment's chain has also looked up its id in vain. */

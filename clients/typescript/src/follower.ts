@@ -7,8 +7,11 @@ import { parseBlocks } from "./events.js";
 import { getHedgeIntervalMs, pollOtherNodes, waitUntilOverdue } from "./hedging.js";
 import { normalizeKey } from "./hex.js";
 import type { Node } from "./node.js";
-import type { NodePool } from "./node-pool.js";
+import { computeCurrentSlot, isClockReliable, type NodePool } from "./node-pool.js";
 import type { Block, Hex } from "./types.js";
+
+/** No finalized block is further ahead of the clock of a node that follows the network. */
+const CLOCK_MARGIN_SLOTS = 2;
 
 /** A position in the finalized chain. Store it together with the effects of the blocks before it. */
 export interface Cursor {
@@ -30,11 +33,12 @@ async function openStream(
   signal?: AbortSignal,
   attemptSignal?: AbortSignal,
 ) {
+  const status = await pool.fetchCheckedStatus(node, attemptSignal);
   const unsubscribe = subscribeToAbort(attemptSignal, () => deadline.close());
   const deadline = new Deadline(signal, pool.options.requestTimeoutMs);
   try {
     const response = await node.sendRequest(path, { signal: deadline.signal });
-    return { node, deadline, response };
+    return { node, status, deadline, response };
   } catch (error) {
     deadline.close();
     throw error;
@@ -89,10 +93,12 @@ export async function* followBlocks(
     parentRoot: start.parentRoot && normalizeKey("parentRoot", start.parentRoot),
   };
   let previousNode: Node | undefined;
+  /** A slot that is not before that of the cursor's parent block. */
+  let maxParentSlot: number | undefined;
   for (;;) {
     const startMs = performance.now();
     const path = `/v1/events?from_height=${cursor.fromHeight}&recipient=${recipient}`;
-    const { node, deadline, response } = await pool.tryNodes(
+    const { node, status, deadline, response } = await pool.tryNodes(
       (candidate, attemptSignal) => openStream(pool, candidate, path, signal, attemptSignal),
       signal,
       { previousNode },
@@ -103,6 +109,11 @@ export async function* followBlocks(
     // because a partitioned node sends them too.
     const extendDeadline = () => deadline.restartTimer(pool.stallTimeoutMs);
     try {
+      if (isClockReliable(status))
+        maxParentSlot ??= computeCurrentSlot(status) + CLOCK_MARGIN_SLOTS;
+      const [tip, parentHeight] = [status.finalized, cursor.fromHeight - 1];
+      if (cursor.parentRoot && tip.height < parentHeight && tip.slot >= (maxParentSlot ?? Infinity))
+        throw new ForkError(node.url, parentHeight, cursor.parentRoot);
       extendDeadline();
       const blocks = parseBlocks(readChunks(response), () => {
         hasEventData = true;
@@ -125,6 +136,7 @@ export async function* followBlocks(
         if (cursor.parentRoot && block.parent_root !== cursor.parentRoot)
           throw new ForkError(node.url, block.height - 1, cursor.parentRoot);
         cursor = getCursorAfter(block);
+        maxParentSlot = block.slot;
         deadline.stopTimer();
         yield block;
         signal?.throwIfAborted();

@@ -67,14 +67,16 @@ test("many payments share few requests and keep their own results", async (conte
     requestCount += 1;
     const id = /[0-9a-f]{64}/.exec(`${request.url}`)?.[0];
     if (id) return void response.end(JSON.stringify({ id, status: "finalized" }));
-    const answers = ((await json(request)) as (Payment | string)[]).map((item, index) => {
+    const body = (await json(request)) as Payment | (Payment | string)[];
+    const answers = [body].flat().map((item, index) => {
       if (typeof item === "string")
         return { id: item, status: index % 2 ? "pending" : "finalized" };
       return item.amount === "7"
         ? { error: { code: "insufficient_funds" } }
         : { status: "pending" };
     });
-    response.end(JSON.stringify(answers));
+    if (Array.isArray(body)) response.end(JSON.stringify(answers));
+    else response.writeHead(body.amount === "7" ? 422 : 202).end(JSON.stringify(answers[0]));
   });
   const payments = Array.from({ length: 2_500 }, (_, index) => {
     const payment = { ...signed.payment, amount: `${index}` };

@@ -142,3 +142,24 @@ test("a cursor whose height is no integer is refused", async (context) => {
   const cursor = JSON.parse('{"fromHeight": "3"}');
   await assert.rejects(client.followPayments(wallet.account, cursor).next(), /fromHeight is "3"/);
 });
+
+test("the refusal of a lagging node does not deny a stored payment", async (context) => {
+  const fields = { current_slot: 902, finalized: { height: 2, checkpoint_slot: 1 } };
+  const url = await startNode(
+    context,
+    createLookup(422, "insufficient_funds", "finalized"),
+    CHAIN_ID,
+    fields,
+  );
+  await assert.rejects(createClient(url).settlePayment(signed), UndecidedError);
+});
+
+test("a follower stops if the chain has become shorter than its cursor", async (context) => {
+  const fields = { finalized: { height: 2, slot: 10 } };
+  const url = await startNode(context, (_, response) => response.end(), CHAIN_ID, fields);
+  const options = { fromHeight: 50, parentRoot: CHAIN_ID, signal: AbortSignal.timeout(30_000) };
+  await assert.rejects(createClient(url).followPayments(wallet.account, options).next(), {
+    name: "ForkError",
+    height: 49,
+  });
+});

@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 use slotfin_types::{AccountKey, Hash, Height, Slot, api::BlockResponse};
 use tokio::time::{Duration, Instant, sleep_until, timeout_at};
 
-use crate::{Client, ClientError, EventParser};
+use crate::{Client, ClientError, EventParser, client::ClockSample};
+
+/// No finalized block is further ahead of the clock of a node that follows the network.
+const CLOCK_MARGIN_SLOTS: u64 = 2;
 
 /// A position in the finalized chain. Store it together with the effects of the blocks before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +42,8 @@ pub struct PaymentFollower {
     client: Client,
     recipient: AccountKey,
     cursor: Cursor,
+    /// A slot that is not before that of the cursor's parent block.
+    max_parent_slot: Option<Slot>,
     next_node_index: usize,
     next_connection_time: Instant,
     stream: Option<EventStream>,
@@ -57,6 +62,7 @@ impl Client {
             client: self.clone(),
             recipient,
             cursor,
+            max_parent_slot: None,
             next_node_index: self.get_preferred_index(),
             next_connection_time: Instant::now(),
             stream: None,
@@ -71,7 +77,8 @@ impl PaymentFollower {
     }
 
     /// The next block. Its `payments` may be empty and include `declined` ones. Fails with
-    /// [`ClientError::Fork`] if it is no child of the last delivered block.
+    /// [`ClientError::Fork`] if it is no child of the last delivered block, or if the chain has
+    /// become too short to hold that block.
     ///
     /// After an error or a cancellation, the next call continues at the same cursor.
     pub async fn receive_block(&mut self) -> Result<BlockResponse, ClientError> {
@@ -95,6 +102,7 @@ impl PaymentFollower {
                 return Err(ClientError::Fork { node, height: from_height - 1, expected });
             }
             self.cursor = Cursor { from_height: from_height + 1, parent_root: Some(block.root) };
+            self.max_parent_slot = Some(block.slot);
             stream.search =
                 search_block(&self.client, stream.node_index, from_height + 1, block.slot + 1);
             return Ok(block);
@@ -107,7 +115,8 @@ impl PaymentFollower {
         let path = &format!("/v1/events?from_height={from_height}&recipient={}", self.recipient);
         let (client, delay) = (&self.client, self.client.get_hedge_delay());
         let connection = client.try_nodes_from(self.next_node_index, delay, |node| async move {
-            Ok(EventStream {
+            let status = client.fetch_checked_status(node).await?;
+            let stream = EventStream {
                 node: node.endpoint.to_string(),
                 response: node.endpoint.open_stream(path).await?,
                 parser: EventParser::default(),
@@ -115,12 +124,22 @@ impl PaymentFollower {
                 stall_deadline: None,
                 node_index: node.index,
                 search: search_block(client, node.index, from_height, Slot(0)),
-            })
+            };
+            Ok((stream, status))
         });
-        let (index, stream) = connection.await?;
-        self.stream = Some(stream);
+        let (index, (stream, status)) = connection.await?;
         self.next_node_index = index + 1;
         self.next_connection_time = Instant::now() + self.client.options.retry_delay;
+        if let Some(expected) = self.cursor.parent_root {
+            let clock = ClockSample::new(&status);
+            let slot_bound = clock.is_reliable.then_some(clock.current_slot + CLOCK_MARGIN_SLOTS);
+            self.max_parent_slot = self.max_parent_slot.or(slot_bound);
+            let (tip, height) = (status.finalized, from_height - 1);
+            if tip.height < height && self.max_parent_slot.is_some_and(|slot| tip.slot >= slot) {
+                return Err(ClientError::Fork { node: stream.node, height, expected });
+            }
+        }
+        self.stream = Some(stream);
         Ok(())
     }
 }

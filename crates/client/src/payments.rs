@@ -7,8 +7,8 @@ use futures_util::{StreamExt as _, stream};
 use serde::{Deserialize, Serialize};
 use slotfin_crypto::{WalletKey, check_account};
 use slotfin_types::{
-    AccountKey, Hash, Payment, PaymentId, Reference,
-    api::{ErrorCode, PaymentResponse, PaymentStatus},
+    AccountKey, Hash, Payment, PaymentId, Reference, Slot,
+    api::{ErrorCode, ErrorDetail, PaymentResponse, PaymentStatus},
 };
 use tokio::time::sleep;
 
@@ -67,8 +67,25 @@ impl Client {
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
+        self.submit_to_nodes(signed, None).await
+    }
+
+    /// With `min_slot`, a node gets the payment only once it has finalized that slot.
+    async fn submit_to_nodes(
+        &self,
+        signed: &SignedPayment,
+        min_slot: Option<Slot>,
+    ) -> Result<PaymentResponse, SubmitError> {
         let is_undecided = &AtomicBool::new(false);
         let submission = self.try_nodes(|node| async move {
+            if let Some(slot) = min_slot
+                && self.fetch_checked_status(node).await?.finalized.checkpoint_slot < slot
+            {
+                let message = format!("slot {slot} is not finalized yet");
+                return Err(node
+                    .endpoint
+                    .create_refusal(ErrorDetail { code: ErrorCode::Syncing, message }));
+            }
             let result = node.submit_payment(&signed.payment, is_undecided.load(Relaxed)).await;
             if result.as_ref().is_err_and(ClientError::is_conclusive) {
                 self.fetch_checked_status(node).await?;
@@ -103,12 +120,20 @@ impl Client {
     }
 
     /// Like [`Client::submit_payment`], for a payment that an earlier call may have submitted. It
-    /// fails with `NotAccepted` only if a node of the payment's chain has also looked up its id.
+    /// fails with `NotAccepted` only if a node of the payment's chain has finalized the current slot,
+    /// and has then refused the payment and looked up its id.
     pub async fn resubmit_payment(
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        let refusal = match self.submit_payment(signed).await {
+        let mut submission = self.submit_payment(signed).await;
+        if matches!(&submission, Err(SubmitError::NotAccepted(cause)) if cause.is_conclusive()) {
+            // A node that lags by a few blocks refuses a payment that they have funded and finalized.
+            let slot = (self.read_current_slot().await)
+                .map_err(|error| SubmitError::Undecided(signed.id, error))?;
+            submission = self.submit_to_nodes(signed, Some(slot)).await;
+        }
+        let refusal = match submission {
             Err(SubmitError::NotAccepted(cause)) if cause.is_conclusive() => cause,
             result => return result.map_err(|error| error.cover_earlier_calls(signed.id)),
         };

@@ -33,7 +33,7 @@ const CHAIN_ID: Hash = Hash([0x11; 32]);
 
 /// The clock is one hour ahead of slot 1027, at which the test vector is signed.
 fn create_status(chain_id: Hash) -> Value {
-    let block = json!({ "checkpoint_slot": 0, "slot": 0, "height": 2, "root": chain_id });
+    let block = json!({ "checkpoint_slot": 1027, "slot": 0, "height": 2, "root": chain_id });
     json!({
         "chain_id": chain_id, "genesis_time_ms": 0, "slot_duration_ms": 4000, "validator_count": 4,
         "node_count": 4, "prover_profile": "test", "time_ms": 0, "current_slot": 1927,
@@ -317,7 +317,7 @@ fn mock_batch_node(request_count: Arc<AtomicUsize>) -> Router {
     };
     Router::new().fallback(async move |uri: Uri, body: String| {
         request_count.fetch_add(1, Relaxed);
-        Json(match uri.path().trim_start_matches("/v1/payments") {
+        let answer = match uri.path().trim_start_matches("/v1/payments") {
             "" => admit(serde_json::from_str(&body).unwrap()),
             "/batch" => {
                 serde_json::from_str::<Vec<_>>(&body).unwrap().into_iter().map(admit).collect()
@@ -327,7 +327,10 @@ fn mock_batch_node(request_count: Arc<AtomicUsize>) -> Router {
                 .map(|(id, status)| describe(id, status))
                 .collect(),
             path => describe(path[1..].parse().unwrap(), PaymentStatus::Finalized),
-        })
+        };
+        let status =
+            answer.get("error").map_or(StatusCode::OK, |_| StatusCode::UNPROCESSABLE_ENTITY);
+        (status, Json(answer))
     })
 }
 

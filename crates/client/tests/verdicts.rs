@@ -13,7 +13,7 @@ use axum::{
 };
 use serde_json::{Value, json};
 use slotfin_client::{
-    Client, ClientError, ClientOptions, SignedPayment, StatementQuery, SubmitError,
+    Client, ClientError, ClientOptions, Cursor, SignedPayment, StatementQuery, SubmitError,
 };
 use slotfin_types::{
     AccountKey, Hash, Height, Payment, PaymentId,
@@ -33,9 +33,9 @@ fn read_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
 }
 
-/// The node is in slot 100, and has finalized height 2 in slot 99.
+/// The node has finalized the current slot 100. Its last block has height 2 and slot 99.
 async fn start_node(router: Router) -> MockNode {
-    let block = json!({ "checkpoint_slot": 99, "slot": 99, "height": 2, "root": CHAIN_ID });
+    let block = json!({ "checkpoint_slot": 100, "slot": 99, "height": 2, "root": CHAIN_ID });
     let time_ms = read_time_ms();
     let status = Arc::new(Mutex::new(json!({
         "chain_id": CHAIN_ID, "genesis_time_ms": time_ms - 401_000, "slot_duration_ms": 4000,
@@ -210,4 +210,23 @@ async fn each_payment_of_an_undecided_batch_gets_its_own_result() {
     assert_eq!(submit_pair(json!(pending)).await, Ok(pending));
     let refused = submit_pair(create_refusal(ErrorCode::InsufficientFunds).1.0).await;
     assert!(matches!(refused, Err(SubmitError::NotAccepted(_))), "{refused:?}");
+}
+
+#[tokio::test]
+async fn the_refusal_of_a_lagging_node_does_not_deny_a_stored_payment() {
+    let node =
+        start_node(mock_refusal(ErrorCode::InsufficientFunds, PaymentStatus::Finalized)).await;
+    node.status.lock().unwrap()["finalized"]["checkpoint_slot"] = json!(99);
+    let result = create_client(&[&node.url]).settle_payment(&create_payment(CHAIN_ID, 1)).await;
+    assert_eq!(result.unwrap().status, PaymentStatus::Finalized);
+}
+
+#[tokio::test]
+async fn a_follower_stops_if_the_chain_has_become_shorter_than_its_cursor() {
+    let node = start_node(Router::new().fallback("")).await;
+    node.status.lock().unwrap()["finalized"]["slot"] = json!(110);
+    let cursor = Cursor { from_height: Height(50), parent_root: Some(CHAIN_ID) };
+    let mut follower = create_client(&[&node.url]).resume_payments(AccountKey::default(), cursor);
+    let result = tokio::time::timeout(Duration::from_secs(30), follower.receive_block()).await;
+    assert!(matches!(result, Ok(Err(ClientError::Fork { height: Height(49), .. }))), "{result:?}");
 }
