@@ -5,6 +5,7 @@ from collections import defaultdict
 from itertools import accumulate
 from operator import itemgetter
 
+from .clocks import ClockOffsets
 from .history import History
 from .payments import OPENING_BALANCE
 from .records import Block, BlockPayment, Fault, Sample
@@ -56,6 +57,7 @@ class Analysis:
         self.inclusions = {
             entry.id: (block, entry) for block in self.chain.values() for entry in block.payments
         }
+        self.clock_offsets = ClockOffsets(history.clock_readings)
         self.replay = Replay(self.chain)
         self.samples: list[list[Sample]] = [[] for _ in self.nodes]
         for sample in history.samples:
@@ -84,6 +86,11 @@ class Analysis:
         """Return the highest height that `node` reported as finalized before `before_ms`."""
         times, maxima = self._height_reports[node]
         return maxima[bisect_left(times, before_ms)]
+
+    def get_earliest_slot(self, node: int, time_ms: int) -> int:
+        """Return a lower bound on the slot of `node`'s clock at the client's `time_ms`."""
+        offset = self.clock_offsets.find_range(node % len(self.run.hosts), time_ms)
+        return self.run.get_slot(time_ms + offset.min_ms)
 
     def get_block_limit(self, height: int) -> int:
         """Return the number of payments that fit `height`. A change takes the space of one."""

@@ -9,6 +9,7 @@ from .records import (
     AuditProposal,
     AuditVote,
     Block,
+    ClockReading,
     Delivery,
     Fault,
     Handover,
@@ -47,6 +48,7 @@ class History(msgspec.Struct):
     audit_entries: list[AuditVote | AuditProposal] = msgspec.field(default_factory=list)
     errors: list[str] = msgspec.field(default_factory=list)
     """Exits of nodes, timeouts of the run's phases, and answers outside the API."""
+    clock_readings: list[ClockReading] = msgspec.field(default_factory=list)
     load_averages: list[float] = msgspec.field(default_factory=list)
 
     def store_block(self, body: bytes) -> str:

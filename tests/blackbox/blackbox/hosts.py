@@ -1,7 +1,8 @@
 """Runs the nodes on other machines than the client's.
 
 Each host derives the faults from the seed, and injects them by its own clock. It downloads the
-run's parameters from the client, and uploads its own history at the end.
+run's parameters from the client, reads the client's clock throughout, and uploads its own history
+at the end.
 """
 
 import asyncio
@@ -16,13 +17,15 @@ from aiohttp import web
 
 from .changes import HostOperators, draw_changes
 from .client import fetch_body, fetch_sample, open_session
+from .clocks import ClockOffsets
 from .cluster import Cluster
 from .devnet import Settings, prepare_devnet
 from .history import History
 from .observer import READ_TIMEOUT_S, SAMPLE_INTERVAL_S
-from .records import Fault, RecordT, Run
+from .records import NEVER_MS, ClockReading, Fault, RecordT, Run, get_time_ms
 from .schedule import draw_schedule
 
+CLOCK_READING_INTERVAL_S = 0.05
 EXCHANGE_TIMEOUT_S = 900
 MAX_HISTORY_BYTES = 2**30
 
@@ -56,12 +59,14 @@ class Exchange:
             yield
             for index in range(len(settings.hosts)):
                 body = await self.wait_for_value(f"history-{index}")
-                merge_history(history, msgspec.msgpack.decode(body, type=History))
+                merge_history(history, index, msgspec.msgpack.decode(body, type=History))
         finally:
             await runner.cleanup()
 
     async def _handle_request(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]
+        if name == "clock":
+            return web.Response(text=str(get_time_ms()))
         if request.method != "PUT":
             return web.Response(body=await self.wait_for_value(name))
         self.publish_value(name, msgspec.Raw(await request.read()))
@@ -72,8 +77,19 @@ def list_scheduled_faults(history: History) -> list[Fault]:
     return [fault for fault in history.faults if fault.kind != "absence"]
 
 
-def merge_history(history: History, host_history: History) -> None:
+def convert_to_client_times(host_index: int, host_history: History) -> None:
+    offsets = ClockOffsets(host_history.clock_readings)
+    for fault in host_history.faults:
+        fault.start_ms -= offsets.find_range(host_index, fault.start_ms).max_ms
+        if fault.end_ms != NEVER_MS:
+            fault.end_ms -= offsets.find_range(host_index, fault.end_ms).min_ms
+    for restore in host_history.restores:
+        restore.backup_ms -= offsets.find_range(host_index, restore.backup_ms).max_ms
+
+
+def merge_history(history: History, host_index: int, host_history: History) -> None:
     """A fault lasts from its first start to its last end on any machine."""
+    convert_to_client_times(host_index, host_history)
     fault_lists = map(list_scheduled_faults, (history, host_history))
     for fault, host_fault in zip(*fault_lists, strict=True):
         fault.start_ms = min(fault.start_ms, host_fault.start_ms)
@@ -85,6 +101,7 @@ def merge_history(history: History, host_history: History) -> None:
     history.restored_node_count += host_history.restored_node_count
     history.peak_rss_bytes |= host_history.peak_rss_bytes
     history.audit_entries += host_history.audit_entries
+    history.clock_readings += host_history.clock_readings
     history.errors += host_history.errors
 
 
@@ -106,6 +123,26 @@ class Host:
 
     async def follow_schedule(self, cluster: Cluster) -> None:
         """Return once the client has read the final state."""
+        async with asyncio.TaskGroup() as tasks:
+            clock_task = tasks.create_task(self.record_clock_readings(cluster.history))
+            await self._inject_faults(cluster)
+            await self._download_value("end", bool)
+            clock_task.cancel()
+        cluster.kill_nodes()
+        # No node may restart while another host still runs one with the chain.
+        await asyncio.sleep(1)
+
+    async def record_clock_readings(self, history: History) -> None:
+        """Record until cancelled."""
+        async with open_session(READ_TIMEOUT_S) as session:
+            while True:
+                sent_ms = get_time_ms()
+                if response := await fetch_body(session, f"{self.client_url}/clock"):
+                    times_ms = (sent_ms, int(response[1]), get_time_ms())
+                    history.clock_readings.append(ClockReading(self.host_index, *times_ms))
+                await asyncio.sleep(CLOCK_READING_INTERVAL_S)
+
+    async def _inject_faults(self, cluster: Cluster) -> None:
         cluster.apply_faults()
         run = cluster.history.run = await self._download_value("start", Run)
         changes = draw_changes(run)
@@ -118,10 +155,6 @@ class Host:
             await cluster.inject_faults(draw_schedule(run, changes))
             for task in sampling_tasks:
                 task.cancel()
-        await self._download_value("end", bool)
-        cluster.kill_nodes()
-        # No node may restart while another host still runs one with the chain.
-        await asyncio.sleep(1)
 
     async def upload_history(self, history: History) -> None:
         url = f"{self.client_url}/history-{self.host_index}"

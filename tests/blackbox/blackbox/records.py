@@ -14,8 +14,6 @@ MEMORY_BUDGET_MIB = 341
 EPOCH_SHIFT = 32
 """A round has its epoch in the bits above these."""
 LOOPBACK_IP = "127.0.0.1"
-MAX_CLOCK_OFFSET_MS = 50
-"""A bound on the offset between the clocks of the client and of a separate host."""
 NEVER_MS = 2**62
 NO_ANSWER = "no_answer"
 """A timeout or a broken connection: the request may have had an effect."""
@@ -99,11 +97,6 @@ class Run(Struct):
     def get_slot(self, time_ms: int) -> int:
         return (time_ms - self.genesis_time_ms) // SLOT_MS
 
-    def get_earliest_node_slot(self, time_ms: int) -> int:
-        """Return a lower bound on a node's own slot at the client's `time_ms`."""
-        has_one_clock = set(self.hosts) == {LOOPBACK_IP}
-        return self.get_slot(time_ms if has_one_clock else time_ms - MAX_CLOCK_OFFSET_MS)
-
     def get_slot_start_ms(self, slot: int) -> int:
         return self.genesis_time_ms + slot * SLOT_MS
 
@@ -133,6 +126,15 @@ class Fault(Struct):
     """A rollback puts new files in place instead of overwriting the existing ones."""
     upload_mbit_s: int | None = None
     misbehavior: str | None = None
+
+
+class ClockReading(Struct, array_like=True, gc=False):
+    """A host's request for the client's clock. `sent_ms` and `answered_ms` are the host's times."""
+
+    host_index: int
+    sent_ms: int
+    client_ms: int
+    answered_ms: int
 
 
 class DataSummary(Struct):

@@ -94,6 +94,7 @@ def compute_measures(analysis: Analysis) -> dict[str, float | None]:
         "max_recovery_slots": round(max(recoveries), 2) if recoveries else None,
         "max_rss_mib": max(analysis.history.peak_rss_bytes.values(), default=0) // 2**20,
         "max_send_delay_s": max(send_delays_ms, default=0) / 1000,
+        "max_clock_error_ms": analysis.clock_offsets.measure_max_error_ms(),
         "mean_load_average": round(fmean(load_averages), 1),
         "max_load_average": round(max(load_averages), 1),
     }

@@ -263,3 +263,18 @@ fn a_stray_file_in_any_directory_fails_no_copy() {
     }
     assert_eq!(copy_disk(&*disk, &MemoryDisk::default()).unwrap().block_count, 3);
 }
+
+#[test]
+#[should_panic(expected = "a backup without its snapshot is restored")]
+fn known_issue_a_file_that_is_missing_from_a_backup_of_format_version_1_is_not_named() {
+    let (backup, chain_id) = (MemoryDisk::default(), make_spec().chain_id);
+    copy_disk(&create_full_disk(), &backup).unwrap();
+    for path in backup.list_paths() {
+        if ["format-", "manifest", "snapshots/"].iter().any(|prefix| path.starts_with(prefix)) {
+            backup.remove_file(&path).unwrap();
+        }
+    }
+    backup.open_file(&format!("format-1-chain-{chain_id}"), OpenMode::Create).unwrap();
+    let result = copy_disk(&backup, &MemoryDisk::default());
+    assert!(result.is_err(), "a backup without its snapshot is restored");
+}

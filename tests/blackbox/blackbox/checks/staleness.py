@@ -36,7 +36,7 @@ def check_staleness(analysis: Analysis) -> Iterator[str]:
         for sample in analysis.samples[claim.node][index : index + 1]:
             if sample.status is None:
                 continue
-            slot = analysis.run.get_earliest_node_slot(claim.sent_ms)
+            slot = analysis.get_earliest_slot(claim.node, claim.sent_ms)
             lag = slot - sample.status.finalized.checkpoint_slot
             span = Interval(claim.sent_ms, sample.answered_ms)
             if lag > MAX_LAG_SLOTS and not analysis.find_faults(claim.node, RESTART_KINDS, span):

@@ -1,0 +1,11 @@
+# The black-box checker judged separate hosts by the client's clock
+
+**Found by** a black-box run on separate machines (seed 439199590): a node seemed to answer 52 ms after it should have been stale. Its host's clock was 73 ms behind the client's.
+
+**Cause.** The checker assumed equal clocks, and then a fixed tolerance of 50 ms, which was both too lax and too strict.
+
+**Fix.** Each host reads the client's clock every 50 ms. The readings of each 2 s bound its offset, and the checks use that bound. On one machine the offset is zero. The report gives the widest bound as `max_clock_error_ms`.
+
+**Cost.** 20 small requests a second from each host. The seed was not run again on separate machines.
+
+**Tests.** `tests/blackbox/unit/test_hosts.py`.
