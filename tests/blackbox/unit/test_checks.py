@@ -7,8 +7,7 @@ import pytest
 from blackbox.analysis import Analysis
 from blackbox.checks import CHECKS, find_violations
 from blackbox.history import load_history, save_history
-from blackbox.records import ClockReading
-from blackbox.records import NO_ANSWER, UNDECIDED, Attempt
+from blackbox.records import NO_ANSWER, UNDECIDED, Attempt, ClockReading
 from blackbox.report import build_report, format_verdict
 
 from . import defects
@@ -139,8 +138,12 @@ def test_payment_may_be_refused_only_while_blocks_are_full(
     assert ("inclusion" in find_violations(Analysis(history))) == is_violation
 
 
-@pytest.mark.parametrize(("lag_ms", "offset_ms", "is_violation"), [(73, 73, False), (73, 74, True), (0, 1, True)])
-def test_separate_host_becomes_stale_by_its_own_clock(lag_ms: int, offset_ms: int, is_violation: bool) -> None:
+@pytest.mark.parametrize(
+    ("lag_ms", "offset_ms", "is_violation"), [(73, 73, False), (73, 74, True), (0, 1, True)]
+)
+def test_separate_host_becomes_stale_by_its_own_clock(
+    lag_ms: int, offset_ms: int, is_violation: bool
+) -> None:
     history = build_history()
     history.run.hosts = ("host-a", "host-b")
     defects.serve_balance_while_stale(history)
