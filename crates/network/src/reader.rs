@@ -38,7 +38,7 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
     async fn read_frame(&mut self) -> Result<(), ConnectionError> {
         let header = frame::decode_header(&self.input.read_array().await?)?;
         let Header { mut packet, relay_bytes, body_bytes } = header;
-        if TrafficClass::from_topic(packet.topic) != self.class {
+        if !self.class.accepts_topic(packet.topic) {
             return Err(FrameError::WrongClass(packet.topic).into());
         }
         if packet.is_stale(self.state.get_current_slot()) {

@@ -21,6 +21,8 @@ pub(crate) struct Context {
     next_scan: UnixMs,
     next_wakeup: UnixMs,
     uplinks: Uplinks,
+    /// The messages of a round are redundant before this slot.
+    redundancy_end_slot: Slot,
     outputs: VecDeque<ReplicaOutput>,
 }
 
@@ -35,6 +37,7 @@ impl Context {
             next_scan: now,
             next_wakeup: now,
             uplinks: Uplinks::default(),
+            redundancy_end_slot: Slot(0),
             outputs: VecDeque::new(),
         }
     }
@@ -167,8 +170,22 @@ impl Context {
     }
 
     pub fn send_control(&mut self, recipients: Vec<NodeIndex>, message: &ControlMessage) {
+        self.send_packet(recipients, Packet::new(Topic::Control, self.slot, message));
+    }
+
+    pub fn set_redundancy_end(&mut self, slot: Slot) {
+        self.redundancy_end_slot = slot;
+    }
+
+    /// Sends a `message` for which a round may wait.
+    pub fn send_awaited_control(&mut self, recipients: Vec<NodeIndex>, message: &ControlMessage) {
+        let is_redundant = self.slot < self.redundancy_end_slot;
+        let packet = Packet { is_redundant, ..Packet::new(Topic::Control, self.slot, message) };
+        self.send_packet(recipients, packet);
+    }
+
+    fn send_packet(&mut self, recipients: Vec<NodeIndex>, packet: Packet) {
         if !recipients.is_empty() {
-            let packet = Packet::new(Topic::Control, self.slot, message);
             self.push_output(ReplicaOutput::Send(Outgoing { recipients, packet }));
         }
     }

@@ -24,6 +24,9 @@ impl TrafficClass {
     /// In the order of their indexes.
     pub const ALL: [Self; 4] = [Self::Control, Self::Consensus, Self::Payments, Self::Chain];
 
+    /// The classes that carry the copies of a redundant packet.
+    const COPY_CLASSES: [Self; 2] = [Self::Chain, Self::Consensus];
+
     /// The class that carries `topic`.
     pub fn from_topic(topic: Topic) -> Self {
         match topic {
@@ -32,6 +35,18 @@ impl TrafficClass {
             Topic::Payments => Self::Payments,
             Topic::Blocks | Topic::Sync => Self::Chain,
         }
+    }
+
+    /// The classes that carry `packet`.
+    pub(super) fn iter_for_packet(packet: &Packet) -> impl Iterator<Item = Self> + use<> {
+        let copy_classes = Self::COPY_CLASSES.map(|class| packet.is_redundant.then_some(class));
+        std::iter::once(Self::from_topic(packet.topic)).chain(copy_classes.into_iter().flatten())
+    }
+
+    /// Whether a packet of `topic` may arrive on this class's connection.
+    pub fn accepts_topic(self, topic: Topic) -> bool {
+        self == Self::from_topic(topic)
+            || topic == Topic::Control && Self::COPY_CLASSES.contains(&self)
     }
 
     /// The wire bytes that may be queued for one peer.

@@ -3,3 +3,4 @@
 
 mod clocks;
 mod harness;
+mod late_rounds;
