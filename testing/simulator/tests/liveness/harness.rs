@@ -1,6 +1,6 @@
 //! Builds small scenarios, and runs each with several seeds.
 
-use std::num::NonZeroU32;
+use std::{num::NonZeroU32, path::Path};
 
 use rayon::prelude::*;
 use slotfin_simulator::{Options, simulate_scenario};
@@ -27,6 +27,12 @@ pub fn build_scenario(node_count: usize, tps: u32, faults: &[String]) -> Scenari
         faults.join(", ")
     );
     Scenario::from_toml(&text).unwrap()
+}
+
+/// Reads `scenarios/{name}.toml`.
+pub fn read_scenario(name: &str) -> Scenario {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
+    Scenario::from_file(&path).unwrap()
 }
 
 pub fn create_options() -> Options {

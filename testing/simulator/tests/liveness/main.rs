@@ -4,3 +4,4 @@
 mod clocks;
 mod harness;
 mod late_rounds;
+mod outages;

@@ -1,0 +1,10 @@
+//! The return from an outage. One seed of these scenarios can pass by chance.
+
+use slotfin_simulator::Options;
+
+use crate::harness::{check_seeds, read_scenario};
+
+#[test]
+fn a_needed_node_fetches_the_justified_block_before_pending_batches() {
+    check_seeds(&read_scenario("regressions/slow-uplinks-one-holder-2"), &Options::default(), 8);
+}
