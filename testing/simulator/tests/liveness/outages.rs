@@ -8,3 +8,8 @@ use crate::harness::{check_seeds, read_scenario};
 fn a_needed_node_fetches_the_justified_block_before_pending_batches() {
     check_seeds(&read_scenario("regressions/slow-uplinks-one-holder-2"), &Options::default(), 8);
 }
+
+#[test]
+fn a_terminal_block_without_a_certificate_is_replaced_after_an_outage() {
+    check_seeds(&read_scenario("regressions/stale-terminal-block"), &Options::default(), 8);
+}
