@@ -102,7 +102,6 @@ impl LocalNode {
         };
         EpochStore::new(directory).load_handovers(&sets)?;
         let (latest, identities) = (sets.get_latest(), list_identities(&keys));
-        directory.bind_to_identities(identities.clone())?;
         let member = identities.iter().find_map(|identity| latest.set.find_node(identity));
         if let Some(node) = member.filter(|node| !keys.holds_keys(&latest.set, *node)) {
             secrets.check_validators(&latest, node).map_err(anyhow::Error::msg).with_context(
@@ -116,6 +115,7 @@ impl LocalNode {
             )?;
         }
         let node = find_index(&sets, &keys, directory)?;
+        directory.bind_to_identities(identities.clone(), node != NodeIndex::OBSERVER)?;
         let has_validator_keys = secrets.check_validators(&latest, NodeIndex::OBSERVER).is_err();
         if node == NodeIndex::OBSERVER && has_validator_keys {
             let own_address = config.network.listen.to_string();

@@ -9,14 +9,15 @@ use std::sync::{
 };
 
 use parking_lot::Mutex;
-use slotfin_types::{BlockHeader, ChainSpec, DataLoss, Hash, NodeIdentity, NodeIndex};
+use slotfin_types::{BlockHeader, ChainSpec, DataLoss, Hash, NodeIdentity, NodeIndex, Watermarks};
 
 use crate::{
-    ChainStore, Disk, DiskLock, OpenMode, Result, StorageError,
-    chain::{TIP_NAME, history::History},
+    CertifiedCheckpoint, ChainStore, Disk, DiskLock, OpenMode, Result, StorageError,
+    chain::{LOCK_NAME, TIP_NAME, history::History, recovery::rebuild_commit_record},
     double_buffer::read_newest_value,
     manifest::MANIFEST_NAME,
     node_record::NodeRecord,
+    watermarks::WATERMARKS_NAME,
 };
 
 /// The version of every file format in the directory. It rises whenever an older release would
@@ -38,7 +39,7 @@ pub struct DataDirectory {
     record: Arc<Mutex<NodeRecord>>,
     /// Until it is set, changes of `record` stay in memory.
     is_initialized: Arc<AtomicBool>,
-    /// Whether this process has a key of the last process that ran on the directory.
+    /// Whether [`DataDirectory::bind_to_identities`] has judged the keys of this process.
     has_recorded_key: Arc<AtomicBool>,
     _lock: Arc<DiskLock>,
 }
@@ -146,7 +147,8 @@ impl DataDirectory {
         Ok(directory)
     }
 
-    /// Writes the current marker and the node record, and removes the manifest of a copy.
+    /// Writes the current marker, the node record and a lost commit record,
+    /// and removes the manifest of a copy.
     pub fn initialize_files(&self) -> Result<()> {
         let disk = &*self.disk;
         let (markers, marker_name) =
@@ -159,6 +161,7 @@ impl DataDirectory {
         }
         disk.sync_directory("")?;
         self.record.lock().adopt_files(disk)?;
+        rebuild_commit_record(disk)?;
         self.is_initialized.store(true, Ordering::SeqCst);
         disk.remove_file(MANIFEST_NAME)
     }
@@ -193,7 +196,7 @@ impl DataDirectory {
     }
 
     /// Like [`DataDirectory::check_node`], and durably records `node` as the owner. Taking
-    /// over from an observer sets the `data_loss` flag, unless this process has that observer's key.
+    /// over from an observer sets the `data_loss` flag, unless the identities were checked.
     pub fn bind_to_node(&self, node: Option<NodeIndex>) -> Result<()> {
         self.check_node(node)?;
         let is_other_node = node.is_some() && !self.has_recorded_key.load(Ordering::SeqCst);
@@ -204,21 +207,48 @@ impl DataDirectory {
         })
     }
 
-    /// Records the `identities` of this process. No index identifies an observer or a joining node,
-    /// so other keys on its directory set the `data_loss` flag.
-    pub fn bind_to_identities(&self, identities: Vec<NodeIdentity>) -> Result<()> {
+    /// Records the `identities` of a starting process, which `has_index` unless it is an observer. No
+    /// index identifies an observer or a joining node, so other keys on its directory set the
+    /// `data_loss` flag.
+    pub fn bind_to_identities(&self, identities: Vec<NodeIdentity>, has_index: bool) -> Result<()> {
+        self.has_recorded_key.store(true, Ordering::SeqCst);
         self.update_record(|record| {
-            let has_recorded_key =
-                identities.iter().any(|identity| record.identities.contains(identity));
-            self.has_recorded_key.store(has_recorded_key, Ordering::SeqCst);
-            if !has_recorded_key
-                && !record.identities.is_empty()
-                && record.owner.is_none_or(|owner| owner == OBSERVER)
-            {
+            let is_other_node = if record.identities.is_empty() {
+                has_index && record.owner == Some(OBSERVER)
+            } else {
+                record.owner.is_none_or(|owner| owner == OBSERVER)
+                    && !identities.iter().any(|identity| record.identities.contains(identity))
+            };
+            if is_other_node {
                 record.data_loss.get_or_insert(DataLoss::Replaced);
             }
             record.identities = identities;
         })
+    }
+
+    /// Fails if the watermarks forbid every vote from the stored lock (R5).
+    fn check_source_watermark(&self) -> Result<()> {
+        let Some(Watermarks { source_round, .. }) =
+            read_newest_value(&*self.disk, WATERMARKS_NAME)?
+        else {
+            return Ok(());
+        };
+        let lock = read_newest_value::<CertifiedCheckpoint>(&*self.disk, LOCK_NAME)?;
+        let finality = read_newest_value::<History>(&*self.disk, TIP_NAME)?
+            .and_then(|history| history.finality);
+        let pieces = finality.iter().flat_map(|proof| &proof.certificate.pieces);
+        let mut justified_rounds = (pieces.map(|piece| piece.vote.target.round))
+            .chain(lock.map(|lock| lock.checkpoint.round))
+            .chain([source_round.to_epoch().to_anchor_round()]);
+        if justified_rounds.any(|round| round >= source_round) {
+            return Ok(());
+        }
+        let reason = format!(
+            "its watermarks have source round {source_round}, which is above its lock, so the node \
+             could never vote on this chain; start a node with later data, or restore the backup \
+             again and import no watermarks"
+        );
+        Err(StorageError::Refused { path: self.disk.resolve_path(""), reason })
     }
 
     /// The header of the finalized tip. It writes nothing.
@@ -256,6 +286,7 @@ impl DataDirectory {
         } else if tip == self.genesis_header && !self.disk.list_directory("blocks")?.is_empty() {
             "it has finalized blocks but no commit record; restore it or empty it".into()
         } else {
+            self.check_source_watermark()?;
             self.initialize_files()?;
             ChainStore::open(self)?;
             return self.set_data_loss(None).map(|()| tip);

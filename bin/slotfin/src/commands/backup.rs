@@ -78,6 +78,12 @@ fn copy_and_report(
     for description in &report.omitted_records {
         eprintln!("warning: the copy omits a torn or corrupt record: {description}");
     }
+    for range in &report.missing_ranges {
+        let (first, last) = (range.first, range.last);
+        eprintln!(
+            "warning: the copy lacks blocks {first} to {last}, which its node had not yet fetched"
+        );
+    }
     let text = format!(
         "wrote and verified {}: {} blocks with {} payments\ncheckpoint {} at height {}",
         destination.display(),

@@ -1,14 +1,20 @@
 //! Reconciles the staged blocks with the commit record at start-up. The work depends on the number
-//! of staged blocks, never on the length of the chain.
+//! of staged blocks, and on the length of the chain only if the commit record is lost.
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use slotfin_types::{Block, BlockHeader, Hash};
+use slotfin_types::{Block, BlockHeader, Hash, Height};
 
 use super::block_file::{
-    BLOCK_SUFFIX, BlockFile, STAGED_DIRECTORY, format_staged_path, move_to_segment,
+    BLOCK_SUFFIX, BlockFile, STAGED_DIRECTORY, find_highest_file, format_staged_path,
+    move_to_segment,
 };
-use crate::{DataDirectory, Disk, OpenMode, Result, error::tolerate_data_loss};
+use super::{MissingRange, TIP_NAME, history::History};
+use crate::{
+    DataDirectory, Disk, OpenMode, Result,
+    double_buffer::{DoubleBuffer, read_newest_value},
+    error::tolerate_data_loss,
+};
 
 /// Completes interrupted finalizations, removes torn files and dead forks, and returns the staged
 /// descendants of `tip`, parents first.
@@ -85,4 +91,32 @@ fn load_block(directory: &DataDirectory, root: &Hash) -> Result<Option<Block>> {
         file.file.rewrite_and_sync()?;
         file.rebuild_index(&directory.chain_id)
     }))
+}
+
+/// Replaces a lost commit record by one whose tip is the highest finalized block with its own proof.
+/// Pruned heights count as missing until the node prunes again.
+pub(crate) fn rebuild_commit_record(disk: &dyn Disk) -> Result<()> {
+    if read_newest_value::<History>(disk, TIP_NAME)?.is_some() {
+        return Ok(());
+    }
+    let heights = (1..=find_highest_file(disk)?.unwrap_or_default().0).rev().map(Height);
+    let mut files =
+        heights.filter_map(|height| BlockFile::open_finalized(disk, height, OpenMode::Read).ok());
+    let Some(mut history) = files.find_map(|file| {
+        let (tip, proof) = (file.summary.header, file.read_proof().ok()??);
+        (proof.checkpoint.root == tip.compute_root())
+            .then(|| History { finality: Some(proof), ..History::new(tip) })
+    }) else {
+        return Ok(());
+    };
+    let mut child = history.tip;
+    for header in files.map(|file| file.summary.header).chain([BlockHeader::default()]) {
+        let (first, last) = (header.height + 1, child.height - 1);
+        if first <= last {
+            history.add_missing_range(MissingRange { first, last, last_root: child.parent_root });
+        }
+        child = header;
+    }
+    tracing::warn!(height = %history.tip.height, "rebuilt the lost commit record from the blocks");
+    DoubleBuffer::open(disk, TIP_NAME)?.0.save_value(&history)
 }

@@ -278,3 +278,11 @@ fn known_issue_a_file_that_is_missing_from_a_backup_of_format_version_1_is_not_n
     let result = copy_disk(&backup, &MemoryDisk::default());
     assert!(result.is_err(), "a backup without its snapshot is restored");
 }
+
+#[test]
+fn a_backup_keeps_its_tip_if_one_copy_of_the_commit_record_is_corrupt() {
+    let backup = MemoryDisk::default();
+    let report = copy_disk(&create_full_disk(), &backup).unwrap();
+    let damaged = copy_with_content(&backup, "tip.0", Some(b"corrupt"));
+    assert_eq!(open_store(&damaged).1.finalized_header.height, report.finalized_height);
+}

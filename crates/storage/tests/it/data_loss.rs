@@ -91,3 +91,40 @@ fn a_node_that_adopts_the_directory_of_an_observer_has_lost_data() {
     open_directory(&disk).unwrap().bind_to_node(Some(NodeIndex(1))).unwrap();
     assert_eq!(read_flag(&disk), Some(DataLoss::Replaced));
 }
+
+#[test]
+fn a_running_observer_that_becomes_a_node_has_lost_no_data() {
+    let disk = create_intact_disk();
+    open_directory(&disk).unwrap().bind_to_node(None).unwrap();
+    let directory = open_directory(&disk).unwrap();
+    directory.bind_to_identities(vec![NodeIdentity([1; 32])], false).unwrap();
+    directory.bind_to_node(Some(NodeIndex(1))).unwrap();
+    assert_eq!(directory.get_data_loss(), None);
+}
+
+#[test]
+fn a_lost_commit_record_is_rebuilt_from_the_highest_block_with_a_proof() {
+    let (disk, chain) = (MemoryDisk::default(), make_chain(1, 9, 2));
+    let (mut store, _) = open_store(&disk);
+    finalize_each(&mut store, &chain[1..=2]);
+    store.finalize_after_gap(&certify_block(&chain[6], 2), &chain[6..=6]).unwrap();
+    finalize_each(&mut store, &chain[7..]);
+    let expected_ranges = store.get_reader().get_missing_ranges();
+    drop(store);
+    overwrite_files(&disk, "tip.", b"corrupt");
+    assert_eq!(read_flag(&disk), Some(DataLoss::Corrupt));
+    let reader = open_store(&disk).0.get_reader();
+    assert_eq!((reader.get_tip(), reader.get_missing_ranges()), (chain[8].header, expected_ranges));
+}
+
+#[test]
+fn no_checkpoint_is_accepted_from_which_the_watermarks_forbid_every_vote() {
+    let (disk, chain) = (create_intact_disk(), make_chain(1, 4, 2));
+    let (directory, root) = (open_directory(&disk).unwrap(), chain[3].header.compute_root());
+    let lock_round = certify_block(&chain[4], 1).checkpoint.round;
+    for (source_round, is_accepted) in [(lock_round, true), (lock_round + 2, false)] {
+        let watermarks = Watermarks { source_round, ..Watermarks::default() };
+        WatermarkFile::open(&directory).unwrap().save(watermarks).unwrap();
+        assert_eq!(directory.accept_checkpoint(root).is_ok(), is_accepted);
+    }
+}
