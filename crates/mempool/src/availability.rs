@@ -191,6 +191,13 @@ impl AvailabilityTracker {
                 && batch.status.segment_number.is_some()
                 && !batch.status.has_unknown_sender
         }));
+        // A report names one batch at each position, so observers that share one take turns.
+        let period_index =
+            (time.clock_ms / self.spec.clock.timing.batch_report_period_ms()) as usize;
+        let positions =
+            batches.chunk_by(|left, right| left.get_name().position == right.get_name().position);
+        let batches =
+            Vec::from_iter(positions.map(|versions| versions[period_index % versions.len()]));
         let mut sizes = batches.iter().map(|batch| batch.contents.payments.len());
         let ranges = BatchRange::from_seals(batches.iter().map(|batch| &batch.contents.seal));
         let ranges = ranges.into_iter().map(|range| {

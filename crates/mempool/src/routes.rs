@@ -176,8 +176,8 @@ impl Routes {
     /// first leaves a region.
     pub fn address_members(&self, rng: &mut impl Rng, packet: &Packet) -> Vec<Outgoing> {
         // Relay trees cannot name an observer.
-        let is_direct = is_direct_network(&self.spec)
-            || self.node.to_usize() >= self.spec.membership.node_count();
+        let is_direct =
+            is_direct_network(&self.spec) || self.spec.set.get_member(self.node).is_none();
         let regions = if is_direct { &Regions::default() } else { &self.regions };
         let fanout = self.peers.len().isqrt().max(1) as u32;
         let groups = regions.split_relay_members(&self.peers, usize::MAX);
