@@ -126,3 +126,32 @@ fn a_dust_flood_leaves_block_space_and_ids_to_ordinary_and_to_tiny_wallets() {
         "{flood_counts:?}"
     );
 }
+
+/// 2,000 wallets of 10,000 beside an idle treasury.
+fn create_treasury_network(max_block_payments: u32) -> TestNetwork {
+    let balances = (0..2_000).map(|wallet| (wallet, 10_000)).chain([(2_000, 10_u64.pow(18))]);
+    TestNetwork::from_chain(TestChain::from_accounts(
+        1,
+        encode_accounts(balances),
+        max_block_payments,
+    ))
+}
+
+#[test]
+fn each_small_wallet_beside_a_treasury_can_create_an_account() {
+    let network = create_treasury_network(Genesis::DEFAULT_MAX_BLOCK_PAYMENTS);
+    for (first_recipient, expected_count) in [(FIRST_NEW_WALLET, 2_000), (2 * FIRST_NEW_WALLET, 0)]
+    {
+        let payments =
+            (0..2_000).map(|sender| create_payment(sender, first_recipient + sender, 1, 0));
+        let results = network.nodes[0].submit_payments(0, payments);
+        assert_eq!(results.iter().flatten().count(), expected_count);
+    }
+}
+
+#[test]
+fn small_wallets_beside_a_treasury_are_refused_only_once_a_block_is_nearly_full() {
+    let network = create_treasury_network(1_600);
+    let payments = (0..2_000).map(|sender| create_payment(sender, 0, 1, 0));
+    assert_eq!(network.nodes[0].submit_payments(0, payments).iter().flatten().count(), 1_500);
+}
