@@ -52,7 +52,7 @@ fn relay_packet(node: &TestNode, origin: u32, relay: u32, packet: &Packet) -> Ve
 }
 
 #[test]
-fn a_relayed_request_is_dropped_and_repeated_ones_are_served_within_the_quota() {
+fn a_relayed_request_is_dropped_and_a_repeated_one_is_served_once() {
     let chain = TestChain::new(40, 10, 100);
     let (node, batch) =
         (chain.start_node(5, 0), seal_batch(&chain, 3, 0, [create_payment(0, 1, 5, 0)]));
@@ -63,7 +63,14 @@ fn a_relayed_request_is_dropped_and_repeated_ones_are_served_within_the_quota() 
     let request = ControlMessage::Request(vec![batch.seal.header.position]).to_packet(Slot(0));
     let count_answers =
         |origin| (0..500).flat_map(|_| relay_packet(&node, origin, 2, &request)).count();
-    assert_eq!([0, 2].map(count_answers), [0, 192]);
+    assert_eq!([0, 2].map(count_answers), [0, 1]);
+    assert_eq!(
+        node.handle_packet(SLOT_MS, NodeIndex(2), &request)
+            .iter()
+            .filter(|answer| answer.packet.topic == slotfin_types::Topic::Payments)
+            .count(),
+        1
+    );
 }
 
 #[test]
