@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use slotfin_mempool::wire::{BatchPacket, BatchStream, ControlMessage, encode_batches};
+use slotfin_mempool::{ClientId, PoolInput};
 use slotfin_types::{NodeIndex, Packet, Slot, Topic};
 
 use crate::fixture::{BAD_SIGNATURE, SLOT_MS, create_payment};
@@ -121,4 +122,39 @@ fn only_a_few_nodes_relay_and_none_relays_an_invalid_batch() {
             network.nodes.iter().filter(|node| node.pool.get_stats().counters.relayed_batches > 0);
         assert!(expected_counts.contains(&relays.count()), "origin {origin}");
     }
+}
+
+#[test]
+fn a_survey_is_repeated_although_the_send_window_is_full() {
+    let mut test = TestIntake::new(40, []);
+    let is_cut = Rc::new(Cell::new(true));
+    let is_control_lost = is_cut.clone();
+    test.network.is_delivered = Box::new(move |packet, _| {
+        packet.topic == Topic::Payments
+            || !(is_control_lost.get()
+                || matches!(ControlMessage::decode(packet), Some(ControlMessage::Report(_))))
+    });
+    let (network, payments) =
+        (&mut test.network, (0..1_000).map(|sender| create_payment(sender, 1, 5, 0)));
+    network.nodes[0].pass_input(500, PoolInput::Submit(0, ClientId(0), payments.collect()));
+    network.advance_clock(899);
+    is_cut.set(false);
+    // The timer fires late, so the unconfirmed batch has stalled the window.
+    network.now = 950;
+    network.advance_clock(1_400);
+    assert!(network.nodes[0].machine.get_mut().poll_answer().unwrap().1.is_ok());
+}
+
+#[test]
+fn one_late_confirmation_does_not_leave_retries_undecided() {
+    let mut test = TestIntake::new(40, []);
+    let relay = find_relay(&mut test, 0);
+    test.network.is_delivered =
+        Box::new(move |packet, node| node != relay || !is_for_relay(packet));
+    assert!(test.send_request([create_payment(0, 1, 5, 0)]).1 > 200);
+    test.network.is_delivered = Box::new(|_, _| true);
+    let retried = create_payment(1, 1, 5, 0);
+    test.network.submit_payment(1, retried);
+    test.network.advance_clock(test.network.now + 200);
+    assert!(test.is_acknowledged(retried));
 }
