@@ -11,7 +11,7 @@ use slotfin_mempool::{
 };
 use slotfin_types::{
     AccountKey, ChainSpec, Genesis, Hash, NodeIdentity, NodeIndex, Outgoing, Packet, Payment,
-    Reference, Slot, UnixMs, hash_parts,
+    Reference, Slot, UnixMs, ValidatorSets, hash_parts,
 };
 
 pub const SLOT_MS: u64 = slotfin_types::Timing::DEFAULT.slot_ms();
@@ -102,8 +102,9 @@ impl TestChain {
             payments.iter().map(|payment| payment.signature.0[0] != BAD_SIGNATURE).collect()
         });
         let (config, keys) = (Default::default(), Arc::new(self.get_keys(index)));
+        let sets = ValidatorSets::from(spec);
         let setup = PoolSetup {
-            sets: spec.into(),
+            sets: sets.clone(),
             config,
             node,
             state: ledger.get_reader(),
@@ -114,6 +115,7 @@ impl TestChain {
         let machine = Pool::new(setup);
         let node = TestNode {
             index: node,
+            sets,
             ledger,
             pool: machine.get_view(),
             port: machine.create_port(),
@@ -131,6 +133,7 @@ impl TestChain {
 /// A ledger and a pool whose tasks and writes take no time.
 pub struct TestNode {
     pub index: NodeIndex,
+    pub sets: ValidatorSets,
     pub ledger: Ledger,
     pub machine: RefCell<Pool>,
     pub pool: PoolView,
