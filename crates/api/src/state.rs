@@ -32,9 +32,9 @@ use crate::{
     waits::WaitIndex,
 };
 
-const MAX_CONCURRENT_LOOKUPS: usize = 8;
+pub(crate) const MAX_CONCURRENT_LOOKUPS: usize = 8;
 /// The look-ups of one request that share a change of threads.
-const LOOKUPS_PER_READ: usize = 16;
+pub(crate) const LOOKUPS_PER_READ: usize = 16;
 const MAX_CONCURRENT_RECEIPTS: usize = 8;
 /// Each of these hashes a whole block.
 const MAX_CONCURRENT_UNCACHED_RECEIPTS: usize = 2;
@@ -213,16 +213,7 @@ impl ApiState {
         self.changes.send_replace(());
     }
 
-    /// The status of `id`. A stale node gives only a terminal one.
-    pub(crate) async fn find_payment(
-        &self,
-        client: IpAddr,
-        id: PaymentId,
-    ) -> ApiResult<PaymentResponse> {
-        self.find_payments(client, &[id]).await.remove(0)
-    }
-
-    /// [`ApiState::find_payment`] for each of `ids`, with concurrent disk reads.
+    /// The status of each of `ids`, with concurrent disk reads. A stale node gives only terminal ones.
     pub(crate) async fn find_payments(
         &self,
         client: IpAddr,
