@@ -3,11 +3,12 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from blackbox.analysis import Analysis
 from blackbox.checks import CHECKS, find_violations
 from blackbox.history import load_history, save_history
-from blackbox.records import NO_ANSWER, UNDECIDED, Attempt, ClockReading
+from blackbox.records import NO_ANSWER, SLOT_MS, UNDECIDED, Attempt, ClockReading, Submission
 from blackbox.report import build_report, format_verdict
 
 from . import defects
@@ -126,15 +127,26 @@ def test_removed_node_may_stop_after_finality_of_new_set() -> None:
     assert not {"retirement", "streams"} & find_violations(Analysis(history)).keys()
 
 
-@pytest.mark.parametrize(("payment_count", "is_violation"), [(449, True), (450, False)])
-def test_payment_may_be_refused_only_while_blocks_are_full(
-    payment_count: int, is_violation: bool
+@pytest.mark.parametrize(
+    ("offered_count", "included_count", "is_violation"),
+    [(501, 451, False), (501, 450, True), (497, 500, True)],
+)
+def test_payment_may_be_refused_only_under_overload_and_with_full_blocks(
+    offered_count: int, included_count: int, is_violation: bool
 ) -> None:
+    """The counts are those of each slot, under a limit of 500."""
     history = build_history()
     defects.refuse_payment_without_fault(history)
     history.run.validator_sets[0].max_block_payments = 500
     for block in history.blocks_by_digest.values():
-        block.payment_count = payment_count
+        block.payment_count = included_count
+        payment = replace(history.submissions[PAID].payment, expiry_slot=block.slot)
+        history.submissions += [
+            Submission(
+                f"{block.slot}/{index}", "short_expiry", payment, block.slot * SLOT_MS - 1, []
+            )
+            for index in range(offered_count)
+        ]
     assert ("inclusion" in find_violations(Analysis(history))) == is_violation
 
 
