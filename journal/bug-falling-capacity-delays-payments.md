@@ -1,0 +1,9 @@
+# Acknowledged payments are late when capacity falls
+
+**Found by** a run whose uplinks fell from 30 to 10 Mbit/s: 2,649 of 180,000 took over 5 slots.
+
+**Cause.** The backlog was acknowledged under a capacity that no longer existed.
+
+**Open.** Grants remove two parts of it: stale limits, and uploads that were still owed to the quorum at the acknowledgement. No general fix exists. A disk or a link can slow down by any factor after any acknowledgement, and the blocks that would keep the deadline would then stall finality, which ranks higher.
+
+**Test.** `known_issue_a_falling_block_limit_delays_an_acknowledged_backlog`.
