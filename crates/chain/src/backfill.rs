@@ -15,7 +15,7 @@ const HEADER_RUN_LENGTH: u32 = 256;
 /// The bodies that are downloaded at once (20 MB).
 const WINDOW_BLOCK_COUNT: usize = 16;
 const WINDOW_PAYMENT_COUNT: u32 = 1 << 17;
-/// Bound one store job, for which a lock or a finalization may have to wait.
+/// Bound one write, which shares the disk with locks and finalizations.
 const MAX_JOB_BLOCK_COUNT: usize = 4;
 const MAX_JOB_PAYMENT_COUNT: u32 = 8_192;
 
@@ -73,7 +73,7 @@ impl Backfill {
         }
         self.is_writing = !blocks.is_empty();
         if self.is_writing {
-            context.start_task(Task::Backfill(blocks));
+            context.start_task(Task::StageBackfill(blocks));
         }
         self.is_writing
     }
