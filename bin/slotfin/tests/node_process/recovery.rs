@@ -5,7 +5,7 @@ use std::{fs, net::TcpListener};
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{NodeProcess, TestNetwork},
+    harness::{NodeProcess, TestNetwork, allocate_address},
     support::{assert_output, run_json_command, wait_for_value, wait_until},
 };
 
@@ -157,7 +157,9 @@ fn an_observer_takes_the_index_of_a_rotation_only_at_the_handover() {
     });
     let (member, observer) = (network.start_ready_nodes(1).remove(0), network.start_node(2));
     observer.wait_until_ready();
-    submit_change(&network, &member, "--rotate 1=next.public.json");
+    let address = allocate_address();
+    expect_success(&network, &format!("keygen node joiner --address {address} --validators 1"));
+    submit_change(&network, &member, "--rotate 1=next.public.json --add joiner.public.json=1");
     wait_until(|| observer.send_request("/v1/validators", None)["pending_change"].is_object());
     wait_for_blocks(&member, 2);
     assert_eq!(get_status(&observer).get("node_index"), Some(&Value::Null));

@@ -230,7 +230,7 @@ impl PeerTable {
     }
 
     /// The reachable peers, from a start that moves with each request.
-    pub(super) fn iter_reachable(&self) -> impl Iterator<Item = NodeIndex> + Clone {
+    pub fn iter_reachable(&self) -> impl Iterator<Item = NodeIndex> + Clone {
         let start = self.rotation % self.reachable_peers.len().max(1);
         let (lower_peers, upper_peers) = self.reachable_peers.split_at(start);
         upper_peers.iter().chain(lower_peers).copied()

@@ -1,0 +1,49 @@
+//! Backfill on a slow disk, and from an observer.
+
+use slotfin_chain::HistoryError;
+use slotfin_storage::Disk as _;
+use slotfin_types::{ChainCommand, Height};
+
+use crate::harness::{Cluster, SLOT_MS};
+
+#[test]
+fn a_slow_backfill_delays_no_finalization() {
+    let mut cluster = Cluster::new(1, 2);
+    cluster.nodes[1].partition = 1;
+    let checkpoint = cluster.finalize_slots(120, 1);
+    // The write of 4 blocks takes 3 s.
+    (cluster.nodes[1].partition, cluster.job_slowdown) = (0, 500.0);
+    cluster.send_finalize(1, checkpoint);
+    cluster.run_for(SLOT_MS);
+    for _ in 0..10 {
+        let checkpoint = cluster.finalize_slot(0, 0);
+        let progress = cluster.nodes[1].get_view().get_progress();
+        assert!(cluster.nodes[1].has_finalized(checkpoint), "{progress:?}");
+        assert!(progress.missing_block_count > 0);
+    }
+    cluster.finalize_slots(30, 0);
+    cluster.assert_same_history(1, 0);
+}
+
+/// Node 0 is the only member. It and the observer 2 prune; the observers 1 and 3 do not.
+#[test]
+fn an_observer_repairs_a_pruned_block_from_another_observer() {
+    let mut cluster = Cluster::new(2, 1);
+    cluster.nodes.resize_with(4, Default::default);
+    cluster.packet_filter = Some(Box::new(|sender, recipient, _| sender == 0 || recipient == 0));
+    cluster.nodes[2].config = cluster.nodes[0].config.clone();
+    [0, 2].into_iter().for_each(|index| cluster.enable_pruning(index));
+    for index in 1..4 {
+        cluster.restart_node(index);
+        cluster.send_command(index, ChainCommand::SetReachablePeers([0].into_iter().collect()));
+    }
+    cluster.finalize_slots(200, 1);
+    let views = Vec::from_iter(cluster.nodes.iter().map(|node| node.get_view().clone()));
+    let node = &cluster.nodes[1];
+    node.disk.remove_file(&node.list_files("0004.block")[0]).unwrap();
+    let errors = Vec::from_iter(views.iter().map(|view| view.read_block(Height(4)).err()));
+    let [pruned, missing] = [HistoryError::Pruned, HistoryError::Missing].map(Some);
+    assert_eq!(errors, [pruned, missing, pruned, None]);
+    cluster.run_for(SLOT_MS);
+    cluster.assert_same_history(1, 3);
+}
