@@ -124,7 +124,7 @@ impl Ledger {
         let overlay = self.overlays.get(root).filter(is_child).ok_or(BlockError::UnknownParent)?;
         let changed_accounts =
             overlay.effects.accounts.balances.iter().map(|(account, _)| *account);
-        self.finalized.advance_to(overlay.get_version().clone(), changed_accounts);
+        self.finalized.advance_to(overlay.get_version().clone(), Some(changed_accounts));
         self.finalized_root = *root;
         self.remove_block(root);
         Ok(())
@@ -133,14 +133,15 @@ impl Ledger {
     /// Advances the finalized state by a `difference` from it or from an ancestor, and drops all
     /// unfinalized blocks. It indexes only the new accounts and ids.
     pub fn apply_difference(&mut self, difference: &StateDifference) {
-        self.advance_state(difference.target.version.clone(), difference.iter_changed_accounts());
+        // No hash shows which balances changed and changed back, so a peer's list is not recorded.
+        self.advance_state(difference.target.version.clone(), None::<std::iter::Empty<_>>);
     }
 
     /// `descendant` is the verified state after a finalized descendant of the tip.
     fn advance_state(
         &mut self,
         descendant: Arc<StateVersion>,
-        changed_accounts: impl Iterator<Item = AccountIndex>,
+        changed_accounts: Option<impl Iterator<Item = AccountIndex>>,
     ) {
         self.overlays.clear();
         self.finalized_root = descendant.header.compute_root();

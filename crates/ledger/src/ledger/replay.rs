@@ -79,7 +79,10 @@ impl Ledger {
         };
         let is_verified = version.compute_root() == state_root;
         if is_verified {
-            self.advance_state(version, accounts.balances.iter().map(|(account, _)| *account));
+            self.advance_state(
+                version,
+                Some(accounts.balances.iter().map(|(account, _)| *account)),
+            );
         }
         is_verified
     }

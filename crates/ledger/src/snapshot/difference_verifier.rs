@@ -18,8 +18,8 @@ use crate::state::{
 /// The verified content of one [`DifferencePart`].
 #[derive(Default)]
 pub struct VerifiedPart {
-    /// By page index, each with the offsets of the accounts that were sent.
-    pages: Vec<(usize, (AccountPage, Bitfield))>,
+    /// By page index.
+    pages: Vec<(usize, AccountPage)>,
     segments: Vec<Arc<IdSegment>>,
 }
 
@@ -29,22 +29,15 @@ impl std::fmt::Debug for VerifiedPart {
     }
 }
 
-/// A verified state, with the accounts in which it may differ from the base.
+/// A verified later state.
 pub struct StateDifference {
     pub(crate) target: Snapshot,
-    changed_offsets: Vec<Bitfield>,
 }
 
 impl StateDifference {
     /// The header of the last block in the state.
     pub fn get_header(&self) -> BlockHeader {
         self.target.get_header()
-    }
-
-    pub(crate) fn iter_changed_accounts(&self) -> impl Iterator<Item = AccountIndex> {
-        self.changed_offsets.iter().enumerate().flat_map(|(page_index, offsets)| {
-            offsets.iter().map(move |offset| (page_index * PAGE_ACCOUNTS + offset) as AccountIndex)
-        })
     }
 }
 
@@ -141,7 +134,7 @@ impl DifferenceVerifier {
         Some(verified)
     }
 
-    fn verify_page(&self, page_index: usize, bytes: &[u8]) -> Option<(AccountPage, Bitfield)> {
+    fn verify_page(&self, page_index: usize, bytes: &[u8]) -> Option<AccountPage> {
         let base_page = self.base.version.accounts.pages.get(page_index);
         let mut accounts = Accounts { pages: base_page.cloned().into_iter().collect() };
         let held_count = accounts.get_count();
@@ -164,7 +157,7 @@ impl DifferenceVerifier {
                 .collect();
         accounts.apply_changes(&new_keys, &changes);
         let page = accounts.pages.pop()?;
-        (page.compute_hash() == self.summary.page_hashes[page_index]).then_some((page, offsets))
+        (page.compute_hash() == self.summary.page_hashes[page_index]).then_some(page)
     }
 
     /// The later state; `None` if a part is missing.
@@ -180,9 +173,9 @@ impl DifferenceVerifier {
         let segments = self.summary.segments.iter().map(|entry| segments.get(&entry.hash).cloned());
         let segments = segments.collect::<Option<_>>()?;
         (pages.len() == self.summary.page_hashes.len()).then(|| {
-            let (pages, changed_offsets) = pages.into_values().unzip();
+            let pages = pages.into_values().collect();
             let version = StateVersion::new(header, commitment, Accounts { pages }, segments);
-            StateDifference { target: Snapshot::new(version), changed_offsets }
+            StateDifference { target: Snapshot::new(version) }
         })
     }
 }

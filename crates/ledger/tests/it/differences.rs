@@ -154,3 +154,23 @@ fn every_modified_or_missing_part_is_refused() {
         assert_eq!(request.encode_from_chunks(|index| target.encode_chunk(index)), None);
     }
 }
+
+/// A server may omit such an account, because its page has the right hash without it.
+#[test]
+fn a_node_serves_right_differences_after_one_that_omitted_a_reverted_balance() {
+    let chain = TestChain::new(1, 10, 100);
+    let [mut server, mut relay, mut client] = [0; 3].map(|_| chain.start_node(0, 0));
+    for (sender, recipient) in [(0, 1), (1, 0)] {
+        let parent = server.ledger.get_finalized_header();
+        let payment = Payment { expiry_slot: 2, ..create_payment(sender, recipient, 1, 0) };
+        let block = create_block(&server, &parent, parent.slot + 1, vec![(payment, Outcome::Paid)]);
+        for node in [&mut server].into_iter().chain((sender == 0).then_some(&mut client)) {
+            let executed = import_block(node, block.clone()).unwrap();
+            node.ledger.finalize_block(&executed.root).unwrap();
+        }
+    }
+    let empty_bitmap = vec![0; 8];
+    let target = server.ledger.take_snapshot();
+    apply_difference(&mut relay.ledger, &target, |_| Some(vec![empty_bitmap.clone()]));
+    sync_ledger(&relay.ledger, &mut client.ledger);
+}
