@@ -42,7 +42,9 @@ impl Chain {
             return;
         }
         // Nodes that are still recovering would have to recover again in the next epoch (R19).
-        if self.last_finalized_slot.is_none_or(|finalized_slot| finalized_slot + 2 < slot) {
+        if self.last_finalized_slot.is_none_or(|finalized_slot| finalized_slot + 2 < slot)
+            || !self.is_next_quorum_reachable()
+        {
             self.importer.defer_change(slot);
         }
         match self.importer.build_block(&self.context, slot, parent_root) {

@@ -182,7 +182,7 @@ impl PeerTable {
         self.rotation += 1;
     }
 
-    pub(super) fn is_reachable(&self, peer: NodeIndex) -> bool {
+    pub fn is_reachable(&self, peer: NodeIndex) -> bool {
         self.reachable_peers.binary_search(&peer).is_ok()
     }
 

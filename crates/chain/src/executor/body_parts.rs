@@ -24,7 +24,9 @@ impl Resources {
         let verified_proof = (proof.as_ref().filter(|proof| proof.checkpoint.root == request.root))
             .and_then(|proof| self.epochs.verify_finality_proof(proof));
         let has_valid_attachments = verified_proof.is_some() == proof.is_some()
-            && change.iter().all(|signed| self.epochs.is_valid_change(signed));
+            && change
+                .iter()
+                .all(|signed| self.epochs.is_valid_change(signed, purpose.is_finalized()));
         CheckedPart {
             root: has_valid_attachments.then(|| merkle::compute_root(leaves.collect())),
             has_valid_signatures: purpose != BodyPurpose::Import

@@ -74,3 +74,17 @@ fn unordered_rounds_below_the_terminal_round_do_not_stop_a_sync() {
 fn backfill_stores_no_proof_by_the_keys_of_another_epoch() {
     (0..10).for_each(|seed| sync_with_forged_proofs(seed, NonZeroU64::new(16), 100));
 }
+
+/// Node 1 continues epoch 0 with its retired keys. Node 2 has an empty disk and no trusted checkpoint.
+#[test]
+#[should_panic(expected = "a node finalized a block that retired keys signed")]
+fn known_issue_retired_keys_can_forge_history_for_a_node_without_a_checkpoint() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.nodes[0].partition = 1;
+    cluster.finalize_change(Vec::new());
+    let forged = cluster.finalize_slot(1, 1);
+    assert!(
+        !cluster.nodes[2].has_finalized(forged),
+        "a node finalized a block that retired keys signed"
+    );
+}

@@ -28,21 +28,21 @@ pub struct HeaderRun {
     pub headers: Vec<BlockHeader>,
 }
 
-#[derive(Encode, Decode)]
+#[derive(Encode, Decode, Default)]
 pub struct BodyRequest {
     pub root: Hash,
     pub height: Height,
-    part_index: u32,
-    includes_proof: bool,
+    pub part_index: u32,
+    pub includes_proof: bool,
 }
 
-#[derive(Encode, Decode)]
+#[derive(Encode, Decode, Default)]
 pub struct BodyPart {
     pub request: BodyRequest,
-    payments: Vec<Payment>,
-    outcomes: Vec<Outcome>,
-    change: Option<Arc<SignedChange>>,
-    part_roots: Vec<Hash>,
+    pub payments: Vec<Payment>,
+    pub outcomes: Vec<Outcome>,
+    pub change: Option<Arc<SignedChange>>,
+    pub part_roots: Vec<Hash>,
     pub proof: Option<CertifiedCheckpoint>,
 }
 
