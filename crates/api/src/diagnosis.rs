@@ -59,7 +59,10 @@ pub(crate) fn diagnose_status(
         ("no_quorum_connected", NO_QUORUM_MESSAGE.into())
     } else if let Err(refusal) = admission {
         ("admission_closed", refusal.0.message)
-    } else if state.detect_sync_stall(status) && !is_backfilling(status) {
+    } else if state.detect_sync_stall(status)
+        && !is_backfilling(status)
+        && state.backend.is_sync_stalled()
+    {
         let message = format!(
             "the sync at height {height} makes no progress: no connected peer serves the blocks \
              or a snapshot; connect a node that has this history"

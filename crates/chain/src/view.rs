@@ -75,6 +75,9 @@ pub struct ChainProgress {
     pub missing_block_count: u64,
     /// Executed blocks above the finalized tip.
     pub unfinalized_block_count: u64,
+    /// Whether, in the last 2 slots, every peer failed to serve what the sync needed next.
+    #[serde(skip)]
+    pub is_stalled: bool,
 }
 
 struct Published {

@@ -126,3 +126,17 @@ fn a_sync_continues_if_its_target_is_imported_during_a_state_download() {
     let checkpoint = cluster.finalize_slots(4, 1);
     assert!(cluster.nodes[1].has_finalized(checkpoint));
 }
+
+#[test]
+fn a_sync_is_stalled_only_while_no_peer_serves_it() {
+    let mut cluster = Cluster::new(2, 2);
+    (cluster.max_amount, cluster.nodes[1].partition) = (1, 1);
+    let checkpoint = cluster.finalize_slots(15, 1_000);
+    let view = cluster.nodes[1].get_view().clone();
+    cluster.send_finalize(1, checkpoint);
+    cluster.run_for(SLOT_MS);
+    assert!(view.get_progress().is_stalled);
+    (cluster.nodes[0].upload_mbit_s, cluster.nodes[1].partition) = (1.try_into().ok(), 0);
+    cluster.run_for(4 * SLOT_MS);
+    assert!(!cluster.nodes[1].has_finalized(checkpoint) && !view.get_progress().is_stalled);
+}
