@@ -34,7 +34,7 @@ pub(crate) fn select_servable_proof(
 
 /// Minimizes `stored`, and if that is not enough, merges the pieces of each vote message at the
 /// modelled cost (R10). `None` if `stored` is within the limits, or cannot be brought within them.
-fn shrink_certificate(
+pub fn shrink_certificate(
     membership: &Membership,
     prover: &dyn Prover,
     stored: &Certificate,

@@ -51,15 +51,20 @@ impl AuditLog {
     }
 }
 
+/// The last `MAX_LINE_BYTES` of `file`.
+pub(crate) fn read_tail(file: &File) -> io::Result<Vec<u8>> {
+    let length = file.metadata()?.len();
+    let mut tail = vec![0; length.min(MAX_LINE_BYTES) as usize];
+    file.read_exact_at(&mut tail, length.saturating_sub(MAX_LINE_BYTES)).map(|()| tail)
+}
+
 /// Opens the log for appending, without the incomplete last line that a crash can leave.
 fn open_file(path: &Path) -> io::Result<File> {
     if let Some(directory) = path.parent() {
         std::fs::create_dir_all(directory)?;
     }
     let file = File::options().create(true).read(true).append(true).open(path)?;
-    let length = file.metadata()?.len();
-    let mut tail = vec![0; length.min(MAX_LINE_BYTES) as usize];
-    file.read_exact_at(&mut tail, length.saturating_sub(MAX_LINE_BYTES))?;
+    let (length, tail) = (file.metadata()?.len(), read_tail(&file)?);
     let torn_bytes = tail.iter().rev().take_while(|byte| **byte != b'\n').count();
     if torn_bytes > 0 {
         file.set_len(length - torn_bytes as u64)?;

@@ -10,6 +10,7 @@ use super::{
     client_options::NodeOptions,
     output::Output,
     output_file::write_output_file,
+    receipt_shrinking::{ShrinkArgs, shrink_receipt},
     trust_options::{TrustOptions, read_json},
 };
 
@@ -28,6 +29,8 @@ enum Action {
     Fetch(FetchArgs),
     /// Check offline that a receipt proves a payment; exit code 0 means that the money moved
     Verify(VerifyArgs),
+    /// Rewrite a valid receipt that is refused for the size of a proof; needs no node
+    Shrink(ShrinkArgs),
 }
 
 #[derive(clap::Args)]
@@ -62,6 +65,7 @@ struct VerifyArgs {
 pub fn run(Args { action, output }: Args) -> anyhow::Result<ExitCode> {
     output.report_error(match action {
         Action::Fetch(args) => fetch_receipt(&args, output),
+        Action::Shrink(args) => shrink_receipt(&args, output),
         Action::Verify(args) => verify_receipt(&args, output),
     })
 }

@@ -1,6 +1,6 @@
 //! The guards of a disaster recovery, and directories and keys across changes of the validator set.
 
-use std::{fs, net::TcpListener};
+use std::{fs, net::TcpListener, process::Command};
 
 use serde_json::{Value, json};
 
@@ -195,4 +195,56 @@ fn a_node_that_has_joined_again_restores_a_backup_of_its_earlier_index() {
     let node = network.start_node(1);
     node.wait_until_ready();
     assert_eq!(get_status(&node)["node_index"], 2);
+}
+
+#[test]
+fn genesis_is_refused_a_day_after_its_time_unless_the_start_is_late() {
+    let mut network = TestNetwork::create_files(1);
+    network.genesis.genesis_time_ms -= 25 * 3_600_000;
+    network.write_genesis();
+    expect_failure(&network, "accept-checkpoint genesis --config 0.toml", "--late-start");
+    expect_success(&network, "accept-checkpoint genesis --late-start --config 0.toml");
+}
+
+/// Returns the directory of node 0 to an earlier state in place, as a volume snapshot does, and
+/// starts the node.
+fn start_after_rollback(network: &TestNetwork) -> NodeProcess {
+    let run_shell = |script: &str| {
+        let status =
+            Command::new("sh").args(["-ec", script]).current_dir(network.get_path("")).status();
+        assert!(status.unwrap().success(), "{script}");
+    };
+    drop(network.start_ready_nodes(1));
+    run_shell("cp -R data-0 snapshot");
+    drop(network.start_ready_nodes(1));
+    run_shell("rm -r data-0/blocks; cp -R snapshot/. data-0");
+    let node = network.start_node(0);
+    wait_until(|| node.read_log().contains("started"));
+    node
+}
+
+#[test]
+fn the_audit_log_reveals_a_rollback_until_a_checkpoint_is_accepted() {
+    let network = create_network(1);
+    edit_config(&network, 0, |config| config["audit_log"] = json!("audit.jsonl"));
+    let node = start_after_rollback(&network);
+    wait_until(|| {
+        assert_ne!(get_status(&node)["sync_state"], "ready");
+        get_status(&node)["signing_blocker"] == "data_loss"
+    });
+    drop(node);
+    expect_success(&network, &format_acceptance(&network, 0));
+    network.start_ready_nodes(1);
+}
+
+#[test]
+#[should_panic(expected = "the node continues from a restored directory")]
+fn known_issue_an_unmarked_rollback_without_an_audit_log_is_not_detected() {
+    let network = create_network(1);
+    let node = start_after_rollback(&network);
+    wait_until(|| {
+        let status = get_status(&node);
+        assert_ne!(status["sync_state"], "ready", "the node continues from a restored directory");
+        status["signing_blocker"] == "data_loss"
+    });
 }

@@ -85,3 +85,27 @@ fn altered_proofs_have_the_recorded_verdicts() {
         "altered-proofs.json is outdated; set UPDATE_FIXTURES=1"
     );
 }
+
+#[test]
+fn shrinking_makes_exactly_the_oversized_receipts_verify() {
+    let fixture = Fixture::new();
+    let directory = fixture.get_directory();
+    for (index, (_, proof, error)) in
+        build_cases(&ProofBuilder::new(&fixture, Epoch(0))).into_iter().enumerate()
+    {
+        let mut receipt = read_json(directory.join("receipt.json"));
+        receipt["handovers"][0]["finality_proof"] = json!(proof);
+        std::fs::write(directory.join("altered.json"), receipt.to_string()).unwrap();
+        let exit_code = error.is_some_and(|error| !error.contains("expected at most")).into();
+        for command in
+            [format!("shrink altered.json --out {index}.json"), format!("verify {index}.json")]
+        {
+            assert_output(
+                directory,
+                &format!("receipt {command} --genesis genesis.json"),
+                exit_code,
+                "",
+            );
+        }
+    }
+}
