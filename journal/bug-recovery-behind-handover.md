@@ -1,0 +1,13 @@
+# A disaster recovery never ended if a node knew a handover newer than the backups
+
+**Found by** the operator review (a model). `accept-checkpoint` exited with 0 on all nodes, and all stayed `recovering`.
+
+**Cause.** A node waits for the terminal block of its latest handover, and the command ignored handovers above the tip.
+
+**Fix.** The command refuses and names the block. `slotfin reject-handover` makes a node ignore it. A rejection keeps `data_loss`, so by itself it cannot fork the chain.
+
+**Failed attempt.** Discarding the handover inside `accept-checkpoint`: in the later epoch, unequal backups do not converge (heights 3, 3, 4 and 5), so there is no common checkpoint to accept.
+
+**Cost.** One more step for every operator, and the keys of the earlier set must still exist.
+
+**Tests.** `recovery::a_recovery_from_before_a_known_handover_needs_its_rejection` in the `node_process` suite.
