@@ -1,0 +1,89 @@
+//! A pruned data directory and its backup, written by commit 51dd9d3, open whole. Never regenerate
+//! `fixtures/51dd9d3-pruned.tar.gz`.
+#![allow(clippy::unwrap_used, reason = "a failed setup step fails the test")]
+
+mod support;
+
+use std::{fs, process::Command};
+
+use serde_json::json;
+use slotfin_testkit::reserve_ports;
+use support::{
+    ChildGuard, assert_output, create_command, fetch_json, read_json, run_json_command, wait_until,
+};
+
+const ARCHIVE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/51dd9d3-pruned.tar.gz");
+const FIRST_RETAINED_HEIGHT: u64 = 15;
+const TIP_HEIGHT: u64 = 166;
+
+fn continue_chain(is_restored: bool) {
+    let (temporary_directory, ports) =
+        (tempfile::tempdir().unwrap(), reserve_ports(None, 2).unwrap());
+    let directory = temporary_directory.path();
+    let status = Command::new("tar").args(["-xzf", ARCHIVE_PATH]).current_dir(directory).status();
+    assert!(status.unwrap().success());
+    let data_directory = if is_restored { "restored" } else { "data/north" };
+    let [api_address, peer_address] =
+        [0, 1].map(|index| format!("127.0.0.1:{}", ports[index].port));
+    let config = json!({
+        "genesis_file": "genesis.json", "accounts_file": "accounts.bin",
+        "key_file": "north.key.json", "data_dir": data_directory,
+        "api": { "listen": api_address, "account_index": true },
+        "network": { "listen": peer_address }, "chain": { "retained_blocks": 151 },
+    });
+    fs::write(directory.join("north.toml"), toml::to_string(&config).unwrap()).unwrap();
+    let run_command = |arguments: &str| run_json_command(directory, arguments);
+    if is_restored {
+        run_command("restore backup --config north.toml");
+    }
+    let report = run_command("verify-data --config north.toml");
+    let expected = json!({
+        "finalized_height": TIP_HEIGHT, "block_count": TIP_HEIGHT + 1 - FIRST_RETAINED_HEIGHT,
+        "payment_count": 1, "missing_ranges": [], "defects": [],
+    });
+    for (field, value) in expected.as_object().unwrap() {
+        assert_eq!(report[field], *value, "{field} in {report}");
+    }
+
+    // The node detects that its files are copies, and it has no peer.
+    let root = report["finalized_root"].as_str().unwrap();
+    assert_output(directory, &format!("accept-checkpoint {root} --config north.toml"), 0, "");
+    let _node = ChildGuard::spawn(&mut create_command(
+        directory,
+        "node --config north.toml --log-filter warn",
+    ));
+    let fetch_route = |route: &str| {
+        fetch_json(&format!("http://{api_address}/v1/{route}"), None).unwrap_or_default()
+    };
+    wait_until(|| {
+        let status = fetch_route("status");
+        status["sync_state"] == "ready"
+            && status["first_retained_height"].as_u64() > Some(FIRST_RETAINED_HEIGHT)
+    });
+    assert_eq!(fetch_route("status")["epoch"], 1);
+    assert_eq!(fetch_route("blocks/1")["error"]["code"], "pruned");
+    let receipt = read_json(directory.join("receipt.json"));
+    let [id, payee] =
+        [&receipt["id"], &receipt["payment"]["recipient"]].map(|text| text.as_str().unwrap());
+    run_command(&format!("receipt fetch {id} --out fetched.json --node {api_address}"));
+    for file in ["pruned-receipt.json", "receipt.json", "fetched.json"] {
+        run_command(&format!("receipt verify {file} --genesis genesis.json"));
+    }
+    let statement_route = format!("accounts/{payee}/payments?from_height={}", TIP_HEIGHT - 10);
+    wait_until(|| fetch_route(&statement_route)["payments"][0]["id"] == id);
+    let payment = format!("--key-file payer.wallet.json --to {payee} --amount 300");
+    run_command(&format!("pay {payment} --wait --node {api_address}"));
+    assert_eq!(run_command(&format!("balance {payee} --node {api_address}"))["balance"], "321");
+    run_command("backup upgraded --config north.toml");
+}
+
+#[test]
+fn a_node_continues_a_pruned_directory() {
+    continue_chain(false);
+}
+
+#[test]
+fn a_node_continues_the_backup_of_a_pruned_directory() {
+    continue_chain(true);
+}
