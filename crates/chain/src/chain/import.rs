@@ -43,7 +43,7 @@ impl Chain {
         }
         // Nodes that are still recovering would have to recover again in the next epoch (R19).
         if self.last_finalized_slot.is_none_or(|finalized_slot| finalized_slot + 2 < slot)
-            || !self.is_next_quorum_reachable()
+            || self.would_change_lose_quorum()
         {
             self.importer.defer_change(slot);
         }

@@ -13,30 +13,35 @@ use crate::{
     wire::*,
 };
 
-/// `change` with the approvals and the acceptances of both nodes.
+/// `change` with the approvals of all nodes, and the acceptances of those that stay.
 fn sign_change(cluster: &Cluster, change: Change) -> Arc<SignedChange> {
     let change = Change { chain_id: cluster.spec.chain_id, expiry_slot: Slot(100), ..change };
     let create_signature = |node| NodeSignature { node, signature: Default::default() };
     let approvals = Vec::from_iter(cluster.spec.membership.iter_nodes().map(create_signature));
-    Arc::new(SignedChange { change, acceptances: approvals.clone(), approvals })
+    let mut acceptances = approvals.clone();
+    acceptances.retain(|signature| !change.removed_nodes.contains(&signature.node));
+    Arc::new(SignedChange { change, approvals, acceptances })
 }
 
-/// The epoch of node 0, three slots after it got an accepted change.
-fn submit_change(cluster: &mut Cluster) -> Epoch {
-    let (view, signed) =
-        (cluster.nodes[0].get_view().clone(), sign_change(cluster, Change::default()));
+/// Submits `change` to node 0, and returns its epoch after at most three slots.
+fn submit_change(cluster: &mut Cluster, change: Change) -> Epoch {
+    let (view, signed) = (cluster.nodes[0].get_view().clone(), sign_change(cluster, change));
     view.get_epochs().submit_change(signed, cluster.get_slot()).unwrap();
-    cluster.finalize_slots(3, 0);
-    view.get_epochs().get_sets().get_latest().epoch
+    let mut epochs = (0..3).map(|_| {
+        cluster.finalize_slot(0, 0);
+        view.get_epochs().get_sets().get_latest().epoch
+    });
+    epochs.find(|epoch| *epoch > Epoch(0)).unwrap_or(Epoch(0))
 }
 
 #[test]
 fn a_proposer_holds_a_change_back_while_the_next_set_has_no_reachable_quorum() {
-    let mut cluster = Cluster::new(1, 2);
-    cluster.send_command(0, ChainCommand::SetReachablePeers(Default::default()));
-    assert_eq!(submit_change(&mut cluster), Epoch(0));
-    cluster.send_command(0, ChainCommand::SetReachablePeers([1].into_iter().collect()));
-    assert_eq!(submit_change(&mut cluster), Epoch(1));
+    let mut cluster = Cluster::new(1, 4);
+    let change = Change { removed_nodes: vec![NodeIndex(1), NodeIndex(2)], ..Change::default() };
+    cluster.send_command(0, ChainCommand::SetReachablePeers((1..3).collect()));
+    assert_eq!(submit_change(&mut cluster, change.clone()), Epoch(0));
+    cluster.send_command(0, ChainCommand::SetReachablePeers((1..4).collect()));
+    assert_eq!(submit_change(&mut cluster, change), Epoch(1));
 }
 
 /// Node 1 has accepted the change and answers probes, but holds no block and receives none.
@@ -45,7 +50,7 @@ fn a_proposer_holds_a_change_back_while_the_next_set_has_no_reachable_quorum() {
 fn known_issue_a_false_acceptance_hands_the_chain_to_a_set_without_a_quorum() {
     let mut cluster = Cluster::new(2, 2);
     cluster.nodes[1].partition = 1;
-    let epoch = submit_change(&mut cluster);
+    let epoch = submit_change(&mut cluster, Change::default());
     assert_eq!(epoch, Epoch(0), "the chain was handed to a set that cannot finalize");
 }
 
