@@ -232,6 +232,7 @@ fn the_audit_log_reveals_a_rollback_until_a_checkpoint_is_accepted() {
         assert_ne!(get_status(&node)["sync_state"], "ready");
         get_status(&node)["signing_blocker"] == "data_loss"
     });
+    assert_eq!(node.send_request("/v1/handovers", None)["error"]["code"], "syncing");
     drop(node);
     expect_success(&network, &format_acceptance(&network, 0));
     network.start_ready_nodes(1);

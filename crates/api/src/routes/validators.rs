@@ -76,8 +76,8 @@ fn describe_sets(backend: &dyn Backend) -> Json<ValidatorsResponse> {
 
 /// The proof of each change that has taken effect, oldest first.
 ///
-/// Without `from_epoch`, the body is a checkpoint file. It is answered while the node is not
-/// ready, too.
+/// Without `from_epoch`, the body is a checkpoint file. A node that is not ready may lack
+/// handovers, so it refuses.
 #[utoipa::path(get, path = "/v1/handovers", tag = "validators",
     params(("from_epoch" = Option<u32>, Query,
         description = "Leaves out the handovers that lead to this epoch.")),
@@ -90,7 +90,9 @@ pub(super) async fn get_handovers(
     State(state): State<SharedState>,
     query: QueryParameters,
 ) -> ApiResult<Response> {
-    let epochs = [parse_first_epoch(&query)?, state.backend.get_sets().get_latest().epoch];
+    let first_epoch = parse_first_epoch(&query)?;
+    state.check_ready()?;
+    let epochs = [first_epoch, state.backend.get_sets().get_latest().epoch];
     state.handovers.build_response(Vec::new(), epochs, "").await
 }
 
