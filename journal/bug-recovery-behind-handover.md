@@ -8,6 +8,8 @@
 
 **Failed attempt.** Discarding the handover inside `accept-checkpoint`: in the later epoch, unequal backups do not converge (heights 3, 3, 4 and 5), so there is no common checkpoint to accept.
 
+**Found by a tester of the fix (a model).** A rejection was silent and permanent, so the network stayed halted when intact nodes with half of the stake returned before any acceptance. A node now logs the file's name, and withdraws a rejection that does not conflict with its chain once over a third of stake announces a later epoch. At least one of those nodes is honest, and no quorum exists without them. The test is `stored_epochs::a_rejection_ends_once_over_a_third_of_stake_is_in_the_later_epoch` in `slotfin-chain`.
+
 **Cost.** One more step for every operator, and the keys of the earlier set must still exist.
 
 **Tests.** `recovery::a_recovery_from_before_a_known_handover_needs_its_rejection` in the `node_process` suite.

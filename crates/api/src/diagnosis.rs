@@ -65,7 +65,8 @@ pub(crate) fn diagnose_status(
     {
         let message = format!(
             "the sync at height {height} makes no progress: no connected peer serves the blocks \
-             or a snapshot; connect a node that has this history"
+             or a snapshot; connect a node that has this history or, if the other nodes finalize and \
+             all have pruned it, move the contents of data_dir away"
         );
         ("history_unavailable", message)
     } else if status.sync_progress.is_some() && !is_backfilling(status) {

@@ -1,7 +1,8 @@
 //! Fetches the finalized blocks that storage lacks, after state sync or corruption. It works
 //! from the newest down: those decide payment statuses, and each block names its parent's root.
 
-use slotfin_types::{Height, NodeIndex, Topic};
+use slotfin_storage::MissingRange;
+use slotfin_types::{Height, NodeIndex, Topic, UnixMs};
 
 use crate::{
     ChainError, ChainView,
@@ -21,11 +22,15 @@ const MAX_JOB_PAYMENT_COUNT: u32 = 8_192;
 
 #[derive(Default)]
 pub(crate) struct Backfill {
-    /// The top of the highest missing range.
+    /// The top of the current missing range.
     chain: Option<HeaderChain>,
     /// The lowest height of that range.
     first_height: Height,
     is_writing: bool,
+    /// Since when no peer has served the top of that range.
+    stall_start_time: Option<UnixMs>,
+    /// The ranges from this height on have stalled, and wait until each lower one has had its turn.
+    skipped_height: Option<Height>,
 }
 
 impl Backfill {
@@ -37,7 +42,30 @@ impl Backfill {
         self.is_writing = false;
     }
 
-    /// Follows the highest missing range, and writes its next blocks. Returns whether it did.
+    /// The highest missing range, unless it has stalled and a lower one has not.
+    fn select_range(
+        &mut self,
+        context: &Context,
+        view: &ChainView,
+        bodies: &BodyDownloads,
+    ) -> Option<MissingRange> {
+        let is_stalled = self.chain.as_ref().is_some_and(|chain| match chain.headers.back() {
+            Some((root, _)) => bodies.is_stalled(root),
+            None => chain.is_stalled(),
+        });
+        self.stall_start_time = is_stalled.then(|| self.stall_start_time.unwrap_or(context.now));
+        let timeout_ms = context.get_timing().sync_retry_ms();
+        if self.stall_start_time.take_if(|time| context.has_elapsed(*time, timeout_ms)).is_some() {
+            self.skipped_height = Some(self.first_height);
+        }
+        let ranges = view.get_reader().get_missing_ranges();
+        self.skipped_height.take_if(|height| ranges.iter().all(|range| range.last >= *height));
+        ranges
+            .into_iter()
+            .rfind(|range| self.skipped_height.is_none_or(|height| range.last < height))
+    }
+
+    /// Follows a missing range, and writes its next blocks. Returns whether it did.
     pub fn run_step(
         &mut self,
         context: &mut Context,
@@ -47,7 +75,7 @@ impl Backfill {
         if self.is_writing {
             return false;
         }
-        let Some(range) = view.get_reader().get_missing_ranges().pop() else {
+        let Some(range) = self.select_range(context, view, bodies) else {
             if self.chain.take().is_some() {
                 tracing::info!("backfill is complete");
             }

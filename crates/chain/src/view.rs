@@ -73,6 +73,9 @@ pub struct ChainProgress {
     pub total_count: u64,
     /// Finalized blocks that await backfill or repair.
     pub missing_block_count: u64,
+    /// Headers below the retained blocks that await a download, and that no pass over the peers has failed to get.
+    #[serde(skip)]
+    pub missing_header_count: u64,
     /// Executed blocks above the finalized tip.
     pub unfinalized_block_count: u64,
     /// Whether, in the last 2 slots, every peer failed to serve what the sync needed next.

@@ -42,14 +42,15 @@ pub fn find_undecided_payment(
 pub fn get_sync_progress(chain: &ChainView) -> Option<SyncProgress> {
     let progress = chain.get_progress();
     let (mut completed_count, mut total_count) = (progress.completed_count, progress.total_count);
+    let missing_count = progress.missing_block_count + progress.missing_header_count;
     let stage = match progress.sync {
         SyncStage::Headers => "headers",
         SyncStage::Blocks => "blocks",
         SyncStage::Snapshot => "snapshot",
-        SyncStage::Idle if progress.missing_block_count == 0 => return None,
+        SyncStage::Idle if missing_count == 0 => return None,
         SyncStage::Idle => {
             total_count = chain.get_tip().height.0;
-            completed_count = total_count.saturating_sub(progress.missing_block_count);
+            completed_count = total_count.saturating_sub(missing_count);
             "backfill"
         }
     };

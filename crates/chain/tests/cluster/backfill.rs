@@ -47,3 +47,47 @@ fn an_observer_repairs_a_pruned_block_from_another_observer() {
     cluster.run_for(SLOT_MS);
     cluster.assert_same_history(1, 3);
 }
+
+#[test]
+fn a_block_that_no_peer_has_does_not_stop_the_repair_of_a_lower_one() {
+    assert!(is_repaired_below_lost_block(Height(3)));
+}
+
+#[test]
+#[should_panic(expected = "a block that a peer serves was not repaired")]
+fn known_issue_a_block_that_no_peer_has_stops_the_repair_of_its_parent() {
+    assert!(is_repaired_below_lost_block(Height(6)), "a block that a peer serves was not repaired");
+}
+
+/// Both nodes lose block 7, and node 1 also the block at `height`.
+fn is_repaired_below_lost_block(height: Height) -> bool {
+    let mut cluster = Cluster::new(3, 2);
+    cluster.finalize_slots(30, 1);
+    for (index, height) in [(0, Height(7)), (1, Height(7)), (1, height)] {
+        let node = &cluster.nodes[index];
+        node.disk.remove_file(&node.list_files(&format!("000{height}.block"))[0]).unwrap();
+        assert!(node.get_view().read_block(height).is_err());
+    }
+    cluster.run_for(2 * SLOT_MS);
+    cluster.nodes[1].get_view().read_block(height).is_ok()
+}
+
+#[test]
+fn a_node_returns_after_its_pruning_peers_have_replaced_their_disks_in_turn() {
+    let mut cluster = Cluster::new(4, 3);
+    (0..3).for_each(|index| cluster.enable_pruning(index));
+    cluster.finalize_slots(2, 1);
+    cluster.nodes[2].partition = 1;
+    cluster.finalize_slots(2_400, 0);
+    for (index, proposer) in [(1, 0), (0, 1)] {
+        let checkpoint = cluster.finalize_slot(proposer, 1);
+        cluster.wipe_node(index);
+        cluster.send_finalize(index, checkpoint);
+        (0..5).for_each(|_| _ = cluster.finalize_slot(proposer, 1));
+        let progress = cluster.nodes[index].get_view().get_progress();
+        assert_eq!((progress.missing_block_count, progress.missing_header_count), (0, 0));
+    }
+    cluster.nodes[2].partition = 0;
+    let checkpoint = cluster.finalize_slots(3, 1);
+    assert!(cluster.nodes[2].has_finalized(checkpoint));
+}

@@ -1,6 +1,8 @@
 //! Restarts with lost, corrupt or trusted handovers.
 
-use slotfin_storage::Disk as _;
+use std::sync::Arc;
+
+use slotfin_storage::{Disk as _, EpochStore};
 use slotfin_types::Epoch;
 
 use crate::harness::{Cluster, SLOT_MS};
@@ -75,4 +77,19 @@ fn a_start_removes_a_corrupt_or_obsolete_pending_change() {
         cluster.restart_node(0);
         assert_eq!(cluster.nodes[0].list_files("pending.change"), [""; 0]);
     }
+}
+
+#[test]
+fn a_rejection_ends_once_over_a_third_of_stake_is_in_the_later_epoch() {
+    let mut cluster = Cluster::new(5, 4);
+    cluster.nodes[3].partition = 1;
+    let terminal_root = cluster.finalize_change(Vec::new()).root;
+    let disk = Arc::new(cluster.nodes[3].disk.clone());
+    EpochStore::from_disk(disk).reject_handover(terminal_root).unwrap();
+    for (index, expected_epoch) in [(0, Epoch(0)), (1, Epoch(1))] {
+        cluster.nodes[index].partition = 1;
+        cluster.run_for(8 * SLOT_MS);
+        assert_eq!(get_epoch(&cluster, 3), expected_epoch);
+    }
+    assert_eq!(cluster.nodes[3].list_files(".rejected"), [""; 0]);
 }
