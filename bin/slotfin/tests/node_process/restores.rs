@@ -3,6 +3,7 @@
 use std::{fs, process::Command};
 
 use serde_json::Value;
+use slotfin_storage::{ChainStore, DataDirectory, RealDisk};
 
 use crate::{
     harness::{NodeProcess, TestNetwork},
@@ -174,4 +175,20 @@ fn the_data_directory_of_another_node_is_refused() {
         assert_command(&network, 1, &format!("{arguments} --data-dir data-0"), 1, message);
     }
     network.start_in_shell(1, "export SLOTFIN_DATA_DIR=data-0").assert_exit(1, message);
+}
+
+#[test]
+fn a_backup_names_the_blocks_that_its_node_lacks() {
+    let network = TestNetwork::create_files(1);
+    let node = network.start_ready_nodes(1).remove(0);
+    let get_height = || get_status(&node)["finalized"]["height"].as_u64().unwrap();
+    wait_until(|| get_height() >= 2);
+    fs::remove_file(network.get_path("data-0/blocks/00000000/000000000001.block")).unwrap();
+    drop(node);
+    // The start finds the loss, and the next finalization records it.
+    let spec = slotfin_types::ChainSpec::new(network.genesis.clone()).unwrap();
+    let disk = std::sync::Arc::new(RealDisk::new(network.get_path("data-0")));
+    let (mut store, stored) = ChainStore::open(&DataDirectory::open(disk, &spec).unwrap()).unwrap();
+    store.finalize(&stored.finality.unwrap(), &[]).unwrap();
+    assert_command(&network, 0, "backup copy", 0, "the copy lacks blocks 1 to 1");
 }
