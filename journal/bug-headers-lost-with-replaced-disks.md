@@ -1,13 +1,19 @@
-# A node could not rejoin after its pruning peers had replaced their disks (partly open)
+# A node could not rejoin if no peer had the headers above its tip (partly open)
 
-**Found by** a tester (a model) of the [fix that links a state to the node's tip](bug-state-sync-joins-conflicting-chain.md), as a regression.
+**Found by** a tester (a model) of the [fix that links a state to the node's tip](bug-state-sync-joins-conflicting-chain.md), as a regression. In an upgraded, pruned network, an old backup and a member that had been down stayed in `history_unavailable`. A cluster test showed the same after each peer had replaced its disk.
 
-**Cause.** A node kept only the headers of blocks that it had stored. After each pruning node had started once from an empty disk, nobody had the headers above an old backup's tip.
+**Cause.** Earlier releases pruned headers, and a node kept only the headers of blocks that it had stored.
 
-**Fix.** A node fetches every missing header below its retained blocks, and shows that as a backfill, so `slotfin status` exits with 0 only afterwards. A range that no peer serves is tried again every 8 slots, and no longer counts as progress.
+**Fix.**
 
-**What stays open.** Headers that an earlier release pruned on every node exist nowhere, and nothing else commits to them, so a node below them cannot tell its own chain from a conflicting one. It waits, and its diagnosis says to move its data away. Doing that automatically was considered and rejected: peers' refusals would then make a node drop finalized blocks that may be the only evidence of a fork.
+- A node fetches every missing or corrupt header below its retained blocks, and shows that as a backfill, so `slotfin status` exits with 0 only afterwards. A range that no peer serves is tried again every 8 slots, and is no longer shown.
+- Headers that every node has pruned exist nowhere, and nothing else links two blocks. Once a quorum has answered for 2 slots that it lacks them, a node whose `retained_blocks` gives up all of its blocks at the target continues like an empty one. The commit that moves its tip also prunes those blocks, so it never serves them beside the other chain. It keeps its old tip's header, and exits with 4 if headers that arrive later contradict it. Inside the fault model there is only one chain.
+- A new snapshot removes one below a gap that the node will prune. Before, the node waited a whole snapshot interval for blocks that no peer had.
 
-**Cost.** A new pruning node downloads about 1 GB of headers for each year of the chain, and each start reads them in the background.
+**First attempt.** Waiting, with a diagnosis that says to empty the directory. An operator knows no more than the node does, so that cost availability and gained nothing.
 
-**Tests.** `backfill::a_node_returns_after_its_pruning_peers_have_replaced_their_disks_in_turn`, and the expected failure `ancestry::known_issue_a_node_cannot_rejoin_if_no_peer_has_the_headers_above_its_tip`, in `slotfin-chain`.
+**What stays open.** A node that would keep some of its blocks still waits. It would have to serve blocks that may be reversed, or drop what may be the only copy. An unpruned peer, or pruning as its peers do, ends the wait.
+
+**Cost.** A new pruning node downloads about 1 GB of headers for each year of the chain, and each start reads them in the background. A conflict whose headers no peer has is not detected.
+
+**Tests.** `ancestry::a_pruning_node_gives_up_its_old_blocks_if_a_quorum_lacks_the_headers_above_them`, `backfill::a_node_returns_after_its_pruning_peers_have_replaced_their_disks_in_turn`, `backfill::an_old_snapshot_does_not_make_a_pruning_node_wait_for_pruned_blocks`, and the expected failure `ancestry::known_issue_an_unpruned_node_cannot_rejoin_if_no_peer_has_the_headers_above_its_tip`, in `slotfin-chain`.

@@ -10,6 +10,6 @@
 
 **Rejected by reasoning, not built.** Keeping the headers in the sync's own chain takes 1.2 GB for a year, and is lost with each target. Joining unlinked and hiding the old blocks still votes on the other chain.
 
-**Cost.** 128 bytes for each block, about 1 GB a year, and one fsync for each pruning step. A peer has no headers for blocks that an older release pruned. If no peer has those above a returning node's tip, that node waits with `history_unavailable` until one connects or its directory is emptied. No rule can avoid this: without those headers, a conflicting chain and the true one look the same.
+**Cost.** 128 bytes for each block, about 1 GB a year, and one fsync for each pruning step. A peer has no headers for blocks that an older release pruned. A returning node may then [have to wait](bug-headers-lost-with-replaced-disks.md).
 
-**Tests.** `ancestry::stops_on_*`, `ancestry::waits_for_a_peer_that_has_the_headers_above_its_tip`, `sync_delays::*` and `random_faults::converges_after_random_faults_while_all_nodes_prune` in `slotfin-chain`. The expected failure `ancestry::known_issue_a_node_cannot_rejoin_if_no_peer_has_the_headers_above_its_tip` shows the cost. The `pruned_directory` suite opens a pruned directory and a backup of format 2.
+**Tests.** `ancestry::stops_on_*`, `ancestry::waits_for_a_peer_that_has_the_headers_above_its_tip`, `sync_delays::*` and `random_faults::converges_after_random_faults_while_all_nodes_prune` in `slotfin-chain`. The `pruned_directory` suite opens a pruned directory and a backup of format 2.

@@ -91,3 +91,17 @@ fn a_node_returns_after_its_pruning_peers_have_replaced_their_disks_in_turn() {
     let checkpoint = cluster.finalize_slots(3, 1);
     assert!(cluster.nodes[2].has_finalized(checkpoint));
 }
+
+#[test]
+fn an_old_snapshot_does_not_make_a_pruning_node_wait_for_pruned_blocks() {
+    let mut cluster = Cluster::new(5, 2);
+    cluster.enable_pruning(0);
+    cluster.finalize_slots(20, 1);
+    cluster.nodes[1].process = None;
+    cluster.finalize_slots(300, 1);
+    cluster.nodes[1].config.snapshot_interval_blocks = None;
+    cluster.enable_pruning(1);
+    let checkpoint = cluster.finalize_slots(4, 1);
+    assert!(cluster.nodes[1].has_finalized(checkpoint));
+    assert_eq!(cluster.nodes[1].get_view().get_progress().missing_block_count, 0);
+}
