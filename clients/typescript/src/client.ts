@@ -17,6 +17,7 @@ import {
 } from "./node-pool.js";
 import { computeId, encodeMessage } from "./payment-format.js";
 import { SigningQueue } from "./signing-queue.js";
+import { MAX_CONCURRENT_SETTLEMENTS, SubmissionWindow } from "./submission-window.js";
 import type {
   Account,
   Block,
@@ -37,8 +38,6 @@ import type { Wallet } from "./wallet.js";
 const EXPIRY_SLOT_COUNT = 15;
 /** A node refuses a submission with one of these only if its chain lacks the payment. */
 const LOOKUP_REFUSAL_CODES = ["insufficient_funds", "expiry_too_far"];
-/** The batches of this many payments fit the request buffer that a node grants one client. */
-const MAX_CONCURRENT_SETTLEMENTS = 32_000;
 
 export interface FollowOptions extends Cursor {
   signal?: AbortSignal;
@@ -73,6 +72,7 @@ function describePassedBound(
 export class Client {
   readonly #pool: NodePool;
   readonly #signingQueue = new SigningQueue();
+  readonly #submissionWindow = new SubmissionWindow();
 
   constructor(urls: string[], options: ClientOptions = {}) {
     this.#pool = new NodePool(urls, options);
@@ -215,7 +215,11 @@ export class Client {
    */
   async settlePayment(signed: SignedPayment, signal?: AbortSignal): Promise<TerminalStatus> {
     try {
-      const response = await this.#resubmitPayment(signed, signal);
+      const response = await this.#submissionWindow.runSubmission(
+        this.#pool.hedgeDelayMs,
+        () => this.#resubmitPayment(signed, signal),
+        signal,
+      );
       if (isTerminal(response)) return response;
     } catch (error) {
       // An earlier call may have submitted the payment.

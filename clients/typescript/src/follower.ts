@@ -2,6 +2,7 @@
 // continue where another one stopped, and each block must name the previous one as its parent.
 
 import { Deadline, runInScope, sleep, subscribeToAbort } from "./cancellation.js";
+import { readChunks } from "./endpoint.js";
 import { ForkError } from "./errors.js";
 import { parseBlocks } from "./events.js";
 import { getHedgeIntervalMs, pollOtherNodes, waitUntilOverdue } from "./hedging.js";
@@ -66,16 +67,6 @@ async function searchBlock(
   // The followed node may be only a few milliseconds behind.
   await sleep(getHedgeIntervalMs(pool), signal);
   return node;
-}
-
-/** Not every browser can iterate over a body. */
-async function* readChunks(response: Response): AsyncGenerator<Uint8Array> {
-  const reader = response.body?.getReader();
-  for (;;) {
-    const chunk = (await reader?.read())?.value;
-    if (!chunk) return;
-    yield chunk;
-  }
 }
 
 export async function* followBlocks(

@@ -207,3 +207,36 @@ test("undecided and new payments never share a request", async (context) => {
   assert(requests.flat().includes(true));
   assert(requests.every((areRetries) => new Set(areRetries).size === 1));
 });
+
+test("an answer is neither given up nor requested again while its bytes arrive", async (context) => {
+  let requestCount = 0;
+  // The body takes 6 s, against a request timeout of 5 s and a hedge delay of 4 s.
+  const sendSlowly: RequestListener = async (_, response) => {
+    requestCount += 1;
+    for (const character of JSON.stringify({ balance: "1", height: 2 }).padEnd(60)) {
+      response.write(character);
+      await new Promise((resolve) => setTimeout(resolve, 100));
+    }
+    response.end();
+  };
+  const startSlowNode = () =>
+    startNode(context, sendSlowly, undefined, { slot_duration_ms: 16_000 });
+  const client = new Client([await startSlowNode(), await startSlowNode()], { retryTimeoutMs: 0 });
+  await client.getNodeStatus();
+  assert.equal((await client.getBalance(wallet.account)).balance, 1n);
+  assert.equal(requestCount, 1);
+});
+
+test("a bulk settlement sends one batch until the first answer", async (context) => {
+  let receivedCount = 0;
+  const countPayments: RequestListener = async (request) => {
+    const body = await text(request).catch(() => "");
+    receivedCount += body.split("signature").length - 1;
+  };
+  const url = await startNode(context, countPayments, undefined, { slot_duration_ms: 600_000 });
+  const client = new Client([url], { requestTimeoutMs: 600_000 });
+  await client.getNodeStatus();
+  const settlement = client.settlePayments(Array(3_000).fill(signed), AbortSignal.timeout(2_000));
+  await assert.rejects(settlement, { name: "TimeoutError" });
+  assert(receivedCount <= 1_000, `receivedCount is ${receivedCount}`);
+});

@@ -30,6 +30,7 @@ mod node;
 mod payments;
 mod receipts;
 mod statement;
+mod submission_window;
 mod url;
 mod validators;
 

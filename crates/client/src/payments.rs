@@ -156,7 +156,9 @@ impl Client {
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        match self.resubmit_payment(signed).await {
+        let hedge_delay = self.get_hedge_delay().unwrap_or_default();
+        let submission = Box::pin(self.resubmit_payment(signed));
+        match self.submission_window.run_submission(hedge_delay, submission).await {
             Ok(response) if response.status.is_terminal() => Ok(response),
             Err(error @ SubmitError::NotAccepted(_)) => Err(error),
             _ => self.wait_for_submitted(signed).await,

@@ -43,9 +43,13 @@ fn create_status(chain_id: Hash) -> Value {
 }
 
 async fn start_node(chain_id: Hash, router: Router) -> String {
+    start_node_with_status(create_status(chain_id), router).await
+}
+
+async fn start_node_with_status(status: Value, router: Router) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let router = router.route("/v1/status", get(Json(create_status(chain_id))));
+    let router = router.route("/v1/status", get(Json(status)));
     tokio::spawn(axum::serve(listener, router).into_future());
     address
 }
@@ -424,4 +428,45 @@ async fn undecided_and_new_payments_never_share_a_request() {
     let requests = requests.lock().unwrap();
     assert!(requests.iter().any(|are_new| are_new.contains(&false)));
     assert!(requests.iter().all(|are_new| !are_new.contains(&!are_new[0])), "{requests:?}");
+}
+
+async fn start_node_with_slots(slot_duration_ms: u64, router: Router) -> String {
+    let mut status = create_status(CHAIN_ID);
+    status["slot_duration_ms"] = slot_duration_ms.into();
+    start_node_with_status(status, router).await
+}
+
+#[tokio::test]
+async fn an_answer_is_neither_given_up_nor_requested_again_while_its_bytes_arrive() {
+    // The body takes 6 s, against a request timeout of 5 s and a hedge delay of 4 s.
+    let slow = Router::new().fallback(async || {
+        let text = format!("{:<60}", json!({ "balance": "1", "height": 2 }).to_string());
+        Body::from_stream(stream::iter(text.into_bytes()).then(async |byte| {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            Ok::<_, Infallible>(vec![byte])
+        }))
+    });
+    let fast = Router::new().fallback(Json(json!({ "balance": "2", "height": 2 })));
+    let urls =
+        [start_node_with_slots(16_000, slow).await, start_node_with_slots(16_000, fast).await];
+    let client = create_client(&urls);
+    client.get_node_status().await.unwrap();
+    assert_eq!(client.detach(0).get_balance(AccountKey::default()).await.unwrap().balance, 1);
+}
+
+#[tokio::test]
+async fn a_bulk_settlement_sends_one_batch_until_the_first_answer() {
+    let received_count = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&received_count);
+    let silent = Router::new().fallback(async move |body: String| {
+        counter.fetch_add(body.matches("signature").count(), Relaxed);
+        std::future::pending::<()>().await
+    });
+    let options =
+        ClientOptions { request_timeout: Duration::from_secs(600), ..ClientOptions::default() };
+    let client = Client::new([start_node_with_slots(600_000, silent).await], options).unwrap();
+    client.get_node_status().await.unwrap();
+    let payments = [SignedPayment::new(&CHAIN_ID, Payment::default()); 1].repeat(3_000);
+    timeout(Duration::from_secs(2), client.settle_payments(&payments)).await.unwrap_err();
+    assert!(received_count.load(Relaxed) <= 1_000, "{received_count:?}");
 }
