@@ -39,7 +39,10 @@ fn equal_commands_in_one_slot_each_pay() {
     let (_node, network, command) = start_network();
     let command = format!("{command} --reference {:032}", 7);
     let ids = std::thread::scope(|scope| {
-        let threads = [(); 6].map(|()| scope.spawn(|| network.expect_success(&command)));
+        let threads = ["first", "first", "second", "second", "third", "fourth"].map(|directory| {
+            let (network, command) = (&network, format!("{command} --state-dir {directory}"));
+            scope.spawn(move || network.expect_success(&command))
+        });
         threads.map(|thread| thread.join().unwrap()["id"].to_string())
     });
     assert_eq!(HashSet::from(ids).len(), 6);
