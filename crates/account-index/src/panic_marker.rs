@@ -41,3 +41,21 @@ pub(crate) fn mark_on_panic<T>(marker_path: &Path, action: impl FnOnce() -> T) -
     MARKER_PATH.set(None);
     result
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_the_other_threads_only_the_worker_of_the_database_writes_the_marker() {
+        let directory = tempfile::tempdir().unwrap();
+        let marker_path = directory.path().join("marker");
+        mark_on_panic(&marker_path, || {});
+        for (thread_name, expected) in [("other", false), (WORKER_THREAD_NAME, true)] {
+            let thread =
+                std::thread::Builder::new().name(thread_name.into()).spawn(|| panic!("injected"));
+            assert!(thread.unwrap().join().is_err());
+            assert_eq!(marker_path.exists(), expected);
+        }
+    }
+}

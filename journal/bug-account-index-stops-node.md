@@ -1,0 +1,20 @@
+# A damaged account index aborted a node at each start, or was never rebuilt
+
+**Found by.** The storage review (a model).
+
+**Symptom.** The highest bit of a sequence number caused SIGABRT at each start. A kill during the
+creation of the index gave 503 for good.
+
+**Cause.** The panic marker covered only the opening of the database. Every system error but ENOENT, such
+as EEXIST, was blamed on the environment.
+
+**Fix.** Sequence numbers, lengths and manifests are checked before the database reads them, which also
+prevents an abort on an allocation. Only a lack of resources or of permission prevents a rebuild. As a
+last resort the marker covers writes, reads and the database's worker, so a panic from unforeseen damage
+costs one restart. Parking the thread in the panic hook would avoid even that, but it may hold locks that
+readers need.
+
+**Cost.** Opening reads the journals twice, at most 128 MiB.
+
+**Test.** `crates/account-index/tests/damage.rs`, and
+`of_the_other_threads_only_the_worker_of_the_database_writes_the_marker`.

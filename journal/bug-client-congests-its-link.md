@@ -1,0 +1,20 @@
+# A client congested its own link
+
+**Found by.** A client review (a model).
+
+**Symptom.** 20,000 rows over 5 Mbit/s ended with exit code 3 after 35 MB. A statement over 1 Mbit/s
+worked with one URL, and always failed with four.
+
+**Cause.** 32 batches started at once, each request had 5 s in all, and each was also sent to the next
+node every second although it made progress.
+
+**Fix.** The timeout applies to each chunk of an answer, and no other node is asked while one arrives.
+The progress of an upload is not observable, so settlements pass a window that grows with quick
+acknowledgements and shrinks with late ones.
+
+**Cost.** A bulk settlement needs five round trips to reach its full window. If acknowledgements take
+over a quarter of a slot, or during an outage, it falls to 125 to 250 payments a second. A node that
+stops in mid-answer costs 5 s.
+
+**Test.** `a_bulk_settlement_sends_one_batch_until_the_first_answer` and
+`an_answer_is_neither_given_up_nor_requested_again_while_its_bytes_arrive`, in both libraries.

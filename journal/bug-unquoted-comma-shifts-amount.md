@@ -1,0 +1,25 @@
+# An unquoted comma shifted the amount of a payroll or a balance
+
+**Found by.** The client review (a model); the uniform case was known before.
+
+**Symptom.** `KEY,3,200,2500` under `recipient,gross,amount,note` paid 200. `KEY,Rossi,Bob,1042,2500`
+paid 1,042 if every row had that defect.
+
+**Cause.** The check looked only for split text, and let rows of one form vouch for each other.
+
+**Fix.** Each row is judged alone. The first version refused any number after the amount, and with it a
+well-formed `recipient,name,amount,number` export. The header now settles that case: the number stands in
+a column whose name announces one, and each field before the amount fits its column. Of 127 generated
+variants of two ordinary files, the same count of 93 is read correctly before and after, and the rest are
+refused.
+
+Still open: `KEY,Studio,54,2500` under that header pays 54, if the name is `Studio,54` and the writer
+also omitted the last column. It is byte for byte a well-formed row, so no parser can refuse it and
+accept the export.
+
+**Cost.** A number after the amount under an unknown column name needs a quoted amount, or another
+delimiter.
+
+**Test.** `no_row_with_unquoted_commas_is_misread`,
+`a_number_after_the_balance_is_accepted_where_the_header_announces_it`, and
+`known_issue_an_unquoted_name_that_ends_in_a_comma_and_a_number_shifts_the_balance`.
