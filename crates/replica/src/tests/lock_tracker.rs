@@ -57,3 +57,18 @@ fn a_certificate_whose_block_never_arrives_expires() {
         assert_eq!(locks.get_verified_progress(), create_progress(expected_round));
     }
 }
+
+#[test]
+fn peers_need_no_lock_while_its_certificate_occupies_their_links_for_over_an_interval() {
+    for (mbit_s, expected_round) in [(25, 0), (100, 18)] {
+        let mut context = create_context();
+        context.set_uplinks(Uplinks::new(context.membership(), &[mbit_s; NODE_COUNT]));
+        let votes = PartialCertificate {
+            signers: (0..2_700).collect(),
+            signatures: Signatures::Raw(vec![BlsSignature::default(); 2_700]),
+            ..create_votes(18, Hash([1; 32]))
+        };
+        let locks = create_lock_tracker(&context, Some(Certificate { pieces: vec![votes] }.into()));
+        assert_eq!(locks.get_settled_lock_round(&context), Round(expected_round));
+    }
+}
