@@ -58,14 +58,17 @@ impl BootRegistry {
         is_connected: bool,
     ) -> Verdict {
         match self.current {
-            _ if self.superseded.contains(&boot) => return Verdict::Superseded,
             Some((current, _)) if current == boot => return Verdict::Accepted,
             // This may be the delayed hello of a process that died before `current` started.
             Some((_, first_seen)) if handshake_start <= first_seen => return Verdict::Deferred,
-            Some((current, _)) if boot > current => self.supersede_boot(current),
-            Some(_) if is_connected => return self.handle_contender(boot, handshake_start, now),
-            // With an earlier start time, this is a restart after the clock was set back.
-            _ => {}
+            _ if self.superseded.contains(&boot) => return Verdict::Superseded,
+            Some((current, _)) if boot < current && is_connected => {
+                return self.handle_contender(boot, handshake_start, now);
+            }
+            // With an earlier start time, this is a restart after the clock was set back. The replaced
+            // process never returns, because it does not know what `boot` signs.
+            Some((current, _)) => self.supersede_boot(current),
+            None => {}
         }
         (self.current, self.contender) = (Some((boot, now)), None);
         Verdict::Accepted
@@ -149,12 +152,37 @@ mod tests {
             (EARLY, 20, 21, true, Superseded),
             (LATE, 22, 23, false, Accepted),
         ]);
+    }
+
+    #[test]
+    fn a_replaced_process_does_not_return_although_its_start_time_is_later() {
         assert_verdicts(&[
             (LATE, 0, 1, false, Accepted),
             (EARLY, 2, 3, false, Accepted),
-            (LATE, 4, 5, true, Accepted),
-            (EARLY, 6, 7, true, Superseded),
+            (LATE, 4, 5, true, Superseded),
+            (EARLY, 6, 7, true, Accepted),
         ]);
+    }
+
+    /// A quorum of such peers would let `EARLY` sign for the slots of `LATE`.
+    #[test]
+    #[should_panic(expected = "a superseded process is accepted again")]
+    fn known_issue_a_restarted_peer_still_refuses_a_superseded_process() {
+        let admit_at = |registry: &mut BootRegistry, boot, time_s| {
+            registry.admit_boot(
+                boot,
+                Duration::from_secs(time_s),
+                Duration::from_secs(time_s),
+                false,
+            )
+        };
+        let mut registry = BootRegistry::default();
+        let verdicts = [(EARLY, 1), (LATE, 2), (EARLY, 3)]
+            .map(|(boot, time_s)| admit_at(&mut registry, boot, time_s));
+        assert_eq!(verdicts, [Accepted, Accepted, Superseded]);
+        // Each start creates its registries from nothing.
+        let verdict = admit_at(&mut BootRegistry::default(), EARLY, 4);
+        assert_ne!(verdict, Accepted, "a superseded process is accepted again");
     }
 
     #[test]
