@@ -283,3 +283,21 @@ fn heavy_loss_and_jitter_leave_a_usable_rate_that_soon_recovers() {
     }
     assert_eq!(failures, []);
 }
+
+#[test]
+#[should_panic(expected = "a fast link is measured as limited")]
+fn known_issue_heavy_loss_and_jitter_do_not_make_a_fast_link_limited() {
+    for (node_count, round_trip_ms) in [(4, 0), (7, 200), (16, 200)] {
+        for (jitter_ms, loss_percent) in [(500, 0.0), (0, 30.0)] {
+            let mut bench = Bench::new(node_count, 1_000, round_trip_ms);
+            let impairment = Impairment { delay_ms: 0, jitter_ms, loss_percent };
+            bench.set_fault(0..1, FaultKind::Delay(impairment));
+            bench.run_traffic(120_000, |bench| {
+                bench.send_proofs();
+                bench.send_batches(1);
+            });
+            let min_mbit_s = bench.reports.iter().flatten().min().copied().unwrap_or(1_000);
+            assert!(min_mbit_s >= 192, "a fast link is measured as limited: {min_mbit_s} Mbit/s");
+        }
+    }
+}

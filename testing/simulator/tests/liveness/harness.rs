@@ -39,17 +39,17 @@ pub fn create_options() -> Options {
     Options { payment_scale: NonZeroU32::new(50), ..Options::default() }
 }
 
-/// Each of the seeds 1 to `seed_count` must pass all history checks.
+/// The run with `seed` must pass all history checks.
+pub fn check_seed(scenario: &Scenario, options: &Options, seed: u64) {
+    let scenario = Scenario { seed, ..scenario.clone() };
+    let report = simulate_scenario(&scenario, options).unwrap().summary;
+    let is_safe = report.violations.iter().all(|violation| violation.kind.is_liveness());
+    assert!(is_safe, "safety is violated: {report}\n{scenario:?}");
+    assert!(report.passed, "liveness is violated: {report}\n{scenario:?}");
+}
+
 pub fn check_seeds(scenario: &Scenario, options: &Options, seed_count: u64) {
-    let list_violations = |seed| {
-        let report = simulate_scenario(&Scenario { seed, ..scenario.clone() }, options).unwrap();
-        report.summary.violations.into_iter().map(move |violation| (seed, violation))
-    };
-    let violations: Vec<_> =
-        (1..=seed_count).into_par_iter().flat_map_iter(list_violations).collect();
-    let is_safe = violations.iter().all(|(_, violation)| violation.kind.is_liveness());
-    assert!(is_safe, "safety is violated: {violations:#?}\n{scenario:?}");
-    assert!(violations.is_empty(), "liveness is violated: {violations:#?}\n{scenario:?}");
+    (1..=seed_count).into_par_iter().for_each(|seed| check_seed(scenario, options, seed));
 }
 
 pub fn check_faults(node_count: usize, faults: &[String]) {

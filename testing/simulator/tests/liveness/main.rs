@@ -3,5 +3,6 @@
 
 mod clocks;
 mod harness;
+mod known_issues;
 mod late_rounds;
 mod outages;
