@@ -31,5 +31,5 @@ cp "$test_directory/generated_client.rs" generated/src/main.rs
 cp "$test_directory/../../Cargo.lock" generated
 RUSTFLAGS=--allow=warnings cargo run --quiet --manifest-path generated/Cargo.toml \
   --target-dir generated/target --no-default-features -- "$api_url" "$PAYMENT_ID"
-PYTHONPATH=$test_directory SCHEMATHESIS_HOOKS=near_expiry \
+PYTHONPATH=$test_directory SCHEMATHESIS_HOOKS=hooks \
   schemathesis --config-file "$test_directory/schemathesis.toml" run "$api_url/openapi.json"

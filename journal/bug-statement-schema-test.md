@@ -1,0 +1,15 @@
+# The schema test accepted any 400 from the statement route
+
+**Found by.** The review of changed tests (a model).
+
+**Symptom.** A request that is valid by the schema could be refused for any reason without failing the
+test.
+
+**Cause.** The schema cannot say that a lower bound is at most the upper one, so the status 400 was
+exempted.
+
+**Fix.** A hook sorts each pair of generated bounds, and the exemption is gone.
+
+**Cost.** None.
+
+**Test.** `tests/openapi/run.sh`; `a_reversed_range_is_refused` covers reversed bounds.
