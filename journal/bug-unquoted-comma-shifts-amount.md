@@ -13,6 +13,10 @@ a column whose name announces one, and each field before the amount fits its col
 variants of two ordinary files, the same count of 93 is read correctly before and after, and the rest are
 refused.
 
+A second review (a model) found that this version misread `1,500.00 per month`, `1250,50` before a year,
+and `Rossi,Bob,410,2500` under `name,department,amount,id`, and refused six ordinary layouts. Columns that
+hold long numbers, or either a name or a number, are now kinds of their own.
+
 Still open: `KEY,Studio,54,2500` under that header pays 54, if the name is `Studio,54` and the writer
 also omitted the last column. It is byte for byte a well-formed row, so no parser can refuse it and
 accept the export.
