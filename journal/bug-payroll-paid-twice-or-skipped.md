@@ -23,7 +23,7 @@ What failed:
 - A file hash in the reference: a concurrent amended copy would pay twice.
 - A counter account moves money that the file does not list, and a counter in each account changes the state root.
 
-**Cost.** A long or pruned chain needs an unpruned observer, or `--trust-state-dir`. Copies, and unnamed
+**Cost.** A long or pruned chain needs an unpruned observer, or `--allow-missing-history`. Copies, and unnamed
 reruns after 12 hours, need `--skip-paid`. A command starts up to one slot later, and a declined row
 waits up to 15 slots. An early version took 28 to 30 s for 300,000 rows, against 24 s.
 
