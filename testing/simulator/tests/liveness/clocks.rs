@@ -23,6 +23,17 @@ fn finality_resumes_after_a_brief_or_backward_step_of_any_share_of_stake() {
 }
 
 #[test]
+fn an_earlier_step_back_does_not_excuse_a_forward_step() {
+    let mut faults = vec![format_fault(80.0, 5.0, "nodes:0,1,2", &format_skew(HOUR_MS))];
+    // Each of these nodes starts with a clock that is ahead, and is corrected.
+    for (at_s, target) in [(4.0, "nodes:0"), (28.0, "nodes:1"), (52.0, "nodes:2")] {
+        faults.push(format_fault(at_s, 1.0, target, "kind = 'kill'"));
+        faults.push(format_fault(at_s + 0.5, 4.0, target, &format_skew(HOUR_MS)));
+    }
+    check_faults(4, &faults);
+}
+
+#[test]
 #[should_panic(expected = "liveness is violated")]
 fn known_issue_finality_resumes_after_a_long_forward_step_of_a_quorum() {
     check_faults(5, &[format_fault(20.0, 20.0, "all", &format_skew(HOUR_MS))]);
