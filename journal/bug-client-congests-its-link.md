@@ -12,9 +12,14 @@ node every second although it made progress.
 The progress of an upload is not observable, so settlements pass a window that grows with quick
 acknowledgements and shrinks with late ones.
 
-**Cost.** A bulk settlement needs five round trips to reach its full window. If acknowledgements take
-over a quarter of a slot, or during an outage, it falls to 125 to 250 payments a second. A node that
-stops in mid-answer costs 5 s.
+The first window judged by the whole latency. A review (a model) showed that a node which took 1.1 s then
+throttled 30,000 rows into exit code 3 after 259 s. Only latency above the lowest one counts now
+(`the_window_grows_at_a_constant_latency_and_shrinks_when_a_queue_forms`). That case takes 13 s, against
+8 s without a window. The 20,000 rows over 5 Mbit/s take 57 s and still send 33 MB. Each is one run.
+
+**Cost.** A bulk settlement needs five round trips to reach its full window. While no answer comes, one
+window starts in each three quarters of a slot. A node that stops in mid-answer costs 5 s. Uplinks below
+5 Mbit/s were not measured.
 
 **Test.** `a_bulk_settlement_sends_one_batch_until_the_first_answer` and
 `an_answer_is_neither_given_up_nor_requested_again_while_its_bytes_arrive`, in both libraries.

@@ -6,19 +6,23 @@ import { subscribeToAbort } from "./cancellation.js";
 /** An uplink of 1 Mbit/s carries this many payments in a second. */
 const MIN_WINDOW_SIZE = 250;
 const INITIAL_WINDOW_SIZE = 1_000;
+/** An unanswered submission then leaves the window, so that an outage does not serialize all retries. */
+const MAX_HELD_HEDGE_DELAYS = 3;
 /** The batches of this many payments fit the request buffer that a node grants one client. */
 export const MAX_CONCURRENT_SETTLEMENTS = 32_000;
 
 export class SubmissionWindow {
   #size = INITIAL_WINDOW_SIZE;
   #activeCount = 0;
+  /** The lowest latency since the window last had its smallest size. */
+  #baseLatencyMs = Infinity;
   /** Each one starts a waiting submission, oldest first. */
   readonly #starters = new Set<() => void>();
 
   /**
-   * Calls `submit` once the window has room. The window grows by one if it takes less than half of
-   * `hedgeDelayMs`, and shrinks by one if it takes longer than `hedgeDelayMs`. After twice that time
-   * the submission leaves the window, so that an outage does not serialize all retries.
+   * Calls `submit` once the window has room. Its duration above the base latency is time in a queue.
+   * The window grows by one if that is below half of `hedgeDelayMs`, and shrinks by one if it is
+   * above `hedgeDelayMs`.
    */
   async runSubmission<T>(
     hedgeDelayMs: number,
@@ -31,22 +35,25 @@ export class SubmissionWindow {
     const leaveWindow = () => {
       if (!isActive) return;
       isActive = false;
-      const durationMs = performance.now() - startMs;
-      const change = Number(durationMs < hedgeDelayMs / 2) - Number(durationMs > hedgeDelayMs);
-      this.#size = Math.min(
-        Math.max(this.#size + change, MIN_WINDOW_SIZE),
-        MAX_CONCURRENT_SETTLEMENTS,
-      );
       this.#activeCount -= 1;
       this.#startSubmissions();
     };
-    const timer = setTimeout(leaveWindow, 2 * hedgeDelayMs);
+    const timer = setTimeout(leaveWindow, MAX_HELD_HEDGE_DELAYS * hedgeDelayMs);
     try {
       return await submit();
     } finally {
       clearTimeout(timer);
+      if (isActive) this.#recordLatency(performance.now() - startMs, hedgeDelayMs);
       leaveWindow();
     }
+  }
+
+  #recordLatency(latencyMs: number, hedgeDelayMs: number): void {
+    if (latencyMs < this.#baseLatencyMs || this.#size === MIN_WINDOW_SIZE)
+      this.#baseLatencyMs = latencyMs;
+    const queueMs = latencyMs - this.#baseLatencyMs;
+    const size = this.#size + Number(queueMs < hedgeDelayMs / 2) - Number(queueMs > hedgeDelayMs);
+    this.#size = Math.min(Math.max(size, MIN_WINDOW_SIZE), MAX_CONCURRENT_SETTLEMENTS);
   }
 
   #waitForRoom(signal?: AbortSignal): Promise<void> {

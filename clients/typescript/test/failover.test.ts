@@ -4,9 +4,11 @@ import assert from "node:assert/strict";
 import type { RequestListener, ServerResponse } from "node:http";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 import { parseBlocks } from "../src/events.js";
 import { Client, NotAcceptedError, UndecidedError } from "../src/index.js";
+import { SubmissionWindow } from "../src/submission-window.js";
 import {
   createClient,
   createRefusal,
@@ -236,7 +238,31 @@ test("a bulk settlement sends one batch until the first answer", async (context)
   const url = await startNode(context, countPayments, undefined, { slot_duration_ms: 600_000 });
   const client = new Client([url], { requestTimeoutMs: 600_000 });
   await client.getNodeStatus();
-  const settlement = client.settlePayments(Array(3_000).fill(signed), AbortSignal.timeout(2_000));
-  await assert.rejects(settlement, { name: "TimeoutError" });
-  assert(receivedCount <= 1_000, `receivedCount is ${receivedCount}`);
+  const controller = new AbortController();
+  const settlement = client.settlePayments(Array(3_000).fill(signed), controller.signal);
+  while (receivedCount < 1_000) await sleep(10);
+  await sleep(1_000);
+  controller.abort();
+  await assert.rejects(settlement, { name: "AbortError" });
+  assert.equal(receivedCount, 1_000);
+});
+
+test("the submission window grows at a constant latency", async (context) => {
+  let timeMs = 0;
+  context.mock.method(performance, "now", () => timeMs);
+  const [window, answers] = [new SubmissionWindow(), [] as (() => void)[]];
+  for (let index = 0; index < 7_000; index++)
+    window
+      .runSubmission(
+        10_000,
+        () => new Promise<void>((resolve) => answers.push(resolve)),
+        context.signal,
+      )
+      .catch(() => {});
+  for (const expectedSize of [1_000, 2_000, 4_000]) {
+    await sleep(0);
+    assert.equal(answers.length, expectedSize);
+    timeMs += 11_000;
+    for (const sendAnswer of answers.splice(0)) sendAnswer();
+  }
 });

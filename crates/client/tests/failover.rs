@@ -467,6 +467,10 @@ async fn a_bulk_settlement_sends_one_batch_until_the_first_answer() {
     let client = Client::new([start_node_with_slots(600_000, silent).await], options).unwrap();
     client.get_node_status().await.unwrap();
     let payments = [SignedPayment::new(&CHAIN_ID, Payment::default()); 1].repeat(3_000);
-    timeout(Duration::from_secs(2), client.settle_payments(&payments)).await.unwrap_err();
-    assert!(received_count.load(Relaxed) <= 1_000, "{received_count:?}");
+    tokio::spawn(async move { client.settle_payments(&payments).await });
+    while received_count.load(Relaxed) < 1_000 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(received_count.load(Relaxed), 1_000);
 }
