@@ -1,6 +1,6 @@
 # A node could not rejoin if no peer had the headers above its tip (partly open)
 
-**Found by** a tester (a model) of the [fix that links a state to the node's tip](bug-state-sync-joins-conflicting-chain.md), as a regression. In an upgraded, pruned network, an old backup and a member that had been down stayed in `history_unavailable`. A cluster test showed the same after each peer had replaced its disk.
+**Found by** a tester (a model) of the [fix that links a state to the node's tip](bug-state-sync-joins-conflicting-chain.md), as a regression. In an upgraded, pruned network, an old backup and a member that had been down stayed in `history_unavailable`. A cluster test showed the same after each peer had replaced its disk. The tester also found that a corrupt header of a pruned block failed `verify-data` for good.
 
 **Cause.** Earlier releases pruned headers, and a node kept only the headers of blocks that it had stored.
 
@@ -16,4 +16,4 @@
 
 **Cost.** A new pruning node downloads about 1 GB of headers for each year of the chain, and each start reads them in the background. A conflict whose headers no peer has is not detected.
 
-**Tests.** `ancestry::a_pruning_node_gives_up_its_old_blocks_if_a_quorum_lacks_the_headers_above_them`, `backfill::a_node_returns_after_its_pruning_peers_have_replaced_their_disks_in_turn`, `backfill::an_old_snapshot_does_not_make_a_pruning_node_wait_for_pruned_blocks`, and the expected failure `ancestry::known_issue_an_unpruned_node_cannot_rejoin_if_no_peer_has_the_headers_above_its_tip`, in `slotfin-chain`.
+**Tests.** `ancestry::a_pruning_node_gives_up_its_old_blocks_if_a_quorum_lacks_the_headers_above_them`, `backfill::a_node_returns_after_its_pruning_peers_have_replaced_their_disks_in_turn`, `backfill::a_start_repairs_corrupt_headers_of_pruned_blocks`, `backfill::an_old_snapshot_does_not_make_a_pruning_node_wait_for_pruned_blocks`, and the expected failure `ancestry::known_issue_an_unpruned_node_cannot_rejoin_if_no_peer_has_the_headers_above_its_tip`, in `slotfin-chain`.

@@ -1,7 +1,7 @@
 //! Backfill on a slow disk, and from an observer.
 
 use slotfin_chain::HistoryError;
-use slotfin_storage::Disk as _;
+use slotfin_storage::{Disk as _, OpenMode};
 use slotfin_types::{ChainCommand, Height};
 
 use crate::harness::{Cluster, SLOT_MS};
@@ -104,4 +104,20 @@ fn an_old_snapshot_does_not_make_a_pruning_node_wait_for_pruned_blocks() {
     let checkpoint = cluster.finalize_slots(4, 1);
     assert!(cluster.nodes[1].has_finalized(checkpoint));
     assert_eq!(cluster.nodes[1].get_view().get_progress().missing_block_count, 0);
+}
+
+#[test]
+fn a_start_repairs_corrupt_headers_of_pruned_blocks() {
+    let mut cluster = Cluster::new(6, 2);
+    cluster.enable_pruning(1);
+    cluster.finalize_slots(200, 0);
+    let node = &cluster.nodes[1];
+    let file = node.disk.open_file(&node.list_files(".headers")[0], OpenMode::Update).unwrap();
+    file.write_at(300, b"xxxx").unwrap();
+    assert_eq!(node.get_view().get_reader().read_retained_header(Height(2)), None);
+    cluster.restart_node(1);
+    cluster.run_for(SLOT_MS);
+    let [expected, repaired] = [0, 1]
+        .map(|index| cluster.nodes[index].get_view().get_reader().read_retained_header(Height(2)));
+    assert!(expected.is_some() && repaired == expected);
 }
