@@ -10,7 +10,8 @@ connections) and 822 (unread HTTP/1.1 responses), against a formula of 411 or 51
 never shrink. HTTP/1.1 responses had no lease.
 
 **Fix:** An HTTP/2 connection has a read credit of 4 KiB for each poll, which only written bytes renew while
-writes stall. A client is charged 128 bytes for each byte of input, up to 512 KiB a connection, before `h2`
+writes stall. A client is charged 128 bytes for each byte of its peak of unprocessed input,
+ up to 512 KiB a connection, before `h2`
 sees it. Responses over 8 KiB have a lease on HTTP/1.1 too. A finite limit on resets was rejected, because it
 counts over a connection's life and would close a proxy's. The first version missed the first read, which
 holds far more than the preface.

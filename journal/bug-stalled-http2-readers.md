@@ -14,7 +14,7 @@ resets the stream, or closes a client's connection if the last chunk is already 
 connection may replace it. **Open:** Caddy itself keeps the socket of a client that reads nothing. Version
 2.6.2 has only a write timeout for a whole response, which would end streams.
 
-**Cost:** Behind the proxy, a stream, a receipt's wait and a wait for over 14 ids each hold a connection of
+**Cost:** Behind the proxy, a stream and a wait for over 14 ids each hold a connection of
 the node.
 
 **Test:** `test_a_large_response_does_not_use_the_shared_connections`; the three tests of closed windows in

@@ -58,6 +58,12 @@ class ProxyTest(unittest.TestCase):
         flags = f"--devnet-wallet 1 --to {recipient} --amount 5 --wait --json".split()
         output = subprocess.check_output(command + flags, timeout=TIMEOUT_S)
         self.assertEqual(json.loads(output)["status"], "finalized")
+        # A receipt arrives whether or not it fits a shared connection.
+        payment_id = json.loads(output)["id"]
+        path = f"/v1/payments/{payment_id}/receipt?wait_ms=1"
+        self.assertEqual(json.load(self.send_request(path).getresponse())["id"], payment_id)
+        _, receipt = self.fetch_with_tls(self.start_tls_proxy(max_receipt_bytes=1), path)
+        self.assertEqual(json.loads(receipt)["id"], payment_id)
 
     def test_events_are_not_buffered(self) -> None:
         stream = self.send_request("/v1/events?from_height=0").getresponse()
@@ -108,13 +114,14 @@ class ProxyTest(unittest.TestCase):
         with connection.makefile("rb") as responses, suppress(ConnectionResetError):
             self.assertLess(responses.read().count(b"HTTP/1.1 "), 20)
 
-    def test_a_tls_request_for_another_host_is_refused(self) -> None:
+    def start_tls_proxy(self, max_receipt_bytes: int = 32768) -> int:
+        """Returns its port."""
         directory = Path(self.enterContext(TemporaryDirectory()))
         with socket.create_server(("127.0.0.11", 0)) as listener:
-            port = listener.getsockname()[1]
+            port: int = listener.getsockname()[1]
         options = "admin off\nskip_install_trust\nauto_https disable_redirects"
         config = Path("deploy/Caddyfile").read_text().replace("admin off", options)
-        (directory / "Caddyfile").write_text(config)
+        (directory / "Caddyfile").write_text(config.replace("32768", str(max_receipt_bytes)))
         environment = os.environ | {
             "SLOTFIN_SITE": f"localhost:{port}",
             "SLOTFIN_API": NODE_ADDRESS,
@@ -126,14 +133,28 @@ class ProxyTest(unittest.TestCase):
             ["caddy", "run"], cwd=directory, env=environment, stderr=subprocess.DEVNULL
         )
         self.addCleanup(self.enterContext(proxy).kill)
-        for host, expected_status in [("localhost", b"200"), ("other.test", b"421")]:
-            command = (
-                "curl --silent --insecure --noproxy * --retry 60 --retry-delay 1 "
-                "--retry-all-errors --output /dev/null --write-out %{http_code} "
-                f"--header Host:{host} --resolve localhost:{port}:127.0.0.11 "
-                f"https://localhost:{port}/health/live"
-            )
-            self.assertEqual(subprocess.check_output(command.split()), expected_status)
+        return port
+
+    def fetch_with_tls(self, port: int, path: str, host: str = "localhost") -> tuple[int, bytes]:
+        command = (
+            "curl --silent --insecure --noproxy * --retry 60 --retry-delay 1 "
+            "--retry-all-errors --write-out %{http_code} "
+            f"--header Host:{host} --resolve localhost:{port}:127.0.0.11 "
+            f"https://localhost:{port}{path}"
+        )
+        output = subprocess.check_output(command.split())
+        return int(output[-3:]), output[:-3]
+
+    def test_a_tls_request_for_another_host_is_refused(self) -> None:
+        port = self.start_tls_proxy()
+        for host, expected_status in [("localhost", 200), ("other.test", 421)]:
+            self.assertEqual(self.fetch_with_tls(port, "/health/live", host)[0], expected_status)
+
+    def test_receipt_waits_share_connections(self) -> None:
+        path = WAIT_PATH.replace("?", "/receipt?")
+        for index in range(100):
+            self.send_request(path, f"127.0.2.{1 + index}")
+        self.wait_for_metric("slotfin_http_waits 100")
 
     def assert_answer_after_half_close(self, path: str, headers: str, expected: bytes) -> None:
         request = f"GET {path} HTTP/1.1\r\nHost: 127.0.0.1\r\n{headers}\r\n"
@@ -149,7 +170,7 @@ class ProxyTest(unittest.TestCase):
 
     @unittest.expectedFailure
     def test_known_issue_a_half_close_does_not_end_a_wait_on_a_persistent_connection(self) -> None:
-        self.assert_answer_after_half_close(WAIT_PATH, "", b"unknown")
+        self.assert_answer_after_half_close(WAIT_PATH.replace("120000", "20000"), "", b"unknown")
 
     def test_limits_apply_to_the_real_client(self) -> None:
         requests = [self.send_request("/v1/status", "127.0.0.7") for _ in range(200)]

@@ -9,7 +9,7 @@ use std::{ops::Range, sync::Arc, time::Instant};
 use slotfin_types::{AccountKey, BlockHeader, Outcome, api::BlockResponse};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit};
 
-use crate::{ApiResult, FinalizedBlock, blocking::run_blocking};
+use crate::{ApiResult, FinalizedBlock, blocking::run_blocking, streaming::SMALL_CHUNK_BYTES};
 
 /// Exceeds the longest JSON of a payment, with the end of a block and of an event.
 const MAX_PAYMENT_JSON_BYTES: usize = 448;
@@ -32,6 +32,7 @@ pub(crate) type RecipientEntry = (u64, usize);
 
 /// A block with its index by recipient, which is built on first use.
 pub(crate) struct BlockJson {
+    payment_bytes: OnceCell<usize>,
     source: FinalizedBlock,
     /// The JSON up to the first payment.
     pub(crate) prefix: String,
@@ -51,12 +52,29 @@ impl BlockJson {
         prefix.pop();
         prefix.push_str(r#","payments":["#);
         Self {
+            payment_bytes: OnceCell::new(),
             prefix,
             source,
             recipient_index: OnceCell::new(),
             load_time: Instant::now(),
             memory_permit,
         }
+    }
+
+    /// The size of the JSON of all payments.
+    pub(crate) async fn count_payment_bytes(self: &Arc<Self>) -> ApiResult<usize> {
+        let block = self.clone();
+        let count_bytes = move || {
+            let (mut json, mut positions, mut byte_count) =
+                (String::new(), 0..block.get_payment_count(), 0);
+            while !positions.is_empty() {
+                json.clear();
+                block.render_payments(&mut json, SMALL_CHUNK_BYTES, &mut positions, None);
+                byte_count += json.len();
+            }
+            byte_count
+        };
+        self.payment_bytes.get_or_try_init(|| run_blocking(count_bytes)).await.copied()
     }
 
     pub(crate) fn get_payment_count(&self) -> usize {

@@ -11,6 +11,8 @@ use crate::{
     streaming::BodySender,
 };
 
+const BLOCK_SUFFIX: &str = "]}";
+
 pub(crate) struct BlockReader {
     state: SharedState,
     client: IpAddr,
@@ -26,6 +28,11 @@ impl BlockReader {
     ) -> ApiResult<Self> {
         let block = read_block(&state, client, height).await?;
         Ok(Self { state, client, height, block })
+    }
+
+    /// The size of the block's JSON with all payments.
+    pub(crate) async fn count_bytes(&self) -> ApiResult<usize> {
+        Ok(self.block.prefix.len() + self.block.count_payment_bytes().await? + BLOCK_SUFFIX.len())
     }
 
     /// Sends `prefix`, the block's JSON on one line, and `suffix`. With a `recipient`, only the
@@ -68,7 +75,7 @@ impl BlockReader {
                     selected,
                 );
                 if positions.is_empty() {
-                    return sender.send_chunk(json + "]}" + suffix, permit);
+                    return sender.send_chunk(json + BLOCK_SUFFIX + suffix, permit);
                 }
                 sender.send_chunk(std::mem::take(&mut json), permit)?;
                 (held_block, sent_count) = (Some(block), positions.start);

@@ -14,6 +14,17 @@ pub(crate) const MAX_READ_CREDIT_BYTES: usize = 4 << 10;
 const MAX_CONNECTION_BYTES: usize = 512 << 10;
 /// A request of 12 bytes takes up to 1.5 KiB in those tables.
 const MEMORY_BYTES_PER_INPUT_BYTE: usize = 128;
+const STREAM_BYTES: usize = 1_536;
+/// A head that is still arriving, with all of its continuation frames.
+const MAX_PARTIAL_HEAD_BYTES: usize = 128 << 10;
+
+/// What the memory of `h2` depends on.
+pub(crate) struct ConnectionLoad {
+    /// The input whose frames may still be queued, or whose answers are.
+    pub(crate) unprocessed_bytes: usize,
+    pub(crate) bytes_since_request: usize,
+    pub(crate) stream_count: usize,
+}
 
 tokio::task_local! {
     static RESET_SIGNAL: Arc<Notify>;
@@ -44,23 +55,23 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamE
 pub(crate) struct ConnectionMemory {
     state: SharedState,
     client: IpAddr,
-    input_bytes: usize,
     leases: Vec<Http2Lease>,
 }
 
 impl ConnectionMemory {
     pub(crate) fn new(state: SharedState, client: IpAddr) -> Self {
-        Self { state, client, input_bytes: 0, leases: Vec::new() }
+        Self { state, client, leases: Vec::new() }
     }
 
-    /// Leases what `h2` may allocate for `byte_count` more bytes of input.
-    pub(crate) fn record_input(
+    /// Leases what `h2` may allocate under `load`.
+    pub(crate) fn record_load(
         &mut self,
-        byte_count: usize,
+        load: ConnectionLoad,
         eviction_signal: &Arc<Notify>,
     ) -> io::Result<()> {
-        self.input_bytes = (self.input_bytes + byte_count).min(MAX_CONNECTION_BYTES);
-        let required_bytes = (self.input_bytes * MEMORY_BYTES_PER_INPUT_BYTE)
+        let required_bytes = (load.unprocessed_bytes * MEMORY_BYTES_PER_INPUT_BYTE
+            + load.bytes_since_request.min(MAX_PARTIAL_HEAD_BYTES)
+            + load.stream_count * STREAM_BYTES)
             .min(MAX_CONNECTION_BYTES - CONNECTION_BYTES);
         while self.leases.len() * CONNECTION_BYTES < required_bytes {
             let lease = self.state.limits.lease_http2_memory(self.client, eviction_signal);

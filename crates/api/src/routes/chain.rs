@@ -5,7 +5,10 @@ use std::net::IpAddr;
 use axum::{
     Extension, Json,
     extract::State,
-    http::header::CONTENT_TYPE,
+    http::{
+        HeaderMap,
+        header::{CONTENT_LENGTH, CONTENT_TYPE},
+    },
     response::{IntoResponse, Response},
 };
 use slotfin_types::{
@@ -53,6 +56,7 @@ pub(super) async fn get_block(
     Extension(client): Extension<IpAddr>,
     PathSegment(height): PathSegment<u64>,
     query: QueryParameters,
+    headers: HeaderMap,
 ) -> ApiResult<Response> {
     let has_payments = query.parse_value("payments")?;
     state.check_ready()?;
@@ -66,8 +70,13 @@ pub(super) async fn get_block(
         return Ok(Json(describe_header(&header, has_change)).into_response());
     }
     let reader = BlockReader::open(state.clone(), client, Height(height)).await?;
+    // Without a length, a proxy can pass an aborted body on as a complete one.
+    let length = match headers.contains_key("x-forwarded-for") {
+        true => Some([(CONTENT_LENGTH, reader.count_bytes().await?)]),
+        false => None,
+    };
     let body = spawn_body(&state, |sender| async move {
         reader.send_block(&sender, None, String::new(), "").await
     });
-    Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
+    Ok(([(CONTENT_TYPE, "application/json")], length, body).into_response())
 }

@@ -143,3 +143,18 @@ async fn a_burst_of_one_byte_frames_does_not_close_a_proxy_s_connection() {
     socket.write_all(&frames.concat()).await.unwrap();
     read_until_frame(&mut socket, &[DATA]).await.unwrap();
 }
+
+#[tokio::test]
+async fn connections_with_one_request_at_a_time_take_little_memory() {
+    let server =
+        TestServer::with_config(ApiConfig { memory_bytes: 8 << 20, ..create_config(600_000) });
+    let (path, mut sockets) = (format!("/v1/accounts/{:064}", 1), Vec::new());
+    for _ in 0..30 {
+        let mut socket = open_connection(&server, 1 << 10).await;
+        for index in 0..60 {
+            socket.write_all(&encode_request(index, &path, b"")).await.unwrap();
+            read_until_frame(&mut socket, &[DATA]).await.unwrap();
+        }
+        sockets.push(socket);
+    }
+}

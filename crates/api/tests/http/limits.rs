@@ -191,3 +191,13 @@ async fn one_client_of_an_http1_proxy_cannot_occupy_all_connections() {
     assert_error(open_stream("192.0.2.1").await, 429, ErrorCode::Overloaded, &["192.0.2.1"]).await;
     assert_eq!(open_stream("192.0.2.2").await.status(), 200);
 }
+
+#[tokio::test]
+async fn a_response_over_the_requested_size_is_replaced_by_421() {
+    let server = TestServer::start();
+    for (path, expected_status) in [("/health", 200), ("/v1/status", 421), ("/v1/blocks/0", 421)] {
+        let request = server.build_request(reqwest::Method::GET, path);
+        let response = request.header("slotfin-max-response-bytes", 100).send().await.unwrap();
+        assert_eq!(response.status(), expected_status, "{path}");
+    }
+}

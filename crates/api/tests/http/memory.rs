@@ -110,3 +110,19 @@ async fn an_unread_http1_response_counts_toward_the_memory() {
     drop(socket);
     server.wait_for_metric("slotfin_http_request_bytes", 0).await;
 }
+
+#[tokio::test]
+async fn a_block_declares_its_length_so_that_a_proxy_cannot_hide_its_truncation() {
+    let server = start_server();
+    finalize_large_blocks(&server, 1);
+    for path in ["/v1/blocks/0", "/v1/blocks/1"] {
+        let response = server
+            .build_request(reqwest::Method::GET, path)
+            .header("x-forwarded-for", "192.0.2.1")
+            .send()
+            .await
+            .unwrap();
+        assert!(response.headers().contains_key("content-length"));
+        response.json::<BlockResponse>().await.unwrap();
+    }
+}

@@ -49,8 +49,11 @@ async fn a_stalled_read_of_a_new_receipt_blocks_no_other_request() {
     assert_eq!(server.get("/health/live").await.status(), 200);
 }
 
-#[tokio::test]
-async fn a_backlog_of_header_reads_does_not_precede_another_client_s_read() {
+/// The first reads after 60 requests for height 0, and another client's for height 1. `None` if the
+/// machine was so slow that queued requests may have reached their timeout of 5 s.
+async fn record_read_order() -> Option<Vec<Height>> {
+    let start = std::time::Instant::now();
+    let is_late = || start.elapsed().as_secs() >= 5;
     let server = start_single_worker();
     server.node.finalize_block(Vec::new());
     let (_stall, mut sockets) = (DiskStall::new(&server.node), Vec::new());
@@ -63,8 +66,20 @@ async fn a_backlog_of_header_reads_does_not_precede_another_client_s_read() {
     server.wait_for_metric("slotfin_http_connections", sockets.len() + 1).await;
     server.get("/v1/status").await;
     server.node.state.lock().first_stalled_read = Some(10);
-    wait_until(async || server.node.state.lock().read_heights.len() >= 12).await;
+    wait_until(async || server.node.state.lock().read_heights.len() >= 12 || is_late()).await;
     let heights = server.node.state.lock().read_heights.clone();
+    (!is_late()).then_some(heights)
+}
+
+#[tokio::test]
+async fn a_backlog_of_header_reads_does_not_precede_another_client_s_read() {
+    let mut order = None;
+    wait_until(async || {
+        order = record_read_order().await;
+        order.is_some()
+    })
+    .await;
+    let heights = order.unwrap();
     assert!(heights.contains(&Height(1)), "{heights:?}");
 }
 
