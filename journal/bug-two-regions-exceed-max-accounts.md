@@ -6,6 +6,6 @@
 
 **Fix.** Grants end a 32nd above a limit and storage a 16th above it, so nodes that deny an acknowledged batch still store it. Origins divide half of the free accounts and ids by stake. No block is passed over for payments that the voter holds.
 
-**Cost.** Near a limit, a large request is partly refused.
+**Cost.** Near a limit, a large request is partly refused. That refusal first named the limit, although a tester (a model) got it at 62% of it; it now names replication.
 
 **Test.** `concurrent_requests_exceed_max_accounts_by_at_most_an_eighth` and `a_confirmed_batch_is_not_passed_over_after_another_block_has_reached_the_limit`.
