@@ -1,7 +1,8 @@
 //! Batches of nodes outside the validator set, whose signatures no member can verify.
 
 use slotfin_mempool::wire::{BatchStream, ControlMessage, OBSERVER_ORIGIN};
-use slotfin_types::{NodeIndex, Slot, Topic};
+use slotfin_mempool::{Overload, Refusal};
+use slotfin_types::{NodeIndex, Payment, Slot, Topic};
 
 use crate::changes::enter_epoch;
 use crate::fixture::create_payment;
@@ -60,4 +61,16 @@ fn a_removed_node_gets_confirmations_under_an_observer_s_index() {
             "{session_index}"
         );
     }
+}
+
+#[test]
+fn an_observer_refuses_a_short_expiry_only_after_large_blocks() {
+    let mut network = TestNetwork::new(4, 1_000);
+    network.nodes.push(network.chain.start_node(4, 0));
+    let payment = Payment { expiry_slot: 3, ..create_payment(0, 1, 5, 1) };
+    network.submit_payment(4, payment);
+    network.nodes[0].submit_payments(0, (0..600).map(|sender| create_payment(sender, 1, 5, 0)));
+    network.run_slot(0);
+    let results = network.nodes[4].submit_payments(network.now, [Payment { amount: 6, ..payment }]);
+    assert!(matches!(results[0], Err(Refusal::Overloaded(Overload::Expiry { .. }))));
 }
