@@ -1,5 +1,6 @@
 //! What a driver supplies to the pool.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use slotfin_ledger::{Seed, StateReader};
@@ -38,6 +39,8 @@ pub trait BatchKeys: Send + Sync {
 pub struct PoolConfig {
     /// Lowers the memory for stored batches, which is otherwise six blocks of `max_block_payments`.
     pub max_stored_bytes: Option<usize>,
+    /// The number of real payments that each payment stands for in a simulation.
+    pub payment_scale: Option<NonZeroU32>,
 }
 
 /// The arguments of [`crate::Pool::new`].
