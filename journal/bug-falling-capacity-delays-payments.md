@@ -6,4 +6,10 @@
 
 **Open.** Grants remove two parts of it: stale limits, and uploads that were still owed to the quorum at the acknowledgement. No general fix exists. A disk or a link can slow down by any factor after any acknowledgement, and the blocks that would keep the deadline would then stall finality, which ranks higher.
 
+| Simulation | Overdue before | Now |
+|---|--:|---|
+| `--random --seed 101669` | some | 0 |
+| `--random --changes --seed 105282` | 4 | 0, but a clock lag of 4 for 1.2 s |
+| `fleet/capacity-150000.toml`, twice what simulated nodes carry | 906 | 924; both also exceed the lag |
+
 **Test.** `known_issue_a_falling_block_limit_delays_an_acknowledged_backlog`.
