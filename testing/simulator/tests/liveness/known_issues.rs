@@ -97,6 +97,12 @@ fn known_issue_a_loaded_bare_quorum_of_4096_validators_tolerates_delay_loss_and_
 }
 
 #[test]
+#[should_panic(expected = "liveness is violated")]
+fn known_issue_a_burst_at_a_handover_on_slow_uplinks_is_finalized_in_time() {
+    check_file("burst-at-handover");
+}
+
+#[test]
 #[should_panic(expected = "a root proof missed the merge interval")]
 fn known_issue_busy_nodes_build_the_root_proof_within_the_merge_interval() {
     let text = "name = 'busy-nodes'\nseed = 1\nduration_s = 16\nload = [{ tps = 3000 }]";

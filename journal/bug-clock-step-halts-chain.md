@@ -1,0 +1,18 @@
+# A forward clock step halted the chain until that time
+
+**Found by.** The consensus review (a model), on real processes. The case of a whole quorum came from the simulator.
+
+**How it showed.** Three of five clocks were 10 minutes ahead for 6 s. Those nodes signed that slot, and R5 then forbade all earlier ones.
+
+**Cause.** R9 compared a clock with the median of the connected stake, which just over a third can be.
+
+**Fix.** A node signs only within 2 s of a quorum of all stake. It also leaves a large forward step against the monotonic clock out of its reports, for 2 slots or until over a third reports that time.
+
+- Withholding a step for as long as its size let a *correct* step by an hour halt the chain for an hour.
+- Letting a step back offset a later forward step disabled the guard after one correction. A tester (a model) showed that.
+
+**Open.** A quorum that stays ahead for longer, or restarts so, still halts the chain. While rounds follow the clock, no rule can tell it from a quorum that returns after an outage, which must sign.
+
+**Cost.** A correct forward step of a quorum pauses signing for 2 slots.
+
+**Test.** `testing/simulator/tests/liveness/clocks.rs`, with `known_issue_finality_resumes_after_a_long_forward_step_of_a_quorum`.

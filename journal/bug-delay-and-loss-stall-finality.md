@@ -1,0 +1,29 @@
+# Tolerated delay and loss stalled finality
+
+**Found by.** The consensus review (a model), on real processes.
+
+**How it showed.** With 2 of 7 nodes down, 200 ms of delay and 5% loss, the lag reached 4 to 13.
+
+**Cause.** A bare quorum waits for every link, so nearly every exchange waits for a retransmission. The certificate came after its slot, which lost the confirm vote. R6 then pushed the next vote past its cut-off, so no two rounds were consecutive.
+
+**Fix.** A round [may end in the next slot](../docs/protocol.md#late-rounds). R5 has no clock, and the voting model already allows any delay. After a late slot, pre-votes and the messages of R6 travel on three connections. Simulated runs of 40 slots that exceed a limit:
+
+| Rules | 7 nodes | Also ±950 ms | 7 nodes, 3,000 tx/s | 4,096 validators | Also 3,000 tx/s |
+|---|--:|--:|--:|--:|--:|
+| Late rounds | 22/100 | 32/50 | 10/10 | 10/10 | 5/5 |
+| And votes as the witness of R6 | 4/100 | 29/50 | 8/10 | 10/10 | |
+| Late rounds, two connections | 0/30 | 0/30 | 0/10 | 0/10 | 3/5 |
+| **Late rounds, three connections** | | 1/50 | | | 2/25 |
+
+Rejected:
+
+- Votes of over a third as the witness of R6. A cut-off process can then confirm, and its replacement signs a surround vote. Also requiring a quorum's later answers would restore the round trip that it saves.
+- Moving the pool's control packets to the payments connection: 1/25 in the last column, within chance, and acknowledgements would queue behind batches.
+- An unconditional wait for the late round: liars cause lag 9.
+- Late confirm votes on limited uplinks, which delay the next round.
+
+**Open.** With 4,096 validators and payments, about one run in ten reaches lag 4 or 5. With ±950 ms of skew as well, 5 of 5 reach 5 or 6. Left to try: send large votes over two paths.
+
+**Cost.** A change of the wire protocol. Control traffic triples for 8 slots after a late one, and a failed round can delay the next by a slot.
+
+**Test.** `testing/simulator/tests/liveness/late_rounds.rs`, and `relayed_votes_do_not_witness_the_source_of_a_cut_off_node`. Open: `known_issue_a_loaded_bare_quorum_of_4096_validators_tolerates_delay_loss_and_skew`.

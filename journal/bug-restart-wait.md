@@ -1,0 +1,11 @@
+# Restarts of a different third in each slot exceed the lag limit
+
+**Found by.** Sweeps of random seeds in the simulator, traced by a model.
+
+**How it showed.** The lag reaches 7.
+
+**Cause.** The checks count a node from its restart, but R7 makes it wait.
+
+**Fix.** **Open; none is possible under R7.** A third is killed at a slot's start for 2 s. It skips through the slot of 2 + 2 = 4 s, which is the next one. There another third is down, so one third can sign. A shorter wait would allow a double vote after an undetected rollback.
+
+**Test.** `scenarios/known-issues/restart-wait.toml`.

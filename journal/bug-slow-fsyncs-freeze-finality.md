@@ -1,0 +1,17 @@
+# Slow fsyncs froze finality while the head advanced
+
+**Found by.** Two reviews (models), on real processes.
+
+**How it showed.** With 850 ms for each fsync on all nodes, or 1.5 s on a needed one, the lag reached 9 to 22.
+
+**Cause.** Locks were saved after their slot, as with [delay and loss](bug-delay-and-loss-stall-finality.md), and behind a growing queue of optional writes.
+
+**Fix.** Late rounds, and a bounded store queue: only the newest waiting lock is written, staging waits for other writes, and a block's fsyncs overlap. A node whose vote took over an interval leaves out one slot after a late one. Both cases now have lag 2 on real processes.
+
+Voting in every slot failed, because lateness accumulates. Keeping the measurement after a left-out slot stopped a node's votes for good.
+
+**Open.** At 2 s on a needed node, the limit is still exceeded.
+
+**Cost.** A short-lived thread for each staged block.
+
+**Test.** `slow_fsyncs_do_not_stall_finality`, `one_slow_signature_sheds_only_one_slot`. Open: `known_issue_fsyncs_of_2_s_on_a_needed_node_do_not_stall_finality`.
