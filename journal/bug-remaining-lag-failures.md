@@ -11,7 +11,7 @@
 | `slow-catch-up` | Each state difference advances one block and takes over a slot. | Linking the newest target first and pausing large bodies left 10 of 10 failing. Left: send payment ids instead of bodies. |
 | `withheld-leaves` | Only top provers are judged, so a large host keeps delegating to withholders. | Excluding a leaf prover after two misses took it from 10 of 10 to 0, but a similar scenario from 3 of 10 to 6. Not kept. |
 | `wiped-voter-behind-handovers` | The node learns three handovers one at a time, and then waits for R7. | Left: pass several in one handshake. |
-| `burst-at-handover` | Not traced. It began with the new admission rules; 6 of 30 seeds fail, with overdue payments. | The pause of batch requests and the stall's block limit have no effect on it. |
+| `burst-at-handover` | A regression of the [terminal block's fix](bug-stale-terminal-block.md): 6 of 30 seeds fail, with overdue payments, and none before. The mechanism is not traced. | Four other rules have no effect on it. Left: make the replacing proposal empty. |
 | `uplinks-of-5-mbit`, `overloaded-nodes`, `conflicting-batches`, `false-pre-votes-and-skew` | Not traced. | |
 
 Heavy loss or jitter still makes a fast link count as limited. Nodes of one core miss the root proof's deadline. Raw votes of 300,000 validators exceed a certificate's size.
