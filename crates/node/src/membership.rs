@@ -16,7 +16,7 @@ use slotfin_types::{
     text::{MAX_JSON_FILE_BYTES, read_text_file},
 };
 
-use crate::NodeConfig;
+use crate::{NodeConfig, signals::block_handled_signals};
 
 /// Who a process is. A process keeps one index.
 #[derive(Clone)]
@@ -79,6 +79,9 @@ fn find_index(
 fn restart_program() -> io::Error {
     let program = (env::current_exe().ok().filter(|path| path.exists()))
         .unwrap_or_else(|| PathBuf::from("/proc/self/exe"));
+    if let Err(error) = block_handled_signals() {
+        return error;
+    }
     let mut arguments = env::args_os();
     Command::new(program).arg0(arguments.next().unwrap_or_default()).args(arguments).exec()
 }
@@ -167,5 +170,36 @@ impl LocalNode {
                 "a change gave this node the index {node}, and the program cannot restart itself"
             )
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use signal_hook::{consts::SIGHUP, low_level::raise};
+
+    use super::*;
+    use crate::signals::StartupSignals;
+
+    /// A child runs this test, restarts itself, and receives the signal before it has a handler.
+    #[test]
+    fn a_reload_during_the_restart_does_not_end_the_program() {
+        match env::var_os("RESTART_MARKER").map(PathBuf::from) {
+            Some(marker) if marker.exists() => {
+                raise(SIGHUP).unwrap();
+                StartupSignals::install_handlers().unwrap();
+            }
+            Some(marker) => {
+                std::fs::write(marker, "").unwrap();
+                panic!("{}", restart_program());
+            }
+            None => {
+                let directory = tempfile::tempdir().unwrap();
+                let marker = directory.path().join("marker");
+                let mut child = Command::new(env::current_exe().unwrap());
+                child.arg("a_reload_during_the_restart").env("RESTART_MARKER", &marker);
+                let output = child.output().unwrap();
+                assert!(output.status.success() && marker.exists(), "{output:?}");
+            }
+        }
     }
 }

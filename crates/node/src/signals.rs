@@ -8,11 +8,23 @@ use std::{
     },
 };
 
+use nix::sys::signal::SigSet;
 use signal_hook::{
-    consts::{SIGINT, SIGTERM, SIGUSR1, SIGUSR2},
+    consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2},
     flag,
 };
 use tokio::signal::unix::{Signal, SignalKind, signal};
+
+fn list_handled_signals() -> SigSet {
+    use nix::sys::signal::Signal::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
+    SigSet::from_iter([SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2])
+}
+
+/// Keeps signals pending from an `exec` on this thread, which resets all handlers, until
+/// [`StartupSignals::install_handlers`].
+pub(crate) fn block_handled_signals() -> io::Result<()> {
+    Ok(list_handled_signals().thread_block()?)
+}
 
 /// Makes SIGTERM and SIGINT exit at once, with code 0, while the node starts. Without a handler,
 /// the kernel would discard them if the process is PID 1.
@@ -21,15 +33,16 @@ pub(crate) struct StartupSignals {
 }
 
 impl StartupSignals {
-    /// Also ignores SIGUSR1 and SIGUSR2 for the rest of the process.
+    /// Also ignores SIGUSR1 and SIGUSR2 for the rest of the process, and SIGHUP until it has a stream.
     pub fn install_handlers() -> io::Result<Self> {
         let is_starting = Arc::new(AtomicBool::new(true));
         for number in [SIGTERM, SIGINT] {
             flag::register_conditional_shutdown(number, 0, is_starting.clone())?;
         }
-        for number in [SIGUSR1, SIGUSR2] {
+        for number in [SIGHUP, SIGUSR1, SIGUSR2] {
             flag::register(number, Arc::default())?;
         }
+        list_handled_signals().thread_unblock()?;
         Ok(Self { is_starting })
     }
 
