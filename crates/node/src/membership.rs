@@ -16,7 +16,7 @@ use slotfin_types::{
     text::{MAX_JSON_FILE_BYTES, read_text_file},
 };
 
-use crate::{NodeConfig, signals::block_handled_signals};
+use crate::{NodeConfig, signals::prepare_signals_for_exec};
 
 /// Who a process is. A process keeps one index.
 #[derive(Clone)]
@@ -79,7 +79,7 @@ fn find_index(
 fn restart_program() -> io::Error {
     let program = (env::current_exe().ok().filter(|path| path.exists()))
         .unwrap_or_else(|| PathBuf::from("/proc/self/exe"));
-    if let Err(error) = block_handled_signals() {
+    if let Err(error) = prepare_signals_for_exec() {
         return error;
     }
     let mut arguments = env::args_os();
@@ -175,6 +175,8 @@ impl LocalNode {
 
 #[cfg(test)]
 mod tests {
+    #[cfg(target_os = "linux")]
+    use rustix::process::{Signal, parent_process_death_signal, set_parent_process_death_signal};
     use signal_hook::{consts::SIGHUP, low_level::raise};
 
     use super::*;
@@ -186,17 +188,27 @@ mod tests {
         match env::var_os("RESTART_MARKER").map(PathBuf::from) {
             Some(marker) if marker.exists() => {
                 raise(SIGHUP).unwrap();
+                #[cfg(target_os = "linux")]
+                assert_eq!(parent_process_death_signal(), Ok(Some(Signal::KILL)));
                 StartupSignals::install_handlers().unwrap();
             }
             Some(marker) => {
                 std::fs::write(marker, "").unwrap();
-                panic!("{}", restart_program());
+                #[cfg(target_os = "linux")]
+                set_parent_process_death_signal(Some(Signal::KILL)).unwrap();
+                StartupSignals::install_handlers().unwrap();
+                let thread = std::thread::Builder::new().stack_size(1 << 20).spawn(restart_program);
+                panic!("{}", thread.unwrap().join().unwrap());
             }
             None => {
                 let directory = tempfile::tempdir().unwrap();
                 let marker = directory.path().join("marker");
                 let mut child = Command::new(env::current_exe().unwrap());
-                child.arg("a_reload_during_the_restart").env("RESTART_MARKER", &marker);
+                child
+                    .args(["a_reload_during_the_restart", "--test-threads=1"])
+                    .env("RESTART_MARKER", &marker);
+                // The harness cannot create such a thread, so it runs the test on the main thread.
+                child.env("RUST_MIN_STACK", (1u64 << 60).to_string());
                 let output = child.output().unwrap();
                 assert!(output.status.success() && marker.exists(), "{output:?}");
             }

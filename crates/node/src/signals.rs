@@ -15,14 +15,21 @@ use signal_hook::{
 };
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+/// The signal that a launcher has requested for its own death. Only the main thread inherits it.
+#[cfg(target_os = "linux")]
+static PARENT_DEATH_SIGNAL: std::sync::OnceLock<Option<rustix::process::Signal>> =
+    std::sync::OnceLock::new();
+
 fn list_handled_signals() -> SigSet {
     use nix::sys::signal::Signal::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
     SigSet::from_iter([SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2])
 }
 
 /// Keeps signals pending from an `exec` on this thread, which resets all handlers, until
-/// [`StartupSignals::install_handlers`].
-pub(crate) fn block_handled_signals() -> io::Result<()> {
+/// [`StartupSignals::install_handlers`]. The parent-death signal also survives that `exec`.
+pub(crate) fn prepare_signals_for_exec() -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(PARENT_DEATH_SIGNAL.get().copied().flatten())?;
     Ok(list_handled_signals().thread_block()?)
 }
 
@@ -42,6 +49,8 @@ impl StartupSignals {
         for number in [SIGHUP, SIGUSR1, SIGUSR2] {
             flag::register(number, Arc::default())?;
         }
+        #[cfg(target_os = "linux")]
+        let _ = PARENT_DEATH_SIGNAL.set(rustix::process::parent_process_death_signal()?);
         list_handled_signals().thread_unblock()?;
         Ok(Self { is_starting })
     }
