@@ -100,3 +100,142 @@ One entry for each design decision: the problem, the options with their figures,
 - [first-release-figures](first-release-figures.md): the measurements of the first release.
 - [upgrade-check](upgrade-check.md): a network of the released version, upgraded with its history and its clients.
 - [first-working-commit](first-working-commit.md): the reference for later measurements.
+
+## Bugs
+
+- [One flipped bit in the account index made statements omit payments](bug-account-index-omits-payments.md)
+- [A damaged account index aborted a node at each start, or was never rebuilt](bug-account-index-stops-node.md)
+- [A node acknowledged payments that could no longer reach a block](bug-acknowledgement-near-expiry.md)
+- [Acknowledgements had long tails above 32 nodes](bug-acknowledgement-tails-with-relays.md)
+- [The adversary of a node process did nothing after the first set change](bug-adversary-inert-after-change.md)
+- [A wallet could use its allowance of new accounts several times](bug-allowance-granted-again.md)
+- [A backfill on a slow disk stalled finality](bug-backfill-stalls-finality.md)
+- [`backup` failed on an intact node that backfills, or beside a stray file](bug-backup-fails-during-backfill.md)
+- [`backup` omitted `conflict.json`](bug-backup-omits-conflict-proofs.md)
+- [`backup` did not say that its copy lacked blocks](bug-backup-silent-about-gaps.md)
+- [Bans outlived their keys and stalled finality](bug-bans-stall-finality.md)
+- [Batch repair delayed the block that the quorum waited for](bug-batch-repair-delays-justified-block.md)
+- [Tokio aborts at a thread limit if it has no blocking thread](bug-blocking-thread-limit.md)
+- [A small chunked change was always refused, and two clients could hold all body memory](bug-body-memory.md)
+- [A browser showed a cached balance](bug-browser-caches-answers.md)
+- [One burst got an honest observer restricted](bug-burst-restricts-observer.md)
+- [The black-box checker judged separate hosts by the client's clock](bug-checker-ignores-clock-offsets.md)
+- [A new checkout skipped a paid order, or never started, on pruned nodes](bug-checkout-on-pruned-nodes.md)
+- [`accept-checkpoint genesis` started a second chain beside a peer with history](bug-checkpoint-accepted-beside-silent-peer.md)
+- [A verified backup was unusable without `checkpoint_file`](bug-checkpoint-handovers-not-stored.md)
+- [A client congested its own link](bug-client-congests-its-link.md)
+- [A forward clock step halted the chain until that time](bug-clock-step-halts-chain.md)
+- [Smaller faults of the wallet commands](bug-command-line-faults.md)
+- [Nodes together acknowledged more than the blocks could take](bug-concurrent-acknowledgements-exceed-blocks.md)
+- [A handover of a conflicting chain halted the network without exit code 4](bug-conflicting-handover.md)
+- [Sending each payment to several nodes collapsed admission](bug-copies-collapse-admission.md)
+- [A cut-off process and its replacement signed conflicting votes](bug-cut-off-copy-signs-twice.md)
+- [The dashboard made false statements](bug-dashboard-false-statements.md)
+- [Tolerated delay and loss stalled finality](bug-delay-and-loss-stall-finality.md)
+- [`devnet --peer-port` was silently ignored](bug-devnet-ignores-peer-port.md)
+- [A dropped directory lock stayed held by a child process](bug-directory-lock-inherited.md)
+- [Stalled disk reads blocked every HTTP thread](bug-disk-reads-on-http-threads.md)
+- [One dropped batch closed its entry node](bug-dropped-batch-closes-entry-node.md)
+- [A dust flood can block payments to new accounts](bug-dust-uses-account-reserve.md)
+- [Every honest node voted for its own block](bug-each-node-votes-for-its-own-block.md)
+- [Two equal pay commands in one slot paid once](bug-equal-payments-in-one-slot.md)
+- [A node of another chain reported a finalized payment as expired](bug-expired-from-another-chain.md)
+- [Acknowledged payments are late when capacity falls](bug-falling-capacity-delays-payments.md)
+- [A fast clock and a disk loss made a validator vote twice](bug-fast-clock-signs-twice.md)
+- [A retry of a finalized payment got 429](bug-finalized-retry-refused.md)
+- [A flooding member delays honest payments](bug-flooding-member-delays-payments.md)
+- [A follower did not notice a restart from backups](bug-follower-misses-rollback.md)
+- [A block file of another chain was served](bug-foreign-block-file.md)
+- [A gap that no peer can fill stopped the repair of every lower block (partly open)](bug-gap-blocks-lower-repairs.md)
+- [A change to a set that cannot finalize halts the chain for good (partly open)](bug-handover-to-set-that-cannot-finalize.md)
+- [Connections without keys kept a restarted node out](bug-handshake-flood.md)
+- [A request with 150 small headers got 431](bug-header-count-limit.md)
+- [Header reads bypassed the queue of their client](bug-header-reads-bypass-queue.md)
+- [A node could not rejoin if no peer had the headers above its tip (partly open)](bug-headers-lost-with-replaced-disks.md)
+- [A node refused every payment with `/health` 200](bug-healthy-node-refuses-payments.md)
+- [`history_unavailable` could name a slow link or a restarted download](bug-history-unavailable-on-slow-link.md)
+- [Clients exhausted a node's memory in four ways](bug-http-memory-exhaustion.md)
+- [Imported watermarks halted a recovery from backups, without a message](bug-imported-watermarks-halt-recovery.md)
+- [One failed read marked an intact block as lost for good](bug-intact-block-lost-after-failed-read.md)
+- [A joined node outlived its killed launcher](bug-joined-node-outlives-launcher.md)
+- [Nodes refused payments beside blocks that were 83% full](bug-large-batches-underfill-blocks.md)
+- [Light HTTP/2 clients were reset](bug-light-http2-clients-reset.md)
+- [Tests of admission had been loosened](bug-loosened-admission-tests.md)
+- [Open: tests that were loosened after failing runs](bug-loosened-tests.md)
+- [One flipped bit in a backup's commit record discarded its chain](bug-lost-commit-record-discards-chain.md)
+- [A corrupt or deleted handover made the replay compute a wrong state](bug-lost-handover-replays-wrong-state.md)
+- [A low block limit throttled congested links](bug-low-limit-throttles-links.md)
+- [Lowering the block limit let an acknowledged backlog expire](bug-lowered-block-limit-expires-backlog.md)
+- [A lowered block limit closed every pool after one member's flood](bug-lowered-limit-closes-pools.md)
+- [A removed node said `may_stop` while it had the only copy of old blocks](bug-may-stop-with-only-copy.md)
+- [A node that missed a change refused every payment](bug-missed-change-closes-pool.md)
+- [Name look-ups had no timeout](bug-name-lookup-without-timeout.md)
+- [A paid payment was reported as not accepted](bug-not-accepted-for-paid-payment.md)
+- [One observer could replace another's confirmed batch](bug-observer-replaces-batch.md)
+- [Two unpruned observers could not repair each other](bug-observers-cannot-repair-each-other.md)
+- [A corrupt, obsolete `pending.change` failed every backup](bug-obsolete-pending-change-fails-backups.md)
+- [Open: a file that is missing from a backup of commit 6266c6c goes unnoticed](bug-old-backup-lacks-manifest.md)
+- [One pending payment made a whole request undecided](bug-one-payment-makes-request-undecided.md)
+- [Acknowledged payments expire during an outage](bug-outage-outlasts-expiry.md)
+- [`accept-checkpoint` took an outdated checkpoint beside a peer that had finalized more](bug-outdated-checkpoint-accepted.md)
+- [Valid receipts of 6266c6c with an oversized proof no longer verified](bug-oversized-receipts-do-not-verify.md)
+- [An acknowledged payment can lose all its holders](bug-payment-loses-all-holders.md)
+- [Open: a payroll repeats an earlier release's payment that is still in transit](bug-payroll-old-payment-in-transit.md)
+- [A payroll paid rows twice or not at all, with exit code 0](bug-payroll-paid-twice-or-skipped.md)
+- [The first version of the payroll rule failed on pruned nodes and in outages](bug-payroll-rule-under-faults.md)
+- [Two concurrent payrolls with an equal row shared one payment](bug-payrolls-share-one-payment.md)
+- [A peer's version string aborted a node at its next scrape](bug-peer-version-aborts-scrape.md)
+- [Large proposals prolonged a stall](bug-proposal-overload.md)
+- [The proxy answered with an empty 200](bug-proxy-empty-200.md)
+- [The proxy passed a truncated block on as complete](bug-proxy-hides-truncated-block.md)
+- [One client of the proxy ended all other clients' waits](bug-proxy-shared-connection-closed.md)
+- [Raw certificates kept nodes behind on slow uplinks](bug-raw-certificate-loop.md)
+- [At a thread limit, one receipt request aborted a validator](bug-receipt-at-thread-limit.md)
+- [Waits for receipts behind the proxy got other requests refused](bug-receipt-waits-fill-connections.md)
+- [A disaster recovery never ended if a node knew a handover newer than the backups](bug-recovery-behind-handover.md)
+- [A refused start changed another node's directory](bug-refused-start-changes-directory.md)
+- [A node that had left and joined again could not restore its older backup](bug-rejoined-node-cannot-restore.md)
+- [Relayed bytes had no rate limit](bug-relay-without-rate-limit.md)
+- [SIGHUP killed a node that was restarting itself for a new index](bug-reload-kills-joining-node.md)
+- [Scenarios that still exceed the lag limit](bug-remaining-lag-failures.md)
+- [Removed nodes counted in the proof of a supersession](bug-removed-indexes-in-supersession.md)
+- [A removed node that stayed an observer acknowledged nothing](bug-removed-node-as-observer.md)
+- [Acknowledged payments were lost after a replaced change](bug-replaced-joiner-loses-payments.md)
+- [Restarts of a different third in each slot exceed the lag limit](bug-restart-wait.md)
+- [After an outage, a lone holder spread acknowledged payments too slowly](bug-restarted-holder-spreads-slowly.md)
+- [`restore` accepted a backup on which the node then refused to run](bug-restore-of-another-nodes-backup.md)
+- [A resubmitted batch took seconds on a slow disk](bug-resubmitted-batch-exceeds-deadline.md)
+- [Retired keys can forge history for a reader without a trusted checkpoint (open)](bug-retired-keys-forge-history.md)
+- [Retired keys could make a syncing node exit with 4](bug-retired-keys-stop-syncing-node.md)
+- [Two rollbacks set no `data_loss` flag](bug-rollback-without-flag.md)
+- [Restoring one node at a time, as the runbook said, lost history for good](bug-rolling-restore-loses-history.md)
+- [An observer whose keys a pending change rotated in exited in a loop](bug-rotation-target-crash-loop.md)
+- [The scrub skipped payment indexes and proofs](bug-scrub-skips-indexes-and-proofs.md)
+- [A second change disconnected the first one's removed node](bug-second-change-disconnects-leaver.md)
+- [A session outlived its data connections](bug-session-without-data-connections.md)
+- [A silent data connection was replaced after up to 31 s](bug-silent-data-connection.md)
+- [An intact node waited for peers instead of replaying its own blocks](bug-skipped-replay-never-retried.md)
+- [Slow fsyncs froze finality while the head advanced](bug-slow-fsyncs-freeze-finality.md)
+- [A slow, unmeasured node filled its sockets](bug-socket-backlog.md)
+- [Open: a stale node refuses an id that it has acknowledged](bug-stale-node-refuses-known-id.md)
+- [An old terminal block exceeded the lag limit after an outage](bug-stale-terminal-block.md)
+- [Stalled readers hung the proxy, and were never evicted on HTTP/2](bug-stalled-http2-readers.md)
+- [A blocked signer was reported as signing](bug-stalled-signer-reports-signing.md)
+- [A state server could make its requester serve wrong differences](bug-state-difference-omits-reverted-balance.md)
+- [An interrupted state download was never retried](bug-state-download-not-retried.md)
+- [An intact node joined a conflicting chain by a state difference](bug-state-sync-joins-conflicting-chain.md)
+- [A statement at a lagging node reported too low a height](bug-statement-height-falls.md)
+- [The schema test accepted any 400 from the statement route](bug-statement-schema-test.md)
+- [A statement from a node with a slow clock omitted the last block](bug-statement-slow-clock.md)
+- [A statement with a time bound omitted payments during a backfill](bug-statement-time-bound.md)
+- [Skew below 1 s halted the chain](bug-tolerated-skew-halts-chain.md)
+- [A torn proof failed `verify-data` for good](bug-torn-proof-stays.md)
+- [Small wallets were refused beside a treasury](bug-treasury-outranks-small-wallets.md)
+- [Two regions acknowledged payments over the limit of accounts](bug-two-regions-exceed-max-accounts.md)
+- [An undetected restore can reverse finalized payments (partly open)](bug-undetected-restore.md)
+- [An unquoted comma shifted the amount of a payroll or a balance](bug-unquoted-comma-shifts-amount.md)
+- [An unready node served an empty trusted checkpoint](bug-unready-node-serves-empty-checkpoint.md)
+- [A wait outlasted its limit while the node caught up](bug-wait-outlasts-quorum.md)
+- [watermarks export overwrote a merged file, and refused a node's own directory](bug-watermarks-export.md)
+- [A withdrawn joiner's answers counted for the next node at its index](bug-withdrawn-joiner-answers.md)
+- [A wrong accounts file did not stop a node that had a snapshot](bug-wrong-accounts-file-accepted.md)

@@ -9,3 +9,5 @@
 **Cost.** 20 small requests a second from each host. The seed was not run again on separate machines.
 
 **Tests.** `tests/blackbox/unit/test_hosts.py`.
+
+**Checked by** the API test (a model), by reading: as strict on one machine, and normally stricter on separate hosts. Open for separate hosts: a clock step can widen the bound beyond 50 ms without failing the run, and a host whose round trips all exceed 8 ms gets no tolerance.

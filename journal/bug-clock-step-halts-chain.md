@@ -16,3 +16,5 @@
 **Cost.** A correct forward step of a quorum pauses signing for 2 slots.
 
 **Test.** `testing/simulator/tests/liveness/clocks.rs`, with `known_issue_finality_resumes_after_a_long_forward_step_of_a_quorum`.
+
+**The test review (a model) objects:** the argument holds for restarts and for a correct forward step. It shows that signing is unavoidable, not that no recovery exists.

@@ -9,3 +9,5 @@
 **Fix.** **Open; none is possible under R7.** A third is killed at a slot's start for 2 s. It skips through the slot of 2 + 2 = 4 s, which is the next one. There another third is down, so one third can sign. A shorter wait would allow a double vote after an undetected rollback.
 
 **Test.** `scenarios/known-issues/restart-wait.toml`.
+
+**The test review (a model) objects:** the argument holds under R7, but today's wait does not suffice after an undetected rollback with skewed peers.

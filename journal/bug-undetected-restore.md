@@ -13,3 +13,5 @@
 **Cost.** A network that first starts over a day after its genesis needs the flag.
 
 **Tests.** `recovery::the_audit_log_reveals_a_rollback_until_a_checkpoint_is_accepted`, `recovery::genesis_is_refused_a_day_after_its_time_unless_the_start_is_late`, and the expected failure `recovery::known_issue_an_unmarked_rollback_without_an_audit_log_is_not_detected`, in the `node_process` suite.
+
+**The test review (a model) objects:** the argument holds if all files roll back. The test rolls back only the data directory, which a configured `audit_log` reveals.

@@ -1,0 +1,7 @@
+# Open: a stale node refuses an id that it has acknowledged
+
+**Found by** the check of the clients' record (a model): 7 times in two runs of commit e07008f.
+
+**Cause.** Not traced. The documents say that the pool never refuses a known id, and that a stale node refuses only new submissions.
+
+**Test.** None yet.
