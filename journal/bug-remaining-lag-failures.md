@@ -23,3 +23,5 @@ Heavy loss or jitter still makes a fast link count as limited. Nodes of one core
 - Attacks through a certificate's size, the upload estimate or relayed bytes. None was attempted.
 
 **Test.** The `known_issue_` tests of `slotfin-simulator` and `crates/consensus/tests/large_sets.rs`.
+
+Of seeds 500000..501500 with `--changes` at a3459a8, five fail on liveness: 500146, 500221 and 500742, which also fail at 51dd9d3, and 500276 and 501480, which pass there. In 500742, on 20 Mbit/s uplinks, the second change also does not take effect, which the sweep labels a safety violation; 51dd9d3 applies it. None is traced.
