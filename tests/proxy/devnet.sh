@@ -24,7 +24,11 @@ start_proxy() {
     XDG_CONFIG_HOME=$directory XDG_DATA_HOME=$directory \
     caddy run --config deploy/Caddyfile 2>>"$directory/caddy.log" &
   pids+=("$!")
-  until curl --noproxy '*' --silent --fail "http://$proxy_address/health" >/dev/null; do
+  wait_until_healthy "$proxy_address"
+}
+
+wait_until_healthy() {
+  until curl --noproxy '*' --silent --fail "http://$1/health" >/dev/null; do
     kill -0 "${pids[0]}"
     kill -0 "${pids[-1]}" || { cat "$directory/caddy.log" >&2 && return 1; }
     sleep 0.5

@@ -1,28 +1,63 @@
 """Uses a node through the shipped proxy. Each client has its own loopback address."""
 
+import functools
 import json
 import os
 import socket
 import subprocess
 import time
 import unittest
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import closing, suppress
 from http.client import HTTPConnection
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-NODE_ADDRESS, PROXY_ADDRESS = os.environ["NODE_ADDRESS"], os.environ["PROXY_ADDRESS"]
+NODE_ADDRESS = os.environ["NODE_ADDRESS"]
+PROXY_IP = "127.0.0.11"
 TIMEOUT_S = 60
 # run.sh sets api.send_timeout_ms to this.
 SEND_TIMEOUT_S = 5
 SHORT_WAIT_PATH = f"/v1/payments/{'f' * 64}?wait_ms=500"
 WAIT_PATH = f"/v1/payments/{'f' * 64}?wait_ms=120000"
 
+TestMethod = Callable[["ProxyTest"], None]
+
+
+def expect_failure(message: str) -> Callable[[TestMethod], TestMethod]:
+    """Unlike unittest.expectedFailure, it accepts only the assertion that has `message`."""
+
+    def wrap_test(test: TestMethod) -> TestMethod:
+        @functools.wraps(test)
+        def run_test(self: "ProxyTest") -> None:
+            with self.assertRaisesRegex(AssertionError, message):
+                test(self)
+
+        return run_test
+
+    return wrap_test
+
+
+def build_curl_command(port: int, path: str, host: str = "localhost") -> list[str]:
+    return (
+        "curl --silent --insecure --noproxy * --retry 60 --retry-delay 1 "
+        "--retry-all-errors --write-out %{http_code} "
+        f"--header Host:{host} --resolve localhost:{port}:{PROXY_IP} "
+        f"https://localhost:{port}{path}"
+    ).split()
+
 
 class ProxyTest(unittest.TestCase):
+    def setUp(self) -> None:
+        """Each test has its own proxy, whose exit ends the test's waits and streams."""
+        self.proxy_port = self.start_proxy("http://")
+        self.proxy_address = f"{PROXY_IP}:{self.proxy_port}"
+        self.wait_for_metric("slotfin_http_waits 0")
+
     def send_request(
-        self, path: str, client: str = "127.0.0.2", address: str = PROXY_ADDRESS
+        self, path: str, client: str = "127.0.0.2", address: str | None = None
     ) -> HTTPConnection:
+        address = address or self.proxy_address
         connection = HTTPConnection(address, timeout=TIMEOUT_S, source_address=(client, 0))
         self.addCleanup(connection.close)
         connection.request("GET", path, headers={"X-Forwarded-For": "192.0.2.1"})
@@ -36,24 +71,22 @@ class ProxyTest(unittest.TestCase):
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 536)
         connection.bind((client, 0))
-        host, port = PROXY_ADDRESS.split(":")
-        connection.connect((host, int(port)))
+        connection.connect((PROXY_IP, self.proxy_port))
         connection.sendall(request)
         return connection
 
+    def read_metrics(self) -> list[str]:
+        with closing(self.send_request("/metrics", address=NODE_ADDRESS)) as connection:
+            return connection.getresponse().read().decode().splitlines()
+
     def wait_for_metric(self, expected_line: str) -> None:
         deadline = time.monotonic() + TIMEOUT_S
-        while time.monotonic() < deadline:
-            connection = self.send_request("/metrics", address=NODE_ADDRESS)
-            lines = connection.getresponse().read().decode().splitlines()
-            connection.close()
-            if expected_line in lines:
-                return
+        while expected_line not in self.read_metrics():
+            self.assertLess(time.monotonic(), deadline, f"/metrics lacks {expected_line!r}")
             time.sleep(0.1)
-        self.fail(f"/metrics lacks {expected_line!r} after {TIMEOUT_S} s")
 
     def test_a_payment_is_finalized(self) -> None:
-        command = [os.environ["SLOTFIN_BIN"], "pay", "--node", f"http://{PROXY_ADDRESS}"]
+        command = [os.environ["SLOTFIN_BIN"], "pay", "--node", f"http://{self.proxy_address}"]
         recipient = "slotfin1ah9qdnne4egzlrjxm55xhrhkzs5ta9rksjyk7rjss4clzx2mulmssw3r54"
         flags = f"--devnet-wallet 1 --to {recipient} --amount 5 --wait --json".split()
         output = subprocess.check_output(command + flags, timeout=TIMEOUT_S)
@@ -62,23 +95,35 @@ class ProxyTest(unittest.TestCase):
         payment_id = json.loads(output)["id"]
         path = f"/v1/payments/{payment_id}/receipt?wait_ms=1"
         self.assertEqual(json.load(self.send_request(path).getresponse())["id"], payment_id)
-        _, receipt = self.fetch_with_tls(self.start_tls_proxy(max_receipt_bytes=1), path)
+        _, receipt = self.fetch_with_tls(self.start_proxy(max_receipt_bytes=1), path)
         self.assertEqual(json.loads(receipt)["id"], payment_id)
 
     def test_events_are_not_buffered(self) -> None:
         stream = self.send_request("/v1/events?from_height=0").getresponse()
         self.assertEqual(stream.readline(), b"event: finalized_block\n")
 
-    def test_waits_share_connections_and_end_with_their_clients(self) -> None:
-        path = f"/v1/payments/{'f' * 64}?wait_ms=120000"
-        waits = [self.send_request(path, f"127.0.1.{1 + index % 250}") for index in range(500)]
+    def test_waits_share_connections(self) -> None:
+        for index in range(500):
+            self.send_request(WAIT_PATH, f"127.0.1.{1 + index % 250}")
         self.wait_for_metric("slotfin_http_waits 500")
-        for connection in waits:
-            connection.close()
+
+    def test_an_http2_wait_ends_with_its_client(self) -> None:
+        command = build_curl_command(self.start_proxy(), WAIT_PATH)
+        with subprocess.Popen([*command, "--http2"]) as client:
+            try:
+                self.wait_for_metric("slotfin_http_waits 1")
+            finally:
+                client.kill()
         self.wait_for_metric("slotfin_http_waits 0")
 
+    @expect_failure("a wait outlasts its client")
+    def test_known_issue_an_http1_wait_ends_with_its_client(self) -> None:
+        with closing(self.send_request(WAIT_PATH, "127.0.0.12")):
+            self.wait_for_metric("slotfin_http_waits 1")
+        time.sleep(2)
+        self.assertIn("slotfin_http_waits 0", self.read_metrics(), "a wait outlasts its client")
+
     def test_an_invalid_request_ends_no_wait_of_another_client(self) -> None:
-        self.wait_for_metric("slotfin_http_waits 0")
         self.send_request(WAIT_PATH, "127.0.0.3")
         self.wait_for_metric("slotfin_http_waits 1")
         for target, headers, expected_statuses in [
@@ -105,27 +150,28 @@ class ProxyTest(unittest.TestCase):
         self.doCleanups()
         self.wait_for_metric("slotfin_http_event_streams 0")
 
-    @unittest.expectedFailure
+    @expect_failure("a stalled reader keeps its connection")
     def test_known_issue_the_proxy_disconnects_a_client_that_reads_nothing(self) -> None:
         head = b"GET /openapi.json HTTP/1.1\r\nHost: 127.0.0.1\r\n"
         requests = (head + b"\r\n") * 19 + head + b"Connection: close\r\n\r\n"
         connection = self.send_bytes(requests, "127.0.0.10")
         time.sleep(2 * SEND_TIMEOUT_S)
         with connection.makefile("rb") as responses, suppress(ConnectionResetError):
-            self.assertLess(responses.read().count(b"HTTP/1.1 "), 20)
+            response_count = responses.read().count(b"HTTP/1.1 ")
+            self.assertLess(response_count, 20, "a stalled reader keeps its connection")
 
-    def start_tls_proxy(self, max_receipt_bytes: int = 32768) -> int:
+    def start_proxy(self, site: str = "https://localhost", max_receipt_bytes: int = 32768) -> int:
         """Returns its port."""
         directory = Path(self.enterContext(TemporaryDirectory()))
-        with socket.create_server(("127.0.0.11", 0)) as listener:
+        with socket.create_server((PROXY_IP, 0)) as listener:
             port: int = listener.getsockname()[1]
         options = "admin off\nskip_install_trust\nauto_https disable_redirects"
         config = Path("deploy/Caddyfile").read_text().replace("admin off", options)
         (directory / "Caddyfile").write_text(config.replace("32768", str(max_receipt_bytes)))
         environment = os.environ | {
-            "SLOTFIN_SITE": f"localhost:{port}",
+            "SLOTFIN_SITE": f"{site}:{port}",
             "SLOTFIN_API": NODE_ADDRESS,
-            "SLOTFIN_PROXY_IP": "127.0.0.11",
+            "SLOTFIN_PROXY_IP": PROXY_IP,
             "XDG_CONFIG_HOME": str(directory),
             "XDG_DATA_HOME": str(directory),
         }
@@ -133,7 +179,11 @@ class ProxyTest(unittest.TestCase):
             ["caddy", "run"], cwd=directory, env=environment, stderr=subprocess.DEVNULL
         )
         self.addCleanup(self.enterContext(proxy).kill)
-        return port
+        while True:
+            with suppress(ConnectionRefusedError), socket.create_connection((PROXY_IP, port)):
+                return port
+            self.assertIsNone(proxy.poll(), "Caddy has exited")
+            time.sleep(0.05)
 
     def fetch_with_tls(self, port: int, path: str, host: str = "localhost") -> tuple[int, bytes]:
         command = (
@@ -146,7 +196,7 @@ class ProxyTest(unittest.TestCase):
         return int(output[-3:]), output[:-3]
 
     def test_a_tls_request_for_another_host_is_refused(self) -> None:
-        port = self.start_tls_proxy()
+        port = self.start_proxy()
         for host, expected_status in [("localhost", 200), ("other.test", 421)]:
             self.assertEqual(self.fetch_with_tls(port, "/health/live", host)[0], expected_status)
 
@@ -168,9 +218,15 @@ class ProxyTest(unittest.TestCase):
         self.assert_answer_after_half_close("/health", "", b"ready")
         self.assert_answer_after_half_close(SHORT_WAIT_PATH, "Connection: close\r\n", b"unknown")
 
-    @unittest.expectedFailure
-    def test_known_issue_a_half_close_does_not_end_a_wait_on_a_persistent_connection(self) -> None:
-        self.assert_answer_after_half_close(WAIT_PATH.replace("120000", "20000"), "", b"unknown")
+    def test_a_half_close_does_not_end_a_wait_on_a_persistent_connection(self) -> None:
+        start_time = time.monotonic()
+        self.assert_answer_after_half_close(SHORT_WAIT_PATH, "", b"unknown")
+        self.assertGreaterEqual(time.monotonic() - start_time, 0.5)
+
+    def test_a_half_close_does_not_end_a_stream(self) -> None:
+        connection = self.send_request("/v1/events", "127.0.0.13")
+        connection.sock.shutdown(socket.SHUT_WR)
+        self.assertIn(b"event: finalized_block\n", iter(connection.getresponse()))
 
     def test_limits_apply_to_the_real_client(self) -> None:
         requests = [self.send_request("/v1/status", "127.0.0.7") for _ in range(200)]
