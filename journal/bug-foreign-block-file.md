@@ -11,8 +11,10 @@
 - Ending the walk at a missing block: with a foreign tip, which is missing from the start, its foreign parent was served. The walk now continues through such files.
 - Refusing every block that the pass has not reached: a year has 7.9 million files, and blocks below a gap that nobody can fill would be lost.
 
-**What remains.** A run of over 64 foreign files without records, or foreign files that come with their chain's `headers/`, is served until the pass and the backfill reach each block. `verify-data` and `restore` report both.
+**Second fix.** The first one trusted the records, so foreign files that came with their chain's `headers/`, or over 64 without records, were served until the background pass reached them. Now a read derives the block's root from the commit record by following parent links down (`chain/linkage.rs`). Records and files only supply preimages. A state sync saves the root of the tip that it leaves below its gap. The read waits for the walk instead of failing after a budget, because the replay and the sync take an unreadable header for a lost one.
 
-**Cost.** 128 bytes and one write without fsync for each block, and one more open for each read of a block file. The pass reads 1 GB for each year of history, at background priority.
+**What remains.** If a block and its record are both lost, or an earlier release left a gap, no stored value determines the roots below until a peer supplies those headers. The directory then equals one whose lower blocks are its own, and both kinds have valid finality proofs after a restart from backups. Refusing them would make the whole history of an upgraded directory unreadable below one corrupt file, so the first fix's comparison applies there.
+
+**Cost.** 128 bytes and one write without fsync for each block. The background pass, and the first read of the oldest block after a start or a repair, each read 1 GB for each year of history. Derived roots take 2 MB of memory for each year. A state sync has two more fsyncs.
 
 **Tests.** `repair::*` in `slotfin-storage`.

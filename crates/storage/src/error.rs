@@ -6,7 +6,7 @@ use std::{
     path::PathBuf,
 };
 
-use slotfin_types::Hash;
+use slotfin_types::{Hash, Height};
 
 /// The result of a storage operation.
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
@@ -58,6 +58,9 @@ pub enum StorageError {
         /// What is true of it.
         reason: String,
     },
+    /// A block cannot be identified until the foreign header at this height is repaired. Not fatal.
+    #[error("the stored header at height {0} is of another chain, so no lower block is served")]
+    Unlinked(Height),
     /// The caller violated a precondition.
     #[error("invalid storage request: {0}")]
     InvalidRequest(String),

@@ -143,13 +143,58 @@ fn a_scrub_finds_damage_in_any_record_of_a_block_file() {
     }
 }
 
+fn copy_blocks_with_headers(source: &MemoryDisk, destination: &MemoryDisk, last_height: u64) {
+    let paths = (1..=last_height).map(format_block_path).chain(["headers/00000000.headers".into()]);
+    paths.for_each(|path| copy_file(source, destination, &path));
+}
+
+#[test]
+fn a_long_run_of_foreign_blocks_is_never_served_with_their_headers_or_without_any() {
+    let (chain, foreign_disk) = (make_chain(1, 600, 2), create_disk(&make_chain(2, 300, 2)));
+    let intact_disk = create_disk(&chain);
+    for (has_headers, is_running) in [(true, false), (true, true), (false, false), (false, true)] {
+        let disk = intact_disk.copy_deep();
+        let running_store = is_running.then(|| open_store(&disk).0);
+        running_store.iter().for_each(|store| assert_blocks_served(&store.get_reader(), &chain));
+        copy_blocks_with_headers(&foreign_disk, &disk, 300);
+        if !has_headers {
+            disk.remove_file("headers/00000000.headers").unwrap();
+        }
+        let mut store = running_store.unwrap_or_else(|| open_store(&disk).0);
+        assert_no_wrong_answer(&store.get_reader(), &chain);
+        backfill_all(&mut store, &chain).unwrap();
+        assert_blocks_served(&store.get_reader(), &chain);
+    }
+}
+
+#[test]
+fn foreign_blocks_with_their_headers_are_not_served_below_the_gap_of_a_state_sync() {
+    let (chain, foreign_disk) = (make_chain(1, 20, 2), create_disk(&make_chain(2, 8, 2)));
+    let disk = create_disk(&chain[..=6]);
+    open_store(&disk).0.finalize_after_gap(&certify_block(&chain[20], 2), &chain[20..]).unwrap();
+    assert_eq!(open_store(&disk).0.get_reader().read_header(Height(2)), Ok(chain[2].header));
+    copy_blocks_with_headers(&foreign_disk, &disk, 6);
+    let mut store = open_store(&disk).0;
+    assert_no_wrong_answer(&store.get_reader(), &chain);
+    backfill_all(&mut store, &chain).unwrap();
+    assert_blocks_served(&store.get_reader(), &chain);
+}
+
+#[test]
+fn foreign_header_records_cost_no_block() {
+    let (chain, foreign_disk) = (make_chain(1, 8, 2), create_disk(&make_chain(2, 8, 2)));
+    let disk = create_disk(&chain);
+    copy_blocks_with_headers(&foreign_disk, &disk, 0);
+    assert_blocks_served(&open_store(&disk).0.get_reader(), &chain);
+}
+
 #[test]
 #[should_panic(expected = "a foreign block is served")]
-fn known_issue_foreign_blocks_that_came_with_their_headers_are_served_until_they_are_linked() {
-    let (chain, foreign_chain) = (make_chain(1, 8, 2), make_chain(2, 8, 2));
-    let (disk, foreign_disk) = (create_disk(&chain), create_disk(&foreign_chain));
-    let paths = (1..=6).map(format_block_path).chain(["headers/00000000.headers".into()]);
-    paths.for_each(|path| copy_file(&foreign_disk, &disk, &path));
+fn known_issue_foreign_blocks_below_a_block_that_is_lost_with_its_header_are_served() {
+    let (chain, foreign_chain) = (make_chain(1, 8, 2), make_chain(2, 5, 2));
+    let disk = create_disk(&chain);
+    copy_blocks_with_headers(&create_disk(&foreign_chain), &disk, 5);
+    disk.remove_file(&format_block_path(6)).unwrap();
     let header = open_store(&disk).0.get_reader().read_header(Height(2));
     assert_ne!(header, Ok(foreign_chain[2].header), "a foreign block is served");
 }

@@ -1,0 +1,120 @@
+//! Derives the root of each finalized block from the commit record, by following parent links down.
+//!
+//! Header records and block files only supply the preimages of those roots, so no file that was
+//! copied from another chain can vouch for itself or for another one.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use slotfin_types::{BlockHeader, Hash, Height};
+
+use super::{ChainReader, MissingRange, block_file::BlockFile, pruned_headers, reader::View};
+use crate::{
+    Disk, OpenMode, Result, StorageError,
+    double_buffer::{DoubleBuffer, read_newest_value},
+};
+
+/// The name of the double buffer that holds the [`GapParents`].
+const GAP_PARENTS_NAME: &str = "gap-parents";
+/// The derived root of each multiple of this height stays in memory: 2 MB for a year of blocks.
+const ANCHOR_INTERVAL: u64 = 250;
+const MAX_CACHED_ROOTS: usize = 1_024;
+
+/// The height and root of each former tip that a state sync left below a gap.
+pub(super) type GapParents = Vec<(Height, Hash)>;
+
+pub(super) fn read_gap_parents(disk: &dyn Disk) -> Result<GapParents> {
+    Ok(read_newest_value(disk, GAP_PARENTS_NAME)?.unwrap_or_default())
+}
+
+/// Roots that have been derived.
+pub(super) struct RootCache {
+    anchors: Mutex<BTreeMap<Height, Hash>>,
+    recent_roots: Cache<Height, Hash>,
+}
+
+impl Default for RootCache {
+    fn default() -> Self {
+        Self { anchors: Mutex::default(), recent_roots: Cache::new(MAX_CACHED_ROOTS) }
+    }
+}
+
+impl ChainReader {
+    /// Makes the tip's root durable before a gap separates it from the commit record.
+    pub(super) fn save_gap_parent(&self) -> Result<()> {
+        let history = &self.get_view().history;
+        let mut parents = self.gap_parents.lock().clone();
+        parents.retain(|(height, _)| history.find_missing_range(*height + 1).is_some());
+        parents.push((history.tip.height, history.tip.compute_root()));
+        DoubleBuffer::open(&*self.directory.disk, GAP_PARENTS_NAME)?.0.save_value(&parents)?;
+        *self.gap_parents.lock() = parents;
+        Ok(())
+    }
+
+    /// The root of the finalized block at `height`; `None` if both the file and the record of a
+    /// header on the way are lost. Fails with [`StorageError::Unlinked`] below a foreign header.
+    pub(super) fn derive_root(&self, height: Height) -> Result<Option<Hash>> {
+        let view = self.get_view();
+        if let Some(root) = view.roots.recent_roots.get(&height) {
+            return Ok(Some(root));
+        }
+        let Some((mut upper, mut root)) = self.find_nearest_root(&view, height) else {
+            return Ok(None);
+        };
+        while upper > height {
+            let anchor_height = Height((upper.0 - 1) / ANCHOR_INTERVAL * ANCHOR_INTERVAL);
+            let heights = anchor_height.max(height).0 + 1..=upper.0;
+            for record in
+                pruned_headers::read_headers(&*self.directory.disk, heights).into_iter().rev()
+            {
+                let header = match record.filter(|header| header.compute_root() == root) {
+                    None => self.read_linked_file(upper, root, record.is_some())?,
+                    header => header,
+                };
+                let Some(header) = header else { return Ok(None) };
+                (upper, root) = (upper - 1, header.parent_root);
+            }
+            if upper == anchor_height {
+                view.roots.anchors.lock().insert(upper, root);
+            }
+        }
+        view.roots.recent_roots.insert(height, root);
+        Ok(Some(root))
+    }
+
+    /// The lowest height from `height` on whose root is known without I/O, with that root.
+    fn find_nearest_root(&self, view: &View, height: Height) -> Option<(Height, Hash)> {
+        let history = &view.history;
+        let mut known = self.gap_parents.lock().clone();
+        known.retain(|(parent, _)| history.find_missing_range(*parent + 1).is_some());
+        known.extend(history.missing_ranges.iter().map(|range| (range.last, range.last_root)));
+        known.push((history.tip.height, history.tip.compute_root()));
+        known.extend(
+            view.roots.anchors.lock().range(height..).next().map(|(upper, root)| (*upper, *root)),
+        );
+        known.into_iter().filter(|(upper, _)| *upper >= height).min_by_key(|(upper, _)| *upper)
+    }
+
+    /// The header with `root` from the file at `height`. Records the block as missing otherwise.
+    fn read_linked_file(
+        &self,
+        height: Height,
+        root: Hash,
+        has_foreign_record: bool,
+    ) -> Result<Option<BlockHeader>> {
+        let file = BlockFile::open_finalized(&*self.directory.disk, height, OpenMode::Read);
+        let is_foreign = match file.map(|file| file.summary.header) {
+            Ok(header) if header.compute_root() == root => return Ok(Some(header)),
+            Ok(_) => true,
+            Err(error) if error.is_data_loss() => has_foreign_record,
+            Err(error) => return Err(error),
+        };
+        if self.is_stored(height) {
+            tracing::warn!(%height, is_foreign, "a block file is lost or belongs to another chain");
+            let range = MissingRange { first: height, last: height, last_root: root };
+            self.update_history(|history| history.add_missing_range(range));
+        }
+        if is_foreign { Err(StorageError::Unlinked(height)) } else { Ok(None) }
+    }
+}
