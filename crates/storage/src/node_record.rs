@@ -113,7 +113,10 @@ impl NodeRecord {
         let file_ids = iter_tracked_paths().map(|path| open_or_create(disk, &path)?.get_id());
         self.file_ids = file_ids.collect::<Result<_>>()?;
         disk.sync_directory("")?;
-        self.write_file(disk)?;
+        // An unchanged record is not written, so that a node on a full disk can start and prune.
+        if Self::read_file(disk)?.as_ref() != Some(self) {
+            self.write_file(disk)?;
+        }
         for name in TRACKED_NAMES {
             if is_buffer_corrupt(disk, name)? || is_buffer_empty(disk, name)? {
                 truncate_buffer(disk, name)?;

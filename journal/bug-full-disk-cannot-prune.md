@@ -1,0 +1,13 @@
+# A node on a full disk could not start in order to prune
+
+**Found by** the operator review (a model). The runbook offers pruning for a full disk, but the node exited at every start.
+
+**Cause.** Each start replaced `node-record` through a temporary file, and the first pruning followed the first finalized block. Both need free space.
+
+**Fix.** An unchanged record is not written, and a start prunes up to 16,384 blocks after the replay. Pruning before the snapshot is loaded was rejected: if that is corrupt, a sole member needs those blocks.
+
+**Limits.** The first start after an upgrade writes new records, and a copy-on-write file system allocates for every write, so both need free space.
+
+**Cost.** Up to 128 fsyncs at a start that has blocks to prune.
+
+**Test.** `full_disk::a_node_on_a_full_disk_starts_once_it_may_prune` in `slotfin-chain`. It fails without either half of the fix.
