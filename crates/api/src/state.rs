@@ -233,7 +233,8 @@ impl ApiState {
         results.into_iter().map(|result| result.and_then(check_freshness)).collect()
     }
 
-    async fn read_payments(
+    /// The status of each of `ids` by this node's chain and pool, even if it is stale.
+    pub(crate) async fn read_payments(
         &self,
         client: IpAddr,
         ids: &[PaymentId],

@@ -50,7 +50,7 @@ async fn a_stale_node_refuses_exactly_the_answers_that_may_be_out_of_date() {
     // This refusal would come from an old balance.
     server.node.state.lock().refusal = Some(ErrorCode::InsufficientFunds);
     for (path, body) in [
-        ("/v1/payments/batch", json!([finalized, pending, unknown])),
+        ("/v1/payments/batch", json!([finalized, create_payment(4, 0), unknown])),
         ("/v1/payments/statuses", json!(ids)),
     ] {
         let items: Vec<Value> = server.post(path, body.to_string()).await.json().await.unwrap();
@@ -71,4 +71,17 @@ async fn a_wait_ends_when_the_node_becomes_stale() {
         set_clock(&server, 4);
     });
     assert_error(response, 503, ErrorCode::NoFinality, &["stale"]).await;
+}
+
+#[tokio::test]
+async fn a_stale_node_leaves_the_retry_of_an_acknowledged_payment_undecided() {
+    let (server, payment) = (TestServer::start(), create_payment(1, 0));
+    assert_eq!(server.post("/v1/payments", json!(payment).to_string()).await.status(), 202);
+    set_clock(&server, 6);
+    assert_eq!(server.post("/v1/payments", json!(payment).to_string()).await.status(), 504);
+    let body = json!([payment, create_payment(2, 0)]).to_string();
+    let response = server.post("/v1/payments/batch", body).await;
+    assert_eq!(response.status(), 504);
+    let results = &response.json::<Value>().await.unwrap()["results"];
+    assert_eq!((&results[0], &results[1]["error"]["code"]), (&Value::Null, &json!("no_finality")));
 }
