@@ -7,7 +7,7 @@ use slotfin_types::api::Retirement;
 
 use super::Pool;
 use crate::store::Batch;
-use crate::wire::BatchName;
+use crate::wire::{BatchName, BatchSeal, OBSERVER_ORIGIN};
 
 /// Members fetch the batches that this node reports. Those that they still lack after this many
 /// blocks of the new epoch may be batches that they refuse, so this node seals the payments anew.
@@ -25,11 +25,11 @@ impl Pool {
         let (is_retired, anchor_height) = (self.is_retired(), self.spec.get_anchor_header().height);
         let height = self.finality.get_swept_height().unwrap_or(anchor_height);
         let remaining =
-            Vec::from_iter(self.store.iter_retained().filter(|Batch { status, .. }| {
+            Vec::from_iter(self.store.iter_retained().filter(|batch @ Batch { status, .. }| {
                 (is_retired || status.has_replaced_origin)
                     && status.needs_handover
                     && !status.has_unknown_sender
-                    && !status.is_replicated
+                    && !self.is_handed_over(batch)
             }));
         if is_retired {
             let may_stop = remaining.is_empty() && height > anchor_height;
@@ -39,12 +39,35 @@ impl Pool {
                 tracing::info!("this removed node has handed over its payments");
             }
         }
-        let foreign = remaining.into_iter().filter(|batch| !self.is_own(batch));
-        for name in Vec::from_iter(foreign.map(Batch::get_name)) {
-            if height >= anchor_height + REPAIR_BLOCK_COUNT && self.get_send_capacity() > 0 {
+        let unrepaired = remaining.into_iter().filter(|batch| {
+            batch.status.has_replaced_origin
+                || (!self.is_own(batch) && height >= anchor_height + REPAIR_BLOCK_COUNT)
+        });
+        for name in Vec::from_iter(unrepaired.map(Batch::get_name)) {
+            if self.get_send_capacity() > 0 {
                 self.reseal_payments(name);
             }
         }
+    }
+
+    /// Repair adds no holder to a batch that peers take for forged, so a quorum must have it already.
+    fn is_handed_over(&self, Batch { status, .. }: &Batch) -> bool {
+        match status.has_replaced_origin {
+            true => self.spec.membership.is_quorum(status.holder_stake),
+            false => status.is_replicated,
+        }
+    }
+
+    /// Whether a peer would take the batch of `seal` for forged if this node served it.
+    pub(super) fn has_unknown_signer(&self, seal: &BatchSeal) -> bool {
+        let (origin, keys) = (seal.header.position.origin, &self.shared.keys);
+        let root = seal.id.compute_signing_root(&self.spec.chain_id);
+        origin != OBSERVER_ORIGIN
+            && !self.list_signing_specs().iter().any(|spec| {
+                (spec.set.get_member(origin)).is_some_and(|member| {
+                    keys.verify_batch(&member.identity, &root, &seal.signature)
+                })
+            })
     }
 
     /// Moves the duty for a peer's batch to new batches of this node.
@@ -54,7 +77,7 @@ impl Pool {
         let payments = Vec::from_iter(batch.contents.payments.iter().copied().filter(|copy| {
             let names = index.iter_copies(copy.id).map(|(other, _)| other.seal.get_name());
             let mut batches = names.filter_map(|name| self.store.get_batch(name));
-            !batches.any(|other| other.status.is_replicated)
+            !batches.any(|other| self.is_handed_over(other))
         }));
         drop(index);
         let positions =
