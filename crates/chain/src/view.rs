@@ -146,7 +146,7 @@ impl ChainView {
         if let Some(recent) = self.get_recent_block(height) {
             return Ok(recent);
         }
-        let block = Arc::new(self.0.reader.read_block(height)?);
+        let block = Arc::new(self.0.reader.read_and_scrub_block(height)?);
         let ids = block.payments.iter().map(|payment| payment.compute_id(&self.0.chain_id));
         let payment_ids = Arc::new(ids.collect());
         Ok(FinalizedBlock {

@@ -127,6 +127,15 @@ fn linking_from_the_tip_finds_foreign_blocks_that_came_with_their_headers() {
 
 #[test]
 fn a_scrub_finds_damage_in_any_record_of_a_block_file() {
+    assert_any_damage_repaired(|reader, height| _ = reader.scrub_block(height));
+}
+
+#[test]
+fn a_request_for_a_block_finds_damage_in_any_record_of_its_file() {
+    assert_any_damage_repaired(|reader, height| _ = reader.read_and_scrub_block(height));
+}
+
+fn assert_any_damage_repaired(read_block: impl Fn(&ChainReader, Height)) {
     let chain = make_chain(1, 6, 2);
     let disk = create_disk(&chain);
     let mut store = open_store(&disk).0;
@@ -136,7 +145,7 @@ fn a_scrub_finds_damage_in_any_record_of_a_block_file() {
     for (offset, byte) in (0..).zip(&bytes).step_by(7) {
         open_file().write_at(0, &bytes).unwrap();
         open_file().write_at(offset, &[!byte]).unwrap();
-        let _ = store.get_reader().scrub_block(height);
+        read_block(&store.get_reader(), height);
         store.rebuild_indexes().unwrap();
         backfill_all(&mut store, &chain).unwrap();
         assert_eq!(verify_disk(&disk).defects, [""; 0], "offset {offset}");
