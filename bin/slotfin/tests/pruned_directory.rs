@@ -1,5 +1,5 @@
-//! A pruned data directory and its backup, written by commit 51dd9d3, open whole. Never regenerate
-//! `fixtures/51dd9d3-pruned.tar.gz`.
+//! The pruned data directories and backups of each release open whole. Never regenerate
+//! `fixtures/*-pruned.tar.gz`.
 #![allow(clippy::unwrap_used, reason = "a failed setup step fails the test")]
 
 mod support;
@@ -12,16 +12,25 @@ use support::{
     ChildGuard, assert_output, create_command, fetch_json, read_json, run_json_command, wait_until,
 };
 
-const ARCHIVE_PATH: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/51dd9d3-pruned.tar.gz");
-const FIRST_RETAINED_HEIGHT: u64 = 15;
-const TIP_HEIGHT: u64 = 166;
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+const BLOCK_COUNT: u64 = 152;
 
-fn continue_chain(is_restored: bool) {
+struct Fixture {
+    commit: &'static str,
+    tip_height: u64,
+    epoch: u64,
+}
+
+const COMMIT_EACAD40: Fixture = Fixture { commit: "eacad40", tip_height: 165, epoch: 0 };
+const COMMIT_6266C6C: Fixture = Fixture { commit: "6266c6c", tip_height: 165, epoch: 1 };
+const COMMIT_51DD9D3: Fixture = Fixture { commit: "51dd9d3", tip_height: 166, epoch: 1 };
+
+fn continue_chain(Fixture { commit, tip_height, epoch }: Fixture, is_restored: bool) {
+    let archive_path = format!("{FIXTURE_DIRECTORY}/{commit}-pruned.tar.gz");
     let (temporary_directory, ports) =
         (tempfile::tempdir().unwrap(), reserve_ports(None, 2).unwrap());
     let directory = temporary_directory.path();
-    let status = Command::new("tar").args(["-xzf", ARCHIVE_PATH]).current_dir(directory).status();
+    let status = Command::new("tar").args(["-xzf", &archive_path]).current_dir(directory).status();
     assert!(status.unwrap().success());
     let data_directory = if is_restored { "restored" } else { "data/north" };
     let [api_address, peer_address] =
@@ -39,7 +48,7 @@ fn continue_chain(is_restored: bool) {
     }
     let report = run_command("verify-data --config north.toml");
     let expected = json!({
-        "finalized_height": TIP_HEIGHT, "block_count": TIP_HEIGHT + 1 - FIRST_RETAINED_HEIGHT,
+        "finalized_height": tip_height, "block_count": BLOCK_COUNT,
         "payment_count": 1, "missing_ranges": [], "defects": [],
     });
     for (field, value) in expected.as_object().unwrap() {
@@ -59,9 +68,9 @@ fn continue_chain(is_restored: bool) {
     wait_until(|| {
         let status = fetch_route("status");
         status["sync_state"] == "ready"
-            && status["first_retained_height"].as_u64() > Some(FIRST_RETAINED_HEIGHT)
+            && status["first_retained_height"].as_u64() > Some(tip_height + 1 - BLOCK_COUNT)
     });
-    assert_eq!(fetch_route("status")["epoch"], 1);
+    assert_eq!(fetch_route("status")["epoch"], epoch);
     assert_eq!(fetch_route("blocks/1")["error"]["code"], "pruned");
     let receipt = read_json(directory.join("receipt.json"));
     let [id, payee] =
@@ -70,7 +79,7 @@ fn continue_chain(is_restored: bool) {
     for file in ["pruned-receipt.json", "receipt.json", "fetched.json"] {
         run_command(&format!("receipt verify {file} --genesis genesis.json"));
     }
-    let statement_route = format!("accounts/{payee}/payments?from_height={}", TIP_HEIGHT - 10);
+    let statement_route = format!("accounts/{payee}/payments?from_height={}", tip_height - 10);
     wait_until(|| fetch_route(&statement_route)["payments"][0]["id"] == id);
     let payment = format!("--key-file payer.wallet.json --to {payee} --amount 300");
     run_command(&format!("pay {payment} --wait --node {api_address}"));
@@ -80,10 +89,25 @@ fn continue_chain(is_restored: bool) {
 
 #[test]
 fn a_node_continues_a_pruned_directory() {
-    continue_chain(false);
+    continue_chain(COMMIT_51DD9D3, false);
 }
 
 #[test]
 fn a_node_continues_the_backup_of_a_pruned_directory() {
-    continue_chain(true);
+    continue_chain(COMMIT_51DD9D3, true);
+}
+
+#[test]
+fn a_node_continues_a_pruned_directory_of_commit_eacad40() {
+    continue_chain(COMMIT_EACAD40, false);
+}
+
+#[test]
+fn a_node_continues_a_pruned_directory_of_commit_6266c6c() {
+    continue_chain(COMMIT_6266C6C, false);
+}
+
+#[test]
+fn a_node_continues_a_pruned_backup_of_commit_6266c6c() {
+    continue_chain(COMMIT_6266C6C, true);
 }
