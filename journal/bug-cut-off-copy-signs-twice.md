@@ -8,8 +8,8 @@
 
 **Fix.** The [rule of reported clocks](bug-fast-clock-signs-twice.md) stops the original at the slots that the replacement skips. A peer now refuses every process that it has replaced, whatever the start times.
 
-**Open.** A peer forgets refused boot ids when it restarts, so a quorum of restarted peers can accept the original again. Left to try: store them, or repeat R7 when a lost quorum returns with new boot ids.
+A peer forgets those boot ids when it restarts, which [leases](bug-restarted-peers-accept-replaced-process.md) make harmless.
 
 **Cost.** If a peer accepts an older process while the newer one is disconnected, it refuses the newer one until either restarts.
 
-**Test.** The first test of that rule, and `a_replaced_process_does_not_return_although_its_start_time_is_later`. Open: `known_issue_a_restarted_peer_still_refuses_a_superseded_process`.
+**Test.** The first test of that rule, and `a_replaced_process_does_not_return_although_its_start_time_is_later`.

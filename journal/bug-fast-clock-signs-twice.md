@@ -12,8 +12,13 @@ The first version left no margin between the two rules. A tester (a model) broke
 
 Rejected: a monotonic clock, which is slewed too, and a wait of 3 slots after each restart.
 
-**Open.** A rollback that sets no flag lacks that margin. Giving it to every start would close this, and add 2 s to each restart, which already [exceeds the lag limit](bug-restart-wait.md) in some schedules. That was not measured.
+A rollback that sets no flag still lacked that margin. It now comes from the other rule: a vote needs reports of the slot's start itself. That is free, because pre-votes are such reports, and a vote waits for a quorum of them anyway. A proposal cannot wait for them without adding a round trip to every slot. It keeps its lead of 2 s, but only in the 2 slots after a witnessed lock. Every later process regains that lock, and so knows which proposals to skip for 2 s more.
 
-**Cost.** A minority stops signing sooner. A recovery waits about one hop longer, and 2 s more after a disk loss.
+**Failed attempts.** Both let every start skip proposals for 2 s more. Each passed most random seeds (the first, 600 of 600), and failed the tests of outages.
 
-**Test.** `a_node_signs_only_for_a_slot_that_the_reported_clocks_of_a_quorum_have_reached`, `a_node_that_lost_its_disk_also_skips_the_tolerated_skew_of_its_peers`, and the model `quorum_clocks` with four ablations. The model has answers as reports, but neither pre-votes nor the guard against steps. Open: `known_issue_an_undetected_rollback_skips_the_signed_slots`.
+- After a restart of all nodes, the first slot had votes but no block. It finalized a block from before the outage, and the next one had a lag of 7.
+- Leaving that slot out, which is what a margin for every start costs, made recoveries take 4.03 and 4.15 slots.
+
+**Cost.** A minority stops signing sooner. A recovery waits about one hop longer, and 2 s more after a disk loss. The first proposal after genesis or after two failed slots waits for a round trip. After half of the restarts in a running network, a node votes in one slot in which it does not propose, which costs at most its turn.
+
+**Test.** `a_node_signs_only_for_a_slot_that_the_reported_clocks_of_a_quorum_have_reached`, `a_node_that_lost_its_disk_also_skips_the_tolerated_skew_of_its_peers`, `reports_from_before_a_slot_allow_no_vote_and_a_proposal_only_after_a_witnessed_lock`, `a_recovery_with_a_recent_lock_skips_the_proposals_of_4_s_and_the_votes_of_2_s`, `an_undetected_rollback_skips_the_signed_slots`, and the model `quorum_clocks` with six ablations. The model has answers as reports, but neither pre-votes nor the guard against steps.

@@ -10,4 +10,4 @@
 
 **Test.** `scenarios/known-issues/restart-wait.toml`.
 
-**The test review (a model) objects:** the argument holds under R7, but today's wait does not suffice after an undetected rollback with skewed peers.
+The test review (a model) objected that this wait did not even suffice after an undetected rollback with skewed peers. It [now does](bug-fast-clock-signs-twice.md), and 2 s is exactly the tolerated skew: the earlier process may have heard clocks 1 s ahead, and the next one clocks 1 s behind.

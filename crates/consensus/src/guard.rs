@@ -2,6 +2,8 @@
 
 use slotfin_types::{Epoch, Round, Slot, Vote, Watermarks};
 
+use crate::SkippedSlots;
+
 /// Why a message may not be signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SigningRefusal {
@@ -61,6 +63,12 @@ impl SigningGuard {
         }
         self.watermarks.proposal_slot = slot;
         Ok(self.watermarks)
+    }
+
+    /// Refuses the duties that a recovery skips (R7).
+    pub fn skip_slots(&mut self, epoch: Epoch, skipped: SkippedSlots) {
+        self.skip_through(epoch, skipped.vote_slot);
+        self.watermarks.proposal_slot = self.watermarks.proposal_slot.max(skipped.proposal_slot);
     }
 
     /// Refuses every duty up to and including `slot`, in which a forgotten signature may exist (R7).

@@ -61,6 +61,11 @@ impl Witness {
         self.witnessed_round >= self.lock_round
     }
 
+    /// The highest round that a quorum has held at one instant.
+    pub fn witnessed_round(&self) -> Round {
+        self.witnessed_round
+    }
+
     /// The lock round that the current exchange is for.
     pub fn expected_round(&self) -> Round {
         self.expected_round

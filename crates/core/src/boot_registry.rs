@@ -164,27 +164,6 @@ mod tests {
         ]);
     }
 
-    /// A quorum of such peers would let `EARLY` sign for the slots of `LATE`.
-    #[test]
-    #[should_panic(expected = "a superseded process is accepted again")]
-    fn known_issue_a_restarted_peer_still_refuses_a_superseded_process() {
-        let admit_at = |registry: &mut BootRegistry, boot, time_s| {
-            registry.admit_boot(
-                boot,
-                Duration::from_secs(time_s),
-                Duration::from_secs(time_s),
-                false,
-            )
-        };
-        let mut registry = BootRegistry::default();
-        let verdicts = [(EARLY, 1), (LATE, 2), (EARLY, 3)]
-            .map(|(boot, time_s)| admit_at(&mut registry, boot, time_s));
-        assert_eq!(verdicts, [Accepted, Accepted, Superseded]);
-        // Each start creates its registries from nothing.
-        let verdict = admit_at(&mut BootRegistry::default(), EARLY, 4);
-        assert_ne!(verdict, Accepted, "a superseded process is accepted again");
-    }
-
     #[test]
     fn a_restart_with_the_clock_set_back_survives_its_predecessors_session_and_hello() {
         assert_verdicts(&[

@@ -78,6 +78,8 @@ pub struct Answer {
     pub probe: Probe,
     /// The answering node's clock.
     pub clock: UnixMs,
+    /// Changes when the answering node restarts, or answers another process of the recipient (R9).
+    pub lease_id: u64,
     /// The answering node's status.
     pub status: Status,
 }

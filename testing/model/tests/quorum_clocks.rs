@@ -11,7 +11,9 @@ fn a_recovery_skips_the_signed_slot_whatever_the_clocks_and_delays() {
 
 #[test]
 fn each_part_of_the_clock_rule_is_needed_to_exclude_a_double_vote() {
-    for ablation in [ConnectedMedian, NoReportedClocks, NoClockLag, NoSkewMargin] {
+    for ablation in
+        [ConnectedMedian, NoReportedClocks, NoClockLag, NoSkewMargin, EarlyVote, ShortProposalWait]
+    {
         let verdict = check_model(QuorumClockModel::new(Some(ablation)));
         assert!(verdict.counterexample.is_some(), "{ablation:?}");
     }

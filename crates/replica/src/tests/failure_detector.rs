@@ -18,8 +18,12 @@ fn exchange_probes(
     detector.send_probe(context, detector.list_peers());
     advance_time(context, 40);
     for (peer, offset_ms) in clock_offsets {
-        let answer =
-            Answer { probe, clock: probe.sent_at + 20 + offset_ms, status: Status::default() };
+        let answer = Answer {
+            probe,
+            clock: probe.sent_at + 20 + offset_ms,
+            lease_id: 0,
+            status: Status::default(),
+        };
         assert!(detector.record_answer(context, NodeIndex(*peer), &answer));
     }
     detector.update_reachability(context);
@@ -84,7 +88,7 @@ fn the_median_clock_ignores_an_outlier_and_answers_from_before_a_pause() {
     assert_eq!(detector.find_median_clock_offset(&context), Some(500));
     detector.discard_samples();
     let probe = Probe { boot_id: detector.boot_id(), nonce: 0, sent_at: context.now() };
-    let old_answer = Answer { probe, clock: context.now(), status: Status::default() };
+    let old_answer = Answer { probe, clock: context.now(), lease_id: 0, status: Status::default() };
     for peer in detector.list_peers() {
         assert!(!detector.record_answer(&mut context, peer, &old_answer));
     }

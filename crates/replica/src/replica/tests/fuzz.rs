@@ -39,7 +39,12 @@ fn create_packets(harness: &Harness) -> Vec<Packet> {
     for message in [
         ControlMessage::Status(status),
         ControlMessage::Probe(probe),
-        ControlMessage::Answer(Answer { probe, clock: probe.sent_at, status }),
+        ControlMessage::Answer(Answer {
+            probe,
+            clock: probe.sent_at,
+            lease_id: status.boot_id,
+            status,
+        }),
         ControlMessage::Proposal(harness.create_proposal(0)),
         ControlMessage::Pull(progress),
         ControlMessage::PreVote(PreVoteMessage {

@@ -4,6 +4,7 @@ mod bans;
 mod fuzz;
 mod harness;
 mod large_networks;
+mod leases;
 mod proposals;
 mod pulls;
 mod relays;

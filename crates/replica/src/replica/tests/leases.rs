@@ -1,0 +1,73 @@
+//! A process signs nothing that another one with its keys may have signed, whatever its peers forget.
+
+use slotfin_types::*;
+use ssz::Decode as _;
+
+use super::harness::{Harness, SLOT, SLOT_MS, SLOT_START_MS};
+use crate::{
+    ReplicaInput, ReplicaOutput, SigningBlocker,
+    message::{ControlMessage, Probe, Progress, Status},
+};
+
+/// The replica is cut off until just before `SLOT + 1`. All peers restart meanwhile.
+fn reconnect_to_restarted_peers(lock_round: Round) -> Harness {
+    let mut harness = Harness::new(1);
+    harness.peer_status = None;
+    harness.run_until(SLOT_START_MS + SLOT_MS - 500);
+    let progress = Progress { lock_round, finalized_round: Round(0) };
+    harness.peer_status = Some(Status { boot_id: 7, progress, ..Status::default() });
+    harness.outputs.clear();
+    harness
+}
+
+#[test]
+fn a_process_that_returns_to_restarted_peers_skips_the_slots_of_a_replacement() {
+    let mut harness = reconnect_to_restarted_peers(Round(0));
+    harness.run_until(SLOT_START_MS + 2 * SLOT_MS - 10);
+    assert_eq!((harness.list_proposed_slots(), harness.list_signed_votes()), (vec![], vec![]));
+    assert_eq!(harness.replica.get_status().signing_blocker, Some(SigningBlocker::Recovering));
+    harness.run_until(SLOT_START_MS + 3 * SLOT_MS - 10);
+    assert_eq!(harness.list_signed_votes(), [(0, 8)]);
+}
+
+#[test]
+fn a_process_that_returns_to_restarted_peers_awaits_the_lock_of_a_replacement() {
+    let mut harness = reconnect_to_restarted_peers(Round(4));
+    harness.run_until(SLOT_START_MS + 4 * SLOT_MS);
+    assert_eq!(harness.list_signed_votes(), []);
+    harness.certify_round(0, 4);
+    harness.run_until(SLOT_START_MS + 6 * SLOT_MS - 10);
+    assert_eq!(harness.list_signed_votes(), [(4, 14)]);
+}
+
+#[test]
+fn restarted_peers_do_not_witness_the_source_of_a_slot_that_was_reached_earlier() {
+    let mut harness = Harness::new(1);
+    harness.run_until(SLOT_START_MS + 3_000);
+    let progress = Progress { lock_round: Round(4), finalized_round: Round(0) };
+    harness.peer_status = Some(Status { boot_id: 7, progress, ..Status::default() });
+    harness.certify_round(0, 4);
+    harness.run_until(SLOT_START_MS + SLOT_MS);
+    assert_eq!(harness.list_signed_votes(), [(0, 4)]);
+}
+
+#[test]
+fn an_answer_to_another_process_ends_a_lease() {
+    let mut harness = Harness::new(1);
+    let lease_ids = [1, 1, 2, 1].map(|boot_id| {
+        let probe = ControlMessage::Probe(Probe { boot_id, nonce: 0, sent_at: 0 });
+        harness.outputs.clear();
+        harness.pass_input(ReplicaInput::Packet(
+            harness.ranking[0],
+            Packet::new(Topic::Control, SLOT, &probe),
+        ));
+        harness.outputs.iter().find_map(|output| {
+            let ReplicaOutput::Send(Outgoing { packet, .. }) = output else { return None };
+            match ControlMessage::from_ssz_bytes(&packet.body) {
+                Ok(ControlMessage::Answer(answer)) => Some(answer.lease_id),
+                _ => None,
+            }
+        })
+    });
+    assert_eq!(lease_ids.map(|lease_id| lease_id == lease_ids[0]), [true, true, false, false]);
+}

@@ -1,0 +1,20 @@
+# Restarted peers let a replaced process sign beside its replacement
+
+**Found by.** The [design of the boot id guard](boot-id-guard.md) (a model), which documented it.
+
+**How it showed.** A node is cut off and replaced. Its peers restart, and the original reaches them first. It signs at once, also for the slot in which the replacement has voted.
+
+**Cause.** Only the peers' lists of refused boot ids kept the original from signing, and they are in memory.
+
+**Fix.** Each answer names a *lease*, which ends when the peer restarts or answers another process of the asker. A new lease counts for R6 and R9 only once a quorum of valid ones has answered after it began, which shows that no other process has recovered. Without such a quorum, the node repeats R7. The repetition takes effect only when its wait ends, so it costs nothing if valid peers were merely slower to reconnect. A lease from before a handover is valid after it, so no slot is lost there.
+
+Rejected by reasoning:
+
+- Storing the refused ids. It fails when peers lose their disks in turn or the list overflows, puts an fsync into the handshake, and makes a wrong refusal permanent.
+- Repeating R7 after every loss of the quorum, which adds up to 6 s to each healed partition.
+
+**Limits.** Two processes of a node with a third of stake or more can each have a quorum with disjoint peers. Each then sees exactly what a single process sees while the other peers are down, when it must sign, so no rule prevents that. It is outside the fault model. A process that no peer refuses, or that has two thirds of stake, does not exit; the peers that could tell it are few enough to be all liars.
+
+**Cost.** 8 bytes in each answer. If a peer that the quorum needs restarts, the others wait as it does. A node that returns from an absence waits 2 to 6 s if its quorum needs peers that restarted meanwhile.
+
+**Test.** `replica::tests::leases` in `slotfin-replica`, and the model `leases` with five ablations. The model has neither locks nor pre-votes.
