@@ -8,12 +8,17 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::{
-    sync::oneshot,
+    sync::{Semaphore, oneshot},
     time::{Instant, timeout},
 };
 
 const MAX_AGE: Duration = Duration::from_secs(5);
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_CONCURRENT_LOOKUPS: usize = 16;
+/// A slower look-up stops counting toward that limit, so names that time out block no others.
+const LOOKUP_PERMIT_TIMEOUT: Duration = Duration::from_millis(50);
+
+static LOOKUP_PERMITS: Semaphore = Semaphore::const_new(MAX_CONCURRENT_LOOKUPS);
 
 type LookupResult = io::Result<Vec<SocketAddr>>;
 
@@ -77,7 +82,7 @@ impl AddressCache {
         } else {
             let (_, receiver) = match &mut *pending_lookup {
                 Some(lookup) if lookup.0 == address => lookup,
-                other => other.insert((address.into(), self.start_lookup(address.into())?)),
+                other => other.insert((address.into(), self.start_lookup(address.into()).await?)),
             };
             let result = receiver.await;
             *pending_lookup = None;
@@ -92,10 +97,15 @@ impl AddressCache {
     }
 
     /// Unlike Tokio's `lookup_host`, this does not panic if the operating system refuses a thread.
-    fn start_lookup(&self, address: String) -> io::Result<oneshot::Receiver<LookupResult>> {
+    async fn start_lookup(&self, address: String) -> io::Result<oneshot::Receiver<LookupResult>> {
         let ((sender, receiver), look_up_address) = (oneshot::channel(), self.look_up_address);
         let builder = std::thread::Builder::new().name("resolver".into());
-        builder.spawn(move || drop(sender.send(look_up_address(&address))))?;
+        let permit = LOOKUP_PERMITS.acquire().await;
+        let (thread_guard, thread_exit) = oneshot::channel::<()>();
+        builder.spawn(move || drop((sender.send(look_up_address(&address)), thread_guard)))?;
+        tokio::spawn(
+            async move { drop((timeout(LOOKUP_PERMIT_TIMEOUT, thread_exit).await, permit)) },
+        );
         Ok(receiver)
     }
 }
@@ -117,6 +127,25 @@ mod tests {
             });
             assert_eq!(cache.resolve_address(address).await.unwrap()[0].port(), expected_port);
         }
+    }
+
+    #[tokio::test]
+    async fn hanging_look_ups_start_in_groups_and_block_no_other_name() {
+        static START_TIMES: Mutex<Vec<Instant>> = Mutex::new(Vec::new());
+        const PEER_COUNT: usize = 4 * MAX_CONCURRENT_LOOKUPS + 1;
+        static BARRIER: std::sync::Barrier = std::sync::Barrier::new(PEER_COUNT);
+        let look_up_address = |_: &str| {
+            START_TIMES.lock().push(Instant::now());
+            BARRIER.wait();
+            Ok(Vec::new())
+        };
+        let start = Instant::now();
+        let lookups = (0..PEER_COUNT).map(|_| async move {
+            let cache = AddressCache { look_up_address, ..AddressCache::default() };
+            cache.refresh_resolution("peer:9").await.unwrap();
+        });
+        tokio::task::JoinSet::from_iter(lookups).join_all().await;
+        assert!(START_TIMES.lock()[PEER_COUNT - 1] >= start + 4 * LOOKUP_PERMIT_TIMEOUT);
     }
 
     #[tokio::test]

@@ -3,7 +3,6 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use slotfin_core::Boot;
-use tokio::time::Instant;
 
 use crate::{
     error::ConnectionError,
@@ -22,7 +21,6 @@ pub(crate) struct ConnectionInfo {
     pub purpose: Purpose,
     pub peer_boot: Boot,
     pub is_dialer: bool,
-    pub handshake_start: Instant,
     pub round_trip: Duration,
 }
 

@@ -20,6 +20,8 @@ use crate::{
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_millis(800);
+/// Packet loss can fail fewer attempts in a row to an address that works.
+const MIN_FAILURE_COUNT: usize = 3;
 
 /// Dials one peer for one traffic class. The back-off runs from the start of one attempt to the
 /// start of the next, and persists across connections that fail at once.
@@ -39,6 +41,17 @@ impl Dialer {
 
     /// Retries until a connection is established. Waits while the peer has no address.
     pub async fn dial_peer(&mut self, purpose: Purpose) -> Connection {
+        loop {
+            if let Some(connection) = self.dial_until_unreachable(purpose).await {
+                return connection;
+            }
+        }
+    }
+
+    /// Returns `None` once `MIN_FAILURE_COUNT` attempts have failed over the handshake timeout.
+    pub async fn dial_until_unreachable(&mut self, purpose: Purpose) -> Option<Connection> {
+        let deadline = Instant::now() + self.state.get_table().timeouts.get_handshake_timeout();
+        let max_failure_count = self.failure_count + MIN_FAILURE_COUNT;
         if self.next_attempt.elapsed() > MAX_BACKOFF {
             self.backoff = MIN_BACKOFF;
         }
@@ -49,10 +62,13 @@ impl Dialer {
             let Some(address) = self.peer.address.lock().clone() else { continue };
             // Boxed, so that the handshake's state is not part of the long-lived task.
             match Box::pin(self.attempt_connection(&address, purpose)).await {
-                Ok(connection) => return connection,
+                Ok(connection) => return Some(connection),
                 Err(error) => self.peer.log_handshake_failure(&error),
             }
             self.failure_count += 1;
+            if self.failure_count >= max_failure_count && Instant::now() >= deadline {
+                return None;
+            }
         }
     }
 

@@ -23,6 +23,8 @@ pub(crate) enum SegmentKind {
     Acknowledgement = 2,
     /// Requests an answer on an idle connection. It is empty.
     Keepalive = 3,
+    /// The data connections that the dialer must replace: one bit for each class (u8).
+    RedialRequest = 4,
 }
 
 pub(crate) fn encode_header(kind: SegmentKind, byte_count: usize, buffer: &mut Vec<u8>) {
@@ -33,6 +35,11 @@ pub(crate) fn encode_header(kind: SegmentKind, byte_count: usize, buffer: &mut V
 pub(crate) fn encode_marker(marker_id: u64, buffer: &mut Vec<u8>) {
     encode_header(SegmentKind::Marker, size_of::<u64>(), buffer);
     buffer.put_u64_le(marker_id);
+}
+
+pub(crate) fn encode_redial_request(class_mask: u8, buffer: &mut Vec<u8>) {
+    encode_header(SegmentKind::RedialRequest, size_of::<u8>(), buffer);
+    buffer.put_u8(class_mask);
 }
 
 pub(crate) fn encode_acknowledgements(markers: &[MarkerAcknowledgement], buffer: &mut Vec<u8>) {
@@ -63,6 +70,7 @@ pub(crate) fn decode_header(bytes: [u8; HEADER_BYTES]) -> Result<(SegmentKind, u
         1 if size == size_of::<u64>() => Ok((SegmentKind::Marker, size)),
         2 if is_list => Ok((SegmentKind::Acknowledgement, size)),
         3 if size == 0 => Ok((SegmentKind::Keepalive, size)),
+        4 if size == size_of::<u8>() => Ok((SegmentKind::RedialRequest, size)),
         _ => Err(FrameError::InvalidSegment { kind, size }),
     }
 }

@@ -127,6 +127,9 @@ impl<'a, R: AsyncRead + Unpin> SegmentReader<'a, R> {
                 SegmentKind::Acknowledgement if size > 0 => {
                     self.read_acknowledgements(size).await?
                 }
+                SegmentKind::RedialRequest => {
+                    self.peer.redial_requests.deliver_requests(self.input.read_u8().await?);
+                }
                 SegmentKind::Acknowledgement | SegmentKind::Keepalive => {}
             }
             self.state.counters.received_bytes.add_count(header.len() + size - self.data_bytes);

@@ -19,13 +19,13 @@ use crate::{
     inbox::ControlEvent,
     peer_table::AddedPeer,
     state::{NetworkState, Peer},
-    timeouts::Timeouts,
+    timeouts::{MIN_STALL_TIMEOUT, Timeouts},
 };
 
 /// How long the side that is not the preferred dialer waits, which makes crossed dials rare.
 const SECOND_DIALER_DELAY: Duration = Duration::from_millis(150);
-/// A dial that began less than this after a session's start is taken to have crossed it.
-const CROSSED_DIAL_WINDOW: Duration = Duration::from_millis(500);
+/// The preferred dialer's session ids are random. The other side adds 1 to that of its last session.
+const MAX_SUCCESSOR_ID_DISTANCE: u64 = 1 << 16;
 /// Limits the rate of events that a peer can cause by reconnecting.
 const MIN_SESSION_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -47,7 +47,7 @@ impl SessionTask {
 
     async fn maintain_sessions(mut self) {
         let mut dialer = self.create_dialer();
-        let (node, mut replacement) = (self.peer.node, None);
+        let (node, mut replacement, mut last_session_id) = (self.peer.node, None, 0);
         let peer = self.peer.clone();
         while !*peer.is_removed.borrow() {
             let control = match replacement.take() {
@@ -55,13 +55,14 @@ impl SessionTask {
                 None => tokio::select! {
                     biased;
                     () = peer.wait_until_removed() => return,
-                    control = self.establish_control(&mut dialer) => control,
+                    control = self.establish_control(&mut dialer, last_session_id) => control,
                 },
             };
             if !self.peer.boots.lock().is_current(control.info.peer_boot) {
                 continue;
             }
             let start = Instant::now();
+            last_session_id = control.info.purpose.session_id;
             tracing::info!(peer = %node, "peer connected");
             self.peer.set_connected(&self.state, true);
             self.state.inboxes.deliver_event(ControlEvent::Connected(node));
@@ -89,15 +90,15 @@ impl SessionTask {
         self.state.node > self.peer.node
     }
 
-    async fn establish_control(&mut self, dialer: &mut Dialer) -> Connection {
+    async fn establish_control(&mut self, dialer: &mut Dialer, last_session_id: u64) -> Connection {
         let is_preferred_dialer = self.is_preferred_dialer();
+        let session_id =
+            if is_preferred_dialer { rand::random() } else { last_session_id.wrapping_add(1) };
         let mut dial = pin!(async {
             if !is_preferred_dialer {
                 sleep(SECOND_DIALER_DELAY).await;
             }
-            dialer
-                .dial_peer(Purpose { class: TrafficClass::Control, session_id: rand::random() })
-                .await
+            dialer.dial_peer(Purpose { class: TrafficClass::Control, session_id }).await
         });
         loop {
             tokio::select! {
@@ -117,18 +118,19 @@ impl SessionTask {
         control: Connection,
         data_tasks: &mut PerClass<JoinSet<()>>,
     ) -> (ConnectionError, Option<Connection>) {
-        let (session, start) = (control.info, Instant::now());
+        let session = control.info;
         let timeouts = self.state.get_table().timeouts;
         for class in TrafficClass::ALL.into_iter().filter(|class| *class != TrafficClass::Control) {
             if session.is_dialer {
                 let purpose = Purpose { class, ..session.purpose };
                 data_tasks[class].spawn(redial_until_timeout(
                     self.create_dialer(),
+                    self.peer.clone(),
                     purpose,
                     timeouts,
                 ));
             } else {
-                data_tasks[class].spawn(sleep(timeouts.get_handshake_timeout()));
+                data_tasks[class].spawn(sleep(timeouts.get_replacement_timeout()));
             }
         }
         let mut transfer = pin!(control.transfer_packets());
@@ -143,49 +145,63 @@ impl SessionTask {
             };
             let Purpose { class, session_id } = connection.info.purpose;
             if class == TrafficClass::Control {
-                if !self.is_losing_crossed_dial(&connection.info, &session, start) {
+                if !self.is_losing_crossed_dial(&connection.info, &session) {
                     return (ConnectionError::Replaced, Some(connection));
                 }
             } else if !session.is_dialer && session_id == session.purpose.session_id {
                 // A queue has one consumer at a time.
                 data_tasks[class].shutdown().await;
-                data_tasks[class].spawn(transfer_until_timeout(connection, timeouts));
+                data_tasks[class].spawn(transfer_until_timeout(
+                    connection,
+                    self.peer.clone(),
+                    timeouts,
+                ));
             }
         }
     }
 
-    /// Of two crossed dials, both sides keep the preferred dialer's. Any other new control
-    /// connection means that the peer has lost the session.
-    fn is_losing_crossed_dial(
-        &self,
-        accepted: &ConnectionInfo,
-        session: &ConnectionInfo,
-        session_start: Instant,
-    ) -> bool {
+    /// Of two crossed dials, both sides keep the preferred dialer's. A dial has not crossed `session`
+    /// if its id follows from that session's, because the peer has then had it and lost it.
+    fn is_losing_crossed_dial(&self, accepted: &ConnectionInfo, session: &ConnectionInfo) -> bool {
+        let id_distance = accepted.purpose.session_id.wrapping_sub(session.purpose.session_id);
         session.is_dialer
             && self.is_preferred_dialer()
             && accepted.peer_boot == session.peer_boot
-            && accepted.handshake_start < session_start + CROSSED_DIAL_WINDOW
+            && id_distance > MAX_SUCCESSOR_ID_DISTANCE
     }
 }
 
-/// Returns once the peer has accepted no connection for the handshake timeout.
-async fn redial_until_timeout(mut dialer: Dialer, purpose: Purpose, timeouts: Timeouts) {
-    while let Ok(connection) =
-        timeout(timeouts.get_handshake_timeout(), dialer.dial_peer(purpose)).await
+/// Returns once a connection cannot be replaced.
+async fn redial_until_timeout(
+    mut dialer: Dialer,
+    peer: Arc<Peer>,
+    purpose: Purpose,
+    timeouts: Timeouts,
+) {
+    while let Ok(Some(connection)) =
+        timeout(timeouts.get_replacement_timeout(), dialer.dial_until_unreachable(purpose)).await
     {
-        connection.transfer_packets().await;
+        let redial_request = async {
+            // An earlier request concerns the previous connection.
+            sleep(MIN_STALL_TIMEOUT / 2).await;
+            peer.redial_requests.wait_for_request(purpose.class).await;
+        };
+        tokio::select! {
+            _ = connection.transfer_packets() => {}
+            () = redial_request => {}
+        }
     }
 }
 
 /// Returns once the accepted `connection` has failed, and its replacement is overdue.
-async fn transfer_until_timeout(connection: Connection, timeouts: Timeouts) {
-    let round_trip = connection.info.round_trip;
-    let replacement_timeout = match connection.transfer_packets().await {
-        ConnectionError::Timeout(_) => timeouts.get_replacement_timeout(round_trip),
-        _ => timeouts.get_handshake_timeout(),
-    };
-    sleep(replacement_timeout).await;
+async fn transfer_until_timeout(connection: Connection, peer: Arc<Peer>, timeouts: Timeouts) {
+    let class = connection.info.purpose.class;
+    if !matches!(connection.transfer_packets().await, ConnectionError::Timeout(_)) {
+        // The dialer is replacing it already, unless a middlebox has closed it.
+        sleep(MIN_STALL_TIMEOUT).await;
+    }
+    peer.redial_requests.queue_request(class);
+    sleep(timeouts.get_replacement_timeout()).await;
 }
 
 async fn wait_for_any_task(tasks: &mut PerClass<JoinSet<()>>) {

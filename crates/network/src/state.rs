@@ -33,6 +33,7 @@ use crate::{
     peer_table::{AddedPeer, PeerSettings, PeerTable},
     pending_handshakes::convert_to_source,
     received_markers::ReceivedMarkers,
+    redial_requests::RedialRequests,
     statistics::{Counter, Counters},
     uplink::Uplink,
 };
@@ -51,6 +52,7 @@ pub(crate) struct Peer {
     /// Whether a later table lacks this peer, which ends its session task.
     pub is_removed: watch::Sender<bool>,
     pub received_markers: ReceivedMarkers,
+    pub redial_requests: RedialRequests,
     pub quotas: PerClass<Quota>,
     /// The relayed packets whose origin is this peer.
     pub relay_filters: PerClass<Mutex<RelayFilter>>,
@@ -78,6 +80,7 @@ impl Peer {
             last_source: Mutex::default(),
             is_removed: watch::Sender::default(),
             received_markers: ReceivedMarkers::default(),
+            redial_requests: RedialRequests::default(),
             quotas: PerClass::from_fn(|class| Quota::new(get_peer_quota_bytes(class))),
             relay_filters: PerClass::default(),
             forwarded_bytes: PerClass::default(),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+pub(crate) const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// The timeouts of a network of `node_count` nodes.
@@ -24,13 +25,12 @@ impl Timeouts {
 
     /// How long a sender waits for an answer. `round_trip` is that of the handshake.
     pub fn get_stall_timeout(self, round_trip: Duration) -> Duration {
-        (Duration::from_secs(2) + 2 * (self.get_extra_delay() + round_trip)).min(MAX_STALL_TIMEOUT)
+        (MIN_STALL_TIMEOUT + 2 * (self.get_extra_delay() + round_trip)).min(MAX_STALL_TIMEOUT)
     }
 
-    /// How long the accepting side waits for the replacement of a connection that it found silent.
-    /// The dialer redials only if the close reaches it, which takes four of `round_trip`.
-    pub fn get_replacement_timeout(self, round_trip: Duration) -> Duration {
-        Duration::from_millis(1_500) + 4 * round_trip + self.node_count * Duration::from_millis(10)
+    /// How long a session lasts without one of its data connections.
+    pub fn get_replacement_timeout(self) -> Duration {
+        2 * self.get_handshake_timeout()
     }
 
     fn get_extra_delay(self) -> Duration {

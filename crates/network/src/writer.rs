@@ -80,6 +80,10 @@ impl ChunkEncoder<'_> {
                 SegmentKind::Data
             }
             () = markers.wait_until_due(), if is_control => SegmentKind::Acknowledgement,
+            class_mask = self.peer.redial_requests.take_unsent_requests(), if is_control => {
+                segment::encode_redial_request(class_mask, &mut bytes);
+                SegmentKind::RedialRequest
+            }
             kind = self.liveness.wait_for_signal() => kind,
         };
         if kind == SegmentKind::Keepalive {

@@ -132,6 +132,11 @@ fn a_peer_that_never_consumes_costs_bounded_memory_and_delays_nothing_else() {
     );
     assert!(nodes[1].inboxes.sync.len() <= 16);
 
+    // The unread connection is replaced.
+    let initial_count = 2 * slotfin_network::CONNECTIONS_PER_PEER as u64;
+    wait_until(|| nodes[1].network.get_statistics().connections_opened > initial_count);
+    assert!(nodes[1].inboxes.sync.len() <= 16);
+
     // Delivery resumes with the consumer.
     wait_until(|| {
         nodes[0].send_packet(1, &make_packet(Topic::Sync, 1, 1));

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, sync::Arc};
 
 use parking_lot::Mutex;
 use tokio::{
-    io::copy_bidirectional,
+    io::{AsyncReadExt as _, AsyncWriteExt as _, copy, copy_bidirectional},
     net::{TcpListener, TcpStream},
     runtime::{Builder, Runtime},
     sync::watch,
@@ -16,6 +16,8 @@ pub enum Mode {
     /// Keeps both sockets open, and forwards nothing.
     Silent,
     Closed,
+    /// Forwards a handshake without its last message, so that only the dialer completes it.
+    VerdictWithheld,
 }
 
 pub struct Forwarder {
@@ -50,6 +52,10 @@ impl Forwarder {
         self.connections.lock().iter().filter(|mode| !mode.is_closed()).count()
     }
 
+    pub fn count_silent_connections(&self) -> usize {
+        self.connections.lock().iter().filter(|mode| *mode.borrow() == Mode::Silent).count()
+    }
+
     /// Sets `mode` on all open connections but the oldest `skipped_count`.
     pub fn set_mode(&self, skipped_count: usize, mode: Mode) {
         for sender in
@@ -60,6 +66,30 @@ impl Forwarder {
     }
 }
 
+async fn withhold_verdict(client: &mut TcpStream, server: &mut TcpStream) -> std::io::Result<()> {
+    /// A TLS record with one byte of plaintext.
+    const VERDICT_RECORD_BYTES: usize = 23;
+    let ((mut client_input, mut client_output), (mut server_input, mut server_output)) =
+        (client.split(), server.split());
+    let forward_until_verdict = async {
+        let mut buffer = [0; 4_096];
+        loop {
+            match client_input.peek(&mut buffer).await? {
+                0 => return Ok(()),
+                VERDICT_RECORD_BYTES => std::future::pending().await,
+                byte_count => {
+                    client_input.read_exact(&mut buffer[..byte_count]).await?;
+                    server_output.write_all(&buffer[..byte_count]).await?;
+                }
+            }
+        }
+    };
+    tokio::select! {
+        result = forward_until_verdict => result,
+        result = copy(&mut server_input, &mut client_output) => result.map(drop),
+    }
+}
+
 async fn forward_bytes(
     mut client: TcpStream,
     mut server: TcpStream,
@@ -67,11 +97,18 @@ async fn forward_bytes(
 ) {
     loop {
         let mode = *modes.borrow_and_update();
+        let forward = async {
+            match mode {
+                Mode::Forwarding => drop(copy_bidirectional(&mut client, &mut server).await),
+                Mode::VerdictWithheld => drop(withhold_verdict(&mut client, &mut server).await),
+                Mode::Silent => std::future::pending().await,
+                Mode::Closed => {}
+            }
+        };
         tokio::select! {
             biased;
             Ok(()) = modes.changed(), if mode != Mode::Closed => {}
-            _ = copy_bidirectional(&mut client, &mut server), if mode == Mode::Forwarding => return,
-            else => return,
+            () = forward => return,
         }
     }
 }
