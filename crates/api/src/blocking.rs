@@ -15,20 +15,21 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct ReadQueue {
     resource_name: &'static str,
     permits: Arc<Semaphore>,
+    timeout: Duration,
 }
 
 impl ReadQueue {
     pub(crate) fn new(resource_name: &'static str, capacity: usize) -> Self {
-        Self { resource_name, permits: Arc::new(Semaphore::new(capacity)) }
+        Self { resource_name, permits: Arc::new(Semaphore::new(capacity)), timeout: QUEUE_TIMEOUT }
     }
 
     /// Waits for `unit_count` units of the resource, or refuses as overloaded.
     pub(crate) async fn acquire_units(&self, unit_count: u32) -> ApiResult<OwnedSemaphorePermit> {
         let permit = self.permits.clone().acquire_many_owned(unit_count);
-        tokio::time::timeout(QUEUE_TIMEOUT, permit).await.ok().and_then(Result::ok).ok_or_else(
+        tokio::time::timeout(self.timeout, permit).await.ok().and_then(Result::ok).ok_or_else(
             || {
                 let message =
-                    format!("no capacity for {} within {QUEUE_TIMEOUT:?}", self.resource_name);
+                    format!("no capacity for {} within {:?}", self.resource_name, self.timeout);
                 ApiError::new(ErrorCode::Overloaded, message)
             },
         )
@@ -63,6 +64,17 @@ impl FairQueue {
             capacity,
             client_queues: Mutex::default(),
         }
+    }
+
+    /// Replaces `QUEUE_TIMEOUT`.
+    pub(crate) fn with_timeout(mut self, timeout: Duration) -> Self {
+        self.shared.timeout = timeout;
+        self
+    }
+
+    /// Waits for one unit for `client`, which is held until the result is dropped.
+    pub(crate) async fn acquire_permits(&self, client: IpAddr) -> ApiResult<impl Send + use<>> {
+        Ok((self.admit_client(client).await?, self.shared.acquire_units(1).await?))
     }
 
     /// [`ReadQueue::run_read`] for a request of `client`.
@@ -101,7 +113,9 @@ impl FairQueue {
         if queues.len() == queues.capacity() && !queues.contains_key(&client) {
             queues.retain(|_, queue| Arc::strong_count(queue) > 1);
         }
-        let create_queue = || Arc::new(ReadQueue::new(self.shared.resource_name, self.capacity));
+        let create_queue = || {
+            Arc::new(ReadQueue { permits: Arc::new(Semaphore::new(self.capacity)), ..self.shared })
+        };
         queues.entry(client).or_insert_with(create_queue).clone()
     }
 }

@@ -16,6 +16,7 @@ use crate::{
     connection_table::ConnectionTable,
     memory::{CONNECTION_BYTES, MemoryLimits, attach_guard},
     quota::{Capacity, FairQuota, Lease, RANK_UNIT_BYTES},
+    repetitions::RepetitionQueue,
 };
 
 /// The largest body of a batch. 1,000 payments take about 400 KB.
@@ -42,6 +43,7 @@ pub(crate) struct Limits {
     config: ApiConfig,
     memory: MemoryLimits,
     pub(crate) connections: ConnectionTable,
+    pub(crate) repetitions: RepetitionQueue,
     request_rates: DefaultKeyedRateLimiter<IpAddr>,
     requests: FairQuota,
     /// Each [`Http2Lease`] in `requests` holds a clone.
@@ -59,10 +61,13 @@ impl Limits {
     pub(crate) fn new(config: &ApiConfig) -> Self {
         let quota = Quota::per_second(config.max_requests_per_second_per_client);
         let memory = MemoryLimits::new(config.memory_bytes);
+        let connections = ConnectionTable::new(config);
+        let [proxied_count, _] = connections.get_proxied_limits();
         Self {
             config: config.clone(),
             memory,
-            connections: ConnectionTable::new(config),
+            connections,
+            repetitions: RepetitionQueue::new(proxied_count, to_duration(config.send_timeout_ms)),
             request_rates: DefaultKeyedRateLimiter::keyed(quota),
             requests: FairQuota::default(),
             http2_lease_counter: Arc::default(),

@@ -128,3 +128,28 @@ async fn a_burst_of_first_frames_does_not_count_as_a_large_request_head() {
     let mut answers = vec![0; 1_000 * ping.len()];
     send_bytes(&server, &frames).await.read_exact(&mut answers).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_proxy_repeats_more_large_receipts_than_the_node_has_connections() {
+    let server = TestServer::with_config(trust_loopback(ApiConfig {
+        max_connections: 32.try_into().unwrap(),
+        send_timeout_ms: 600_000.try_into().unwrap(),
+        ..ApiConfig::default()
+    }));
+    let (client, payment) = (create_client(), create_payment(1, 0));
+    let http1_client = Client::builder().no_proxy().build().unwrap();
+    let id = server.node.compute_id(&payment);
+    let url = format!("http://{}/v1/payments/{id}/receipt?wait_ms=60000", server.address);
+    let fetch_receipt = async |host| {
+        let build_request =
+            |client: &Client| client.get(&url).header("x-forwarded-for", format!("192.0.2.{host}"));
+        let wait = build_request(&client).header("slotfin-max-response-bytes", 500);
+        assert_eq!(wait.send().await.unwrap().status(), 421);
+        let response = build_request(&http1_client).send().await.unwrap();
+        response.error_for_status().unwrap().bytes().await.unwrap();
+    };
+    tokio::join!(join_all((0..200).map(fetch_receipt)), async {
+        server.wait_for_metric("slotfin_http_waits", 200).await;
+        server.node.finalize_block(vec![payment]);
+    });
+}
