@@ -228,6 +228,20 @@ class ProxyTest(unittest.TestCase):
         connection.sock.shutdown(socket.SHUT_WR)
         self.assertIn(b"event: finalized_block\n", iter(connection.getresponse()))
 
+    def test_an_offered_upgrade_is_ignored(self) -> None:
+        request = b"GET /health HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: h2c\r\n\r\n"
+        self.assertEqual(self.send_bytes(request, "127.0.0.14").recv(12), b"HTTP/1.1 200")
+
+    def test_the_body_timeout_ends_a_stalled_body_but_no_wait(self) -> None:
+        path = WAIT_PATH.replace("120000", "13000")
+        request = b"POST /v1/payments HTTP/1.1\r\nHost: x\r\nContent-Length: 9\r\n\r\n{"
+        upload = self.send_bytes(request, "127.0.0.15")
+        wait = self.send_request(path, "127.0.0.15")
+        self.assertIn(b"unknown", self.fetch_with_tls(self.start_proxy(), path)[1])
+        self.assertIn(b"unknown", wait.getresponse().read())
+        with upload.makefile("rb") as response:
+            self.assertIn(b"request_timeout", response.read())
+
     def test_limits_apply_to_the_real_client(self) -> None:
         requests = [self.send_request("/v1/status", "127.0.0.7") for _ in range(200)]
         bodies = [connection.getresponse().read().decode() for connection in requests]
