@@ -348,6 +348,15 @@ describe("dashboard", () => {
     await waitForText("#history", "finalized here with a later slot");
   });
 
+  test("names an observer's wrong clock instead of a stall", async () => {
+    await editResponses("/v1/status", (status) => {
+      status.current_slot += 5;
+      status.diagnosis = { code: "clock_skew", message: "correct the clock" };
+      Object.assign(status, { signing_blocker: "no_validators", clock_offset_ms: 20_000 });
+    });
+    await waitForText("#banner", /clock is wrong[\s\S]*20,000 ms ahead of its peers' median\./);
+  });
+
   test("does not report a stall on a removed node", async () => {
     await editResponses("/v1/status", (status) => {
       status.current_slot += 10;

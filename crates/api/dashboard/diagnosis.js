@@ -75,10 +75,11 @@ function diagnoseNode(snapshot) {
   }
   const title = REPORTED_CAUSE_TITLES[status.diagnosis?.code ?? ""];
   if (title) return { severity: "critical", title, detail: "" };
-  if (status.signing_blocker === "clock_skew") {
+  if (status.signing_blocker === "clock_skew" || status.diagnosis?.code === "clock_skew") {
     const direction = status.clock_offset_ms > 0 ? "ahead of" : "behind";
     const offset = `${formatCount(Math.abs(status.clock_offset_ms))} ms ${direction}`;
-    const detail = `It is ${offset} its peers' median, so the node signs nothing. Check NTP.`;
+    const effect = status.signing_blocker === "clock_skew" ? ", so the node signs nothing" : "";
+    const detail = `It is ${offset} its peers' median${effect}. Check NTP.`;
     return { severity: "critical", title: "This node's clock is wrong", detail };
   }
   if (status.signing_blocker === "data_loss") {
