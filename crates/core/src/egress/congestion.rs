@@ -134,6 +134,7 @@ impl CongestionDetector {
             (delivery.get_excess_delay_ms(), delivery.marker.grant_time_ms);
         // On an idle link, TCP spreads a burst over up to a round trip.
         if excess_delay_ms < MIN_EXCESS_DELAY_MS + MIN_GROWTH_MS.max(delivery.round_trip_ms)
+            || delivery.may_be_stalled()
             || grant_time_ms < self.last_detection_ms
             || excess_delay_ms < self.get_noise_delay_ms(now_ms)
         {

@@ -97,9 +97,9 @@ impl Link {
     }
 
     /// Records a marker that follows enough bytes to load the link.
-    pub fn record_bulk_marker(&mut self, now_ms: u64, peer: NodeIndex, priority: Priority) {
+    pub fn record_bulk_marker(&mut self, now_ms: u64, peer: NodeIndex, is_broadcast: bool) {
         self.lower_bound.record_grant(now_ms, false);
-        if priority != Priority::Answers {
+        if is_broadcast {
             self.detector.record_broadcast(now_ms, peer);
         }
     }

@@ -4,7 +4,7 @@
 //! the time at which it read it. The clocks need not agree: only the excess over the smallest
 //! difference counts. So a queue on the way back does not look like one on the way out.
 
-use super::class::Priority;
+use super::{class::Priority, stall::RecentStall};
 
 /// How long a receiver may hold an acknowledgement, so that it shares a write with other frames.
 pub const MARKER_ACKNOWLEDGEMENT_DELAY_MS: u64 = 10;
@@ -63,6 +63,7 @@ pub(super) struct Path {
     round_trip_ms: WindowedMinimum,
     /// The part of `clock_difference_ms` that every marker spent on this node's own link.
     link_delay_ms: WindowedMinimum,
+    pub recent_stall: RecentStall,
 }
 
 /// What an acknowledgement shows.
@@ -74,9 +75,18 @@ pub(super) struct Delivery {
     pub round_trip_ms: u64,
     /// The steps by which the excess delay of its connection has grown.
     pub growth_count: u32,
+    /// The part of the excess delay in which no marker of its connection arrived.
+    pub pause_ms: u64,
+    /// The longest recent stall on its path.
+    pub stall_ms: u64,
 }
 
 impl Delivery {
+    /// Whether its path has stalls, and one could explain half of the excess delay.
+    pub fn may_be_stalled(&self) -> bool {
+        self.stall_ms > 0 && self.get_excess_delay_ms() < 2 * self.stall_ms.max(self.pause_ms)
+    }
+
     /// The delay that the estimated rate does not explain.
     pub fn get_excess_delay_ms(&self) -> u64 {
         let Marker { grant_time_ms, expected_delay_ms, .. } = self.marker;
@@ -99,6 +109,8 @@ impl Path {
             departure_time_ms: marker.grant_time_ms + delay_ms,
             round_trip_ms,
             growth_count: 0,
+            pause_ms: 0,
+            stall_ms: 0,
         }
     }
 }

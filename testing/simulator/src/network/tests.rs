@@ -169,12 +169,12 @@ fn small_batches_alone_measure_a_rate_that_falls_and_returns() {
         let mut bench = Bench::new(node_count, 1_000, round_trip_ms);
         bench.run_traffic(2_000, |bench| bench.send_batches(10));
         bench.set_fault(0..1, FaultKind::Bandwidth { mbit_s: 5 });
-        bench.run_traffic(8_000, |bench| bench.send_batches(10));
+        bench.run_traffic(4_000, |bench| bench.send_batches(10));
         bench.assert_rate(5, case);
         bench.run_traffic(12_000, |bench| bench.send_batches(1));
         bench.assert_rate(5, case);
         bench.set_fault(0..1, FaultKind::Bandwidth { mbit_s: 100 });
-        bench.run_traffic(20_000, |bench| bench.send_batches(1));
+        bench.run_traffic(12_000, |bench| bench.send_batches(1));
         bench.assert_rate(100, case);
     }
 }
@@ -268,8 +268,7 @@ fn heavy_loss_and_jitter_leave_a_usable_rate_that_soon_recovers() {
             bench.set_fault(0..0, FaultKind::Delay(impairment));
             bench.run_traffic(8_000, send_traffic);
             let min_mbit_s = bench.reports.iter().flatten().min().copied().unwrap_or(1_000);
-            // At this rate, a broadcast takes less than 2 s.
-            if min_mbit_s < node_count || bench.get_mbit_s() < 200 {
+            if min_mbit_s < 10 || bench.get_mbit_s() < 200 {
                 failures.push((
                     node_count,
                     round_trip_ms,
@@ -285,8 +284,7 @@ fn heavy_loss_and_jitter_leave_a_usable_rate_that_soon_recovers() {
 }
 
 #[test]
-#[should_panic(expected = "a fast link is measured as limited")]
-fn known_issue_heavy_loss_and_jitter_do_not_make_a_fast_link_limited() {
+fn heavy_loss_and_jitter_do_not_make_a_fast_link_limited() {
     for (node_count, round_trip_ms) in [(4, 0), (7, 200), (16, 200)] {
         for (jitter_ms, loss_percent) in [(500, 0.0), (0, 30.0)] {
             let mut bench = Bench::new(node_count, 1_000, round_trip_ms);
@@ -298,6 +296,41 @@ fn known_issue_heavy_loss_and_jitter_do_not_make_a_fast_link_limited() {
             });
             let min_mbit_s = bench.reports.iter().flatten().min().copied().unwrap_or(1_000);
             assert!(min_mbit_s >= 192, "a fast link is measured as limited: {min_mbit_s} Mbit/s");
+        }
+    }
+}
+
+#[test]
+fn a_loaded_fast_link_with_the_tolerated_delay_and_loss_is_not_limited() {
+    for round_trip_ms in [0, 60, 120] {
+        let mut bench = Bench::new(11, 1_000, round_trip_ms);
+        let impairment = Impairment { delay_ms: 200, jitter_ms: 0, loss_percent: 5.0 };
+        bench.set_fault(0..11, FaultKind::Delay(impairment));
+        bench.run_traffic(240_000, |bench| {
+            bench.send_batches(3);
+            if [0, 150, 600, 900, 1_000].contains(&(bench.now_ms % 4_000)) {
+                bench.send_packet(Topic::Partials, PROOF_BYTES, 1..11);
+            }
+        });
+        assert_eq!(bench.reports, [], "round trip of {round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn a_fall_to_a_third_is_measured_within_a_slot_and_without_undershoot() {
+    for case @ (node_count, round_trip_ms) in [(4, 0), (7, 30), (16, 200), (64, 80)] {
+        let mut bench = Bench::new(node_count, 30, round_trip_ms);
+        let send_traffic = |bench: &mut Bench| {
+            bench.send_batches(12);
+            bench.send_proofs();
+        };
+        bench.run_traffic(8_000, send_traffic);
+        bench.assert_rate(30, case);
+        bench.set_fault(0..1, FaultKind::Bandwidth { mbit_s: 10 });
+        bench.run_traffic(4_000, send_traffic);
+        for _ in 0..40 {
+            bench.assert_rate(10, case);
+            bench.run_traffic(250, send_traffic);
         }
     }
 }
