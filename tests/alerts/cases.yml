@@ -51,3 +51,15 @@ tests:
         exp_samples:
           - {labels: '{alertname="SlotfinDiskAlmostFull",instance="a"}', value: 1}
           - {labels: '{alertname="SlotfinDiskAlmostFull",instance="b"}', value: 1}
+
+  - name: memory is high in relation to the node's own limit
+    interval: 1m
+    input_series:
+      - {series: 'process_resident_memory_bytes{job="slotfin",instance="a"}', values: 950000000+0x11}
+      - {series: 'slotfin_memory_limit_bytes{job="slotfin",instance="a"}', values: 1000000000+0x11}
+      - {series: 'process_resident_memory_bytes{job="slotfin",instance="b"}', values: 5000000000+0x11}
+      - {series: 'slotfin_memory_limit_bytes{job="slotfin",instance="b"}', values: 16000000000+0x11}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 11m
+        exp_samples: [{labels: '{alertname="SlotfinMemoryHigh",instance="a"}', value: 1}]

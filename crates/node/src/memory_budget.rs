@@ -52,7 +52,7 @@ impl MemoryConfig {
     }
 }
 
-fn read_memory_limit() -> u64 {
+pub(crate) fn read_memory_limit() -> u64 {
     let mut system = sysinfo::System::new();
     system.refresh_memory();
     let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
