@@ -8,7 +8,7 @@ const SLOW_PROVER_PERCENT = 200;
 /** The titles of the causes that only the node can detect. @type {Record<string, string>} */
 const REPORTED_CAUSE_TITLES = {
   clock_behind_chain: "This node's clock is behind the chain",
-  admission_closed: "This node refuses all payments",
+  admission_closed: "This node acknowledges no payments",
   signing_blocked: "This node cannot sign",
   history_unavailable: "No peer has the history that this node needs",
 };

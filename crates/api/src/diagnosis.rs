@@ -105,6 +105,7 @@ pub(crate) async fn log_diagnoses(state: &ApiState) {
     let (mut last_condition, mut last_log_time) = (None, start);
     loop {
         tokio::time::sleep(POLL_PERIOD).await;
+        state.replication.sample_state(state);
         let status = describe_status(state);
         let is_backfill_stalled = state.detect_sync_stall(&status) && is_backfilling(&status);
         let is_starting = !status.is_ready()

@@ -27,6 +27,7 @@ use crate::{
     limits::Limits,
     memory::MemoryLimits,
     metrics::Metrics,
+    replication::ReplicationMonitor,
     staleness::{Staleness, StalenessMonitor},
     sync_stall::SyncStallMonitor,
     waits::WaitIndex,
@@ -62,6 +63,7 @@ pub(crate) struct ApiState {
     pub(crate) limits: Limits,
     pub(crate) metrics: Metrics,
     pub(crate) latency: LatencySampler,
+    pub(crate) replication: ReplicationMonitor,
     waits: Vec<(runtime::Id, WaitIndex)>,
     staleness: StalenessMonitor,
     sync_stall: SyncStallMonitor,
@@ -94,6 +96,7 @@ impl ApiState {
             limits: Limits::new(&config),
             metrics: Metrics::new(backend.get_time_ms())?,
             latency: LatencySampler::default(),
+            replication: ReplicationMonitor::default(),
             staleness: StalenessMonitor::new(backend.get_spec().clock.timing, Instant::now()),
             sync_stall: SyncStallMonitor::new(backend.get_spec().clock.timing),
             lookups: FairQueue::new("look-ups of old payments", MAX_CONCURRENT_LOOKUPS),
@@ -151,12 +154,14 @@ impl ApiState {
         Err(ApiError::new(ErrorCode::NoFinality, message.to_owned()))
     }
 
-    /// Refuses with 503 if the pool refuses every payment although the node `is_otherwise_healthy`.
+    /// Refuses with 503 if the pool acknowledges no payment although the node `is_otherwise_healthy`.
     pub(crate) fn check_admission(&self, is_otherwise_healthy: bool) -> ApiResult<()> {
         let admission = self.backend.check_admission();
         let is_closed = is_otherwise_healthy && admission.is_err();
         if self.staleness.detect_closed_admission(is_closed, Instant::now()) {
             admission
+        } else if is_otherwise_healthy {
+            self.replication.check_replication(self)
         } else {
             Ok(())
         }

@@ -84,3 +84,15 @@ fn a_node_that_refuses_payments_for_its_slow_clock_is_unhealthy() {
     fs::remove_file(network.get_path("0.faults")).unwrap();
     wait_until(|| nodes[0].send_request("/health", None)["status"] == "ready");
 }
+
+#[test]
+fn a_node_whose_upload_is_too_slow_for_a_submission_is_unhealthy_without_any() {
+    let network = create_network(4);
+    let nodes = network.start_ready_nodes(4);
+    let links = [1, 2, 3].map(|peer| serde_json::json!({"peer": peer, "delay_ms": 950}));
+    network.write_file("0.faults", serde_json::json!({"links": links}).to_string());
+    wait_for_diagnosis(&nodes[0], "admission_closed");
+    assert_eq!(nodes[0].send_request("/health", None)["error"]["code"], "no_finality");
+    fs::remove_file(network.get_path("0.faults")).unwrap();
+    wait_until(|| nodes[0].send_request("/health", None)["status"] == "ready");
+}

@@ -94,14 +94,15 @@ async fn a_validator_that_finalizes_but_cannot_sign_has_a_diagnosis() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a node that replicates no payment is healthy")]
-async fn known_issue_a_node_that_replicates_no_payment_is_unhealthy() {
+async fn a_node_that_replicates_no_payment_is_unhealthy() {
     let server = TestServer::start();
     server.node.state.lock().is_replication_stalled = true;
     for amount in 1..=20 {
         let body = serde_json::to_vec(&crate::fake_node::create_payment(amount, 0)).unwrap();
         assert_eq!(server.post("/v1/payments", body).await.status(), 504);
     }
-    let status = server.get("/health").await.status();
-    assert_eq!(status, 503, "a node that replicates no payment is healthy");
+    crate::client::wait_until(async || server.get("/health").await.status() == 503).await;
+    assert_eq!(server.get_json("/v1/status").await["diagnosis"]["code"], "admission_closed");
+    server.node.state.lock().is_replication_stalled = false;
+    assert_eq!(server.get("/health").await.status(), 200);
 }
