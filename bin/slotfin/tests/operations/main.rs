@@ -6,6 +6,7 @@ mod fixture_network;
 mod merchant;
 mod network;
 mod payrolls;
+mod proxy;
 mod runbook;
 mod setup;
 #[path = "../support/mod.rs"]

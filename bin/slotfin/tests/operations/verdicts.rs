@@ -2,12 +2,18 @@
 
 use std::{collections::HashSet, fs::File};
 
+use axum::http::StatusCode;
+use serde_json::json;
 use slotfin_client::SignedPayment;
-use slotfin_types::{Hash, Payment};
+use slotfin_types::{
+    Hash, Payment,
+    api::{ErrorCode, PaymentResponse, PaymentStatus},
+};
 
 use crate::{
     fixture_network::FixtureNetwork,
     network::RETRY_FLAG,
+    proxy::{Proxy, Request, create_refusal},
     support::{ChildGuard, run_command},
 };
 
@@ -46,6 +52,52 @@ fn equal_commands_in_one_slot_each_pay() {
         threads.map(|thread| thread.join().unwrap()["id"].to_string())
     });
     assert_eq!(HashSet::from(ids).len(), 6);
+}
+
+/// Through this proxy all commands sign in one slot, before any of them has submitted its payment.
+fn start_racing_proxy(network: &FixtureNetwork) -> Proxy {
+    let status = network.fetch_route("north", "/v1/status").to_string();
+    Proxy::start(&network.get_addresses("north")[0], move |request| async move {
+        match (request.uri.path(), request.uri.to_string().replace("/v1/payments/", "").parse()) {
+            ("/v1/status", _) => (StatusCode::OK, status),
+            (_, Ok(id)) => {
+                let response = PaymentResponse::without_block(id, PaymentStatus::Unknown);
+                (StatusCode::OK, json!(response).to_string())
+            }
+            _ => request.forward_to_node().await,
+        }
+    })
+}
+
+#[test]
+fn equal_commands_without_the_wait_flag_each_pay() {
+    let (_node, network, command) = start_network();
+    let proxy = start_racing_proxy(&network);
+    let command = command.replace("--wait", &format!("--reference {:032}", 7));
+    let [first, second] = ["first", "second"].map(|directory| {
+        let command = command.replace("@north", &proxy.node_flag);
+        network.expect_success(&format!("{command} --state-dir {directory}"))
+    });
+    assert_ne!(first["id"], second["id"], "two commands have made one payment");
+    assert_eq!([&first["status"], &second["status"]], ["finalized"; 2]);
+
+    // The second command has signed the first id too, and could have been interrupted then.
+    let command = format!("status {} @north {RETRY_FLAG}", first["id"].as_str().unwrap());
+    network.expect_output(&format!("{command} --state-dir first"), 0, "finalized at height");
+    network.expect_output(&format!("{command} --state-dir second"), 3, "paid once in all");
+}
+
+#[test]
+fn a_payment_whose_signature_no_node_shows_is_undecided() {
+    let (_node, network, command) = start_network();
+    let proxy = Proxy::start(&network.get_addresses("north")[0], async |request: Request| {
+        match request.uri.path().ends_with("/receipt") {
+            true => create_refusal(ErrorCode::NotFound),
+            false => request.forward_to_node().await,
+        }
+    });
+    let command = format!("{command} --reference {:032}", 7).replace("@north", &proxy.node_flag);
+    network.expect_output(&command, 3, "Before you pay again");
 }
 
 #[test]
