@@ -21,6 +21,8 @@ const RETRY_DELAY_MS = 1_000;
 
 export interface ShopState {
   chainId?: Hex;
+  /** The shop has read no block below this height, because the nodes that answered had pruned it. */
+  firstHeight?: number;
   nextHeight: number;
   /** The root of the block before `nextHeight`. The shop stops if the chain no longer has it. */
   parentRoot?: Hex;
@@ -66,44 +68,81 @@ function findRejectionReason(
     : undefined;
 }
 
+/** Commits the releases for `payments` together with the rest of `state`. */
+function commitPayments(directory: string, state: ShopState, payments: BlockPayment[]): void {
+  const messages: string[] = [];
+  for (const payment of payments) {
+    // An interrupted backfill reads its blocks again.
+    if (state.releases[payment.reference] === payment.id) continue;
+    const reason = findRejectionReason(directory, state, payment);
+    if (!reason) state.releases[payment.reference] = payment.id;
+    messages.push(
+      reason ? `ignored payment ${payment.id}: ${reason}` : `released order ${payment.reference}`,
+    );
+  }
+  commitState(directory, state);
+  for (const message of messages) console.log(message);
+}
+
+/** Commits each block from the cursor in `state` through `lastHeight`. */
 async function releaseOrders(
   client: Client,
   directory: string,
   account: string,
   state: ShopState,
+  lastHeight = Infinity,
 ): Promise<void> {
   state.chainId ??= (await client.getNodeStatus()).chain_id;
   const cursor = { fromHeight: state.nextHeight, parentRoot: state.parentRoot };
   for await (const block of client.followPayments(account, cursor)) {
-    const messages: string[] = [];
-    for (const payment of block.payments) {
-      const reason = findRejectionReason(directory, state, payment);
-      if (!reason) state.releases[payment.reference] = payment.id;
-      messages.push(
-        reason ? `ignored payment ${payment.id}: ${reason}` : `released order ${payment.reference}`,
-      );
-    }
     state.nextHeight = block.height + 1;
     state.parentRoot = block.root;
-    commitState(directory, state);
-    for (const message of messages) console.log(message);
+    commitPayments(directory, state, block.payments);
+    if (block.height >= lastHeight) return;
   }
 }
 
-/** A new shop starts at the oldest block of any node that answers. Undefined if none does. */
+/** Waits until the node at `url` is ready, and reads its blocks below `state.firstHeight`. */
+async function backfillOrders(
+  url: string,
+  directory: string,
+  account: string,
+  state: ShopState,
+): Promise<void> {
+  const client = new Client([url], { chainId: state.chainId, retryTimeoutMs: 0 });
+  const getFirstHeight = () => state.firstHeight ?? 1;
+  for (; getFirstHeight() > 1; await sleep(RETRY_DELAY_MS)) {
+    try {
+      const status = await client.getNodeStatus();
+      if (status.sync_state !== "ready") continue;
+      const fromHeight = Math.max(1, status.first_retained_height);
+      if (fromHeight >= getFirstHeight()) return;
+      for await (const block of client.followPayments(account, { fromHeight })) {
+        if (block.height >= getFirstHeight()) break;
+        if (block.payments.length > 0) commitPayments(directory, state, block.payments);
+      }
+      state.firstHeight = Math.min(fromHeight, getFirstHeight());
+      commitState(directory, state);
+    } catch (error) {
+      if (!(error instanceof NodeError)) throw error;
+    }
+  }
+}
+
+/** A new shop starts at the oldest block of any ready node. Undefined if there is none. */
 async function createState(nodes: string[]): Promise<ShopState | undefined> {
   const options = { retryTimeoutMs: 0, onFailure: reportFailure };
   const requests = nodes.map((url) => new Client([url], options).getNodeStatus().catch(() => []));
   const statuses = (await Promise.all(requests)).flat();
   const chainId = statuses[0]?.chain_id;
-  if (!chainId) return undefined;
   const heights = statuses
-    .filter((status) => status.chain_id === chainId)
+    .filter((status) => status.chain_id === chainId && status.sync_state === "ready")
     .map((status) => status.first_retained_height);
+  if (heights.length === 0) return undefined;
   const nextHeight = Math.max(1, Math.min(...heights));
   if (nextHeight > 1)
-    console.error(`starting at height ${nextHeight}: the nodes have pruned earlier payments`);
-  return { chainId, nextHeight, releases: {} };
+    console.error(`starting at height ${nextHeight}: the ready nodes have pruned earlier payments`);
+  return { chainId, firstHeight: nextHeight, nextHeight, releases: {} };
 }
 
 function reportFailure(error: NodeError): void {
@@ -111,22 +150,24 @@ function reportFailure(error: NodeError): void {
 }
 
 async function runShop(directory: string, account: string, nodes: string[]): Promise<void> {
-  for (; ; await sleep(RETRY_DELAY_MS)) {
-    const savedState = loadState(directory);
-    const state = savedState ?? (await createState(nodes));
-    if (!state) continue;
-    const client = new Client(nodes, {
-      chainId: state.chainId,
-      retryTimeoutMs: savedState ? Infinity : 0,
-      onFailure: reportFailure,
-    });
+  const createClient = ({ chainId }: ShopState, retryTimeoutMs: number) =>
+    new Client(nodes, { chainId, retryTimeoutMs, onFailure: reportFailure });
+  let state = loadState(directory);
+  // Only a new shop chooses its height again. One with a saved cursor would lose payments.
+  while (!state) {
+    state = await createState(nodes);
     try {
-      return await releaseOrders(client, directory, account, state);
+      if (state)
+        await releaseOrders(createClient(state, 0), directory, account, state, state.nextHeight);
     } catch (error) {
-      // Only a new shop chooses its height again. One with a saved cursor would lose payments.
-      if (!(error instanceof NodeError) || savedState) throw error;
+      if (!(error instanceof NodeError)) throw error;
+      state = undefined;
     }
+    if (!state) await sleep(RETRY_DELAY_MS);
   }
+  const tasks = [releaseOrders(createClient(state, Infinity), directory, account, state)];
+  for (const url of nodes) tasks.push(backfillOrders(url, directory, account, state));
+  await Promise.all(tasks);
 }
 
 const [directory, account, ...nodes] = process.argv.slice(2);

@@ -1,11 +1,13 @@
 // Forks, silent nodes, slow links and pruned history.
 
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import type { RequestListener } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -107,3 +109,55 @@ test(
     }
   },
 );
+
+test("a checkout reads the history of a node that was down at first", TIMEOUT, async (context) => {
+  const formatReference = (height: number) => `${height}`.padStart(32, "0");
+  const orderHeights = [3, 10];
+  const sendBlocks: RequestListener = (request, response) => {
+    const fromHeight = Number(/from_height=(\d+)/.exec(`${request.url}`)?.[1]);
+    response.write(": keep-alive\n\n");
+    for (let height = fromHeight; height <= 10; height++) {
+      const reference = formatReference(height);
+      const payment = { id: reference, reference, amount: "5", status: "finalized" };
+      const payments = orderHeights.includes(height) ? [payment] : [];
+      response.write(formatEvent(height, { root: ROOT, parent_root: ROOT, payments }));
+    }
+  };
+  const archive = await startNode(context, sendBlocks, undefined, { first_retained_height: 1 });
+  let isArchiveUp = false;
+  const gateway = await startNode(context, async (request, response) => {
+    if (!isArchiveUp) response.destroy();
+    else if (request.url?.includes("events")) sendBlocks(request, response);
+    else response.end(await (await fetch(`${archive}/v1/status`)).text());
+  });
+  const script = fileURLToPath(new URL("../examples/checkout.js", import.meta.url));
+  const urls = [await startNode(context, sendBlocks), `${gateway}/archive`];
+
+  for (const hasRestart of [false, true]) {
+    const directory = mkdtempSync(join(tmpdir(), "slotfin-shop-"));
+    context.after(() => rmSync(directory, { recursive: true }));
+    mkdirSync(join(directory, "orders"));
+    for (const height of orderHeights)
+      writeFileSync(join(directory, "orders", formatReference(height)), "5");
+    const startShop = () => {
+      const child = spawn(process.execPath, [script, directory, wallet.address, ...urls], {
+        stdio: ["ignore", "pipe", "ignore"],
+      });
+      context.after(() => child.kill());
+      const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
+      const expectRelease = async (height: number) =>
+        assert.equal((await lines.next()).value, `released order ${formatReference(height)}`);
+      return { expectRelease, stopProcess: () => child.kill() && once(child, "close") };
+    };
+    isArchiveUp = false;
+    let shop = startShop();
+    await shop.expectRelease(10);
+    if (hasRestart) {
+      await shop.stopProcess();
+      shop = startShop();
+    }
+    isArchiveUp = true;
+    await shop.expectRelease(3);
+    await shop.stopProcess();
+  }
+});
