@@ -29,8 +29,10 @@ pub enum IndexError {
     Coverage(#[from] serde_json::Error),
     #[error("its directory cannot be read or changed: {0}")]
     Directory(#[from] io::Error),
-    #[error("the last process panicked while using it")]
+    #[error("its database panicked")]
     Panicked,
+    #[error("its database has panicked {0} times, and is not opened again until the node restarts")]
+    TooManyPanics(usize),
     #[error("its file {0} is corrupt")]
     Corrupt(PathBuf),
     #[error("it does not match the stored block at height {0}")]
@@ -41,8 +43,9 @@ impl IndexError {
     /// Whether the cause is in the index's files, unlike a full disk or a lack of descriptors.
     pub(crate) fn needs_rebuild(&self) -> bool {
         let causes = std::iter::successors(Some(self as &dyn Error), |&cause| cause.source());
-        !causes.filter_map(|cause| cause.downcast_ref::<io::Error>()).any(|cause| {
-            Errno::from_io_error(cause).is_some_and(|code| RESOURCE_ERRORS.contains(&code))
-        })
+        !matches!(self, Self::TooManyPanics(_))
+            && !causes.filter_map(|cause| cause.downcast_ref::<io::Error>()).any(|cause| {
+                Errno::from_io_error(cause).is_some_and(|code| RESOURCE_ERRORS.contains(&code))
+            })
     }
 }

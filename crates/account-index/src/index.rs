@@ -10,67 +10,64 @@ use slotfin_types::{
 };
 
 use crate::{
-    IndexError, file_checks::check_files, page::PageReader, panic_marker::mark_on_panic,
+    IndexError,
+    directory::{discard_database, prepare_database},
+    file_checks::check_files,
+    page::PageReader,
+    panic_isolation::PanicMonitor,
     store::Store,
 };
 
-/// A file in the database's directory, so that a rebuild removes it.
-const PANIC_MARKER_NAME: &str = "panicked";
+/// Each panic leaks the memory, descriptors and threads of one open database.
+const MAX_PANICS: usize = 3;
 
 /// The account index of one chain. One thread calls [`AccountIndex::index_next_block`], and any
 /// number call [`AccountIndex::read_page`].
 pub struct AccountIndex {
-    /// The directory of the database. Its siblings belong to the index too.
     directory: PathBuf,
     reader: ChainReader,
     /// Readers hold the lock, so that no handle outlives the closing of the store.
     store: RwLock<Option<Arc<Store>>>,
     /// A failure that a reader met.
     read_error: Mutex<Option<IndexError>>,
+    /// The directory of each database that is open, or that a panic has left open.
+    monitors: Mutex<Vec<(PathBuf, Arc<PanicMonitor>)>>,
 }
 
 impl AccountIndex {
     /// The index in `directory` for the chain of `reader`. Opens nothing yet.
     pub fn new(directory: PathBuf, reader: ChainReader) -> Self {
         Self {
-            directory: directory.join("database"),
+            directory,
             reader,
             store: RwLock::default(),
             read_error: Mutex::default(),
+            monitors: Mutex::default(),
         }
     }
 
     /// The first payments of `request`. Fails if the first unsearched block is unavailable, or if
     /// too many are not yet indexed.
     pub fn read_page(&self, request: &PageRequest) -> Result<Page, HistoryError> {
-        mark_on_panic(&self.get_marker_path(), || {
-            PageReader::new(&self.reader, self.store.read().as_deref(), &self.read_error, request)
-                .read_page()
-        })
+        PageReader::new(&self.reader, self.store.read().as_deref(), &self.read_error, request)
+            .read_page()
     }
 
     /// Indexes the highest stored block that is not yet covered, and returns whether there was one.
     /// After an error, the next call opens the index again, or starts to rebuild it.
     pub fn index_next_block(&self) -> Result<bool, IndexError> {
         let read_error = self.read_error.lock().take();
-        let update_store = || mark_on_panic(&self.get_marker_path(), || self.update_store());
-        read_error.map_or_else(update_store, Err).or_else(|error| {
+        read_error.map_or_else(|| self.update_store(), Err).or_else(|error| {
             let store = self.store.write().take();
             drop(store);
+            let mut monitors = self.monitors.lock();
+            let is_open = monitors.last().is_some_and(|(_, monitor)| monitor.has_panicked());
+            monitors.retain(|(_, monitor)| monitor.has_panicked());
             if error.needs_rebuild() {
-                // A partly removed directory must not pass for an index.
-                let discarded_directory = self.directory.with_extension("discarded");
-                let _ = std::fs::remove_dir_all(&discarded_directory);
-                std::fs::rename(&self.directory, &discarded_directory)?;
-                std::fs::remove_dir_all(&discarded_directory)?;
+                discard_database(&self.directory, is_open)?;
             }
             Err(error)
         })
-    }
-
-    /// Undetected damage may cause a panic inside the database. That must not repeat at each start.
-    fn get_marker_path(&self) -> PathBuf {
-        self.directory.join(PANIC_MARKER_NAME)
     }
 
     fn update_store(&self) -> Result<bool, IndexError> {
@@ -92,12 +89,17 @@ impl AccountIndex {
     }
 
     fn open_store(&self) -> Result<Arc<Store>, IndexError> {
-        if self.get_marker_path().exists() {
+        let (directory, mut monitors) = (prepare_database(&self.directory)?, self.monitors.lock());
+        if monitors.iter().any(|(open_directory, _)| *open_directory == directory) {
             return Err(IndexError::Panicked);
         }
-        std::fs::create_dir_all(&self.directory)?;
-        check_files(&self.directory)?;
-        let store = Arc::new(Store::open(&self.directory)?);
+        if monitors.len() >= MAX_PANICS {
+            return Err(IndexError::TooManyPanics(monitors.len()));
+        }
+        check_files(&directory)?;
+        let monitor = PanicMonitor::new();
+        monitors.push((directory.clone(), monitor.clone()));
+        let store = Arc::new(Store::open(directory, monitor)?);
         let read_root =
             |height: Height| self.reader.read_header(height).map(|header| header.compute_root());
         // After a restore, the chain may be shorter than the indexed one, or another one.

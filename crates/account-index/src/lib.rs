@@ -4,12 +4,13 @@
 //! doubt. A page is never incomplete: it ends before a block that can be neither looked up nor read.
 //! Read [`AccountIndex`] first.
 
+mod directory;
 mod entry;
 mod error;
 mod file_checks;
 mod index;
 mod page;
-mod panic_marker;
+mod panic_isolation;
 mod pruning;
 mod store;
 

@@ -1,6 +1,6 @@
 //! Reads one page of a statement.
 
-use std::ops::Range;
+use std::ops::{Bound, Range};
 
 use parking_lot::Mutex;
 use slotfin_storage::{ChainReader, HistoryError};
@@ -17,6 +17,8 @@ use crate::{
 
 /// A page reads this many blocks that are not yet indexed, so it never waits for the newest ones.
 const MAX_UNINDEXED_BLOCKS: usize = 4;
+/// Each read of the store starts a thread.
+const MIN_READ_ENTRIES: usize = 16;
 
 pub(crate) struct PageReader<'a> {
     reader: &'a ChainReader,
@@ -27,7 +29,7 @@ pub(crate) struct PageReader<'a> {
     payments: Vec<IncludedPayment>,
 }
 
-fn iterate_in_order<I: DoubleEndedIterator>(
+pub(crate) fn iterate_in_order<I: DoubleEndedIterator>(
     mut items: I,
     order: Order,
 ) -> impl Iterator<Item = I::Item> {
@@ -110,31 +112,46 @@ impl<'a> PageReader<'a> {
         let PageRequest { account, positions, order, .. } = self.request;
         let (start, end) =
             (positions.start.max(heights.start.into()), positions.end.min(heights.end.into()));
-        let entries =
-            store.entries.range(encode_key(account, start)..encode_key(account, end.max(start)));
-        // Pruning may have dropped entries between the reading of the coverage and this snapshot.
-        let first_retained_height = self.reader.get_first_retained_height();
-        let retention =
-            if start.height < first_retained_height { Err(HistoryError::Pruned) } else { Ok(()) };
-        if *order == Order::Ascending {
-            retention?;
-        }
-        for entry in iterate_in_order(entries, *order) {
-            let (key, value) =
-                entry.into_inner().map_err(|error| self.report_error(error.into()))?;
-            let Some(Position { height, index }) = decode_position(&key) else { continue };
-            let (header, payment) = self.reader.read_unverified_payment(height, index)?;
-            let Some(outcome) = decode_outcome(&value, &payment) else {
-                // The checksum of the whole block shows which of the two is corrupt.
-                self.reader.read_block_bytes(height)?;
-                return Err(self.report_error(IndexError::Mismatch(height)));
-            };
-            self.add_if_matching(IncludedPayment { header, index, payment, outcome });
-            if self.is_full() {
-                break;
+        let [start_key, end_key] =
+            [start, end.max(start)].map(|position| encode_key(account, position).into());
+        let mut keys = (Bound::Included(start_key), Bound::Excluded(end_key));
+        // More than one read is needed only if another account has the same key prefix.
+        loop {
+            let max_count = (self.request.limit - self.payments.len()).saturating_add(1);
+            let entries =
+                (store.read_entries(keys.clone(), *order, max_count.max(MIN_READ_ENTRIES)))
+                    .map_err(|error| self.report_error(error))?;
+            // Pruning may have dropped entries between the reading of the coverage and this read.
+            let is_pruned = start.height < self.reader.get_first_retained_height();
+            let retention = if is_pruned { Err(HistoryError::Pruned) } else { Ok(()) };
+            if *order == Order::Ascending {
+                retention?;
+            }
+            for (key, value) in &entries {
+                if !self.is_full() {
+                    self.add_entry(key, value)?;
+                }
+            }
+            let bound = if *order == Order::Ascending { &mut keys.0 } else { &mut keys.1 };
+            match entries.last() {
+                Some((key, _)) if entries.len() >= max_count && !self.is_full() => {
+                    *bound = Bound::Excluded(key.clone());
+                }
+                _ => return retention,
             }
         }
-        retention
+    }
+
+    fn add_entry(&mut self, key: &[u8], value: &[u8]) -> Result<(), HistoryError> {
+        let Some(Position { height, index }) = decode_position(key) else { return Ok(()) };
+        let (header, payment) = self.reader.read_unverified_payment(height, index)?;
+        let Some(outcome) = decode_outcome(value, &payment) else {
+            // The checksum of the whole block shows which of the two is corrupt.
+            self.reader.read_block_bytes(height)?;
+            return Err(self.report_error(IndexError::Mismatch(height)));
+        };
+        self.add_if_matching(IncludedPayment { header, index, payment, outcome });
+        Ok(())
     }
 
     fn add_if_matching(&mut self, included: IncludedPayment) {

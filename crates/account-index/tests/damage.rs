@@ -1,4 +1,4 @@
-//! Damage that the database does not detect by itself neither shortens a statement nor causes a panic.
+//! Damage that the database does not detect by itself neither shortens a statement nor ends the process.
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
 mod support;
@@ -8,6 +8,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rusty_fork::rusty_fork_test;
+use slotfin_account_index::IndexError;
 use slotfin_types::{
     Height,
     statement::{Order, Page, PageRequest},
@@ -99,61 +101,88 @@ impl Fixture {
     }
 }
 
-#[test]
-fn a_flipped_bit_in_the_header_of_a_batch_omits_no_payment() {
-    let fixture = Fixture::new();
-    let journal = fixture.list_files(".jnl")[0];
-    let batch_ends = (4..journal.1.len()).filter(|end| journal.1[..*end].ends_with(b"FJL\x03"));
-    let batch_starts = Vec::from_iter([0].into_iter().chain(batch_ends));
-    assert_eq!(batch_starts.len() as u64, 3 * BLOCKS_PER_STAGE + 1);
-    for start in [0, 6, 7].map(|index| batch_starts[index]) {
-        // The sequence number is at offsets 5 to 12, and the first value's lengths at 26 to 33.
-        for (offset, mask) in [(5, 1), (5, 8), (5, 16), (8, 1), (12, 0x80), (29, 0x80), (33, 0x80)]
-        {
-            fixture.check_bit_flip(journal, start + offset, mask);
+// The test harness cannot exit while a thread is parked in the panic hook.
+rusty_fork_test! {
+    #[test]
+    fn a_flipped_bit_in_the_header_of_a_batch_omits_no_payment() {
+        let fixture = Fixture::new();
+        let journal = fixture.list_files(".jnl")[0];
+        let batch_ends = (4..journal.1.len()).filter(|end| journal.1[..*end].ends_with(b"FJL\x03"));
+        let batch_starts = Vec::from_iter([0].into_iter().chain(batch_ends));
+        assert_eq!(batch_starts.len() as u64, 3 * BLOCKS_PER_STAGE + 1);
+        for start in [0, 6, 7].map(|index| batch_starts[index]) {
+            // The sequence number is at offsets 5 to 12, and the first value's lengths at 26 to 33.
+            for (offset, mask) in [(5, 1), (5, 8), (5, 16), (8, 1), (12, 0x80), (29, 0x80), (33, 0x80)]
+            {
+                fixture.check_bit_flip(journal, start + offset, mask);
+            }
         }
     }
-}
 
-#[test]
-fn a_flipped_bit_in_a_manifest_omits_no_payment() {
-    let fixture = Fixture::new();
-    let current = fixture.list_files("1/current")[0];
-    (0..3).for_each(|bit| fixture.check_bit_flip(current, 0, 1 << bit));
-    let manifest = fixture.list_files(&format!("1/v{}", current.1[0]))[0];
-    for offset in (0..manifest.1.len()).step_by(5) {
-        fixture.check_bit_flip(manifest, offset, [1, 0x80][offset % 2]);
-    }
-}
-
-#[test]
-fn a_flipped_bit_in_a_table_omits_no_payment() {
-    let fixture = Fixture::new();
-    let table = fixture.list_files("1/tables/")[0];
-    for offset in (0..table.1.len()).step_by(41) {
-        fixture.check_bit_flip(table, offset, 0x80);
-    }
-}
-
-/// A kill during the creation of the index leaves it without the file `version`.
-#[test]
-fn an_index_without_any_one_file_is_rebuilt() {
-    let fixture = Fixture::new();
-    for (path, _) in fixture.list_files("") {
-        fixture.check_recovery(path.to_str().unwrap(), || fs::remove_file(path).unwrap());
-    }
-}
-
-/// Commit 51dd9d3 wrote only entries, whose keys have 20 bytes, and the coverage record.
-#[test]
-fn the_index_of_commit_51dd9d3_is_completed_if_it_has_lost_entries() {
-    let fixture = Fixture::new();
-    fixture.check_recovery("no block markers", || {
-        let (_database, keyspace) = open_keyspace(&fixture.directory);
-        let keys = Vec::from_iter(keyspace.iter().map(|item| item.key().unwrap()));
-        let lost_entry = keys.iter().find(|key| key.len() == 20);
-        for key in keys.iter().filter(|key| key.len() == 16).chain(lost_entry) {
-            keyspace.remove(key.clone()).unwrap();
+    #[test]
+    fn a_flipped_bit_in_a_manifest_omits_no_payment() {
+        let fixture = Fixture::new();
+        let current = fixture.list_files("1/current")[0];
+        (0..3).for_each(|bit| fixture.check_bit_flip(current, 0, 1 << bit));
+        let manifest = fixture.list_files(&format!("1/v{}", current.1[0]))[0];
+        for offset in (0..manifest.1.len()).step_by(5) {
+            fixture.check_bit_flip(manifest, offset, [1, 0x80][offset % 2]);
         }
-    });
+    }
+
+    #[test]
+    fn a_flipped_bit_in_a_table_omits_no_payment() {
+        let fixture = Fixture::new();
+        let table = fixture.list_files("1/tables/")[0];
+        for offset in (0..table.1.len()).step_by(41) {
+            fixture.check_bit_flip(table, offset, 0x80);
+        }
+    }
+
+    /// No check covers file names, and the database panics on this one.
+    #[test]
+    fn a_flipped_bit_in_the_name_of_a_keyspace_costs_only_a_rebuild() {
+        let fixture = Fixture::new();
+        let [path, damaged_path] =
+            ["1", "q"].map(|name| fixture.directory.join("keyspaces").join(name));
+        fixture.check_recovery("renamed keyspace", || fs::rename(path, damaged_path).unwrap());
+    }
+
+    #[test]
+    fn repeated_panics_leak_a_bounded_number_of_databases() {
+        let fixture = Fixture::new();
+        let index = fixture.chain.create_index();
+        for extension in ["", "1", "2"] {
+            let directory = fixture.directory.with_extension(extension);
+            drop(open_keyspace(&directory));
+            fs::create_dir(directory.join("keyspaces/q")).unwrap();
+            assert!(matches!(index.index_next_block(), Err(IndexError::Panicked)));
+            assert!(!directory.exists());
+        }
+        assert!(matches!(index.index_next_block(), Err(IndexError::TooManyPanics(3))));
+        assert!(read_statement(&fixture.chain) == fixture.expected);
+    }
+
+    /// A kill during the creation of the index leaves it without the file `version`.
+    #[test]
+    fn an_index_without_any_one_file_is_rebuilt() {
+        let fixture = Fixture::new();
+        for (path, _) in fixture.list_files("") {
+            fixture.check_recovery(path.to_str().unwrap(), || fs::remove_file(path).unwrap());
+        }
+    }
+
+    /// Commit 51dd9d3 wrote only entries, whose keys have 20 bytes, and the coverage record.
+    #[test]
+    fn the_index_of_commit_51dd9d3_is_completed_if_it_has_lost_entries() {
+        let fixture = Fixture::new();
+        fixture.check_recovery("no block markers", || {
+            let (_database, keyspace) = open_keyspace(&fixture.directory);
+            let keys = Vec::from_iter(keyspace.iter().map(|item| item.key().unwrap()));
+            let lost_entry = keys.iter().find(|key| key.len() == 20);
+            for key in keys.iter().filter(|key| key.len() == 16).chain(lost_entry) {
+                keyspace.remove(key.clone()).unwrap();
+            }
+        });
+    }
 }

@@ -3,12 +3,9 @@
 
 mod support;
 
-use std::{
-    fs,
-    panic::{AssertUnwindSafe, catch_unwind},
-    sync::Arc,
-};
+use std::{fs, sync::Arc};
 
+use rusty_fork::rusty_fork_test;
 use slotfin_account_index::{AccountIndex, IndexError};
 use slotfin_storage::HistoryError;
 use slotfin_types::{
@@ -148,36 +145,37 @@ fn a_corrupt_payment_is_never_served_and_its_block_is_reported() {
     assert_eq!(chain.store.get_reader().get_missing_ranges()[0].first, Height(1));
 }
 
-#[test]
-fn any_damaged_file_of_the_index_costs_only_a_rebuild() {
-    let (chain, blocks) = create_chain(8);
-    let damages: [fn(Vec<u8>) -> Vec<u8>; 2] = [
-        |bytes| bytes[..bytes.len().min(2_000) / 2].to_vec(),
-        |bytes| {
-            (0..)
-                .zip(bytes)
-                .take(1 << 16)
-                .map(|(offset, byte)| byte ^ u8::from(offset % 500 == 2))
-                .collect()
-        },
-    ];
-    for (file_index, damage_bytes) in (0..).flat_map(|index| damages.map(|damage| (index, damage)))
-    {
-        index_all_blocks(&chain.create_index());
-        let entries =
-            walkdir::WalkDir::new(chain.get_index_directory()).sort_by_file_name().into_iter();
-        let Some(file) = entries.flatten().filter(|entry| entry.path().is_file()).nth(file_index)
-        else {
-            return assert!(file_index > 2);
-        };
-        fs::write(file.path(), damage_bytes(fs::read(file.path()).unwrap())).unwrap();
-        // A panic stands for the end of a process.
-        let _ = catch_unwind(AssertUnwindSafe(|| chain.create_index().index_next_block()));
-        let index = chain.create_index();
-        let _ = index.index_next_block();
-        index_all_blocks(&index);
-        check_statements(&index, &blocks).unwrap();
-        drop(index);
-        fs::remove_dir_all(chain.get_index_directory()).unwrap();
+// The test harness cannot exit while a thread is parked in the panic hook.
+rusty_fork_test! {
+    #[test]
+    fn any_damaged_file_of_the_index_costs_only_a_rebuild() {
+        let (chain, blocks) = create_chain(8);
+        let damages: [fn(Vec<u8>) -> Vec<u8>; 2] = [
+            |bytes| bytes[..bytes.len().min(2_000) / 2].to_vec(),
+            |bytes| {
+                (0..)
+                    .zip(bytes)
+                    .take(1 << 16)
+                    .map(|(offset, byte)| byte ^ u8::from(offset % 500 == 2))
+                    .collect()
+            },
+        ];
+        for (file_index, damage_bytes) in (0..).flat_map(|index| damages.map(|damage| (index, damage)))
+        {
+            index_all_blocks(&chain.create_index());
+            let entries =
+                walkdir::WalkDir::new(chain.get_index_directory()).sort_by_file_name().into_iter();
+            let Some(file) = entries.flatten().filter(|entry| entry.path().is_file()).nth(file_index)
+            else {
+                return assert!(file_index > 2);
+            };
+            fs::write(file.path(), damage_bytes(fs::read(file.path()).unwrap())).unwrap();
+            let index = chain.create_index();
+            let _ = index.index_next_block();
+            index_all_blocks(&index);
+            check_statements(&index, &blocks).unwrap();
+            drop(index);
+            fs::remove_dir_all(chain.get_index_directory()).unwrap();
+        }
     }
 }

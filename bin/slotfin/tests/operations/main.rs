@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
 mod changes;
+mod damaged_index;
 mod fixture_network;
 mod merchant;
 mod network;
