@@ -84,21 +84,20 @@ function commitPayments(directory: string, state: ShopState, payments: BlockPaym
   for (const message of messages) console.log(message);
 }
 
-/** Commits each block from the cursor in `state` through `lastHeight`. */
-async function releaseOrders(
+/** Commits each block from the cursor in `state`, and yields after each. */
+async function* releaseOrders(
   client: Client,
   directory: string,
   account: string,
   state: ShopState,
-  lastHeight = Infinity,
-): Promise<void> {
+): AsyncGenerator<void> {
   state.chainId ??= (await client.getNodeStatus()).chain_id;
   const cursor = { fromHeight: state.nextHeight, parentRoot: state.parentRoot };
   for await (const block of client.followPayments(account, cursor)) {
     state.nextHeight = block.height + 1;
     state.parentRoot = block.root;
     commitPayments(directory, state, block.payments);
-    if (block.height >= lastHeight) return;
+    yield;
   }
 }
 
@@ -150,24 +149,30 @@ function reportFailure(error: NodeError): void {
 }
 
 async function runShop(directory: string, account: string, nodes: string[]): Promise<void> {
-  const createClient = ({ chainId }: ShopState, retryTimeoutMs: number) =>
-    new Client(nodes, { chainId, retryTimeoutMs, onFailure: reportFailure });
-  let state = loadState(directory);
-  // Only a new shop chooses its height again. One with a saved cursor would lose payments.
-  while (!state) {
-    state = await createState(nodes);
+  const startBackfills = (state: ShopState) => {
+    // They share `state` with the follower, and a rejection ends the process.
+    for (const url of nodes) void backfillOrders(url, directory, account, state);
+    return state;
+  };
+  let savedState = loadState(directory);
+  if (savedState) startBackfills(savedState);
+  for (; ; await sleep(RETRY_DELAY_MS)) {
+    const isNew = !savedState;
+    const state = savedState ?? (await createState(nodes));
+    if (!state) continue;
+    const client = new Client(nodes, {
+      chainId: state.chainId,
+      retryTimeoutMs: isNew ? 0 : Infinity,
+      onFailure: reportFailure,
+    });
     try {
-      if (state)
-        await releaseOrders(createClient(state, 0), directory, account, state, state.nextHeight);
+      for await (const _ of releaseOrders(client, directory, account, state))
+        savedState ??= startBackfills(state);
     } catch (error) {
-      if (!(error instanceof NodeError)) throw error;
-      state = undefined;
+      // Only a new shop chooses its height again. One with a saved cursor would lose payments.
+      if (!(error instanceof NodeError) || !isNew) throw error;
     }
-    if (!state) await sleep(RETRY_DELAY_MS);
   }
-  const tasks = [releaseOrders(createClient(state, Infinity), directory, account, state)];
-  for (const url of nodes) tasks.push(backfillOrders(url, directory, account, state));
-  await Promise.all(tasks);
 }
 
 const [directory, account, ...nodes] = process.argv.slice(2);
