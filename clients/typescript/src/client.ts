@@ -176,12 +176,14 @@ export class Client {
     signed: SignedPayment,
     minSlot?: number,
     signal?: AbortSignal,
+    reportRefusal?: () => void,
   ): Promise<PaymentStatus> {
     let isUndecided = false;
     const submitToNode = (node: Node, signal?: AbortSignal) =>
       node.submitPayment(signed.payment, isUndecided, signal).catch(async (error) => {
         if (isConclusive(convertError(node.url, error)))
           await this.#pool.fetchCheckedStatus(node, signal);
+        if (convertError(node.url, error).code === "overloaded") reportRefusal?.();
         // The request may have had an effect, or a pruned block may hold the payment.
         isUndecided ||= ["no_response", "pruned"].includes(convertError(node.url, error).code);
         throw error;
@@ -217,7 +219,7 @@ export class Client {
     try {
       const response = await this.#submissionWindow.runSubmission(
         this.#pool.hedgeDelayMs,
-        () => this.#resubmitPayment(signed, signal),
+        (recordAnswer) => this.#resubmitPayment(signed, recordAnswer, signal),
         signal,
       );
       if (isTerminal(response)) return response;
@@ -341,16 +343,20 @@ export class Client {
   }
 
   /** A node that lags by a few blocks refuses a payment that they have funded and finalized. */
-  async #resubmitPayment(signed: SignedPayment, signal?: AbortSignal): Promise<PaymentStatus> {
+  async #resubmitPayment(
+    signed: SignedPayment,
+    reportRefusal: () => void,
+    signal?: AbortSignal,
+  ): Promise<PaymentStatus> {
     try {
-      return await this.submitPayment(signed, signal);
+      return await this.#submitToNodes(signed, undefined, signal, reportRefusal);
     } catch (error) {
       if (!(error instanceof NotAcceptedError && isConclusive(error.cause))) throw error;
     }
     const status = await this.#pool.fetchClockStatus(signal).catch((error) => {
       throw error instanceof NodeError ? new UndecidedError(signed.id, error) : error;
     });
-    return this.#submitToNodes(signed, computeCurrentSlot(status), signal);
+    return this.#submitToNodes(signed, computeCurrentSlot(status), signal, reportRefusal);
   }
 
   /** Throws `error` only if a node of the payment's chain has also looked up its id in vain. */

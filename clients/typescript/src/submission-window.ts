@@ -22,11 +22,11 @@ export class SubmissionWindow {
   /**
    * Calls `submit` once the window has room. Its duration above the base latency is time in a queue.
    * The window grows by one if that is below half of `hedgeDelayMs`, and shrinks by one if it is
-   * above `hedgeDelayMs`.
+   * above `hedgeDelayMs`. `submit` calls `recordAnswer` at a refusal that it will retry.
    */
   async runSubmission<T>(
     hedgeDelayMs: number,
-    submit: () => Promise<T>,
+    submit: (recordAnswer: () => void) => Promise<T>,
     signal?: AbortSignal,
   ): Promise<T> {
     await this.#waitForRoom(signal);
@@ -39,12 +39,15 @@ export class SubmissionWindow {
       this.#startSubmissions();
     };
     const timer = setTimeout(leaveWindow, MAX_HELD_HEDGE_DELAYS * hedgeDelayMs);
-    try {
-      return await submit();
-    } finally {
+    const recordAnswer = () => {
       clearTimeout(timer);
       if (isActive) this.#recordLatency(performance.now() - startMs, hedgeDelayMs);
       leaveWindow();
+    };
+    try {
+      return await submit(recordAnswer);
+    } finally {
+      recordAnswer();
     }
   }
 

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import type { RequestListener, ServerResponse } from "node:http";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 import { parseBlocks } from "../src/events.js";
 import { Client, NotAcceptedError, UndecidedError } from "../src/index.js";
@@ -212,7 +212,20 @@ test("undecided and new payments never share a request", async (context) => {
 
 test("an answer is neither given up nor requested again while its bytes arrive", async (context) => {
   let requestCount = 0;
-  // The body takes 6 s, against a request timeout of 5 s and a hedge delay of 4 s.
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  let isRunning = true;
+  context.after(() => {
+    isRunning = false;
+  });
+  const advanceClock = async () => {
+    while (isRunning) {
+      context.mock.timers.tick(10);
+      // The mocks and the client run in these turns, so a stalled process causes no timeout.
+      for (let turn = 0; turn < 300; turn++) await setImmediate();
+    }
+  };
+  void advanceClock();
+  // The body takes 6 s of virtual time, against a request timeout of 5 s and a hedge delay of 4 s.
   const sendSlowly: RequestListener = async (_, response) => {
     requestCount += 1;
     for (const character of JSON.stringify({ balance: "1", height: 2 }).padEnd(60)) {
@@ -264,5 +277,43 @@ test("the submission window grows at a constant latency", async (context) => {
     assert.equal(answers.length, expectedSize);
     timeMs += 11_000;
     for (const sendAnswer of answers.splice(0)) sendAnswer();
+  }
+});
+
+test("a refused settlement leaves the submission window", { timeout: 120_000 }, async (context) => {
+  let receivedCount = 0;
+  const refusePayments: RequestListener = async (request, response) => {
+    const body = await text(request).catch(() => "");
+    receivedCount += body.split("signature").length - 1;
+    createRefusal(429, "overloaded")(request, response);
+  };
+  const url = await startNode(context, refusePayments, undefined, { slot_duration_ms: 600_000 });
+  const client = new Client([url], {
+    retryDelayMs: 600_000,
+    retryTimeoutMs: Infinity,
+    requestTimeoutMs: 600_000,
+  });
+  await client.getNodeStatus();
+  client.settlePayments(Array(3_000).fill(signed), context.signal).catch(() => {});
+  while (receivedCount < 3_000) await sleep(10, undefined, { signal: context.signal });
+  assert.equal(receivedCount, 3_000);
+});
+
+test("a clock offset of less than a slot still corrects the slot", async (context) => {
+  for (const [time_ms, clock_offset_ms, expected] of [
+    [41_000, -3_500, 26],
+    [41_000, -2_500, 25],
+    [41_000, 1_500, 24],
+  ]) {
+    const url = await startNode(context, () => {}, undefined, {
+      time_ms,
+      clock_offset_ms,
+      current_slot: 10,
+    });
+    const { payment } = await new Client([url]).signPayment(wallet, {
+      recipient: wallet.account,
+      amount: 1n,
+    });
+    assert.equal(payment.expiry_slot, expected);
   }
 });

@@ -10,7 +10,7 @@ use slotfin_types::{
     AccountKey, Hash, Payment, PaymentId, Reference, Slot,
     api::{ErrorCode, ErrorDetail, PaymentResponse, PaymentStatus},
 };
-use tokio::time::sleep;
+use tokio::{sync::Notify, time::sleep};
 
 use crate::{Client, ClientError, SubmitError};
 
@@ -67,7 +67,7 @@ impl Client {
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        self.submit_to_nodes(signed, None).await
+        self.submit_to_nodes(signed, None, &|_| {}).await
     }
 
     /// With `min_slot`, a node gets the payment only once it has finalized that slot.
@@ -75,6 +75,7 @@ impl Client {
         &self,
         signed: &SignedPayment,
         min_slot: Option<Slot>,
+        report_refusal: &impl Fn(&ClientError),
     ) -> Result<PaymentResponse, SubmitError> {
         let is_undecided = &AtomicBool::new(false);
         let submission = self.try_nodes(|node| async move {
@@ -91,6 +92,9 @@ impl Client {
                 self.fetch_checked_status(node).await?;
             }
             result.inspect_err(|error| {
+                if error.get_code() == Some(ErrorCode::Overloaded) {
+                    report_refusal(error);
+                }
                 // The request may have had an effect, or a pruned block may hold the payment.
                 if matches!(error, ClientError::NoResponse { .. })
                     || error.get_code() == Some(ErrorCode::Pruned)
@@ -126,12 +130,20 @@ impl Client {
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        let mut submission = self.submit_payment(signed).await;
+        self.resubmit_to_nodes(signed, &|_| {}).await
+    }
+
+    async fn resubmit_to_nodes(
+        &self,
+        signed: &SignedPayment,
+        report_refusal: &impl Fn(&ClientError),
+    ) -> Result<PaymentResponse, SubmitError> {
+        let mut submission = self.submit_to_nodes(signed, None, report_refusal).await;
         if matches!(&submission, Err(SubmitError::NotAccepted(cause)) if cause.is_conclusive()) {
             // A node that lags by a few blocks refuses a payment that they have funded and finalized.
             let slot = (self.read_current_slot().await)
                 .map_err(|error| SubmitError::Undecided(signed.id, error))?;
-            submission = self.submit_to_nodes(signed, Some(slot)).await;
+            submission = self.submit_to_nodes(signed, Some(slot), report_refusal).await;
         }
         let refusal = match submission {
             Err(SubmitError::NotAccepted(cause)) if cause.is_conclusive() => cause,
@@ -156,9 +168,23 @@ impl Client {
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        let hedge_delay = self.get_hedge_delay().unwrap_or_default();
-        let submission = Box::pin(self.resubmit_payment(signed));
-        match self.submission_window.run_submission(hedge_delay, submission).await {
+        self.settle_with_refusal_callback(signed, |_| {}).await
+    }
+
+    /// Like [`Client::settle_payment`]. Calls `report_refusal` with each refusal `overloaded` of the
+    /// first submission, which may explain why the payment expires.
+    pub async fn settle_with_refusal_callback(
+        &self,
+        signed: &SignedPayment,
+        report_refusal: impl Fn(&ClientError),
+    ) -> Result<PaymentResponse, SubmitError> {
+        let (hedge_delay, refusal) = (self.get_hedge_delay().unwrap_or_default(), Notify::new());
+        let report_refusal = |error: &ClientError| {
+            refusal.notify_one();
+            report_refusal(error);
+        };
+        let submission = Box::pin(self.resubmit_to_nodes(signed, &report_refusal));
+        match self.submission_window.run_submission(hedge_delay, &refusal, submission).await {
             Ok(response) if response.status.is_terminal() => Ok(response),
             Err(error @ SubmitError::NotAccepted(_)) => Err(error),
             _ => self.wait_for_submitted(signed).await,

@@ -10,7 +10,7 @@ use std::{
 use parking_lot::Mutex;
 use slotfin_types::api::MAX_BATCH_PAYMENTS;
 use tokio::{
-    sync::Semaphore,
+    sync::{Notify, Semaphore},
     time::{Instant, timeout},
 };
 
@@ -40,15 +40,22 @@ impl SubmissionWindow {
 
     /// Runs `submission` once the window has room. Its duration above the base latency is time in a
     /// queue. The window grows by one if that is below half of `hedge_delay`, and shrinks by one if it
-    /// is above `hedge_delay`.
+    /// is above `hedge_delay`. A notification of `refusal` is an answer too, although retries may follow.
     pub(crate) async fn run_submission<T>(
         &self,
         hedge_delay: Duration,
+        refusal: &Notify,
         submission: impl Future<Output = T>,
     ) -> T {
         let permit = self.permits.acquire().await.expect("the semaphore is never closed");
         let (start, mut submission) = (Instant::now(), pin!(submission));
-        let result = timeout(MAX_HELD_HEDGE_DELAYS * hedge_delay, &mut submission).await.ok();
+        let first_answer = async {
+            tokio::select! {
+                result = &mut submission => Some(result),
+                () = refusal.notified() => None,
+            }
+        };
+        let result = timeout(MAX_HELD_HEDGE_DELAYS * hedge_delay, first_answer).await.ok();
         let queue_time = result.as_ref().map(|_| self.record_latency(start.elapsed()));
         if queue_time.is_some_and(|time| time < hedge_delay / 2) && self.try_resize(1) {
             self.permits.add_permits(1);
@@ -58,7 +65,7 @@ impl SubmissionWindow {
         } else {
             drop(permit);
         }
-        match result {
+        match result.flatten() {
             Some(result) => result,
             None => submission.await,
         }
@@ -91,12 +98,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_window_grows_at_a_constant_latency_and_shrinks_when_a_queue_forms() {
-        let window = SubmissionWindow::new();
+        let (window, refusal) = (SubmissionWindow::new(), Notify::new());
         for (latency_ms, expected_size) in [(1_100, 2_000), (1_100, 3_000), (2_200, 2_000)] {
             let submit_payment = async || sleep(Duration::from_millis(latency_ms)).await;
-            join_all(
-                (0..1_000).map(|_| window.run_submission(Duration::from_secs(1), submit_payment())),
-            )
+            join_all((0..1_000).map(|_| {
+                window.run_submission(Duration::from_secs(1), &refusal, submit_payment())
+            }))
             .await;
             assert_eq!(window.size.load(Relaxed), expected_size);
         }

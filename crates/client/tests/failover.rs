@@ -17,6 +17,7 @@ use axum::{
     extract::Query,
     http::{HeaderMap, Method, StatusCode, Uri},
     routing::get,
+    serve::ListenerExt as _,
 };
 use futures_util::{StreamExt as _, stream};
 use serde_json::{Value, json};
@@ -50,6 +51,7 @@ async fn start_node_with_status(status: Value, router: Router) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let router = router.route("/v1/status", get(Json(status)));
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
     tokio::spawn(axum::serve(listener, router).into_future());
     address
 }
@@ -436,9 +438,21 @@ async fn start_node_with_slots(slot_duration_ms: u64, router: Router) -> String 
     start_node_with_status(status, router).await
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_answer_is_neither_given_up_nor_requested_again_while_its_bytes_arrive() {
-    // The body takes 6 s, against a request timeout of 5 s and a hedge delay of 4 s.
+    // While a blocking task runs, only `advance` moves the clock.
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || receiver.recv());
+    tokio::spawn(async {
+        loop {
+            // The mocks and the client run in these turns, so a stalled process causes no timeout.
+            for _ in 0..1_000 {
+                tokio::task::yield_now().await;
+            }
+            tokio::time::advance(Duration::from_millis(10)).await;
+        }
+    });
+    // The body takes 6 s of virtual time, against a request timeout of 5 s and a hedge delay of 4 s.
     let slow = Router::new().fallback(async || {
         let text = format!("{:<60}", json!({ "balance": "1", "height": 2 }).to_string());
         Body::from_stream(stream::iter(text.into_bytes()).then(async |byte| {
@@ -473,4 +487,36 @@ async fn a_bulk_settlement_sends_one_batch_until_the_first_answer() {
     }
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(received_count.load(Relaxed), 1_000);
+}
+
+#[tokio::test]
+async fn a_refused_settlement_leaves_the_submission_window() {
+    let (counter, mut received_count) = tokio::sync::watch::channel(0);
+    let overloaded = Router::new().fallback(async move |body: String| {
+        counter.send_modify(|count| *count += body.matches("signature").count());
+        let refusal = json!({ "error": { "code": ErrorCode::Overloaded, "message": "" } });
+        (StatusCode::TOO_MANY_REQUESTS, Json(refusal))
+    });
+    // No retry or timeout happens within the test.
+    let [retry_delay, retry_timeout, request_timeout] = [Duration::from_secs(600); 3];
+    let options =
+        ClientOptions { retry_delay, retry_timeout, request_timeout, ..ClientOptions::default() };
+    let client = Client::new([start_node_with_slots(600_000, overloaded).await], options).unwrap();
+    client.get_node_status().await.unwrap();
+    let payments = [SignedPayment::new(&CHAIN_ID, Payment::default()); 1].repeat(3_000);
+    tokio::spawn(async move { client.settle_payments(&payments).await });
+    let result =
+        timeout(Duration::from_secs(60), received_count.wait_for(|count| *count == 3_000)).await;
+    assert!(result.is_ok(), "refused payments block the others");
+}
+
+#[tokio::test]
+async fn a_clock_offset_of_less_than_a_slot_still_corrects_the_slot() {
+    for (offset_ms, expected_slot) in [(-3_500, 11), (-2_500, 10), (1_500, 9)] {
+        let mut status = create_status(CHAIN_ID);
+        (status["time_ms"], status["current_slot"]) = (41_000.into(), 10.into());
+        status["clock_offset_ms"] = offset_ms.into();
+        let client = create_client(&[start_node_with_status(status, Router::new()).await]);
+        assert_eq!(client.read_current_slot().await.unwrap().0, expected_slot);
+    }
 }
