@@ -377,17 +377,22 @@ export class Client {
     signal?: AbortSignal,
   ): Promise<TerminalStatus> {
     const normalizedId = normalizeKey("id", id);
-    if (this.#pool.nodes.length === 1) return this.#pollNodesInTurn(normalizedId, signed, signal);
+    const longPoll = { node: this.#pool.preferredNode };
+    if (this.#pool.nodes.length === 1)
+      return this.#pollNodesInTurn(normalizedId, longPoll, signed, signal);
     return runInScope(signal, (signal) =>
       Promise.race([
-        this.#pollNodesInTurn(normalizedId, signed, signal),
-        this.#sendHedgedPolls(normalizedId, signal),
+        this.#pollNodesInTurn(normalizedId, longPoll, signed, signal),
+        this.#sendHedgedPolls(normalizedId, longPoll, signal),
       ]),
     );
   }
 
-  async #sendHedgedPolls(id: Hex, signal: AbortSignal): Promise<TerminalStatus> {
-    const awaitedNode = this.#pool.preferredNode;
+  async #sendHedgedPolls(
+    id: Hex,
+    longPoll: { node: Node },
+    signal: AbortSignal,
+  ): Promise<TerminalStatus> {
     // With the default expiry, this is the first slot after the signature.
     const slot = Number.parseInt(id.slice(0, 8), 16) + 1 - EXPIRY_SLOT_COUNT;
     await waitUntilOverdue(this.#pool, slot, signal);
@@ -395,20 +400,26 @@ export class Client {
       const response = await this.#fetchPaymentStatus(node, id, intervalMs, signal);
       return isTerminal(response) ? response : undefined;
     };
-    const [node, response] = await pollOtherNodes(this.#pool, awaitedNode, pollNode, signal);
+    const [node, response] = await pollOtherNodes(
+      this.#pool,
+      () => longPoll.node,
+      pollNode,
+      signal,
+    );
     this.#pool.preferredNode = node;
     return response;
   }
 
   async #pollNodesInTurn(
     id: Hex,
+    longPoll: { node: Node },
     signed?: SignedPayment,
     signal?: AbortSignal,
   ): Promise<TerminalStatus> {
     // Each poll goes to the next node, which shows whether the payment has left the previous one.
     let previousNode: Node | undefined;
     const pollNode = (node: Node) => {
-      previousNode = node;
+      previousNode = longPoll.node = node;
       return this.#fetchPaymentStatus(node, id, this.#pool.stallTimeoutMs, signal);
     };
     for (;;) {

@@ -62,7 +62,7 @@ async function searchBlock(
     return status.sync_state === "ready" && status.finalized.height >= height ? status : undefined;
   };
   const [node] = await runInScope(signal, (signal) =>
-    pollOtherNodes(pool, followedNode, checkNode, signal),
+    pollOtherNodes(pool, () => followedNode, checkNode, signal),
   );
   // The followed node may be only a few milliseconds behind.
   await sleep(getHedgeIntervalMs(pool), signal);

@@ -34,21 +34,22 @@ export async function waitUntilOverdue(
 }
 
 /**
- * Calls `sendRequest` for each node but `awaitedNode` in turn, until one gives a value, and resolves
+ * Calls `sendRequest` for each node but the awaited one in turn, until one gives a value, and resolves
  * to it with that node. `intervalMs` is the time until the next call. Abort `signal` afterwards.
  */
 export function pollOtherNodes<T>(
   pool: NodePool,
-  awaitedNode: Node,
+  getAwaitedNode: () => Node,
   sendRequest: (node: Node, intervalMs: number) => Promise<T | undefined>,
   signal: AbortSignal,
 ): Promise<[Node, T]> {
-  const otherNodes = pool.listNodesAfter(awaitedNode).slice(0, -1);
   const sendRequests = async (resolve: (answer: [Node, T]) => void) => {
     let intervalMs = getHedgeIntervalMs(pool);
-    for (let index = 0; ; index++) {
-      const [node, durationMs] = [otherNodes[index % otherNodes.length], intervalMs];
+    for (let previousNode = getAwaitedNode(); ;) {
+      const node = pool.listNodesAfter(previousNode).find((node) => node !== getAwaitedNode());
       if (!node) return;
+      const durationMs = intervalMs;
+      previousNode = node;
       pool
         .runOnCheckedNode(node, () => sendRequest(node, durationMs), signal)
         .then(

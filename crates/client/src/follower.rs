@@ -8,7 +8,10 @@ use futures_util::{
 };
 use reqwest::Response;
 use serde::{Deserialize, Serialize};
-use slotfin_types::{AccountKey, Hash, Height, Slot, api::BlockResponse};
+use slotfin_types::{
+    AccountKey, Hash, Height, Slot,
+    api::{BlockResponse, StatusResponse},
+};
 use tokio::time::{Duration, Instant, sleep_until, timeout_at};
 
 use crate::{Client, ClientError, EventParser, client::ClockSample};
@@ -37,6 +40,8 @@ struct EventStream {
     search: Shared<BoxFuture<'static, usize>>,
 }
 
+type Connection = BoxFuture<'static, Result<(usize, (EventStream, StatusResponse)), ClientError>>;
+
 /// Delivers every finalized block once and in order, with the payments to one recipient.
 pub struct PaymentFollower {
     client: Client,
@@ -46,6 +51,8 @@ pub struct PaymentFollower {
     max_parent_slot: Option<Slot>,
     next_node_index: usize,
     next_connection_time: Instant,
+    /// Kept across cancelled calls, so that it passes a silent node. The lock only makes it `Sync`.
+    connection: parking_lot::Mutex<Option<Connection>>,
     stream: Option<EventStream>,
 }
 
@@ -65,6 +72,7 @@ impl Client {
             max_parent_slot: None,
             next_node_index: self.get_preferred_index(),
             next_connection_time: Instant::now(),
+            connection: None.into(),
             stream: None,
         }
     }
@@ -109,32 +117,43 @@ impl PaymentFollower {
         }
     }
 
+    fn start_connection(&self) -> Connection {
+        let (client, from_height) = (self.client.clone(), self.cursor.from_height);
+        let (start_time, first_index) = (self.next_connection_time, self.next_node_index);
+        let path = format!("/v1/events?from_height={from_height}&recipient={}", self.recipient);
+        Box::pin(async move {
+            sleep_until(start_time).await;
+            let (client, path, delay) = (&client, &path, client.get_hedge_delay());
+            let connection = client.try_nodes_from(first_index, delay, |node| async move {
+                let status = client.fetch_checked_status(node).await?;
+                let stream = EventStream {
+                    node: node.endpoint.to_string(),
+                    response: node.endpoint.open_stream(path).await?,
+                    parser: EventParser::default(),
+                    unparsed_bytes: Bytes::new(),
+                    stall_deadline: None,
+                    node_index: node.index,
+                    search: search_block(client, node.index, from_height, Slot(0)),
+                };
+                Ok((stream, status))
+            });
+            connection.await
+        })
+    }
+
     async fn open_stream(&mut self) -> Result<(), ClientError> {
-        sleep_until(self.next_connection_time).await;
-        let from_height = self.cursor.from_height;
-        let path = &format!("/v1/events?from_height={from_height}&recipient={}", self.recipient);
-        let (client, delay) = (&self.client, self.client.get_hedge_delay());
-        let connection = client.try_nodes_from(self.next_node_index, delay, |node| async move {
-            let status = client.fetch_checked_status(node).await?;
-            let stream = EventStream {
-                node: node.endpoint.to_string(),
-                response: node.endpoint.open_stream(path).await?,
-                parser: EventParser::default(),
-                unparsed_bytes: Bytes::new(),
-                stall_deadline: None,
-                node_index: node.index,
-                search: search_block(client, node.index, from_height, Slot(0)),
-            };
-            Ok((stream, status))
-        });
-        let (index, (stream, status)) = connection.await?;
+        let connection =
+            self.connection.get_mut().take().unwrap_or_else(|| self.start_connection());
+        let result = self.connection.get_mut().insert(connection).await;
+        *self.connection.get_mut() = None;
+        let (index, (stream, status)) = result?;
         self.next_node_index = index + 1;
         self.next_connection_time = Instant::now() + self.client.options.retry_delay;
         if let Some(expected) = self.cursor.parent_root {
             let clock = ClockSample::new(&status);
             let slot_bound = clock.is_reliable.then_some(clock.current_slot + CLOCK_MARGIN_SLOTS);
             self.max_parent_slot = self.max_parent_slot.or(slot_bound);
-            let (tip, height) = (status.finalized, from_height - 1);
+            let (tip, height) = (status.finalized, self.cursor.from_height - 1);
             if tip.height < height && self.max_parent_slot.is_some_and(|slot| tip.slot >= slot) {
                 return Err(ClientError::Fork { node: stream.node, height, expected });
             }
@@ -156,10 +175,13 @@ fn search_block(
     let search = async move {
         let client = &client;
         client.wait_until_overdue(slot).await;
-        let polls = client.poll_other_nodes(followed_index, |node, _| async move {
-            let status = client.fetch_checked_status(node).await?;
-            Ok((status.is_ready() && status.finalized.height >= height).then_some(()))
-        });
+        let polls = client.poll_other_nodes(
+            || followed_index,
+            |node, _| async move {
+                let status = client.fetch_checked_status(node).await?;
+                Ok((status.is_ready() && status.finalized.height >= height).then_some(()))
+            },
+        );
         let (index, ()) = polls.await;
         // The followed node may be only a few milliseconds behind.
         tokio::time::sleep(client.get_hedge_interval()).await;

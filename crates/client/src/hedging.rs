@@ -34,20 +34,22 @@ impl Client {
         sleep_until(due_time.max(start + self.get_hedge_interval())).await;
     }
 
-    /// Calls `send_request` for each node but `awaited_index` in turn, until one gives a value, and
+    /// Calls `send_request` for each node but the awaited one in turn, until one gives a value, and
     /// returns it with that node's index. Its second argument is the time until the next call.
     pub(crate) async fn poll_other_nodes<'a, T, F>(
         &'a self,
-        awaited_index: usize,
+        get_awaited_index: impl Fn() -> usize,
         send_request: impl Fn(&'a Node, Duration) -> F,
     ) -> (usize, T)
     where
         F: Future<Output = Result<Option<T>, ClientError>>,
     {
-        let mut other_nodes = self.iter_nodes_from(awaited_index).skip(1).cycle();
+        let mut nodes = self.iter_nodes_from(get_awaited_index()).cycle();
         let (mut requests, mut interval) = (FuturesUnordered::new(), self.get_hedge_interval());
         loop {
-            if let Some(node) = other_nodes.next() {
+            if let Some(node) =
+                nodes.by_ref().take(2).find(|node| node.index != get_awaited_index())
+            {
                 let request = self.run_on_checked_node(node, send_request(node, interval));
                 requests.push(async move { Some((node.index, request.await.ok()??)) });
             }

@@ -1,7 +1,7 @@
 //! Signing, submission and waiting. A retry always sends the same signed payment, whose id moves
 //! money at most once; nothing here signs a replacement.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use futures_util::{StreamExt as _, stream};
 use serde::{Deserialize, Serialize};
@@ -228,19 +228,22 @@ impl Client {
         id: PaymentId,
         signed: Option<&SignedPayment>,
     ) -> Result<PaymentResponse, ClientError> {
-        let first_index = self.get_preferred_index();
+        let polled_index = &AtomicUsize::new(self.get_preferred_index());
         let hedged_polls = async {
             // With the default expiry, this is the first slot after the signature.
             self.wait_until_overdue(id.get_expiry_slot() + 1 - EXPIRY_SLOT_COUNT).await;
-            let polls = self.poll_other_nodes(first_index, |node, duration| async move {
-                let response = self.fetch_payment_status(node, id, duration).await?;
-                Ok(response.status.is_terminal().then_some(response))
-            });
+            let polls = self.poll_other_nodes(
+                || polled_index.load(Relaxed),
+                |node, duration| async move {
+                    let response = self.fetch_payment_status(node, id, duration).await?;
+                    Ok(response.status.is_terminal().then_some(response))
+                },
+            );
             polls.await
         };
         tokio::select! {
             biased;
-            result = self.poll_nodes_in_turn(first_index, id, signed) => result,
+            result = self.poll_nodes_in_turn(polled_index, id, signed) => result,
             (index, response) = hedged_polls => {
                 self.set_preferred_index(index);
                 Ok(response)
@@ -250,13 +253,15 @@ impl Client {
 
     async fn poll_nodes_in_turn(
         &self,
-        mut first_index: usize,
+        polled_index: &AtomicUsize,
         id: PaymentId,
         signed: Option<&SignedPayment>,
     ) -> Result<PaymentResponse, ClientError> {
+        let mut first_index = polled_index.load(Relaxed);
         loop {
             let min_interval = sleep(self.options.retry_delay);
             let poll = self.try_nodes_from(first_index, None, |node| async move {
+                polled_index.store(node.index, Relaxed);
                 self.fetch_payment_status(node, id, self.get_stall_timeout()).await
             });
             let (index, response) = match poll.await {

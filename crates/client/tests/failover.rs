@@ -520,3 +520,39 @@ async fn a_clock_offset_of_less_than_a_slot_still_corrects_the_slot() {
         assert_eq!(client.read_current_slot().await.unwrap().0, expected_slot);
     }
 }
+
+#[tokio::test]
+async fn a_follower_that_is_often_cancelled_passes_a_silent_node() {
+    let silent = Router::new().fallback(std::future::pending::<()>);
+    let client = start_nodes([silent, mock_stream(|_| String::new(), usize::MAX)]).await;
+    let mut follower = client.follow_payments(AccountKey::default(), Height(1));
+    let reception = async {
+        loop {
+            if let Ok(block) = timeout(Duration::from_millis(100), follower.receive_block()).await {
+                return block.unwrap().height;
+            }
+        }
+    };
+    assert_eq!(timeout(Duration::from_secs(60), reception).await, Ok(Height(1)));
+}
+
+#[tokio::test]
+async fn a_wait_that_has_moved_to_a_silent_node_asks_the_first_node_again() {
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&request_count);
+    let silent = Router::new().fallback(async move || {
+        counter.fetch_add(1, Relaxed);
+        std::future::pending::<()>().await
+    });
+    let healthy = Router::new().fallback(async move || match request_count.load(Relaxed) {
+        0 => create_response(PaymentStatus::Pending),
+        _ => create_response(PaymentStatus::Finalized),
+    });
+    let urls = [start_node(CHAIN_ID, healthy).await, start_node(CHAIN_ID, silent).await];
+    let (request_timeout, stall_timeout) = (Duration::from_secs(600), Duration::from_millis(300));
+    let options = ClientOptions { request_timeout, stall_timeout, ..ClientOptions::default() };
+    let client = Client::new(urls, options).unwrap();
+    let response =
+        timeout(Duration::from_secs(60), client.wait_for_payment(PaymentId([0xff; 32]))).await;
+    assert_eq!(response.unwrap().unwrap().status, PaymentStatus::Finalized);
+}

@@ -1,0 +1,55 @@
+// Waits that last longer than one request.
+
+import assert from "node:assert/strict";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client } from "../src/index.js";
+import { OPTIONS, sendStatus, startNode } from "./mock-node.js";
+
+const TIMEOUT = { timeout: 60_000 };
+
+test(
+  "a wait that has moved to a silent node asks the first node again",
+  TIMEOUT,
+  async (context) => {
+    let hasMoved = false;
+    const urls = [
+      await startNode(context, (_, response) =>
+        sendStatus(response, hasMoved ? "finalized" : "pending"),
+      ),
+      await startNode(context, () => {
+        hasMoved = true;
+      }),
+    ];
+    const client = new Client(urls, { ...OPTIONS, requestTimeoutMs: 600_000 });
+    assert.equal(
+      (await client.waitForPayment("ff".repeat(32), context.signal)).status,
+      "finalized",
+    );
+  },
+);
+
+test("waits that start at different times share few connections", TIMEOUT, async (context) => {
+  const { signal } = context;
+  /** The URL and the body of each open request. */
+  const requests = new Map<object, string>();
+  const url = await startNode(context, async (request, response) => {
+    requests.set(
+      response.on("close", () => requests.delete(response)),
+      "",
+    );
+    const body = await text(request).catch(() => "");
+    if (requests.has(response)) requests.set(response, request.url + body);
+  });
+  const client = new Client([url], { stallTimeoutMs: 600_000 });
+  const ids: string[] = [];
+  const isAwaited = (id: string) => [...requests.values()].some((text) => text.includes(id));
+  for (let index = 10; index < 22; index++) {
+    const id = `${index}`.repeat(32);
+    ids.push(id);
+    client.waitForPayment(id, signal).catch(() => {});
+    while (!ids.every(isAwaited) || requests.size > 3) await sleep(10, undefined, { signal });
+  }
+  assert.equal(ids.filter(isAwaited).length, 12);
+});
