@@ -21,6 +21,8 @@ use crate::{
 
 const DEFAULT_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 1_000;
+/// A node whose clock has stepped back reports a lost quorum long before it lags by this much.
+const MAX_UNDETECTED_LAG_BLOCKS: u64 = 8;
 /// Below the clients' request timeout of 5 s.
 const LAST_BLOCK_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -154,10 +156,11 @@ async fn wait_for_required_blocks(
 
     let first_page_height = cursor.and_then(|cursor| cursor.first_page_height);
     let cursor_height = cursor.map(|cursor| cursor.position.height).max(first_page_height);
-    if let Some(height) = cursor_height.filter(|height| *height > highest_height) {
+    let max_cursor_height = highest_height.max(tip.height + MAX_UNDETECTED_LAG_BLOCKS);
+    if let Some(height) = cursor_height.filter(|height| *height > max_cursor_height) {
         state.check_current().and_then(|()| state.check_quorum())?;
         let message = format!(
-            "cursor is of another chain: it has height {height}, expected at most {highest_height}"
+            "cursor is of another chain: it has height {height}, expected at most {max_cursor_height}"
         );
         return Err(ApiError::new(ErrorCode::NotFound, message));
     }

@@ -150,3 +150,13 @@ async fn a_node_whose_clock_is_behind_judges_an_upper_bound_by_the_clocks_of_its
     });
     futures_util::future::join_all(checks).await;
 }
+
+#[tokio::test]
+async fn a_clock_that_has_stepped_back_does_not_make_a_cursor_one_of_another_chain() {
+    let server = start_server_with_chain();
+    server.node.state.lock().time_ms = server.node.spec.clock.get_slot_start(Slot(9));
+    for (height, status, code) in [(6, 503, ErrorCode::Syncing), (14, 404, ErrorCode::NotFound)] {
+        let path = format_path(&format!("cursor={height}-0-{:064}", 0));
+        assert_error(server.get(&path).await, status, code, &[]).await;
+    }
+}
