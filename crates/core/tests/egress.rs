@@ -8,7 +8,7 @@ use rand::{Rng as _, SeedableRng as _};
 use slotfin_core::{
     ConnectionId, Egress, Frame, Grant, MarkerAcknowledgement, QueueTotals, TrafficClass,
 };
-use slotfin_types::{NodeIndex, Outgoing, Packet, Slot, Topic};
+use slotfin_types::{ChainSpec, Genesis, NodeIndex, Outgoing, Packet, Slot, Topic};
 
 const NODE: NodeIndex = NodeIndex(2);
 
@@ -157,7 +157,9 @@ fn an_origin_leaves_relay_capacity_for_other_origins() {
             let outgoing = Outgoing::to_members(NodeIndex(origin), &(0..9).collect(), 2, 0, packet);
             driver.send_packet([0], &outgoing.packet);
         }
-        assert_eq!(driver.collect_labels(1_000), [&[5; 8][..], &[6; 4], &[7; 2]].concat());
+        let mut labels = driver.collect_labels(1_000);
+        labels.sort_unstable();
+        assert_eq!(labels, [&[5; 8][..], &[6; 4], &[7; 2]].concat());
     }
 }
 
@@ -215,4 +217,111 @@ fn any_sequence_of_calls_keeps_frames_whole_and_leaves_nothing_behind() {
         let totals = driver.egress.get_totals();
         assert_eq!((totals.queued_bytes, totals.memory_bytes), (0, 0), "seed {seed}");
     }
+}
+
+fn make_relayed_packet(origin: u32, packet: Packet) -> Packet {
+    Outgoing::to_members(NodeIndex(origin), &(0..9).collect(), 2, 0, packet).packet
+}
+
+#[test]
+fn own_frames_and_other_origins_precede_the_backlog_of_a_flooding_origin() {
+    for (flood_topic, topic) in [
+        (Topic::Partials, Topic::Partials),
+        (Topic::Control, Topic::Partials),
+        (Topic::Payments, Topic::Payments),
+    ] {
+        for (wire_bytes, slot) in [(1 << 20, Slot(0)), (200_000, Slot(0)), (200_000, Slot(2))] {
+            let mut driver = Driver::new(2, 40);
+            let flood = Packet { slot, ..make_packet(flood_topic, 0, wire_bytes) };
+            (0..8).for_each(|index| {
+                driver.send_packet([index % 2], &make_relayed_packet(5, flood.clone()))
+            });
+            let mut labels = driver.collect_labels(1);
+            driver.send_packet([0], &make_packet(topic, 1, 200_000));
+            driver.send_packet([1], &make_relayed_packet(6, make_packet(topic, 2, 200_000)));
+            labels.extend(driver.collect_labels(4_000));
+            assert!(
+                labels[..4].contains(&1) && labels[..4].contains(&2),
+                "{flood_topic:?}: {labels:?}"
+            );
+        }
+    }
+}
+
+/// Sends batches to `peers` over a link of `mbit_s` for 10 s. `make_acknowledgement` gets a marker's
+/// id, its grant time and its arrival time. Returns the lowest estimate, and the highest after that.
+fn measure_link(
+    driver: &mut Driver,
+    peers: &[u32],
+    mbit_s: u64,
+    make_acknowledgement: impl Fn(u32, u64, [u64; 2]) -> MarkerAcknowledgement,
+) -> [u32; 2] {
+    let (mut markers, mut link_bytes, mut estimates) =
+        (std::collections::VecDeque::new(), 0, Vec::new());
+    for now_ms in 0..10_000 {
+        if now_ms % 500 == 0 {
+            // The first packet measures the delay without a queue.
+            let wire_bytes = if now_ms == 0 { 100 } else { 500_000 };
+            driver.send_packet(
+                peers.iter().copied(),
+                &make_packet(Topic::Payments, now_ms, wire_bytes),
+            );
+        }
+        for (_, grant) in driver.collect_grants(1) {
+            link_bytes = link_bytes.max(now_ms * 125 * mbit_s) + grant.get_byte_count();
+            let times_ms = [now_ms, link_bytes / (125 * mbit_s) + 20];
+            markers.extend(grant.marker_id.map(|id| (grant.connection.peer, id, times_ms)));
+        }
+        while let Some((peer, id, times_ms)) = markers.pop_front_if(|marker| marker.2[1] <= now_ms)
+        {
+            let acknowledgement = make_acknowledgement(peer.0, id, times_ms);
+            driver.egress.record_acknowledgement(driver.now_ms, peer, acknowledgement);
+        }
+        estimates.push(driver.egress.get_mbit_s());
+    }
+    let lowered = estimates.iter().skip_while(|mbit_s| **mbit_s >= 1_000);
+    [lowered.clone().min(), lowered.max()].map(|mbit_s| mbit_s.copied().unwrap_or(1_000))
+}
+
+#[test]
+fn most_peers_cannot_lower_the_estimate_without_a_third_of_the_stake() {
+    for (small_stake, is_lowered) in [(1, false), (100, true)] {
+        let stakes = (0..7).map(|node| (NodeIndex(node), if node < 3 { 100 } else { small_stake }));
+        let spec = ChainSpec::new(Genesis::without_keys(7, stakes)).unwrap();
+        let mut driver = Driver::new(7, 0);
+        driver.egress.set_stakes(&spec.membership);
+        let [min_mbit_s, _] =
+            measure_link(&mut driver, &[3, 4, 5, 6], 8, |_, marker_id, times_ms| {
+                MarkerAcknowledgement { marker_id, receive_time_ms: times_ms[1] }
+            });
+        assert_eq!(min_mbit_s < 1_000, is_lowered, "{min_mbit_s} Mbit/s");
+    }
+}
+
+#[test]
+fn false_receive_times_at_most_double_the_estimate() {
+    let [_, max_mbit_s] =
+        measure_link(&mut Driver::new(4, 0), &[0, 1, 3], 30, |peer, marker_id, times_ms| {
+            MarkerAcknowledgement { marker_id, receive_time_ms: times_ms[usize::from(peer != 3)] }
+        });
+    assert!(max_mbit_s <= 60, "{max_mbit_s} Mbit/s");
+}
+
+#[test]
+fn a_guessed_marker_id_acknowledges_nothing() {
+    let drivers = [1, 2].map(|key| {
+        let mut driver = Driver { now_ms: 100, ..Driver::new(2, 0) };
+        driver.egress.set_marker_key([key; 4]);
+        driver.send_packet([0], &make_packet(Topic::Control, 0, 4 << 20));
+        (driver.collect_grants(1), driver)
+    });
+    let guesses = Vec::from_iter(drivers[0].0.iter().filter_map(|(_, grant)| grant.marker_id));
+    let is_raised = drivers.map(|(_, mut driver)| {
+        for &marker_id in &guesses {
+            let guess = MarkerAcknowledgement { marker_id, receive_time_ms: 0 };
+            driver.egress.record_acknowledgement(101, NodeIndex(0), guess);
+        }
+        driver.egress.get_mbit_s() > 1_000
+    });
+    assert_eq!(is_raised, [true, false]);
 }

@@ -102,6 +102,10 @@ impl Network {
             is_relay_disabled: Default::default(),
             counters: Default::default(),
         });
+        state.update_egress(|egress, _| {
+            egress.set_marker_key(rand::random());
+            egress.set_stakes(&state.spec.membership);
+        });
         Ok((Self { state: state.clone() }, inboxes, NetworkService { state, added_peers }))
     }
 
@@ -117,6 +121,8 @@ impl Network {
 
     /// Admits the nodes of `peer_set`, and ends the sessions of those that it no longer has.
     pub fn set_peer_set(&self, peer_set: PeerSet) -> Result<(), SetupError> {
+        let spec = self.state.sets.get_latest();
+        self.state.update_egress(|egress, _| egress.set_stakes(&spec.membership));
         self.state.update_table(|settings| settings.peer_set = peer_set)
     }
 

@@ -189,6 +189,10 @@ impl Cluster {
             }
             if let Some(peer_set) = host.effects.peer_set.take() {
                 self.network.set_peer_set(now, host.node, peer_set);
+                if let Some(process) = host.get_running_process() {
+                    let spec = process.view.get_epochs().get_sets().get_latest();
+                    self.network.set_stakes(host.node, &spec.membership);
+                }
             }
             self.answers.append(&mut host.effects.answers);
             for outgoing in &host.effects.packets {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use slotfin_types::NodeIndex;
 
-use super::{class::Priority, pacer::Pacer, path::Delivery};
+use super::{Sessions, class::Priority, pacer::Pacer, path::Delivery, stakes::Stakes};
 
 /// A smaller excess delay is noise.
 const MIN_EXCESS_DELAY_MS: u64 = 25;
@@ -79,14 +79,13 @@ impl CongestionDetector {
     }
 
     /// Returns the link's rate if `delivery` completes the evidence that the link is full.
-    /// `peer_count` is the number of sessions.
     pub fn add_delivery(
         &mut self,
         now_ms: u64,
         peer: NodeIndex,
         delivery: &Delivery,
         pacer: &Pacer,
-        peer_count: usize,
+        peers: (&Sessions, &Stakes),
     ) -> Option<Sample> {
         self.record_departure(now_ms, delivery);
         let sample = self.sample_rate(now_ms, delivery, pacer);
@@ -98,7 +97,7 @@ impl CongestionDetector {
         }
         self.samples.retain(|_, sample| is_current(sample.time_ms));
         let first_grant_ms = self.samples.values().map(|sample| sample.grant_time_ms).min()?;
-        if !self.has_enough_peers(first_grant_ms, peer_count) {
+        if !self.has_enough_peers(first_grant_ms, peers) {
             return None;
         }
         let mut samples = Vec::from_iter(std::mem::take(&mut self.samples).into_values());
@@ -175,15 +174,24 @@ impl CongestionDetector {
         })
     }
 
-    fn has_enough_peers(&self, first_grant_ms: u64, peer_count: usize) -> bool {
-        if self.samples.len() >= (peer_count / 3 + 1).max(peer_count.min(2)) {
+    fn has_enough_peers(
+        &self,
+        first_grant_ms: u64,
+        (sessions, stakes): (&Sessions, &Stakes),
+    ) -> bool {
+        let peer_count = sessions.len();
+        if self.samples.len() >= (peer_count / 3 + 1).max(peer_count.min(2))
+            && stakes.exceeds_thirds(self.samples.keys(), 1, sessions.keys())
+        {
             return true;
         }
-        let is_recent = |time_ms: &&u64| **time_ms + RECIPIENT_WINDOW_MS >= first_grant_ms;
-        let late_times_ms =
-            self.samples.keys().filter_map(|peer| self.broadcast_times_ms.get(peer));
-        let late_count = late_times_ms.filter(is_recent).count();
+        let recipients = (self.broadcast_times_ms.iter())
+            .filter(|(_, time_ms)| **time_ms + RECIPIENT_WINDOW_MS >= first_grant_ms)
+            .map(|(peer, _)| peer);
+        let late_recipients = recipients.clone().filter(|peer| self.samples.contains_key(peer));
+        let late_count = late_recipients.clone().count();
         late_count >= MIN_RECIPIENT_MAJORITY
-            && 3 * late_count >= 2 * self.broadcast_times_ms.values().filter(is_recent).count()
+            && 3 * late_count >= 2 * recipients.clone().count()
+            && stakes.exceeds_thirds(late_recipients, 2, recipients)
     }
 }

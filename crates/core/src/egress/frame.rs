@@ -19,6 +19,10 @@ pub struct Frame {
     /// The size of the header, the relay tree, the body and the padding.
     pub byte_count: u64,
     pub(super) priority: Priority,
+    /// Frames of one priority leave in the order of this level, which `origins` sets.
+    pub(super) backlog_level: u64,
+    /// The packet's slot, or the current one if a forwarded packet claims a later one.
+    pub(super) order_slot: Slot,
     /// Equal for duplicates.
     pub(super) digest: Option<u64>,
 }
@@ -32,14 +36,21 @@ impl Frame {
                 let contents = (packet.topic, packet.epoch.0, &packet.body[..]);
                 ahash::RandomState::with_seeds(1, 2, 3, 4).hash_one(contents)
             });
-        Self { packet, byte_count, priority, digest }
+        Self { order_slot: packet.slot, packet, byte_count, priority, backlog_level: 0, digest }
     }
 
     /// A frame of `byte_count` bytes that only loads the link. It is granted at once.
     pub(super) fn from_padding(byte_count: u64) -> Self {
         let packet = Packet::new(Topic::Sync, Slot(0), &[0u8; 0]);
         let packet = packet.pad_to(byte_count as usize - FRAME_HEADER_BYTES);
-        Self { packet, byte_count, priority: Priority::Control, digest: None }
+        Self {
+            packet,
+            byte_count,
+            priority: Priority::Control,
+            backlog_level: 0,
+            order_slot: Slot(0),
+            digest: None,
+        }
     }
 
     /// Whether `packet` only probed its sender's link. A transport does not deliver it.
@@ -56,9 +67,11 @@ impl Frame {
     /// rate was known then costs its own slot only.
     pub(super) fn get_turn_order(&self, sequence: u64) -> u64 {
         const SEQUENCES_PER_SLOT: u64 = 1 << 30;
+        const SEQUENCES_PER_LEVEL: u64 = 1 << 56;
+        let sequence = sequence + self.backlog_level * SEQUENCES_PER_LEVEL;
         match self.priority {
             Priority::Votes => {
-                let slot_offset = self.packet.slot.0.saturating_mul(SEQUENCES_PER_SLOT);
+                let slot_offset = self.order_slot.0.saturating_mul(SEQUENCES_PER_SLOT);
                 (u64::MAX / 2).saturating_sub(slot_offset) + sequence
             }
             _ => sequence,

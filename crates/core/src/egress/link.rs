@@ -6,11 +6,13 @@ use std::num::NonZeroU32;
 use slotfin_types::NodeIndex;
 
 use super::{
+    Sessions,
     class::Priority,
     congestion::CongestionDetector,
     lower_bound::LowerBound,
     pacer::{Backlog, Pacer},
     path::Delivery,
+    stakes::Stakes,
 };
 
 const BYTES_PER_MS_PER_MBIT_S: u64 = 125;
@@ -110,7 +112,7 @@ impl Link {
         now_ms: u64,
         peer: NodeIndex,
         delivery: &Delivery,
-        peer_count: usize,
+        peers: (&Sessions, &Stakes),
         count_unacknowledged_bytes: impl FnOnce(u64) -> Backlog,
     ) {
         self.pacer.advance_time(now_ms);
@@ -118,8 +120,7 @@ impl Link {
         self.scaled_round_trip_ms += delivery.round_trip_ms.min(MAX_ROUND_TRIP_MS);
         let estimate = self.pacer.bytes_per_ms();
         tracing::trace!(now_ms, %peer, estimate, ?delivery);
-        if let Some(sample) =
-            self.detector.add_delivery(now_ms, peer, delivery, &self.pacer, peer_count)
+        if let Some(sample) = self.detector.add_delivery(now_ms, peer, delivery, &self.pacer, peers)
         {
             let bytes_per_ms = sample.bytes_per_ms.clamp(MIN_BYTES_PER_MS, estimate);
             let path_bytes = bytes_per_ms * self.scaled_round_trip_ms / 16;
@@ -133,7 +134,7 @@ impl Link {
             self.lower_bound.discard_intervals(sample.grant_time_ms);
             tracing::debug!(mbit_s = self.get_mbit_s(), ?backlog, "the uplink is full");
         }
-        let bound = self.lower_bound.add_delivery(delivery).min(self.max_bytes_per_ms);
+        let bound = self.lower_bound.add_delivery(now_ms, delivery).min(self.max_bytes_per_ms);
         if bound > self.pacer.bytes_per_ms() {
             self.pacer.raise_rate(bound);
         }

@@ -15,6 +15,9 @@ const ACKNOWLEDGEMENT_TIMEOUT_MS: u64 = 2_000;
 /// A shorter or a smaller interval measures the error of the departure times.
 const MIN_INTERVAL_MS: u64 = 10;
 const MIN_INTERVAL_BYTES: u64 = 30_000;
+/// Receive times may be false, so a rate is at most this multiple of what the local clock shows.
+/// A probe lasts over a round trip, so this still admits the link's whole rate.
+const MAX_CLAIMED_SPEEDUP: u64 = 2;
 
 struct Interval {
     grant_times_ms: Range<u64>,
@@ -52,14 +55,16 @@ impl LowerBound {
     }
 
     /// Returns the highest rate, in bytes per millisecond, of the intervals that hold `delivery`.
-    pub fn add_delivery(&mut self, delivery: &Delivery) -> u64 {
+    pub fn add_delivery(&mut self, now_ms: u64, delivery: &Delivery) -> u64 {
         let intervals = (self.intervals.iter_mut())
             .filter(|interval| interval.grant_times_ms.contains(&delivery.marker.grant_time_ms));
         let rates = intervals.filter_map(|interval| {
             interval.byte_count += delivery.marker.fresh_bytes;
             interval.end_ms = interval.end_ms.max(delivery.departure_time_ms + 1);
-            let duration_ms =
-                (interval.end_ms - interval.grant_times_ms.start).max(MIN_INTERVAL_MS);
+            let start_ms = interval.grant_times_ms.start;
+            let min_duration_ms =
+                (now_ms - start_ms).div_ceil(MAX_CLAIMED_SPEEDUP).max(MIN_INTERVAL_MS);
+            let duration_ms = (interval.end_ms - start_ms).max(min_duration_ms);
             (interval.byte_count >= MIN_INTERVAL_BYTES).then(|| interval.byte_count / duration_ms)
         });
         rates.max().unwrap_or(0)

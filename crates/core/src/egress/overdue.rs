@@ -5,7 +5,7 @@
 
 use slotfin_types::Uplinks;
 
-use super::{Sessions, class::Priority};
+use super::{Sessions, class::Priority, stakes::Stakes};
 
 /// A marker is overdue this long after its expected delay and its path's round trip.
 const OVERDUE_MARGIN_MS: u64 = 250;
@@ -30,9 +30,9 @@ pub(super) struct OverdueGate {
 
 /// Whether bytes to over a third of the responsive peers are overdue. Like the congestion detector,
 /// it ignores fewer slow or lying receivers.
-fn is_link_overdue(now_ms: u64, sessions: &Sessions) -> bool {
-    let (mut peer_count, mut late_count) = (0, 0);
-    for session in sessions.values() {
+fn is_link_overdue(now_ms: u64, sessions: &Sessions, stakes: &Stakes) -> bool {
+    let (mut peers, mut late_peers) = (Vec::new(), Vec::new());
+    for (peer, session) in sessions {
         let Some((time_ms, round_trip_ms)) = session.last_delivery else { continue };
         if time_ms + SILENCE_TIMEOUT_MS < now_ms {
             continue;
@@ -46,20 +46,26 @@ fn is_link_overdue(now_ms: u64, sessions: &Sessions) -> bool {
             .filter(|marker| marker.grant_time_ms + marker.expected_delay_ms < deadline_ms)
             .map(|marker| marker.byte_count)
             .sum();
-        peer_count += 1;
-        late_count += usize::from(overdue_bytes >= MIN_OVERDUE_BYTES);
+        peers.push(peer);
+        late_peers.extend((overdue_bytes >= MIN_OVERDUE_BYTES).then_some(peer));
     }
-    late_count >= (peer_count / 3 + 1).max(2)
+    late_peers.len() >= (peers.len() / 3 + 1).max(2) && stakes.exceeds_thirds(late_peers, 1, peers)
 }
 
 impl OverdueGate {
     /// Whether to hold paced frames. With a limited estimate `mbit_s`, the pacer bounds the backlog.
-    pub fn poll_closed(&mut self, now_ms: u64, sessions: &Sessions, mbit_s: u32) -> bool {
+    pub fn poll_closed(
+        &mut self,
+        now_ms: u64,
+        sessions: &Sessions,
+        stakes: &Stakes,
+        mbit_s: u32,
+    ) -> bool {
         if now_ms >= self.next_scan_ms {
             self.period_start_ms.take_if(|start_ms| now_ms >= *start_ms + HOLD_PERIOD_MS);
             self.is_closed = mbit_s >= Uplinks::LIMITED_BELOW_MBIT_S.into()
                 && self.period_start_ms.is_none_or(|start_ms| now_ms < start_ms + MAX_HOLD_MS)
-                && is_link_overdue(now_ms, sessions);
+                && is_link_overdue(now_ms, sessions, stakes);
             self.period_start_ms = self.period_start_ms.or(self.is_closed.then_some(now_ms));
             self.next_scan_ms = now_ms + SCAN_PERIOD_MS;
         }

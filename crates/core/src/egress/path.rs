@@ -20,6 +20,26 @@ pub struct MarkerAcknowledgement {
     pub receive_time_ms: u64,
 }
 
+/// The low bits of a marker's id, which are a keyed hash of the others.
+pub(super) const MARKER_TAG_BITS: u32 = 20;
+
+/// Generates ascending ids.
+#[derive(Default)]
+pub(super) struct MarkerIds {
+    pub key: [u64; 4],
+    marker_count: u64,
+}
+
+impl MarkerIds {
+    pub fn generate_id(&mut self) -> u64 {
+        self.marker_count += 1;
+        let [first, second, third, fourth] = self.key;
+        let hash = ahash::RandomState::with_seeds(first, second, third, fourth)
+            .hash_one(self.marker_count);
+        self.marker_count << MARKER_TAG_BITS | hash >> (u64::BITS - MARKER_TAG_BITS)
+    }
+}
+
 /// A marker that awaits its acknowledgement.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Marker {

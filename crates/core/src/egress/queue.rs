@@ -8,7 +8,7 @@ use std::{
 
 use slotfin_types::NodeIndex;
 
-use super::{class::Priority, frame::Frame};
+use super::{class::Priority, frame::Frame, origins::BacklogCharge};
 
 /// An entry of a queue whose buffer may be half empty.
 const ENTRY_MEMORY_BYTES: u64 = 2 * size_of::<Entry>() as u64;
@@ -18,7 +18,7 @@ const ENTRY_MEMORY_BYTES: u64 = 2 * size_of::<Entry>() as u64;
 pub(super) struct Entry {
     pub frame: Arc<Frame>,
     /// Counts the queued copies of `frame`, whose memory is charged once.
-    pub copies: Arc<()>,
+    pub copies: Arc<Option<BacklogCharge>>,
     /// Ascends in the order of queueing, over all connections.
     pub sequence: u64,
     pub queue_time_ms: u64,

@@ -2,7 +2,6 @@
 
 use std::sync::atomic::Ordering;
 
-use slotfin_network::NetworkFaults;
 use slotfin_types::{NodeIndex, Outgoing, Timing, Topic};
 
 use crate::harness::{TestNode, make_packet, start_mesh};
@@ -25,19 +24,4 @@ fn a_relay_forwards_a_limited_number_of_an_origin_s_bytes_in_each_slot() {
     nodes[1].clock_ms.store(Timing::DEFAULT.slot_ms(), Ordering::Relaxed);
     send_to_relay(&nodes, Topic::Control, 9);
     assert_eq!(nodes[2].receive_packet(Topic::Control).body.len(), (1 << 20) + 9);
-}
-
-#[test]
-#[should_panic(expected = "a relay's vote waits for all forwarded packets of one origin")]
-fn known_issue_a_relay_s_vote_precedes_the_backlog_of_a_flooding_origin() {
-    let nodes = start_mesh(3);
-    nodes[1]
-        .network
-        .set_faults(&NetworkFaults { upload_mbit_s: Some(40.0), ..NetworkFaults::default() });
-    (0..8).for_each(|index| send_to_relay(&nodes, Topic::Partials, index));
-    nodes[1].send_packet(2, &make_packet(Topic::Partials, 1, 100));
-    assert!(
-        (0..8).any(|_| nodes[2].receive_packet(Topic::Partials).relay.is_none()),
-        "a relay's vote waits for all forwarded packets of one origin"
-    );
 }

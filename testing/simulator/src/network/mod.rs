@@ -23,7 +23,7 @@ use slotfin_core::{
 };
 use slotfin_network::{LinkFault, sample_delay_ms};
 use slotfin_testkit::{conditions::Conditions, scenario::Impairment};
-use slotfin_types::{Handover, NodeIndex, Outgoing, Packet, PeerSet, UnixMs};
+use slotfin_types::{Handover, Membership, NodeIndex, Outgoing, Packet, PeerSet, UnixMs};
 
 use crate::{context::Context, event_queue::EventQueue, report::TrafficCounters};
 use sessions::{STALL_TIMEOUT_MS, Sessions};
@@ -82,8 +82,9 @@ pub(crate) struct Network {
 }
 
 fn create_uplink(context: &Context, node: NodeIndex) -> Uplink {
-    let egress =
+    let mut egress =
         Egress::new(node, SEND_MEMORY_BYTES, context.options.protocol.aggregation.link_mbit_s);
+    egress.set_stakes(&context.spec.membership);
     Uplink::new(egress, context.scenario.network.node_mbit_s)
 }
 
@@ -159,6 +160,10 @@ impl Network {
 
     pub fn set_peer_set(&mut self, now: UnixMs, node: NodeIndex, peer_set: PeerSet) {
         self.sessions.set_peer_set(now, node, peer_set);
+    }
+
+    pub fn set_stakes(&mut self, node: NodeIndex, membership: &Membership) {
+        self.uplinks[node.to_usize()].egress.set_stakes(membership);
     }
 
     /// Starts the timeouts and reconnections that follow from new `conditions`.
