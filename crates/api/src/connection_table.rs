@@ -1,7 +1,8 @@
-//! Counts open connections. At a limit, a new connection replaces the one that has waited longest
-//! for its client, so stalled connections cannot exclude working ones.
+//! Counts open connections. At a limit, a new connection replaces one that waits for its client, so
+//! stalled connections cannot exclude working ones. The client with the most loses one first.
 
 use std::{
+    cmp::Reverse,
     collections::{HashMap, VecDeque},
     net::IpAddr,
     sync::Arc,
@@ -30,8 +31,9 @@ struct Entries {
     client_counts: HashMap<IpAddr, u32>,
     last_id: u64,
     closing_count: usize,
-    /// The stalled connections at `scan_time`, in the order in which they became evictable.
-    stalled: VecDeque<(Instant, IpAddr, u64)>,
+    /// The stalled connections at `scan_time`, by their client's connection count and then in the
+    /// order in which they became evictable.
+    stalled: VecDeque<(Reverse<u32>, Instant, IpAddr, u64)>,
     scan_time: Option<Instant>,
 }
 
@@ -52,20 +54,25 @@ impl Entries {
             return;
         }
         let stalls = (self.connections.iter()).filter_map(|(id, (client, activity))| {
-            Some((activity.get_eviction_time()?, *client, *id))
+            Some((
+                Reverse(*self.client_counts.get(client)?),
+                activity.get_eviction_time()?,
+                *client,
+                *id,
+            ))
         });
-        self.stalled = stalls.filter(|(time, ..)| *time <= now).collect();
+        self.stalled = stalls.filter(|(_, time, ..)| *time <= now).collect();
         self.stalled.make_contiguous().sort_unstable();
         self.scan_time = Some(now);
     }
 
-    /// Evicts a stalled connection of `owner`, or of any client. `None` if there is none.
-    fn evict_connection(&mut self, owner: Option<IpAddr>) -> Option<()> {
+    /// Evicts a stalled connection whose client and connection count pass `is_eligible`, if any.
+    fn evict_connection(&mut self, is_eligible: impl Fn(IpAddr, u32) -> bool) -> Option<()> {
         self.scan_connections();
         while self.closing_count < MAX_CLOSING_COUNT {
             let index = (self.stalled.iter())
-                .position(|(_, client, _)| owner.is_none_or(|owner| owner == *client))?;
-            let (time, _, id) = self.stalled.remove(index)?;
+                .position(|(count, _, client, _)| is_eligible(*client, count.0))?;
+            let (_, time, _, id) = self.stalled.remove(index)?;
             if self
                 .connections
                 .get(&id)
@@ -137,12 +144,14 @@ impl ConnectionTable {
         let refuse = |message| ApiError::new(ErrorCode::Overloaded, message);
         if !is_proxy && client_count >= self.client_limit.count {
             let Limit { count, key } = self.client_limit;
-            (entries.evict_connection(Some(client)))
+            (entries.evict_connection(|owner, _| owner == client))
                 .ok_or_else(|| refuse(format!("client {client} has reached {key} ({count})")))?;
         } else if entries.connections.len() >= self.total_limit.count as usize {
             let Limit { count, key } = self.total_limit;
+            // A flood's own connections are too new to be stalled, so it would replace all idle ones.
+            let is_large_client = !is_proxy && client_count >= count / 8;
             entries
-                .evict_connection(None)
+                .evict_connection(|_, owner_count| !is_large_client || owner_count >= count / 8)
                 .ok_or_else(|| refuse(format!("{key} ({count}) is reached")))?;
         }
         *entries.client_counts.entry(client).or_default() += 1;

@@ -67,14 +67,28 @@ fn create_config(send_timeout_ms: u32) -> ApiConfig {
 #[tokio::test]
 async fn a_client_that_reads_no_resets_cannot_send_invalid_requests_without_end() {
     // The server would keep about 100 MiB for their resets.
-    let requests: Vec<_> = (0..200_000)
+    let requests: Vec<_> = (1..200_000)
         .flat_map(|index| encode_request(index, "/", b"\0\x0aconnection\x01x"))
         .collect();
     for config in [create_config(600_000), trust_loopback(create_config(600_000))] {
-        let server = TestServer::with_config(config);
+        let server =
+            TestServer::with_config(ApiConfig { max_threads: 1.try_into().unwrap(), ..config });
         let mut socket = open_connection(&server, 0).await;
-        let result = timeout(Duration::from_secs(3), socket.write_all(&requests)).await;
-        assert!(!matches!(result, Ok(Ok(()))), "the server has read all requests");
+        socket.write_all(&encode_request(0, "/health/live", b"")).await.unwrap();
+        read_until_frame(&mut socket, &[HEADERS]).await.unwrap();
+        // The one worker would read a readable socket long before it has answered 100 others.
+        let (mut remaining, mut blocked_count) = (&requests[..], 0);
+        while blocked_count < 100 {
+            assert!(!remaining.is_empty(), "the server has read all requests");
+            match socket.try_write(remaining) {
+                Ok(byte_count) => (remaining, blocked_count) = (&remaining[byte_count..], 0),
+                Err(_) => {
+                    assert_eq!(server.get("/health/live").await.status(), 200);
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                    blocked_count += 1;
+                }
+            }
+        }
     }
 }
 

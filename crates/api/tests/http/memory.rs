@@ -95,6 +95,8 @@ async fn a_large_request_head_is_accepted_only_while_the_budget_holds_it() {
 #[tokio::test]
 async fn an_unread_http1_response_counts_toward_the_memory() {
     let server = TestServer::with_config(ApiConfig {
+        body_timeout_ms: 600_000.try_into().unwrap(),
+        header_timeout_ms: 600_000.try_into().unwrap(),
         send_timeout_ms: 600_000.try_into().unwrap(),
         ..ApiConfig::default()
     });
@@ -105,8 +107,11 @@ async fn an_unread_http1_response_counts_toward_the_memory() {
     socket.set_recv_buffer_size(4 << 10).unwrap();
     let mut socket = socket.connect(server.address).await.unwrap();
     socket.write_all(request.as_bytes()).await.unwrap();
-    socket.read_u8().await.unwrap();
-    assert!(!server.has_metric_line("slotfin_http_request_bytes 0").await);
+    // Unlike a read, this does not open the receive window.
+    socket.peek(&mut [0]).await.unwrap();
+    let metrics = server.get("/metrics").await.text().await.unwrap();
+    let value = metrics.lines().find_map(|line| line.strip_prefix("slotfin_http_request_bytes "));
+    assert!(value.unwrap().parse::<usize>().unwrap() > body.len(), "{value:?}");
     drop(socket);
     server.wait_for_metric("slotfin_http_request_bytes", 0).await;
 }
@@ -125,4 +130,28 @@ async fn a_block_declares_its_length_so_that_a_proxy_cannot_hide_its_truncation(
         assert!(response.headers().contains_key("content-length"));
         response.json::<BlockResponse>().await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_flood_of_connections_does_not_close_another_client_s_idle_one() {
+    let (server, mut sockets) = (start_server(), Vec::new());
+    let connect_from = async |host| {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        socket.connect(server.address).await.unwrap()
+    };
+    let mut idle_socket = connect_from(2).await;
+    // In the second round, the flood's own connections are stalled too.
+    for _ in 0..2 {
+        tokio::time::sleep(std::time::Duration::from_millis(1_200)).await;
+        for host in [3, 4].repeat(MAX_CONNECTIONS - 1) {
+            sockets.push(connect_from(host).await);
+        }
+        // Its answer follows the acceptance of all earlier connections.
+        let mut socket = connect_from(3).await;
+        socket.write_all(b"GET /health/live HTTP/1.0\r\n\r\n").await.unwrap();
+        socket.read_u8().await.unwrap();
+    }
+    idle_socket.write_all(b"GET /health/live HTTP/1.0\r\n\r\n").await.unwrap();
+    idle_socket.read_u8().await.unwrap();
 }

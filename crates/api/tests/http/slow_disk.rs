@@ -49,6 +49,16 @@ async fn a_stalled_read_of_a_new_receipt_blocks_no_other_request() {
     assert_eq!(server.get("/health/live").await.status(), 200);
 }
 
+#[tokio::test]
+async fn a_slow_summary_of_the_validator_set_blocks_no_other_request() {
+    let server = start_single_worker();
+    server.node.state.lock().is_pending_change_on_disk = true;
+    let _stall = DiskStall::new(&server.node);
+    let _socket = send_bytes(&server, b"GET /v1/validators HTTP/1.0\r\n\r\n").await;
+    wait_until(async || !server.node.state.lock().read_heights.is_empty()).await;
+    assert_eq!(server.get("/health/live").await.status(), 200);
+}
+
 /// The first reads after 60 requests for height 0, and another client's for height 1. `None` if the
 /// machine was so slow that queued requests may have reached their timeout of 5 s.
 async fn record_read_order() -> Option<Vec<Height>> {
@@ -63,7 +73,8 @@ async fn record_read_order() -> Option<Vec<Height>> {
         );
         sockets.push(send_bytes(&server, request.as_bytes()).await);
     }
-    server.wait_for_metric("slotfin_http_connections", sockets.len() + 1).await;
+    let expected_line = format!("slotfin_http_connections {}", sockets.len() + 1);
+    wait_until(async || server.has_metric_line(&expected_line).await || is_late()).await;
     server.get("/v1/status").await;
     server.node.state.lock().first_stalled_read = Some(10);
     wait_until(async || server.node.state.lock().read_heights.len() >= 12 || is_late()).await;
