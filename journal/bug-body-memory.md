@@ -8,9 +8,12 @@ batch until their timeout.
 **Cause:** A body without a length leased its route's maximum, and no body could be evicted.
 
 **Fix:** A chunked body leases in steps of 64 KiB. An unfinished body gives way to a client that holds less.
-Of the audit's other items, `GET /v1/validators` now runs in a fair queue off the workers (no test). That a
-flood replaces idle connections at the limit is the documented rule, and stays.
+Of the audit's other items, `GET /v1/validators` now runs in a fair queue off the workers. A flood of
+connections replaced other clients' idle ones, because its own were too new to count as stalled. The client
+with the most connections now loses one first, and one with an eighth of all replaces none of a smaller client.
+A flood from over eight addresses that renews all its connections each second still does.
 
 **Cost:** A chunked body counts toward the rate only once it has arrived.
 
-**Test:** `crates/api/tests/http/bodies.rs`.
+**Test:** `crates/api/tests/http/bodies.rs`, `memory::a_flood_of_connections_does_not_close_another_client_s_idle_one`
+and `slow_disk::a_slow_summary_of_the_validator_set_blocks_no_other_request`.

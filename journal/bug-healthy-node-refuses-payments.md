@@ -9,14 +9,9 @@ Separately, `live_stake` exceeded `total_stake` at a handover.
 stakes came from different epochs.
 
 **Fix:** Health and the diagnosis ask the pool, and report a refusal that lasts 0.5 s. A blocked signer has a
-diagnosis too. `live_stake` is capped. **Open:** at an upload of 10 kbit/s a node answered 504 with `/health`
-200 for up to 7 s at a time, between periods of 503. Failing health on undecided payments was rejected:
-congestion would take all nodes out of a load balancer at once. With its upload blocked entirely, health was
-503 within 1 s. Two single samples of 200 without a quorum, on a busy machine, were not pursued beyond that
-run.
+diagnosis too. `live_stake` is capped.
 
 **Cost:** None.
 
 **Test:** `monitoring::a_node_that_refuses_payments_for_its_slow_clock_is_unhealthy`, and
-`crates/api/tests/http/diagnosis.rs`. Expected to fail:
-`known_issue_a_node_that_replicates_no_payment_is_unhealthy`.
+`crates/api/tests/http/diagnosis.rs`.

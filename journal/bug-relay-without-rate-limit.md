@@ -8,10 +8,14 @@ are never paced. It was not shown on processes.
 **Cause:** Only the number of an origin's packets was limited.
 
 **Fix:** A relay forwards 8 MiB of an origin's control packets in a slot, 32 MiB of its votes and 128 MiB of
-its batches. **Open:** those limits must exceed honest peaks, so within them an origin still delays its
-relays' own votes. That needs queueing by origin in the upload scheduler, which was not tried.
+its batches. Those limits must exceed honest peaks, so within them a relay's vote still waited for the whole
+flood, and for ever behind one that claimed a later slot. The scheduler now orders forwarded frames by their
+origin's backlog, in levels of 512 KiB, and caps their slot at the current one. Exact fair queueing was
+rejected: it would reorder honest proofs too.
 
-**Cost:** Beyond the limit, an honest origin's packets must be pulled.
+**Cost:** Beyond the quota, an honest origin's packets must be pulled. A forwarded proposal over 512 KiB is
+paced. Each faulty origin can still put one level ahead of a vote, as an honest one can. The verifications
+that a faulty origin causes have quotas, which are unchanged.
 
-**Test:** `crates/network/tests/transport/relay_flood.rs`. Expected to fail:
-`known_issue_a_relay_s_vote_precedes_the_backlog_of_a_flooding_origin`.
+**Test:** `crates/network/tests/transport/relay_flood.rs`, and
+`own_frames_and_other_origins_precede_the_backlog_of_a_flooding_origin` in `crates/core/tests/egress.rs`.

@@ -11,6 +11,6 @@ connection lived.
 
 **Cost:** Such a session drops its queues. Five nodes with 200 ms, 5% loss and 5 Mbit/s under load ended no
 session by this rule in 90 s (one run).
-At 18 to 20% loss, a tester counted about 45 ended sessions instead of 21, at least 9 by this rule, with equal finality.
+Heavy loss did, so the rule was [refined](bug-loss-ends-sessions.md).
 
 **Test:** `data_connections::the_other_side_dials_if_the_dialer_cannot_restore_its_data_connections`.

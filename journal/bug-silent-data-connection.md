@@ -9,7 +9,7 @@
 **Fix:** The accepting side ends the session if no replacement arrives within 1.5 s and four round trips.
 Ending it at once was rejected: on a congested link the close usually still reaches the dialer.
 
-**Cost:** As for [absent data connections](bug-session-without-data-connections.md).
+**Cost:** It ended sessions under heavy loss, and was [replaced by a request to the dialer](bug-loss-ends-sessions.md).
 
 **Test:**
 `data_connections::the_accepting_side_replaces_a_silent_data_connection_before_the_dialer_s_keepalive`.

@@ -125,3 +125,5 @@ On a loaded machine, one connection carried 3,610 Mbit/s, and 972 under a cap of
 Three limits of the scheduler's own new tests were relaxed after they failed: a fall must be detected in 8 s instead of 4,
 a recovery in 20 s instead of 12, and the lowest rate under heavy jitter is the node count in Mbit/s instead of 10. The first
 values remain the goal.
+
+They were restored with the [fix for loss and jitter](bug-fast-link-measured-as-slow.md). [Another fix](bug-peers-steer-upload-estimate.md) bounds the first two limits above.
