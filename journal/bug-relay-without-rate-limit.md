@@ -12,6 +12,7 @@ its batches. Those limits must exceed honest peaks, so within them a relay's vot
 flood, and for ever behind one that claimed a later slot. The scheduler now orders forwarded frames by their
 origin's backlog, in levels of 512 KiB, and caps their slot at the current one. Exact fair queueing was
 rejected: it would reorder honest proofs too.
+The filter of duplicates is selected by topic, because a relay could replay a packet on another connection.
 
 **Cost:** Beyond the quota, an honest origin's packets must be pulled. A forwarded proposal over 512 KiB is
 paced. Each faulty origin can still put one level ahead of a vote, as an honest one can. The verifications

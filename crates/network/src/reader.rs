@@ -68,7 +68,7 @@ impl<R: AsyncRead + Unpin> Reader<'_, R> {
         let state = self.state;
         let table = state.get_table();
         let Some(origin) = table.peers.get(&tree.origin) else { return Ok(false) };
-        let mut filter = origin.relay_filters[self.class].lock();
+        let mut filter = origin.relay_filters[TrafficClass::from_topic(packet.topic)].lock();
         relay::admit_packet(
             &mut filter,
             &origin.identity,

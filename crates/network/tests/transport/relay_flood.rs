@@ -25,3 +25,15 @@ fn a_relay_forwards_a_limited_number_of_an_origin_s_bytes_in_each_slot() {
     send_to_relay(&nodes, Topic::Control, 9);
     assert_eq!(nodes[2].receive_packet(Topic::Control).body.len(), (1 << 20) + 9);
 }
+
+#[test]
+fn a_relayed_packet_is_delivered_once_whichever_connections_carry_it() {
+    let nodes = start_mesh(2);
+    let packet = slotfin_types::Packet { is_redundant: true, ..make_packet(Topic::Control, 1, 8) };
+    let outgoing = Outgoing::to_members(NodeIndex(0), &(0..3).collect(), 1, 0, packet);
+    nodes[0].network.send(outgoing);
+    assert!(nodes[1].receive_packet(Topic::Control).relay.is_some());
+    // Two copies, and the forwarded packet for the absent node 2.
+    crate::harness::wait_until(|| nodes[1].network.get_statistics().dropped_packets >= 3);
+    assert!(nodes[1].inboxes.control.is_empty());
+}
