@@ -133,6 +133,34 @@ fn a_recovery_from_before_a_known_handover_needs_its_rejection() {
 }
 
 #[test]
+fn a_terminal_block_that_a_running_peer_has_is_not_named_for_rejection() {
+    let network = create_network(2);
+    let node = network.start_ready_nodes(1).remove(0);
+    finalize_change(&network, &node, "--stake 0=200");
+    wait_for_blocks(&node, 1);
+    expect_success(&network, "backup backup --config 0.toml");
+    finalize_change(&network, &node, "--stake 0=300");
+    wait_for_blocks(&node, 1);
+    let height = node.send_request("/v1/handovers", None)[1]["header"]["height"].take();
+    let lost_root = node.send_request(&format!("/v1/blocks/{height}"), None)["root"].take();
+    drop(node);
+
+    fs::remove_dir_all(network.get_path("data-0")).unwrap();
+    expect_success(&network, "restore backup --config 0.toml");
+    let acceptance = format_acceptance(&network, 0).replace("0.toml", "1.toml");
+    for index in 0..2 {
+        edit_config(&network, index, |config| config["checkpoint_file"] = json!("checkpoint.json"));
+    }
+    let node = network.start_node(0);
+    wait_until(|| node.read_log().contains("started"));
+    expect_failure(
+        &network,
+        &acceptance,
+        &format!("reject-handover {}", lost_root.as_str().unwrap()),
+    );
+}
+
+#[test]
 fn status_fails_for_a_ready_node_that_lacks_a_block() {
     let network = create_network(1);
     edit_config(&network, 0, |config| config["chain"] = json!({ "snapshot_interval_blocks": 1 }));
