@@ -12,8 +12,8 @@
 
 **First attempt.** Waiting, with a diagnosis that says to empty the directory. An operator knows no more than the node does, so that cost availability and gained nothing.
 
-**What stays open.** A node that would keep some of its blocks still waits. It would have to serve blocks that may be reversed, or drop what may be the only copy. An unpruned peer, or pruning as its peers do, ends the wait.
+**A node that keeps its blocks** at first still waited: it would have to serve blocks that may be reversed, or drop what may be the only copy. It now does neither. It continues, and the same commit marks its old blocks as missing, so they answer 503 and their files stay. When a peer serves the headers, [backfill](bug-gap-blocks-lower-repairs.md) follows them down, and adopts the files or exits with 4. Until then `slotfin status` exits with 1, and backups omit those blocks.
 
 **Cost.** A new pruning node downloads about 1 GB of headers for each year of the chain, and each start reads them in the background. A conflict whose headers no peer has is not detected.
 
-**Tests.** `ancestry::a_pruning_node_gives_up_its_old_blocks_if_a_quorum_lacks_the_headers_above_them`, `backfill::a_node_returns_after_its_pruning_peers_have_replaced_their_disks_in_turn`, `backfill::a_start_repairs_corrupt_headers_of_pruned_blocks`, `backfill::an_old_snapshot_does_not_make_a_pruning_node_wait_for_pruned_blocks`, and the expected failure `ancestry::known_issue_an_unpruned_node_cannot_rejoin_if_no_peer_has_the_headers_above_its_tip`, in `slotfin-chain`.
+**Tests.** `ancestry::a_pruning_node_gives_up_its_old_blocks_if_a_quorum_lacks_the_headers_above_them`, `backfill::a_node_returns_after_its_pruning_peers_have_replaced_their_disks_in_turn`, `backfill::a_start_repairs_corrupt_headers_of_pruned_blocks`, `backfill::an_old_snapshot_does_not_make_a_pruning_node_wait_for_pruned_blocks`, and `ancestry::an_unpruned_node_rejoins_without_the_headers_above_its_tip_and_serves_its_blocks_once_linked`, in `slotfin-chain`.

@@ -1,8 +1,11 @@
 //! Fetches the finalized blocks that storage lacks, after state sync or corruption. It works
 //! from the newest down: those decide payment statuses, and each block names its parent's root.
+//! Blocks that no peer serves are skipped by their headers, and tried again in the next pass.
+
+use std::collections::BTreeMap;
 
 use slotfin_storage::MissingRange;
-use slotfin_types::{Height, NodeIndex, Topic, UnixMs};
+use slotfin_types::{BlockHeader, Hash, Height, NodeIndex, Topic, UnixMs};
 
 use crate::{
     ChainError, ChainView,
@@ -19,6 +22,10 @@ const WINDOW_PAYMENT_COUNT: u32 = 1 << 17;
 /// Bound one write, which shares the disk with locks and finalizations.
 const MAX_JOB_BLOCK_COUNT: usize = 4;
 const MAX_JOB_PAYMENT_COUNT: u32 = 8_192;
+/// Each range adds 48 bytes to the commit record, so none is split beyond this number.
+const MAX_SPLIT_RANGE_COUNT: usize = 256;
+/// The same for an empty block, which is always available and must not use up that limit.
+const MAX_EMPTY_SPLIT_RANGE_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Backfill {
@@ -31,6 +38,8 @@ pub(crate) struct Backfill {
     stall_start_time: Option<UnixMs>,
     /// The ranges from this height on have stalled, and wait until each lower one has had its turn.
     skipped_height: Option<Height>,
+    /// By the first height of a range: its part below the blocks that this pass has skipped.
+    remainders: BTreeMap<Height, MissingRange>,
 }
 
 impl Backfill {
@@ -42,27 +51,49 @@ impl Backfill {
         self.is_writing = false;
     }
 
-    /// The highest missing range, unless it has stalled and a lower one has not.
-    fn select_range(
-        &mut self,
-        context: &Context,
-        view: &ChainView,
-        bodies: &BodyDownloads,
-    ) -> Option<MissingRange> {
+    /// Returns true once in each `sync_retry_ms` in which no peer serves the next header or body.
+    fn poll_stall_timeout(&mut self, context: &Context, bodies: &BodyDownloads) -> bool {
         let is_stalled = self.chain.as_ref().is_some_and(|chain| match chain.headers.back() {
             Some((root, _)) => bodies.is_stalled(root),
             None => chain.is_stalled(),
         });
         self.stall_start_time = is_stalled.then(|| self.stall_start_time.unwrap_or(context.now));
         let timeout_ms = context.get_timing().sync_retry_ms();
-        if self.stall_start_time.take_if(|time| context.has_elapsed(*time, timeout_ms)).is_some() {
-            self.skipped_height = Some(self.first_height);
+        self.stall_start_time.take_if(|time| context.has_elapsed(*time, timeout_ms)).is_some()
+    }
+
+    /// Skips the next blocks while `is_skipped` holds. If there is none, the pass starts over.
+    fn skip_blocks(
+        &mut self,
+        context: &mut Context,
+        is_skipped: impl Fn(&Hash, &BlockHeader) -> bool,
+    ) {
+        let first = self.first_height;
+        self.remainders.remove(&first);
+        let Some(chain) = &mut self.chain else { return };
+        let pop_header = || chain.headers.pop_back_if(|(root, header)| is_skipped(root, header));
+        let headers = Vec::from_iter(std::iter::from_fn(pop_header).map(|(_, header)| header));
+        if let Some(lowest) = headers.last() {
+            self.remainders.insert(
+                first,
+                MissingRange { first, last: lowest.height - 1, last_root: lowest.parent_root },
+            );
+            self.is_writing = true;
+            context.start_task(Task::SkipBackfill(headers));
         }
-        let ranges = view.get_reader().get_missing_ranges();
+    }
+
+    /// The highest of `ranges`, unless it has stalled and a lower one has not.
+    fn select_range(&mut self, ranges: &[MissingRange]) -> Option<MissingRange> {
+        self.remainders.retain(|first, remainder| {
+            (ranges.binary_search_by_key(first, |range| range.first))
+                .is_ok_and(|index| (*first..ranges[index].last).contains(&remainder.last))
+        });
         self.skipped_height.take_if(|height| ranges.iter().all(|range| range.last >= *height));
-        ranges
-            .into_iter()
-            .rfind(|range| self.skipped_height.is_none_or(|height| range.last < height))
+        let range = ranges
+            .iter()
+            .rfind(|range| self.skipped_height.is_none_or(|height| range.last < height))?;
+        Some(*self.remainders.get(&range.first).unwrap_or(range))
     }
 
     /// Follows a missing range, and writes its next blocks. Returns whether it did.
@@ -75,7 +106,23 @@ impl Backfill {
         if self.is_writing {
             return false;
         }
-        let Some(range) = self.select_range(context, view, bodies) else {
+        let ranges = view.get_reader().get_missing_ranges();
+        let may_split = |header: &BlockHeader| {
+            ranges.len()
+                < if header.payment_count == 0 {
+                    MAX_EMPTY_SPLIT_RANGE_COUNT
+                } else {
+                    MAX_SPLIT_RANGE_COUNT
+                }
+        };
+        if self.poll_stall_timeout(context, bodies) {
+            self.skipped_height = Some(self.first_height);
+            self.skip_blocks(context, |root, header| bodies.is_stalled(root) || !may_split(header));
+            if self.is_writing {
+                return true;
+            }
+        }
+        let Some(range) = self.select_range(&ranges) else {
             if self.chain.take().is_some() {
                 tracing::info!("backfill is complete");
             }
@@ -88,6 +135,12 @@ impl Backfill {
         let create_chain = || HeaderChain::new(range.last_root, Some(range.last), Vec::new());
         let chain = self.chain.get_or_insert_with(create_chain);
         chain.trim_headers(|_, header| header.height < range.first);
+        if self.remainders.contains_key(&range.first)
+            && chain.headers.back().is_some_and(|(_, header)| !may_split(header))
+        {
+            self.skip_blocks(context, |_, header| !may_split(header));
+            return true;
+        }
         let (mut blocks, mut payment_count) = (Vec::new(), 0);
         while blocks.len() < MAX_JOB_BLOCK_COUNT
             && payment_count < MAX_JOB_PAYMENT_COUNT

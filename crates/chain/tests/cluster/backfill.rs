@@ -54,9 +54,30 @@ fn a_block_that_no_peer_has_does_not_stop_the_repair_of_a_lower_one() {
 }
 
 #[test]
-#[should_panic(expected = "a block that a peer serves was not repaired")]
-fn known_issue_a_block_that_no_peer_has_stops_the_repair_of_its_parent() {
+fn a_block_that_no_peer_has_does_not_stop_the_repair_of_its_parent() {
     assert!(is_repaired_below_lost_block(Height(6)), "a block that a peer serves was not repaired");
+}
+
+/// Node 0 has lost more consecutive blocks than one window holds. Node 2 has them, and returns later.
+#[test]
+fn a_new_node_fills_both_sides_of_unavailable_blocks_and_later_those_blocks() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.nodes[1].partition = 1;
+    cluster.finalize_slots(80, 1);
+    (cluster.nodes[1].partition, cluster.nodes[2].partition) = (0, 1);
+    let (node, lost_heights) = (&cluster.nodes[0], 20..50);
+    for height in lost_heights.clone() {
+        node.disk.remove_file(&node.list_files(&format!("000{height}.block"))[0]).unwrap();
+    }
+    cluster.finalize_slots(16, 1);
+    cluster.restart_node(1);
+    for height in 1..=80 {
+        let result = cluster.nodes[1].get_view().read_block(Height(height));
+        assert_eq!(result.is_err(), lost_heights.contains(&height), "height {height}");
+    }
+    cluster.nodes[2].partition = 0;
+    cluster.finalize_slots(16, 1);
+    cluster.assert_same_history(1, 2);
 }
 
 /// Both nodes lose block 7, and node 1 also the block at `height`.

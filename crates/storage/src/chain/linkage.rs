@@ -52,6 +52,12 @@ impl ChainReader {
         Ok(())
     }
 
+    /// The root of the former tip at `height`, while the gap above it is open.
+    pub fn find_gap_parent(&self, height: Height) -> Option<Hash> {
+        self.get_view().history.find_missing_range(height + 1)?;
+        self.gap_parents.lock().iter().rfind(|(parent, _)| *parent == height).map(|(_, root)| *root)
+    }
+
     /// The root of the finalized block at `height`; `None` if both the file and the record of a
     /// header on the way are lost. Fails with [`StorageError::Unlinked`] below a foreign header.
     pub(super) fn derive_root(&self, height: Height) -> Result<Option<Hash>> {
