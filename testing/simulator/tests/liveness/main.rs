@@ -1,6 +1,7 @@
 //! Finality continues under the faults that the fault model tolerates.
 #![cfg(test)]
 
+mod catch_up;
 mod clocks;
 mod harness;
 mod known_issues;
