@@ -13,8 +13,16 @@
 
 **Open.** A quorum that stays ahead for longer, or restarts so, still halts the chain. While rounds follow the clock, no rule can tell it from a quorum that returns after an outage, which must sign.
 
+The test review (a model) objected that this makes the signatures unavoidable, but does not exclude a recovery. The rest of the argument: that quorum also finalizes a block of the future slot `F`, and then reports as `expired` every absent payment that expires by `F`. A block of slot `s` holds only payments that expire by `s + 150`. So after the correction, each option breaks a promise:
+
+| Option | Breaks |
+|---|---|
+| Drop that block, as a restore of all nodes does | Finality |
+| Continue above it with true slots, for example in a new epoch | Until slot `F - 150`, every payment that a block could hold is already `expired`, which never changes. |
+| Continue from `F` by an internal offset | R9: a node signs nothing for a slot that its clock has not reached. Clients that take the expiry from their own clocks could not pay either. |
+
+So no rule lets payments resume on true clocks before `F - 150`. Operators can take the third option themselves, by setting the clocks ahead again. `finality_resumes_when_the_clocks_of_a_quorum_return_to_the_signed_time` shows that this works, and the runbook describes it.
+
 **Cost.** A correct forward step of a quorum pauses signing for 2 slots.
 
 **Test.** `testing/simulator/tests/liveness/clocks.rs`, with `known_issue_finality_resumes_after_a_long_forward_step_of_a_quorum`.
-
-**The test review (a model) objects:** the argument holds for restarts and for a correct forward step. It shows that signing is unavoidable, not that no recovery exists.

@@ -10,8 +10,14 @@
 
 **Why the rest has no fix.** Take a quorum that loses power at time T and starts again at U, and one that runs on after T, has all its files returned to T, and starts at U. If every better informed node is absent, both have the same files, clocks and messages. The first must resume without an operator, so the second does too. The same holds for a repeated acceptance of genesis on its first day.
 
+The test review (a model) objected that this needs *all* files to roll back, while the test returned only the data directory. The test now returns `audit_log` too. Without an `audit_log`, the data directory is all that a node writes, and all that the systemd unit or a read-only container lets it write, so there is no location for a further default file. Three other signs were examined by reasoning, and none was built:
+
+| Sign | Why it fails |
+|---|---|
+| The age of the last write | A long power loss gives the same age. |
+| A change time later than the last write | A volume snapshot restores that too. A `chown` of each volume, which container platforms do at a start, would flag every node and halt the network. |
+| The node's own vote, above its watermarks, in a peer's certificate | It needs snapshots of different slots. The newest node and up to a third that the certificate omits still look intact. That is over a third, with which the network must resume after the others' marked restores. Counting only the signers as intact would halt it when one node is restored and a third is down. |
+
 **Cost.** A network that first starts over a day after its genesis needs the flag.
 
 **Tests.** `recovery::the_audit_log_reveals_a_rollback_until_a_checkpoint_is_accepted`, `recovery::genesis_is_refused_a_day_after_its_time_unless_the_start_is_late`, and the expected failure `recovery::known_issue_an_unmarked_rollback_without_an_audit_log_is_not_detected`, in the `node_process` suite.
-
-**The test review (a model) objects:** the argument holds if all files roll back. The test rolls back only the data directory, which a configured `audit_log` reveals.

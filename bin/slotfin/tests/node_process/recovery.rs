@@ -234,18 +234,19 @@ fn genesis_is_refused_a_day_after_its_time_unless_the_start_is_late() {
     expect_success(&network, "accept-checkpoint genesis --late-start --config 0.toml");
 }
 
-/// Returns the directory of node 0 to an earlier state in place, as a volume snapshot does, and
+/// Returns the `paths` of node 0 to an earlier state in place, as a volume snapshot does, and
 /// starts the node.
-fn start_after_rollback(network: &TestNetwork) -> NodeProcess {
+fn start_after_rollback(network: &TestNetwork, paths: &str) -> NodeProcess {
     let run_shell = |script: &str| {
         let status =
             Command::new("sh").args(["-ec", script]).current_dir(network.get_path("")).status();
         assert!(status.unwrap().success(), "{script}");
     };
+    edit_config(network, 0, |config| config["audit_log"] = json!("audit.jsonl"));
     drop(network.start_ready_nodes(1));
-    run_shell("cp -R data-0 snapshot");
+    run_shell(&format!("mkdir snapshot; cp -R {paths} snapshot"));
     drop(network.start_ready_nodes(1));
-    run_shell("rm -r data-0/blocks; cp -R snapshot/. data-0");
+    run_shell("rm -r data-0/blocks; cp -R snapshot/* .");
     let node = network.start_node(0);
     wait_until(|| node.read_log().contains("started"));
     node
@@ -254,8 +255,7 @@ fn start_after_rollback(network: &TestNetwork) -> NodeProcess {
 #[test]
 fn the_audit_log_reveals_a_rollback_until_a_checkpoint_is_accepted() {
     let network = create_network(1);
-    edit_config(&network, 0, |config| config["audit_log"] = json!("audit.jsonl"));
-    let node = start_after_rollback(&network);
+    let node = start_after_rollback(&network, "data-0");
     wait_until(|| {
         assert_ne!(get_status(&node)["sync_state"], "ready");
         get_status(&node)["signing_blocker"] == "data_loss"
@@ -270,7 +270,7 @@ fn the_audit_log_reveals_a_rollback_until_a_checkpoint_is_accepted() {
 #[should_panic(expected = "the node continues from a restored directory")]
 fn known_issue_an_unmarked_rollback_without_an_audit_log_is_not_detected() {
     let network = create_network(1);
-    let node = start_after_rollback(&network);
+    let node = start_after_rollback(&network, "data-0 audit.jsonl");
     wait_until(|| {
         let status = get_status(&node);
         assert_ne!(status["sync_state"], "ready", "the node continues from a restored directory");
