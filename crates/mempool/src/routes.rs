@@ -17,6 +17,9 @@ use slotfin_types::{
 
 /// Up to this size a node sends each batch, confirmation and report directly to every member.
 pub const MAX_DIRECT_NODES: usize = 32;
+/// Up to this size every member confirms each batch. That costs a node up to 10 packets a second
+/// from and to each member.
+const MAX_UNSURVEYED_NODES: usize = 128;
 /// The least numbers of relays in the network, and in each region.
 const MIN_RELAYS: usize = 8;
 const MIN_REGIONAL_RELAYS: usize = 2;
@@ -30,9 +33,14 @@ pub(crate) const RELAY_TERM_SLOTS: u64 = 8;
 /// reach those before it. If every node did, one origin could make all of them broadcast.
 const STANDBY_FACTOR: usize = 3;
 
-/// Whether the network of `spec` does without relays, surveys and sampled reports.
+/// Whether the network of `spec` does without relays and sampled reports.
 pub(crate) fn is_direct_network(spec: &ChainSpec) -> bool {
     spec.membership.node_count() <= MAX_DIRECT_NODES
+}
+
+/// Whether a survey stands for the quorum of holders in the network of `spec`.
+pub(crate) fn is_surveyed_network(spec: &ChainSpec) -> bool {
+    spec.membership.node_count() > MAX_UNSURVEYED_NODES
 }
 
 struct RelayTerm {

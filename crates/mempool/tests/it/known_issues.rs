@@ -40,8 +40,8 @@ fn known_issue_an_outage_can_outlast_an_acknowledged_payment() {
 #[test]
 #[should_panic(expected = "a quorum holds an acknowledged payment")]
 fn known_issue_a_survey_passes_with_less_than_a_quorum_of_holders() {
-    let mut test = TestIntake::new(60, []);
-    test.network.nodes[39..].iter_mut().for_each(|node| node.is_disk_stalled = true);
+    let mut test = TestIntake::new(150, []);
+    test.network.nodes[99..].iter_mut().for_each(|node| node.is_disk_stalled = true);
     for reference in 0..20 {
         let is_acknowledged = test.is_acknowledged(create_payment(0, 1, 1, reference));
         assert!(!is_acknowledged, "a quorum holds an acknowledged payment");

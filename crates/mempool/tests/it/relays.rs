@@ -158,3 +158,25 @@ fn one_late_confirmation_does_not_leave_retries_undecided() {
     test.network.advance_clock(test.network.now + 200);
     assert!(test.is_acknowledged(retried));
 }
+
+#[test]
+fn a_quorum_holds_an_acknowledged_payment_behind_relays() {
+    for (node_count, holder_count, is_expected) in
+        [(60, 39, false), (60, 40, true), (128, 85, false), (128, 86, true)]
+    {
+        let mut test = TestIntake::new(node_count, []);
+        test.network.nodes[holder_count..].iter_mut().for_each(|node| node.is_disk_stalled = true);
+        for reference in 0..5 {
+            let is_acknowledged = test.is_acknowledged(create_payment(0, 1, 1, reference));
+            assert_eq!(is_acknowledged, is_expected, "{holder_count} of {node_count}");
+        }
+    }
+}
+
+#[test]
+fn a_bare_quorum_acknowledges_although_the_other_nodes_forward_nothing() {
+    let mut test = TestIntake::new(60, 40..60);
+    for reference in 0..20 {
+        assert!(test.is_acknowledged(create_payment(0, 1, 1, reference)), "payment {reference}");
+    }
+}
