@@ -1,6 +1,7 @@
 """Bounds each host's clock offset by timed requests to the client. No node takes part."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from .records import ClockReading
@@ -8,6 +9,8 @@ from .records import ClockReading
 WINDOW_MS = 2000
 MAX_WINDOW_ERROR_MS = 10
 """A window with a wider range is ignored: the client was busy throughout."""
+MAX_ERROR_MS = 50
+"""A wider range would hide violations, so it fails the run."""
 
 
 class OffsetRange(NamedTuple):
@@ -31,6 +34,7 @@ class ClockOffsets:
         windows = defaultdict(lambda: defaultdict(list))
         for reading in readings:
             windows[reading.host_index][reading.client_ms // WINDOW_MS].append(reading)
+        self._readings = readings
         self._ranges: dict[int, dict[int, OffsetRange]] = {}
         for host_index, readings_by_window in windows.items():
             for window, window_readings in readings_by_window.items():
@@ -42,7 +46,7 @@ class ClockOffsets:
     def find_range(self, host_index: int, time_ms: int) -> OffsetRange:
         """Cover the nearest windows before and after `time_ms`, so that a drift lies within.
 
-        A host without a precise window counts as sharing the client's clock.
+        Without separate hosts there are no readings, and the offset is 0.
         """
         if host_index not in self._ranges:
             return OffsetRange(0, 0)
@@ -54,6 +58,26 @@ class ClockOffsets:
             bounds = (*ranges[earlier], *ranges[later])
             self._cache[key] = OffsetRange(min(bounds), max(bounds))
         return self._cache[key]
+
+    def list_errors(self, host_count: int) -> Iterator[str]:
+        """Yield a message for each host whose offset `find_range` does not bound tightly."""
+        errors = {
+            host_index: f"has no clock readings with an error of at most {MAX_WINDOW_ERROR_MS} ms"
+            for host_index in range(host_count)
+            if host_index not in self._ranges
+        }
+        for reading in self._readings:
+            assumed = self.find_range(reading.host_index, reading.client_ms)
+            measured = combine_readings([reading])
+            is_contradicted = measured.max_ms < assumed.min_ms or assumed.max_ms < measured.min_ms
+            if is_contradicted or assumed.max_ms - assumed.min_ms > MAX_ERROR_MS:
+                errors.setdefault(
+                    reading.host_index,
+                    f"has the clock offset {assumed} at {reading.client_ms}, expected a range of "
+                    f"at most {MAX_ERROR_MS} ms that overlaps the reading {measured}",
+                )
+        for host_index, error in errors.items():
+            yield f"host {host_index} {error}"
 
     def measure_max_error_ms(self) -> int:
         """Return the widest range that `find_range` has returned."""

@@ -48,6 +48,7 @@ class History(msgspec.Struct):
     audit_entries: list[AuditVote | AuditProposal] = msgspec.field(default_factory=list)
     errors: list[str] = msgspec.field(default_factory=list)
     """Exits of nodes, timeouts of the run's phases, and answers outside the API."""
+    separate_host_count: int = 0
     clock_readings: list[ClockReading] = msgspec.field(default_factory=list)
     load_averages: list[float] = msgspec.field(default_factory=list)
 

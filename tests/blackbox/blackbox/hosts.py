@@ -101,6 +101,7 @@ def merge_history(history: History, host_index: int, host_history: History) -> N
     history.restored_node_count += host_history.restored_node_count
     history.peak_rss_bytes |= host_history.peak_rss_bytes
     history.audit_entries += host_history.audit_entries
+    history.separate_host_count += 1
     history.clock_readings += host_history.clock_readings
     history.errors += host_history.errors
 

@@ -3,6 +3,8 @@
 import asyncio
 from pathlib import Path
 
+import pytest
+
 from blackbox.analysis import Analysis
 from blackbox.checks import find_violations
 from blackbox.clocks import ClockOffsets, combine_readings
@@ -58,6 +60,26 @@ def test_offset_range_covers_a_clock_step() -> None:
 def test_slow_readings_do_not_widen_the_offset_range() -> None:
     offsets = ClockOffsets([ClockReading(0, 1000, 1000, 1000), ClockReading(0, 3000, 5000, 5001)])
     assert offsets.find_range(0, 3000) == (-1, 1)
+
+
+@pytest.mark.parametrize(
+    ("readings", "is_violation"),
+    [
+        ([(1000, 1000, 1000), (4960, 5000, 4960)], False),
+        ([(1000, 1000, 1000), (4940, 5000, 4940)], True),
+        ([(1000, 1000, 1000), (2900, 3000, 2900), (5000, 5000, 5000)], True),
+        ([(1000, 1000, 1000), (4800, 5000, 4900)], True),
+        ([(990, 1000, 1010)], True),
+        ([], True),
+    ],
+)
+def test_run_fails_unless_each_host_clock_is_known_within_50_ms(
+    readings: list[tuple[int, int, int]], is_violation: bool
+) -> None:
+    history, host_history = build_history(), build_history()
+    host_history.clock_readings = [ClockReading(0, *times_ms) for times_ms in readings]
+    merge_history(history, 0, host_history)
+    assert ("run" in find_violations(Analysis(history))) == is_violation
 
 
 def test_readings_of_a_shared_clock_include_offset_zero() -> None:

@@ -29,6 +29,7 @@ def count_evidence(analysis: Analysis) -> dict[str, int]:
 
 def check_run(analysis: Analysis) -> Iterator[str]:
     yield from analysis.history.errors
+    yield from analysis.clock_offsets.list_errors(analysis.history.separate_host_count)
     for name, count in count_evidence(analysis).items():
         if count == 0:
             yield f"the run recorded no {name}"
