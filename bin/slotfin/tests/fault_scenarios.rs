@@ -72,7 +72,7 @@ fn promises_hold_through_changes_of_the_validator_set() {
     run_scenario("changes", check_report).unwrap();
 }
 
-/// The starved load generator sends some payments just before their expiry, so not all are included.
+/// A payment may be refused until its expiry, but each acknowledged one must be included.
 #[cfg(target_os = "linux")]
 #[test]
 fn promises_hold_under_overload_on_two_cores() {
@@ -83,5 +83,10 @@ fn promises_hold_under_overload_on_two_cores() {
     indexes.take(2).for_each(|index| cores.set(index));
     // Child processes inherit the affinity of this thread.
     sched_setaffinity(None, &cores).unwrap();
-    run_scenario("overload", |_, _| Ok(())).unwrap();
+    let check_report = |report: &Value, text: &str| {
+        let payments: PaymentCounts = serde_json::from_value(report["payments"].clone())?;
+        assert_eq!(payments.expired + payments.unresolved, 0, "payments were dropped\n{text}");
+        Ok(())
+    };
+    run_scenario("overload", check_report).unwrap();
 }

@@ -210,6 +210,16 @@ impl Timeline {
         })
     }
 
+    /// Whether the distinct `nodes` hold at least two thirds of stake in some epoch.
+    pub fn has_two_thirds(&self, nodes: impl Iterator<Item = NodeIndex>) -> bool {
+        let nodes: Vec<_> = nodes.collect();
+        self.epochs.iter().any(|EpochSpan { node_stakes, .. }| {
+            let stake: u64 = nodes.iter().map(|node| node_stakes[node.to_usize()]).sum();
+            let total_stake: u64 = node_stakes.iter().sum();
+            stake >= total_stake - total_stake / 3
+        })
+    }
+
     /// The windows without a quorum.
     pub fn get_outages(&self) -> &[Range<UnixMs>] {
         &self.outages

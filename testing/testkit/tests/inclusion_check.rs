@@ -73,10 +73,13 @@ fn a_fault_of_the_entry_node_is_no_exemption() {
 
 #[test]
 fn only_the_lost_disks_of_all_possible_holders_are_an_exemption() {
-    for (kind, nodes, expected) in
-        [("wipe", [0, 1], false), ("wipe", [1, 2], true), ("kill", [0, 1], true)]
-    {
-        let window = create_window(&format!(r#"{{"kind": "{kind}"}}"#), &nodes).unwrap();
+    for (kind, nodes, expected) in [
+        ("wipe", &[0, 1, 2][..], false),
+        ("wipe", &[0, 1], true),
+        ("wipe", &[1, 2, 3], true),
+        ("kill", &[0, 1, 2], true),
+    ] {
+        let window = create_window(&format!(r#"{{"kind": "{kind}"}}"#), nodes).unwrap();
         assert_eq!(is_overdue(create_result(20), 0, &[window]), expected, "{kind} {nodes:?}");
     }
 }

@@ -8,6 +8,7 @@ from typing import Literal, TypeVar
 import msgspec
 from msgspec import Struct
 
+MAX_UNSURVEYED_NODES = 128
 SLOT_MS = 4000
 MEMORY_BUDGET_MIB = 341
 """The default budget of a machine with 1 GiB."""
@@ -65,9 +66,10 @@ class ValidatorSet(Struct):
         return has_quorum(self.node_stakes, nodes)
 
     def can_acknowledge(self, holders: list[int]) -> bool:
-        """One node suffices only with two thirds of stake, and several with over a third."""
+        """It takes a quorum. In a network with surveys, several nodes with over a third suffice."""
         stake = sum(self.node_stakes[node] for node in holders)
-        return self.has_quorum(holders) or (len(holders) > 1 and 3 * stake > sum(self.node_stakes))
+        is_surveyed = len(self.node_stakes) > MAX_UNSURVEYED_NODES and len(holders) > 1
+        return self.has_quorum(holders) or (is_surveyed and 3 * stake > sum(self.node_stakes))
 
 
 class Run(Struct):

@@ -53,9 +53,11 @@ def test_payment_may_expire_without_five_slots_with_a_quorum() -> None:
 def test_payment_may_expire_with_the_disks_of_all_possible_holders() -> None:
     history = build_history()
     defects.drop_payment_without_fault(history)
-    defects.add_fault(history, "wipe", [1, 2], range(2, 3))
+    defects.add_fault(history, "wipe", [1, 2, 3], range(2, 3))
     assert "inclusion" not in find_violations(Analysis(history))
     history.faults[0].kind = "kill"
+    assert "inclusion" in find_violations(Analysis(history))
+    history.faults[0].kind, history.faults[0].nodes = "wipe", [1, 2]
     assert "inclusion" in find_violations(Analysis(history))
 
 
@@ -92,10 +94,10 @@ def test_balance_may_be_served_with_a_lag_of_three_slots() -> None:
     assert "staleness" not in find_violations(Analysis(history))
 
 
-def test_half_of_stake_may_acknowledge_a_payment() -> None:
+def test_half_of_stake_may_not_acknowledge_a_payment() -> None:
     history = build_history()
     defects.add_fault(history, "partition", [0, 1], range(3))
-    assert "replication" not in find_violations(Analysis(history))
+    assert "replication" in find_violations(Analysis(history))
 
 
 def test_byzantine_node_may_equivocate_and_drop_its_payments() -> None:

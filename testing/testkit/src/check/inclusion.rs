@@ -13,6 +13,8 @@ use crate::{
 
 /// The limit from an acknowledgement to finality, in slots with a connected quorum.
 pub const MAX_INCLUSION_SLOTS: u64 = 5;
+/// Up to this many nodes, a quorum holds an acknowledged payment. Above, over a third of stake does.
+const MAX_UNSURVEYED_NODES: usize = 128;
 
 /// The result of [`check_inclusion`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,8 +43,8 @@ fn find_deadline(
 }
 
 /// Whether the quorum before `deadline_ms` may lack every replica: disks were lost around an outage,
-/// and those nodes and the absent ones include `entry_node` and hold over a third of stake
-/// for more than a slot.
+/// and those nodes and the absent ones include `entry_node` and hold the stake of an
+/// acknowledgement for more than a slot.
 fn may_lack_replicas(
     timeline: &Timeline,
     entry_node: NodeIndex,
@@ -62,8 +64,12 @@ fn may_lack_replicas(
         let are_holders_absent = |time_ms| {
             let is_unavailable =
                 |node: &NodeIndex| has_lost_disk(*node) || !timeline.is_in_quorum(*node, time_ms);
+            let nodes = timeline.iter_nodes().filter(is_unavailable);
             is_unavailable(&entry_node)
-                && timeline.exceeds_one_third(timeline.iter_nodes().filter(is_unavailable))
+                && match timeline.iter_nodes().count() <= MAX_UNSURVEYED_NODES {
+                    true => timeline.has_two_thirds(nodes),
+                    false => timeline.exceeds_one_third(nodes),
+                }
         };
         let periods = times.iter().zip(times.iter().skip(1));
         periods

@@ -1,4 +1,4 @@
-"""Checks that a node acknowledges a payment only if over a third of stake can hold it."""
+"""Checks that a node acknowledges a payment only if a quorum can hold it."""
 
 from collections.abc import Iterator
 
