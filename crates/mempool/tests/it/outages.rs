@@ -1,9 +1,11 @@
 //! Acknowledged payments across a time without a quorum.
 
-use slotfin_mempool::PoolInput;
-use slotfin_types::{Regions, Uplinks};
+use std::sync::Arc;
 
-use crate::fixture::{SLOT_MS, create_payment};
+use slotfin_mempool::PoolInput;
+use slotfin_types::{ChainSpec, Genesis, Regions, Uplinks};
+
+use crate::fixture::{SLOT_MS, TestChain, create_payment};
 use crate::intake::TestIntake;
 use crate::network::TestNetwork;
 
@@ -67,4 +69,21 @@ fn a_restarted_holder_spreads_a_backlog_of_default_blocks_over_limited_uplinks()
 #[test]
 fn a_holder_that_restarts_within_a_slot_spreads_its_backlog() {
     check_restarted_holder(262_144, 1, [0; 3]);
+}
+
+#[test]
+fn a_restart_does_not_renew_the_allowance_that_pending_payments_have_used() {
+    let mut chain = TestChain::new(1, 1_000, 16_384);
+    let genesis = Genesis { max_new_accounts_per_slot: Some(1_000), ..chain.spec.genesis.clone() };
+    chain.spec = Arc::new(ChainSpec::new(genesis).unwrap());
+    let mut network = TestNetwork::from_chain(chain);
+    let [first_count, second_count] = [1_000, 2_000].map(|first_recipient| {
+        let payments =
+            (first_recipient..).take(1_000).map(|recipient| create_payment(0, recipient, 1, 0));
+        let results = network.nodes[0].submit_payments(network.now, payments);
+        network.advance_clock(network.now + 100);
+        network.restart_node(0);
+        results.iter().flatten().count()
+    });
+    assert!(first_count > 300 && second_count == 0, "{first_count} and {second_count} accounts");
 }
