@@ -1,6 +1,6 @@
 //! A payment is acknowledged only if it can reach a block by its expiry slot.
 
-use slotfin_mempool::Undecided;
+use slotfin_mempool::{ClientId, PoolInput, Undecided};
 use slotfin_types::Payment;
 
 use crate::fixture::{SLOT_MS, create_payment};
@@ -41,4 +41,24 @@ fn a_retry_that_is_replicated_too_late_for_its_last_block_stays_undecided() {
     test.network.advance_clock(SLOT_MS - 50);
     test.network.isolated_nodes.clear();
     assert_eq!(test.send_request([payment]).0, Err(Undecided::from_count(1)));
+}
+
+/// The clocks of the entry node and of the proposer are 900 ms behind and ahead of the others.
+#[test]
+fn a_slow_clock_acknowledges_no_payment_whose_last_block_a_fast_clock_has_built() {
+    for (time, is_expected) in [(2_500, true), (SLOT_MS - 900, false)] {
+        let nodes = TestIntake::new(4, []).network.nodes;
+        let payment = Payment { expiry_slot: 1, ..create_payment(0, 1, 5, 0) };
+        nodes[0].pass_input(time - 900, PoolInput::Submit(0, ClientId(0), vec![payment]));
+        let batch = nodes[0].handle_tick(time - 875).remove(0).packet;
+        for holder in &nodes[1..3] {
+            holder.pass_input(time + 25, PoolInput::Packet(nodes[0].index, batch.clone()));
+            for answer in holder.handle_tick(time + 50) {
+                nodes[0].handle_packet(time - 850, holder.index, &answer.packet);
+            }
+        }
+        nodes[0].handle_tick(time);
+        let (_, answer) = nodes[0].machine.borrow_mut().poll_answer().unwrap();
+        assert_eq!(matches!(answer.as_deref(), Ok([Ok(_)])), is_expected, "{answer:?} at {time}");
+    }
 }
