@@ -25,6 +25,8 @@ pub enum WorkerQueue {
     Submissions,
     /// Peers' batches.
     Batches,
+    /// Those beyond their sources' shares.
+    ExcessBatches,
     /// The pool's answers to peers, and its search for decided payments.
     PoolUpkeep,
     /// The writes of the pool.
@@ -45,7 +47,7 @@ const MAX_QUEUED_PROPOSALS: usize = 512;
 
 impl WorkerQueue {
     /// All queues, each at the index of its discriminant.
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Signer,
         Self::Proposals,
         Self::Verifier,
@@ -57,6 +59,7 @@ impl WorkerQueue {
         Self::Evidence,
         Self::Submissions,
         Self::Batches,
+        Self::ExcessBatches,
         Self::PoolUpkeep,
         Self::IntakeLog,
     ];
@@ -69,7 +72,7 @@ impl WorkerQueue {
     pub fn get_thread_count(self, verifier_count: usize) -> usize {
         match self {
             Self::Verifier | Self::Bodies => verifier_count,
-            Self::Submissions | Self::Batches => {
+            Self::Submissions | Self::Batches | Self::ExcessBatches => {
                 verifier_count.min(slotfin_mempool::MAX_RUNNING_TASKS)
             }
             Self::PoolUpkeep => 2,
@@ -90,7 +93,7 @@ impl WorkerQueue {
 
     /// Whether a thread of the queue gets [`Self::BUSY_NICENESS`] while it uses over a fifth of a core.
     pub fn has_cpu_budget(self) -> bool {
-        matches!(self, Self::Submissions | Self::Batches)
+        matches!(self, Self::Submissions | Self::Batches | Self::ExcessBatches)
     }
 
     /// Whether an item may join `queued_count` others. One that may not is dropped, like a lost

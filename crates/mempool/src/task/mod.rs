@@ -35,6 +35,8 @@ pub enum TaskClass {
     Submissions,
     /// Peers' batches, for which acknowledgements and blocks are waiting.
     Batches,
+    /// Those beyond their sources' shares.
+    ExcessBatches,
     /// Answers to peers' requests, and the search for decided payments.
     Upkeep,
 }
@@ -65,7 +67,7 @@ pub(crate) enum TaskKind {
 pub(crate) enum ResultKind {
     Prepared(Vec<Request>),
     Verified(Vec<Request>),
-    Received(Vec<(Delivery, Verdict)>),
+    Received { is_excess: bool, verdicts: Vec<(Delivery, Verdict)> },
     Served(Vec<Outgoing>),
     Swept(Box<Sweep>),
 }
@@ -84,6 +86,7 @@ impl PoolTask {
     pub fn get_class(&self) -> TaskClass {
         match self.kind {
             TaskKind::Prepare(_) | TaskKind::Verify(_) => TaskClass::Submissions,
+            TaskKind::Receive(BatchGroup { is_excess: true, .. }) => TaskClass::ExcessBatches,
             TaskKind::Receive(_) => TaskClass::Batches,
             TaskKind::Serve(..) | TaskKind::Sweep(_) => TaskClass::Upkeep,
         }
@@ -122,7 +125,10 @@ impl PoolTask {
                 submissions::verify_requests(shared, &mut requests);
                 ResultKind::Verified(requests)
             }
-            TaskKind::Receive(group) => ResultKind::Received(group.check_batches(shared)),
+            TaskKind::Receive(group) => ResultKind::Received {
+                is_excess: group.is_excess,
+                verdicts: group.check_batches(shared),
+            },
             TaskKind::Serve(peer, slot, batches) => {
                 let mut payment_count = 0;
                 let groups = batches.split_inclusive(|batch| {
