@@ -6,6 +6,6 @@
 
 **Fix.** The smallest window follows the default limit, up to a quarter of the actual one. Other sizes still follow the actual limit: signature groups, repair, and the size of late blocks. The seed needs 16 nodes at full load and was not run again, so it may still fail.
 
-**Cost.** Under a low limit, a congested link queues as much as under the default.
+**Cost.** Under a low limit, a congested link queues as much as under the default, and forks may use as much memory.
 
 **Test.** `a_low_block_limit_does_not_throttle_congested_links`.

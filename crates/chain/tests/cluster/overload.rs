@@ -44,8 +44,13 @@ fn slow_nodes_refuse_payments_and_finalize_smaller_blocks_in_time() {
 /// Full blocks from every backup exceeded the cap on forks, which evicted the replica's head.
 #[test]
 fn the_blocks_of_all_backup_proposers_fit_under_the_cap_on_forks() {
-    let mut cluster = Cluster::with_block_size(2, 6, MAX_BLOCK_PAYMENTS);
-    cluster.submit_payments(0, MAX_BLOCK_PAYMENTS as usize, VALID_SIGNATURE);
+    check_backup_blocks(MAX_BLOCK_PAYMENTS);
+    check_backup_blocks(slotfin_types::Genesis::DEFAULT_MAX_BLOCK_PAYMENTS);
+}
+
+fn check_backup_blocks(block_size: u32) {
+    let mut cluster = Cluster::with_block_size(2, 6, block_size);
+    cluster.submit_payments(0, block_size as usize, VALID_SIGNATURE);
     let (genesis_root, mut roots) = (cluster.spec.genesis_header.compute_root(), Vec::new());
     for (proposer, delay_ms) in [0, 320, 470, 620, 770, 920].into_iter().enumerate() {
         cluster.run_for(SLOT_MS + delay_ms - cluster.now);

@@ -48,7 +48,11 @@ fn check_restarted_holder(block_size: u32, restart_slot: u64, mbit_s: [u16; 3]) 
         }
     }
     let block_sizes = [1, 2, 1, 2].map(|proposer| network.run_slot(proposer).0.ids.len());
-    assert_eq!(block_sizes.iter().sum::<usize>(), 1_000 * request_count, "{block_sizes:?}");
+    assert_eq!(
+        block_sizes.iter().sum::<usize>(),
+        1_000 * request_count,
+        "an acknowledged payment is finalized within 5 slots: {block_sizes:?}"
+    );
 }
 
 #[test]
@@ -86,4 +90,11 @@ fn a_restart_does_not_renew_the_allowance_that_pending_payments_have_used() {
         results.iter().flatten().count()
     });
     assert!(first_count > 300 && second_count == 0, "{first_count} and {second_count} accounts");
+}
+
+/// The upload of these payments alone takes 10 slots.
+#[test]
+#[should_panic(expected = "an acknowledged payment is finalized within 5 slots")]
+fn known_issue_the_only_holder_of_a_backlog_can_be_too_slow_to_upload_it() {
+    check_restarted_holder(262_144, 6, [10; 3]);
 }

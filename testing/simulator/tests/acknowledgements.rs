@@ -1,0 +1,33 @@
+//! Acknowledgements over the longest tolerated delay.
+#![cfg(test)]
+
+use std::num::NonZeroU32;
+
+use slotfin_simulator::{Options, simulate_scenario};
+use slotfin_testkit::scenario::Scenario;
+
+/// Whether 99% of the payments are acknowledged before their first request times out.
+fn are_first_requests_acknowledged(extra_fault: &str) -> bool {
+    let text = format!(
+        "name = 'acknowledgements'\nseed = 1\nduration_s = 20\nload = [{{ tps = 100 }}]\n\
+         network = {{ nodes = 4, validators = 16, profile = 'leanvm' }}\n\
+         fault = [{{ at_s = 1, duration_s = 20, target = 'all', kind = 'delay', delay_ms = 200 }}, \
+         {extra_fault}]"
+    );
+    let options = Options { payment_scale: NonZeroU32::new(1), ..Options::default() };
+    let report = simulate_scenario(&Scenario::from_toml(&text).unwrap(), &options).unwrap();
+    assert!(report.summary.passed, "{report}");
+    report.summary.latencies.acknowledgement_latency_ms.p99.unwrap() <= 850
+}
+
+#[test]
+fn the_tolerated_delay_leaves_no_request_undecided() {
+    assert!(are_first_requests_acknowledged(""));
+}
+
+#[test]
+#[should_panic(expected = "a connected quorum acknowledges in time")]
+fn known_issue_the_tolerated_delay_and_loss_leave_requests_undecided() {
+    let loss = "{ at_s = 1, duration_s = 20, target = 'all', kind = 'loss', loss_percent = 5.0 }";
+    assert!(are_first_requests_acknowledged(loss), "a connected quorum acknowledges in time");
+}
