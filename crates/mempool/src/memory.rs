@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use slotfin_ledger::PreparedPayment;
-use slotfin_types::{Membership, NodeIndex};
+use slotfin_types::{ChainSpec, Membership, NodeIndex};
 
 /// The memory of one stored payment with its index entry.
 pub(crate) const PAYMENT_BYTES: usize = size_of::<PreparedPayment>() + 16;
@@ -13,6 +13,16 @@ pub(crate) const BATCH_OVERHEAD_BYTES: usize = 768;
 const DEFAULT_BLOCK_COUNT: usize = 6;
 /// The smallest block size from which the default limit is derived.
 const MIN_BLOCK_PAYMENTS: usize = 1_024;
+/// An equal share of the limit is over a block for this many nodes.
+const NODES_PER_BLOCK: usize = 3;
+
+/// The block size from which the limit is derived. A client may send its payments to every node, so
+/// each node's share must hold a block, as far as the memory of `default_block_size` allows.
+pub(crate) fn compute_memory_block_size(spec: &ChainSpec, default_block_size: usize) -> usize {
+    let block_size = spec.set.parameters.max_block_payments as usize;
+    let copies_size = block_size * (spec.membership.node_count() / NODES_PER_BLOCK);
+    copies_size.min(default_block_size).max(block_size)
+}
 
 /// The party to which a batch's memory and block space are charged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

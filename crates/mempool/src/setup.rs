@@ -37,7 +37,7 @@ pub trait BatchKeys: Send + Sync {
 /// Local settings. None of them affects the validity of a block.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PoolConfig {
-    /// Lowers the memory for stored batches, which is otherwise six blocks of `max_block_payments`.
+    /// Lowers the memory for stored batches, which otherwise follows `max_block_payments`.
     pub max_stored_bytes: Option<usize>,
     /// The number of real payments that each payment stands for in a simulation.
     pub payment_scale: Option<NonZeroU32>,

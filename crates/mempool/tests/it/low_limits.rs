@@ -28,3 +28,18 @@ fn a_small_block_that_is_finalized_late_does_not_lower_the_limit() {
     node.finalize_block(&block);
     assert_eq!(node.pool.get_stats().block_limit, 1_000);
 }
+
+#[test]
+fn copies_at_every_member_leave_memory_for_a_whole_block() {
+    let mut network = TestNetwork::new(14, 1_200);
+    for reference in 0..12 {
+        let payments = (100 * (reference % 10)..).take(100);
+        let payments =
+            Vec::from_iter(payments.map(|sender| create_payment(sender, 1, 5, reference)));
+        for node in &network.nodes {
+            node.submit_payments(network.now, payments.clone());
+        }
+        network.advance_clock(network.now + 200);
+    }
+    assert_eq!(network.run_slot(1).0.ids.len(), 1_200);
+}
