@@ -10,4 +10,4 @@
 
 **Tests.** `tests/blackbox/unit/test_hosts.py`.
 
-**Checked by** the API test (a model), by reading: as strict on one machine, and normally stricter on separate hosts. Open for separate hosts: a clock step can widen the bound beyond 50 ms without failing the run, and a host whose round trips all exceed 8 ms gets no tolerance.
+**Checked by** the API test (a model), by reading: as strict on one machine, and normally stricter on separate hosts. It found that a clock step could widen the bound without limit, and that a host whose round trips all exceed 8 ms counted as exact. Now a run fails if a bound exceeds 50 ms, if a reading contradicts it, or if a host has no precise reading.
