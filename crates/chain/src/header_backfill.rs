@@ -37,8 +37,10 @@ impl HeaderBackfill {
         self.chain.is_none()
     }
 
-    pub fn count_missing_headers(&self) -> u64 {
-        let ranges = self.ranges.iter().filter(|(_, has_failed)| !has_failed);
+    /// The headers that a reachable peer may still serve.
+    pub fn count_missing_headers(&self, context: &Context) -> u64 {
+        let has_peers = context.peers.iter_reachable().next().is_some();
+        let ranges = self.ranges.iter().filter(|(_, has_failed)| has_peers && !has_failed);
         ranges.map(|(range, _)| (range.last + 1 - range.first.0).0.max(1)).sum()
     }
 

@@ -142,3 +142,28 @@ fn a_start_repairs_corrupt_headers_of_pruned_blocks() {
         .map(|index| cluster.nodes[index].get_view().get_reader().read_retained_header(Height(2)));
     assert!(expected.is_some() && repaired == expected);
 }
+
+/// Earlier releases kept no headers of pruned blocks.
+#[test]
+fn a_node_without_peers_reports_no_backfill_of_headers() {
+    let mut cluster = Cluster::new(7, 1);
+    cluster.enable_pruning(0);
+    cluster.finalize_slots(200, 0);
+    cluster.remove_files(0, ".headers");
+    cluster.finalize_slots(10, 0);
+    assert_eq!(cluster.nodes[0].get_view().get_progress().missing_header_count, 0);
+}
+
+#[test]
+fn a_pruning_node_backfills_only_its_retained_blocks_while_finality_is_halted() {
+    let mut cluster = Cluster::new(8, 2);
+    cluster.nodes[1].process = None;
+    let checkpoint = cluster.finalize_slots(600, 1);
+    cluster.enable_pruning(1);
+    cluster.send_finalize(1, checkpoint);
+    cluster.run_for(10 * SLOT_MS);
+    let node = &cluster.nodes[1];
+    assert!(node.has_finalized(checkpoint));
+    assert_eq!(node.get_view().get_progress().missing_block_count, 0);
+    assert_eq!(node.list_files(".block").len(), 151);
+}
