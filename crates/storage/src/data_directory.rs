@@ -9,10 +9,13 @@ use std::sync::{
 };
 
 use parking_lot::Mutex;
-use slotfin_types::{BlockHeader, ChainSpec, DataLoss, Hash, NodeIdentity, NodeIndex, Watermarks};
+use slotfin_types::{
+    BlockHeader, ChainSpec, DataLoss, Hash, Height, NodeIdentity, NodeIndex, Watermarks,
+};
 
 use crate::{
-    CertifiedCheckpoint, ChainStore, Disk, DiskLock, OpenMode, Result, StorageError,
+    CertifiedCheckpoint, ChainReader, ChainStore, Disk, DiskLock, OpenMode, Result, SnapshotStore,
+    StorageError,
     chain::{LOCK_NAME, TIP_NAME, history::History, recovery::rebuild_commit_record},
     double_buffer::read_newest_value,
     manifest::MANIFEST_NAME,
@@ -251,6 +254,25 @@ impl DataDirectory {
         Err(StorageError::Refused { path: self.disk.resolve_path(""), reason })
     }
 
+    /// Fails unless genesis or an intact snapshot, and the blocks above it, give the tip's state.
+    fn check_state_sources(&self, reader: &ChainReader) -> Result<()> {
+        let (snapshots, tip_height) = (SnapshotStore::open(self)?, reader.get_tip().height);
+        let snapshot_height = snapshots.list_heights()?.into_iter().find(|height| {
+            let snapshot = snapshots.try_open_snapshot(*height);
+            *height <= tip_height && snapshot.and_then(|snapshot| snapshot.verify_chunks()).is_ok()
+        });
+        let mut heights = (snapshot_height.unwrap_or_default().0 + 1..=tip_height.0).map(Height);
+        let Some(height) = heights.find(|height| reader.read_block_bytes(*height).is_err()) else {
+            return Ok(());
+        };
+        let reason = format!(
+            "block {height} is missing or corrupt and no later snapshot is intact, so the state at \
+             height {tip_height} cannot be rebuilt; start the node beside a peer that has that block \
+             or state, or see \"A damaged last copy\" in docs/storage.md"
+        );
+        Err(StorageError::Refused { path: self.disk.resolve_path(""), reason })
+    }
+
     /// The header of the finalized tip. It writes nothing.
     pub fn read_tip(&self) -> Result<BlockHeader> {
         let history = read_newest_value::<History>(&*self.disk, TIP_NAME)?;
@@ -288,7 +310,7 @@ impl DataDirectory {
         } else {
             self.check_source_watermark()?;
             self.initialize_files()?;
-            ChainStore::open(self)?;
+            self.check_state_sources(&ChainStore::open(self)?.0.get_reader())?;
             return self.set_data_loss(None).map(|()| tip);
         };
         Err(StorageError::Refused { path: self.disk.resolve_path(""), reason })

@@ -128,3 +128,19 @@ fn no_checkpoint_is_accepted_from_which_the_watermarks_forbid_every_vote() {
         assert_eq!(directory.accept_checkpoint(root).is_ok(), is_accepted);
     }
 }
+
+#[test]
+fn no_checkpoint_is_accepted_whose_state_a_lost_block_prevents_rebuilding() {
+    let (disk, chain) = (create_intact_disk(), make_chain(1, 4, 2));
+    overwrite_files(&disk, "blocks/00000000/000000000002", b"corrupt");
+    disk.renew_file_ids();
+    let (directory, root) = (open_directory(&disk).unwrap(), chain[3].header.compute_root());
+    save_snapshot(&directory, 1).unwrap();
+    save_snapshot(&directory, 2).unwrap();
+    overwrite_files(&disk, "snapshots/000000000002", b"corrupt");
+    let message = directory.accept_checkpoint(root).unwrap_err().to_string();
+    assert!(message.contains("block 2 is missing or corrupt"), "{message}");
+    assert_eq!(directory.get_data_loss(), Some(DataLoss::Replaced));
+    save_snapshot(&directory, 2).unwrap();
+    directory.accept_checkpoint(root).unwrap();
+}
