@@ -26,6 +26,9 @@ pub struct DataOptions {
     /// Overrides data_dir
     #[arg(long, env = "SLOTFIN_DATA_DIR", value_name = "DIRECTORY")]
     data_dir: Option<PathBuf>,
+    /// Overrides audit_log
+    #[arg(long, env = "SLOTFIN_AUDIT_LOG", value_name = "FILE")]
+    audit_log: Option<PathBuf>,
 }
 
 impl DataOptions {
@@ -35,6 +38,7 @@ impl DataOptions {
         config.genesis_file = self.genesis_file.unwrap_or(config.genesis_file);
         config.key_file = self.key_file.unwrap_or(config.key_file);
         config.data_dir = self.data_dir.unwrap_or(config.data_dir);
+        config.audit_log = self.audit_log.or(config.audit_log);
         let spec = read_genesis(&config.genesis_file)?;
         Ok((config, spec))
     }

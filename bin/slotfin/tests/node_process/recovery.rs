@@ -234,9 +234,8 @@ fn genesis_is_refused_a_day_after_its_time_unless_the_start_is_late() {
     expect_success(&network, "accept-checkpoint genesis --late-start --config 0.toml");
 }
 
-/// Returns the `paths` of node 0 to an earlier state in place, as a volume snapshot does, and
-/// starts the node.
-fn start_after_rollback(network: &TestNetwork, paths: &str) -> NodeProcess {
+/// Returns the `paths` of node 0 to an earlier state in place, as a volume snapshot does.
+fn roll_back_paths(network: &TestNetwork, paths: &str) {
     let run_shell = |script: &str| {
         let status =
             Command::new("sh").args(["-ec", script]).current_dir(network.get_path("")).status();
@@ -247,9 +246,27 @@ fn start_after_rollback(network: &TestNetwork, paths: &str) -> NodeProcess {
     run_shell(&format!("mkdir snapshot; cp -R {paths} snapshot"));
     drop(network.start_ready_nodes(1));
     run_shell("rm -r data-0/blocks; cp -R snapshot/* .");
+}
+
+fn start_after_rollback(network: &TestNetwork, paths: &str) -> NodeProcess {
+    roll_back_paths(network, paths);
     let node = network.start_node(0);
     wait_until(|| node.read_log().contains("started"));
     node
+}
+
+#[test]
+fn an_acceptance_covers_the_audit_log_that_an_override_names() {
+    let network = create_network(1);
+    roll_back_paths(&network, "data-0");
+    edit_config(&network, 0, |config| config["audit_log"] = json!("unused.jsonl"));
+    expect_success(&network, &(format_acceptance(&network, 0) + " --audit-log audit.jsonl"));
+    edit_config(&network, 0, |config| config["audit_log"] = json!("audit.jsonl"));
+    let node = network.start_node(0);
+    wait_until(|| {
+        assert_ne!(get_status(&node)["signing_blocker"], "data_loss");
+        get_status(&node)["sync_state"] == "ready"
+    });
 }
 
 #[test]
