@@ -10,4 +10,4 @@
 
 **Cost.** One command for each such receipt. A merge takes the modelled proving time.
 
-**Tests.** `receipts::shrinking_makes_exactly_the_oversized_receipts_verify` in the `stored_epochs` suite.
+**Tests.** `receipts::shrinking_makes_exactly_the_oversized_receipts_verify` and `receipts::shrinking_also_migrates_the_finality_proof_of_the_payment` in the `stored_epochs` suite.

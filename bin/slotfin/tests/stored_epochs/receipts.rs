@@ -109,3 +109,27 @@ fn shrinking_makes_exactly_the_oversized_receipts_verify() {
         }
     }
 }
+
+#[test]
+fn shrinking_also_migrates_the_finality_proof_of_the_payment() {
+    let fixture = Fixture::new();
+    let directory = fixture.get_directory();
+    let mut receipt: Receipt =
+        serde_json::from_value(read_json(directory.join("receipt.json"))).unwrap();
+    let mut builder = ProofBuilder::new(&fixture, Epoch(1));
+    builder.vote = receipt.finality_proof.pieces[0].vote;
+    receipt.finality_proof = builder.build_fragmented_proof(37);
+    std::fs::write(directory.join("altered.json"), json!(receipt).to_string()).unwrap();
+    for (command, exit_code, expected_text) in [
+        ("verify altered.json", 1, "expected at most"),
+        ("shrink altered.json --out shrunk.json", 0, ""),
+        ("verify shrunk.json", 0, ""),
+    ] {
+        assert_output(
+            directory,
+            &format!("receipt {command} --genesis genesis.json"),
+            exit_code,
+            expected_text,
+        );
+    }
+}
