@@ -8,6 +8,8 @@
 
 **Fix.** Each answer names a *lease*, which ends when the peer restarts or answers another process of the asker. A new lease counts for R6 and R9 only once a quorum of valid ones has answered after it began, which shows that no other process has recovered. Without such a quorum, the node repeats R7. The repetition takes effect only when its wait ends, so it costs nothing if valid peers were merely slower to reconnect. A lease from before a handover is valid after it, so no slot is lost there.
 
+**Found by a tester of the fix (a model).** The repetition first needed over a third of intact stake, as a start does. Three nodes with one dead link then halted when the middle one lost its disk, because it keeps its flag until it finalizes. That condition protects a node that may have lost its own locks, which a running process has not, so a quorum now suffices.
+
 Rejected by reasoning:
 
 - Storing the refused ids. It fails when peers lose their disks in turn or the list overflows, puts an fsync into the handshake, and makes a wrong refusal permanent.

@@ -71,3 +71,12 @@ fn an_answer_to_another_process_ends_a_lease() {
     });
     assert_eq!(lease_ids.map(|lease_id| lease_id == lease_ids[0]), [true, true, false, false]);
 }
+
+/// A wiped peer keeps its flag until it finalizes, which may need this node.
+#[test]
+fn a_running_process_renews_its_leases_with_peers_that_have_lost_their_disks() {
+    let mut harness = reconnect_to_restarted_peers(Round(0));
+    harness.peer_status.as_mut().unwrap().data_loss = Some(DataLoss::Empty);
+    harness.run_until(SLOT_START_MS + 3 * SLOT_MS - 10);
+    assert_eq!(harness.list_signed_votes(), [(0, 8)]);
+}
