@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use slotfin_types::{BlockHeader, Hash, Height};
+use slotfin_types::{BlockHeader, CertifiedCheckpoint, Hash, Height};
 
 use super::{ChainReader, MissingRange, block_file::BlockFile, pruned_headers, reader::View};
 use crate::{
@@ -56,6 +56,12 @@ impl ChainReader {
     pub fn find_gap_parent(&self, height: Height) -> Option<Hash> {
         self.get_view().history.find_missing_range(height + 1)?;
         self.gap_parents.lock().iter().rfind(|(parent, _)| *parent == height).map(|(_, root)| *root)
+    }
+
+    /// The proof in the file at `height` if it finalizes `root`, even if that block is not served.
+    pub fn read_file_proof(&self, height: Height, root: Hash) -> Option<CertifiedCheckpoint> {
+        let file = BlockFile::open_finalized(&*self.directory.disk, height, OpenMode::Read).ok()?;
+        file.read_proof().ok()?.filter(|proof| proof.checkpoint.root == root)
     }
 
     /// The root of the finalized block at `height`; `None` if both the file and the record of a
