@@ -10,6 +10,8 @@
 
 **Found by a tester of the fix (a model).** The repetition first needed over a third of intact stake, as a start does. Three nodes with one dead link then halted when the middle one lost its disk, because it keeps its flag until it finalizes. That condition protects a node that may have lost its own locks, which a running process has not, so a quorum now suffices.
 
+The same tester found that one liar could halt four nodes after any restart. The repetition started only if the *reachable* valid peers were no quorum, and a liar stays reachable by answering old nonces, which confirm nothing. It now starts whenever a quorum has answered a nonce and an earlier lease is still invalid.
+
 Rejected by reasoning:
 
 - Storing the refused ids. It fails when peers lose their disks in turn or the list overflows, puts an fsync into the handshake, and makes a wrong refusal permanent.

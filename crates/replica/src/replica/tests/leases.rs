@@ -6,7 +6,7 @@ use ssz::Decode as _;
 use super::harness::{Harness, SLOT, SLOT_MS, SLOT_START_MS};
 use crate::{
     ReplicaInput, ReplicaOutput, SigningBlocker,
-    message::{ControlMessage, Probe, Progress, Status},
+    message::{Answer, ControlMessage, Probe, Progress, Status},
 };
 
 /// The replica is cut off until just before `SLOT + 1`. All peers restart meanwhile.
@@ -78,5 +78,35 @@ fn a_running_process_renews_its_leases_with_peers_that_have_lost_their_disks() {
     let mut harness = reconnect_to_restarted_peers(Round(0));
     harness.peer_status.as_mut().unwrap().data_loss = Some(DataLoss::Empty);
     harness.run_until(SLOT_START_MS + 3 * SLOT_MS - 10);
+    assert_eq!(harness.list_signed_votes(), [(0, 8)]);
+}
+
+/// The first peer stays reachable under its valid lease, but answers only old nonces with an old clock.
+/// The second has restarted.
+#[test]
+fn a_liar_cannot_keep_the_lease_of_a_restarted_peer_unconfirmed() {
+    let mut harness = Harness::new(1);
+    let mut old_nonces = harness.replica.detector.next_nonce()..;
+    harness.peer_status = None;
+    harness.run_until(SLOT_START_MS + SLOT_MS - 500);
+    while harness.replica.context.now() < SLOT_START_MS + 3 * SLOT_MS - 10 {
+        let now = harness.replica.context.now() + 100;
+        harness.run_until(now);
+        let nonce = harness.replica.detector.next_nonce() - 1;
+        let old_nonce = now.is_multiple_of(300).then(|| old_nonces.next().unwrap());
+        let answers = [(old_nonce, 0, 0), (Some(nonce), now, 7), (Some(nonce), now, 0)];
+        for (peer, (nonce, clock, boot_id)) in
+            harness.replica.detector.list_peers().into_iter().zip(answers)
+        {
+            let Some(nonce) = nonce else { continue };
+            let (probe, status) = (
+                Probe { boot_id: 1, nonce, sent_at: now },
+                Status { boot_id, ..Status::default() },
+            );
+            let answer = ControlMessage::Answer(Answer { probe, clock, lease_id: boot_id, status });
+            harness
+                .pass_input(ReplicaInput::Packet(peer, Packet::new(Topic::Control, SLOT, &answer)));
+        }
+    }
     assert_eq!(harness.list_signed_votes(), [(0, 8)]);
 }
