@@ -13,3 +13,7 @@ A connection with 4 KiB gets a marker after 256 ms, and only large frames count 
 **Cost:** A slow link with loss or jitter is measured later, or not at all while its queue is shorter than twice its stalls: four nodes at 20 Mbit/s and 2% loss took 15 s instead of 1.5. Of 59 earlier failing scenarios with slow uplinks, 41 passed before and 40 after.
 
 **Test:** `heavy_loss_and_jitter_do_not_make_a_fast_link_limited`, `a_loaded_fast_link_with_the_tolerated_delay_and_loss_is_not_limited` and `a_fall_to_a_third_is_measured_within_a_slot_and_without_undershoot` in the simulator.
+
+**Open:** A link that falls while idle still takes its first burst unpaced. A window of 2 MB in flight passed 46 of those 59 scenarios
+instead of 32 (on a later commit), but would cap fast distant links. Growing with the delivered bytes, it passed 41 instead of 35, so it was not kept.
+The undershoot on shaped links does not occur in the simulator.

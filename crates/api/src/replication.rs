@@ -19,6 +19,13 @@ pub(crate) struct ReplicationMonitor {
     accepted_count: Mutex<u64>,
 }
 
+/// A node that is a quorum by itself paces its batches by confirmations, but needs none.
+fn are_confirmations_late(backend: &dyn Backend) -> bool {
+    let membership = &backend.get_sets().get_latest().membership;
+    backend.is_replication_late()
+        && !membership.is_quorum(membership.get_node_stake(backend.get_node_index()))
+}
+
 /// Whether some round trips exceed the answer timeout, and the other nodes are no quorum.
 fn is_quorum_slow(backend: &dyn Backend) -> bool {
     let (spec, peers) = (backend.get_sets().get_latest(), backend.get_peer_reports());
@@ -39,7 +46,7 @@ impl ReplicationMonitor {
         let is_acknowledging =
             std::mem::replace(&mut *self.accepted_count.lock(), accepted_count) < accepted_count;
         let is_late =
-            backend.is_replication_late() || (!is_acknowledging && is_quorum_slow(backend));
+            are_confirmations_late(backend) || (!is_acknowledging && is_quorum_slow(backend));
         let mut start = self.late_start.lock();
         *start = is_late.then(|| start.unwrap_or_else(Instant::now));
     }

@@ -96,6 +96,7 @@ async fn a_validator_that_finalizes_but_cannot_sign_has_a_diagnosis() {
 #[tokio::test]
 async fn a_node_that_replicates_no_payment_is_unhealthy() {
     let server = TestServer::start();
+    server.node.state.lock().is_observer = true;
     server.node.state.lock().is_replication_stalled = true;
     for amount in 1..=20 {
         let body = serde_json::to_vec(&crate::fake_node::create_payment(amount, 0)).unwrap();
@@ -104,5 +105,13 @@ async fn a_node_that_replicates_no_payment_is_unhealthy() {
     crate::client::wait_until(async || server.get("/health").await.status() == 503).await;
     assert_eq!(server.get_json("/v1/status").await["diagnosis"]["code"], "admission_closed");
     server.node.state.lock().is_replication_stalled = false;
+    assert_eq!(server.get("/health").await.status(), 200);
+}
+
+#[tokio::test]
+async fn a_node_with_a_quorum_of_stake_is_healthy_although_its_peers_confirm_late() {
+    let server = TestServer::start();
+    server.node.state.lock().is_replication_stalled = true;
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
     assert_eq!(server.get("/health").await.status(), 200);
 }
