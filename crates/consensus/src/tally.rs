@@ -69,6 +69,21 @@ impl Tally {
         self.votes.get(&partial.vote).is_some_and(|tally| tally.pieces.contains(partial))
     }
 
+    /// The counted signers of each vote that lacks a quorum.
+    pub fn iter_incomplete_votes(
+        &self,
+        membership: &Membership,
+    ) -> impl Iterator<Item = (Vote, &Bitfield)> {
+        (self.votes.iter())
+            .filter(|(_, tally)| !membership.is_quorum(tally.coverage.stake))
+            // The pieces of such a target exceed the size limits.
+            .filter(|(vote, _)| {
+                let target = &self.targets[&vote.target];
+                target.is_certified || !membership.is_quorum(target.stake)
+            })
+            .map(|(vote, tally)| (*vote, &tally.coverage.signers))
+    }
+
     /// A counted partial with which `partial` shows a double vote or a surround vote.
     pub fn find_conflict(&self, partial: &PartialCertificate) -> Option<&PartialCertificate> {
         self.votes

@@ -5,21 +5,29 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use slotfin_types::{NodeIndex, Outgoing, Packet, Topic, UnixMs, Uplinks};
+use slotfin_aggregation::encode_counted_partial;
+use slotfin_types::{Certificate, NodeIndex, Outgoing, Packet, Stake, Topic, UnixMs, Uplinks};
 
-use crate::{ReplicaOutput, context::Context, lock_tracker::LockTracker, message::Progress};
+use crate::{
+    ReplicaOutput,
+    context::Context,
+    lock_tracker::LockTracker,
+    message::{CountedVote, Progress, PullRequest},
+};
 
 /// Answers leave at the node's upload rate, up to this.
 const MAX_MBIT_S: u16 = 250;
 /// Answers may run this far ahead of that rate.
 const BURST_MS: u64 = 200;
+/// The most pieces that are sent singly: half of the proofs that a peer accepts from this node.
+const MAX_PIECE_COUNT: usize = 12;
 
 #[derive(Default)]
 pub(crate) struct CertificateServer {
     /// The peers of `requests`, in order of arrival.
     queue: VecDeque<NodeIndex>,
     /// What each waiting peer holds.
-    requests: BTreeMap<NodeIndex, Progress>,
+    requests: BTreeMap<NodeIndex, PullRequest>,
     /// What each peer was sent in this slot on its current connection. A repeated request only
     /// means that the answer is still in transit.
     sent: BTreeMap<NodeIndex, Progress>,
@@ -32,6 +40,28 @@ fn merge_progress(left: Progress, right: Progress) -> Progress {
         lock_round: left.lock_round.max(right.lock_round),
         finalized_round: left.finalized_round.max(right.finalized_round),
     }
+}
+
+/// The pieces of `certificate` that the requester's tally lacks, or else the whole certificate.
+fn encode_answer(
+    context: &Context,
+    certificate: &Certificate,
+    counted_votes: &[CountedVote],
+) -> Vec<Packet> {
+    let missing_pieces = Vec::from_iter(certificate.pieces.iter().filter(|piece| {
+        !(counted_votes.iter())
+            .any(|counted| counted.vote == piece.vote && piece.signers.is_subset(&counted.signers))
+    }));
+    // Aggregators take partials only from members, and none older than the previous slot (R13).
+    if (1..certificate.pieces.len().min(MAX_PIECE_COUNT + 1)).contains(&missing_pieces.len())
+        && missing_pieces[0].vote.get_slot() + 1 >= context.slot()
+        && context.membership().get_node_stake(context.node()) > Stake(0)
+    {
+        let pieces = missing_pieces.into_iter();
+        return pieces.map(|piece| encode_counted_partial(piece.vote.get_slot(), piece)).collect();
+    }
+    let packet = Packet::new(Topic::Certificates, context.slot(), certificate);
+    vec![packet.pad_to(certificate.get_wire_bytes())]
 }
 
 impl CertificateServer {
@@ -50,8 +80,12 @@ impl CertificateServer {
         self.busy_until = 0;
     }
 
-    pub fn queue_pull(&mut self, peer: NodeIndex, held: Progress) {
-        if self.requests.insert(peer, held).is_none() {
+    pub fn queue_pull(&mut self, context: &Context, peer: NodeIndex, mut request: PullRequest) {
+        let validator_count = context.membership().validator_count();
+        request.counted_votes.truncate(PullRequest::MAX_COUNTED_VOTES);
+        request.counted_votes.retain(|counted| counted.signers.fits_within(validator_count));
+        request.counted_votes.shrink_to_fit();
+        if self.requests.insert(peer, request).is_none() {
             self.queue.push_back(peer);
         }
     }
@@ -66,9 +100,10 @@ impl CertificateServer {
         while self.busy_until <= context.now() + BURST_MS
             && let Some(peer) = self.queue.pop_front()
         {
-            let known = [self.requests.remove(&peer), self.sent.get(&peer).copied()];
+            let request = self.requests.remove(&peer).unwrap_or_default();
+            let known = [Some(request.progress), self.sent.get(&peer).copied()];
             let held = known.into_iter().flatten().fold(get_progress(peer), merge_progress);
-            self.send_certificates(context, locks, peer, held);
+            self.send_certificates(context, locks, peer, held, &request.counted_votes);
         }
     }
 
@@ -79,6 +114,7 @@ impl CertificateServer {
         locks: &LockTracker,
         peer: NodeIndex,
         mut held: Progress,
+        counted_votes: &[CountedVote],
     ) {
         let (finalized, lock) = (locks.finalized(), locks.lock());
         // A peer that is locked on the finalized checkpoint can vote without its proof. On a limited
@@ -105,14 +141,14 @@ impl CertificateServer {
             if let Some(certificate) =
                 certified.certificate.as_deref().filter(|_| certified.checkpoint.round > held_round)
             {
-                let packet = Packet::new(Topic::Certificates, context.slot(), certificate)
-                    .pad_to(certificate.get_wire_bytes())
-                    .into_answer();
                 let mbit_s = context.uplinks().get_mbit_s(context.node()).min(MAX_MBIT_S);
-                let duration_ms =
-                    Uplinks::compute_transfer_ms(packet.get_wire_bytes(), mbit_s).ceil() as u64;
-                self.busy_until = self.busy_until.max(context.now()) + duration_ms;
-                context.push_output(ReplicaOutput::Send(Outgoing::to_node(peer, packet)));
+                for packet in encode_answer(context, certificate, counted_votes) {
+                    let duration_ms =
+                        Uplinks::compute_transfer_ms(packet.get_wire_bytes(), mbit_s).ceil() as u64;
+                    self.busy_until = self.busy_until.max(context.now()) + duration_ms;
+                    let outgoing = Outgoing::to_node(peer, packet.into_answer());
+                    context.push_output(ReplicaOutput::Send(outgoing));
+                }
                 self.sent.insert(peer, locks.get_durable_progress());
             }
         }

@@ -2,7 +2,8 @@
 
 use slotfin_consensus::PreVoteList;
 use slotfin_types::{
-    Certificate, DataLoss, Membership, NodeIndex, Round, SignedProposal, Slot, UnixMs,
+    Bitfield, Certificate, DataLoss, Membership, NodeIndex, Round, SignedProposal, Slot, UnixMs,
+    Vote,
 };
 use ssz_derive::{Decode, Encode};
 
@@ -27,6 +28,35 @@ impl Progress {
     /// Whether either round is above that of `other`.
     pub fn exceeds(self, other: Self) -> bool {
         self.lock_round > other.lock_round || self.finalized_round > other.finalized_round
+    }
+}
+
+/// The signers of one vote that a node has verified.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct CountedVote {
+    /// The signed message.
+    pub vote: Vote,
+    /// Less than a quorum.
+    pub signers: Bitfield,
+}
+
+/// What the sender of a pull already holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct PullRequest {
+    /// Its verified certificates.
+    pub progress: Progress,
+    /// Pieces with these signers need not be sent.
+    pub counted_votes: Vec<CountedVote>,
+}
+
+impl PullRequest {
+    /// The receiver ignores further entries of `counted_votes`.
+    pub const MAX_COUNTED_VOTES: usize = 4;
+}
+
+impl From<Progress> for PullRequest {
+    fn from(progress: Progress) -> Self {
+        Self { progress, counted_votes: Vec::new() }
     }
 }
 
@@ -98,7 +128,7 @@ pub enum ControlMessage {
     /// Announces or echoes a block.
     Proposal(SignedProposal),
     /// Asks for the certificates above the sender's progress.
-    Pull(Progress),
+    Pull(PullRequest),
     /// Names the blocks that the sender would vote for.
     PreVote(PreVoteMessage),
 }

@@ -6,18 +6,31 @@ mod verifier;
 
 use slotfin_aggregation::TaskResult;
 use slotfin_consensus::Tally;
-use slotfin_types::{Bitfield, Certificate, NodeIndex, Packet, Verified};
+use slotfin_types::{Bitfield, Certificate, Membership, NodeIndex, Packet, Verified};
 use ssz::Decode;
 
 #[cfg(test)]
 pub(crate) use self::verifier::MAX_RUNNING_TASKS;
 pub(crate) use self::verifier::PULL_TASK_FLAG;
 use self::{requests::Requests, verifier::Verifier};
-use crate::{context::Context, message::Progress};
+use crate::{
+    context::Context,
+    message::{CountedVote, Progress, PullRequest},
+};
 
 /// The peer that sent a malformed or forged certificate.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct FaultyPeer(pub NodeIndex);
+
+/// Names the votes above the finalized round that have the most counted signers.
+fn create_request(membership: &Membership, progress: Progress, tally: &Tally) -> PullRequest {
+    let mut votes = Vec::from_iter(tally.iter_incomplete_votes(membership));
+    votes.retain(|(vote, _)| vote.target.round.to_vote_round() > progress.finalized_round);
+    votes.sort_by_key(|(_, signers)| std::cmp::Reverse(signers.len()));
+    let counted_votes = (votes.into_iter().take(PullRequest::MAX_COUNTED_VOTES))
+        .map(|(vote, signers)| CountedVote { vote, signers: signers.clone() });
+    PullRequest { progress, counted_votes: counted_votes.collect() }
+}
 
 /// Each `verified` parameter is what this node holds verified certificates for.
 #[derive(Default)]
@@ -57,12 +70,21 @@ impl CertificateSync {
         &mut self,
         context: &mut Context,
         verified: Progress,
+        tally: &Tally,
         reachable_peers: &Bitfield,
         hop_ms: u64,
     ) {
         if !self.verifier.suspends_pulls(context) {
             let is_idle = |peer| !self.verifier.has_sender(peer);
-            self.requests.send_due_pulls(context, verified, reachable_peers, hop_ms, is_idle);
+            let create_request = |membership: &_| create_request(membership, verified, tally);
+            self.requests.send_due_pulls(
+                context,
+                create_request,
+                verified,
+                reachable_peers,
+                hop_ms,
+                is_idle,
+            );
         }
     }
 

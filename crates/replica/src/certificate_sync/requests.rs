@@ -4,11 +4,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use slotfin_types::{Bitfield, NodeIndex, RequestScheduler, RetryPolicy, UnixMs};
+use slotfin_types::{Bitfield, Membership, NodeIndex, RequestScheduler, RetryPolicy, UnixMs};
 
 use crate::{
     context::Context,
-    message::{ControlMessage, Progress},
+    message::{ControlMessage, Progress, PullRequest},
 };
 
 /// A request is answered by a finality proof, a lock certificate or both.
@@ -62,6 +62,7 @@ impl Requests {
     pub fn send_due_pulls(
         &mut self,
         context: &mut Context,
+        create_request: impl Fn(&Membership) -> PullRequest,
         verified: Progress,
         reachable_peers: &Bitfield,
         hop_ms: u64,
@@ -93,7 +94,8 @@ impl Requests {
         for (_, peer) in self.scheduler.poll_requests(now, &policy, has_claim) {
             tracing::debug!(%peer, ?verified, "pulling certificates");
             self.expected_certificate_counts.insert(peer, CERTIFICATES_PER_ANSWER);
-            context.send_control(vec![peer], &ControlMessage::Pull(verified));
+            let request = create_request(context.membership());
+            context.send_control(vec![peer], &ControlMessage::Pull(request));
         }
     }
 }

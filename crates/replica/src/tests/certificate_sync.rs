@@ -24,7 +24,13 @@ fn record_claims(claimed_rounds: &[(u32, u64)], delay_ms: u64) -> (Context, Cert
 }
 
 fn poll_pulls(context: &mut Context, sync: &mut CertificateSync, verified_round: u64) -> Vec<u32> {
-    sync.send_due_pulls(context, create_progress(verified_round), &(1..NODE_COUNT).collect(), 0);
+    sync.send_due_pulls(
+        context,
+        create_progress(verified_round),
+        &Default::default(),
+        &(1..NODE_COUNT).collect(),
+        0,
+    );
     take_recipients(context)
 }
 

@@ -46,7 +46,7 @@ fn create_packets(harness: &Harness) -> Vec<Packet> {
             status,
         }),
         ControlMessage::Proposal(harness.create_proposal(0)),
-        ControlMessage::Pull(progress),
+        ControlMessage::Pull(progress.into()),
         ControlMessage::PreVote(PreVoteMessage {
             round: SLOT.to_vote_round(),
             list: PreVoteList { roots: vec![Hash([1; 32]); 20], is_final: true },

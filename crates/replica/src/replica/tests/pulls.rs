@@ -125,7 +125,7 @@ fn a_node_that_downloads_a_recently_finalized_block_pulls_nothing() {
 fn a_finality_proof_that_is_also_the_lock_certificate_is_sent_once() {
     let mut harness = Harness::new(1);
     harness.certify_round(2, 4);
-    let pull = Packet::new(Topic::Control, SLOT, &ControlMessage::Pull(Progress::default()));
+    let pull = Packet::new(Topic::Control, SLOT, &ControlMessage::Pull(Progress::default().into()));
     harness.pass_input(ReplicaInput::Packet(harness.ranking[0], pull));
     let expected = Progress { lock_round: Round(4), finalized_round: Round(2) };
     assert_eq!(harness.replica.locks.get_durable_progress(), expected);
