@@ -138,3 +138,17 @@ fn only_the_first_proposers_block_is_prepared_before_its_validation() {
         assert_ne!(run_slot(&mut harness).1, Some(root));
     }
 }
+
+#[test]
+fn a_contested_pre_vote_without_a_signer_continues_after_the_deadline() {
+    let mut harness = Harness::new(3);
+    harness.are_peers_pre_voting = false;
+    import_proposal(&mut harness, 1);
+    let late_root = harness.create_proposal(0).proposal.header.compute_root();
+    pass_pre_votes(&mut harness, &[0, 1], late_root);
+    harness.run_until(SLOT_START_MS + 3_000);
+    assert_eq!(run_slot(&mut harness).1, None);
+    import_proposal(&mut harness, 0);
+    pass_pre_votes(&mut harness, &[2], late_root);
+    assert_eq!(run_slot(&mut harness).1, Some(late_root));
+}
