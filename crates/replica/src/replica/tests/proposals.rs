@@ -152,3 +152,33 @@ fn a_contested_pre_vote_without_a_signer_continues_after_the_deadline() {
     pass_pre_votes(&mut harness, &[2], late_root);
     assert_eq!(run_slot(&mut harness).1, Some(late_root));
 }
+
+/// The parent of the block that the replica builds in the slot after `SLOT`.
+fn find_next_parent(harness: &mut Harness) -> Option<Hash> {
+    harness.run_until(SLOT_START_MS + 2 * SLOT_MS - 10);
+    harness.outputs.iter().find_map(|output| match output {
+        ReplicaOutput::Chain(ChainCommand::BuildBlock { slot, parent_root }) if *slot > SLOT => {
+            Some(*parent_root)
+        }
+        _ => None,
+    })
+}
+
+#[test]
+fn a_proposer_extends_the_agreed_block_while_it_waits_for_its_lock() {
+    let mut harness = Harness::new(3);
+    let root = import_proposal(&mut harness, 0).compute_root();
+    assert_eq!(run_slot(&mut harness).1, Some(root));
+    harness.peer_status.as_mut().unwrap().progress.lock_round = SLOT.to_vote_round();
+    assert_eq!(find_next_parent(&mut harness), Some(root));
+}
+
+#[test]
+fn a_terminal_block_that_no_quorum_has_named_is_replaced_in_the_next_slot() {
+    let mut harness = Harness::new(3);
+    harness.are_peers_pre_voting = false;
+    harness.certify_round(0, 2);
+    let header = import_proposal(&mut harness, 0);
+    harness.pass_input(ReplicaInput::Chain(ChainEvent::BlockIsTerminal(header.compute_root())));
+    assert_eq!(find_next_parent(&mut harness), Some(header.parent_root));
+}
