@@ -25,17 +25,22 @@ impl Replica {
         if self.locks.is_saving_lock(context.get_vote_round(slot)) {
             return Some(clock.get_slot_start(slot + 2));
         }
-        let pre_vote = (self.pre_votes.get_pre_vote(context, slot))
-            .filter(|pre_vote| pre_vote.may_give_certificate())?;
+        let pre_vote = self.pre_votes.get_pre_vote(context, slot)?;
+        let extension_ms = clock.timing.round_extension_ms(self.detector.hop_ms());
+        // After a late lock, the peers have only just begun this round.
+        if self.get_lock_slot() + 1 == slot && pre_vote.is_awaiting_quorum() {
+            return Some(self.locks.locked_at() + extension_ms);
+        }
+        if !pre_vote.may_give_certificate() {
+            return None;
+        }
         // Liars can prolong a contested round. They must not delay the slot after a second failure.
         if self.get_lock_slot() + 2 == slot && pre_vote.is_contested(context.membership()) {
             return None;
         }
         let agreed_root = pre_vote.find_agreed_root(context.membership());
         let start = agreed_root.and(self.get_duties(slot).vote_time);
-        let timeout_ms =
-            clock.timing.slot_ms() + clock.timing.round_extension_ms(self.detector.hop_ms());
-        Some(start.unwrap_or(clock.get_slot_start(slot)) + timeout_ms)
+        Some(start.unwrap_or(clock.get_slot_start(slot)) + clock.timing.slot_ms() + extension_ms)
     }
 
     /// A disk that takes over an interval for each fsync cannot catch up with one round in each slot.
@@ -49,7 +54,12 @@ impl Replica {
     /// A round of a bare quorum waits for every link, so one of them nearly always retransmits.
     pub(super) fn update_redundancy(&mut self) {
         let slot = self.context.slot();
-        if self.locks.get_verified_progress().finalized_round.to_slot() + 1 < slot
+        let progress = self.locks.get_verified_progress();
+        let is_vote_late = self.can_sign()
+            && self.context.get_slot_offset_ms() >= self.context.timing().interval_ms()
+            && !self.get_duties(slot).has_voted
+            && progress.lock_round.to_slot() < slot;
+        if (is_vote_late || progress.finalized_round.to_slot() + 1 < slot)
             && self.detector.hop_ms() >= MIN_REDUNDANCY_HOP_MS
             && self.context.membership().count_hosts() <= MAX_REDUNDANCY_NODE_COUNT
         {
