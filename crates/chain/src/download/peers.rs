@@ -93,6 +93,13 @@ impl PeerTable {
     }
 
     pub fn set_reachable_peers(&mut self, peers: &Bitfield) {
+        // The latency and the backlog of a lost peer must not prolong the timeouts of its requests.
+        for peer in self.reachable_peers.iter().filter(|peer| !peers.contains(peer.to_usize())) {
+            if let Some(window) = self.windows.get_mut(peer) {
+                window.latency_ms = window.latency_ms.min(INITIAL_LATENCY_MS);
+                window.backlog_end_time = 0;
+            }
+        }
         self.reachable_peers = peers.iter().map(|index| NodeIndex(index as u32)).collect();
     }
 
@@ -238,5 +245,22 @@ impl PeerTable {
 
     fn get_window(&self, peer: NodeIndex) -> &Window {
         self.windows.get(&peer).unwrap_or(&NEW_WINDOW)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_backlog_of_an_unreachable_peer_does_not_delay_a_timeout() {
+        let (mut peers, peer) = (PeerTable::new(NodeIndex(0)), NodeIndex(1));
+        peers.set_reachable_peers(&Bitfield::from_iter([1, 2]));
+        peers.windows.insert(peer, Window { latency_ms: 3_000, ..Window::new() });
+        peers.record_backlog(peer, 6_000);
+        peers.clock_ms = 1_000;
+        assert!(!peers.has_timed_out(Timing::DEFAULT, peer, 0, 0));
+        peers.set_reachable_peers(&Bitfield::from_iter([2]));
+        assert!(peers.has_timed_out(Timing::DEFAULT, peer, 0, 0));
     }
 }
