@@ -15,6 +15,9 @@ use crate::{
     plan::{Route, Source},
 };
 
+/// For how many slots a host delegates no votes after some of them have reached no broadcast.
+const LOCAL_PROVING_SLOTS: u64 = 8;
+
 /// The input of a position that a partial is meant for.
 #[derive(Clone)]
 pub(super) struct Destination {
@@ -69,6 +72,12 @@ impl Submission {
         } else if uncovered.is_none() && tally.can_reach_quorum(&context.spec.membership) {
             return false;
         } else {
+            // Limited links carry the leaves of this node's prover sooner than its raw votes.
+            if self.recipients.iter().any(|node| *node != context.node)
+                && schedule.find_repair_end(context).is_some()
+            {
+                context.delegation_start_slot = schedule.round().to_slot() + LOCAL_PROVING_SLOTS;
+            }
             broadcast_fallback(context, schedule, broadcasts, partial.clone());
         }
         true
@@ -164,10 +173,12 @@ impl Submissions {
         let Destination { plan, route, is_last } = destination;
         let is_parallel = context.config.backups == BackupPolicy::Parallel
             && plan.positions[route.position_index].backup.is_some();
+        let is_local = submission.is_own_votes
+ && submission.partial.vote.get_slot() < context.delegation_start_slot;
         let mut recipients: Vec<_> = plan
             .iter_candidates(route.position_index)
             .chain([context.node])
-            .filter(|node| *node == context.node || context.is_live(*node))
+            .filter(|node| *node == context.node || !is_local && context.is_live(*node))
             .take(1 + usize::from(is_parallel))
             .collect();
         recipients.dedup();
