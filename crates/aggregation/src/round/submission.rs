@@ -174,7 +174,7 @@ impl Submissions {
         let is_parallel = context.config.backups == BackupPolicy::Parallel
             && plan.positions[route.position_index].backup.is_some();
         let is_local = submission.is_own_votes
- && submission.partial.vote.get_slot() < context.delegation_start_slot;
+            && submission.partial.vote.get_slot() < context.delegation_start_slot;
         let mut recipients: Vec<_> = plan
             .iter_candidates(route.position_index)
             .chain([context.node])

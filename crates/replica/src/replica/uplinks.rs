@@ -1,6 +1,7 @@
 //! Passes the upload rates in the nodes' statuses to the parts whose routes and timeouts follow them.
 
 use slotfin_aggregation::AggregatorInput;
+use slotfin_consensus::PreVote;
 use slotfin_types::{Uplinks, api::UplinkStatus};
 
 use super::Replica;
@@ -22,13 +23,16 @@ impl Replica {
     }
 
     /// The offset into the slot until which duties wait for the previous slot's certificate, if a
-    /// quorum pre-voted its block. Only even slots can be skipped, so all nodes vote in the others.
+    /// quorum pre-voted its block and the vote has not split. Only even slots can be skipped, so all
+    /// nodes vote in the others.
     pub(super) fn get_repair_wait_offset_ms(&self) -> u64 {
         let (context, slot) = (&self.context, self.context.slot());
         let round = context.get_vote_round(slot - 1);
         let Some(repair_end) = self.aggregator.find_repair_end(round).filter(|_| {
             self.locks.lock().checkpoint.round < round
                 && self.pre_votes.find_agreed_root(context, slot - 1).is_some()
+                && (self.pre_votes.get_pre_vote(context, slot - 1))
+                    .is_some_and(PreVote::may_give_certificate)
         }) else {
             return 0;
         };

@@ -182,3 +182,20 @@ fn a_terminal_block_that_no_quorum_has_named_is_replaced_in_the_next_slot() {
     harness.pass_input(ReplicaInput::Chain(ChainEvent::BlockIsTerminal(header.compute_root())));
     assert_eq!(find_next_parent(&mut harness), Some(header.parent_root));
 }
+
+#[test]
+fn the_deadline_gives_no_vote_against_a_missing_block_of_over_a_third_of_stake() {
+    let mut harness = Harness::new(3);
+    harness.are_peers_pre_voting = false;
+    import_proposal(&mut harness, 1);
+    let late_root = harness.create_proposal(0).proposal.header.compute_root();
+    let list = PreVoteList { roots: vec![late_root], is_final: true };
+    let message = ControlMessage::PreVote(PreVoteMessage { round: SLOT.to_vote_round(), list });
+    for rank in [0, 1] {
+        let packet = Packet::new(Topic::Control, SLOT, &message);
+        harness.pass_input(ReplicaInput::Packet(harness.ranking[rank], packet));
+    }
+    harness.run_until(SLOT_START_MS + 3_000);
+    import_proposal(&mut harness, 0);
+    assert_eq!(run_slot(&mut harness).1, Some(late_root));
+}
