@@ -1,12 +1,14 @@
-//! Answers certificate pulls in order of arrival, at a bounded rate.
+//! Answers certificate pulls in turn, at a bounded rate.
 //!
 //! A certificate of raw votes has several megabytes. If all answers shared the link, none would
 //! arrive before the next was due. With pacing, the first peers catch up and then serve the others.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use slotfin_aggregation::encode_counted_partial;
-use slotfin_types::{Certificate, NodeIndex, Outgoing, Packet, Stake, Topic, UnixMs, Uplinks};
+use slotfin_types::{
+    Certificate, NodeIndex, Outgoing, Packet, Slot, Stake, Topic, UnixMs, Uplinks,
+};
 
 use crate::{
     ReplicaOutput,
@@ -24,8 +26,9 @@ const MAX_PIECE_COUNT: usize = 12;
 
 #[derive(Default)]
 pub(crate) struct CertificateServer {
-    /// The peers of `requests`, in order of arrival.
-    queue: VecDeque<NodeIndex>,
+    /// The peers of `requests`, by their slot of arrival and then their distance from this node's
+    /// index. Returning peers ask all holders, and each holder thus serves another one first.
+    queue: BTreeSet<(Slot, u32, NodeIndex)>,
     /// What each waiting peer holds.
     requests: BTreeMap<NodeIndex, PullRequest>,
     /// What each peer was sent in this slot on its current connection. A repeated request only
@@ -86,7 +89,7 @@ impl CertificateServer {
         request.counted_votes.retain(|counted| counted.signers.fits_within(validator_count));
         request.counted_votes.shrink_to_fit();
         if self.requests.insert(peer, request).is_none() {
-            self.queue.push_back(peer);
+            self.queue.insert((context.slot(), peer.0.wrapping_sub(context.node().0), peer));
         }
     }
 
@@ -98,7 +101,7 @@ impl CertificateServer {
         get_progress: impl Fn(NodeIndex) -> Progress,
     ) {
         while self.busy_until <= context.now() + BURST_MS
-            && let Some(peer) = self.queue.pop_front()
+            && let Some((.., peer)) = self.queue.pop_first()
         {
             let request = self.requests.remove(&peer).unwrap_or_default();
             let known = [Some(request.progress), self.sent.get(&peer).copied()];
