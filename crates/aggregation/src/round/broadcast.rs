@@ -225,8 +225,16 @@ impl Broadcasts {
         partial: Verified<PartialCertificate>,
     ) {
         let (packet, digest) = encode_broadcast(&partial);
-        let outgoings =
+        let mut outgoings =
             address_broadcast(context, schedule.plan(), &partial, packet.clone(), digest);
+        // A quorum waits for the slowest of all links, on which a segment is often lost several times.
+        let is_redundant = schedule.has_early_fallback(context)
+            && !schedule.round().is_confirm()
+            && !schedule.is_certified()
+            && partial.get_depth() <= Some(0);
+        for outgoing in &mut outgoings {
+            outgoing.packet.is_redundant = is_redundant && outgoing.packet.relay.is_none();
+        }
         let copy_count: usize = outgoings.iter().map(|outgoing| outgoing.recipients.len()).sum();
         let upload_bytes = packet.get_wire_bytes() * copy_count;
         let claimed_count = self.tally.count_claimed_signers(&partial.vote.target);

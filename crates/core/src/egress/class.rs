@@ -24,8 +24,14 @@ impl TrafficClass {
     /// In the order of their indexes.
     pub const ALL: [Self; 4] = [Self::Control, Self::Consensus, Self::Payments, Self::Chain];
 
-    /// The classes that carry the copies of a redundant packet.
-    const COPY_CLASSES: [Self; 2] = [Self::Chain, Self::Consensus];
+    /// The classes that carry the copies of a redundant packet of `topic`.
+    fn list_copy_classes(topic: Topic) -> &'static [Self] {
+        match topic {
+            Topic::Control => &[Self::Chain, Self::Consensus],
+            Topic::Partials => &[Self::Payments],
+            _ => &[],
+        }
+    }
 
     /// The class that carries `topic`.
     pub fn from_topic(topic: Topic) -> Self {
@@ -39,14 +45,14 @@ impl TrafficClass {
 
     /// The classes that carry `packet`.
     pub(super) fn iter_for_packet(packet: &Packet) -> impl Iterator<Item = Self> + use<> {
-        let copy_classes = Self::COPY_CLASSES.map(|class| packet.is_redundant.then_some(class));
-        std::iter::once(Self::from_topic(packet.topic)).chain(copy_classes.into_iter().flatten())
+        let copy_classes =
+            if packet.is_redundant { Self::list_copy_classes(packet.topic) } else { &[] };
+        std::iter::once(Self::from_topic(packet.topic)).chain(copy_classes.iter().copied())
     }
 
     /// Whether a packet of `topic` may arrive on this class's connection.
     pub fn accepts_topic(self, topic: Topic) -> bool {
-        self == Self::from_topic(topic)
-            || topic == Topic::Control && Self::COPY_CLASSES.contains(&self)
+        self == Self::from_topic(topic) || Self::list_copy_classes(topic).contains(&self)
     }
 
     /// The wire bytes that may be queued for one peer.
