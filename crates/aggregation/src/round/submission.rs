@@ -15,9 +15,6 @@ use crate::{
     plan::{Route, Source},
 };
 
-/// For how many slots a host delegates no votes after some of them have reached no broadcast.
-const LOCAL_PROVING_SLOTS: u64 = 8;
-
 /// The input of a position that a partial is meant for.
 #[derive(Clone)]
 pub(super) struct Destination {
@@ -72,12 +69,6 @@ impl Submission {
         } else if uncovered.is_none() && tally.can_reach_quorum(&context.spec.membership) {
             return false;
         } else {
-            // Limited links carry the leaves of this node's prover sooner than its raw votes.
-            if self.recipients.iter().any(|node| *node != context.node)
-                && schedule.find_repair_end(context).is_some()
-            {
-                context.delegation_start_slot = schedule.round().to_slot() + LOCAL_PROVING_SLOTS;
-            }
             broadcast_fallback(context, schedule, broadcasts, partial.clone());
         }
         true
@@ -88,6 +79,8 @@ impl Submission {
 #[derive(Default)]
 pub(super) struct Submissions {
     submissions: Vec<Submission>,
+    /// Whether votes that this node sent to another prover reached no broadcast by their fallback.
+    pub has_failed_delegation: bool,
     /// The inputs for this node's own positions, until the round moves them there.
     local_inputs: Vec<(Destination, Verified<PartialCertificate>)>,
 }
@@ -265,6 +258,12 @@ impl Submissions {
                 || !submission.publish_votes(context, schedule, broadcasts)
             {
                 self.submissions.push(submission);
+            } else if submission.is_own_votes
+                && submission.recipients.iter().any(|node| *node != context.node)
+            {
+                let superset = broadcasts.tally().find_counted_superset(partial);
+                self.has_failed_delegation |=
+                    superset.is_none_or(|counted| counted.get_depth().is_none());
             }
         }
     }
