@@ -4,9 +4,14 @@ use std::{num::NonZeroU32, path::Path};
 
 use rayon::prelude::*;
 use slotfin_simulator::{Options, simulate_scenario};
-use slotfin_testkit::scenario::Scenario;
+use slotfin_testkit::{check::ViolationKind, scenario::Scenario};
 
 const DURATION_S: f64 = 100.0;
+/// A change of timing moves the failures of a known issue between seeds, so this many are searched.
+const KNOWN_ISSUE_SEED_COUNT: u64 = 60;
+/// Who exceeds the lag limit: every honest node, or at least one.
+pub const NETWORK: &str = "the network";
+pub const NODE: &str = "a node";
 
 pub fn format_fault(at_s: f64, duration_s: f64, target: &str, keys: &str) -> String {
     format!("{{ at_s = {at_s}, duration_s = {duration_s}, target = '{target}', {keys} }}")
@@ -54,4 +59,32 @@ pub fn check_seeds(scenario: &Scenario, options: &Options, seed_count: u64) {
 
 pub fn check_faults(node_count: usize, faults: &[String]) {
     check_seeds(&build_scenario(node_count, 300, faults), &create_options(), 4);
+}
+
+/// Panics at the first seed in which `subject` exceeds the lag limit, and which passes all checks
+/// after `remove_trigger`. Any other failure is not the known issue.
+pub fn check_trigger(
+    scenario: &Scenario,
+    subject: &str,
+    options: &Options,
+    remove_trigger: fn(&mut Scenario, &mut Options),
+) {
+    for seed in 1..=KNOWN_ISSUE_SEED_COUNT {
+        let (mut scenario, mut options) = (Scenario { seed, ..scenario.clone() }, options.clone());
+        let report = simulate_scenario(&scenario, &options).unwrap().summary;
+        let is_safe = report.violations.iter().all(|violation| violation.kind.is_liveness());
+        assert!(is_safe, "safety is violated: {report}\n{scenario:?}");
+        let is_network_lagging = (report.violations.iter())
+            .filter(|violation| violation.kind == ViolationKind::Lag)
+            .map(|violation| violation.message.starts_with(NETWORK))
+            .max();
+        if is_network_lagging >= Some(subject == NETWORK) {
+            remove_trigger(&mut scenario, &mut options);
+            let control = simulate_scenario(&scenario, &options).unwrap().summary;
+            assert!(
+                !control.passed,
+                "{subject} exceeds the lag limit only with the trigger: {report}"
+            );
+        }
+    }
 }

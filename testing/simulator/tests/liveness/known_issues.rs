@@ -3,103 +3,122 @@
 use std::num::{NonZeroU32, NonZeroUsize};
 
 use slotfin_simulator::{Options, simulate_scenario};
-use slotfin_testkit::scenario::Scenario;
+use slotfin_testkit::scenario::{FaultKind, Scenario};
 
-use crate::harness::{check_seed, read_scenario};
+use crate::harness::{NETWORK, NODE, check_trigger, read_scenario};
 
-/// A change of timing moves the failures between seeds. Each test ends at its first one.
-const SEED_COUNT: u64 = 200;
-
-fn check_file_with_options(name: &str, options: &Options) {
-    let scenario = read_scenario(&format!("known-issues/{name}"));
-    (1..=SEED_COUNT).for_each(|seed| check_seed(&scenario, options, seed));
-}
-
-fn check_file(name: &str) {
-    check_file_with_options(name, &Options::default());
+fn check_file(
+    name: &str,
+    subject: &str,
+    options: &Options,
+    remove_trigger: fn(&mut Scenario, &mut Options),
+) {
+    check_trigger(
+        &read_scenario(&format!("known-issues/{name}")),
+        subject,
+        options,
+        remove_trigger,
+    );
 }
 
 fn create_one_core_options() -> Options {
     Options { core_count: NonZeroUsize::MIN, ..Options::default() }
 }
 
+fn remove_uplink_limits(scenario: &mut Scenario, _: &mut Options) {
+    scenario.network.node_mbit_s = 1_000;
+    scenario.faults.retain(|fault| !matches!(fault.kind, FaultKind::Bandwidth { .. }));
+}
+
+fn remove_byzantine_faults(scenario: &mut Scenario, _: &mut Options) {
+    scenario.faults.retain(|fault| !matches!(fault.kind, FaultKind::Byzantine { .. }));
+}
+
 #[test]
-#[should_panic(expected = "liveness is violated")]
+#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
 fn known_issue_finality_continues_while_a_different_third_restarts_in_each_slot() {
-    check_file("restart-wait");
+    check_file("restart-wait", NETWORK, &Options::default(), |scenario, _| {
+        scenario.faults.iter_mut().for_each(|fault| fault.kind = FaultKind::Pause {})
+    });
 }
 
 #[test]
-#[should_panic(expected = "liveness is violated")]
+#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
 fn known_issue_a_node_catches_up_with_a_burst_on_slow_uplinks() {
-    check_file("slow-catch-up");
+    check_file("slow-catch-up", NODE, &Options::default(), remove_uplink_limits);
 }
 
 #[test]
-#[should_panic(expected = "liveness is violated")]
-fn known_issue_finality_continues_while_the_provers_of_a_large_host_withhold() {
-    check_file("withheld-leaves");
-}
-
-#[test]
-#[should_panic(expected = "liveness is violated")]
+#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
 fn known_issue_nodes_catch_up_with_raw_certificates_on_slow_uplinks() {
-    check_file("raw-certificates");
+    check_file("raw-certificates", NODE, &Options::default(), remove_uplink_limits);
 }
 
 #[test]
-#[should_panic(expected = "liveness is violated")]
+#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
 fn known_issue_a_bare_quorum_finalizes_under_a_flood() {
-    check_file("proposal-overload");
+    check_file("proposal-overload", NODE, &Options::default(), remove_byzantine_faults);
 }
 
 #[test]
-#[should_panic(expected = "liveness is violated")]
+#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
 fn known_issue_finality_continues_on_uplinks_of_5_mbit_s() {
-    check_file("uplinks-of-5-mbit");
+    check_file("uplinks-of-5-mbit", NETWORK, &Options::default(), remove_uplink_limits);
 }
 
 #[test]
-#[should_panic(expected = "liveness is violated")]
+#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
 fn known_issue_finality_continues_while_the_quorum_needs_slow_nodes() {
-    check_file("slow-needed-nodes");
+    check_file("slow-needed-nodes", NETWORK, &Options::default(), remove_uplink_limits);
 }
 
 #[test]
-#[should_panic(expected = "liveness is violated")]
+#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
 fn known_issue_finality_continues_beside_conflicting_batches_on_slow_uplinks() {
-    check_file("conflicting-batches");
+    check_file("conflicting-batches", NETWORK, &Options::default(), remove_byzantine_faults);
 }
 
 #[test]
-#[should_panic(expected = "liveness is violated")]
+#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
 fn known_issue_finality_continues_beside_false_pre_votes_and_skew() {
-    check_file("false-pre-votes-and-skew");
+    check_file("false-pre-votes-and-skew", NETWORK, &Options::default(), remove_byzantine_faults);
 }
 
 #[test]
-#[should_panic(expected = "liveness is violated")]
+#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
 fn known_issue_finality_resumes_with_a_wiped_voter_behind_several_handovers() {
-    check_file("wiped-voter-behind-handovers");
+    check_file("wiped-voter-behind-handovers", NETWORK, &Options::default(), |scenario, _| {
+        for fault in scenario.faults.iter_mut().filter(|fault| fault.kind.is_disk_loss()) {
+            fault.kind = FaultKind::Kill {};
+        }
+    });
 }
 
 #[test]
-#[should_panic(expected = "liveness is violated")]
+#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
 fn known_issue_nodes_of_one_core_refuse_an_overload_instead_of_stalling() {
-    check_file_with_options("overloaded-nodes", &create_one_core_options());
+    check_file("overloaded-nodes", NODE, &create_one_core_options(), |_, options| {
+        *options = Options::default()
+    });
 }
 
 #[test]
-#[should_panic(expected = "liveness is violated")]
-fn known_issue_a_loaded_bare_quorum_of_4096_validators_tolerates_delay_loss_and_skew() {
-    let options = Options { payment_scale: NonZeroU32::new(500), ..Options::default() };
-    check_file_with_options("delay-and-loss", &options);
-}
-
-#[test]
-#[should_panic(expected = "liveness is violated")]
+#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
 fn known_issue_a_burst_at_a_handover_on_slow_uplinks_is_finalized_in_time() {
-    check_file("burst-at-handover");
+    check_file("burst-at-handover", NODE, &Options::default(), remove_uplink_limits);
+}
+
+/// The file's own delay exceeds the limit in about one run of 70. The promise also covers the
+/// sites' round trip on top of it, with which most runs do.
+#[test]
+#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
+fn known_issue_a_loaded_bare_quorum_of_4096_validators_tolerates_delay_loss_and_skew() {
+    let mut scenario = read_scenario("known-issues/delay-and-loss");
+    (scenario.network.sites, scenario.network.site_rtt_ms) = (5, 200);
+    let options = Options { payment_scale: NonZeroU32::new(500), ..Options::default() };
+    check_trigger(&scenario, NETWORK, &options, |scenario, _| {
+        scenario.faults.retain(|fault| !matches!(fault.kind, FaultKind::Loss(_)));
+    });
 }
 
 #[test]

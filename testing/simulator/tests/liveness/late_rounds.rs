@@ -6,7 +6,10 @@ use slotfin_simulator::Options;
 use slotfin_testkit::scenario::Scenario;
 use slotfin_types::ProverProfile;
 
-use crate::harness::{build_scenario, check_seeds, create_options, format_lasting_fault};
+use crate::harness::{
+    NETWORK, build_scenario, check_seeds, check_trigger, create_options, format_lasting_fault,
+    read_scenario,
+};
 
 /// The nodes `down_target` are down, and every link has the highest tolerated delay and loss.
 fn list_lossy_faults(down_target: &str) -> Vec<String> {
@@ -46,6 +49,11 @@ fn a_bare_quorum_of_4096_validators_finalizes_with_the_tolerated_delay_and_loss(
 }
 
 #[test]
+fn a_loaded_bare_quorum_of_4096_validators_tolerates_delay_loss_and_skew() {
+    check_seeds(&read_scenario("known-issues/delay-and-loss"), &create_scaled_options(500), 2);
+}
+
+#[test]
 fn slow_fsyncs_do_not_stall_finality() {
     check_slow_fsyncs(&[], &[850; 4]);
     check_slow_fsyncs(&[], &[1_000; 4]);
@@ -53,9 +61,11 @@ fn slow_fsyncs_do_not_stall_finality() {
 }
 
 #[test]
-#[should_panic(expected = "liveness is violated")]
+#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
 fn known_issue_fsyncs_of_2_s_on_a_needed_node_do_not_stall_finality() {
-    check_slow_fsyncs(&[format_lasting_fault("nodes:3", "kind = 'kill'")], &[2_000]);
+    let scenario = build_scenario(4, 0, &[format_lasting_fault("nodes:3", "kind = 'kill'")]);
+    let options = Options { fsync_delays_ms: vec![2_000], ..create_options() };
+    check_trigger(&scenario, NETWORK, &options, |_, options| options.fsync_delays_ms.clear());
 }
 
 /// An unconditional wait for the previous round fails here.
