@@ -110,11 +110,17 @@ async function backfillOrders(
 ): Promise<void> {
   const client = new Client([url], { chainId: state.chainId, retryTimeoutMs: 0 });
   const getFirstHeight = () => state.firstHeight ?? 1;
+  /** Halved after `syncing`, since the node may lack the oldest of the blocks that it would retain. */
+  let maxBlockCount = getFirstHeight();
   for (; getFirstHeight() > 1; await sleep(RETRY_DELAY_MS)) {
     try {
       const status = await client.getNodeStatus();
       if (status.sync_state !== "ready") continue;
-      const fromHeight = Math.max(1, status.first_retained_height);
+      const fromHeight = Math.max(
+        1,
+        status.first_retained_height,
+        getFirstHeight() - maxBlockCount,
+      );
       if (fromHeight >= getFirstHeight()) return;
       for await (const block of client.followPayments(account, { fromHeight })) {
         if (block.height >= getFirstHeight()) break;
@@ -122,8 +128,10 @@ async function backfillOrders(
       }
       state.firstHeight = Math.min(fromHeight, getFirstHeight());
       commitState(directory, state);
+      maxBlockCount *= 2;
     } catch (error) {
       if (!(error instanceof NodeError)) throw error;
+      if (error.code === "syncing") maxBlockCount = Math.ceil(maxBlockCount / 2);
     }
   }
 }
@@ -136,11 +144,14 @@ async function createState(nodes: string[]): Promise<ShopState | undefined> {
   const chainId = statuses[0]?.chain_id;
   const heights = statuses
     .filter((status) => status.chain_id === chainId && status.sync_state === "ready")
-    .map((status) => status.first_retained_height);
+    // A node that lacks older blocks may never get them.
+    .map((status) =>
+      status.sync_progress ? status.finalized.height + 1 : status.first_retained_height,
+    );
   if (heights.length === 0) return undefined;
   const nextHeight = Math.max(1, Math.min(...heights));
   if (nextHeight > 1)
-    console.error(`starting at height ${nextHeight}: the ready nodes have pruned earlier payments`);
+    console.error(`starting at height ${nextHeight}: no ready node has all earlier blocks`);
   return { chainId, firstHeight: nextHeight, nextHeight, releases: {} };
 }
 

@@ -84,6 +84,8 @@ export interface NodeStatus {
   is_stale: boolean;
   diagnosis?: { code: string; message: string } | null;
   first_retained_height: number;
+  /** Present while the node fetches blocks, including older ones. */
+  sync_progress?: { stage: string; completed_count: number; total_count: number } | null;
   head: { slot: number; height: number; root: Hex };
   finalized: { checkpoint_slot: number; slot: number; height: number; root: Hex };
 }

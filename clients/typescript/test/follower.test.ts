@@ -8,7 +8,7 @@ import type { RequestListener } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
@@ -110,19 +110,46 @@ test(
   },
 );
 
+const ORDER_HEIGHTS = [3, 10];
+
+function formatReference(height: number): string {
+  return `${height}`.padStart(32, "0");
+}
+
+/** Sends the blocks through height 10, with one order's payment at each of `ORDER_HEIGHTS`. */
+const sendBlocks: RequestListener = (request, response) => {
+  const fromHeight = Number(/from_height=(\d+)/.exec(`${request.url}`)?.[1]);
+  response.write(": keep-alive\n\n");
+  for (let height = fromHeight; height <= 10; height++) {
+    const reference = formatReference(height);
+    const payment = { id: reference, reference, amount: "5", status: "finalized" };
+    const payments = ORDER_HEIGHTS.includes(height) ? [payment] : [];
+    response.write(formatEvent(height, { root: ROOT, parent_root: ROOT, payments }));
+  }
+};
+
+function createShopDirectory(context: TestContext): string {
+  const directory = mkdtempSync(join(tmpdir(), "slotfin-shop-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  mkdirSync(join(directory, "orders"));
+  for (const height of ORDER_HEIGHTS)
+    writeFileSync(join(directory, "orders", formatReference(height)), "5");
+  return directory;
+}
+
+function startShop(context: TestContext, directory: string, urls: string[]) {
+  const script = fileURLToPath(new URL("../examples/checkout.js", import.meta.url));
+  const child = spawn(process.execPath, [script, directory, wallet.address, ...urls], {
+    stdio: ["ignore", "pipe", "ignore"],
+  });
+  context.after(() => child.kill());
+  const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
+  const expectRelease = async (height: number) =>
+    assert.equal((await lines.next()).value, `released order ${formatReference(height)}`);
+  return { expectRelease, stopProcess: () => child.kill() && once(child, "close") };
+}
+
 test("a checkout reads the history of a node that was down at first", TIMEOUT, async (context) => {
-  const formatReference = (height: number) => `${height}`.padStart(32, "0");
-  const orderHeights = [3, 10];
-  const sendBlocks: RequestListener = (request, response) => {
-    const fromHeight = Number(/from_height=(\d+)/.exec(`${request.url}`)?.[1]);
-    response.write(": keep-alive\n\n");
-    for (let height = fromHeight; height <= 10; height++) {
-      const reference = formatReference(height);
-      const payment = { id: reference, reference, amount: "5", status: "finalized" };
-      const payments = orderHeights.includes(height) ? [payment] : [];
-      response.write(formatEvent(height, { root: ROOT, parent_root: ROOT, payments }));
-    }
-  };
   const archive = await startNode(context, sendBlocks, undefined, { first_retained_height: 1 });
   let isArchiveUp = false;
   const gateway = await startNode(context, async (request, response) => {
@@ -130,34 +157,35 @@ test("a checkout reads the history of a node that was down at first", TIMEOUT, a
     else if (request.url?.includes("events")) sendBlocks(request, response);
     else response.end(await (await fetch(`${archive}/v1/status`)).text());
   });
-  const script = fileURLToPath(new URL("../examples/checkout.js", import.meta.url));
   const urls = [await startNode(context, sendBlocks), `${gateway}/archive`];
-
   for (const hasRestart of [false, true]) {
-    const directory = mkdtempSync(join(tmpdir(), "slotfin-shop-"));
-    context.after(() => rmSync(directory, { recursive: true }));
-    mkdirSync(join(directory, "orders"));
-    for (const height of orderHeights)
-      writeFileSync(join(directory, "orders", formatReference(height)), "5");
-    const startShop = () => {
-      const child = spawn(process.execPath, [script, directory, wallet.address, ...urls], {
-        stdio: ["ignore", "pipe", "ignore"],
-      });
-      context.after(() => child.kill());
-      const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
-      const expectRelease = async (height: number) =>
-        assert.equal((await lines.next()).value, `released order ${formatReference(height)}`);
-      return { expectRelease, stopProcess: () => child.kill() && once(child, "close") };
-    };
+    const directory = createShopDirectory(context);
     isArchiveUp = false;
-    let shop = startShop();
+    let shop = startShop(context, directory, urls);
     await shop.expectRelease(10);
     if (hasRestart) {
       await shop.stopProcess();
-      shop = startShop();
+      shop = startShop(context, directory, urls);
     }
     isArchiveUp = true;
     await shop.expectRelease(3);
     await shop.stopProcess();
   }
+});
+
+test("a checkout reads what a node with an endless backfill has", TIMEOUT, async (context) => {
+  const sendNewerBlocks: RequestListener = (request, response) =>
+    (/from_height=[12]&/.test(`${request.url}`) ? createRefusal(503, "syncing") : sendBlocks)(
+      request,
+      response,
+    );
+  const url = await startNode(context, sendNewerBlocks, undefined, {
+    first_retained_height: 0,
+    sync_progress: { stage: "backfill" },
+    finalized: { height: 9 },
+  });
+  const shop = startShop(context, createShopDirectory(context), [url]);
+  await shop.expectRelease(10);
+  await shop.expectRelease(3);
+  await shop.stopProcess();
 });
