@@ -30,26 +30,40 @@ test(
   },
 );
 
-test("waits that start at different times share few connections", TIMEOUT, async (context) => {
-  const { signal } = context;
-  /** The URL and the body of each open request. */
-  const requests = new Map<object, string>();
-  const url = await startNode(context, async (request, response) => {
-    requests.set(
-      response.on("close", () => requests.delete(response)),
-      "",
-    );
-    const body = await text(request).catch(() => "");
-    if (requests.has(response)) requests.set(response, request.url + body);
-  });
-  const client = new Client([url], { stallTimeoutMs: 600_000 });
-  const ids: string[] = [];
-  const isAwaited = (id: string) => [...requests.values()].some((text) => text.includes(id));
-  for (let index = 10; index < 22; index++) {
-    const id = `${index}`.repeat(32);
-    ids.push(id);
-    client.waitForPayment(id, signal).catch(() => {});
-    while (!ids.every(isAwaited) || requests.size > 3) await sleep(10, undefined, { signal });
-  }
-  assert.equal(ids.filter(isAwaited).length, 12);
-});
+for (const [platform, connectionCount] of [
+  ["a browser", 3],
+  ["Node.js", 12],
+] as const) {
+  test(
+    `12 separate waits use up to ${connectionCount} connections in ${platform}`,
+    TIMEOUT,
+    async (context) => {
+      const { signal } = context;
+      if (platform === "a browser") Reflect.set(globalThis, "location", {});
+      context.after(() => Reflect.deleteProperty(globalThis, "location"));
+      /** The URL and the body of each open request. */
+      const requests = new Map<object, string>();
+      const url = await startNode(context, async (request, response) => {
+        requests.set(
+          response.on("close", () => requests.delete(response)),
+          "",
+        );
+        const body = await text(request).catch(() => "");
+        if (requests.has(response)) requests.set(response, request.url + body);
+      });
+      const client = new Client([url], { stallTimeoutMs: 600_000 });
+      const ids: string[] = [];
+      const isAwaited = (id: string) => [...requests.values()].some((text) => text.includes(id));
+      for (let index = 10; index < 22; index++) {
+        const id = `${index}`.repeat(32);
+        ids.push(id);
+        client.waitForPayment(id, signal).catch(() => {});
+        while (!ids.every(isAwaited) || requests.size > connectionCount)
+          await sleep(10, undefined, { signal });
+      }
+      assert.equal(ids.filter(isAwaited).length, 12);
+      if (platform === "Node.js")
+        assert.equal(requests.size, connectionCount, "a wait was aborted");
+    },
+  );
+}
