@@ -20,7 +20,7 @@ use crate::{cluster::Cluster, context::Context, host::Host, signatures::sign_cha
 /// Longer than any simulation, and than any injected clock skew.
 const CHANGE_LIFETIME_SLOTS: u64 = 100_000;
 /// A node that has left is stopped this long after the next epoch's first finality at the latest.
-const MAX_LEAVING_SLOTS: u64 = slotfin_types::PeerSet::LEAVING_BLOCK_COUNT;
+const MAX_LEAVING_SLOTS: u64 = 8;
 
 /// The identity of `node` from its rotation into `rotation_epoch`. A joining node has that of epoch 0.
 pub(crate) fn derive_identity(node: NodeIndex, rotation_epoch: Epoch) -> NodeIdentity {

@@ -132,11 +132,7 @@ impl Observer {
             Some(Violation::new(Check::Run, message))
         });
         let gaps = hosts.iter().filter_map(|host| {
-            let view = &host.get_running_process()?.view;
-            // Peers disconnect a removed node, which ends its backfill.
-            let spec = view.get_epochs().get_sets().get_latest();
-            let is_removed = matches!(spec.set.nodes.get(host.node.to_usize()), Some(None));
-            let count = (!is_removed).then(|| view.get_progress().missing_block_count)?;
+            let count = host.get_running_process()?.view.get_progress().missing_block_count;
             let message = format!("node {} lacks {count} finalized blocks at the end", host.node);
             (count > 0).then_some(Violation::new(Check::Durability, message))
         });

@@ -67,7 +67,7 @@ pub struct SlotUsage {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct SimulationReport {
     /// The keys shared with real runs. `node.max_rss_mib` is not simulated, and `node.mean_cores`
-    /// covers proving and vote verification only.
+    /// covers all simulated work, messages included.
     #[serde(flatten)]
     pub summary: Report,
     /// The number of scenario payments that each of `summary.payments` stands for.
