@@ -6,7 +6,10 @@ use std::num::NonZeroU32;
 use slotfin_baselines::{Baseline, BaselineSchedule, Case, build_scenario};
 use slotfin_replica::ProtocolConfig;
 use slotfin_simulator::{Options, SimulationReport, simulate_scenario};
-use slotfin_testkit::{check::Check, scenario::Scenario};
+use slotfin_testkit::{
+    check::{Check, ViolationKind},
+    scenario::Scenario,
+};
 use slotfin_types::{JobShape, ProverProfile, Slot};
 
 fn simulate_network(scenario: &Scenario, schedule: Option<BaselineSchedule>) -> SimulationReport {
@@ -28,7 +31,12 @@ fn reproduce_failure(case: Case, remove_load: fn(&mut Scenario)) -> SimulationRe
     assert!(!failure.summary.passed, "{failure}");
     let violations = &failure.summary.violations;
     assert!(violations.iter().any(|violation| violation.check == Check::Liveness), "{failure}");
-    assert!(violations.iter().all(|violation| violation.kind.is_liveness()), "{failure}");
+    // A stall of over 5 slots makes each payment that was acknowledged at its start overdue.
+    let expected_kinds = [ViolationKind::Lag, ViolationKind::OverduePayment];
+    assert!(
+        violations.iter().all(|violation| expected_kinds.contains(&violation.kind)),
+        "{failure}"
+    );
 
     remove_load(&mut scenario);
     let control = simulate_network(&scenario, Some(case.get_schedule())).summary;

@@ -32,6 +32,8 @@ fn restores_the_chain_and_the_lock_without_peers() {
     assert_eq!(restored.unfinalized_headers, [header]);
     assert_eq!(restored.lock.unwrap().certificate.get_justified(membership), Ok(lock));
     assert_eq!(restored.finality.unwrap().certificate.get_finalized(membership), Some(tip));
+    // These nodes have no intake log, so only the other holder still has the payment's batch.
+    assert!(cluster.nodes[1].process.as_ref().unwrap().pool.get_view().contains_payment(&id));
 
     cluster.send_finalize(0, lock);
     cluster.run_for(50);
