@@ -62,7 +62,7 @@ pub(super) type MerchantTimes = HashMap<PaymentId, UnixMs>;
 pub(super) fn read_merchant_waits(
     history: &History,
 ) -> anyhow::Result<Option<(MerchantReport, MerchantTimes)>> {
-    let has_wallets = history.run.scenario.traffic.clients == ClientKind::Wallets;
+    let has_wallets = history.run.scenario.traffic.clients != ClientKind::Batches;
     // The records of commit 6266c6c lack the file.
     if !has_wallets && !history.directory.join(MerchantWait::FILE_NAME).exists() {
         return Ok(None);

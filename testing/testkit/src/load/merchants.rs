@@ -1,6 +1,7 @@
 //! The merchants of `clients = "wallets"`. Each payment has its own, who waits for it with the shipped
 //! client, starts at a random node other than the entry node, and has not learned which are down.
-//! Their requests share HTTP/2 connections, as they do behind a proxy.
+//! Their requests share HTTP/2 connections, as they do behind a proxy. With `"direct_wallets"`, each
+//! wait has its own HTTP/1.1 connection.
 
 use std::sync::{
     Arc,
@@ -16,6 +17,7 @@ use crate::{
     history::{Submission, SubmissionOutcome},
     records::{MerchantWait, RunDescription},
     runtime::read_clock_ms,
+    scenario::ClientKind,
 };
 
 /// A quarter of a node's limit, because a node inherits the waits of those that are down.
@@ -40,6 +42,10 @@ impl Merchants {
         let client_count =
             1 + wait_count / (share.count * network.nodes) as u64 / MEAN_WAITS_PER_CONNECTION;
         let options = ClientOptions { chain_id: Some(run.chain_id), ..ClientOptions::default() };
+        if run.scenario.traffic.clients == ClientKind::DirectWallets {
+            let clients = vec![Client::new(&nodes.urls, options)?];
+            return Ok(Self { clients, open_wait_count: 0.into() });
+        }
         // Loading the roots for each client would delay the first payments.
         let has_tls = nodes.urls.iter().any(|url| url.starts_with("https:"));
         let clients = (0..client_count).map(|_| {

@@ -118,7 +118,7 @@ impl Session {
         run: RunDescription,
         share: Option<LoadShare>,
     ) -> anyhow::Result<Arc<Self>> {
-        let has_merchants = run.scenario.traffic.clients == ClientKind::Wallets;
+        let has_merchants = run.scenario.traffic.clients != ClientKind::Batches;
         let merchants = share
             .filter(|_| has_merchants)
             .map(|share| merchants::Merchants::new(&nodes, &run, share));

@@ -143,6 +143,8 @@ pub enum ClientKind {
     Batches,
     /// One connection and one merchant for each payment. Latency ends when the merchant knows.
     Wallets,
+    /// Like `Wallets`, but each merchant waits on an HTTP/1.1 connection of its own.
+    DirectWallets,
 }
 
 impl ClientKind {
