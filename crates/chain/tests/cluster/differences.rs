@@ -41,7 +41,10 @@ fn a_node_follows_the_chain_before_it_has_the_missed_bodies_and_gives_no_wrong_a
 
     let pending_id = cluster.submit_payments(2, 1, VALID_SIGNATURE)[0];
     assert_eq!(view.find_payment(&pending_id), Ok(PaymentStatus::Undecided));
-    let list_ids = |height| expected.read_block(Height(height)).unwrap().payment_ids[..20].to_vec();
+    let list_ids = |height| {
+        let ids = expected.read_block(Height(height)).unwrap().payment_ids;
+        [&ids[..20], &ids[ids.len() - 20..]].concat()
+    };
     let skipped_ids: Vec<PaymentId> = (2..12).flat_map(list_ids).collect();
     let is_expired = |id: &PaymentId| id.get_expiry_slot() <= view.get_tip().slot;
     assert!(skipped_ids.iter().any(is_expired) && !skipped_ids.iter().all(is_expired));

@@ -43,22 +43,42 @@ fn a_retry_that_is_replicated_too_late_for_its_last_block_stays_undecided() {
     assert_eq!(test.send_request([payment]).0, Err(Undecided::from_count(1)));
 }
 
-/// The clocks of the entry node and of the proposer are 900 ms behind and ahead of the others.
+/// Submits one payment for each of `expiry_slots` at `time`, to a node whose clock is 900 ms behind.
+/// Returns whether each is acknowledged.
+fn submit_at_slow_clock(time: u64, expiry_slots: &[u32]) -> Vec<bool> {
+    let nodes = TestIntake::new(4, []).network.nodes;
+    let payments = (0..).zip(expiry_slots).map(|(reference, &expiry_slot)| Payment {
+        expiry_slot,
+        ..create_payment(0, 1, 5, reference)
+    });
+    nodes[0].pass_input(time - 900, PoolInput::Submit(0, ClientId(0), payments.collect()));
+    let batches = nodes[0].handle_tick(time - 875);
+    for holder in &nodes[1..3] {
+        for batch in &batches {
+            holder.pass_input(time + 25, PoolInput::Packet(nodes[0].index, batch.packet.clone()));
+        }
+        for answer in holder.handle_tick(time + 50) {
+            nodes[0].handle_packet(time - 850, holder.index, &answer.packet);
+        }
+    }
+    nodes[0].handle_tick(time);
+    assert!(nodes[0].pool.get_stats().counters.sealed_batches <= 2);
+    match nodes[0].machine.borrow_mut().poll_answer().unwrap().1 {
+        Ok(results) => results.iter().map(Result::is_ok).collect(),
+        Err(Undecided { results }) => {
+            results.iter().map(|result| matches!(result, Some(Ok(_)))).collect()
+        }
+    }
+}
+
+/// The proposer's clock may be 900 ms ahead.
 #[test]
 fn a_slow_clock_acknowledges_no_payment_whose_last_block_a_fast_clock_has_built() {
-    for (time, is_expected) in [(2_500, true), (SLOT_MS - 900, false)] {
-        let nodes = TestIntake::new(4, []).network.nodes;
-        let payment = Payment { expiry_slot: 1, ..create_payment(0, 1, 5, 0) };
-        nodes[0].pass_input(time - 900, PoolInput::Submit(0, ClientId(0), vec![payment]));
-        let batch = nodes[0].handle_tick(time - 875).remove(0).packet;
-        for holder in &nodes[1..3] {
-            holder.pass_input(time + 25, PoolInput::Packet(nodes[0].index, batch.clone()));
-            for answer in holder.handle_tick(time + 50) {
-                nodes[0].handle_packet(time - 850, holder.index, &answer.packet);
-            }
-        }
-        nodes[0].handle_tick(time);
-        let (_, answer) = nodes[0].machine.borrow_mut().poll_answer().unwrap();
-        assert_eq!(matches!(answer.as_deref(), Ok([Ok(_)])), is_expected, "{answer:?} at {time}");
-    }
+    assert_eq!(submit_at_slow_clock(2_500, &[1]), [true]);
+    assert_eq!(submit_at_slow_clock(SLOT_MS - 900, &[1]), [false]);
+}
+
+#[test]
+fn a_denial_for_a_near_expiry_leaves_no_other_payment_undecided() {
+    assert_eq!(submit_at_slow_clock(SLOT_MS - 900, &[1, 15, 1, 15]), [false, true, false, true]);
 }
