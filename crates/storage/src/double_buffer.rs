@@ -70,7 +70,12 @@ impl<T: Encode + Decode> DoubleBuffer<T> {
         disk.sync_directory("")?;
         let (mut sequence_number, mut newest_value, mut newest_index) = (0, None, 1);
         for (index, file) in files.iter().enumerate() {
-            if let Some((number, value)) = tolerate_data_loss(read_copy(&**file))?.flatten()
+            let copy = tolerate_data_loss(read_copy(&**file))?;
+            // The next save may never come. Damage to a tracked buffer is evidence of data loss.
+            if copy.is_none() && !TRACKED_NAMES.contains(&name) {
+                file.set_length(0)?;
+            }
+            if let Some((number, value)) = copy.flatten()
                 && number > sequence_number
             {
                 (sequence_number, newest_value, newest_index) = (number, Some(value), index);

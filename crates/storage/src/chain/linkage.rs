@@ -12,7 +12,7 @@ use slotfin_types::{BlockHeader, CertifiedCheckpoint, Hash, Height};
 use super::{ChainReader, MissingRange, block_file::BlockFile, pruned_headers, reader::View};
 use crate::{
     Disk, OpenMode, Result, StorageError,
-    double_buffer::{DoubleBuffer, read_newest_value},
+    double_buffer::{DoubleBuffer, list_buffer_names},
 };
 
 /// The name of the double buffer that holds the [`GapParents`].
@@ -25,7 +25,10 @@ const MAX_CACHED_ROOTS: usize = 1_024;
 pub(super) type GapParents = Vec<(Height, Hash)>;
 
 pub(super) fn read_gap_parents(disk: &dyn Disk) -> Result<GapParents> {
-    Ok(read_newest_value(disk, GAP_PARENTS_NAME)?.unwrap_or_default())
+    if !list_buffer_names(disk)?.contains(GAP_PARENTS_NAME) {
+        return Ok(Vec::new());
+    }
+    Ok(DoubleBuffer::open(disk, GAP_PARENTS_NAME)?.1.unwrap_or_default())
 }
 
 /// Roots that have been derived.

@@ -207,3 +207,19 @@ fn known_issue_foreign_blocks_below_a_block_that_is_lost_with_its_header_are_ser
     let header = open_store(&disk).0.get_reader().read_header(Height(2));
     assert_ne!(header, Ok(foreign_chain[2].header), "a foreign block is served");
 }
+
+#[test]
+fn a_start_discards_the_corrupt_copy_of_a_rarely_saved_value() {
+    let chain = make_chain(1, 20, 2);
+    let disk = create_disk(&chain[..=6]);
+    open_store(&disk).0.finalize_after_gap(&certify_block(&chain[20], 2), &chain[20..]).unwrap();
+    let open_value = || ValueFile::<u64>::open(&open_directory(&disk).unwrap(), "evidence");
+    open_value().unwrap().0.save_value(&1).unwrap();
+    for path in ["gap-parents.0", "evidence.0"] {
+        disk.open_file(path, OpenMode::Update).unwrap().write_at(5, &[0xff]).unwrap();
+    }
+    assert_eq!(verify_disk(&disk).defect_count, 2);
+    open_value().unwrap();
+    open_store(&disk);
+    assert_eq!(verify_disk(&disk).defects, [""; 0]);
+}
