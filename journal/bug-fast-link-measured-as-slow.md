@@ -16,4 +16,6 @@ A connection with 4 KiB gets a marker after 256 ms, and only large frames count 
 
 **Open:** A link that falls while idle still takes its first burst unpaced. A window of 2 MB in flight passed 46 of those 59 scenarios
 instead of 32 (on a later commit), but would cap fast distant links. Growing with the delivered bytes, it passed 41 instead of 35, so it was not kept.
-The undershoot on shaped links does not occur in the simulator.
+The undershoot on shaped links does not occur in the simulator, and that run was not repeated.
+On real TCP, behind a `tc` cap of 6 Mbit/s with a queue of 25 packets, the estimate wandered from 6 to over 400 before this and the [bound on claimed rates](bug-peers-steer-upload-estimate.md), and now stays at 6 (one run each).
+Expected to fail, for the cost: `known_issue_a_slow_link_with_loss_is_measured_within_two_slots`.

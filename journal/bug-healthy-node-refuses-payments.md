@@ -9,7 +9,9 @@ Separately, `live_stake` exceeded `total_stake` at a handover.
 stakes came from different epochs.
 
 **Fix:** Health and the diagnosis ask the pool, and report a refusal that lasts 0.5 s. A blocked signer has a
-diagnosis too. `live_stake` is capped.
+diagnosis too. `live_stake` is capped. Two single samples of 200 without a quorum did not reproduce: polled each
+50 ms after a pause, a partition, a blocked upload and a kill, health and the diagnosis changed within 0.5 s, the
+timeout of a probe, and stayed so.
 
 **Cost:** None.
 

@@ -325,3 +325,17 @@ fn a_guessed_marker_id_acknowledges_nothing() {
     });
     assert_eq!(is_raised, [true, false]);
 }
+
+#[test]
+#[should_panic(expected = "peers with little stake have lowered the estimate")]
+fn known_issue_the_only_recipients_of_a_broadcast_cannot_lower_the_estimate_without_stake() {
+    let stakes = (0..9).map(|node| (NodeIndex(node), if node < 3 { 100 } else { 1 }));
+    let spec = ChainSpec::new(Genesis::without_keys(9, stakes)).unwrap();
+    let mut driver = Driver::new(9, 0);
+    driver.egress.set_stakes(&spec.membership);
+    let [min_mbit_s, _] =
+        measure_link(&mut driver, &[3, 4, 5, 6, 7, 8], 8, |_, marker_id, times_ms| {
+            MarkerAcknowledgement { marker_id, receive_time_ms: times_ms[1] }
+        });
+    assert_eq!(min_mbit_s, 1_000, "peers with little stake have lowered the estimate");
+}

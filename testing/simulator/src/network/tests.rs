@@ -334,3 +334,15 @@ fn a_fall_to_a_third_is_measured_within_a_slot_and_without_undershoot() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "a slow link with loss counts as fast")]
+fn known_issue_a_slow_link_with_loss_is_measured_within_two_slots() {
+    for (node_count, mbit_s) in [(4, 20), (7, 20), (7, 50), (64, 20)] {
+        let mut bench = Bench::new(node_count, mbit_s, 80);
+        let impairment = Impairment { delay_ms: 200, jitter_ms: 0, loss_percent: 5.0 };
+        bench.set_fault(0..1, FaultKind::Delay(impairment));
+        bench.run_traffic(8_000, Bench::send_proofs);
+        assert!(bench.get_mbit_s() < 192, "a slow link with loss counts as fast");
+    }
+}
