@@ -4,7 +4,7 @@
 //! at any time. All clocks agree. The invariant is that the two never sign for one slot of one epoch.
 
 use slotfin_consensus::{DiskReport, Leases, Recovery, RecoveryAnswer, RecoveryProgress};
-use slotfin_types::{DataLoss, Epoch, Membership, NodeIndex, Slot};
+use slotfin_types::{Epoch, Membership, NodeIndex, Slot};
 use stateright::{Model, Property};
 
 use crate::{PROGRESS, SAFETY, build_membership};
@@ -91,11 +91,7 @@ impl LeaseModel {
             let (peer, lease_id) = (NodeIndex(peer_index as u32), &mut state.lease_ids[peer_index]);
             *lease_id += u64::from(*lease_id % 2 != index as u64);
             let boot_id = if self.is_ablated(IgnoredIds) { 0 } else { *lease_id };
-            // A peer that returns to the first process in epoch 0 has lost its disk.
-            let data_loss =
-                (*lease_id > 1 && state.peer_epoch == Epoch(0)).then_some(DataLoss::Empty);
-            let answer =
-                RecoveryAnswer { boot_id, nonce, report: DiskReport { data_loss, ..report } };
+            let answer = RecoveryAnswer { boot_id, nonce, report };
             let next_nonce = if self.is_ablated(EarlyAnswers) { 0 } else { nonce + 1 };
             if self.is_ablated(IgnoredPeerEpoch) {
                 process.leases.record_answer(peer, Epoch(0), answer, next_nonce);
@@ -111,13 +107,8 @@ impl LeaseModel {
         }
         process.leases.confirm_overlapping(&self.membership);
         let is_first = process.recovery_count == 0;
-        let min_progress = if is_first {
-            RecoveryProgress::Complete
-        } else {
-            RecoveryProgress::AwaitingIntactStake
-        };
-        if let Some(nonce) =
-            process.recovery.find_last_nonce(&self.membership, report, min_progress)
+        if let (RecoveryProgress::Complete, nonce) =
+            process.recovery.find_best_nonce(&self.membership, report)
             && (is_first || process.leases.has_invalid_lease_through(nonce))
         {
             process.leases.confirm_through(nonce);

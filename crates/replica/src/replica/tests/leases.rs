@@ -74,11 +74,14 @@ fn an_answer_to_another_process_ends_a_lease() {
 
 /// A wiped peer keeps its flag until it finalizes, which may need this node.
 #[test]
-fn a_running_process_renews_its_leases_with_peers_that_have_lost_their_disks() {
-    let mut harness = reconnect_to_restarted_peers(Round(0));
-    harness.peer_status.as_mut().unwrap().data_loss = Some(DataLoss::Empty);
-    harness.run_until(SLOT_START_MS + 3 * SLOT_MS - 10);
-    assert_eq!(harness.list_signed_votes(), [(0, 8)]);
+fn a_running_process_renews_its_leases_with_wiped_peers_only_if_they_have_recovered() {
+    for (first_duty_slot, expected_votes) in [(Slot(4), &[(0, 8)][..]), (Slot(u64::MAX), &[])] {
+        let mut harness = reconnect_to_restarted_peers(Round(0));
+        let status = harness.peer_status.as_mut().unwrap();
+        (status.data_loss, status.first_duty_slot) = (Some(DataLoss::Empty), first_duty_slot);
+        harness.run_until(SLOT_START_MS + 3 * SLOT_MS - 10);
+        assert_eq!(harness.list_signed_votes(), expected_votes);
+    }
 }
 
 /// The first peer stays reachable under its valid lease, but answers only old nonces with an old clock.
