@@ -122,7 +122,8 @@ groups:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of RLIMIT_NOFILE."
           runbook: docs/runbook.md#a-resource-is-running-out
 
-      # Busy senders and long expiries are refused from two thirds of a limit.
+      # Long expiries are refused from two thirds of a limit. Earlier refusals of busy senders fire
+      # SlotfinStateLimitRefusals.
       - alert: SlotfinAccountsNearLimit
         expr: slotfin_state_accounts / slotfin_state_max_accounts > 0.6
         labels: {severity: warning}
@@ -145,11 +146,10 @@ groups:
           summary: "{{ $labels.instance }} refuses payments or batches for a state limit."
           runbook: docs/runbook.md#a-state-limit-is-near
 
-      # The threshold suits 2 million wallets. docs/memory.md has the formula.
       - alert: SlotfinMemoryHigh
-        expr: process_resident_memory_bytes{job="slotfin"} > 4 * 2 ^ 30
+        expr: process_resident_memory_bytes / slotfin_memory_limit_bytes > 0.9
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} uses {{ $value | humanize1024 }}B of memory."
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit."
           runbook: docs/runbook.md#a-resource-is-running-out
