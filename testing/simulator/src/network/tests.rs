@@ -268,7 +268,7 @@ fn heavy_loss_and_jitter_leave_a_usable_rate_that_soon_recovers() {
             bench.set_fault(0..0, FaultKind::Delay(impairment));
             bench.run_traffic(8_000, send_traffic);
             let min_mbit_s = bench.reports.iter().flatten().min().copied().unwrap_or(1_000);
-            if min_mbit_s < 10 || bench.get_mbit_s() < 200 {
+            if min_mbit_s < node_count.max(10) || bench.get_mbit_s() < 200 {
                 failures.push((
                     node_count,
                     round_trip_ms,
