@@ -19,9 +19,9 @@ The test review (a model) objected that this makes the signatures unavoidable, b
 |---|---|
 | Drop that block, as a restore of all nodes does | Finality |
 | Continue above it with true slots, for example in a new epoch | Until slot `F - 150`, every payment that a block could hold is already `expired`, which never changes. |
-| Continue from `F` by an internal offset | R9: a node signs nothing for a slot that its clock has not reached. Clients that take the expiry from their own clocks could not pay either. |
+| Continue from `F` by an internal offset | R9: a node signs nothing for a slot that its clock has not reached. |
 
-So no rule lets payments resume on true clocks before `F - 150`. Operators can take the third option themselves, by setting the clocks ahead again. `finality_resumes_when_the_clocks_of_a_quorum_return_to_the_signed_time` shows that this works, and the runbook describes it.
+So payments cannot resume in true slots before `F - 150`. That proves nothing for a step below 150 slots, and the third option breaks only this project's own rule, as a tester (a model) pointed out. It is left to try, and was not built: all nodes, restarted ones too, would have to agree on the offset within 1 s, and R7 relies on that time never stepping back. Operators can take that option themselves, by setting the clocks ahead again. `finality_resumes_when_the_clocks_of_a_quorum_return_to_the_signed_time` shows that this works, and the runbook describes it.
 
 **Cost.** A correct forward step of a quorum pauses signing for 2 slots.
 

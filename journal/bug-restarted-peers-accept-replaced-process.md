@@ -21,4 +21,4 @@ Rejected by reasoning:
 
 **Cost.** 8 bytes in each answer. If a peer that the quorum needs restarts, the others wait as it does. A node that returns from an absence waits 2 to 6 s if its quorum needs peers that restarted meanwhile.
 
-**Test.** `replica::tests::leases` in `slotfin-replica`, and the model `leases` with five ablations. The model has neither locks nor pre-votes.
+**Test.** `replica::tests::leases` in `slotfin-replica`, and the model `leases` with five ablations. The model has no locks, flags, liars or pre-votes, and so missed the tester's three finds. Open: `known_issue_two_processes_with_a_third_of_stake_and_disjoint_peers_do_not_both_sign` and `known_issue_the_older_process_of_a_node_with_two_thirds_of_stake_exits`.

@@ -176,6 +176,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the older process does not exit")]
+    fn known_issue_the_older_process_of_a_node_with_two_thirds_of_stake_exits() {
+        let membership = Membership::from_hosts(3, (0..).map(NodeIndex).zip([4, 1, 1]));
+        let is_proven = is_supersession_proven(&membership, NodeIndex(0), &(1..3).collect());
+        assert!(is_proven, "the older process does not exit");
+    }
+
+    #[test]
     fn removed_nodes_count_neither_as_peers_nor_as_reporters() {
         for (stakes, reporters, expected) in
             [(&[(0, 1), (3, 1)][..], &[3][..], true), (&[(0, 1), (2, 1), (3, 2)], &[1, 3], false)]

@@ -286,3 +286,14 @@ fn a_backup_keeps_its_tip_if_one_copy_of_the_commit_record_is_corrupt() {
     let damaged = copy_with_content(&backup, "tip.0", Some(b"corrupt"));
     assert_eq!(open_store(&damaged).1.finalized_header.height, report.finalized_height);
 }
+
+#[test]
+#[should_panic(expected = "the backup omits an intact block")]
+fn known_issue_a_backup_holds_the_blocks_below_an_unlinked_gap() {
+    let (disk, copy, chain) = (MemoryDisk::default(), MemoryDisk::default(), make_chain(1, 8, 1));
+    let mut store = open_store(&disk).0;
+    store.finalize(&certify_block(&chain[2], 1), &chain[1..=2]).unwrap();
+    store.finalize_after_unlinked_gap(&certify_block(&chain[8], 1), &chain[8..], false).unwrap();
+    let report = copy_disk(&disk, &copy).unwrap();
+    assert_eq!(report.missing_ranges[0].first, Height(3), "the backup omits an intact block");
+}
