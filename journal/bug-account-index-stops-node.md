@@ -9,12 +9,9 @@ creation of the index gave 503 for good.
 as EEXIST, was blamed on the environment.
 
 **Fix.** Sequence numbers, lengths and manifests are checked before the database reads them, which also
-prevents an abort on an allocation. Only a lack of resources or of permission prevents a rebuild. As a
-last resort the marker covers writes, reads and the database's worker, so a panic from unforeseen damage
-costs one restart. Parking the thread in the panic hook would avoid even that, but it may hold locks that
-readers need.
+prevents an abort on an allocation. Only a lack of resources or of permission prevents a rebuild. A panic from
+unforeseen damage [still cost one restart](bug-account-index-panic.md).
 
 **Cost.** Opening reads the journals twice, at most 128 MiB.
 
-**Test.** `crates/account-index/tests/damage.rs`, and
-`of_the_other_threads_only_the_worker_of_the_database_writes_the_marker`.
+**Test.** `crates/account-index/tests/damage.rs`.

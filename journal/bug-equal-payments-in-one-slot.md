@@ -9,12 +9,19 @@ transfers of `signPayments`.
 
 **Fix.** `pay` raises the expiry slot until neither the node nor the locked state directory knows the id.
 That left commands of two state directories racing: 3 payments for 6 commands. With `--wait`, a command
-now compares the finalized signature with its own unique one, and signs again if it lost. Without
-`--wait`, exit code 0 never meant that money moved, and such commands print the same id. `signPayments`
-refuses equal transfers.
+now compares the finalized signature with its own unique one, and signs again if it lost. `signPayments` refuses equal
+transfers.
 
-**Cost.** With `--reference`, one lookup and one receipt. If no node serves the receipt, the payment
-counts as the command's own.
+Without `--wait`, both commands still printed one id. `--reference` without `--expiry-slot` now implies
+`--wait`. A missing receipt used to count as success, and is now undecided. If a command ends before the
+comparison, `status` makes it from the state directory's record, provided that a node serves the receipt.
 
-**Test.** `equal_commands_in_one_slot_each_pay`, and "equal transfers, which would be one payment, are
-refused".
+Rejected by reasoning: a random expiry slot collides once in 135 pairs. An acknowledgement cannot name the
+winner, because two nodes can each acknowledge one signature.
+
+**Cost.** With `--reference` alone, `pay` takes until finality, and one lookup and one receipt. `status`
+reads the receipt of a recorded, finalized payment.
+
+**Test.** `equal_commands_in_one_slot_each_pay`, `equal_commands_without_the_wait_flag_each_pay`,
+`a_payment_whose_signature_no_node_shows_is_undecided`, and "equal transfers, which would be one payment,
+are refused".

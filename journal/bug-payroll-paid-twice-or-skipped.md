@@ -14,7 +14,7 @@ current one. It signs with the next multiple of 15 as the expiry slot, and deriv
 from the payer, the `--repeat` name and the row. Two payments of a row with equal expiry slots are then
 one id; otherwise the later signer has read through the earlier expiry slot, and would have found the
 payment. The log only attributes payments to files. Where it cannot, the command pays nothing and names
-the rows. `FILE.paid` is gone.
+the rows. `FILE.paid` was removed, and [came back](bug-payroll-waives-wrong-heights.md) for pruned history.
 
 What failed:
 

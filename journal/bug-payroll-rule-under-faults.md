@@ -15,7 +15,5 @@ blocks or 2 million payments.
 **Test.** `a_rerun_that_cannot_read_the_chain_is_undecided_while_a_saved_payment_is` and
 `with_missing_history_and_a_failed_node_the_retained_blocks_still_decide`.
 
-**Open.** The third fix is incomplete. With `retained_blocks = 151`, the reversed rows were still skipped,
-probably because a node answers `pruned` for an absent id unless it has all 151 slots up to its expiry.
-Left to try: log the height of each finalized payment, and treat it as reversed if that height was read
-without it. `known_issue_a_reversed_payment_near_pruned_history_counts_as_paid` shows the case.
+The third fix was [incomplete](bug-reversed-payroll-counts-as-paid.md), and the second
+[waived too much](bug-payroll-waives-wrong-heights.md).

@@ -17,7 +17,7 @@ model found that at seed 4. An on-chain lock was not tried, since it would chang
 
 **Cost.** Statements show the signature of a debit, 143 bytes each. Without an account index, a payroll
 reads one receipt for each row. Concurrent copies of one file need `--skip-paid` to both succeed. With
-`--allow-missing-history` over a gap in history, the log is believed.
+`--assume-no-rollback` over pruned history, the log is believed.
 
 **Test.** `two_concurrent_payrolls_never_both_succeed_with_one_payment`. The model counts a payment only
 for the debt whose signature is included.

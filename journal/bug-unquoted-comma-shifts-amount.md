@@ -21,6 +21,12 @@ Still open: `KEY,Studio,54,2500` under that header pays 54, if the name is `Stud
 also omitted the last column. It is byte for byte a well-formed row, so no parser can refuse it and
 accept the export.
 
+Refusing every row of that form was built and run. It refuses `Studio,54`, and with it an ordinary export
+of three rows, of whose 61 generated variants 43 give the expected result today. Two tests of accepted
+layouts fail. Other rows cannot decide either: `Bob,2500,1042` and `Studio,54,2500` together are still a
+correct export, for a vendor who is owed 54. A limit on the amount's digits would refuse `Li,54,1043`, and
+miss `Studio,2000`.
+
 **Cost.** A number after the amount under an unknown column name needs a quoted amount, or another
 delimiter.
 

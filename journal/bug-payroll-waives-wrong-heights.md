@@ -1,0 +1,19 @@
+# A payroll waived heights that a node had, and could not waive others
+
+**Found by.** The second client review (a model); the missing marker by a comparison with the manual of
+51dd9d3 (a model).
+
+| Symptom with `--allow-missing-history` | Cause | Fix |
+|---|---|---|
+| During an observer's restart, a second state directory paid again. | A member's `pruned` ended the search after one pass. | Each failed node gets all of `--retry-timeout-s`. The waived heights are printed, and blocks finalized during the command are never waived. |
+| No payroll ran beside an observer whose backfill cannot end. | Only `pruned` and `not_indexed` were waived, not `syncing`. | `syncing` is waived too, if a node then serves the balance and so is ready. |
+| A second state directory repeated a payroll that all nodes had pruned. 51dd9d3 refused it. | `FILE.paid` had been removed as redundant, which it is only while the chain can be read. | It is back, with one durable line for each command. It decides only over a gap. |
+
+Refusing while any listed node is down was rejected: one dead URL would stop every payroll on a pruned
+network. So a node that fails for the whole timeout counts as one without those heights.
+
+**Cost.** Over a gap with a node down, a command took 24 s instead of 4.
+
+**Test.** `missing_history_is_not_waived_while_a_node_that_has_it_fails_briefly`,
+`history_that_a_node_cannot_backfill_is_waived_like_pruned_history` and
+`a_marker_stops_another_state_directory_if_the_nodes_have_pruned_the_payroll`.
