@@ -15,6 +15,8 @@ struct Run {
     stake: u64,
     host: NodeIndex,
     ranks: Range<u32>,
+    /// The stake of the host's validators below `ranks`.
+    preceding_stake: u64,
 }
 
 impl Run {
@@ -54,10 +56,13 @@ impl RankedVotes {
             let mut stakes: Vec<_> =
                 validators.map(|index| membership.get_validator_stake(*index).0).collect();
             stakes.sort_unstable_by_key(|stake| Reverse(*stake));
-            let mut ranks = 0..0;
+            let (mut ranks, mut preceding_stake) = (0..0, 0);
             for equal_stakes in stakes.chunk_by(u64::eq) {
                 ranks = ranks.end..ranks.end + equal_stakes.len() as u32;
-                runs.push(Run { stake: equal_stakes[0], host, ranks: ranks.clone() });
+                let run =
+                    Run { stake: equal_stakes[0], host, ranks: ranks.clone(), preceding_stake };
+                preceding_stake += run.sum_stake();
+                runs.push(run);
             }
         }
         runs.sort_unstable_by_key(|run| (Reverse(run.stake), run.host));
@@ -182,13 +187,13 @@ impl<'a> LiveVotes<'a> {
     pub fn sum_stake(&self, host: NodeIndex, ranks: Range<usize>) -> Stake {
         let indexes = &self.ranked.host_runs[host.to_usize()];
         let get_run = |index: &u32| &self.ranked.runs[*index as usize];
-        let first =
-            indexes.partition_point(|index| get_run(index).ranks.end as usize <= ranks.start);
-        (indexes[first..].iter().map(get_run))
-            .take_while(|run| (run.ranks.start as usize) < ranks.end)
-            .map(|run| (run.stake, run.count_below(ranks.end) - run.count_below(ranks.start)))
-            .map(|(stake, count)| Stake(stake * count as u64))
-            .sum()
+        let sum_below = |rank: usize| {
+            let run_count =
+                indexes.partition_point(|index| (get_run(index).ranks.start as usize) < rank);
+            (indexes[..run_count].last().map(get_run))
+                .map_or(0, |run| run.preceding_stake + run.stake * run.count_below(rank) as u64)
+        };
+        Stake(sum_below(ranks.end).saturating_sub(sum_below(ranks.start)))
     }
 }
 
