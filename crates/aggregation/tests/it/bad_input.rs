@@ -44,7 +44,7 @@ fn invalid_proofs_cost_few_verifications_and_name_their_sender() {
     }
     cluster.run_until(2, 0);
     let justified = cluster.get_worst_quorum(Slot(1).to_vote_round());
-    assert!(justified.time_ms <= 1_350, "{justified:?}");
+    assert!(justified.time_ms <= 1_300, "{justified:?}");
     assert!(cluster.get_worst_quorum(Slot(1).to_confirm_round()).time_ms <= 1_600);
     assert_eq!(cluster.nodes[0].blamed_peers, [5].into_iter().collect());
     assert!(cluster.nodes[0].aggregator.get_report().counters.verification_count <= 21);

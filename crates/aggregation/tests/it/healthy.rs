@@ -14,7 +14,7 @@ fn customer_network_justifies_on_merged_proofs_and_builds_its_root_in_time() {
     cluster.run_until(17, 0);
     for slot in (1..=16).map(Slot) {
         let justified = cluster.get_worst_quorum(slot.to_vote_round());
-        assert!(justified.min_depth >= Some(1) && justified.time_ms <= 1_300, "{justified:?}");
+        assert!(justified.min_depth >= Some(1) && justified.time_ms <= 1_250, "{justified:?}");
         assert!(cluster.get_worst_quorum(slot.to_confirm_round()).time_ms <= 1_600);
         assert!(cluster.get_root_time_ms(slot) <= 3_200);
     }
