@@ -1,6 +1,9 @@
 //! Clocks that are skewed or step.
 
-use crate::harness::{check_faults, format_fault, format_lasting_fault};
+use crate::harness::{
+    build_scenario, check_faults, check_inclusion_after_clock_step, create_options, format_fault,
+    format_lasting_fault,
+};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -34,9 +37,11 @@ fn an_earlier_step_back_does_not_excuse_a_forward_step() {
 }
 
 #[test]
-#[should_panic(expected = "liveness is violated")]
+#[should_panic(expected = "the clock step has halted the chain")]
 fn known_issue_finality_resumes_after_a_long_forward_step_of_a_quorum() {
-    check_faults(5, &[format_fault(20.0, 20.0, "all", &format_skew(HOUR_MS))]);
+    let scenario =
+        build_scenario(5, 300, &[format_fault(20.0, 20.0, "all", &format_skew(HOUR_MS))]);
+    check_inclusion_after_clock_step(scenario, &create_options());
 }
 
 /// No third of stake can confirm the correction, because node 3 is down.

@@ -7,3 +7,4 @@ mod harness;
 mod known_issues;
 mod late_rounds;
 mod outages;
+mod random_variants;
