@@ -1,8 +1,8 @@
-//! Two processes of a node with a third of stake, which is outside the fault model.
+//! Two processes of one node, if that and the lost disks make up a third of stake.
 #![cfg(test)]
 
 use slotfin_consensus::{DiskReport, Recovery, RecoveryAnswer, RecoveryProgress};
-use slotfin_types::{Membership, NodeIndex};
+use slotfin_types::{DataLoss, Membership, NodeIndex};
 
 /// Each process reaches another peer, so neither lease ever ends.
 #[test]
@@ -19,4 +19,20 @@ fn known_issue_two_processes_with_a_third_of_stake_and_disjoint_peers_do_not_bot
         recovery.compute_progress(&membership, report)
     });
     assert_ne!(progress, [RecoveryProgress::Complete; 2], "both processes may sign");
+}
+
+/// The replacement of node 0 has finalized with nodes 1 and 2. Node 2 is wiped, and hears only the
+/// original process of node 0, and node 3, which was down.
+#[test]
+#[should_panic(expected = "a wiped node recovers without its lock")]
+fn known_issue_a_replaced_process_does_not_count_as_intact() {
+    let membership = Membership::from_hosts(4, (0..4).map(|index| (NodeIndex(index), 1)));
+    let (mut recovery, report) = (Recovery::new(&membership, NodeIndex(2)), DiskReport::default());
+    for (peer, nonce) in [(0, 0), (3, 0), (0, 1), (3, 1)] {
+        let answer = RecoveryAnswer { boot_id: 1, nonce, report };
+        recovery.record_answer(NodeIndex(peer), answer, nonce + 1, report.lock_round);
+    }
+    let progress = recovery
+        .compute_progress(&membership, DiskReport { data_loss: Some(DataLoss::Empty), ..report });
+    assert_ne!(progress, RecoveryProgress::Complete, "a wiped node recovers without its lock");
 }

@@ -1,4 +1,4 @@
-//! A process signs nothing that another one with its keys may have signed, whatever its peers forget.
+//! A process signs for no slot of another one with its keys, even after its peers have restarted.
 
 use slotfin_types::*;
 use ssz::Decode as _;
