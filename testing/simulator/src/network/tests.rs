@@ -302,17 +302,16 @@ fn heavy_loss_and_jitter_do_not_make_a_fast_link_limited() {
 
 #[test]
 fn a_loaded_fast_link_with_the_tolerated_delay_and_loss_is_not_limited() {
-    for round_trip_ms in [0, 60, 120] {
-        let mut bench = Bench::new(11, 1_000, round_trip_ms);
+    for case @ (node_count, round_trip_ms) in [(4, 0), (7, 0), (7, 60), (11, 0)] {
+        let mut bench = Bench::new(node_count, 1_000, round_trip_ms);
+        bench.run_traffic(1_000, |_| ());
         let impairment = Impairment { delay_ms: 200, jitter_ms: 0, loss_percent: 5.0 };
-        bench.set_fault(0..11, FaultKind::Delay(impairment));
+        bench.set_fault(0..node_count, FaultKind::Delay(impairment));
         bench.run_traffic(240_000, |bench| {
             bench.send_batches(3);
-            if [0, 150, 600, 900, 1_000].contains(&(bench.now_ms % 4_000)) {
-                bench.send_packet(Topic::Partials, PROOF_BYTES, 1..11);
-            }
+            (0..4).for_each(|_| bench.send_proofs());
         });
-        assert_eq!(bench.reports, [], "round trip of {round_trip_ms} ms");
+        assert_eq!(bench.reports, [], "{case:?}");
     }
 }
 
