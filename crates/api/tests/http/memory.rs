@@ -135,23 +135,41 @@ async fn a_block_declares_its_length_so_that_a_proxy_cannot_hide_its_truncation(
 #[tokio::test]
 async fn a_flood_of_connections_does_not_close_another_client_s_idle_one() {
     let (server, mut sockets) = (start_server(), Vec::new());
-    let connect_from = async |host| {
-        let socket = tokio::net::TcpSocket::new_v4().unwrap();
-        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
-        socket.connect(server.address).await.unwrap()
-    };
-    let mut idle_socket = connect_from(2).await;
+    let mut idle_socket = connect_from_host(&server, 2).await;
     // In the second round, the flood's own connections are stalled too.
     for _ in 0..2 {
         tokio::time::sleep(std::time::Duration::from_millis(1_200)).await;
         for host in [3, 4].repeat(MAX_CONNECTIONS - 1) {
-            sockets.push(connect_from(host).await);
+            sockets.push(connect_from_host(&server, host).await);
         }
         // Its answer follows the acceptance of all earlier connections.
-        let mut socket = connect_from(3).await;
+        let mut socket = connect_from_host(&server, 3).await;
         socket.write_all(b"GET /health/live HTTP/1.0\r\n\r\n").await.unwrap();
         socket.read_u8().await.unwrap();
     }
     idle_socket.write_all(b"GET /health/live HTTP/1.0\r\n\r\n").await.unwrap();
     idle_socket.read_u8().await.unwrap();
+}
+
+async fn connect_from_host(server: &TestServer, host: u8) -> tokio::net::TcpStream {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+    socket.connect(server.address).await.unwrap()
+}
+
+#[tokio::test]
+#[should_panic(expected = "a flood has closed an idle connection")]
+async fn known_issue_a_flood_from_ten_addresses_does_not_close_an_idle_connection() {
+    let (server, mut sockets) = (start_server(), Vec::new());
+    let mut idle_socket = connect_from_host(&server, 2).await;
+    server.wait_for_metric("slotfin_http_connections", 2).await;
+    for host in (3..13).cycle().take(80) {
+        let mut socket = connect_from_host(&server, host).await;
+        socket.write_all(b"GET /v1/events HTTP/1.1\r\n\r\n").await.unwrap();
+        socket.read_u8().await.unwrap();
+        sockets.push(socket);
+        tokio::time::sleep(std::time::Duration::from_millis(30)).await;
+    }
+    let _ = idle_socket.write_all(b"GET /health/live HTTP/1.0\r\n\r\n").await;
+    assert!(idle_socket.read_u8().await.is_ok(), "a flood has closed an idle connection");
 }
