@@ -180,3 +180,20 @@ fn a_bare_quorum_acknowledges_although_the_other_nodes_forward_nothing() {
         assert!(test.is_acknowledged(create_payment(0, 1, 1, reference)), "payment {reference}");
     }
 }
+
+#[test]
+fn a_quorum_with_little_spare_stake_waits_for_no_relay_tree() {
+    for is_absence_known in [true, false] {
+        let mut test = TestIntake::new(60, 40..60);
+        if is_absence_known {
+            let peers = PoolInput::ReachablePeers((1..45).collect());
+            test.network.nodes[0].pass_input(test.network.now, peers);
+        } else {
+            assert!(test.is_acknowledged(create_payment(1, 1, 1, 0)));
+        }
+        for reference in 0..5 {
+            let (answer, delay_ms) = test.send_request([create_payment(0, 1, 1, reference)]);
+            assert!(answer.is_ok() && delay_ms < 150, "{answer:?} after {delay_ms} ms");
+        }
+    }
+}
