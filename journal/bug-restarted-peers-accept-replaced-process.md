@@ -8,7 +8,7 @@
 
 **Fix.** Each answer names a *lease*, which ends when the peer restarts or answers another process of the asker. A new lease counts for R6 and R9 only once a quorum of valid ones has answered after it began, which shows that no other process has recovered. Without such a quorum, the node repeats R7. The repetition takes effect only when its wait ends, so it costs nothing if valid peers were merely slower to reconnect. A lease from before a handover is valid after it, so no slot is lost there.
 
-**Found by a tester of the fix (a model).** The repetition first needed over a third of intact stake, as a start does. Three nodes with one dead link then halted when the middle one lost its disk, because it keeps its flag until it finalizes. Dropping the condition let a replaced process recover from two wiped peers, and surround a vote of its replacement. Instead, a flagged peer now counts as intact once it has completed its own recovery.
+**Found by a tester of the fix (a model).** The repetition first needed over a third of intact stake, as a start does. Three nodes with one dead link then halted when the middle one lost its disk, because it keeps its flag until it finalizes. Dropping the condition let a replaced process recover from two wiped peers, and surround a vote of its replacement. Instead, a flagged peer now counts as intact once it has completed its own recovery. So does the node itself; a second tester (a model) found the same halt without that.
 
 The same tester found that one liar could halt four nodes after any restart. The repetition started only if the *reachable* valid peers were no quorum, and a liar stays reachable by answering old nonces, which confirm nothing. It now starts whenever a quorum has answered a nonce and an earlier lease is still invalid.
 

@@ -7,6 +7,7 @@ use super::harness::{Harness, SLOT, SLOT_MS, SLOT_START_MS};
 use crate::{
     ReplicaInput, ReplicaOutput, SigningBlocker,
     message::{Answer, ControlMessage, Probe, Progress, Status},
+    readiness::Readiness,
 };
 
 /// The replica is cut off until just before `SLOT + 1`. All peers restart meanwhile.
@@ -110,6 +111,28 @@ fn a_liar_cannot_keep_the_lease_of_a_restarted_peer_unconfirmed() {
             harness
                 .pass_input(ReplicaInput::Packet(peer, Packet::new(Topic::Control, SLOT, &answer)));
         }
+    }
+    assert_eq!(harness.list_signed_votes(), [(0, 8)]);
+}
+
+#[test]
+fn a_wiped_node_that_has_recovered_counts_as_intact_for_its_own_renewal() {
+    let mut harness = Harness::start_in_network(3, 1);
+    let context = &harness.replica.context;
+    harness.replica.readiness =
+        Readiness::new(context.spec(), context.node(), Some(DataLoss::Empty), context.now());
+    harness.run_until(SLOT_START_MS);
+    harness.peer_status = None;
+    for now in (SLOT_START_MS..SLOT_START_MS + 3 * SLOT_MS).step_by(100) {
+        harness.run_until(now);
+        let probe =
+            Probe { boot_id: 1, nonce: harness.replica.detector.next_nonce() - 1, sent_at: now };
+        let status = Status { boot_id: 7, ..Status::default() };
+        let answer = ControlMessage::Answer(Answer { probe, clock: now, lease_id: 7, status });
+        harness.pass_input(ReplicaInput::Packet(
+            harness.ranking[0],
+            Packet::new(Topic::Control, SLOT, &answer),
+        ));
     }
     assert_eq!(harness.list_signed_votes(), [(0, 8)]);
 }
