@@ -1,4 +1,4 @@
-# In a browser, open waits blocked the page's payments
+# In a browser, open waits blocked the page's payments (partly open)
 
 **Found by.** The second API review (a model).
 
@@ -15,4 +15,5 @@ never arrived, and that each payment opened a connection. Merging now happens on
 **Cost.** There, a wait can start half a second later. Each follower still needs its own connection, so six
 of them need the HTTPS proxy; that limit is the browser's.
 
-**Test.** The two tests of "12 separate waits" in `waits.test.ts`.
+**Test.** The two tests of "12 separate waits" in `waits.test.ts`, and "known issue: six followers leave a
+browser a connection for payments".

@@ -1,4 +1,4 @@
-# After a slow read of whole blocks, a payroll signed payments that had expired
+# After a slow read of whole blocks, a payroll signed payments that had expired (partly open)
 
 **Found by.** The second API review (a model).
 
@@ -16,4 +16,5 @@ the command has read through the previous expiry slot, which that link never doe
 The second client review (a model) measured a related cost: a statement has credits too, so one row after
 150,000 credits downloads 60 MB. The manual now says so; a filter by direction was not built.
 
-**Test.** `a_payroll_that_cannot_catch_up_with_the_chain_signs_nothing`.
+**Test.** `a_payroll_that_cannot_catch_up_with_the_chain_signs_nothing`, and
+`known_issue_a_payroll_is_paid_over_a_link_that_is_slower_than_the_chain`.

@@ -1,4 +1,4 @@
-# A payroll waived heights that a node had, and could not waive others
+# A payroll waived heights that a node had, and could not waive others (partly open)
 
 **Found by.** The second client review (a model); the missing marker by a comparison with the manual of
 51dd9d3 (a model).
@@ -10,7 +10,9 @@
 | A second state directory repeated a payroll that all nodes had pruned. 51dd9d3 refused it. | `FILE.paid` had been removed as redundant, which it is only while the chain can be read. | It is back, with one durable line for each command. It decides only over a gap. |
 
 Refusing while any listed node is down was rejected: one dead URL would stop every payroll on a pruned
-network. So a node that fails for the whole timeout counts as one without those heights.
+network. So a node that fails for the whole timeout counts as one without those heights. A row that was
+paid there, with neither a record nor a marker, is then paid again:
+`known_issue_the_history_of_a_node_that_fails_for_the_whole_retry_timeout_is_waived`.
 
 **Cost.** Over a gap with a node down, a command took 24 s instead of 4.
 
