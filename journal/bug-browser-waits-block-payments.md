@@ -12,6 +12,9 @@ version did so everywhere, every 200 ms. Its review (a model) found that answers
 never arrived, and that each payment opened a connection. Merging now happens only in a browser on
 `http:`, where wait requests start 500 ms apart.
 
+**Open.** Another review (a model) showed the same starvation in such a browser from a round trip of 1 s:
+waits take up to 8 s instead of 2. Leaving the oldest request open was tried, and did not pass that case.
+
 **Cost.** There, a wait can start half a second later. Each follower still needs its own connection, so six
 of them need the HTTPS proxy; that limit is the browser's.
 
