@@ -129,3 +129,11 @@ fn known_issue_busy_nodes_build_the_root_proof_within_the_merge_interval() {
     let slots = report.unwrap().summary.slots;
     assert_eq!(slots.root_by_deadline, slots.total, "a root proof missed the merge interval");
 }
+
+#[test]
+#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
+fn known_issue_a_bare_quorum_with_opposite_skews_heals_in_time() {
+    check_file("skewed-healing", NODE, &Options::default(), |scenario, _| {
+        scenario.faults.retain(|fault| !matches!(fault.kind, FaultKind::ClockSkew { .. }))
+    });
+}
