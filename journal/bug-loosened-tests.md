@@ -1,14 +1,17 @@
 # Open: tests that were loosened after failing runs
 
-**Found by** the review of the tests' history (a model).
+**Found by** the review of the tests' history (a model). Reviews by other models, which wrote none of the changes, judged each state by reading, except where the table says otherwise.
 
 | Test | State |
 |---|---|
-| Refusals before a full block; retries in separate requests; the pool's state limits | [Restored or replaced](bug-loosened-admission-tests.md); checked by the test review (a model) |
+| Refusals before a full block; retries in separate requests; the pool's state limits | [Restored or replaced](bug-loosened-admission-tests.md) |
 | The clock tolerance of separate hosts | [Replaced by measurement](bug-checker-ignores-clock-offsets.md) |
-| 400 for a valid statement request | Restored |
-| Merchants on shared HTTP/2 connections | Not restored; the README now describes that load |
-| Three limits of the uplink estimator | Not restored; heavy loss has an expected failure |
-| Missing blocks of removed nodes; the aggregation's justification bounds; clock steps of a majority in random seeds; `mean_cores`; the checkers' standing exemptions; the older transport, chain and baseline assertions | Not restored |
-
-The test review also found gaps among the new tests. The payroll's rule for a previous month's import, and its 12-hour conversion, lost their unit tests. The proxy's two expected failures accept any exception, and the simulator's accept any liveness violation.
+| Three limits of the uplink estimator | Restored |
+| Merchants on shared HTTP/2 connections | [The mode is restored](bug-loosened-wallet-load.md), but has run only at 100 tx/s |
+| Missing blocks of removed nodes | [Restored](bug-loosened-checks-of-leaving-nodes.md) |
+| The aggregation's bounds | Two are restored, and four are expected failures |
+| Clock steps of a majority, and wipes, in random seeds | The generator is not restored. Twelve fixed variants cover each, and a long step is an expected failure |
+| 400 for a valid statement request | [Restored](bug-statement-schema-test.md) |
+| `mean_cores` | [Replaced by the original quantity](bug-loosened-prover-comparison.md) |
+| The checkers' standing exemptions | Lost holders and overload are stricter. The 4 unchecked slots after any outage stay, and the black-box run has no floods; [reasons](bug-loosened-admission-tests.md) |
+| The older [chain](bug-loosened-chain-pool-assertions.md) and [baseline](bug-loosened-baseline-test.md) assertions | The chain tests assert the current rule. The baselines still accept overdue payments, and the allowance for `expired` stays. No review checked the stalled consumer's test |
