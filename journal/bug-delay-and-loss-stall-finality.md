@@ -22,8 +22,21 @@ Rejected:
 - An unconditional wait for the late round: liars cause lag 9.
 - Late confirm votes on limited uplinks, which delay the next round.
 
-**Open.** With 4,096 validators and payments, about one run in ten reaches lag 4 or 5. With ±950 ms of skew as well, 5 of 5 reach 5 or 6. Left to try: send large votes over two paths.
+With 4,096 validators, payments and ±950 ms of skew, a round and R6 still took over a slot. Failing runs of `delay-and-loss.toml`, with the rules added in turn and no false fall of the upload estimate:
 
-**Cost.** A change of the wire protocol. Control traffic triples for 8 slots after a late one, and a failed round can delay the next by a slot.
+| Rules | Failures |
+|---|--:|
+| None | 22/24 |
+| [A converging pre-vote](bug-deadline-splits-vote.md), [proposals before the lock](bug-late-lock-leaves-no-proposal.md) | 19/24 |
+| [Pulls of single pieces](bug-raw-certificate-loop.md) | 10/24 |
+| Steps end once all live stake is heard and follow the leader sooner; a node stays in a round that began late | 4/24 |
+| Redundancy from the first late vote | 1/48; 6/72 with the real estimator |
+| **Votes on two connections** | **1/72** |
+
+Later pulls were worse (13/24 against 5/24). Omitting the tree's submissions gained nothing.
+
+**Open.** That one run in 72, and 200 ms between sites on top of the injected delay. Lateness then accumulates until a round is lost.
+
+**Cost.** A change of the wire protocol. For 8 slots after a late one, control traffic triples and broadcast votes double. A failed round can delay the next by a slot.
 
 **Test.** `testing/simulator/tests/liveness/late_rounds.rs`, and `relayed_votes_do_not_witness_the_source_of_a_cut_off_node`. Open: `known_issue_a_loaded_bare_quorum_of_4096_validators_tolerates_delay_loss_and_skew`.

@@ -15,3 +15,5 @@
 | `mean_cores` | [Replaced by the original quantity](bug-loosened-prover-comparison.md) |
 | The checkers' standing exemptions | Lost holders and overload are stricter. The 4 unchecked slots after any outage stay, and the black-box run has no floods; [reasons](bug-loosened-admission-tests.md) |
 | The older [chain](bug-loosened-chain-pool-assertions.md) and [baseline](bug-loosened-baseline-test.md) assertions | The chain tests assert the current rule. The baselines still accept overdue payments, and the allowance for `expired` stays. No review checked the stalled consumer's test |
+
+The aggregation's bounds of 1,250 and 1,300 ms are restored. Those of 2,000 ms (now 2,240), 18 verifications, 16 pieces and a late confirm round without cost are expected failures in `crates/aggregation/tests/it/known_issues.rs`. The random generator is unchanged, but `random_variants.rs` runs its scenarios with wipes, and with steps of all clocks; a step of an hour forward is an expected failure. The lag check cannot see that halt, because the finalized slot lies in the future. Each expected lag failure of the simulator now needs a seed that passes without its trigger.

@@ -2,26 +2,25 @@
 
 **Found by.** Sweeps of random seeds in the simulator, traced by a model.
 
-**How it showed.** Of 105 failing random scenarios, 58 still failed before the [socket backlog](bug-socket-backlog.md) was bounded. They were not all rerun. At 86ef6ca less its last rebase, 3 of 1,000 fresh runs fail, none on safety and all with slow uplinks: of 400000..400500, seed 400220, and with `--changes` 400278 and 400375.
+**How it showed.** Of 105 failing random scenarios, 45 failed at 6e5e48f, and 45 fail at 6211e52. Some passed and others began to fail, so the fixes between them show no gain on this set. None violates safety. At 7d386be, none of 800 fresh runs failed (600000..600400, with and without `--changes`); at 8ccf17f, seeds 364 and 409 with `--changes` do.
 
-**Cause.** These files of `scenarios/known-issues/` have no entry of their own:
+**Cause.** The groups follow trace counters of 51dd9d3. Only the files in the last column were traced again.
 
-| File | Cause | Tried, or left to try |
+| Group | Failing files | Cause, and what was tried |
 |---|---|---|
-| `slow-catch-up` | Each state difference advances one block and takes over a slot. | Linking the newest target first and pausing large bodies left 10 of 10 failing. Left: send payment ids instead of bodies. |
-| `withheld-leaves` | Only top provers are judged, so a large host keeps delegating to withholders. | Excluding a leaf prover after two misses took it from 10 of 10 to 0, but a similar scenario from 3 of 10 to 6. Not kept. |
-| `wiped-voter-behind-handovers` | The node learns three handovers one at a time, and then waits for R7. | Left: pass several in one handshake. |
-| `burst-at-handover` | A regression of the [terminal block's fix](bug-stale-terminal-block.md): 6 of 30 seeds fail, with overdue payments, and none before. The mechanism is not traced. | Four other rules have no effect on it. Left: make the replacing proposal empty. |
-| `uplinks-of-5-mbit`, `overloaded-nodes`, `conflicting-batches`, `false-pre-votes-and-skew` | Not traced. | |
+| [Socket backlog](bug-socket-backlog.md) | changes-106860, changes-109783, changes-118014, changes-118541, random-101723, random-105348, random-105972, random-116419, random-117479, random-12984, random-323, random-3876, random-4460, random-5613, random-6566, random-6672, random-8150 | See its entry. |
+| [Slow catch-up](bug-slow-catch-up.md) | changes-102701, changes-105200, changes-110193, changes-110895, changes-117623, changes-118752, changes-119216, changes-903296, random-109107, random-110957, random-114106 | See its entry. |
+| [R7's wait](bug-restart-wait.md) | changes-107416, changes-1619, random-115455, random-116075, random-119307, changes-116687 | In 1619 a wiped node waits 4 s after its sync, and the next slot starts up to 2 s later, of 8 s allowed. 115455 is alike. In 116687 a needed node repeats R7 after a handover. |
+| [Raw certificates](bug-raw-certificate-loop.md) | changes-106181, random-108409, random-110358, random-115312, random-19252 | 108409 pulls 5 MB at 25 Mbit/s. 110358 is a [regression](bug-withheld-leaves.md). |
+| [Large proposals](bug-proposal-overload.md) | changes-100316, changes-108206, changes-114036, changes-114059 | In 100316 no block is imported within its slot. 108206 is a slow catch-up. In 114059 a locked terminal block gets its child only after R7's wait. |
+| Liars on slow uplinks | changes-110939, random-14705 | In 110939 liars show a large host a quorum. Its votes then delay the block that the needed nodes fetch from it. 14705 recovers in 4.2 slots. |
 
-Heavy loss or jitter still makes a fast link count as limited. Nodes of one core miss the root proof's deadline. Raw votes of 300,000 validators exceed a certificate's size.
+Seeds with `--changes` that pass at 51dd9d3:
 
-**Fix.** **Open.** These leads have no test:
+- 500276 passes again, perhaps by chance: 30 other seeds of its file never failed. A needed node waited 7.5 s for the last part of a justified block; the cause was not found.
+- 501480 still fails. All links fall to 25 Mbit/s while idle, and nodes queue 40 MB before they measure that.
+- 500742 now applies its change, and still exceeds the lag by a slow catch-up. Its "safety violation" was the kind `incomplete_run`: most nodes were still catching up when the run ended. No node forked.
 
-- The stall of 1,000 nodes after a cut. Its simulation had not ended after 25 minutes on a busy machine.
-- The planner's time on the replica's thread, which the simulator does not charge.
-- Attacks through a certificate's size, the upload estimate or relayed bytes. None was attempted.
+**Fix.** **Open.** `uplinks-of-5-mbit` and `overloaded-nodes` are not traced.
 
-**Test.** The `known_issue_` tests of `slotfin-simulator` and `crates/consensus/tests/large_sets.rs`.
-
-Of seeds 500000..501500 with `--changes` at a3459a8, five fail on liveness: 500146, 500221 and 500742, which also fail at 51dd9d3, and 500276 and 501480, which pass there. In 500742, on 20 Mbit/s uplinks, the second change also does not take effect, which the sweep labels a safety violation; 51dd9d3 applies it. None is traced.
+**Test.** The `known_issue_` tests of `slotfin-simulator`.

@@ -10,7 +10,7 @@
 
 Voting in every slot failed, because lateness accumulates. Keeping the measurement after a left-out slot stopped a node's votes for good.
 
-**Open.** At 2 s on a needed node, the limit is still exceeded.
+**Open.** At 2 s on a needed node, the limit is still exceeded. No fix was attempted. The node needs four fsyncs in a row (vote, lock, confirm vote, finality), or about 9 s, and manages every second slot: 8 + 9 = 17 s against 16 allowed. Left to try: save the next vote's watermarks in the slot that it leaves out.
 
 **Cost.** A short-lived thread for each staged block.
 

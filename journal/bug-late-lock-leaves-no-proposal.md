@@ -1,0 +1,13 @@
+# A late lock left the next slot without a proposal
+
+**Found by.** Sweeps of random seeds in the simulator, traced by a model.
+
+**How it showed.** On limited links, slot after slot finalized the same old block, and the next new block had lag 8.
+
+**Cause.** Proposers waited for the previous lock beyond their last turn. Rival terminal heads likewise allowed no proposal for two slots.
+
+**Fix.** A proposer extends the previous slot's agreed block at once, and replaces a terminal head that no quorum has named.
+
+**Open, a regression of this fix**, found by a tester (a model) on real processes: a node pre-votes even if it cannot sign. While over a third is faulty in that way, the unfinalized chain grows by a block in each slot (31 after 30 slots; 1 before). Finality still resumed within 3 slots. Left to try: in a stall, extend only the lock's block or its child.
+
+**Test.** `a_proposer_extends_the_agreed_block_while_it_waits_for_its_lock`, `a_terminal_block_that_no_quorum_has_named_is_replaced_in_the_next_slot`.
