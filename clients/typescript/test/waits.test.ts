@@ -67,3 +67,26 @@ for (const [platform, connectionCount] of [
     },
   );
 }
+
+test("known issue: merging keeps a wait whose answer is in transit", TIMEOUT, async (context) => {
+  const { signal } = context;
+  Reflect.set(globalThis, "location", {});
+  context.after(() => Reflect.deleteProperty(globalThis, "location"));
+  const requests: string[] = [];
+  const url = await startNode(context, async (request, response) => {
+    requests.push(request.url + (await text(request).catch(() => "")));
+    if (requests.length === 1) response.write('{"status":"finalized",');
+  });
+  const client = new Client([url], { stallTimeoutMs: 600_000 });
+  const countRequests = (id: string) => requests.filter((text) => text.includes(id)).length;
+  for (let index = 10; index < 16; index++) {
+    const id = `${index}`.repeat(32);
+    client.waitForPayment(id, signal).catch(() => {});
+    while (countRequests(id) === 0) await sleep(10, undefined, { signal });
+  }
+  // An expected failure.
+  assert.throws(
+    () => assert.equal(countRequests("10".repeat(32)), 1, "the wait was repeated"),
+    /the wait was repeated/,
+  );
+});
