@@ -103,7 +103,9 @@ One entry for each design decision: the problem, the options with their figures,
 
 ## Bugs
 
+- [`accept-checkpoint` ignored `SLOTFIN_AUDIT_LOG`](bug-acceptance-ignores-audit-log-override.md)
 - [One flipped bit in the account index made statements omit payments](bug-account-index-omits-payments.md)
+- [A panic of the account index's database stopped the node once](bug-account-index-panic.md)
 - [A damaged account index aborted a node at each start, or was never rebuilt](bug-account-index-stops-node.md)
 - [A node acknowledged payments that could no longer reach a block](bug-acknowledgement-near-expiry.md)
 - [Acknowledgements had long tails above 32 nodes](bug-acknowledgement-tails-with-relays.md)
@@ -118,19 +120,29 @@ One entry for each design decision: the problem, the options with their figures,
 - [Tokio aborts at a thread limit if it has no blocking thread](bug-blocking-thread-limit.md)
 - [A small chunked change was always refused, and two clients could hold all body memory](bug-body-memory.md)
 - [A browser showed a cached balance](bug-browser-caches-answers.md)
+- [In a browser, open waits blocked the page's payments (partly open)](bug-browser-waits-block-payments.md)
 - [One burst got an honest observer restricted](bug-burst-restricts-observer.md)
 - [The black-box checker judged separate hosts by the client's clock](bug-checker-ignores-clock-offsets.md)
 - [A new checkout skipped a paid order, or never started, on pruned nodes](bug-checkout-on-pruned-nodes.md)
 - [`accept-checkpoint genesis` started a second chain beside a peer with history](bug-checkpoint-accepted-beside-silent-peer.md)
 - [A verified backup was unusable without `checkpoint_file`](bug-checkpoint-handovers-not-stored.md)
+- [`accept-checkpoint` accepted a checkpoint whose state nobody could rebuild](bug-checkpoint-without-state.md)
 - [A client congested its own link](bug-client-congests-its-link.md)
+- [Long waits and cancelled followers stayed at a silent node](bug-client-stays-at-silent-node.md)
+- [The clients ignored a clock offset of less than one slot](bug-client-truncates-clock-offset.md)
 - [A forward clock step halted the chain until that time](bug-clock-step-halts-chain.md)
 - [Smaller faults of the wallet commands](bug-command-line-faults.md)
 - [Nodes together acknowledged more than the blocks could take](bug-concurrent-acknowledgements-exceed-blocks.md)
 - [A handover of a conflicting chain halted the network without exit code 4](bug-conflicting-handover.md)
 - [Sending each payment to several nodes collapsed admission](bug-copies-collapse-admission.md)
+- [Copies filled the pool beside half-empty blocks](bug-copies-exhaust-pool-memory.md)
+- [A corrupt copy of a rarely saved value failed `verify-data` after every restart](bug-corrupt-value-file-stays.md)
+- [A late crossed dial ended both sessions, and all name look-ups started at once](bug-crossed-dials.md)
+- [After a clock step, a valid statement cursor counted as one of another chain](bug-cursor-refused-after-clock-step.md)
 - [A cut-off process and its replacement signed conflicting votes](bug-cut-off-copy-signs-twice.md)
 - [The dashboard made false statements](bug-dashboard-false-statements.md)
+- [The dashboard reported a stall for an observer's wrong clock](bug-dashboard-observer-clock.md)
+- [The vote deadline split a pre-vote that was about to agree](bug-deadline-splits-vote.md)
 - [Tolerated delay and loss stalled finality](bug-delay-and-loss-stall-finality.md)
 - [`devnet --peer-port` was silently ignored](bug-devnet-ignores-peer-port.md)
 - [A dropped directory lock stayed held by a child process](bug-directory-lock-inherited.md)
@@ -142,32 +154,49 @@ One entry for each design decision: the problem, the options with their figures,
 - [A node of another chain reported a finalized payment as expired](bug-expired-from-another-chain.md)
 - [Acknowledged payments are late when capacity falls](bug-falling-capacity-delays-payments.md)
 - [A fast clock and a disk loss made a validator vote twice](bug-fast-clock-signs-twice.md)
+- [Loss or jitter made a fast uplink count as slow, and a fall was measured late](bug-fast-link-measured-as-slow.md)
 - [A retry of a finalized payment got 429](bug-finalized-retry-refused.md)
-- [A flooding member delays honest payments](bug-flooding-member-delays-payments.md)
+- [A flooding member delayed honest payments](bug-flooding-member-delays-payments.md)
 - [A follower did not notice a restart from backups](bug-follower-misses-rollback.md)
 - [A block file of another chain was served](bug-foreign-block-file.md)
+- [A node on a full disk could not start in order to prune](bug-full-disk-cannot-prune.md)
 - [A gap that no peer can fill stopped the repair of every lower block (partly open)](bug-gap-blocks-lower-repairs.md)
+- [A pruning node fetched all history while finality was halted](bug-halted-node-backfills-pruned-history.md)
 - [A change to a set that cannot finalize halts the chain for good (partly open)](bug-handover-to-set-that-cannot-finalize.md)
 - [Connections without keys kept a restarted node out](bug-handshake-flood.md)
 - [A request with 150 small headers got 431](bug-header-count-limit.md)
 - [Header reads bypassed the queue of their client](bug-header-reads-bypass-queue.md)
 - [A node could not rejoin if no peer had the headers above its tip (partly open)](bug-headers-lost-with-replaced-disks.md)
 - [A node refused every payment with `/health` 200](bug-healthy-node-refuses-payments.md)
+- [A node with a nearly dead upload had `/health` 200](bug-healthy-node-with-dead-upload.md)
 - [`history_unavailable` could name a slow link or a restarted download](bug-history-unavailable-on-slow-link.md)
 - [Clients exhausted a node's memory in four ways](bug-http-memory-exhaustion.md)
+- [With small limits, an idle node refused part of a request](bug-idle-node-refuses-large-request.md)
 - [Imported watermarks halted a recovery from backups, without a message](bug-imported-watermarks-halt-recovery.md)
 - [One failed read marked an intact block as lost for good](bug-intact-block-lost-after-failed-read.md)
 - [A joined node outlived its killed launcher](bug-joined-node-outlives-launcher.md)
 - [Nodes refused payments beside blocks that were 83% full](bug-large-batches-underfill-blocks.md)
+- [1,000 nodes stall after a cut, and planning can delay the replica](bug-large-fleets-stall.md)
+- [Submissions were answered after about a second](bug-late-answers-to-submissions.md)
+- [A late lock left the next slot without a proposal](bug-late-lock-leaves-no-proposal.md)
+- [Liars can block a certificate, steer a ranking and frame a prover](bug-liars-delay-aggregation.md)
 - [Light HTTP/2 clients were reset](bug-light-http2-clients-reset.md)
 - [Tests of admission had been loosened](bug-loosened-admission-tests.md)
+- [The baselines' test accepted any violation of a time limit](bug-loosened-baseline-test.md)
+- [Two chain tests no longer asserted where a block's payments are pending](bug-loosened-chain-pool-assertions.md)
+- [The simulator had relaxed two checks of leaving nodes](bug-loosened-checks-of-leaving-nodes.md)
+- [The test of twice the provers no longer compared `mean_cores`](bug-loosened-prover-comparison.md)
 - [Open: tests that were loosened after failing runs](bug-loosened-tests.md)
+- [The wallet load lost its connection for each merchant](bug-loosened-wallet-load.md)
+- [Heavy loss ended sessions whose addresses worked](bug-loss-ends-sessions.md)
+- [Open: delay and loss leave submissions undecided](bug-loss-leaves-submissions-undecided.md)
 - [One flipped bit in a backup's commit record discarded its chain](bug-lost-commit-record-discards-chain.md)
 - [A corrupt or deleted handover made the replay compute a wrong state](bug-lost-handover-replays-wrong-state.md)
 - [A low block limit throttled congested links](bug-low-limit-throttles-links.md)
 - [Lowering the block limit let an acknowledged backlog expire](bug-lowered-block-limit-expires-backlog.md)
 - [A lowered block limit closed every pool after one member's flood](bug-lowered-limit-closes-pools.md)
 - [A removed node said `may_stop` while it had the only copy of old blocks](bug-may-stop-with-only-copy.md)
+- [`SlotfinMemoryHigh` could not fire on a machine of the recommended size](bug-memory-alert-has-fixed-limit.md)
 - [A node that missed a change refused every payment](bug-missed-change-closes-pool.md)
 - [Name look-ups had no timeout](bug-name-lookup-without-timeout.md)
 - [A paid payment was reported as not accepted](bug-not-accepted-for-paid-payment.md)
@@ -180,19 +209,24 @@ One entry for each design decision: the problem, the options with their figures,
 - [`accept-checkpoint` took an outdated checkpoint beside a peer that had finalized more](bug-outdated-checkpoint-accepted.md)
 - [Valid receipts of 6266c6c with an oversized proof no longer verified](bug-oversized-receipts-do-not-verify.md)
 - [An acknowledged payment can lose all its holders](bug-payment-loses-all-holders.md)
-- [Open: a payroll repeats an earlier release's payment that is still in transit](bug-payroll-old-payment-in-transit.md)
+- [A payroll repeats an earlier release's payment that is still in transit (partly open)](bug-payroll-old-payment-in-transit.md)
 - [A payroll paid rows twice or not at all, with exit code 0](bug-payroll-paid-twice-or-skipped.md)
 - [The first version of the payroll rule failed on pruned nodes and in outages](bug-payroll-rule-under-faults.md)
+- [After a slow read of whole blocks, a payroll signed payments that had expired (partly open)](bug-payroll-signs-expired-payments.md)
+- [A payroll waived heights that a node had, and could not waive others (partly open)](bug-payroll-waives-wrong-heights.md)
 - [Two concurrent payrolls with an equal row shared one payment](bug-payrolls-share-one-payment.md)
 - [A peer's version string aborted a node at its next scrape](bug-peer-version-aborts-scrape.md)
+- [Faulty peers could steer a node's upload estimate](bug-peers-steer-upload-estimate.md)
 - [Large proposals prolonged a stall](bug-proposal-overload.md)
 - [The proxy answered with an empty 200](bug-proxy-empty-200.md)
 - [The proxy passed a truncated block on as complete](bug-proxy-hides-truncated-block.md)
 - [One client of the proxy ended all other clients' waits](bug-proxy-shared-connection-closed.md)
+- [The proxy refused an offered upgrade, and had no body timeout](bug-proxy-upgrade-and-stalled-body.md)
 - [Raw certificates kept nodes behind on slow uplinks](bug-raw-certificate-loop.md)
 - [At a thread limit, one receipt request aborted a validator](bug-receipt-at-thread-limit.md)
 - [Waits for receipts behind the proxy got other requests refused](bug-receipt-waits-fill-connections.md)
 - [A disaster recovery never ended if a node knew a handover newer than the backups](bug-recovery-behind-handover.md)
+- [Refused settlements blocked a client's other payments](bug-refused-settlements-block-others.md)
 - [A refused start changed another node's directory](bug-refused-start-changes-directory.md)
 - [A node that had left and joined again could not restore its older backup](bug-rejoined-node-cannot-restore.md)
 - [Relayed bytes had no rate limit](bug-relay-without-rate-limit.md)
@@ -201,12 +235,15 @@ One entry for each design decision: the problem, the options with their figures,
 - [Removed nodes counted in the proof of a supersession](bug-removed-indexes-in-supersession.md)
 - [A removed node that stayed an observer acknowledged nothing](bug-removed-node-as-observer.md)
 - [Acknowledged payments were lost after a replaced change](bug-replaced-joiner-loses-payments.md)
+- [A request for a reported block did not repair its index or proof](bug-request-does-not-repair-index.md)
 - [Restarts of a different third in each slot exceed the lag limit](bug-restart-wait.md)
 - [After an outage, a lone holder spread acknowledged payments too slowly](bug-restarted-holder-spreads-slowly.md)
+- [Restarted peers let a replaced process sign beside its replacement](bug-restarted-peers-accept-replaced-process.md)
 - [`restore` accepted a backup on which the node then refused to run](bug-restore-of-another-nodes-backup.md)
 - [A resubmitted batch took seconds on a slow disk](bug-resubmitted-batch-exceeds-deadline.md)
 - [Retired keys can forge history for a reader without a trusted checkpoint (open)](bug-retired-keys-forge-history.md)
 - [Retired keys could make a syncing node exit with 4](bug-retired-keys-stop-syncing-node.md)
+- [On pruned nodes, a reversed payroll counted as paid](bug-reversed-payroll-counts-as-paid.md)
 - [Two rollbacks set no `data_loss` flag](bug-rollback-without-flag.md)
 - [Restoring one node at a time, as the runbook said, lost history for good](bug-rolling-restore-loses-history.md)
 - [An observer whose keys a pending change rotated in exited in a loop](bug-rotation-target-crash-loop.md)
@@ -214,10 +251,13 @@ One entry for each design decision: the problem, the options with their figures,
 - [A second change disconnected the first one's removed node](bug-second-change-disconnects-leaver.md)
 - [A session outlived its data connections](bug-session-without-data-connections.md)
 - [A silent data connection was replaced after up to 31 s](bug-silent-data-connection.md)
+- [Under tolerated skew, acknowledged payments expired](bug-skew-expires-acknowledged-payment.md)
 - [An intact node waited for peers instead of replaying its own blocks](bug-skipped-replay-never-retried.md)
+- [Nodes on slow uplinks catch up late (partly open)](bug-slow-catch-up.md)
 - [Slow fsyncs froze finality while the head advanced](bug-slow-fsyncs-freeze-finality.md)
 - [A slow, unmeasured node filled its sockets](bug-socket-backlog.md)
-- [Open: a stale node refuses an id that it has acknowledged](bug-stale-node-refuses-known-id.md)
+- [An upgraded node without peers stayed in `backfill`](bug-sole-member-backfills-for-ever.md)
+- [A stale node refused an id that it had acknowledged](bug-stale-node-refuses-known-id.md)
 - [An old terminal block exceeded the lag limit after an outage](bug-stale-terminal-block.md)
 - [Stalled readers hung the proxy, and were never evicted on HTTP/2](bug-stalled-http2-readers.md)
 - [A blocked signer was reported as signing](bug-stalled-signer-reports-signing.md)
@@ -231,11 +271,14 @@ One entry for each design decision: the problem, the options with their figures,
 - [Skew below 1 s halted the chain](bug-tolerated-skew-halts-chain.md)
 - [A torn proof failed `verify-data` for good](bug-torn-proof-stays.md)
 - [Small wallets were refused beside a treasury](bug-treasury-outranks-small-wallets.md)
+- [`scripts/test` had never finished on 2 cores](bug-two-cores-unverified.md)
 - [Two regions acknowledged payments over the limit of accounts](bug-two-regions-exceed-max-accounts.md)
 - [An undetected restore can reverse finalized payments (partly open)](bug-undetected-restore.md)
 - [An unquoted comma shifted the amount of a payroll or a balance](bug-unquoted-comma-shifts-amount.md)
+- [A download waited for the backlog of an unreachable peer](bug-unreachable-peer-delays-download.md)
 - [An unready node served an empty trusted checkpoint](bug-unready-node-serves-empty-checkpoint.md)
 - [A wait outlasted its limit while the node caught up](bug-wait-outlasts-quorum.md)
 - [watermarks export overwrote a merged file, and refused a node's own directory](bug-watermarks-export.md)
 - [A withdrawn joiner's answers counted for the next node at its index](bug-withdrawn-joiner-answers.md)
+- [A large host kept delegating its votes to withholders](bug-withheld-leaves.md)
 - [A wrong accounts file did not stop a node that had a snapshot](bug-wrong-accounts-file-accepted.md)

@@ -162,3 +162,17 @@ skipped some targets beside nodes that were not ready; the current one injects e
 
 In the failed run, one node with a 2 Mbit/s uplink fell behind for 20 s while the network finalized
 every slot. No run gave a wrong answer.
+
+## Independent records before the leases
+
+Separate checkers, written by models that did not write the node, also judged the clients' record on 4 to 6 nodes at up to 300 tx/s. The runs had kills, pauses, partitions, disk losses and set changes, on a busy machine. None showed a fork, a double signature or a lost finalized payment.
+
+| Commit | Seeds | Verdict |
+|---|---|---|
+| a3459a8 | 7303, 7304, 7306, 7307 | pass |
+| a3459a8; 3ca78a6 | 7305, 7308; 7301, 7302 | **a stale node refused a known id** |
+| a3459a8 | 7309 | **the same, and 11 late answers**; a reported lasting refusal included a retry after expiry |
+| e07008f | 101, 103 | pass, without the check of known ids at stale nodes |
+| e07008f | 102 | **a wait of 500 ms took 910** |
+
+At 6e5e48f, 25 of 36 runs passed. Six showed three new bugs of admission, three the stale node's refusal, one lost a change, probably with its entry node's disk, and one failed in its set-up.

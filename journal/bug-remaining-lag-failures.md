@@ -21,6 +21,11 @@ Seeds with `--changes` that pass at 51dd9d3:
 - 501480 still fails. All links fall to 25 Mbit/s while idle, and nodes queue 40 MB before they measure that.
 - 500742 now applies its change, and still exceeds the lag by a slow catch-up. Its "safety violation" was the kind `incomplete_run`: most nodes were still catching up when the run ended. No node forked.
 
+At 7699567, 14 runs of 700000..705000 fail, all on liveness; none is traced. A star marks those that pass at 51dd9d3.
+
+- Without `--changes`: 703221, 703386\*, 703573\*, 704276, 704374, 704650\*.
+- With it: 700199\*, 700207\*, 700242, 700639\*, 701341, 701658\*, 701965\*, 702750\*.
+
 **Fix.** **Open.** `uplinks-of-5-mbit` and `overloaded-nodes` are not traced.
 
 **Test.** The `known_issue_` tests of `slotfin-simulator`.

@@ -10,4 +10,4 @@
 
 **Cost, open.** The rule also fires after an unmeasured link has delayed a round, and ten small leaves take over 4 s on one prover. The scenario random-110358 fails 8 of 8 seeds, and none at 6e5e48f; an earlier form of this rule alone gave 3 of 5. Proving locally only if the leaves end by 3,200 ms left 8 of 8, but took `raw-certificates` to 0 of 8; it is worth finishing. Also requiring a plan for limited links left 8 of 8.
 
-**Test.** `scenarios/regressions/withheld-leaves.toml`.
+**Test.** `scenarios/regressions/withheld-leaves.toml`. Open: `known_issue_a_large_host_proves_its_votes_in_time_after_an_outage`.

@@ -174,6 +174,26 @@ fn a_proposer_extends_the_agreed_block_while_it_waits_for_its_lock() {
 }
 
 #[test]
+#[should_panic(expected = "the proposer extends two unjustified blocks")]
+fn known_issue_the_unfinalized_chain_does_not_grow_during_a_stall() {
+    let mut harness = Harness::new(3);
+    let mut signed = harness.create_proposal(0);
+    let parent = BlockHeader { slot: SLOT - 1, ..signed.proposal.header };
+    let (height, parent_root) = (parent.height + 1, parent.compute_root());
+    let header = BlockHeader { height, parent_root, ..signed.proposal.header };
+    signed.proposal.header = header;
+    harness.pass_input(ReplicaInput::Chain(ChainEvent::BlockImported(parent)));
+    harness.pass_verified_proposal(signed);
+    harness.pass_input(ReplicaInput::Chain(ChainEvent::BlockImported(header)));
+    assert_eq!(run_slot(&mut harness).1, Some(header.compute_root()));
+    assert_ne!(
+        find_next_parent(&mut harness).unwrap(),
+        header.compute_root(),
+        "the proposer extends two unjustified blocks"
+    );
+}
+
+#[test]
 fn a_terminal_block_that_no_quorum_has_named_is_replaced_in_the_next_slot() {
     let mut harness = Harness::new(3);
     harness.are_peers_pre_voting = false;
