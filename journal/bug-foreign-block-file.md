@@ -13,8 +13,8 @@
 
 **Second fix.** The first one trusted the records, so foreign files that came with their chain's `headers/`, or over 64 without records, were served until the background pass reached them. Now a read derives the block's root from the commit record by following parent links down (`chain/linkage.rs`). Records and files only supply preimages. A state sync saves the root of the tip that it leaves below its gap. The read waits for the walk instead of failing after a budget, because the replay and the sync take an unreadable header for a lost one.
 
-**What remains.** If a block and its record are both lost, or an earlier release left a gap, no stored value determines the roots below until a peer supplies those headers. The directory then equals one whose lower blocks are its own, and both kinds have valid finality proofs after a restart from backups. Refusing them would make the whole history of an upgraded directory unreadable below one corrupt file, so the first fix's comparison applies there.
+**Third fix.** Below a block that was lost with its record, the first fix's comparison still applied, so a copy of another chain's `blocks/` and `headers/` was served there. Such blocks now answer 503 until a peer supplies the header. That would also have hidden all blocks below the gaps of earlier releases, so the first start saves the roots below those gaps. Foreign files that were there before that start are trusted: the directory equals one whose lower blocks are its own.
 
-**Cost.** 128 bytes and one write without fsync for each block. The background pass, and the first read of the oldest block after a start or a repair, each read 1 GB for each year of history. Derived roots take 2 MB of memory for each year. A state sync has two more fsyncs.
+**Cost.** 128 bytes and one write without fsync for each block. The background pass, and the first read of the oldest block after a start or a repair, each read 1 GB for each year of history. Derived roots take 2 MB of memory for each year. A state sync has three more fsyncs. If a header is lost on all nodes, the blocks below it need [an operator](../docs/runbook.md#history-is-unavailable).
 
 **Tests.** `repair::*` in `slotfin-storage`.

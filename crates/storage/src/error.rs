@@ -58,8 +58,8 @@ pub enum StorageError {
         /// What is true of it.
         reason: String,
     },
-    /// A block cannot be identified until the foreign header at this height is repaired. Not fatal.
-    #[error("the stored header at height {0} is of another chain, so no lower block is served")]
+    /// A block cannot be identified until the header at this height is repaired. Not fatal.
+    #[error("the header at height {0} is lost or of another chain, so no lower block is served")]
     Unlinked(Height),
     /// The caller violated a precondition.
     #[error("invalid storage request: {0}")]

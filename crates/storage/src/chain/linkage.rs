@@ -9,10 +9,12 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use slotfin_types::{BlockHeader, CertifiedCheckpoint, Hash, Height};
 
-use super::{ChainReader, MissingRange, block_file::BlockFile, pruned_headers, reader::View};
+use super::{
+    ChainReader, MissingRange, block_file::BlockFile, history::History, pruned_headers,
+    reader::View,
+};
 use crate::{
-    Disk, OpenMode, Result, StorageError,
-    double_buffer::{DoubleBuffer, list_buffer_names},
+    Disk, OpenMode, Result, StorageError, double_buffer::DoubleBuffer, error::tolerate_data_loss,
 };
 
 /// The name of the double buffer that holds the [`GapParents`].
@@ -24,11 +26,25 @@ const MAX_CACHED_ROOTS: usize = 1_024;
 /// The height and root of each former tip that a state sync left below a gap.
 pub(super) type GapParents = Vec<(Height, Hash)>;
 
-pub(super) fn read_gap_parents(disk: &dyn Disk) -> Result<GapParents> {
-    if !list_buffer_names(disk)?.contains(GAP_PARENTS_NAME) {
-        return Ok(Vec::new());
+/// An earlier release saved none, so the first start takes them from the file below each gap.
+pub(super) fn load_gap_parents(disk: &dyn Disk, history: &History) -> Result<GapParents> {
+    if let Some(parents) = DoubleBuffer::open(disk, GAP_PARENTS_NAME)?.1 {
+        return Ok(parents);
     }
-    Ok(DoubleBuffer::open(disk, GAP_PARENTS_NAME)?.1.unwrap_or_default())
+    let mut parents = GapParents::new();
+    for height in history.list_stored_ranges().iter().map(|range| Height(*range.end())) {
+        if height < history.tip.height {
+            let file = tolerate_data_loss(BlockFile::open_finalized(disk, height, OpenMode::Read))?;
+            parents.extend(file.map(|file| (height, file.summary.header.compute_root())));
+        }
+    }
+    save_gap_parents(disk, &parents).map(|()| parents)
+}
+
+/// Writes both copies, because the older value would not replace a corrupt newer one.
+fn save_gap_parents(disk: &dyn Disk, parents: &GapParents) -> Result<()> {
+    let mut buffer = DoubleBuffer::open(disk, GAP_PARENTS_NAME)?.0;
+    (0..2).try_for_each(|_| buffer.save_value(parents))
 }
 
 /// Roots that have been derived.
@@ -50,7 +66,7 @@ impl ChainReader {
         let mut parents = self.gap_parents.lock().clone();
         parents.retain(|(height, _)| history.find_missing_range(*height + 1).is_some());
         parents.push((history.tip.height, history.tip.compute_root()));
-        DoubleBuffer::open(&*self.directory.disk, GAP_PARENTS_NAME)?.0.save_value(&parents)?;
+        save_gap_parents(&*self.directory.disk, &parents)?;
         *self.gap_parents.lock() = parents;
         Ok(())
     }
@@ -67,16 +83,15 @@ impl ChainReader {
         file.read_proof().ok()?.filter(|proof| proof.checkpoint.root == root)
     }
 
-    /// The root of the finalized block at `height`; `None` if both the file and the record of a
-    /// header on the way are lost. Fails with [`StorageError::Unlinked`] below a foreign header.
-    pub(super) fn derive_root(&self, height: Height) -> Result<Option<Hash>> {
+    /// The root of the finalized block at `height`. Fails with [`StorageError::Unlinked`] if neither
+    /// the file nor the record supplies a header on the way.
+    pub(super) fn derive_root(&self, height: Height) -> Result<Hash> {
         let view = self.get_view();
         if let Some(root) = view.roots.recent_roots.get(&height) {
-            return Ok(Some(root));
+            return Ok(root);
         }
-        let Some((mut upper, mut root)) = self.find_nearest_root(&view, height) else {
-            return Ok(None);
-        };
+        let (mut upper, mut root) =
+            self.find_nearest_root(&view, height).ok_or(StorageError::Unlinked(height))?;
         while upper > height {
             let anchor_height = Height((upper.0 - 1) / ANCHOR_INTERVAL * ANCHOR_INTERVAL);
             let heights = anchor_height.max(height).0 + 1..=upper.0;
@@ -84,10 +99,9 @@ impl ChainReader {
                 pruned_headers::read_headers(&*self.directory.disk, heights).into_iter().rev()
             {
                 let header = match record.filter(|header| header.compute_root() == root) {
-                    None => self.read_linked_file(upper, root, record.is_some())?,
-                    header => header,
+                    Some(header) => header,
+                    None => self.read_linked_file(upper, root)?,
                 };
-                let Some(header) = header else { return Ok(None) };
                 (upper, root) = (upper - 1, header.parent_root);
             }
             if upper == anchor_height {
@@ -95,7 +109,7 @@ impl ChainReader {
             }
         }
         view.roots.recent_roots.insert(height, root);
-        Ok(Some(root))
+        Ok(root)
     }
 
     /// The lowest height from `height` on whose root is known without I/O, with that root.
@@ -112,17 +126,12 @@ impl ChainReader {
     }
 
     /// The header with `root` from the file at `height`. Records the block as missing otherwise.
-    fn read_linked_file(
-        &self,
-        height: Height,
-        root: Hash,
-        has_foreign_record: bool,
-    ) -> Result<Option<BlockHeader>> {
+    fn read_linked_file(&self, height: Height, root: Hash) -> Result<BlockHeader> {
         let file = BlockFile::open_finalized(&*self.directory.disk, height, OpenMode::Read);
         let is_foreign = match file.map(|file| file.summary.header) {
-            Ok(header) if header.compute_root() == root => return Ok(Some(header)),
+            Ok(header) if header.compute_root() == root => return Ok(header),
             Ok(_) => true,
-            Err(error) if error.is_data_loss() => has_foreign_record,
+            Err(error) if error.is_data_loss() => false,
             Err(error) => return Err(error),
         };
         if self.is_stored(height) {
@@ -130,6 +139,6 @@ impl ChainReader {
             let range = MissingRange { first: height, last: height, last_root: root };
             self.update_history(|history| history.add_missing_range(range));
         }
-        if is_foreign { Err(StorageError::Unlinked(height)) } else { Ok(None) }
+        Err(StorageError::Unlinked(height))
     }
 }

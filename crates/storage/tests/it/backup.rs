@@ -189,7 +189,7 @@ fn a_backup_with_any_damaged_file_is_refused() {
 fn a_version_1_backup_with_any_corrupt_file_is_refused() {
     let backup = MemoryDisk::default();
     copy_disk(&create_full_disk(), &backup).unwrap();
-    backup.remove_file("manifest").unwrap();
+    ["manifest", "gap-parents.0"].iter().for_each(|path| backup.remove_file(path).unwrap());
     let marker = backup.list_paths().into_iter().find(|path| path.starts_with("format-")).unwrap();
     backup.remove_file(&marker).unwrap();
     backup.open_file(&marker.replace("format-3", "format-1"), OpenMode::Create).unwrap();
@@ -288,12 +288,24 @@ fn a_backup_keeps_its_tip_if_one_copy_of_the_commit_record_is_corrupt() {
 }
 
 #[test]
-#[should_panic(expected = "the backup omits an intact block")]
-fn known_issue_a_backup_holds_the_blocks_below_an_unlinked_gap() {
+fn a_backup_holds_the_blocks_below_an_unlinked_gap() {
     let (disk, copy, chain) = (MemoryDisk::default(), MemoryDisk::default(), make_chain(1, 8, 1));
     let mut store = open_store(&disk).0;
     store.finalize(&certify_block(&chain[2], 1), &chain[1..=2]).unwrap();
     store.finalize_after_unlinked_gap(&certify_block(&chain[8], 1), &chain[8..], false).unwrap();
-    let report = copy_disk(&disk, &copy).unwrap();
-    assert_eq!(report.missing_ranges[0].first, Height(3), "the backup omits an intact block");
+    copy_disk(&disk, &copy).unwrap();
+    let restored = MemoryDisk::default();
+    copy_disk(&copy, &restored).unwrap();
+    let mut store = open_store(&restored).0;
+    assert_eq!(store.get_reader().read_header(Height(2)), Err(HistoryError::Missing));
+    for block in chain[3..8].iter().rev() {
+        assert!(store.backfill_block(block, None).unwrap());
+    }
+    store.rebuild_indexes().unwrap();
+    assert_eq!(store.get_reader().get_missing_ranges(), [], "the backup omits an intact block");
+    assert_blocks_served(&store.get_reader(), &chain);
+
+    let path = "blocks/00000000/000000000001.block";
+    copy.remove_file(path).unwrap();
+    assert!(copy_disk(&copy, &MemoryDisk::default()).unwrap_err().to_string().contains(path));
 }

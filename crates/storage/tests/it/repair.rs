@@ -198,14 +198,50 @@ fn foreign_header_records_cost_no_block() {
 }
 
 #[test]
-#[should_panic(expected = "a foreign block is served")]
-fn known_issue_foreign_blocks_below_a_block_that_is_lost_with_its_header_are_served() {
-    let (chain, foreign_chain) = (make_chain(1, 8, 2), make_chain(2, 5, 2));
+fn foreign_blocks_below_a_block_that_is_lost_with_its_header_are_not_served() {
+    let chain = make_chain(1, 8, 2);
     let disk = create_disk(&chain);
-    copy_blocks_with_headers(&create_disk(&foreign_chain), &disk, 5);
+    copy_blocks_with_headers(&create_disk(&make_chain(2, 5, 2)), &disk, 5);
     disk.remove_file(&format_block_path(6)).unwrap();
-    let header = open_store(&disk).0.get_reader().read_header(Height(2));
-    assert_ne!(header, Ok(foreign_chain[2].header), "a foreign block is served");
+    // The second start finds the missing range in the commit record.
+    for round in [20, 21] {
+        let mut store = open_store(&disk).0;
+        assert_no_wrong_answer(&store.get_reader(), &chain);
+        store.finalize(&certify_block(&chain[8], round), &[]).unwrap();
+    }
+    let mut store = open_store(&disk).0;
+    backfill_all(&mut store, &chain).unwrap();
+    assert_blocks_served(&store.get_reader(), &chain);
+}
+
+fn create_disk_with_gap(chain: &[Arc<Block>]) -> MemoryDisk {
+    let disk = create_disk(&chain[..=6]);
+    open_store(&disk).0.finalize_after_gap(&certify_block(&chain[20], 2), &chain[20..]).unwrap();
+    disk
+}
+
+#[test]
+fn the_first_start_identifies_the_blocks_below_a_gap_of_an_earlier_release() {
+    let chain = make_chain(1, 20, 2);
+    let disk = create_disk_with_gap(&chain);
+    for path in ["gap-parents.0", "gap-parents.1", "headers/00000000.headers"] {
+        disk.remove_file(path).unwrap();
+    }
+    assert_blocks_served(&open_store(&disk).0.get_reader(), &chain[..=6]);
+    copy_blocks_with_headers(&create_disk(&make_chain(2, 8, 2)), &disk, 6);
+    assert_no_wrong_answer(&open_store(&disk).0.get_reader(), &chain);
+}
+
+#[test]
+fn the_blocks_below_a_gap_are_served_with_either_copy_of_its_parent_corrupt() {
+    let chain = make_chain(1, 20, 2);
+    for path in ["gap-parents.0", "gap-parents.1"] {
+        let disk = create_disk_with_gap(&chain);
+        disk.open_file(path, OpenMode::Update).unwrap().write_at(5, &[0xff]).unwrap();
+        assert_blocks_served(&open_store(&disk.copy_deep()).0.get_reader(), &chain[..=6]);
+        copy_blocks_with_headers(&create_disk(&make_chain(2, 8, 2)), &disk, 6);
+        assert_no_wrong_answer(&open_store(&disk).0.get_reader(), &chain);
+    }
 }
 
 #[test]
