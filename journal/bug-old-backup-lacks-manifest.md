@@ -4,6 +4,6 @@
 
 **Cause.** Such a backup has no manifest.
 
-**No fix exists.** The damaged backup equals, byte for byte, an intact one of a node that had no snapshot, no pending batch, or had not yet signed. Its blocks are still verified against the commit record, and the `data_loss` flag keeps the restored node from relying on its lock and watermarks.
+**No fix exists.** The damaged backup equals, byte for byte, an intact one of a node that had no snapshot, no pending batch, or had not yet signed. A pruned backup without any snapshot [is refused](bug-verification-passes-unusable-directory.md). The blocks are still verified against the commit record, and the `data_loss` flag keeps the restored node from relying on its lock and watermarks.
 
 **Test.** `backup::known_issue_a_file_that_is_missing_from_a_backup_of_format_version_1_is_not_named` in `slotfin-storage`.

@@ -12,6 +12,7 @@ use crate::{
         block_file::{self, BlockFile, STAGED_DIRECTORY},
         block_writer::BlockContents,
         history::{History, check_commit_record},
+        linkage::{GAP_PARENTS_NAME, GapParents},
         pruned_headers,
     },
     data_directory::read_format_version,
@@ -22,6 +23,7 @@ use crate::{
     manifest::check_manifest,
     node_record::{NODE_RECORD_NAME, NodeRecord, TRACKED_NAMES},
     record,
+    snapshot::SNAPSHOT_DIRECTORY,
     watermarks::WATERMARKS_NAME,
 };
 
@@ -166,9 +168,15 @@ impl Verifier<'_> {
         if let Some(proof) = &history.finality {
             self.verify_proof(TIP_NAME, proof, &history.tip);
         }
+        let mut known_roots: GapParents =
+            double_buffer::read_newest_value(&*self.directory.disk, GAP_PARENTS_NAME)?
+                .unwrap_or_default();
+        known_roots.push((history.tip.height, history.tip.compute_root()));
         for range in history.list_stored_ranges().into_iter().rev() {
-            let mut expected_root =
-                (*range.end() == history.tip.height.0).then(|| history.tip.compute_root());
+            let mut expected_root = known_roots
+                .iter()
+                .rfind(|(height, _)| height.0 == *range.end())
+                .map(|(_, root)| *root);
             for height in range.rev().map(Height) {
                 report_progress(height);
                 // After a crash, a finalized block may still have its staged name.
@@ -266,7 +274,14 @@ impl Verifier<'_> {
 
     fn verify_snapshots(&mut self) -> Result<()> {
         let store = SnapshotStore { directory: self.directory.clone() };
-        for height in store.list_heights()? {
+        let (heights, first_height) = (store.list_heights()?, self.report.first_retained_height);
+        if heights.first().copied().unwrap_or_default() + 1 < first_height {
+            let defect = format!(
+                "no snapshot replaces the pruned blocks below height {first_height}, so only peers have the state"
+            );
+            self.add_defect_at(SNAPSHOT_DIRECTORY, &defect);
+        }
+        for height in heights {
             let result =
                 store.try_open_snapshot(height).and_then(|snapshot| snapshot.verify_chunks());
             if self.record_data_loss(result)?.is_some() {

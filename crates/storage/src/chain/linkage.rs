@@ -18,13 +18,13 @@ use crate::{
 };
 
 /// The name of the double buffer that holds the [`GapParents`].
-const GAP_PARENTS_NAME: &str = "gap-parents";
+pub(crate) const GAP_PARENTS_NAME: &str = "gap-parents";
 /// The derived root of each multiple of this height stays in memory: 2 MB for a year of blocks.
 const ANCHOR_INTERVAL: u64 = 250;
 const MAX_CACHED_ROOTS: usize = 1_024;
 
 /// The height and root of each former tip that a state sync left below a gap.
-pub(super) type GapParents = Vec<(Height, Hash)>;
+pub(crate) type GapParents = Vec<(Height, Hash)>;
 
 /// An earlier release saved none, so the first start takes them from the file below each gap.
 pub(super) fn load_gap_parents(disk: &dyn Disk, history: &History) -> Result<GapParents> {

@@ -259,3 +259,22 @@ fn a_start_discards_the_corrupt_copy_of_a_rarely_saved_value() {
     open_store(&disk);
     assert_eq!(verify_disk(&disk).defects, [""; 0]);
 }
+
+#[test]
+fn verification_finds_foreign_blocks_below_a_gap() {
+    let disk = create_disk_with_gap(&make_chain(1, 20, 2));
+    assert_eq!(verify_disk(&disk).defects, [""; 0]);
+    copy_blocks_with_headers(&create_disk(&make_chain(2, 8, 2)), &disk, 6);
+    assert!(verify_disk(&disk).defects.concat().contains("it is not the chain's block 6"));
+}
+
+#[test]
+fn verification_finds_a_pruned_chain_without_a_snapshot() {
+    let disk = create_disk(&make_chain(1, 170, 1));
+    save_snapshot(&open_directory(&disk).unwrap(), 10).unwrap();
+    open_store(&disk).0.prune_below(Height(10)).unwrap();
+    assert_eq!(verify_disk(&disk).defects, [""; 0]);
+    let paths = disk.list_paths().into_iter().filter(|path| path.starts_with("snapshots/"));
+    paths.for_each(|path| disk.remove_file(&path).unwrap());
+    assert!(verify_disk(&disk).defects.concat().contains("no snapshot"));
+}
