@@ -214,8 +214,7 @@ impl ChainView {
 
     /// The progress of sync and backfill.
     pub fn get_progress(&self) -> ChainProgress {
-        let ranges = self.0.reader.get_missing_ranges();
-        let missing_block_count = ranges.iter().map(|range| range.last.0 + 1 - range.first.0).sum();
+        let missing_block_count = self.0.reader.count_missing_blocks();
         ChainProgress { missing_block_count, ..self.0.published.read().progress }
     }
 

@@ -1,6 +1,7 @@
 //! Reads the stored history slowly and forever. A read that fails its checksum makes the chain
 //! fetch the block again, so corruption is repaired while peers still have intact copies.
-//! It first links all headers to the tip, which records those that an earlier release did not.
+//! It first links all headers to the tip, which records those that an earlier release did not, and
+//! reads all blocks of a copied directory without a pause.
 
 use std::time::Duration;
 
@@ -15,7 +16,8 @@ const MIN_DEPTH: u64 = 1_024;
 const BYTES_PER_MS: u64 = 2_000;
 const MIN_READ_INTERVAL_MS: u64 = 1_000;
 
-pub(crate) fn start_scrub(reader: ChainReader) {
+pub(crate) fn start_scrub(reader: ChainReader) -> slotfin_storage::Result<()> {
+    reader.start_verification()?;
     // With a random start, frequent restarts still cover all heights.
     let mut height = Height(rand::random_range(0..=reader.get_tip().height.0));
     LowPriority::Background.spawn_thread("scrub", move || {
@@ -25,10 +27,14 @@ pub(crate) fn start_scrub(reader: ChainReader) {
             while let Ok(Some(parent)) = reader.link_parent(&linked_header) {
                 linked_header = parent;
             }
+            if let Err(error) = reader.continue_verification() {
+                tracing::warn!(%error, "cannot record that all blocks are verified");
+            }
             let interval_ms = read_next_block(&reader, &mut height) as u64 / BYTES_PER_MS;
             std::thread::sleep(Duration::from_millis(interval_ms.max(MIN_READ_INTERVAL_MS)));
         }
     });
+    Ok(())
 }
 
 /// Advances `height` cyclically over the old blocks, reads that block and returns its size.

@@ -16,7 +16,10 @@ use slotfin_types::{
 use crate::{
     CertifiedCheckpoint, ChainReader, ChainStore, Disk, DiskLock, OpenMode, Result, SnapshotStore,
     StorageError,
-    chain::{LOCK_NAME, TIP_NAME, history::History, recovery::rebuild_commit_record},
+    chain::{
+        LOCK_NAME, TIP_NAME, history::History, recovery::rebuild_commit_record,
+        unverified_blocks::require_verification,
+    },
     double_buffer::read_newest_value,
     manifest::MANIFEST_NAME,
     node_record::NodeRecord,
@@ -163,6 +166,9 @@ impl DataDirectory {
             disk.open_file(&marker_name, OpenMode::Create)?;
         }
         disk.sync_directory("")?;
+        if self.get_data_loss().is_some() {
+            require_verification(disk)?;
+        }
         self.record.lock().adopt_files(disk)?;
         rebuild_commit_record(disk)?;
         self.is_initialized.store(true, Ordering::SeqCst);
@@ -328,6 +334,9 @@ impl DataDirectory {
         let mut updated = record.clone();
         update(&mut updated);
         if updated != *record && self.is_initialized.load(Ordering::SeqCst) {
+            if updated.data_loss.is_some() {
+                require_verification(&*self.disk)?;
+            }
             updated.write_file(&*self.disk)?;
         }
         *record = updated;

@@ -192,3 +192,30 @@ fn a_backup_names_the_blocks_that_its_node_lacks() {
     store.finalize(&stored.finality.unwrap(), &[]).unwrap();
     assert_command(&network, 0, "backup copy", 0, "the copy lacks blocks 1 to 1");
 }
+
+#[test]
+fn a_node_on_a_damaged_copy_holds_its_history_once_it_shows_no_sync() {
+    let network = TestNetwork::create_files(4);
+    let config = fs::read_to_string(network.get_path("0.toml")).unwrap();
+    network.write_file("0.toml", format!("{config}\n[chain]\nsnapshot_interval_blocks = 2\n"));
+    let mut nodes = network.start_ready_nodes(4);
+    // A start reads no block body below its snapshot.
+    wait_until(|| {
+        let mut entries = fs::read_dir(network.get_path("data-0/snapshots")).unwrap();
+        entries.any(|entry| {
+            let name = entry.unwrap().file_name().into_string().unwrap();
+            name.strip_suffix(".snapshot").is_some_and(|height| height.parse::<u64>().unwrap() > 2)
+        })
+    });
+    drop(nodes.remove(0));
+    assert_command(&network, 0, "backup backup", 0, "wrote and verified");
+    run_shell(
+        &network,
+        "rm -r data-0; mv backup data-0; truncate -s 200 data-0/blocks/*/000000000001.block",
+    );
+    let node = network.start_node(0);
+    node.wait_until_ready();
+    wait_until(|| get_status(&node)["sync_progress"].is_null());
+    let block_path = network.get_path("data-0/blocks/00000000/000000000001.block");
+    assert!(fs::metadata(block_path).unwrap().len() > 200, "the block is still truncated");
+}

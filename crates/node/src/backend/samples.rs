@@ -100,7 +100,11 @@ pub(super) fn describe_pool(pool: &PoolStats) -> Vec<Sample> {
 
 pub(super) fn describe_chain(chain: &ChainProgress) -> Vec<Sample> {
     let rows = [
-        ("missing_blocks", "Finalized blocks to backfill or repair", chain.missing_block_count),
+        (
+            "missing_blocks",
+            "Finalized blocks to backfill, verify or repair",
+            chain.missing_block_count,
+        ),
         ("unfinalized_blocks", "Held blocks above the tip", chain.unfinalized_block_count),
     ];
     create_samples("slotfin_chain", &rows)

@@ -278,3 +278,31 @@ fn verification_finds_a_pruned_chain_without_a_snapshot() {
     paths.for_each(|path| disk.remove_file(&path).unwrap());
     assert!(verify_disk(&disk).defects.concat().contains("no snapshot"));
 }
+
+#[test]
+fn the_blocks_of_a_flagged_directory_count_as_missing_until_a_start_has_read_them() {
+    let chain = make_chain(1, 100, 1);
+    let disk = create_disk(&chain[..100]);
+    let start_node = || {
+        let directory = open_directory(&disk).unwrap();
+        directory.set_data_loss(None).unwrap();
+        let store = ChainStore::open(&directory).unwrap().0;
+        let reader = store.get_reader();
+        reader.start_verification().unwrap();
+        let initial_count = reader.count_missing_blocks();
+        reader.continue_verification().unwrap();
+        (store, [initial_count, reader.count_missing_blocks()])
+    };
+    start_node();
+    assert_eq!(start_node().1, [0, 0]);
+    disk.remove_file(&format_block_path(3)).unwrap();
+    open_directory(&disk).unwrap().set_data_loss(Some(DataLoss::Restored)).unwrap();
+    assert_eq!(start_node().1, [99, 1]);
+    // No commit has saved the range.
+    let (mut store, counts) = start_node();
+    assert_eq!(counts, [99, 1]);
+    finalize_each(&mut store, &chain[100..]);
+    store.get_reader().continue_verification().unwrap();
+    drop(store);
+    assert_eq!(start_node().1, [1, 1]);
+}
