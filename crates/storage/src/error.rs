@@ -76,6 +76,11 @@ impl StorageError {
         matches!(self, Self::Io { cause, .. } if cause.kind() == ErrorKind::NotFound)
     }
 
+    pub(crate) fn is_storage_full(&self) -> bool {
+        matches!(self, Self::Io { cause, .. }
+            if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+    }
+
     /// Whether stored data is absent, truncated, corrupt or on an unreadable sector, as opposed to
     /// a failure of the environment such as a permission or a descriptor limit.
     pub(crate) fn is_data_loss(&self) -> bool {

@@ -11,7 +11,7 @@ use super::block_file::{
 };
 use super::{MissingRange, TIP_NAME, history::History};
 use crate::{
-    DataDirectory, Disk, OpenMode, Result,
+    DataDirectory, Disk, OpenMode, Result, StorageError,
     double_buffer::{DoubleBuffer, read_newest_value},
     error::tolerate_data_loss,
 };
@@ -89,7 +89,14 @@ fn load_block(directory: &DataDirectory, root: &Hash) -> Result<Option<Block>> {
     let file = BlockFile::open(&*directory.disk, &format_staged_path(root), OpenMode::Update);
     tolerate_data_loss(file.and_then(|file| {
         file.file.rewrite_and_sync()?;
-        file.rebuild_index(&directory.chain_id)
+        let is_incomplete = file.file.get_length()? < file.summary.get_proof_offset();
+        file.rebuild_index(&directory.chain_id).map_err(|error| {
+            // A start must reach the pruning without free space.
+            match is_incomplete && error.is_storage_full() {
+                true => StorageError::from_corruption(file.file.get_path(), error.to_string()),
+                false => error,
+            }
+        })
     }))
 }
 

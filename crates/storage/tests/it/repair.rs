@@ -306,3 +306,22 @@ fn the_blocks_of_a_flagged_directory_count_as_missing_until_a_start_has_read_the
     drop(store);
     assert_eq!(start_node().1, [1, 1]);
 }
+
+#[test]
+fn the_chain_opens_wherever_the_disk_became_full() {
+    let mut chain = make_chain(1, 20, 1);
+    while chain.pop_if(|block| block.payments.is_empty()).is_some() {}
+    let (last_block, blocks) = chain.split_last().unwrap();
+    let intact_disk = create_disk(blocks);
+    for free_bytes in (0..).step_by(7) {
+        let disk = intact_disk.copy_deep();
+        let mut store = open_store(&disk).0;
+        disk.set_capacity(disk.get_used_bytes() + free_bytes);
+        let result = store.finalize(&certify_block(last_block, 1), &chain[blocks.len()..]);
+        drop(store);
+        assert_blocks_served(&open_store(&disk).0.get_reader(), blocks);
+        if result.is_ok() {
+            break;
+        }
+    }
+}
