@@ -325,3 +325,17 @@ fn the_chain_opens_wherever_the_disk_became_full() {
         }
     }
 }
+
+#[test]
+fn a_start_on_a_full_disk_removes_a_staged_block_with_an_incomplete_index() {
+    let mut chain = make_chain(1, 20, 1);
+    while chain.pop_if(|block| block.payments.is_empty()).is_some() {}
+    let (last_block, blocks) = chain.split_last().unwrap();
+    let disk = create_disk(blocks);
+    open_store(&disk).0.stage_block(last_block).unwrap();
+    let path = format!("staged/{}.block", last_block.header.compute_root());
+    let file = disk.open_file(&path, OpenMode::Update).unwrap();
+    file.set_length(file.get_length().unwrap() - 1).unwrap();
+    disk.set_capacity(disk.get_used_bytes());
+    assert!(open_store(&disk).1.unfinalized_blocks.is_empty());
+}
