@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use slotfin_storage::MissingRange;
-use slotfin_types::{Height, NodeIndex, Topic, UnixMs};
+use slotfin_types::{Bitfield, Height, NodeIndex, Topic, UnixMs};
 
 use crate::{
     ChainError,
@@ -25,11 +25,17 @@ pub(crate) struct HeaderBackfill {
     scan_height: Height,
     /// The first retained height at the last scan.
     scan_limit: Height,
-    /// The first is being downloaded. Each has whether a pass over the peers has failed for it.
-    ranges: VecDeque<(MissingRange, bool)>,
+    /// The first is being downloaded. Each has the peers that have answered that they lack its last header.
+    ranges: VecDeque<(MissingRange, Bitfield)>,
     chain: Option<HeaderChain>,
-    stall_time: Option<UnixMs>,
+    /// When a download last started, advanced or was suspended.
+    progress_time: UnixMs,
     is_job_running: bool,
+}
+
+/// A peer that is merely slow may hold the only copy, so a timeout is no refusal.
+fn is_unavailable(context: &Context, refusals: &Bitfield) -> bool {
+    context.peers.iter_reachable().all(|peer| refusals.contains(peer.to_usize()))
 }
 
 impl HeaderBackfill {
@@ -39,15 +45,14 @@ impl HeaderBackfill {
 
     /// The headers that a reachable peer may still serve.
     pub fn count_missing_headers(&self, context: &Context) -> u64 {
-        let has_peers = context.peers.iter_reachable().next().is_some();
-        let ranges = self.ranges.iter().filter(|(_, has_failed)| has_peers && !has_failed);
+        let ranges = self.ranges.iter().filter(|(_, refusals)| !is_unavailable(context, refusals));
         ranges.map(|(range, _)| (range.last + 1 - range.first.0).0.max(1)).sum()
     }
 
     pub fn complete_scan(&mut self, range: Option<MissingRange>, next_height: Height) {
         (self.scan_height, self.is_job_running) = (next_height, false);
         if let Some(range) = range {
-            self.ranges.push_back((range, false));
+            self.ranges.push_back((range, Bitfield::default()));
             self.scan_limit = Height(0);
         }
     }
@@ -68,17 +73,24 @@ impl HeaderBackfill {
             (self.scan_limit, self.is_job_running) = (first_retained_height, true);
             return context.start_task(Task::ScanHeaders(self.scan_height));
         }
-        if self.stall_time.is_some_and(|time| !context.has_elapsed(time, delay_ms))
+        let is_retry_due = context.has_elapsed(self.progress_time, delay_ms);
+        if (self.is_idle() && !is_retry_due && self.count_missing_headers(context) == 0)
             || context.peers.iter_reachable().next().is_none()
         {
             return;
         }
-        let Some((range, has_failed)) = self.ranges.front_mut() else { return };
-        let create_chain = || HeaderChain::new(range.last_root, Some(range.last), Vec::new());
+        let Some((range, refusals)) = self.ranges.front_mut() else { return };
+        let create_chain = || {
+            self.progress_time = context.now;
+            HeaderChain::new(range.last_root, Some(range.last), Vec::new())
+        };
         let chain = self.chain.get_or_insert_with(create_chain);
         chain.send_request(context, Topic::Sync, range.first, MAX_HEADER_COUNT);
-        if chain.is_stalled() {
-            (*has_failed, self.chain, self.stall_time) = (true, None, Some(context.now));
+        if chain.is_stalled()
+            && (context.has_elapsed(self.progress_time, delay_ms)
+                || is_unavailable(context, refusals))
+        {
+            (self.chain, self.progress_time) = (None, context.now);
             self.ranges.rotate_left(1);
         }
     }
@@ -89,7 +101,7 @@ impl HeaderBackfill {
         sender: NodeIndex,
         run: &HeaderRun,
     ) -> Result<(), ChainError> {
-        let (Some(chain), Some((range, has_failed))) = (&mut self.chain, self.ranges.front_mut())
+        let (Some(chain), Some((range, refusals))) = (&mut self.chain, self.ranges.front_mut())
         else {
             return Ok(());
         };
@@ -99,7 +111,9 @@ impl HeaderBackfill {
             })?;
         }
         chain.trim_headers(|_, header| header.height < range.first);
-        *has_failed &= chain.headers.is_empty();
+        if !chain.headers.is_empty() {
+            (*refusals, self.progress_time) = (Bitfield::default(), context.now);
+        }
         Ok(())
     }
 
@@ -117,6 +131,11 @@ impl HeaderBackfill {
     }
 
     pub fn handle_unavailable(&mut self, sender: NodeIndex, request: &Request) {
+        for (range, refusals) in &mut self.ranges {
+            if matches!(request, Request::Headers(request) if request.root == range.last_root) {
+                refusals.insert(sender.to_usize());
+            }
+        }
         self.chain.iter_mut().for_each(|chain| chain.handle_unavailable(sender, request));
     }
 }

@@ -167,3 +167,18 @@ fn a_pruning_node_backfills_only_its_retained_blocks_while_finality_is_halted() 
     assert_eq!(node.get_view().get_progress().missing_block_count, 0);
     assert_eq!(node.list_files(".block").len(), 151);
 }
+
+#[test]
+fn headers_count_as_missing_while_a_peer_is_slow_to_serve_them() {
+    let mut cluster = Cluster::new(4, 2);
+    cluster.enable_pruning(1);
+    cluster.finalize_slots(200, 0);
+    cluster.extra_delay_ms = SLOT_MS;
+    cluster.remove_files(1, ".headers");
+    let view = cluster.nodes[1].get_view().clone();
+    cluster.run_for(SLOT_MS);
+    assert!(view.get_progress().missing_header_count > 0, "a timeout counts as a refusal");
+    cluster.run_for(2 * SLOT_MS);
+    assert!(view.get_reader().read_retained_header(Height(2)).is_some());
+    assert_eq!(view.get_progress().missing_header_count, 0);
+}
