@@ -31,14 +31,21 @@ impl RequestQueue {
         self.requests.is_empty()
     }
 
-    /// Returns false if the queue, or the share of `peer`, is full.
+    /// Returns false if the queue, or the share of `peer`, is full. One header request of each peer
+    /// always fits, because its refusal means that this node lacks the headers.
     pub fn push_request(&mut self, peer: NodeIndex, request: Request) -> bool {
         if self.requests.contains(&(peer, request)) {
             return true;
         }
         let peer_count = self.requests.iter().filter(|(sender, _)| *sender == peer).count();
-        let has_capacity =
-            self.requests.len() < MAX_QUEUED_COUNT && peer_count < MAX_QUEUED_COUNT_PER_PEER;
+        let is_header_request = |request: &Request| matches!(request, Request::Headers(_));
+        let has_capacity = (self.requests.len() < MAX_QUEUED_COUNT
+            && peer_count < MAX_QUEUED_COUNT_PER_PEER)
+            || (is_header_request(&request)
+                && !self
+                    .requests
+                    .iter()
+                    .any(|(sender, queued)| *sender == peer && is_header_request(queued)));
         if has_capacity {
             self.requests.push_back((peer, request));
         }
@@ -76,11 +83,24 @@ mod tests {
     use slotfin_ledger::DifferencePart;
 
     use super::*;
-    use crate::message::StateRequest;
+    use crate::message::{HeadersRequest, StateRequest};
 
     fn create_request(first_chunk: u32) -> Request {
         let part = DifferencePart { first_chunk, ..Default::default() };
         Request::State(StateRequest { part, ..Default::default() })
+    }
+
+    #[test]
+    fn a_full_queue_takes_one_header_request_of_each_peer() {
+        let mut queue = RequestQueue::default();
+        (0..2_000)
+            .for_each(|index| _ = queue.push_request(NodeIndex(index % 8), create_request(index)));
+        let results = [1, 2].map(|max_count| {
+            let (root, height, min_height) = Default::default();
+            let request = HeadersRequest { root, height, min_height, max_count };
+            queue.push_request(NodeIndex(0), Request::Headers(request))
+        });
+        assert_eq!(results, [true, false]);
     }
 
     #[test]
