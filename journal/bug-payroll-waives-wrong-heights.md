@@ -1,4 +1,4 @@
-# A payroll waived heights that a node had, and could not waive others (partly open)
+# A payroll waived heights that a node had, and could not waive others
 
 **Found by.** The second client review (a model); the missing marker by a comparison with the manual of
 51dd9d3 (a model).
@@ -9,13 +9,18 @@
 | No payroll ran beside an observer whose backfill cannot end. | Only `pruned` and `not_indexed` were waived, not `syncing`. | `syncing` is waived too, if a node then serves the balance and so is ready. |
 | A second state directory repeated a payroll that all nodes had pruned. 51dd9d3 refused it. | `FILE.paid` had been removed as redundant, which it is only while the chain can be read. | It is back, with one durable line for each command. It decides only over a gap. |
 
-Refusing while any listed node is down was rejected: one dead URL would stop every payroll on a pruned
-network. So a node that fails for the whole timeout counts as one without those heights. A row that was
-paid there, with neither a record nor a marker, is then paid again:
-`known_issue_the_history_of_a_node_that_fails_for_the_whole_retry_timeout_is_waived`.
+That version still waived the heights of a node that failed for the whole timeout, so that one dead URL
+would not stop every payroll on a pruned network. A row that was paid there, with neither a record nor a
+marker, was paid again. Two more paths had the same mistake: a 429 for one whole block ended the scan like
+`pruned`, and an unready node's `syncing` was waived if any other node served the balance.
 
-**Cost.** Over a gap with a node down, a command took 24 s instead of 4.
+The rule is now that an error is no answer. Heights are waived only after each listed node, asked alone, has
+answered `pruned` or `not_indexed`, or `syncing` while it is ready and its status shows a backfill that makes
+no progress for 3 slots. A node of another chain has none of them.
 
-**Test.** `missing_history_is_not_waived_while_a_node_that_has_it_fails_briefly`,
+**Cost.** Over a gap, a node that is down stops the payroll until it returns or is removed from `--node`.
+
+**Test.** `the_history_of_a_node_that_fails_for_the_whole_retry_timeout_is_not_waived`,
+`missing_history_is_not_waived_while_a_node_that_has_it_fails_briefly`,
 `history_that_a_node_cannot_backfill_is_waived_like_pruned_history` and
 `a_marker_stops_another_state_directory_if_the_nodes_have_pruned_the_payroll`.

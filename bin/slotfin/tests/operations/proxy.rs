@@ -4,7 +4,7 @@ use axum::{
     Router,
     http::{Method, StatusCode, Uri},
 };
-use serde_json::json;
+use serde_json::{Value, json};
 use slotfin_types::api::ErrorCode;
 use tokio::runtime::Runtime;
 
@@ -35,6 +35,17 @@ impl Request {
 pub fn create_refusal(code: ErrorCode) -> Answer {
     let body = json!({ "error": { "code": code, "message": "" } });
     (StatusCode::from_u16(code.to_http_status()).unwrap(), body.to_string())
+}
+
+/// Replaces each field of the answer's JSON object that `fields` has too.
+pub fn replace_fields((status, text): Answer, fields: Value) -> Answer {
+    let mut body: Value = text.parse().unwrap_or_default();
+    for (name, value) in fields.as_object().unwrap() {
+        if let Some(field) = body.get_mut(name) {
+            *field = value.clone();
+        }
+    }
+    (status, body.to_string())
 }
 
 /// Serves until it is dropped.
