@@ -14,14 +14,27 @@ A command now waits that long, and plans again, if another program has paid from
 log's last payment. Two things show that: a `FILE.paid` of 51dd9d3, which is written before the first
 payment is sent, and an unrecorded debit without a derived reference.
 
-**Open.** There may be no such sign, as when the file alone is copied during a wallet's first payroll.
-Waiting always would cover that, at 68 s for every payroll of every payer for good. It was not built,
-because no wait ends the bug: an old command that still runs signs again when its payments expire, reads
-no statement, and can do so just as the wait ends. Only that release could prevent it.
+There may be no such sign, as when the file alone is copied during a wallet's first payroll. So the absence
+of signs now counts only once this release has paid from the wallet with this state directory. Until then
+a command always waits, unless `--trust-state-dir` asserts that no other record exists. That covers each
+move from an earlier release to this one.
 
-**Cost.** 17 slots for a payroll after another program has paid from its wallet. A library, and another
-state directory's single payment or row with a reference, count as such.
+Rejected:
 
-**Test.** `a_marker_of_an_earlier_release_makes_a_payroll_wait_for_its_payments_in_transit`,
-`an_unrecorded_debit_makes_a_payroll_wait_for_payments_in_transit`, and
-`known_issue_an_unrecorded_payment_of_an_earlier_release_that_is_still_in_transit_is_repeated`.
+- Asking a node for the payer's pending payments. The pool has no index by sender, and a payment at a
+  cut-off node or in a client's retry loop is in no reachable pool.
+- Waiting always, at 68 s for every payroll. It adds only the case of an earlier release that is started
+  again after this one has taken over the wallet, and does not close it; see below.
+
+**Open, and not fixable here.** An earlier release that signs after this release has begun to pay from the
+wallet, with another state directory and no marker, pays the row again. It reads no statement, and its
+payment, with a random reference, equals in form one for a new debt, so no node can refuse it either.
+
+**Cost.** 17 slots for the first payroll of each wallet and state directory, and for a payroll after another
+program has paid from its wallet. A library, and another state directory's single payment or row with a
+reference, count as such.
+
+**Test.** `the_first_payroll_of_a_state_directory_waits_for_payments_in_transit`,
+`a_marker_of_an_earlier_release_makes_a_payroll_wait_for_its_payments_in_transit` and
+`an_unrecorded_debit_makes_a_payroll_wait_for_payments_in_transit`, in virtual slots; and
+`known_issue_an_earlier_release_repeats_a_row_after_this_release_has_paid_it`.
