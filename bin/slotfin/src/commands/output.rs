@@ -76,6 +76,13 @@ impl Output {
         result
     }
 
+    /// Prints `error`, which leaves open whether a payment is paid.
+    pub fn report_undecided_error(self, error: anyhow::Error) -> anyhow::Result<ExitCode> {
+        eprintln!("error: {error:#}");
+        let _ = self.report_error(Err(error));
+        Ok(UNDECIDED_EXIT_CODE.into())
+    }
+
     /// Prints an error object if JSON was requested.
     pub fn print_json_error(self, code: &str, message: &str) -> anyhow::Result<()> {
         if self.json {

@@ -98,6 +98,26 @@ fn a_payment_whose_signature_no_node_shows_is_undecided() {
     });
     let command = format!("{command} --reference {:032}", 7).replace("@north", &proxy.node_flag);
     network.expect_output(&command, 3, "Before you pay again");
+
+    let id = network.read_json("state/payments.jsonl")["id"].take();
+    let command = format!("status {} {} {RETRY_FLAG}", id.as_str().unwrap(), proxy.node_flag);
+    network.expect_output(&command, 3, "no node shows whether it has the signature");
+}
+
+#[test]
+fn a_payment_of_an_earlier_command_is_undecided_while_no_node_answers() {
+    let network = FixtureNetwork::new();
+    let receipt = network.read_json("receipt.json");
+    let [id, payee] =
+        [&receipt["id"], &receipt["payment"]["recipient"]].map(|value| value.as_str().unwrap());
+    let payment =
+        format!("pay --key-file payer.wallet.json --to {payee} --amount 1 --reference {:032}", 7);
+    for (command, expected_code) in
+        [(format!("{payment} --expiry-slot 9"), 3), (format!("status {id}"), 3), (payment, 1)]
+    {
+        let command = format!("{command} @north --retry-timeout-s 0");
+        network.expect_output(&command, expected_code, "cannot connect");
+    }
 }
 
 #[test]
