@@ -1,0 +1,69 @@
+//! Keeps a payroll from repeating a recorded payment of `pay --to` that the debits do not show.
+
+use std::collections::HashMap;
+
+use slotfin_client::{Client, SignedPayment};
+use slotfin_types::{MAX_EXPIRY_SLOTS, Payment, PaymentId, api::PaymentStatus};
+
+use super::{
+    chain_debits::ChainDebits,
+    payment_identity::EXPIRY_INTERVAL_SLOTS,
+    payroll_file::Transfer,
+    row_matching::{RowAction, RowMatcher},
+};
+
+/// A row that equals a single payment which may move money, or may have moved it.
+#[derive(Debug)]
+pub struct UndecidedRow {
+    row: usize,
+    id: PaymentId,
+}
+
+impl std::fmt::Display for UndecidedRow {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { row, id } = self;
+        write!(
+            formatter,
+            "nothing was sent: row {row} equals a payment of `pay --to` that may still be \
+             finalized, or already is. Run `slotfin status {id} --wait`, and remove the row if it is \
+             paid. If the row is another debt, pass --repeat with a new NAME"
+        )
+    }
+}
+
+/// Fails with [`UndecidedRow`] if `actions` signs a row that equals one of `single_payments`, whose
+/// outcome `chain` does not show.
+pub async fn check_single_payments(
+    client: &Client,
+    matcher: &RowMatcher<'_>,
+    chain: &ChainDebits,
+    actions: &[RowAction],
+    single_payments: &[SignedPayment],
+) -> anyhow::Result<()> {
+    // Only the payments of that name count, and a single payment has none.
+    if matcher.run.repeat_name.is_some() {
+        return Ok(());
+    }
+    let new_rows: HashMap<_, _> = (matcher.transfers.iter().zip(1..).zip(actions))
+        .filter_map(|(row, action)| matches!(action, RowAction::Sign(_)).then_some(row))
+        .collect();
+    // No node has accepted a later one, because `chain` lags by less than one interval.
+    let max_expiry_slot = chain.slot + EXPIRY_INTERVAL_SLOTS + MAX_EXPIRY_SLOTS;
+    for signed in single_payments {
+        let (id, Payment { sender, recipient, amount, reference, .. }) =
+            (signed.id, signed.payment);
+        if let Some(&row) =
+            new_rows.get(&Transfer { recipient, amount, reference: Some(reference) })
+            && sender == matcher.payer
+            && client.check_payment_chain(signed).is_ok()
+            && id.get_expiry_slot() <= max_expiry_slot
+            && !chain.shows_outcome(id)
+        {
+            let status = client.get_payment_status(id).await.map(|response| response.status);
+            if !matches!(status, Ok(PaymentStatus::Expired | PaymentStatus::Declined)) {
+                return Err(anyhow::Error::msg(UndecidedRow { row, id }));
+            }
+        }
+    }
+    Ok(())
+}
