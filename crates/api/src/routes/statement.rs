@@ -38,6 +38,8 @@ const LAST_BLOCK_TIMEOUT: Duration = Duration::from_secs(4);
         ("from_time_ms" = Option<u64>, Query, description = "The earliest `time_ms`."),
         ("before_time_ms" = Option<u64>, Query, description = "The earliest `time_ms` to exclude."),
         ("order" = inline(Option<Order>), Query, description = "The default is `asc`."),
+        ("credits" = Option<bool>, Query, description = "`false` omits the payments with direction \
+            `credit`. They still count toward `limit`, so any page may be empty."),
         ("limit" = Option<u32>, Query, minimum = 1, maximum = 1000,
             description = "The size of a page. The default is 100."),
         ("cursor" = Option<String>, Query, pattern = "^[0-9]{1,19}-[0-9]{1,9}-[0-9a-f]{64}(-[0-9]{1,19})?$",
@@ -57,6 +59,7 @@ pub(super) async fn get_statement(
     query: QueryParameters,
 ) -> ApiResult<Json<StatementResponse>> {
     let order = query.parse_value("order")?.unwrap_or_default();
+    let has_credits = query.parse_value("credits")?.unwrap_or(true);
     let limit = query.parse_value("limit")?.unwrap_or(DEFAULT_LIMIT);
     if !(1..=MAX_LIMIT).contains(&limit) {
         return Err(ApiError::new(
@@ -91,6 +94,7 @@ pub(super) async fn get_statement(
         let payments = page
             .payments
             .iter()
+            .filter(|included| has_credits || included.payment.sender == account)
             .map(|included| describe_entry(backend.get_spec(), account, included));
         Ok(Json(StatementResponse {
             payments: payments.collect(),

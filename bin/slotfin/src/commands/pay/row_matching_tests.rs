@@ -37,7 +37,7 @@ impl Payer {
             let payment = RowPayment { run_index, row: 1, row_reference, signed, status };
             self.history.apply_line(LogLine::Payment { payment, checksum: None }).unwrap();
             if status == PaymentStatus::Finalized {
-                self.chain.insert_finalized(signed);
+                self.chain.insert_debit(signed, PaymentStatus::Finalized);
             }
         }
     }
