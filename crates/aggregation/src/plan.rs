@@ -127,6 +127,11 @@ impl Plan {
         self.certificate_positions.iter().map(|index| self.positions[*index].shape.depth).min()
     }
 
+    /// The largest depth among the proofs that are broadcast.
+    pub(crate) fn get_max_top_depth(&self) -> Option<u8> {
+        self.iter_tops().map(|top| top.shape.depth).max()
+    }
+
     /// How long a position waits for a live input beyond its planned arrival.
     pub(crate) fn get_input_timeout_ms(&self) -> u64 {
         Timing::input_timeout_ms(self.get_transit_ms())

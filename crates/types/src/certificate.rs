@@ -100,6 +100,12 @@ impl PartialCertificate {
         }
     }
 
+    /// Whether this is a proof that contains a signer more than once. Few such proofs can fill a
+    /// certificate's limit on entries.
+    pub fn has_repeats(&self) -> bool {
+        matches!(&self.signatures, Signatures::Proof(proof) if !proof.repeats.is_empty())
+    }
+
     /// The number of raw signatures or of repeats.
     fn count_entries(&self) -> usize {
         match &self.signatures {

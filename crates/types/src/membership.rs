@@ -95,6 +95,14 @@ impl Membership {
         self.node_validators.get(node.to_usize()).map_or(&[], Vec::as_slice)
     }
 
+    /// The validators that `node` hosts, in descending order of stake. Aggregation divides a host's
+    /// votes only into consecutive ranges of this order.
+    pub fn rank_validators(&self, node: NodeIndex) -> Vec<ValidatorIndex> {
+        let mut ranked = self.get_validators(node).to_vec();
+        ranked.sort_by_key(|validator| std::cmp::Reverse(self.get_validator_stake(*validator)));
+        ranked
+    }
+
     /// The stake of a set of validators.
     pub fn sum_validator_stake(&self, validators: &Bitfield) -> Stake {
         validators.iter().filter_map(|index| self.validator_stakes.get(index).copied()).sum()

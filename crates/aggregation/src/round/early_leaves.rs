@@ -7,7 +7,7 @@ use slotfin_types::{
     Bitfield, JobShape, PartialCertificate, PreparedPartial, UnixMs, Verified, Vote,
 };
 
-use super::{Schedule, submission::rank_own_validators};
+use super::Schedule;
 use crate::{
     context::Context,
     job::make_leaf_shape,
@@ -54,7 +54,7 @@ impl EarlyLeaves {
         self.pending.clear();
         let plan = schedule.plan();
         let Some(votes) = self.prepared_votes.as_ref().filter(|_| !plan.is_shed) else { return };
-        let ranked = rank_own_validators(context);
+        let ranked = context.spec.membership.rank_validators(context.node);
         let leaves =
             plan.positions.iter().filter(|leaf| leaf.is_early && leaf.node == context.node);
         for input in leaves.flat_map(|leaf| &leaf.inputs) {

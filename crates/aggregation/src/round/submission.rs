@@ -32,14 +32,6 @@ struct Submission {
     is_own_votes: bool,
 }
 
-/// This node's validators in descending order of stake, the order of a plan's ranks.
-pub(super) fn rank_own_validators(context: &Context) -> Vec<ValidatorIndex> {
-    let membership = &context.spec.membership;
-    let mut ranked = membership.get_validators(context.node).to_vec();
-    ranked.sort_by_key(|validator| Reverse(membership.get_validator_stake(*validator)));
-    ranked
-}
-
 fn broadcast_fallback(
     context: &mut Context,
     schedule: &Schedule,
@@ -106,7 +98,7 @@ impl Submissions {
         plan: &Arc<Plan>,
         votes: &Verified<PartialCertificate>,
     ) {
-        let ranked = rank_own_validators(context);
+        let ranked = context.spec.membership.rank_validators(context.node);
         let select_votes = |validators: &[ValidatorIndex]| {
             votes.select_signers(&validators.iter().map(|index| index.to_usize()).collect())
         };

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use slotfin_types::{
     Bitfield, Certificate, Checkpoint, Hash, Membership, NodeIndex, PartialCertificate, Stake,
-    Verified, Vote,
+    UnixMs, Verified, Vote,
 };
 
 use super::quota::Quotas;
@@ -13,6 +13,8 @@ use crate::{AggregatorOutput, TaskResult, context::Context};
 
 /// The broadcast partials that may wait in the verifier pool, where they delay the inputs of positions.
 const MAX_QUEUED_VERIFICATIONS: usize = 2;
+/// The replica has this time to select a certificate from partials that exceed the limits together.
+const SELECTION_TIMEOUT_MS: u64 = 50;
 
 /// A set of validators with their stake.
 #[derive(Clone, Default)]
@@ -22,9 +24,14 @@ pub(super) struct SignerSet {
 }
 
 impl SignerSet {
+    /// The stake of those `signers` that are not in the set.
+    pub fn sum_added_stake(&self, membership: &Membership, signers: &Bitfield) -> Stake {
+        membership.sum_validator_stake(&signers.difference(&self.signers))
+    }
+
     /// Adds `signers`, and returns whether any was new.
     pub fn insert_all(&mut self, membership: &Membership, signers: &Bitfield) -> bool {
-        let added_stake = membership.sum_validator_stake(&signers.difference(&self.signers));
+        let added_stake = self.sum_added_stake(membership, signers);
         self.stake = self.stake + added_stake.0;
         self.signers.insert_all(signers);
         added_stake.0 > 0
@@ -62,6 +69,9 @@ pub(super) struct Demand {
     /// Partials below this depth wait even then, and even if they show a double vote, because the
     /// planned proofs can still give a quorum.
     pub min_depth: Option<u8>,
+    /// Whether the root cannot be built in time from the counted partials, so that any further
+    /// proof may help.
+    pub is_root_blocked: bool,
 }
 
 #[derive(Default)]
@@ -75,8 +85,13 @@ pub(super) struct Tally {
     /// The signers that are counted for any message.
     counted_signers: Bitfield,
     has_root: bool,
-    /// The counted partials have a quorum, but may be too many or too large for a certificate.
-    is_oversized: bool,
+    /// Since when the counted partials have a quorum, but may be too many or too large for a
+    /// certificate.
+    oversized_time: Option<UnixMs>,
+    /// They gave no certificate, so votes count as covered only if one partial contains them all.
+    has_selection_failed: bool,
+    /// See [`Demand::is_root_blocked`].
+    is_root_blocked: bool,
     /// A demand, and the number of leading candidates that are not worth verifying under it. It is
     /// reset by each change that can affect them, so that a new candidate costs no full scan.
     last_scan: Option<(Demand, usize)>,
@@ -122,11 +137,11 @@ impl Tally {
         self.candidates.push(Candidate { partial, stake, is_root, origin, digest });
     }
 
-    /// Hands `partial` to the replica if it adds a signer, may replace oversized partials, or is
+    /// Hands `partial` to the replica if it adds a signer, may replace unusable partials, or is
     /// the round's first root.
     pub fn count_partial(&mut self, context: &mut Context, partial: Verified<PartialCertificate>) {
         let is_first_root = !self.has_root && context.is_root(&partial);
-        let was_oversized = self.is_oversized;
+        let is_alternative_needed = self.oversized_time.is_some() || self.is_root_blocked;
         self.has_root |= is_first_root;
         self.last_scan = None;
         self.counted_signers.insert_all(&partial.signers);
@@ -137,11 +152,13 @@ impl Tally {
         if has_new_signer || is_first_root {
             context.record_level(&partial, |counters| &mut counters.counted);
         }
-        if has_new_signer || was_oversized {
+        if has_new_signer || is_alternative_needed {
             message.partials.push(partial.clone());
             context.outputs.push_back(AggregatorOutput::Counted(partial.clone()));
-            self.is_oversized =
-                was_oversized || self.has_oversized_quorum(&context.spec.membership);
+            if self.oversized_time.is_none() && self.has_oversized_quorum(&context.spec.membership)
+            {
+                self.oversized_time = Some(context.now);
+            }
         }
         if is_first_root {
             context.outputs.push_back(AggregatorOutput::Root(partial));
@@ -188,6 +205,10 @@ impl Tally {
         quotas: &Quotas,
         demand: Demand,
     ) -> Vec<(Hash, NodeIndex)> {
+        self.is_root_blocked = demand.is_root_blocked;
+        self.has_selection_failed = demand.is_quorum_needed
+            && (self.oversized_time)
+                .is_some_and(|time| context.poll_deadline(time + SELECTION_TIMEOUT_MS));
         let mut dropped = Vec::new();
         let max_count =
             context.config.verifier_core_count.get() as usize + MAX_QUEUED_VERIFICATIONS;
@@ -196,8 +217,8 @@ impl Tally {
         }
         let last_scan = self.last_scan.filter(|(last_demand, _)| *last_demand == demand);
         let mut candidates = self.candidates.split_off(last_scan.map_or(0, |(_, count)| count));
-        candidates.sort_by_key(|candidate| {
-            Reverse((candidate.partial.get_depth().map(|depth| depth > 0), candidate.stake))
+        candidates.sort_by_cached_key(|candidate| {
+            Reverse(self.rank_candidate(&context.spec.membership, candidate))
         });
         for candidate in candidates {
             if quotas.is_blocked(candidate.origin) {
@@ -217,6 +238,20 @@ impl Tally {
         dropped
     }
 
+    /// The stake that `candidate` adds, then its whole stake. Both are weighted in favor of merged
+    /// partials, by a bounded factor, because any partial can claim any depth.
+    fn rank_candidate(&self, membership: &Membership, candidate: &Candidate) -> (bool, [u128; 2]) {
+        let Candidate { partial, stake, is_root, .. } = candidate;
+        let weight = match partial.get_depth() {
+            None => 1,
+            Some(0) => 8,
+            Some(_) => 32,
+        };
+        let overlap = partial.signers.intersection(&self.messages[&partial.vote].expected.signers);
+        let added_stake = *stake - membership.sum_validator_stake(&overlap).0;
+        (*is_root, [added_stake, *stake].map(|stake| weight * u128::from(stake.0)))
+    }
+
     fn is_worth_verifying(
         &self,
         membership: &Membership,
@@ -226,10 +261,12 @@ impl Tally {
         if candidate.is_root {
             return !self.has_root && !self.verifying.values().any(|other| other.is_root);
         }
-        if self.is_oversized && demand.is_quorum_needed {
+        let partial = &candidate.partial;
+        if self.oversized_time.is_some() && demand.is_quorum_needed
+            || demand.is_root_blocked && partial.get_depth().is_some()
+        {
             return true;
         }
-        let partial = &candidate.partial;
         let expected = &self.messages[&partial.vote].expected;
         // With several messages, a certificate need not finalize, and partials may show equivocation.
         (demand.is_quorum_needed || self.messages.len() > 1)
@@ -247,13 +284,15 @@ impl Tally {
         !counted_signers.is_subset(&self.messages[&partial.vote].counted.signers)
     }
 
-    /// A counted partial that contains all votes of `partial`.
+    /// A counted partial without repeats that contains all votes of `partial`.
     pub fn find_counted_superset(
         &self,
         partial: &PartialCertificate,
     ) -> Option<&Verified<PartialCertificate>> {
         let partials = &self.messages.get(&partial.vote)?.partials;
-        partials.iter().find(|counted| partial.signers.is_subset(&counted.signers))
+        partials
+            .iter()
+            .find(|counted| !counted.has_repeats() && partial.signers.is_subset(&counted.signers))
     }
 
     /// Whether the received partials, once verified, may still give a quorum.
@@ -270,6 +309,9 @@ impl Tally {
 
     /// The signers of `partial` that no broadcast partial contains, except partials found invalid.
     pub fn find_uncovered_signers(&self, partial: &PartialCertificate) -> Bitfield {
+        if self.has_selection_failed && self.find_counted_superset(partial).is_none() {
+            return partial.signers.clone();
+        }
         let candidates = self.candidates.iter().map(|candidate| &candidate.partial);
         candidates
             .filter(|candidate| candidate.vote == partial.vote)

@@ -6,8 +6,8 @@ use slotfin_aggregation::{
     Aggregator, AggregatorInput, AggregatorOutput, Task, TaskResult, encode_counted_partial,
 };
 use slotfin_types::{
-    Bitfield, BlsSignature, NodeIndex, Packet, PartialCertificate, RelayTree, Round, Signatures,
-    Slot, Topic, Verified, hash_parts,
+    Bitfield, BlsSignature, NodeIndex, Packet, PartialCertificate, Proof, RelayTree, Repeat, Round,
+    Signatures, Slot, Topic, ValidatorIndex, Verified, hash_parts,
 };
 use ssz::Encode as _;
 
@@ -280,4 +280,131 @@ fn a_quorum_that_exceeds_the_certificate_limits_does_not_end_verification() {
     let counts = (0..64).map(|signer| count_proof(1 + signer as u32 % 3, signer..signer + 1));
     assert_eq!(counts.sum::<usize>(), 64);
     assert_eq!([count_proof(4, 64..72), count_proof(5, 0..8)], [1, 1]);
+}
+
+fn make_proof(round: Round, signers: impl Iterator<Item = usize>, depth: u8) -> PartialCertificate {
+    let proof = Proof { depth, signature: BlsSignature::default(), repeats: Vec::new() };
+    let (vote, signers) = (make_vote(round, 0), signers.collect());
+    PartialCertificate { vote, signers, signatures: Signatures::Proof(proof) }
+}
+
+fn send_to_all(cluster: &mut Cluster, time: u64, sender: usize, partial: &PartialCertificate) {
+    for recipient in (0..cluster.nodes.len()).filter(|recipient| *recipient != sender) {
+        send_packet(cluster, time, sender, recipient, encode_broadcast(partial));
+    }
+}
+
+/// For each choice of the faulty node: in three slots, it sends the proofs of `make_proofs` to the
+/// root prover alone.
+fn check_root_prover(make_proofs: fn(Round, usize) -> Vec<PartialCertificate>) {
+    for offset in 1..16 {
+        let mut cluster = make_cluster(4_096, 16);
+        let positions = cluster.nodes[0].aggregator.get_report().vote_plan.positions;
+        let root_prover = positions[positions.len() - 1].node.to_usize();
+        let sender = (root_prover + offset) % 16;
+        for slot in (1..=3).map(Slot) {
+            let time = cluster.spec.clock.get_slot_start(slot) + 400;
+            for proof in make_proofs(slot.to_vote_round(), sender) {
+                let packet = encode_counted_partial(slot, &proof);
+                send_packet(&mut cluster, time, sender, root_prover, packet);
+            }
+        }
+        cluster.run_until(6, 0);
+        let is_blamed = cluster.nodes.iter().any(|node| node.blamed_peers.contains(root_prover));
+        assert!(!is_blamed, "the honest root prover is blamed");
+        assert!((1..=3).all(|slot| cluster.get_root_time_ms(Slot(slot)) <= 4_100));
+    }
+}
+
+#[test]
+fn an_inflated_proof_depth_does_not_frame_the_root_prover() {
+    check_root_prover(|round, _| {
+        vec![make_proof(round, (0..4_096).filter(|signer| signer % 16 < 4), 200)]
+    });
+}
+
+#[test]
+fn many_small_proofs_do_not_frame_the_root_prover() {
+    check_root_prover(|round, sender| {
+        let signers = (sender..4_096).step_by(16);
+        (0..24).map(|index| make_proof(round, signers.clone().skip(8 * index).take(8), 1)).collect()
+    });
+}
+
+#[test]
+fn top_proofs_with_an_inflated_depth_do_not_frame_the_root_prover() {
+    let mut cluster = make_cluster(4_096, 16);
+    let positions = cluster.nodes[0].aggregator.get_report().vote_plan.positions;
+    let root_prover = positions[positions.len() - 1].node.to_usize();
+    for merger in list_mergers(&cluster).into_iter().filter(|node| *node != root_prover).take(2) {
+        cluster.nodes[merger].faults.claimed_depth = Some(200);
+    }
+    cluster.run_until(6, 0);
+    assert!(cluster.get_worst_quorum(ROUND).time_ms <= 3_200);
+    assert!(cluster.nodes.iter().all(|node| !node.blamed_peers.contains(root_prover)));
+}
+
+#[test]
+fn proofs_that_add_one_signer_do_not_delay_the_verification_of_leaves() {
+    let mut cluster = make_cluster(4_096, 16);
+    for sender in 11..16 {
+        for signer in (sender..4_096).step_by(16).take(24) {
+            let shared_signers = (2_048..4_096).filter(|signer| signer % 16 >= 11);
+            let proof = make_proof(ROUND + 1, shared_signers.chain([signer]), 1);
+            send_to_all(&mut cluster, 5_250, sender, &proof);
+        }
+    }
+    cluster.run_until(2, 0);
+    let finalized = cluster.get_worst_quorum(ROUND + 1);
+    assert!(finalized.time_ms <= 2_000, "{finalized:?}");
+}
+
+#[test]
+fn a_quorum_of_too_many_proofs_does_not_suppress_the_fallback() {
+    let mut cluster = make_cluster(4_096, 16);
+    let senders = list_mergers(&cluster)[..5].to_vec();
+    let honest_signers = (0..4_096).filter(|signer| !senders.contains(&(signer % 16)));
+    for index in 0..120 {
+        let proof = make_proof(ROUND, honest_signers.clone().skip(index).step_by(120), 1);
+        send_to_all(&mut cluster, 100, senders[index % 5], &proof);
+    }
+    assert_eq!(silence_mergers(&mut cluster, 5), senders);
+    cluster.run_until(2, 0);
+    assert!(cluster.get_worst_quorum(ROUND).time_ms <= 3_200);
+}
+
+#[test]
+fn proofs_with_repeats_do_not_suppress_the_fallback() {
+    let spec = make_even_spec(1_200, 12);
+    let mut aggregator = Aggregator::new(spec.clone(), NodeIndex(0), Default::default());
+    let own_votes = sign_votes(&spec, 0, make_vote(ROUND, 0));
+    aggregator.handle_input(4_100, AggregatorInput::OwnVotes(own_votes.clone()));
+    // A quorum needs all 5 proofs, whose 3,000 repeats exceed the limit of 2,400.
+    for index in 0..5 {
+        let is_added = |signer: usize| signer % 24 == [17, 6, 18, 7, 19][index];
+        let is_signer = |signer: &usize| signer % 12 < 5 || signer % 24 == 5 || is_added(*signer);
+        let mut partial = make_proof(ROUND, (0..1_200).filter(is_signer), 1);
+        if let Signatures::Proof(proof) = &mut partial.signatures {
+            let validators = partial.signers.iter().map(|signer| ValidatorIndex(signer as u32));
+            proof.repeats.extend(validators.map(|validator| Repeat { validator, extra_count: 1 }));
+        }
+        let packet = encode_broadcast(&partial);
+        aggregator.handle_input(4_100, AggregatorInput::Packet(NodeIndex(1), packet));
+    }
+    let mut are_own_votes_counted = false;
+    for time in (4_100..7_900).step_by(100) {
+        aggregator.handle_input(time, AggregatorInput::Tick);
+        while let Some(output) = aggregator.poll_output() {
+            match output {
+                AggregatorOutput::Run(Task::Verify { task_id, partial }) => {
+                    let partial = Some(Verified::assume_verified(partial));
+                    let result = TaskResult { task_id, partial };
+                    aggregator.handle_input(time, AggregatorInput::TaskDone(result));
+                }
+                AggregatorOutput::Counted(partial) => are_own_votes_counted |= partial == own_votes,
+                _ => {}
+            }
+        }
+    }
+    assert!(are_own_votes_counted, "the node did not broadcast its votes");
 }

@@ -7,8 +7,9 @@ use slotfin_aggregation::{
     TaskResult,
 };
 use slotfin_types::{
-    Bitfield, ChainSpec, Checkpoint, JobShape, NodeIndex, Outgoing, Packet, PartialCertificate,
-    PreparedPartial, Roster, Round, Slot, Topic, UnixMs, Uplinks,
+    Bitfield, Certificate, ChainSpec, Checkpoint, JobShape, NodeIndex, Outgoing, Packet,
+    PartialCertificate, PreparedPartial, Roster, Round, Signatures, Slot, Topic, UnixMs, Uplinks,
+    Verified,
 };
 
 use crate::partials::{make_even_spec, make_vote, merge_partials, sign_votes, verify_partial};
@@ -30,6 +31,8 @@ pub struct Faults {
     /// Selects the block that the node votes for.
     pub fork: u8,
     pub prover_slowdown: Option<f64>,
+    /// Replaces the depth of the node's merged proofs.
+    pub claimed_depth: Option<u8>,
 }
 
 /// The first quorum that a node counted in a round.
@@ -294,7 +297,13 @@ impl Cluster {
             Task::Prove { task_id, inputs } => {
                 let shape = JobShape::from_inputs(inputs.iter().map(|input| &**input));
                 assert!(profile.estimate_job_ms(shape) <= 800.0, "{shape:?} is too large");
-                (task_id, Some(merge_partials(&inputs)), compute_job_end(shape))
+                let mut partial = merge_partials(&inputs).into_inner();
+                if let Signatures::Proof(proof) = &mut partial.signatures
+                    && proof.depth > 0
+                {
+                    proof.depth = node.faults.claimed_depth.unwrap_or(proof.depth);
+                }
+                (task_id, Some(Verified::assume_verified(partial)), compute_job_end(shape))
             }
             Task::ProvePrepared { task_id, votes } => {
                 let shape = JobShape { raw_votes: votes.get_signer_count(), ..JobShape::default() };
@@ -323,6 +332,10 @@ impl Cluster {
         if node.quorums.contains_key(&round)
             || !membership.is_quorum(membership.sum_validator_stake(&signers))
         {
+            return;
+        }
+        let certificate = Certificate::select_quorum(membership, partials.iter());
+        if certificate.get_justified(membership).is_err() {
             return;
         }
         let time_ms = self.now.saturating_sub(round.to_slot().0 * SLOT_MS);

@@ -1,11 +1,11 @@
 //! Bounds that the aggregator exceeds.
 
-use slotfin_aggregation::{Aggregator, AggregatorInput, Planner, encode_counted_partial};
-use slotfin_types::{NodeIndex, Roster, Signatures, Slot};
+use slotfin_aggregation::{Aggregator, AggregatorInput, Planner};
+use slotfin_types::{NodeIndex, Roster, Slot};
 
 use crate::{
     cluster::{list_mergers, make_cluster},
-    partials::{make_even_spec, make_vote, merge_partials, sign_votes},
+    partials::{make_even_spec, make_vote, sign_votes},
 };
 
 #[test]
@@ -41,33 +41,6 @@ fn known_issue_a_large_confirm_round_that_cannot_end_in_the_slot_costs_nothing()
             "a confirm round that starts at {offset_ms} ms"
         );
     }
-}
-
-#[test]
-#[should_panic(expected = "the honest root prover is blamed")]
-fn known_issue_an_inflated_proof_depth_does_not_frame_the_root_prover() {
-    let mut cluster = make_cluster(4_096, 16);
-    let positions = cluster.nodes[0].aggregator.get_report().vote_plan.positions;
-    let root_prover = positions[positions.len() - 1].node.to_usize();
-    let liar = (root_prover + 1) % 16;
-    for slot in (1..=3).map(Slot) {
-        let vote = make_vote(slot.to_vote_round(), 0);
-        let votes = Vec::from_iter((0..4).map(|host| sign_votes(&cluster.spec, host, vote)));
-        let mut partial = merge_partials(&votes).into_inner();
-        if let Signatures::Proof(proof) = &mut partial.signatures {
-            proof.depth = 200;
-        }
-        let packet = encode_counted_partial(slot, &partial);
-        let time = cluster.spec.clock.get_slot_start(slot) + 900;
-        cluster.schedule_input(
-            time,
-            root_prover,
-            AggregatorInput::Packet(NodeIndex(liar as u32), packet),
-        );
-    }
-    cluster.run_until(6, 0);
-    let is_blamed = cluster.nodes.iter().any(|node| node.blamed_peers.contains(root_prover));
-    assert!(!is_blamed, "the honest root prover is blamed");
 }
 
 #[test]

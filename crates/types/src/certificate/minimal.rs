@@ -89,9 +89,17 @@ impl Certificate {
         }
         // Single votes of large validators take the fewest bytes, but each source needs a piece.
         let [max_piece_count, max_entry_count] = Self::compute_count_limits(membership);
-        Self::select_by_cost(membership, &pieces, |piece| {
-            max_entry_count + max_piece_count * piece.count_entries()
-        })
+        let get_cost =
+            |piece: &PartialCertificate| max_entry_count + max_piece_count * piece.count_entries();
+        let fewest = Self::select_by_cost(membership, &pieces, get_cost);
+        if Self::check_limits(membership, &fewest.pieces).is_ok() {
+            return fewest;
+        }
+        // Overlapping proofs can each rank just above the honest pieces in any greedy cover.
+        select_by_host_ranges(membership, &pieces)
+            .map(|selected| Self::select_by_cost(membership, &selected, get_cost))
+            .filter(|certificate| Self::check_limits(membership, &certificate.pieces).is_ok())
+            .unwrap_or(fewest)
     }
 
     fn select_by_cost(
@@ -156,6 +164,48 @@ fn select_by_added_stake<'a>(
         }
     }
     (selected, stake)
+}
+
+/// Covers each host's ranked validators with the fewest ranges that each lie in one piece without
+/// repeats, and takes the ranges with the most stake. `None` if all of them are no quorum.
+///
+/// Honest pieces consist of such ranges, and the greedy cover of an interval is optimal. So no other
+/// piece can raise the count above the number of ranges that an honest quorum needs.
+fn select_by_host_ranges<'a>(
+    membership: &Membership,
+    pieces: &[&'a PartialCertificate],
+) -> Option<Vec<&'a PartialCertificate>> {
+    let usable_indexes =
+        Vec::from_iter((0..pieces.len()).filter(|index| !pieces[*index].has_repeats()));
+    let mut signers = Bitfield::default();
+    usable_indexes.iter().for_each(|index| signers.insert_all(&pieces[*index].signers));
+    let mut ranges = Vec::<(Stake, usize)>::new();
+    for host in membership.iter_nodes() {
+        // The pieces that contain all of the last range.
+        let mut piece_indexes = Vec::new();
+        let validators = membership.rank_validators(host).into_iter();
+        for validator in validators.filter(|validator| signers.contains(validator.to_usize())) {
+            let has_signer = |index: &usize| pieces[*index].signers.contains(validator.to_usize());
+            let mut stake = membership.get_validator_stake(validator);
+            piece_indexes.retain(has_signer);
+            if piece_indexes.is_empty() {
+                piece_indexes.extend(usable_indexes.iter().copied().filter(has_signer));
+            } else {
+                stake = ranges.pop()?.0 + stake.0;
+            }
+            ranges.push((stake, piece_indexes[0]));
+        }
+    }
+    ranges.sort_by_key(|(stake, _)| Reverse(*stake));
+    let (mut selected_indexes, mut stake) = (Bitfield::default(), Stake(0));
+    for (range_stake, piece_index) in ranges {
+        selected_indexes.insert(piece_index);
+        stake = stake + range_stake.0;
+        if membership.is_quorum(stake) {
+            return Some(selected_indexes.iter().map(|index| pieces[index]).collect());
+        }
+    }
+    None
 }
 
 /// Sorts `pieces`, whose signers hold `stake`, with the least merged first. Then removes each one
