@@ -23,6 +23,7 @@ use crate::{
     double_buffer::read_newest_value,
     manifest::MANIFEST_NAME,
     node_record::NodeRecord,
+    reserved_space::RESERVE_NAME,
     watermarks::WATERMARKS_NAME,
 };
 
@@ -154,11 +155,12 @@ impl DataDirectory {
     }
 
     /// Writes the current marker, the node record and a lost commit record,
-    /// and removes the manifest of a copy.
+    /// and removes the reserved space and the manifest of a copy.
     pub fn initialize_files(&self) -> Result<()> {
         let disk = &*self.disk;
         let (markers, marker_name) =
             (list_markers(disk, self.chain_id)?, format_marker_name(self.chain_id));
+        disk.remove_file(RESERVE_NAME)?;
         for (name, _) in markers.iter().filter(|(_, version)| *version < FORMAT_VERSION) {
             disk.rename_file(name, &marker_name)?;
         }

@@ -17,6 +17,7 @@ pub mod interchange;
 mod manifest;
 mod node_record;
 mod record;
+mod reserved_space;
 mod snapshot;
 mod value_file;
 mod verify;

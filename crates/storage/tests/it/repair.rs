@@ -339,3 +339,15 @@ fn a_start_on_a_full_disk_removes_a_staged_block_with_an_incomplete_index() {
     disk.set_capacity(disk.get_used_bytes());
     assert!(open_store(&disk).1.unfinalized_blocks.is_empty());
 }
+
+#[test]
+fn each_start_on_a_full_disk_can_change_the_node_record() {
+    let disk = create_disk(&make_chain(1, 2, 1));
+    open_directory(&disk).unwrap().reserve_space().unwrap();
+    for identity_count in 1..=2 {
+        disk.set_capacity(disk.get_used_bytes());
+        let directory = open_directory(&disk).unwrap();
+        directory.bind_to_identities(vec![NodeIdentity::default(); identity_count], true).unwrap();
+        assert!(directory.reserve_space().is_err(), "the longer record needs no space");
+    }
+}
