@@ -18,9 +18,16 @@ The rule is now that an error is no answer. Heights are waived only after each l
 answered `pruned` or `not_indexed`, or `syncing` while it is ready and its status shows a backfill that makes
 no progress for 3 slots. A node of another chain has none of them.
 
+The third client review (a model) found that one gap waived all heights below it, although an observer that
+had missed three blocks served the older ones. The command now searches such a node for the end of its gap, and
+reads on from there. The search samples 128 heights in each pass, the node's lowest among them, so it is
+exact for one gap. Between two gaps it can miss a run of less than 1/128 of the older heights; asking for
+each height would take a million requests after 46 days.
+
 **Cost.** Over a gap, a node that is down stops the payroll until it returns or is removed from `--node`.
 
-**Test.** `the_history_of_a_node_that_fails_for_the_whole_retry_timeout_is_not_waived`,
+**Test.** `the_heights_that_a_node_serves_below_its_gap_are_not_waived`,
+`the_history_of_a_node_that_fails_for_the_whole_retry_timeout_is_not_waived`,
 `missing_history_is_not_waived_while_a_node_that_has_it_fails_briefly`,
 `history_that_a_node_cannot_backfill_is_waived_like_pruned_history` and
 `a_marker_stops_another_state_directory_if_the_nodes_have_pruned_the_payroll`.
