@@ -157,3 +157,15 @@ fn a_usage_error_is_printed_as_json_and_without_passwords() {
         assert!(object["error"]["message"].as_str().unwrap().contains("***@127.0.0.1"), "{object}");
     }
 }
+
+#[test]
+fn a_refusal_does_not_decide_a_payment_that_an_earlier_command_has_recorded() {
+    let (_node, network, command) = start_network();
+    let expiry_slot =
+        network.fetch_route("north", "/v1/status")["current_slot"].as_u64().unwrap() + 140;
+    let flags = format!("--amount {} --reference {:032} --expiry-slot {expiry_slot}", u64::MAX, 7);
+    let command = command.replace("--amount 1 --wait", &flags);
+    for expected_code in [1, 3] {
+        network.expect_output(&command, expected_code, "insufficient_funds");
+    }
+}
