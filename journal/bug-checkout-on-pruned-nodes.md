@@ -18,8 +18,12 @@ The shop now starts where a ready node is known to have blocks, and stores that 
 follower, one task for each node waits until that node is ready, and reads its older blocks. After
 `syncing` it halves the range, so it finds the blocks above a hole.
 
-**Cost.** Up to three requests a second to a node that is down, or that has such a hole. An older order can
-be released after a newer one.
+The third client review (a model) found that a removed or cut-off node, which is ready but stale, gave the
+shop a cursor from which all other nodes had pruned the next block. A stale node no longer sets the start.
 
-**Test.** "a new checkout starts at the oldest block of any node that answers", "a checkout reads the
+**Cost.** Up to three requests a second to a node that is down, or that has such a hole. An older order can
+be released after a newer one, and of two payments for one order the newer may release it.
+
+**Test.** "a new checkout does not start at the blocks of a stale node",
+"a new checkout starts at the oldest block of any node that answers", "a checkout reads the
 history of a node that was down at first" and "a checkout reads what a node with an endless backfill has".

@@ -144,6 +144,8 @@ async function createState(nodes: string[]): Promise<ShopState | undefined> {
   const chainId = statuses[0]?.chain_id;
   const heights = statuses
     .filter((status) => status.chain_id === chainId && status.sync_state === "ready")
+    // The other nodes may have pruned the blocks after a stale node's tip.
+    .filter((status) => !status.is_stale)
     // A node that lacks older blocks may never get them.
     .map((status) =>
       status.sync_progress ? status.finalized.height + 1 : status.first_retained_height,
