@@ -1,4 +1,4 @@
-# In a browser, open waits blocked the page's payments (partly open)
+# In a browser, open waits blocked the page's payments
 
 **Found by.** The second API review (a model).
 
@@ -9,14 +9,18 @@ TLS.
 
 **Fix.** A fourth small request aborts the open ones, whose waits continue in one request. The first
 version did so everywhere, every 200 ms. Its review (a model) found that answers from 250 ms away then
-never arrived, and that each payment opened a connection. Merging now happens only in a browser on
-`http:`, where wait requests start 500 ms apart.
+never arrived, and that each payment opened a connection. The second version merged only in a browser on
+`http:`, 500 ms apart. Another review (a model) showed the same starvation there from a round trip of 1 s:
+waits took up to 8 s instead of 2. Leaving the oldest request open did not pass that case. Six followers
+also still took all connections.
 
-**Open.** Another review (a model) showed the same starvation in such a browser from a round trip of 1 s:
-waits take up to 8 s instead of 2. Leaving the oldest request open was tried, and did not pass that case.
+Now no request is aborted. In such a browser, all clients of a page keep at most two waits and two streams
+open at an origin. A client's further waits share one request that the node ends after 500 ms. Further
+followers poll the node's status, and open a stream only for blocks that are finalized.
 
-**Cost.** There, a wait can start half a second later. Each follower still needs its own connection, so six
-of them need the HTTPS proxy; that limit is the browser's.
+**Cost.** Beyond those limits, a wait can take a round trip longer, and a block a sixteenth of a slot and
+three round trips.
 
-**Test.** The two tests of "12 separate waits" in `waits.test.ts`, and "known issue: six followers leave a
-browser a connection for payments".
+**Test.** In `waits.test.ts`, the two tests each of "12 separate waits" and of "new waits keep a wait whose
+answer is in transit"; those for Node.js fail with the first version. And "six followers leave a browser a
+connection for payments".

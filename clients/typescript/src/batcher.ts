@@ -19,10 +19,11 @@ export class Batcher<Item, Result> {
   #nextFlush: Promise<void> | undefined;
   #lastFlushMs = -Infinity;
 
-  /** Batches that are not full are sent at least `minIntervalMs` apart. */
+  /** Batches that are not full are sent at least `minIntervalMs` apart, and after `waitUntilReady`. */
   constructor(
     private readonly minIntervalMs: number,
     private readonly sendBatch: (items: Item[], signal: AbortSignal) => Promise<Result>,
+    private readonly waitUntilReady?: () => Promise<unknown>,
   ) {}
 
   /** Resolves to the response to the batch of `item`, and the index of `item` in that batch. */
@@ -51,6 +52,7 @@ export class Batcher<Item, Result> {
   }
 
   async #waitForFlush(): Promise<void> {
+    if (this.waitUntilReady) await this.waitUntilReady();
     const delayMs = Math.max(0, this.#lastFlushMs + this.minIntervalMs - performance.now());
     await new Promise((resolve) => setTimeout(resolve, delayMs));
     this.#lastFlushMs = performance.now();

@@ -2,6 +2,7 @@
 // continue where another one stopped, and each block must name the previous one as its parent.
 
 import { Deadline, runInScope, sleep, subscribeToAbort } from "./cancellation.js";
+import { reserveConnection } from "./connections.js";
 import { readChunks } from "./endpoint.js";
 import { ForkError } from "./errors.js";
 import { parseBlocks } from "./events.js";
@@ -13,6 +14,8 @@ import type { Block, Hex } from "./types.js";
 
 /** No finalized block is further ahead of the clock of a node that follows the network. */
 const CLOCK_MARGIN_SLOTS = 2;
+/** The blocks that a follower without a reserved connection buffers. */
+const MAX_POLLED_BLOCKS = 256;
 
 /** A position in the finalized chain. Store it together with the effects of the blocks before it. */
 export interface Cursor {
@@ -45,6 +48,44 @@ async function openStream(
     throw error;
   } finally {
     unsubscribe();
+  }
+}
+
+function formatEventsPath(recipient: Hex, fromHeight: number): string {
+  return `/v1/events?from_height=${fromHeight}&recipient=${recipient}`;
+}
+
+/** Like a stream of `node`, but it holds a connection only while finalized blocks are arriving. */
+async function* pollBlocks(
+  pool: NodePool,
+  node: Node,
+  recipient: Hex,
+  fromHeight: number,
+  signal: AbortSignal,
+  reportProgress: () => void,
+): AsyncGenerator<Block> {
+  for (let height = fromHeight; ;) {
+    const { finalized } = await pool.fetchCheckedStatus(node, signal);
+    const blockCount = Math.min(finalized.height + 1 - height, MAX_POLLED_BLOCKS);
+    if (blockCount <= 0) {
+      // All followers wake together, and so share one request.
+      const intervalMs = getHedgeIntervalMs(pool);
+      await sleep(intervalMs - (performance.now() % intervalMs) + 1, signal);
+      continue;
+    }
+    const blocks: Block[] = [];
+    await runInScope(signal, async (signal) => {
+      const response = await node.sendRequest(formatEventsPath(recipient, height), { signal });
+      for await (const block of parseBlocks(readChunks(response), reportProgress)) {
+        reportProgress();
+        if (blocks.push(block) === blockCount) break;
+      }
+    }).catch((error) => {
+      if (blocks.length === 0) throw error;
+    });
+    yield* blocks;
+    if (blocks.length < blockCount) return;
+    height += blockCount;
   }
 }
 
@@ -86,15 +127,21 @@ export async function* followBlocks(
   let previousNode: Node | undefined;
   /** A slot that is not before that of the cursor's parent block. */
   let maxParentSlot: number | undefined;
+  let hasSwitched = false;
   for (;;) {
     const startMs = performance.now();
-    const path = `/v1/events?from_height=${cursor.fromHeight}&recipient=${recipient}`;
+    const path = formatEventsPath(recipient, cursor.fromHeight);
     const { node, status, deadline, response } = await pool.tryNodes(
       (candidate, attemptSignal) => openStream(pool, candidate, path, signal, attemptSignal),
       signal,
       { previousNode },
     );
     previousNode = node;
+    // If every node is slow to start a block, another switch would only repeat the delay.
+    const minSearchHeight = hasSwitched ? status.finalized.height + 1 : 0;
+    hasSwitched = false;
+    const releaseConnection = !deadline.signal.aborted && reserveConnection(node.url, "stream");
+    if (releaseConnection) subscribeToAbort(deadline.signal, releaseConnection);
     let [hasEventData, nextSlot] = [false, 0];
     // A large block may take long on a slow link. Keep-alive comments do not extend the deadline,
     // because a partitioned node sends them too.
@@ -106,18 +153,23 @@ export async function* followBlocks(
       if (cursor.parentRoot && tip.height < parentHeight && tip.slot >= (maxParentSlot ?? Infinity))
         throw new ForkError(node.url, parentHeight, cursor.parentRoot);
       extendDeadline();
-      const blocks = parseBlocks(readChunks(response), () => {
+      const reportProgress = () => {
         hasEventData = true;
         extendDeadline();
-      });
+      };
+      if (!releaseConnection) await response.body?.cancel();
+      const blocks = releaseConnection
+        ? parseBlocks(readChunks(response), reportProgress)
+        : pollBlocks(pool, node, recipient, cursor.fromHeight, deadline.signal, reportProgress);
       const switchNode = (holder: Node) => {
         if (hasEventData) return;
-        [pool.preferredNode, previousNode] = [holder, undefined];
+        [pool.preferredNode, previousNode, hasSwitched] = [holder, undefined, true];
         deadline.close(new Error(`block ${cursor.fromHeight} is overdue, and another node has it`));
       };
       for (;;) {
         const { done, value: block } = await runInScope(deadline.signal, (signal) => {
-          searchBlock(pool, node, cursor.fromHeight, nextSlot, signal).then(switchNode, () => {});
+          if (cursor.fromHeight >= minSearchHeight)
+            searchBlock(pool, node, cursor.fromHeight, nextSlot, signal).then(switchNode, () => {});
           return blocks.next();
         });
         if (done) break;

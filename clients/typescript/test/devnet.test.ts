@@ -89,31 +89,32 @@ test(
   },
 );
 
-test(
-  "known issue: six followers leave a browser a connection for payments",
-  TIMEOUT,
-  async (context) => {
-    const page = await openClientPage(context);
-    const result = await page.evaluate(
-      async (urls) => {
-        const client = new slotfin.Client(urls);
-        const { account } = slotfin.Wallet.deriveDevnet(60);
-        const followers = Array.from({ length: 6 }, () =>
-          client.followPayments(account, { fromHeight: 1 }),
-        );
-        for (const follower of followers) await follower.next();
-        const result = await new slotfin.Client(urls, { retryTimeoutMs: 0 }).getNodeStatus().then(
-          () => "answered",
-          (error) => error.code,
-        );
-        return [result, followers.length];
-      },
-      urls.slice(0, 1),
-    );
-    // An expected failure.
-    assert.throws(() => assert.equal(result[0], "answered"), { actual: "no_response" });
-  },
-);
+test("six followers leave a browser a connection for payments", TIMEOUT, async (context) => {
+  const page = await openClientPage(context);
+  const result = await page.evaluate(
+    async (urls) => {
+      const client = new slotfin.Client(urls);
+      const { account } = slotfin.Wallet.deriveDevnet(60);
+      const followers = Array.from({ length: 6 }, () =>
+        client.followPayments(account, { fromHeight: 1 }),
+      );
+      for (const follower of followers) await follower.next();
+      const result = await new slotfin.Client(urls, { retryTimeoutMs: 0 }).getNodeStatus().then(
+        () => "answered",
+        (error) => error.code,
+      );
+      const { height } = (await client.getNodeStatus()).finalized;
+      const blockCounts = followers.map(async (follower) => {
+        let blockCount = 1;
+        while ((await follower.next()).value.height <= height) blockCount++;
+        return blockCount;
+      });
+      return [result, (await Promise.all(blockCounts)).every((count) => count === height)];
+    },
+    urls.slice(0, 1),
+  );
+  assert.deepEqual(result, ["answered", true]);
+});
 
 test("a browser settles, follows and verifies payments", TIMEOUT, async (context) => {
   const genesis = JSON.parse(readFileSync(join(directory, "genesis.json"), "utf8"));

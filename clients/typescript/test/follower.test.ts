@@ -14,7 +14,7 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
-import { ForkError, getCursorAfter } from "../src/index.js";
+import { Client, ForkError, getCursorAfter } from "../src/index.js";
 import { createClient, createRefusal, formatEvent, startNode, wallet } from "./mock-node.js";
 
 const TIMEOUT = { timeout: 60_000 };
@@ -188,4 +188,37 @@ test("a checkout reads what a node with an endless backfill has", TIMEOUT, async
   await shop.expectRelease(10);
   await shop.expectRelease(3);
   await shop.stopProcess();
+});
+
+test("a new checkout does not start at the blocks of a stale node", TIMEOUT, async (context) => {
+  const staleNode = await startNode(
+    context,
+    (request, response) =>
+      response.write(request.url?.includes("from_height=1&") ? formatEvent(1) : ": keep-alive\n\n"),
+    undefined,
+    { first_retained_height: 0, is_stale: true, finalized: { height: 1 } },
+  );
+  const prunedNode = await startNode(context, (request, response) =>
+    (/from_height=[1-8]&/.test(`${request.url}`) ? createRefusal(410, "pruned") : sendBlocks)(
+      request,
+      response,
+    ),
+  );
+  const shop = startShop(context, createShopDirectory(context), [staleNode, prunedNode]);
+  await shop.expectRelease(10);
+  await shop.stopProcess();
+});
+
+test("a follower awaits a block that every node is slow to start", TIMEOUT, async (context) => {
+  const sendSlowBlock: RequestListener = async (_, response) => {
+    response.write(": keep-alive\n\n");
+    await sleep(2_000);
+    response.write(formatEvent(1));
+  };
+  const startSlowNode = () =>
+    startNode(context, sendSlowBlock, undefined, { slot_duration_ms: 160 });
+  const urls = [await startSlowNode(), await startSlowNode()];
+  const client = new Client(urls, { stallTimeoutMs: 600_000 });
+  const blocks = client.followPayments(wallet.account, { fromHeight: 1, signal: context.signal });
+  assert.equal((await blocks.next()).value.height, 1);
 });

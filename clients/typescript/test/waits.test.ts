@@ -1,6 +1,7 @@
 // Waits that last longer than one request.
 
 import assert from "node:assert/strict";
+import type { IncomingMessage, ServerResponse } from "node:http";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -8,6 +9,14 @@ import { Client } from "../src/index.js";
 import { OPTIONS, sendStatus, startNode } from "./mock-node.js";
 
 const TIMEOUT = { timeout: 60_000 };
+const LONG_TIMEOUTS = { stallTimeoutMs: 600_000, requestTimeoutMs: 600_000 };
+
+/** Answers after the request's `wait_ms`, if that ends within the test. */
+function endShortWait(request: IncomingMessage, response: ServerResponse, body: string): void {
+  const [waitMs, item] = [Number(request.url?.split("wait_ms=")[1]), { status: "pending" }];
+  const answer = body ? JSON.parse(body).map(() => item) : item;
+  if (waitMs < TIMEOUT.timeout) setTimeout(() => response.end(JSON.stringify(answer)), waitMs);
+}
 
 test(
   "a wait that has moved to a silent node asks the first node again",
@@ -50,8 +59,9 @@ for (const [platform, connectionCount] of [
         );
         const body = await text(request).catch(() => "");
         if (requests.has(response)) requests.set(response, request.url + body);
+        endShortWait(request, response, body);
       });
-      const client = new Client([url], { stallTimeoutMs: 600_000 });
+      const client = new Client([url], LONG_TIMEOUTS);
       const ids: string[] = [];
       const isAwaited = (id: string) => [...requests.values()].some((text) => text.includes(id));
       for (let index = 10; index < 22; index++) {
@@ -68,25 +78,28 @@ for (const [platform, connectionCount] of [
   );
 }
 
-test("known issue: merging keeps a wait whose answer is in transit", TIMEOUT, async (context) => {
-  const { signal } = context;
-  Reflect.set(globalThis, "location", {});
-  context.after(() => Reflect.deleteProperty(globalThis, "location"));
-  const requests: string[] = [];
-  const url = await startNode(context, async (request, response) => {
-    requests.push(request.url + (await text(request).catch(() => "")));
-    if (requests.length === 1) response.write('{"status":"finalized",');
-  });
-  const client = new Client([url], { stallTimeoutMs: 600_000 });
-  const countRequests = (id: string) => requests.filter((text) => text.includes(id)).length;
-  for (let index = 10; index < 16; index++) {
-    const id = `${index}`.repeat(32);
-    client.waitForPayment(id, signal).catch(() => {});
-    while (countRequests(id) === 0) await sleep(10, undefined, { signal });
-  }
-  // An expected failure.
-  assert.throws(
-    () => assert.equal(countRequests("10".repeat(32)), 1, "the wait was repeated"),
-    /the wait was repeated/,
+for (const platform of ["a browser", "Node.js"]) {
+  test(
+    `new waits keep a wait whose answer is in transit in ${platform}`,
+    TIMEOUT,
+    async (context) => {
+      const { signal } = context;
+      if (platform === "a browser") Reflect.set(globalThis, "location", {});
+      context.after(() => Reflect.deleteProperty(globalThis, "location"));
+      const requests: string[] = [];
+      const url = await startNode(context, async (request, response) => {
+        const body = await text(request).catch(() => "");
+        if (requests.push(request.url + body) === 1) response.write('{"status":"finalized",');
+        else endShortWait(request, response, body);
+      });
+      const client = new Client([url], LONG_TIMEOUTS);
+      const countRequests = (id: string) => requests.filter((text) => text.includes(id)).length;
+      for (let index = 10; index < 16; index++) {
+        const id = `${index}`.repeat(32);
+        client.waitForPayment(id, signal).catch(() => {});
+        while (countRequests(id) === 0) await sleep(10, undefined, { signal });
+      }
+      assert.equal(countRequests("10".repeat(32)), 1, "the wait was repeated");
+    },
   );
-});
+}

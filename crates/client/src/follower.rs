@@ -38,6 +38,9 @@ struct EventStream {
     stall_deadline: Option<Instant>,
     /// Gives the index of another node that has the next block. Kept for the same reason.
     search: Shared<BoxFuture<'static, usize>>,
+    /// The next blocks for which `search` is not used. If every node is slow to start a block, another
+    /// switch would only repeat the delay.
+    awaited_block_count: u64,
 }
 
 type Connection = BoxFuture<'static, Result<(usize, (EventStream, StatusResponse)), ClientError>>;
@@ -50,6 +53,8 @@ pub struct PaymentFollower {
     /// A slot that is not before that of the cursor's parent block.
     max_parent_slot: Option<Slot>,
     next_node_index: usize,
+    /// Whether the last stream was left for a node that has the next block.
+    has_switched: bool,
     next_connection_time: Instant,
     /// Kept across cancelled calls, so that it passes a silent node. The lock only makes it `Sync`.
     connection: parking_lot::Mutex<Option<Connection>>,
@@ -71,6 +76,7 @@ impl Client {
             cursor,
             max_parent_slot: None,
             next_node_index: self.get_preferred_index(),
+            has_switched: false,
             next_connection_time: Instant::now(),
             connection: None.into(),
             stream: None,
@@ -99,7 +105,7 @@ impl PaymentFollower {
             let block = stream.read_block(self.client.get_stall_timeout()).await;
             let Some(block) = block.filter(|block| block.height == from_height) else {
                 if let Some(&index) = stream.search.peek() {
-                    self.next_node_index = index;
+                    (self.next_node_index, self.has_switched) = (index, true);
                 }
                 self.stream = None;
                 continue;
@@ -133,6 +139,7 @@ impl PaymentFollower {
                     unparsed_bytes: Bytes::new(),
                     stall_deadline: None,
                     node_index: node.index,
+                    awaited_block_count: 0,
                     search: search_block(client, node.index, from_height, Slot(0)),
                 };
                 Ok((stream, status))
@@ -146,7 +153,11 @@ impl PaymentFollower {
             self.connection.get_mut().take().unwrap_or_else(|| self.start_connection());
         let result = self.connection.get_mut().insert(connection).await;
         *self.connection.get_mut() = None;
-        let (index, (stream, status)) = result?;
+        let (index, (mut stream, status)) = result?;
+        if std::mem::take(&mut self.has_switched) {
+            stream.awaited_block_count =
+                (status.finalized.height.0 + 1).saturating_sub(self.cursor.from_height.0);
+        }
         self.next_node_index = index + 1;
         self.next_connection_time = Instant::now() + self.client.options.retry_delay;
         if let Some(expected) = self.cursor.parent_root {
@@ -203,14 +214,16 @@ impl EventStream {
                 self.stall_deadline = None;
             }
             if block.is_some() {
+                self.awaited_block_count = self.awaited_block_count.saturating_sub(1);
                 return block;
             }
             let deadline =
                 *self.stall_deadline.get_or_insert_with(|| Instant::now() + stall_timeout);
+            let may_switch = self.awaited_block_count == 0 && !self.parser.is_inside_data();
             self.unparsed_bytes = tokio::select! {
                 biased;
                 chunk = timeout_at(deadline, self.response.chunk()) => chunk.ok()?.ok()??,
-                _ = self.search.clone(), if !self.parser.is_inside_data() => return None,
+                _ = self.search.clone(), if may_switch => return None,
             };
         }
     }

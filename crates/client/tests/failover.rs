@@ -556,3 +556,27 @@ async fn a_wait_that_has_moved_to_a_silent_node_asks_the_first_node_again() {
         timeout(Duration::from_secs(60), client.wait_for_payment(PaymentId([0xff; 32]))).await;
     assert_eq!(response.unwrap().unwrap().status, PaymentStatus::Finalized);
 }
+
+#[tokio::test]
+async fn a_follower_awaits_a_block_that_every_node_is_slow_to_start() {
+    let router = Router::new().fallback(async || {
+        let block = stream::once(async {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            format_event(1)
+        });
+        let chunks = stream::iter([": keep-alive\n\n".to_owned()]).chain(block);
+        Body::from_stream(chunks.map(Ok::<_, Infallible>))
+    });
+    let mut status = create_status(CHAIN_ID);
+    status["slot_duration_ms"] = 160.into();
+    let urls = [
+        start_node_with_status(status.clone(), router.clone()).await,
+        start_node_with_status(status, router).await,
+    ];
+    let options =
+        ClientOptions { stall_timeout: Duration::from_secs(600), ..ClientOptions::default() };
+    let mut follower =
+        Client::new(urls, options).unwrap().follow_payments(AccountKey::default(), Height(1));
+    let block = timeout(Duration::from_secs(60), follower.receive_block()).await;
+    assert_eq!(block.unwrap().unwrap().height, Height(1));
+}
