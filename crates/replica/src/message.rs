@@ -101,6 +101,15 @@ pub struct Probe {
     pub sent_at: UnixMs,
 }
 
+/// How a node's clock relates to its system clock and to the chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct AdvanceReport {
+    /// The node's clock minus its system clock.
+    pub advance_ms: u64,
+    /// The last slot that the node has signed or locked.
+    pub signed_slot: Slot,
+}
+
 /// A status that is bound to a probe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Answer {
@@ -108,6 +117,8 @@ pub struct Answer {
     pub probe: Probe,
     /// The answering node's clock.
     pub clock: UnixMs,
+    /// What the recipient needs to agree on an advance (R9).
+    pub advance: AdvanceReport,
     /// Changes when the answering node restarts, or answers another process of the recipient (R9).
     pub lease_id: u64,
     /// The answering node's status.
