@@ -1,6 +1,8 @@
 //! Clocks that are skewed or step.
 
-use crate::harness::{check_faults, format_fault, format_lasting_fault};
+use crate::harness::{
+    check_faults, check_seeds, format_fault, format_lasting_fault, read_scenario,
+};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -115,4 +117,9 @@ fn clocks_on_opposite_sides_of_the_true_time_form_a_quorum() {
         ];
         check_faults(4, &faults);
     }
+}
+
+#[test]
+fn a_bare_quorum_with_opposite_skews_heals_in_time() {
+    check_seeds(&read_scenario("regressions/skewed-healing"), &Default::default(), 60);
 }
