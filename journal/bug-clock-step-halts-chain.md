@@ -37,7 +37,7 @@ The checks could not see this halt: a checkpoint of a future slot has no clock l
 **Cost.**
 
 - A correct forward step of a quorum pauses signing for 2 slots. Payments that are pending then, and expire before the new slot, are reported as `expired`.
-- 16 bytes in each answer to a probe.
+- 16 bytes in each answer to a probe during an advance.
 - Block times stay ahead by the advance. Above an hour, `watermarks import` refuses current files.
 
 **Limits.**

@@ -106,7 +106,7 @@ pub struct Probe {
 pub struct AdvanceReport {
     /// The node's clock minus its system clock.
     pub advance_ms: u64,
-    /// The last slot that the node has signed or locked.
+    /// The last slot that the node has signed; 0 if it has no advance, and its clock has reached that.
     pub signed_slot: Slot,
 }
 
@@ -117,7 +117,8 @@ pub struct Answer {
     pub probe: Probe,
     /// The answering node's clock.
     pub clock: UnixMs,
-    /// What the recipient needs to agree on an advance (R9).
+    /// What the recipient needs to agree on an advance (R9). [`AdvancedAnswer`] encodes it.
+    #[ssz(skip_serializing, skip_deserializing)]
     pub advance: AdvanceReport,
     /// Changes when the answering node restarts, or answers another process of the recipient (R9).
     pub lease_id: u64,
@@ -125,10 +126,16 @@ pub struct Answer {
     pub status: Status,
 }
 
+/// An answer whose [`AdvanceReport`] is not empty. Other answers do not spend those bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct AdvancedAnswer {
+    answer: Answer,
+    advance: AdvanceReport,
+}
+
 /// The body of a `Topic::Control` packet.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[ssz(enum_behaviour = "union")]
-#[expect(clippy::large_enum_variant, reason = "a message lives only while it is handled")]
 pub enum ControlMessage {
     /// Announces a changed status.
     Status(Status),
@@ -142,4 +149,28 @@ pub enum ControlMessage {
     Pull(PullRequest),
     /// Names the blocks that the sender would vote for.
     PreVote(PreVoteMessage),
+    /// Answers a probe while the chain is ahead of the system clock.
+    AdvancedAnswer(AdvancedAnswer),
+}
+
+impl ControlMessage {
+    /// The shortest message that holds all of `answer`.
+    pub(crate) fn from_answer(answer: Answer) -> Self {
+        if answer.advance == AdvanceReport::default() {
+            Self::Answer(answer)
+        } else {
+            Self::AdvancedAnswer(AdvancedAnswer { answer, advance: answer.advance })
+        }
+    }
+
+    /// The inverse of [`ControlMessage::from_answer`]; `None` for any other message.
+    pub(crate) fn to_answer(&self) -> Option<Answer> {
+        match *self {
+            Self::Answer(answer) => Some(answer),
+            Self::AdvancedAnswer(AdvancedAnswer { answer, advance }) => {
+                Some(Answer { advance, ..answer })
+            }
+            _ => None,
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! The node's clock: its system clock plus the advance of R9.
 
-use slotfin_types::UnixMs;
+use slotfin_types::{Slot, UnixMs};
 
 use super::Replica;
 use crate::message::AdvanceReport;
@@ -16,15 +16,21 @@ impl Replica {
     }
 
     pub(super) fn build_advance_report(&self) -> AdvanceReport {
-        let signed_slot = self.signed_slot.max(self.get_lock_slot());
-        AdvanceReport { advance_ms: self.get_clock_advance_ms(), signed_slot }
+        let advance_ms = self.get_clock_advance_ms();
+        let is_relevant = advance_ms > 0 || self.signed_slot > self.context.slot();
+        AdvanceReport {
+            advance_ms,
+            signed_slot: if is_relevant { self.signed_slot } else { Slot(0) },
+        }
     }
 
     /// Precedes each scan, so that no recovery (R7) completes on a clock that is about to change.
     pub(super) fn update_clock_advance(&mut self) {
         let (spec, now) = (self.context.spec(), self.context.now());
         let system_time = now - self.get_clock_advance_ms();
-        let samples = self.detector.list_clock_samples(&self.context, self.build_advance_report());
+        let signed_slot = self.signed_slot.max(self.locks.lock().checkpoint.round.to_slot());
+        let report = AdvanceReport { advance_ms: self.get_clock_advance_ms(), signed_slot };
+        let samples = self.detector.list_clock_samples(&self.context, report);
         if self.clock_advance.apply_samples(&spec.membership, &spec.clock, now, &samples) {
             tracing::warn!(
                 advance_ms = self.get_clock_advance_ms(),
