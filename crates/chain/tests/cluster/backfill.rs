@@ -80,6 +80,23 @@ fn a_new_node_fills_both_sides_of_unavailable_blocks_and_later_those_blocks() {
     cluster.assert_same_history(1, 2);
 }
 
+#[test]
+#[should_panic(expected = "the block below the gap is still missing")]
+fn known_issue_backfill_crosses_a_long_unavailable_gap_slowly() {
+    let mut cluster = Cluster::new(3, 2);
+    cluster.nodes[1].partition = 1;
+    cluster.finalize_slots(1_100, 1);
+    cluster.nodes[1].partition = 0;
+    let node = &cluster.nodes[0];
+    for height in 20..1_020 {
+        node.disk.remove_file(&format!("blocks/00000000/{height:012}.block")).unwrap();
+    }
+    cluster.finalize_slots(8, 1);
+    let view = cluster.nodes[1].get_view();
+    assert!(view.read_block(Height(1_020)).is_ok());
+    assert!(view.read_block(Height(19)).is_ok(), "the block below the gap is still missing");
+}
+
 /// Both nodes lose block 7, and node 1 also the block at `height`.
 fn is_repaired_below_lost_block(height: Height) -> bool {
     let mut cluster = Cluster::new(3, 2);

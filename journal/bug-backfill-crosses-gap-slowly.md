@@ -1,0 +1,11 @@
+# Open: backfill crosses unavailable blocks slowly
+
+**Found by** the operator review (a model). With 5,650 heights lost on all nodes, the blocks below them reached another node after about 10 minutes.
+
+**Cause.** Peers do not say which ranges they hold. Backfill asks for 16 blocks, and skips them after a second of refusals.
+
+**Not built.** Skipping without that pause would make each node repeat its requests for a permanent gap at full speed, for ever. Skipping blocks without asking would miss available ones between them. A fix needs a message with a peer's stored ranges.
+
+**Related.** The runbook told the operator to restore an old backup on one node in order to fill a gap. On the only unpruned node, that removed the newer blocks from the network. It now says to copy the backup's block files, which the node verifies and adopts.
+
+**Test.** `backfill::known_issue_backfill_crosses_a_long_unavailable_gap_slowly` in `slotfin-chain`.
