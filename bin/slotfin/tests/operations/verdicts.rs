@@ -129,11 +129,12 @@ fn a_mistyped_id_or_one_of_another_chain_is_not_reported_as_expired() {
 
     let own_chain_id =
         network.fetch_route("north", "/v1/status")["chain_id"].as_str().unwrap().parse().unwrap();
-    for (chain_id, expected_code, expected_text) in
-        [(own_chain_id, 1, "expired"), (Hash::default(), 3, "check --node")]
-    {
-        let signed =
-            SignedPayment::new(&chain_id, Payment { expiry_slot: 1, ..Payment::default() });
+    for (chain_id, expiry_slot, expected_code, expected_text) in [
+        (own_chain_id, 1, 1, "expired"),
+        (Hash::default(), 1, 3, "check --node"),
+        (Hash::default(), u32::MAX, 3, "check --node"),
+    ] {
+        let signed = SignedPayment::new(&chain_id, Payment { expiry_slot, ..Payment::default() });
         network.write_file("payments.jsonl", &serde_json::to_string(&signed).unwrap());
         let command = format!("status {} --state-dir . @north {RETRY_FLAG}", signed.id);
         network.expect_output(&command, expected_code, expected_text);
