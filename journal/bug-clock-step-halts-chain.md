@@ -32,6 +32,8 @@ So payments cannot resume in true slots before `F - 150`. The third option break
 | Following the peers whenever the clock is slow | It hides every wrong clock, and lets liars move healthy ones. |
 | Slewing the advance away | It lengthens the slot. |
 
+The first version counted genesis as a signed slot, and so started a network before its genesis time. `a_node_reports_that_genesis_is_in_the_future` showed that.
+
 The checks could not see this halt: a checkpoint of a future slot has no clock lag. Lag and recovery now count from its first report. The load takes expiry slots from the chain, as clients do, and a payment whose expiry slot the finalized chain has passed is not overdue. Random seeds from 10,000,000 on step the clocks of any share of stake again, and wipe half of all lost disks.
 
 **Cost.**

@@ -104,7 +104,9 @@ impl ClockAdvance {
         let sum_stake = |predicate: &dyn Fn(&ClockSample) -> bool| -> Stake {
             samples.iter().filter(|sample| predicate(sample)).map(|sample| sample.stake).sum()
         };
-        let chain_slot = find_supported_value(membership, samples, |sample| sample.signed_slot)?;
+        // Nobody has signed slot 0, and a clock before genesis is not behind.
+        let chain_slot = find_supported_value(membership, samples, |sample| sample.signed_slot)
+            .filter(|slot| *slot > Slot(0))?;
         let chain_time = clock.get_slot_start(chain_slot);
         let max_wait_ms = (MAX_WAIT_SLOTS * clock.timing.slot_ms()).max(2 * MAX_CLOCK_LEAD_MS);
         let is_behind_chain = |time: UnixMs| time.saturating_add(max_wait_ms) < chain_time;
