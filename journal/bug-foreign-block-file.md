@@ -13,7 +13,7 @@
 
 **Second fix.** The first one trusted the records, so foreign files that came with their chain's `headers/`, or over 64 without records, were served until the background pass reached them. Now a read derives the block's root from the commit record by following parent links down (`chain/linkage.rs`). Records and files only supply preimages. A state sync saves the root of the tip that it leaves below its gap. The read waits for the walk instead of failing after a budget, because the replay and the sync take an unreadable header for a lost one.
 
-**Third fix.** Below a block that was lost with its record, the first fix's comparison still applied, so a copy of another chain's `blocks/` and `headers/` was served there. Such blocks now answer 503 until a peer supplies the header. That would also have hidden all blocks below the gaps of earlier releases, so the first start saves the roots below those gaps. Foreign files that were there before that start are trusted: the directory equals one whose lower blocks are its own.
+**Third fix.** Below a block that was lost with its record, the first fix's comparison still applied, so a copy of another chain's `blocks/` and `headers/` was served there. Such blocks now answer 503 until a peer supplies the header. That would also have hidden all blocks below the gaps of earlier releases, so the first start saves the roots below those gaps. Foreign files that were there before that start are trusted: the directory equals one whose lower blocks are its own. The review of this fix (a model) lost two adjacent files of a released archive, which hid all lower blocks; a start now descends to the highest readable file, and the background pass also records the headers below gaps.
 
 **Cost.** 128 bytes and one write without fsync for each block. The background pass, and the first read of the oldest block after a start or a repair, each read 1 GB for each year of history. Derived roots take 2 MB of memory for each year. A state sync has three more fsyncs. If a header is lost on all nodes, the blocks below it need [an operator](../docs/runbook.md#history-is-unavailable).
 

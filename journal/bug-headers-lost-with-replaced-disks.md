@@ -12,7 +12,7 @@
 
 **First attempt.** Waiting, with a diagnosis that says to empty the directory. An operator knows no more than the node does, so that cost availability and gained nothing.
 
-**A node that keeps its blocks** at first still waited: it would have to serve blocks that may be reversed, or drop what may be the only copy. It now does neither. It continues, and the same commit marks its old blocks as missing, so they answer 503 and their files stay. When a peer serves the headers, [backfill](bug-gap-blocks-lower-repairs.md) follows them down, and adopts the files or exits with 4. Until then `slotfin status` exits with 1. Backups at first omitted those blocks; they now copy every file in a missing range, and list it in the manifest (`a_backup_holds_the_blocks_below_an_unlinked_gap`). A tester (a model) found that such a conflict lacked the local proof, because the old tip was marked as missing first. The proof is now written before that, and read from the file. Another found that block files copied into the gap were adopted without the comparison with the old tip; the lowest now stays missing (`copied_files_do_not_link_a_gap_to_a_conflicting_former_tip`).
+**A node that keeps its blocks** at first still waited: it would have to serve blocks that may be reversed, or drop what may be the only copy. It now does neither. It continues, and the same commit marks its old blocks as missing, so they answer 503 and their files stay. When a peer serves the headers, [backfill](bug-gap-blocks-lower-repairs.md) follows them down, and adopts the files or exits with 4. Until then `slotfin status` exits with 1. Backups at first omitted those blocks; they now copy every file in a missing range, and list its checksum in the manifest (`a_backup_holds_the_blocks_below_an_unlinked_gap`). The review of that fix (a model) found that a removed node with such files showed `may_stop`; it now asks the members for them too (`a_removed_node_has_not_handed_over_blocks_that_no_header_links`). A tester (a model) found that such a conflict lacked the local proof, because the old tip was marked as missing first. The proof is now written before that, and read from the file. Another found that block files copied into the gap were adopted without the comparison with the old tip; the lowest now stays missing (`copied_files_do_not_link_a_gap_to_a_conflicting_former_tip`).
 
 **Cost.** A new pruning node downloads about 1 GB of headers for each year of the chain, and each start reads them in the background. A conflict whose headers no peer has is not detected (`known_issue_a_fork_below_headers_that_no_peer_has_is_not_detected`). No fix exists: with and without the fork, the node receives the same messages, and its tip is a valid finalized block.
 

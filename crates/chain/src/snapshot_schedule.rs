@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 
 use slotfin_ledger::{Snapshot, StateSize};
-use slotfin_types::{BlockHeader, NodeIndex, Payment};
+use slotfin_types::{BlockHeader, Height, NodeIndex, Payment};
 
 use crate::ChainConfig;
 
@@ -21,6 +21,8 @@ pub(crate) struct SnapshotSchedule {
     block_count: u64,
     payment_count: u64,
     has_gap: bool,
+    /// The height of the newest snapshot.
+    pub snapshot_height: Height,
     running_count: usize,
 }
 
@@ -34,6 +36,7 @@ impl SnapshotSchedule {
             block_count: 0,
             payment_count: 0,
             has_gap: false,
+            snapshot_height: Height(0),
             running_count: 0,
         }
     }

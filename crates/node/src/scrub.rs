@@ -21,11 +21,16 @@ pub(crate) fn start_scrub(reader: ChainReader) -> slotfin_storage::Result<()> {
     // With a random start, frequent restarts still cover all heights.
     let mut height = Height(rand::random_range(0..=reader.get_tip().height.0));
     LowPriority::Background.spawn_thread("scrub", move || {
-        let mut linked_header = reader.get_tip();
+        let last_heights =
+            reader.list_stored_ranges().into_iter().map(|range| Height(*range.end()));
+        let mut linked_headers =
+            Vec::from_iter(last_heights.filter_map(|height| reader.read_header(height).ok()));
         loop {
             // It stops above a missing block or at a failed write, and continues from there.
-            while let Ok(Some(parent)) = reader.link_parent(&linked_header) {
-                linked_header = parent;
+            for linked_header in linked_headers.iter_mut().rev() {
+                while let Ok(Some(parent)) = reader.link_parent(linked_header) {
+                    *linked_header = parent;
+                }
             }
             if let Err(error) = reader.continue_verification() {
                 tracing::warn!(%error, "cannot record that all blocks are verified");

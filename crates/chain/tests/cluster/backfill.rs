@@ -199,3 +199,15 @@ fn headers_count_as_missing_while_a_peer_is_slow_to_serve_them() {
     assert!(view.get_reader().read_retained_header(Height(2)).is_some());
     assert_eq!(view.get_progress().missing_header_count, 0);
 }
+
+#[test]
+fn a_lost_block_above_the_newest_snapshot_makes_a_snapshot_due() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.finalize_slots(8, 1);
+    let node = &cluster.nodes[0];
+    assert!(node.list_files(".snapshot").is_empty());
+    node.disk.remove_file(&node.list_files("0004.block")[0]).unwrap();
+    assert!(node.get_view().get_reader().read_block(Height(4)).is_err());
+    cluster.finalize_slots(3, 1);
+    assert_eq!(cluster.nodes[0].list_files(".snapshot").len(), 1);
+}

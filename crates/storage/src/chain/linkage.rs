@@ -13,9 +13,7 @@ use super::{
     ChainReader, MissingRange, block_file::BlockFile, history::History, pruned_headers,
     reader::View,
 };
-use crate::{
-    Disk, OpenMode, Result, StorageError, double_buffer::DoubleBuffer, error::tolerate_data_loss,
-};
+use crate::{Disk, OpenMode, Result, StorageError, double_buffer::DoubleBuffer};
 
 /// The name of the double buffer that holds the [`GapParents`].
 pub(crate) const GAP_PARENTS_NAME: &str = "gap-parents";
@@ -26,19 +24,28 @@ const MAX_CACHED_ROOTS: usize = 1_024;
 /// The height and root of each former tip that a state sync left below a gap.
 pub(crate) type GapParents = Vec<(Height, Hash)>;
 
-/// An earlier release saved none, so the first start takes them from the file below each gap.
-pub(super) fn load_gap_parents(disk: &dyn Disk, history: &History) -> Result<GapParents> {
-    if let Some(parents) = DoubleBuffer::open(disk, GAP_PARENTS_NAME)?.1 {
-        return Ok(parents);
-    }
+/// An earlier release saved none, so the first start takes them from the highest readable file below
+/// each gap. Every start adds the files above that one to the gap in `history`.
+pub(super) fn load_gap_parents(disk: &dyn Disk, history: &mut History) -> Result<GapParents> {
     let mut parents = GapParents::new();
-    for height in history.list_stored_ranges().iter().map(|range| Height(*range.end())) {
-        if height < history.tip.height {
-            let file = tolerate_data_loss(BlockFile::open_finalized(disk, height, OpenMode::Read))?;
-            parents.extend(file.map(|file| (height, file.summary.header.compute_root())));
+    for range in history.list_stored_ranges() {
+        let Some(&gap) = history.find_missing_range(Height(range.end() + 1)) else { continue };
+        for height in range.rev().map(Height) {
+            match BlockFile::open_finalized(disk, height, OpenMode::Read) {
+                Err(error) if error.is_data_loss() => {
+                    history.add_missing_range(MissingRange { first: height, ..gap })
+                }
+                file => {
+                    parents.extend(file.map(|file| (height, file.summary.header.compute_root())));
+                    break;
+                }
+            }
         }
     }
-    save_gap_parents(disk, &parents).map(|()| parents)
+    match DoubleBuffer::open(disk, GAP_PARENTS_NAME)?.1 {
+        Some(saved_parents) => Ok(saved_parents),
+        None => save_gap_parents(disk, &parents).map(|()| parents),
+    }
 }
 
 /// Writes both copies, because the older value would not replace a corrupt newer one.
@@ -75,6 +82,14 @@ impl ChainReader {
     pub fn find_gap_parent(&self, height: Height) -> Option<Hash> {
         self.get_view().history.find_missing_range(height + 1)?;
         self.gap_parents.lock().iter().rfind(|(parent, _)| *parent == height).map(|(_, root)| *root)
+    }
+
+    /// The missing heights up to each former tip. Their files may exist, and be the only copies.
+    pub fn list_unlinked_ranges(&self) -> Vec<std::ops::RangeInclusive<u64>> {
+        let history = &self.get_view().history;
+        let find_range =
+            |height: Height| Some(history.find_missing_range(height)?.first.0..=height.0);
+        self.gap_parents.lock().iter().filter_map(|(height, _)| find_range(*height)).collect()
     }
 
     /// The proof in the file at `height` if it finalizes `root`, even if that block is not served.

@@ -306,6 +306,11 @@ fn a_backup_holds_the_blocks_below_an_unlinked_gap() {
     assert_blocks_served(&store.get_reader(), &chain);
 
     let path = "blocks/00000000/000000000001.block";
-    copy.remove_file(path).unwrap();
-    assert!(copy_disk(&copy, &MemoryDisk::default()).unwrap_err().to_string().contains(path));
+    let (_, bytes) = read_files(&copy).into_iter().find(|(name, _)| name == path).unwrap();
+    for content in [None, Some(flip_bit(&bytes, 5))] {
+        let damaged = copy_with_content(&copy, path, content.as_deref());
+        assert!(
+            copy_disk(&damaged, &MemoryDisk::default()).unwrap_err().to_string().contains(path)
+        );
+    }
 }

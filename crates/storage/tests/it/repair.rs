@@ -351,3 +351,16 @@ fn each_start_on_a_full_disk_can_change_the_node_record() {
         assert!(directory.reserve_space().is_err(), "the longer record needs no space");
     }
 }
+
+#[test]
+fn the_first_start_identifies_the_blocks_below_lost_files_at_a_gap_of_an_earlier_release() {
+    let chain = make_chain(1, 20, 2);
+    let disk = create_disk_with_gap(&chain);
+    for path in ["gap-parents.0", "gap-parents.1", "headers/00000000.headers"] {
+        disk.remove_file(path).unwrap();
+    }
+    [5, 6].into_iter().for_each(|height| disk.remove_file(&format_block_path(height)).unwrap());
+    for _ in 0..2 {
+        assert_eq!(open_store(&disk).0.get_reader().read_header(Height(2)), Ok(chain[2].header));
+    }
+}
