@@ -17,7 +17,7 @@ A second review (a model) found that this version misread `1,500.00 per month`, 
 and `Rossi,Bob,410,2500` under `name,department,amount,id`, and refused six ordinary layouts. Columns that
 hold long numbers, or either a name or a number, are now kinds of their own.
 
-`KEY,Studio,54,2500` under that header still paid 54, if the name is `Studio,54` and the writer
+Still open: `KEY,Studio,54,2500` under that header pays 54, if the name is `Studio,54` and the writer
 also omitted the last column. It is byte for byte a well-formed row, so no parser can refuse it and
 accept the export.
 
@@ -27,14 +27,13 @@ layouts fail. Other rows cannot decide either: `Bob,2500,1042` and `Studio,54,25
 correct export, for a vendor who is owed 54. A limit on the amount's digits would refuse `Li,54,1043`, and
 miss `Studio,2000`.
 
-So only a fact from outside the file can decide. Such rows are now refused, unless `--expected-total` equals
-the sum of the header's reading. `genesis` has that option too. It confirms no row that contradicts its
-header, because a script may have computed the total with the same mistake.
+Commit d2dd7d8 tried a fact from outside the file: it refused such rows unless `--expected-total` confirmed
+them. It was reverted, because the plain export must work as it is. A parser is a function of the file's
+bytes, so it cannot accept that export and refuse an identical file.
 
-**Cost.** A comma-separated export with an unquoted column between account and amount, and a number after
-the amount, needs `--expected-total`. Under an unknown column name it needs a quoted amount, or another
+**Cost.** A number after the amount under an unknown column name needs a quoted amount, or another
 delimiter.
 
 **Test.** `no_row_with_unquoted_commas_is_misread`,
-`a_number_after_the_balance_is_accepted_where_the_header_and_the_total_confirm_it`, and
-`an_unquoted_name_that_ends_in_a_comma_and_a_number_does_not_shift_the_balance`.
+`a_number_after_the_balance_is_accepted_where_the_header_announces_it`, and
+`known_issue_an_unquoted_name_that_ends_in_a_comma_and_a_number_shifts_the_balance`.

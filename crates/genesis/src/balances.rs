@@ -13,7 +13,6 @@ const FORMAT: TableFormat = TableFormat {
     optional_column: None,
     // About 25 million accounts.
     max_file_bytes: 2 << 30,
-    is_total_checked: false,
 };
 
 /// Accounts with distinct keys whose balances sum to at most `u64::MAX`.
@@ -27,34 +26,26 @@ pub struct OpeningBalances {
 }
 
 impl OpeningBalances {
-    /// Reads the CSV file at `path`, whose balances must sum to `expected_total` if that is given.
-    pub fn read_file(path: &Path, expected_total: Option<u64>) -> anyhow::Result<Self> {
-        (FORMAT.read_text(path).and_then(|text| Self::parse_text(&text, expected_total)))
+    /// Reads the CSV file at `path`.
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        (FORMAT.read_text(path).and_then(|text| Self::parse_text(&text)))
             .with_context(|| format!("cannot load the balances file {}", path.display()))
     }
 
     /// Parses a CSV file with the columns `account` and `balance`. Errors name the line.
     pub fn parse_csv(bytes: &[u8]) -> anyhow::Result<Self> {
-        Self::parse_text(&decode_text(bytes), None)
+        Self::parse_text(&decode_text(bytes))
     }
 
-    fn parse_text(text: &str, expected_total: Option<u64>) -> anyhow::Result<Self> {
+    fn parse_text(text: &str) -> anyhow::Result<Self> {
         let (mut balances, mut line_numbers) = (Self::default(), HashMap::new());
-        let format = TableFormat { is_total_checked: expected_total.is_some(), ..FORMAT };
-        format.parse_rows(text, |TableRow { account, amount, line_number, .. }| {
+        FORMAT.parse_rows(text, |TableRow { account, amount, line_number, .. }| {
             if let Some(previous_number) = line_numbers.insert(account, line_number) {
                 bail!("account {account} is already on line {previous_number}");
             }
             balances.add_account(account, amount)
         })?;
         ensure!(balances.total_balance > 0, "no row below the header has a balance above 0");
-        if let Some(expected) = expected_total {
-            let total = balances.total_balance;
-            ensure!(
-                total == expected,
-                "the rows total {total}, but --expected-total is {expected}"
-            );
-        }
         Ok(balances)
     }
 

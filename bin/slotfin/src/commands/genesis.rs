@@ -20,9 +20,6 @@ pub struct Args {
     /// A CSV file with the columns account and balance
     #[arg(long, value_name = "FILE")]
     balances: PathBuf,
-    /// Refuse the balances unless they have this sum
-    #[arg(long, value_name = "AMOUNT")]
-    expected_total: Option<u64>,
     /// The directory for genesis.json, accounts.bin and each node's NAME.toml
     #[arg(long = "out", value_name = "DIRECTORY", default_value = ".")]
     output_directory: PathBuf,
@@ -69,7 +66,7 @@ fn write_network(args: &Args) -> anyhow::Result<ExitCode> {
         .map(|(path, stake)| Ok(StakedNode { node: PublicNode::read_file(path)?, stake: *stake }));
     let setup = NetworkSetup {
         nodes: nodes.collect::<anyhow::Result<_>>()?,
-        balances: OpeningBalances::read_file(&args.balances, args.expected_total)?,
+        balances: OpeningBalances::read_file(&args.balances)?,
         genesis_time_ms: args.genesis_time_ms.unwrap_or_else(|| Clock::default().read_ms()),
         slot_duration_ms: args.slot_duration_ms,
         max_accounts: args.max_accounts,
