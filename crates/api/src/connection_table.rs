@@ -149,10 +149,9 @@ impl ConnectionTable {
         } else if entries.connections.len() >= self.total_limit.count as usize {
             let Limit { count, key } = self.total_limit;
             // A flood's own connections are too new to be stalled, so it would replace all idle ones.
+            let is_large_client = !is_proxy && client_count >= count / 8;
             entries
-                .evict_connection(|owner, owner_count| {
-                    is_proxy || owner == client || owner_count > client_count
-                })
+                .evict_connection(|_, owner_count| !is_large_client || owner_count >= count / 8)
                 .ok_or_else(|| refuse(format!("{key} ({count}) is reached")))?;
         }
         *entries.client_counts.entry(client).or_default() += 1;
