@@ -11,6 +11,9 @@ with 0 and paid twice. One slot later the file was refused.
 were read, above them or in a waived gap. Unless a node answers `expired` or `declined`, the command sends
 nothing and exits with 3. Waiting instead was rejected: it can take 150 slots, and mostly ends in a refusal.
 
+The first version read the records only at the command's start. Its review (a model) paid twice with a single
+payment during the wait for payments in transit. They are now read before each round of signing.
+
 **Cost.** A single payment that the nodes have refused blocks an equal row until it expires.
 
 **Test.** `a_payroll_does_not_repeat_a_recorded_single_payment_that_is_undecided`.

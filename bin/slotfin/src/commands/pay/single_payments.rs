@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use slotfin_client::{Client, SignedPayment};
+use slotfin_client::Client;
 use slotfin_types::{MAX_EXPIRY_SLOTS, Payment, PaymentId, api::PaymentStatus};
 
 use super::{
@@ -11,11 +11,12 @@ use super::{
     payroll_file::Transfer,
     row_matching::{RowAction, RowMatcher},
 };
+use crate::commands::state_directory::StateDirectory;
 
 /// A row that equals a single payment which may move money, or may have moved it.
 #[derive(Debug)]
 pub struct UndecidedRow {
-    row: usize,
+    pub row: usize,
     id: PaymentId,
 }
 
@@ -24,21 +25,21 @@ impl std::fmt::Display for UndecidedRow {
         let Self { row, id } = self;
         write!(
             formatter,
-            "nothing was sent: row {row} equals a payment of `pay --to` that may still be \
+            "row {row} equals a payment of `pay --to` that may still be \
              finalized, or already is. Run `slotfin status {id} --wait`, and remove the row if it is \
              paid. If the row is another debt, pass --repeat with a new NAME"
         )
     }
 }
 
-/// Fails with [`UndecidedRow`] if `actions` signs a row that equals one of `single_payments`, whose
-/// outcome `chain` does not show.
+/// Fails with [`UndecidedRow`] if `actions` signs a row that equals a single payment in `directory`,
+/// whose outcome `chain` does not show.
 pub async fn check_single_payments(
     client: &Client,
     matcher: &RowMatcher<'_>,
     chain: &ChainDebits,
     actions: &[RowAction],
-    single_payments: &[SignedPayment],
+    directory: &StateDirectory,
 ) -> anyhow::Result<()> {
     // Only the payments of that name count, and a single payment has none.
     if matcher.run.repeat_name.is_some() {
@@ -49,7 +50,7 @@ pub async fn check_single_payments(
         .collect();
     // No node has accepted a later one, because `chain` lags by less than one interval.
     let max_expiry_slot = chain.slot + EXPIRY_INTERVAL_SLOTS + MAX_EXPIRY_SLOTS;
-    for signed in single_payments {
+    for signed in &directory.read_single_payments() {
         let (id, Payment { sender, recipient, amount, reference, .. }) =
             (signed.id, signed.payment);
         if let Some(&row) =
