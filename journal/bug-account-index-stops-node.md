@@ -14,4 +14,6 @@ unforeseen damage [still cost one restart](bug-account-index-panic.md).
 
 **Cost.** Opening reads the journals twice, at most 128 MiB.
 
-**Test.** `crates/account-index/tests/damage.rs`.
+**Test.** `crates/account-index/tests/damage.rs`. Of the lowest and highest bit of every byte of a table, one
+broke the old code: the highest of the ninth byte from the end, after which the index was not rebuilt. None
+breaks the new code. `a_flipped_bit_in_a_table_omits_no_payment` had missed that byte, and now includes it.

@@ -16,6 +16,10 @@ The first fix kept waits on persistent connections cancellable, and so kept thei
 configuration gives both properties: only a write tells a half-close from a disconnect, Caddy reports no
 failed write before the status line, and an early status line would rule out a later 503.
 
+Two more attempts failed on Caddy 2.6.2, with a mock node. A cancellable request with a second proxy in
+`handle_errors` still gave a half-closed client the empty 200. Repeated `102` responses, as writes that could fail,
+ended the upstream request after 1.5 s for a disconnect and a half-close alike, and the latter got no answer.
+
 **Cost:** An abandoned HTTP/1 wait lasts until its block or its `wait_ms`, within its client's share of
 memory, and such a stream up to about 20 s.
 

@@ -12,7 +12,8 @@ and `hyper` does not poll a body whose window is closed.
 connection toward the real client. On HTTP/2 the node tracks each unwritten chunk: after `send_timeout_ms` it
 resets the stream, or closes a client's connection if the last chunk is already queued; after 1 s a new
 connection may replace it. **Open:** Caddy itself keeps the socket of a client that reads nothing. Version
-2.6.2 has only a write timeout for a whole response, which would end streams.
+2.6.2 has only a write timeout for a whole response, which would end streams. In a trial with a mock node, it
+also dropped the answer of a longer wait.
 
 **Cost:** Behind the proxy, a stream and a wait for over 14 ids each hold a connection of
 the node.

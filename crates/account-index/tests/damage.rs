@@ -134,7 +134,9 @@ rusty_fork_test! {
     fn a_flipped_bit_in_a_table_omits_no_payment() {
         let fixture = Fixture::new();
         let table = fixture.list_files("1/tables/")[0];
-        for offset in (0..table.1.len()).step_by(41) {
+        // The step would skip the fields of the table's trailer.
+        let trailer_offsets = table.1.len() - 16..table.1.len();
+        for offset in (0..table.1.len()).step_by(41).chain(trailer_offsets) {
             fixture.check_bit_flip(table, offset, 0x80);
         }
     }
