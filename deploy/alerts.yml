@@ -66,14 +66,6 @@ groups:
           summary: "{{ $labels.instance }} is {{ $value }} s from its peers' median clock. It stops signing at 1 s."
           runbook: docs/runbook.md#a-clock-is-wrong
 
-      - alert: SlotfinClockAdvanceChanged
-        expr: abs(delta(slotfin_clock_advance_seconds[1h])) > 2
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} has changed the time that it adds to its system clock by {{ $value }} s."
-          runbook: docs/runbook.md#a-clock-is-wrong
-
       - alert: SlotfinFinalityLatencyHigh
         expr: histogram_quantile(0.99, rate(slotfin_finality_latency_seconds_bucket[5m])) > 8
         for: 5m

@@ -8,8 +8,6 @@
 
 **Fix.** A step's timeout counts from the node's own entry. The deadline gives no vote while a quorum has been heard and nobody has signed, nor against a block of over a third. R1 and R5 still approve every vote. Withholding lone votes while the previous round may end gained nothing (17 of 24 in `false-pre-votes-and-skew`, as without it).
 
-A tester (a model) read that the pre-vote counted as converging even after a node's last step. The node then never signed, and waited for the whole extension. It now signs at the deadline.
+**Cost.** A slot that never agrees has no votes. By reading (a tester, a model), distant nodes then wait for the whole extension, also after the last step.
 
-**Cost.** A slot that neither agrees nor uses up its steps has no votes.
-
-**Test.** `a_pre_vote_stops_converging_at_its_last_step`, `a_contested_pre_vote_without_a_signer_continues_after_the_deadline`, `the_deadline_gives_no_vote_against_a_missing_block_of_over_a_third_of_stake`, `a_node_that_waits_for_a_signed_block_keeps_steps_for_it`.
+**Test.** `a_contested_pre_vote_without_a_signer_continues_after_the_deadline`, `the_deadline_gives_no_vote_against_a_missing_block_of_over_a_third_of_stake`, `a_node_that_waits_for_a_signed_block_keeps_steps_for_it`.

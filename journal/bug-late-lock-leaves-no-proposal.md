@@ -8,6 +8,6 @@
 
 **Fix.** A proposer extends the previous slot's agreed block at once, and replaces a terminal head that no quorum has named.
 
-**A regression of this fix**, found by a tester (a model) on real processes: a node pre-votes even if it cannot sign. While over a third was faulty in that way, the unfinalized chain grew by a block in each slot (31 after 30 slots; 1 before). Finality still resumed within 3 slots. After two slots without a certificate, a proposer now extends the agreed block only if it is the lock's block or its child, or if a higher lock is verified or reported by over a third. If a deeper block is justified late after all, that slot's proposal is lost.
+**Open, a regression of this fix**, found by a tester (a model) on real processes: a node pre-votes even if it cannot sign. While over a third is faulty in that way, the unfinalized chain grows by a block in each slot (31 after 30 slots; 1 before). Finality still resumed within 3 slots. Left to try: in a stall, extend only the lock's block or its child.
 
-**Test.** `a_proposer_extends_the_agreed_block_while_it_waits_for_its_lock`, `a_terminal_block_that_no_quorum_has_named_is_replaced_in_the_next_slot`, `the_unfinalized_chain_does_not_grow_during_a_stall`.
+**Test.** `a_proposer_extends_the_agreed_block_while_it_waits_for_its_lock`, `a_terminal_block_that_no_quorum_has_named_is_replaced_in_the_next_slot`. Open: `known_issue_the_unfinalized_chain_does_not_grow_during_a_stall`.

@@ -32,7 +32,6 @@ fn collect_node_samples(state: &ApiState, status: &StatusResponse) -> Vec<Sample
     let stream_count = state.limits.count_streams();
     let start_time = to_seconds(state.metrics.start_time_ms);
     let body_bytes = state.limits.get_buffered_body_bytes() as u64;
-    let clock_advance = to_seconds(backend.subscribe_status().borrow().clock_advance_ms);
     let blocker = status.signing_blocker.as_deref();
     vec![
         Sample::new("lean_node_info", "Node information", 1)
@@ -42,11 +41,6 @@ fn collect_node_samples(state: &ApiState, status: &StatusResponse) -> Vec<Sample
         Sample::new("lean_validators_count", "Validators on this node", validators.len() as u64),
         Sample::new("lean_connected_peers", "Peers that answer probes", peer_count as u64)
             .with_label("client", "slotfin"),
-        Sample::from_float(
-            "slotfin_clock_advance_seconds",
-            "Clock minus system clock",
-            clock_advance,
-        ),
         Sample::new("slotfin_epoch", "Changes of the validator set", spec.epoch.0.into()),
         Sample::new("slotfin_ready", "1 if sync_state is ready", status.is_ready().into()),
         Sample::new("slotfin_signing_blocked", "1 if signing is blocked", blocker.is_some().into())

@@ -101,15 +101,6 @@ pub struct Probe {
     pub sent_at: UnixMs,
 }
 
-/// How a node's clock relates to its system clock and to the chain.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
-pub struct AdvanceReport {
-    /// The node's clock minus its system clock.
-    pub advance_ms: u64,
-    /// The last slot that the node has signed; 0 if it has no advance, and its clock has reached that.
-    pub signed_slot: Slot,
-}
-
 /// A status that is bound to a probe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Answer {
@@ -117,25 +108,16 @@ pub struct Answer {
     pub probe: Probe,
     /// The answering node's clock.
     pub clock: UnixMs,
-    /// What the recipient needs to agree on an advance (R9). [`AdvancedAnswer`] encodes it.
-    #[ssz(skip_serializing, skip_deserializing)]
-    pub advance: AdvanceReport,
     /// Changes when the answering node restarts, or answers another process of the recipient (R9).
     pub lease_id: u64,
     /// The answering node's status.
     pub status: Status,
 }
 
-/// An answer whose [`AdvanceReport`] is not empty. Other answers do not spend those bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct AdvancedAnswer {
-    answer: Answer,
-    advance: AdvanceReport,
-}
-
 /// The body of a `Topic::Control` packet.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[ssz(enum_behaviour = "union")]
+#[expect(clippy::large_enum_variant, reason = "a message lives only while it is handled")]
 pub enum ControlMessage {
     /// Announces a changed status.
     Status(Status),
@@ -149,28 +131,4 @@ pub enum ControlMessage {
     Pull(PullRequest),
     /// Names the blocks that the sender would vote for.
     PreVote(PreVoteMessage),
-    /// Answers a probe while the chain is ahead of the system clock.
-    AdvancedAnswer(AdvancedAnswer),
-}
-
-impl ControlMessage {
-    /// The shortest message that holds all of `answer`.
-    pub(crate) fn from_answer(answer: Answer) -> Self {
-        if answer.advance == AdvanceReport::default() {
-            Self::Answer(answer)
-        } else {
-            Self::AdvancedAnswer(AdvancedAnswer { answer, advance: answer.advance })
-        }
-    }
-
-    /// The inverse of [`ControlMessage::from_answer`]; `None` for any other message.
-    pub(crate) fn to_answer(&self) -> Option<Answer> {
-        match *self {
-            Self::Answer(answer) => Some(answer),
-            Self::AdvancedAnswer(AdvancedAnswer { answer, advance }) => {
-                Some(Answer { advance, ..answer })
-            }
-            _ => None,
-        }
-    }
 }

@@ -62,8 +62,6 @@ pub struct ReplicaStatus {
     pub is_quorum_reachable: bool,
     /// The local clock minus the stake-weighted median.
     pub clock_offset_ms: i64,
-    /// The local clock minus the system clock (R9).
-    pub clock_advance_ms: u64,
     /// The upload rates, and what the current plan gives up for them.
     pub uplink: UplinkStatus,
 }

@@ -6,7 +6,6 @@
 //! number of disk losses. [`VotingModel`] assumes the result, and shows that
 //! no conflicting blocks are finalized.
 
-mod clock_advance;
 mod early_challenge;
 mod early_proving;
 mod handover;
@@ -19,7 +18,6 @@ mod voting;
 
 use std::{fmt::Debug, hash::Hash};
 
-pub use clock_advance::{ClockAdvanceAblation, ClockAdvanceModel};
 pub use early_challenge::EarlyChallengeModel;
 pub use early_proving::{EarlyProvingAblation, EarlyProvingFailure, EarlyProvingModel};
 pub use handover::{HandoverDraft, HandoverInvariant, HandoverModel, SetChange};

@@ -194,7 +194,6 @@ impl Cluster {
                     self.network.set_stakes(host.node, &spec.membership);
                 }
             }
-            self.network.clock_advances_ms[index] = host.get_clock_advance_ms();
             self.answers.append(&mut host.effects.answers);
             for outgoing in &host.effects.packets {
                 if outgoing.packet.relay.as_ref().is_some_and(|tree| tree.origin == host.node) {

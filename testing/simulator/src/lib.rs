@@ -27,7 +27,7 @@ mod signatures;
 mod simulation;
 
 pub use options::{Options, Overrides};
-pub use random::{FIRST_EXTENDED_SEED, draw_scenario};
+pub use random::draw_scenario;
 pub use report::{SimulationReport, SlotUsage, Traffic};
 pub use search::{Score, SearchOutcome, SearchRun, search_seed};
 pub use seeds::{SeedOutcome, Verdict, simulate_seed};

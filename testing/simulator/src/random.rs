@@ -1,7 +1,7 @@
 //! Draws a scenario from a seed: a fleet shape, links, a load and overlapping faults.
 //!
-//! No drawn scenario exceeds the assumption on which safety rests: stake that lies or recovers from
-//! disk loss stays below a third together (R7).
+//! No drawn scenario exceeds the assumption on which safety rests: stake that lies, recovers from
+//! disk loss or has a clock that is seconds off stays below a third together (R7, R9).
 
 use rand::{
     Rng, SeedableRng,
@@ -33,9 +33,6 @@ const BEHAVIORS: &[Misbehavior] = &[
     Misbehavior::PoisonProofs,
     Misbehavior::InflateProofs,
 ];
-/// From this seed on, clocks step on any share of stake, and half of all disk losses are wipes.
-/// Lower seeds keep the scenarios by which tests and the journal name them.
-pub const FIRST_EXTENDED_SEED: u64 = 10_000_000;
 const DURATION_S: f64 = 100.0;
 /// Later faults would leave too little time to observe their effect.
 const LAST_FAULT_START_S: f64 = 60.0;
@@ -58,12 +55,11 @@ fn draw_seconds(rng: &mut ChaCha8Rng, max_s: f64) -> f64 {
     (rng.random_range(0.001..max_s) * 1e3).round() / 1e3
 }
 
-pub(crate) fn draw_disk_loss(rng: &mut ChaCha8Rng, is_extended: bool) -> FaultKind {
+pub(crate) fn draw_disk_loss(rng: &mut ChaCha8Rng) -> FaultKind {
     let rollback_s = draw_seconds(rng, 30.0);
     let [undetected, detected] =
         [false, true].map(|detected| FaultKind::Rollback { rollback_s, detected });
-    let repeated = if is_extended { FaultKind::Wipe {} } else { undetected };
-    choose_item(rng, &[FaultKind::Wipe {}, detected, undetected, repeated])
+    choose_item(rng, &[FaultKind::Wipe {}, detected, undetected, undetected])
 }
 
 fn draw_network(rng: &mut ChaCha8Rng) -> NetworkSettings {
@@ -115,8 +111,6 @@ fn draw_rare_settings(seed: u64, network: &mut NetworkSettings, load_steps: &mut
 
 struct FaultGenerator {
     rng: ChaCha8Rng,
-    /// Whether the seed is at least [`FIRST_EXTENDED_SEED`].
-    is_extended: bool,
     /// The stake of each node in each epoch.
     epoch_stakes: Vec<Vec<u64>>,
 }
@@ -182,7 +176,7 @@ impl FaultGenerator {
         match rng.random_range(0..16) {
             0..2 => FaultKind::Kill {},
             2..4 => FaultKind::Pause {},
-            4..6 => draw_disk_loss(rng, self.is_extended),
+            4..6 => draw_disk_loss(rng),
             6..9 => FaultKind::Partition { one_way: rng.random_bool(0.3) },
             9 => FaultKind::Delay(Impairment {
                 delay_ms: choose_item(rng, &[20, 100, 400, 1_500]),
@@ -210,7 +204,7 @@ impl FaultGenerator {
                 at_s: f64::from(index) * DISK_LOSS_INTERVAL_S + draw_seconds(&mut self.rng, 4.0),
                 duration_s: draw_seconds(&mut self.rng, 4.0),
                 target: self.draw_subset(&minority, 1.0)?,
-                kind: draw_disk_loss(&mut self.rng, self.is_extended),
+                kind: draw_disk_loss(&mut self.rng),
             })
         });
         faults.collect()
@@ -257,7 +251,7 @@ impl FaultGenerator {
         let minority = self.draw_minority(may_equal_third);
         let faults = (0..self.rng.random_range(2..=8)).filter_map(|_| {
             let kind = self.draw_kind();
-            let affects_safety = is_limited_to_minority(kind, self.is_extended);
+            let affects_safety = is_limited_to_minority(kind);
             if (has_only_crash_faults && !is_crash_fault(kind))
                 || (affects_safety && may_equal_third)
             {
@@ -280,12 +274,10 @@ impl FaultGenerator {
     }
 }
 
-/// Whether less than a third of stake gets faults of `kind`.
-fn is_limited_to_minority(kind: FaultKind, is_extended: bool) -> bool {
+/// Whether the protocol assumes that less than a third of stake has faults of `kind`.
+fn is_limited_to_minority(kind: FaultKind) -> bool {
     match kind {
-        FaultKind::ClockSkew { skew_ms } => {
-            !is_extended && skew_ms.unsigned_abs() > 2 * MAX_CLOCK_SKEW_MS
-        }
+        FaultKind::ClockSkew { skew_ms } => skew_ms.unsigned_abs() > 2 * MAX_CLOCK_SKEW_MS,
         FaultKind::Byzantine { .. } => true,
         _ => kind.is_disk_loss(),
     }
@@ -323,11 +315,7 @@ pub fn draw_scenario(
     let scenario =
         Scenario { seed, duration_s: DURATION_S, network, changes, ..Scenario::default() };
     scenario.validate()?;
-    let mut generator = FaultGenerator {
-        rng,
-        is_extended: seed >= FIRST_EXTENDED_SEED,
-        epoch_stakes: scenario.list_epoch_stakes(),
-    };
+    let mut generator = FaultGenerator { rng, epoch_stakes: scenario.list_epoch_stakes() };
     let mut faults = if generator.rng.random_bool(0.08) {
         generator.draw_sequential_disk_losses()
     } else {

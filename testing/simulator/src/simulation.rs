@@ -104,7 +104,7 @@ struct Simulation<'a> {
 
 impl Simulation<'_> {
     fn run_slot(&mut self) -> anyhow::Result<()> {
-        self.clients.schedule_slot(self.cluster.now, &self.cluster.hosts);
+        self.clients.schedule_slot(self.cluster.now);
         let slot_end_ms = self.cluster.now + self.context.scenario.network.slot_duration_ms;
         while self.cluster.now < slot_end_ms {
             let sample_ms = slot_end_ms.min(self.cluster.now + SAMPLE_PERIOD_MS);

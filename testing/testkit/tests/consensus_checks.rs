@@ -272,19 +272,3 @@ fn conflicting_signatures_of_one_validator_fail() {
     );
     assert_violation(&check_with(create_proposal(2, 8)), "two proposals for slot 2");
 }
-
-#[test]
-fn a_halt_at_a_future_checkpoint_fails_the_lag_and_recovery_checks() {
-    let timeline = create_timeline(FaultKind::ClockSkew { skew_ms: 400_000 }, &[0, 1, 2, 3]);
-    let [halted, continued] = [39, 120].map(|halt_second| {
-        let statuses = create_statuses(|second, status| {
-            if second >= 20 {
-                set_finalized(status, 100 + second.min(halt_second) / 4);
-            }
-        });
-        check_liveness(&statuses, &timeline).violations
-    });
-    assert_violation(&halted, "the network reached lag 0 and clock lag 20");
-    assert_violation(&halted, "node 0 finalized no later checkpoint");
-    assert_eq!(continued, []);
-}

@@ -28,14 +28,11 @@ fn a_node_reports_that_genesis_is_in_the_future() {
 }
 
 #[test]
-fn nodes_finalize_with_an_advance_while_all_clocks_are_behind_the_chain() {
+fn a_node_reports_that_all_clocks_stepped_back() {
     let network = create_network(1);
     let node = network.start_ready_nodes(1).remove(0);
-    let get_height = || node.send_request("/v1/status", None)["finalized"]["height"].as_u64();
     network.write_file("0.faults", r#"{"clock_skew_ms": -3600000}"#);
-    wait_until(|| node.read_log().contains("the chain is ahead of the system clocks"));
-    let height = get_height().unwrap();
-    wait_until(|| get_height() >= Some(height + 3));
+    wait_for_diagnosis(&node, "clock_behind_chain");
     fs::remove_file(network.get_path("0.faults")).unwrap();
     wait_until(|| node.send_request("/health", None)["status"] == "ready");
 }

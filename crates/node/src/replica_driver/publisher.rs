@@ -110,7 +110,6 @@ fn read_stored_status(directory: &DataDirectory) -> anyhow::Result<ReplicaStatus
         live_stake: Stake(0),
         is_quorum_reachable: false,
         clock_offset_ms: 0,
-        clock_advance_ms: 0,
         uplink: Default::default(),
     })
 }

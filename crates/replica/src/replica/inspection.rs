@@ -18,7 +18,6 @@ impl Replica {
             live_stake: self.detector.live_stake(),
             is_quorum_reachable: self.detector.is_quorum_reachable(),
             clock_offset_ms: self.readiness.get_clock_offset_ms(),
-            clock_advance_ms: self.get_clock_advance_ms(),
             uplink: self.get_uplink_status(),
         }
     }

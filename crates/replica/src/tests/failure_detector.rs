@@ -21,7 +21,6 @@ fn exchange_probes(
         let answer = Answer {
             probe,
             clock: probe.sent_at + 20 + offset_ms,
-            advance: Default::default(),
             lease_id: 0,
             status: Status::default(),
         };
@@ -89,13 +88,7 @@ fn the_median_clock_ignores_an_outlier_and_answers_from_before_a_pause() {
     assert_eq!(detector.find_median_clock_offset(&context), Some(500));
     detector.discard_samples();
     let probe = Probe { boot_id: detector.boot_id(), nonce: 0, sent_at: context.now() };
-    let old_answer = Answer {
-        probe,
-        clock: context.now(),
-        advance: Default::default(),
-        lease_id: 0,
-        status: Status::default(),
-    };
+    let old_answer = Answer { probe, clock: context.now(), lease_id: 0, status: Status::default() };
     for peer in detector.list_peers() {
         assert!(!detector.record_answer(&mut context, peer, &old_answer));
     }

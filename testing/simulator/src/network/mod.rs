@@ -79,8 +79,6 @@ pub(crate) struct Network {
     /// The last arrival on each stream that has an injected delay, which keeps it in order.
     stream_ends_ms: BTreeMap<(NodeIndex, ConnectionId), UnixMs>,
     pub sent_traffic: Vec<TrafficCounters>,
-    /// What each node adds to its system clock (R9).
-    pub clock_advances_ms: Vec<u64>,
 }
 
 fn create_uplink(context: &Context, node: NodeIndex) -> Uplink {
@@ -97,15 +95,11 @@ fn advance_uplink(
     now: UnixMs,
     conditions: &Conditions,
     sender: NodeIndex,
-    clock_advance_ms: u64,
     (uplink, traffic): (&mut Uplink, &mut TrafficCounters),
     packets: Vec<Outgoing>,
 ) -> Vec<(UnixMs, Grant)> {
     let state = conditions.get_node(sender);
-    let slot = context
-        .spec
-        .clock
-        .get_slot(now.saturating_add_signed(state.clock_skew_ms) + clock_advance_ms);
+    let slot = context.spec.clock.get_slot(now.saturating_add_signed(state.clock_skew_ms));
     let (mut packets, mut departures) = (packets.into_iter(), Vec::new());
     loop {
         if let Some(Outgoing { recipients, packet }) = packets.next() {
@@ -149,7 +143,6 @@ impl Network {
             uplink_wakeups: EventQueue::default(),
             wakeup_times: vec![None; node_count],
             stream_ends_ms: BTreeMap::new(),
-            clock_advances_ms: vec![0; node_count],
             sent_traffic: vec![TrafficCounters::default(); node_count],
         }
     }
@@ -206,11 +199,7 @@ impl Network {
             })
             .collect();
         let run_task = |((sender, link), packets)| {
-            let advance_ms = self.clock_advances_ms[NodeIndex::to_usize(sender)];
-            (
-                sender,
-                advance_uplink(&self.context, now, conditions, sender, advance_ms, link, packets),
-            )
+            (sender, advance_uplink(&self.context, now, conditions, sender, link, packets))
         };
         let results: Vec<_> = if tasks.len() < MIN_PARALLEL_UPLINKS {
             tasks.into_iter().map(run_task).collect()

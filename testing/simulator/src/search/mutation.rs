@@ -57,7 +57,7 @@ fn draw_nearby_time(rng: &mut ChaCha8Rng, time_ms: u64) -> u64 {
 }
 
 fn draw_restart(rng: &mut ChaCha8Rng) -> FaultKind {
-    if rng.random_bool(0.4) { FaultKind::Kill {} } else { draw_disk_loss(rng, false) }
+    if rng.random_bool(0.4) { FaultKind::Kill {} } else { draw_disk_loss(rng) }
 }
 
 fn draw_kind(rng: &mut ChaCha8Rng) -> FaultKind {

@@ -4,7 +4,10 @@ use std::{num::NonZeroU32, path::Path};
 
 use rayon::prelude::*;
 use slotfin_simulator::{Options, simulate_scenario};
-use slotfin_testkit::{check::ViolationKind, scenario::Scenario};
+use slotfin_testkit::{
+    check::ViolationKind,
+    scenario::{FaultKind, Scenario},
+};
 
 const DURATION_S: f64 = 100.0;
 /// A change of timing moves the failures of a known issue between seeds, so this many are searched.
@@ -87,4 +90,17 @@ pub fn check_trigger(
             );
         }
     }
+}
+
+/// After a forward step of all clocks, the finalized checkpoint is ahead of the true time and shows
+/// no lag. The halt shows as payments that no block holds.
+pub fn check_inclusion_after_clock_step(mut scenario: Scenario, options: &Options) {
+    let report = simulate_scenario(&scenario, options).unwrap().summary;
+    let is_safe = report.violations.iter().all(|violation| violation.kind.is_liveness());
+    assert!(is_safe, "safety is violated: {report}\n{scenario:?}");
+    scenario.faults.retain(|fault| !matches!(fault.kind, FaultKind::ClockSkew { .. }));
+    check_seed(&scenario, options, scenario.seed);
+    let has_halted = (report.violations.iter())
+        .any(|violation| violation.message.contains("is in no finalized block"));
+    assert!(!has_halted, "the clock step has halted the chain: {report}");
 }

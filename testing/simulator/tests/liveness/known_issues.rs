@@ -132,6 +132,14 @@ fn known_issue_busy_nodes_build_the_root_proof_within_the_merge_interval() {
 
 #[test]
 #[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
+fn known_issue_a_bare_quorum_with_opposite_skews_heals_in_time() {
+    check_file("skewed-healing", NODE, &Options::default(), |scenario, _| {
+        scenario.faults.retain(|fault| !matches!(fault.kind, FaultKind::ClockSkew { .. }))
+    });
+}
+
+#[test]
+#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
 fn known_issue_a_large_host_proves_its_votes_in_time_after_an_outage() {
     check_file("slow-local-proving", NODE, &Options::default(), remove_uplink_limits);
 }

@@ -1,10 +1,10 @@
 //! Random scenarios with faults that the generator draws seldom, or only for a minority.
 
 use rayon::prelude::*;
-use slotfin_simulator::{FIRST_EXTENDED_SEED, Options, draw_scenario};
-use slotfin_testkit::scenario::{Fault, FaultKind, Scenario, Target};
+use slotfin_simulator::{Options, draw_scenario};
+use slotfin_testkit::scenario::{Fault, FaultKind, Scenario};
 
-use crate::harness::check_seed;
+use crate::harness::{check_inclusion_after_clock_step, check_seed};
 
 const MAX_NODE_COUNT: usize = 10;
 
@@ -52,29 +52,12 @@ fn random_scenarios_keep_every_promise_if_all_clocks_step_back_or_by_5_s() {
 }
 
 #[test]
-fn random_scenarios_keep_every_promise_if_all_clocks_step_forward_by_an_hour() {
-    check_variants(|fault| {
+#[should_panic(expected = "the clock step has halted the chain")]
+fn known_issue_random_scenarios_keep_every_promise_if_all_clocks_step_forward_by_an_hour() {
+    let mut scenarios = iter_variants(|fault| {
         fault.duration_s > 8.0
             && fault.at_s + fault.duration_s < 70.0
             && step_all_clocks(fault, &[3_600_000])
     });
-}
-
-#[test]
-fn extended_seeds_step_all_clocks_and_wipe_half_of_the_lost_disks() {
-    let (mut step_count, mut wipe_count, mut disk_loss_count) = (0, 0, 0);
-    for seed in (FIRST_EXTENDED_SEED..).take(4_000) {
-        let scenario = draw_scenario(seed, &Default::default()).unwrap();
-        for Fault { kind, target, .. } in scenario.faults {
-            let is_step =
-                matches!(kind, FaultKind::ClockSkew { skew_ms } if skew_ms.abs() >= 5_000);
-            let has_all_nodes =
-                matches!(target, Target::Nodes(nodes) if nodes.len() == scenario.network.nodes);
-            step_count += u32::from(is_step && has_all_nodes);
-            wipe_count += u32::from(matches!(kind, FaultKind::Wipe {}));
-            disk_loss_count += u32::from(kind.is_disk_loss());
-        }
-    }
-    assert!(step_count > 0);
-    assert!((45..55).contains(&(100 * wipe_count / disk_loss_count)));
+    check_inclusion_after_clock_step(scenarios.next().unwrap(), &Options::default());
 }

@@ -89,16 +89,11 @@ pub fn check_inclusion(
     timeline: &Timeline,
 ) -> Inclusion {
     let mut finality_times = BTreeMap::new();
-    // The first report of each block slot that was finalized before its true start.
-    let mut early_slot_times = BTreeMap::new();
     for block in
         blocks.iter().filter(|item| item.height > Height(0) && timeline.is_honest(item.node))
     {
         let time_ms = finality_times.entry(block.height).or_insert(block.time_ms);
         *time_ms = block.time_ms.min(*time_ms);
-        if block.slot > timeline.clock.get_slot(*time_ms) {
-            early_slot_times.insert(block.slot, *time_ms);
-        }
     }
     let mut inclusion = Inclusion::default();
     let mut violations = ViolationList::new(Check::Inclusion);
@@ -106,14 +101,10 @@ pub fn check_inclusion(
         let Some((node, acknowledged_ms, deadline_ms)) = find_deadline(result, timeline) else {
             continue;
         };
-        let has_expired =
-            (early_slot_times.range(result.submission.id.get_expiry_slot() + 1..).next())
-                .is_some_and(|(_, time_ms)| *time_ms <= deadline_ms);
         let outcome = match finality_times.get(&result.height) {
             Some(&time_ms) if time_ms <= deadline_ms => continue,
             _ if may_lack_replicas(timeline, node, acknowledged_ms, deadline_ms) => continue,
             Some(&time_ms) => format!("was finalized at {:.1} s", timeline.get_elapsed_s(time_ms)),
-            None if has_expired => continue,
             None => "is in no finalized block".to_owned(),
         };
         inclusion.overdue_count += 1;

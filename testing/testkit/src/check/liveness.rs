@@ -53,23 +53,12 @@ impl Liveness {
 
 /// Checks `statuses`, which must be in time order for each node.
 pub fn check_liveness(statuses: &[StatusSample], timeline: &Timeline) -> Liveness {
-    let early_checkpoints = collect_early_checkpoints(statuses, timeline);
-    // A checkpoint that is ahead of the clock shows no clock lag, so that counts from its first report.
-    let statuses = &Vec::from_iter(statuses.iter().map(|&(mut status)| {
-        let slot = status.finalized_checkpoint_slot;
-        if let Some(&time_ms) = early_checkpoints.get(&slot) {
-            let age_slots = status.time_ms.saturating_sub(time_ms) / timeline.get_slot_ms();
-            status.current_slot = status.current_slot.max(slot + age_slots);
-        }
-        status
-    }));
     let mut node_statuses = BTreeMap::<_, Vec<_>>::new();
     for status in statuses {
         node_statuses.entry(status.node).or_default().push(*status);
     }
     let mut checker = Checker {
         timeline,
-        early_checkpoints,
         result: Liveness::default(),
         violations: ViolationList::new(Check::Liveness),
     };
@@ -89,21 +78,6 @@ pub fn check_liveness(statuses: &[StatusSample], timeline: &Timeline) -> Livenes
         nodes: to_share(node_ms as f64 / timeline.iter_nodes().count() as f64),
     };
     Liveness { checked_share, violations: checker.violations.into_vec(), ..checker.result }
-}
-
-/// The first report of each checkpoint slot that an honest node finalized before its true start.
-fn collect_early_checkpoints(
-    statuses: &[StatusSample],
-    timeline: &Timeline,
-) -> BTreeMap<Slot, UnixMs> {
-    let mut report_times = BTreeMap::new();
-    for &StatusSample { node, time_ms, finalized_checkpoint_slot: slot, .. } in statuses {
-        if slot > timeline.clock.get_slot(time_ms) && timeline.is_honest(node) {
-            let first_time_ms = report_times.entry(slot).or_insert(time_ms);
-            *first_time_ms = time_ms.min(*first_time_ms);
-        }
-    }
-    report_times
 }
 
 /// The statuses of quorum members in time order, each with the latest head and finality that had
@@ -140,7 +114,6 @@ fn measure_overlap_ms(spans: &[Range<UnixMs>], range: &Range<UnixMs>) -> u64 {
 
 struct Checker<'a> {
     timeline: &'a Timeline,
-    early_checkpoints: BTreeMap<Slot, UnixMs>,
     result: Liveness,
     violations: ViolationList,
 }
@@ -173,9 +146,7 @@ impl Checker<'_> {
     /// `span` starts at the end of a window without a quorum.
     fn check_recovery(&mut self, node: NodeIndex, span: &Range<UnixMs>, statuses: &[StatusSample]) {
         let slot_ms = self.timeline.get_slot_ms();
-        let heal_slot = (self.early_checkpoints.iter())
-            .filter_map(|(slot, time_ms)| (*time_ms <= span.start).then_some(*slot))
-            .fold(self.timeline.clock.get_slot(span.start), Slot::max);
+        let heal_slot = self.timeline.clock.get_slot(span.start);
         let recovered = statuses.iter().find(|status| status.finalized_checkpoint_slot > heal_slot);
         // Without a recovery, the span's length is a lower bound.
         let elapsed_ms = recovered.map_or(span.end, |status| status.time_ms) - span.start;

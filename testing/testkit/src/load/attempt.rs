@@ -88,11 +88,7 @@ impl Attempt {
             return Some(now_ms);
         };
         let retry_ms = now_ms + (MIN_BACKOFF_MS << backoff_count.min(16)).min(MAX_BACKOFF_MS);
-        let clock = run.get_clock();
-        // The chain's slots can be ahead of this clock (R9).
-        let last_slot =
-            clock.get_slot(self.submission.scheduled_ms) + super::workload::EXPIRY_SLOTS;
-        let expiry_ms = clock.get_slot_start(self.submission.id.get_expiry_slot().min(last_slot));
+        let expiry_ms = run.get_clock().get_slot_start(self.submission.id.get_expiry_slot());
         (retry_ms < expiry_ms && !run.is_above_capacity(self.submission.scheduled_ms))
             .then_some(retry_ms)
     }

@@ -1,12 +1,6 @@
 //! Draws and signs the payments that a scenario schedules. It does no I/O.
 
-use std::{
-    ops::Range,
-    sync::{
-        OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-};
+use std::{ops::Range, sync::OnceLock};
 
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
@@ -40,8 +34,6 @@ pub struct Workload {
     /// They take part in nothing but double spends, so their balances are known.
     double_spend_wallets: Range<u64>,
     key_cache: Vec<OnceLock<Box<WalletKey>>>,
-    /// By how much the chain has been ahead of this clock.
-    chain_lead_slots: AtomicU64,
 }
 
 /// The fields that a payment's position in the schedule determines.
@@ -72,17 +64,7 @@ impl Workload {
             entry_ranks: Zipf::new(network.nodes as f64, traffic.entry_skew)?,
             double_spend_wallets: untouched_count..untouched_count + double_spender_count,
             key_cache: (0..rank_count.min(MAX_CACHED_KEYS)).map(|_| OnceLock::new()).collect(),
-            chain_lead_slots: AtomicU64::new(0),
         })
-    }
-
-    /// Records that a node reports `finalized_slot` at `now_ms`. Like those of a client, later
-    /// payments count their expiry from the chain's slot if that is ahead (R9).
-    pub fn record_finalized_slot(&self, now_ms: UnixMs, finalized_slot: slotfin_types::Slot) {
-        let lead_slots = (finalized_slot - self.run.get_clock().get_slot(now_ms).0).0;
-        if lead_slots > crate::timeline::MAX_LAG_SLOTS {
-            self.chain_lead_slots.fetch_max(lead_slots, Relaxed);
-        }
     }
 
     /// Rank 0, the busiest, is the last wallet.
@@ -188,11 +170,7 @@ impl Workload {
     fn sign_draft(&self, draft: &Draft, key: &WalletKey, rng: &mut ChaCha8Rng) -> ScheduledPayment {
         let &Draft { kind, sequence, scheduled_ms, amount, entry_node } = draft;
         let slot = self.run.get_clock().get_slot(scheduled_ms);
-        let expiry_slot = if kind == PaymentKind::Expired {
-            slot - 2
-        } else {
-            slot + self.chain_lead_slots.load(Relaxed) + EXPIRY_SLOTS
-        };
+        let expiry_slot = if kind == PaymentKind::Expired { slot - 2 } else { slot + EXPIRY_SLOTS };
         let recipient = self.get_account(draw_rank(&self.recipient_ranks, rng));
         // The start time separates the ids of two runs on one chain.
         let reference = (u128::from(self.run.start_ms) << 64 | u128::from(sequence)).to_be_bytes();

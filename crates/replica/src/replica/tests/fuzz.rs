@@ -42,7 +42,6 @@ fn create_packets(harness: &Harness) -> Vec<Packet> {
         ControlMessage::Answer(Answer {
             probe,
             clock: probe.sent_at,
-            advance: Default::default(),
             lease_id: status.boot_id,
             status,
         }),

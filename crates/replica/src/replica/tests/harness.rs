@@ -91,13 +91,7 @@ impl Harness {
         let reply = match ControlMessage::from_ssz_bytes(&packet.body).ok()? {
             ControlMessage::Probe(probe) => {
                 let clock = self.replica.context.now() + self.peer_offset_ms;
-                ControlMessage::Answer(Answer {
-                    probe,
-                    clock,
-                    advance: Default::default(),
-                    lease_id: status.boot_id,
-                    status,
-                })
+                ControlMessage::Answer(Answer { probe, clock, lease_id: status.boot_id, status })
             }
             pre_vote @ ControlMessage::PreVote(_) if self.are_peers_pre_voting => pre_vote,
             _ => return None,

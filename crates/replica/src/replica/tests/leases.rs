@@ -107,13 +107,7 @@ fn a_liar_cannot_keep_the_lease_of_a_restarted_peer_unconfirmed() {
                 Probe { boot_id: 1, nonce, sent_at: now },
                 Status { boot_id, ..Status::default() },
             );
-            let answer = ControlMessage::Answer(Answer {
-                probe,
-                clock,
-                advance: Default::default(),
-                lease_id: boot_id,
-                status,
-            });
+            let answer = ControlMessage::Answer(Answer { probe, clock, lease_id: boot_id, status });
             harness
                 .pass_input(ReplicaInput::Packet(peer, Packet::new(Topic::Control, SLOT, &answer)));
         }
@@ -134,13 +128,7 @@ fn a_wiped_node_that_has_recovered_counts_as_intact_for_its_own_renewal() {
         let probe =
             Probe { boot_id: 1, nonce: harness.replica.detector.next_nonce() - 1, sent_at: now };
         let status = Status { boot_id: 7, ..Status::default() };
-        let answer = ControlMessage::Answer(Answer {
-            probe,
-            clock: now,
-            advance: Default::default(),
-            lease_id: 7,
-            status,
-        });
+        let answer = ControlMessage::Answer(Answer { probe, clock: now, lease_id: 7, status });
         harness.pass_input(ReplicaInput::Packet(
             harness.ranking[0],
             Packet::new(Topic::Control, SLOT, &answer),

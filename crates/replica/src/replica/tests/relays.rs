@@ -35,8 +35,7 @@ fn a_relayed_message_neither_speaks_for_its_relay_nor_excludes_it() {
         nonce: 0,
         sent_at: harness.replica.context.now(),
     };
-    let answer =
-        Answer { probe, clock: probe.sent_at, advance: Default::default(), lease_id: 0, status };
+    let answer = Answer { probe, clock: probe.sent_at, lease_id: 0, status };
     for message in [ControlMessage::Status(status), ControlMessage::Answer(answer)] {
         pass_relayed_packet(&mut harness, 0, Packet::new(Topic::Control, SLOT, &message));
     }
