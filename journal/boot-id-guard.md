@@ -32,6 +32,6 @@ These were compared by counterexample. The chosen rule is tested on such sequenc
 
 ## Limits
 
-A peer's list of refused boot ids is in memory. A node with a third of stake or more needs
-[a signed refusal](bug-large-node-never-exits.md). If two processes run at once and the newer one's clock is behind
+A peer's list of refused boot ids is in memory. A node with at least two thirds of stake never exits;
+its old process is only disconnected. If two processes run at once and the newer one's clock is behind
 the older one's start time, the newer one exits.

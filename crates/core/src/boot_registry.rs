@@ -3,7 +3,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use slotfin_types::{Bitfield, Hash, Membership, NodeIndex, hash_parts};
+use slotfin_types::{Bitfield, Membership, NodeIndex};
 use ssz_derive::{Decode, Encode};
 
 const MAX_SUPERSEDED_BOOTS: usize = 64;
@@ -32,15 +32,6 @@ pub enum Verdict {
     Superseded,
 }
 
-/// An identity key's signature of [`compute_supersession_digest`]. No process signs its own boot id,
-/// so this shows to that process that another one has run with its key since its start.
-pub type SupersessionProof = [u8; 64];
-
-/// What a process signs when it replaces the process `boot_id` at a peer.
-pub fn compute_supersession_digest(chain_id: &Hash, boot_id: u64) -> Hash {
-    hash_parts(&[b"slotfin/supersession/v1", &chain_id.0, &boot_id.to_le_bytes()])
-}
-
 /// The processes that have presented one peer's identity. Times are on a monotonic clock.
 #[derive(Default)]
 pub struct BootRegistry {
@@ -48,30 +39,13 @@ pub struct BootRegistry {
     current: Option<(Boot, Duration)>,
     /// A process with an earlier start time than `current`, and when it was first seen.
     contender: Option<(Boot, Duration)>,
-    superseded: VecDeque<(Boot, Option<SupersessionProof>)>,
+    superseded: VecDeque<Boot>,
 }
 
 impl BootRegistry {
     /// Whether `boot` is the accepted process.
     pub fn is_current(&self, boot: Boot) -> bool {
         self.current.is_some_and(|(current, _)| current == boot)
-    }
-
-    /// The boot id of the accepted process.
-    pub fn get_current_boot_id(&self) -> Option<u64> {
-        self.current.map(|(current, _)| current.boot_id)
-    }
-
-    /// Keeps the first `proof` for the process `boot_id`, if that one is superseded.
-    pub fn record_proof(&mut self, boot_id: u64, proof: SupersessionProof) {
-        if let Some(entry) = self.superseded.iter_mut().find(|(boot, _)| boot.boot_id == boot_id) {
-            entry.1.get_or_insert(proof);
-        }
-    }
-
-    /// The proof that the successor of `boot` has signed.
-    pub fn find_proof(&self, boot: Boot) -> Option<SupersessionProof> {
-        self.superseded.iter().find(|(superseded, _)| *superseded == boot)?.1
     }
 
     /// Decides on `boot`, which TLS proved to be running at some time after `handshake_start`.
@@ -87,9 +61,7 @@ impl BootRegistry {
             Some((current, _)) if current == boot => return Verdict::Accepted,
             // This may be the delayed hello of a process that died before `current` started.
             Some((_, first_seen)) if handshake_start <= first_seen => return Verdict::Deferred,
-            _ if self.superseded.iter().any(|(superseded, _)| *superseded == boot) => {
-                return Verdict::Superseded;
-            }
+            _ if self.superseded.contains(&boot) => return Verdict::Superseded,
             Some((current, _)) if boot < current && is_connected => {
                 return self.handle_contender(boot, handshake_start, now);
             }
@@ -121,15 +93,8 @@ impl BootRegistry {
 
     fn supersede_boot(&mut self, boot: Boot) {
         self.superseded.truncate(MAX_SUPERSEDED_BOOTS - 1);
-        self.superseded.push_front((boot, None));
+        self.superseded.push_front(boot);
     }
-}
-
-/// Whether a process of `node` exits on one [`SupersessionProof`]. With a third of stake, two of its
-/// processes can each have a quorum, although too few peers refuse either. A smaller node awaits
-/// [`is_supersession_proven`], because peers can disagree on which process is the successor.
-pub fn is_supersession_proof_sufficient(membership: &Membership, node: NodeIndex) -> bool {
-    3 * u128::from(membership.get_node_stake(node).0) >= u128::from(membership.total_stake().0)
 }
 
 /// Whether the `reporters` that answered [`Verdict::Superseded`] include an honest node: they hold
@@ -211,11 +176,11 @@ mod tests {
     }
 
     #[test]
-    fn one_proof_suffices_from_a_third_of_stake_on() {
-        let membership = Membership::from_hosts(3, (0..).map(NodeIndex).zip([3, 2, 1]));
-        let results =
-            [0, 1, 2].map(|node| is_supersession_proof_sufficient(&membership, NodeIndex(node)));
-        assert_eq!(results, [true, true, false]);
+    #[should_panic(expected = "the older process does not exit")]
+    fn known_issue_the_older_process_of_a_node_with_two_thirds_of_stake_exits() {
+        let membership = Membership::from_hosts(3, (0..).map(NodeIndex).zip([4, 1, 1]));
+        let is_proven = is_supersession_proven(&membership, NodeIndex(0), &(1..3).collect());
+        assert!(is_proven, "the older process does not exit");
     }
 
     #[test]

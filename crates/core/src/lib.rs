@@ -23,10 +23,7 @@ mod worker_queue;
 
 pub use audit::{AuditSink, format_audit_line};
 pub use batch_log::BatchLog;
-pub use boot_registry::{
-    Boot, BootRegistry, CONTENTION_TIMEOUT, SupersessionProof, Verdict,
-    compute_supersession_digest, is_supersession_proof_sufficient, is_supersession_proven,
-};
+pub use boot_registry::{Boot, BootRegistry, CONTENTION_TIMEOUT, Verdict, is_supersession_proven};
 pub use conflict::FinalityConflict;
 pub use cryptography::{PendingVotes, ProposalVerifier, SigningKeys};
 pub use effect::Effect;

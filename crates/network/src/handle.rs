@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use slotfin_core::{Boot, Egress, is_supersession_proof_sufficient, is_supersession_proven};
+use slotfin_core::{Boot, Egress, is_supersession_proven};
 use slotfin_types::{Height, NodeIdentity, NodeIndex, Outgoing, PeerSet, UnixMs, ValidatorSets};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
@@ -98,7 +98,6 @@ impl Network {
             )),
             read_clock: setup.read_clock,
             supersession_reporters: Default::default(),
-            has_supersession_proof: Default::default(),
             upload_cap: Default::default(),
             is_relay_disabled: Default::default(),
             counters: Default::default(),
@@ -219,10 +218,7 @@ impl NetworkService {
         tasks.spawn(async move { timer_state.run_egress_timer().await });
         let mut reporters = state.supersession_reporters.subscribe();
         let is_proven = |reporters: &_| {
-            let membership = &state.sets.get_latest().membership;
-            is_supersession_proven(membership, state.node, reporters)
-                || state.has_supersession_proof.load(Ordering::Relaxed)
-                    && is_supersession_proof_sufficient(membership, state.node)
+            is_supersession_proven(&state.sets.get_latest().membership, state.node, reporters)
         };
         loop {
             tokio::select! {

@@ -174,8 +174,6 @@ pub(crate) struct NetworkState {
     pub read_clock: Box<dyn Fn() -> UnixMs + Send + Sync>,
     /// The peers whose last verdict on this process was `Superseded`.
     pub supersession_reporters: watch::Sender<Bitfield>,
-    /// Whether such a verdict came with a valid proof. It is set before `supersession_reporters` changes.
-    pub has_supersession_proof: AtomicBool,
     pub upload_cap: UploadCap,
     pub is_relay_disabled: AtomicBool,
     pub counters: Counters,

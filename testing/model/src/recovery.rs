@@ -49,12 +49,6 @@ pub enum DiskFaults {
     },
     /// Each sets the flag, and any number of nodes recover at once.
     Detected,
-    /// As `Detected`, and replaced processes or liars answer too.
-    Replaced {
-        /// The number of nodes whose replacement confirmed the lock to R6, and whose earlier process
-        /// answers to R7 with neither the lock nor the flag.
-        replaced_count: u32,
-    },
 }
 
 /// The bounds of the model.
@@ -156,10 +150,7 @@ impl RecoveryModel {
 
     fn is_within_fault_model(&self, state: &State) -> bool {
         let faulty_stake = state.sum_stake(|node| node.is_liar || node.is_recovering);
-        match self.faults {
-            DiskFaults::Undetected { .. } => 3 * faulty_stake.0 < self.membership.total_stake().0,
-            DiskFaults::Detected | DiskFaults::Replaced { .. } => true,
-        }
+        self.faults == DiskFaults::Detected || 3 * faulty_stake.0 < self.membership.total_stake().0
     }
 
     fn deliver_answer(&self, state: &mut State, peer: NodeIndex) -> Option<()> {
@@ -226,11 +217,7 @@ impl Model for RecoveryModel {
         let node_count = self.membership.node_count();
         let create_state = |holder_bits: u32| {
             let nodes = self.membership.iter_nodes().map(|index| {
-                let is_liar = match self.faults {
-                    DiskFaults::Undetected { liar } => liar == Some(index),
-                    DiskFaults::Detected => false,
-                    DiskFaults::Replaced { replaced_count } => index.0 < replaced_count,
-                };
+                let is_liar = self.faults == DiskFaults::Undetected { liar: Some(index) };
                 let has_lock = holder_bits >> index.0 & 1 == 1 && !is_liar;
                 let stake = self.membership.get_node_stake(index);
                 Node { stake, is_liar, disk: Disk { has_lock, has_flag: false }, ..Node::default() }
@@ -277,7 +264,7 @@ impl Model for RecoveryModel {
                 }
             }
             Action::Wipe(index) => {
-                let has_flag = !matches!(self.faults, DiskFaults::Undetected { .. });
+                let has_flag = self.faults == DiskFaults::Detected;
                 state.restart_node(index, Disk { has_lock: false, has_flag });
             }
             Action::ClearFlagByRestart(index) => {

@@ -1,61 +1,20 @@
-//! Two processes of one node sign no conflicting votes, and each signs again once it is alone.
+//! Two processes of one node never sign for one slot.
 
-use slotfin_model::{LeaseAblation::*, LeaseFaults::*, LeaseInvariant::*, *};
+use slotfin_model::{LeaseAblation::*, *};
 
-fn check_leases(
-    faults: LeaseFaults,
-    invariant: LeaseInvariant,
-    ablation: Option<LeaseAblation>,
-) -> Verdict {
-    let step_count = match (invariant, faults) {
-        (NoConflictingVotes, SecondProcessOnly) => 7,
-        (NoConflictingVotes, Handover) => 6,
-        (NoConflictingVotes, DiskLosses | Liar) => 5,
-        (SigningResumes, _) => 4,
-    };
-    check_model(LeaseModel::new(faults, invariant, step_count, ablation))
-}
+const STEP_COUNT: usize = 7;
 
 #[test]
 fn two_processes_sign_for_different_slots_whatever_their_peers_forget() {
-    for faults in [SecondProcessOnly, Handover, DiskLosses, Liar] {
-        let verdict = check_leases(faults, NoConflictingVotes, None);
-        assert_eq!(verdict.counterexample, None, "{faults:?}");
-        assert!(verdict.has_progress, "{faults:?}");
-    }
+    let verdict = check_model(LeaseModel::new(STEP_COUNT, None));
+    assert_eq!(verdict.counterexample, None);
+    assert!(verdict.has_progress);
 }
 
 #[test]
 fn each_part_of_the_lease_rule_is_needed_to_exclude_a_double_vote() {
-    for (faults, ablation) in [
-        (SecondProcessOnly, IgnoredIds),
-        (SecondProcessOnly, NoConfirmation),
-        (SecondProcessOnly, EarlyAnswers),
-        (SecondProcessOnly, NoSecondWait),
-        (Handover, IgnoredPeerEpoch),
-        (Handover, ExpiredContacts),
-        (DiskLosses, RenewalIgnoresFlags),
-        (Liar, RenewalIgnoresLocks),
-        (Liar, UnleasedWitness),
-    ] {
-        let verdict = check_leases(faults, NoConflictingVotes, Some(ablation));
-        assert!(verdict.counterexample.is_some(), "{ablation:?}");
-    }
-}
-
-#[test]
-fn a_remaining_process_signs_again_with_any_recovered_quorum() {
-    for faults in [SecondProcessOnly, Handover, DiskLosses, Liar] {
-        assert_eq!(check_leases(faults, SigningResumes, None).counterexample, None, "{faults:?}");
-    }
-}
-
-#[test]
-fn each_part_of_the_renewal_is_needed_to_exclude_a_halt() {
-    for (faults, ablation) in
-        [(DiskLosses, LastingPeerFlag), (DiskLosses, LastingOwnFlag), (Liar, RenewalByReachability)]
-    {
-        let verdict = check_leases(faults, SigningResumes, Some(ablation));
+    for ablation in [IgnoredIds, NoConfirmation, EarlyAnswers, NoSecondWait, IgnoredPeerEpoch] {
+        let verdict = check_model(LeaseModel::new(STEP_COUNT, Some(ablation)));
         assert!(verdict.counterexample.is_some(), "{ablation:?}");
     }
 }

@@ -20,8 +20,6 @@ use crate::{
 pub const MAX_LAG_SLOTS: u64 = 3;
 /// The limit of recovery after an outage, and of a returning node's exemption from the lag check.
 pub const MAX_RECOVERY_SLOTS: u64 = 4;
-/// After a detected disk loss, a node's stake counts once it has been this long beside a quorum.
-const DISK_RECOVERY_SLOTS: u64 = 2;
 /// A node whose `delay` faults add more than this, jitter included, is not healthy. The value is
 /// for a 4-second slot, and scales with the slot.
 pub const MAX_HEALTHY_DELAY_MS: u64 = 200;
@@ -91,13 +89,10 @@ fn is_healthy(node: &NodeConditions, timing: Timing) -> bool {
         && node.impairment.loss_percent <= MAX_HEALTHY_LOSS_PERCENT
 }
 
-/// The connected, healthy nodes that hold a quorum of each of `epochs`, in ascending order. The stake
-/// of a node with a positive entry in `recovery_ms` does not count (R7), unless such nodes exceed a
-/// third: that halt needs an operator, and must not exempt the rest of a run from its checks.
+/// The connected, healthy nodes that hold a quorum of each of `epochs`, in ascending order.
 fn find_quorum(
     conditions: &Conditions,
     epochs: &[&EpochSpan],
-    recovery_ms: &[u64],
     timing: Timing,
 ) -> Option<Vec<usize>> {
     let mut sides = BTreeMap::<_, Vec<usize>>::new();
@@ -109,13 +104,7 @@ fn find_quorum(
     sides.into_values().find(|side| {
         epochs.iter().all(|EpochSpan { node_stakes, .. }| {
             let total_stake: u128 = node_stakes.iter().map(|&stake| u128::from(stake)).sum();
-            let lost_stakes =
-                node_stakes.iter().zip(recovery_ms).filter(|(_, time_ms)| **time_ms > 0);
-            let lost_stake: u128 = lost_stakes.map(|(&stake, _)| u128::from(stake)).sum();
-            let counted_nodes = side
-                .iter()
-                .filter(|&&index| recovery_ms[index] == 0 || 3 * lost_stake > total_stake);
-            let stake: u128 = counted_nodes.map(|&index| u128::from(node_stakes[index])).sum();
+            let stake: u128 = side.iter().map(|&index| u128::from(node_stakes[index])).sum();
             3 * stake >= 2 * total_stake
         })
     })
@@ -163,22 +152,11 @@ impl Timeline {
             .collect();
         let mut nodes = vec![Presence::default(); epochs[0].node_stakes.len()];
         let (mut network, mut outages) = (Presence::default(), Vec::new());
-        // By node, the time in a quorum that it still needs to recover from a detected disk loss.
-        let mut recovery_ms = vec![0; nodes.len()];
         for (&start_ms, &end_ms) in boundaries.iter().zip(boundaries.iter().skip(1)) {
             let conditions = Conditions::new(&windows, start_ms);
             let active_epochs: Vec<_> =
                 epochs.iter().filter(|epoch| epoch.span.contains(&start_ms)).collect();
-            let disk_losses = (windows.iter())
-                .filter(|window| window.kind.is_detected_disk_loss() && window.end_ms == start_ms);
-            for node in disk_losses.flat_map(|window| &window.nodes) {
-                if let Some(remaining_ms) = recovery_ms.get_mut(node.to_usize()) {
-                    *remaining_ms = DISK_RECOVERY_SLOTS * clock.timing.slot_ms();
-                }
-            }
-            let Some(members) =
-                find_quorum(&conditions, &active_epochs, &recovery_ms, clock.timing)
-            else {
+            let Some(members) = find_quorum(&conditions, &active_epochs, clock.timing) else {
                 append_span(&mut outages, start_ms..end_ms);
                 for presence in nodes.iter_mut().chain([&mut network]) {
                     presence.extend_exemption(u64::MAX, clock.timing);
@@ -186,9 +164,6 @@ impl Timeline {
                 continue;
             };
             network.add_quorum_span(start_ms..end_ms);
-            for &index in &members {
-                recovery_ms[index] = recovery_ms[index].saturating_sub(end_ms - start_ms);
-            }
             for (index, presence) in nodes.iter_mut().enumerate() {
                 match members.binary_search(&index) {
                     Ok(_) if active_epochs.iter().all(|epoch| epoch.node_stakes[index] == 0) => {

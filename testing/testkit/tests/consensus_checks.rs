@@ -272,19 +272,3 @@ fn conflicting_signatures_of_one_validator_fail() {
     );
     assert_violation(&check_with(create_proposal(2, 8)), "two proposals for slot 2");
 }
-
-/// Node 0 returns at 40 s, and node 1 is paused for 20 s.
-#[test]
-fn the_stake_of_a_wiped_node_counts_after_2_slots_beside_an_intact_quorum() {
-    for (kind, pause_start_ms, expected_outage) in [
-        (FaultKind::Kill {}, 30_000, Some(30_000..40_000)),
-        (FaultKind::Rollback { rollback_s: 9.0, detected: false }, 30_000, Some(30_000..40_000)),
-        (FaultKind::Wipe {}, 30_000, Some(30_000..50_000)),
-        (FaultKind::Wipe {}, 48_000, None),
-    ] {
-        let restart =
-            FaultWindow { start_ms: 20_000, end_ms: 40_000, nodes: vec![NodeIndex(0)], kind };
-        let timeline = create_timeline_from(vec![restart, create_pause(1, pause_start_ms, 20_000)]);
-        assert_eq!(timeline.get_outages(), expected_outage.as_slice(), "{kind:?}");
-    }
-}

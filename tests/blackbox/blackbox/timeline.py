@@ -5,10 +5,9 @@ from collections.abc import Iterable
 from itertools import pairwise
 from typing import NamedTuple
 
-from .records import DISK_LOSS_KINDS, RESTART_KINDS, SLOT_MS, Fault, Run
+from .records import RESTART_KINDS, SLOT_MS, Fault, Run
 
 MAX_RECOVERY_MS = 4 * SLOT_MS
-DISK_RECOVERY_MS = 2 * SLOT_MS
 NODE_FAULT_KINDS = RESTART_KINDS | {"pause", "byzantine"}
 
 
@@ -25,14 +24,8 @@ class Segment(NamedTuple):
     quorum: frozenset[int]
 
 
-def find_quorum(
-    run: Run, faults: list[Fault], time_ms: int, recovering_nodes: Iterable[int] = ()
-) -> frozenset[int]:
-    """A node with a slow uplink counts as healthy. A handover needs a quorum of both sets.
-
-    The stake of `recovering_nodes` does not count, unless it exceeds a third: that halt needs an
-    operator, and must not exempt the rest of a run from its checks.
-    """
+def find_quorum(run: Run, faults: list[Fault], time_ms: int) -> frozenset[int]:
+    """A node with a slow uplink counts as healthy. A handover needs a quorum of both sets."""
     active_faults = [
         fault
         for fault in faults
@@ -43,14 +36,8 @@ def find_quorum(
     for node in range(len(run.api_ports)):
         if not any(node in fault.nodes for fault in node_faults):
             sides[tuple(node in fault.nodes for fault in active_faults)].append(node)
-    intact_nodes = set(range(len(run.api_ports))).difference(recovering_nodes)
     for side in sides.values():
-        if all(
-            validator_set.has_quorum(
-                intact_nodes.intersection(side) if validator_set.has_quorum(intact_nodes) else side
-            )
-            for validator_set in run.find_active_sets(time_ms)
-        ):
+        if all(validator_set.has_quorum(side) for validator_set in run.find_active_sets(time_ms)):
             return frozenset(side)
     return frozenset()
 
@@ -59,21 +46,11 @@ def build_segments(run: Run, faults: list[Fault], span: Interval) -> list[Segmen
     times = {*span, *(time_ms for fault in faults for time_ms in (fault.start_ms, fault.end_ms))}
     for validator_set in run.validator_sets:
         times |= {validator_set.submitted_ms, validator_set.finalized_ms or span.end_ms}
-    segments = []
-    # By node, the time in a quorum that it still needs to recover from a detected disk loss.
-    recovery_ms: dict[int, int] = {}
-    for start_ms, end_ms in pairwise(sorted(times)):
-        for fault in faults:
-            is_detected = fault.kind != "rollback" or fault.detected
-            if fault.end_ms == start_ms and fault.kind in DISK_LOSS_KINDS and is_detected:
-                recovery_ms |= dict.fromkeys(fault.nodes, DISK_RECOVERY_MS)
-        recovering_nodes = {node for node, remaining_ms in recovery_ms.items() if remaining_ms > 0}
-        quorum = find_quorum(run, faults, start_ms, recovering_nodes)
-        for node in quorum & recovering_nodes:
-            recovery_ms[node] -= end_ms - start_ms
-        if span.start_ms <= start_ms < span.end_ms:
-            segments.append(Segment(start_ms, end_ms, quorum))
-    return segments
+    return [
+        Segment(start_ms, end_ms, find_quorum(run, faults, start_ms))
+        for start_ms, end_ms in pairwise(sorted(times))
+        if span.start_ms <= start_ms < span.end_ms
+    ]
 
 
 def merge_intervals(intervals: Iterable[Interval | Segment]) -> list[Interval]:

@@ -72,8 +72,8 @@ fn a_restore_of_five_of_six_nodes_does_not_reverse_a_finalized_payment() {
     wait_until_blocked(&intact_node, None);
     let root = get_status(&intact_node)["finalized"]["root"].take();
     wait_until(|| nodes.iter().all(|node| get_status(node)["finalized"]["root"] == root));
-    nodes.truncate(2);
-    for index in 2..5 {
+    nodes.truncate(3);
+    for index in [3, 4] {
         assert_command(&network, index, "accept-checkpoint genesis", 1, "has already started");
         let other_root = format!("accept-checkpoint {:064}", 1);
         assert_command(&network, index, &other_root, 1, "its finalized block is");

@@ -89,23 +89,6 @@ fn the_earlier_of_two_processes_with_one_identity_stops() {
     }
 }
 
-/// The clone reaches one peer, which holds at most a third of stake.
-#[test]
-fn the_older_process_of_a_node_with_a_third_of_stake_or_more_exits() {
-    for stake in [1, 4] {
-        let mut genesis = make_spec(3).genesis.clone();
-        genesis.validators[0].stake = stake;
-        let spec = ChainSpec::new(genesis).unwrap();
-        let peer = TestNode::start_node(&spec, 1, []);
-        let original = TestNode::start_node(&spec, 0, [&peer]);
-        wait_until(|| peer.network.get_statistics().connected_peers == 1);
-        let clone = TestNode::start_node(&spec, 0, [&peer]);
-        assert!(matches!(receive_item(&original.service_errors), ServiceError::Superseded(_)));
-        wait_until(|| clone.network.get_statistics().connected_peers == 1);
-        assert!(clone.service_errors.is_empty());
-    }
-}
-
 #[test]
 fn an_observer_connects_despite_idle_sockets_and_no_unlisted_or_foreign_node_does() {
     let spec = make_spec(2);

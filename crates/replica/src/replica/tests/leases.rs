@@ -136,15 +136,3 @@ fn a_wiped_node_that_has_recovered_counts_as_intact_for_its_own_renewal() {
     }
     assert_eq!(harness.list_signed_votes(), [(0, 8)]);
 }
-
-/// A wiped peer keeps its flag until it finalizes, which may need this node.
-#[test]
-fn a_starting_process_recovers_from_wiped_peers_only_if_they_have_recovered() {
-    for (first_duty_slot, expected_votes) in [(Slot(2), &[(0, 4)][..]), (Slot(u64::MAX), &[])] {
-        let mut harness = Harness::start(1);
-        let status = harness.peer_status.as_mut().unwrap();
-        (status.data_loss, status.first_duty_slot) = (Some(DataLoss::Empty), first_duty_slot);
-        harness.run_until(SLOT_START_MS + SLOT_MS - 10);
-        assert_eq!(harness.list_signed_votes(), expected_votes);
-    }
-}
