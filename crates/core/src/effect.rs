@@ -33,8 +33,8 @@ impl From<ReplicaOutput> for Effect {
             ReplicaOutput::Send(outgoing) => Self::Send(outgoing),
             ReplicaOutput::Chain(command) => Self::Chain(ChainInput::Command(command)),
             ReplicaOutput::SetPoolPeers(peers) => Self::Pool(PoolInput::ReachablePeers(peers)),
-            ReplicaOutput::SetPoolTopology { regions, uplinks, quorum_round_trip_ms } => {
-                Self::Pool(PoolInput::Topology { regions, uplinks, quorum_round_trip_ms })
+            ReplicaOutput::SetPoolTopology { regions, uplinks } => {
+                Self::Pool(PoolInput::Topology { regions, uplinks })
             }
             ReplicaOutput::PrepareVotes(vote) => Self::Run(Work::PrepareVotes(vote)),
             ReplicaOutput::SaveWatermarks(watermarks) => {

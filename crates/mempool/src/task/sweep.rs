@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use slotfin_ledger::{ExecutedBlock, PAYMENTS_PER_LOCK, StateSize};
-use slotfin_types::{AccountKey, BlockHeader, Height, NodeIndex, Slot};
+use slotfin_types::{AccountKey, BlockHeader, Height, Slot};
 
 use crate::fairness::allowance::{Allowances, Debts, SavedDebts};
 use crate::store::SealedBatch;
@@ -32,8 +32,6 @@ pub(crate) struct Sweep {
     pub blocks: Vec<ExecutedBlock>,
     pub debts: Debts,
     pub unsaved_debts: Option<SavedDebts>,
-    /// The result of [`Debts::charge_blocks`].
-    pub overdraft_proposers: Vec<NodeIndex>,
     pub allowances: Allowances,
     /// The recipients with a reservation. The task keeps those that have an account.
     pub recipients: Vec<AccountKey>,
@@ -66,12 +64,7 @@ impl Sweep {
         // Otherwise the next sweep gets the further blocks.
         if self.read_height == self.header.height {
             let blocks = std::mem::take(&mut self.blocks);
-            self.overdraft_proposers = self.debts.charge_blocks(
-                self.allowances,
-                self.total_balance,
-                &blocks,
-                &shared.state,
-            );
+            self.debts.charge_blocks(self.allowances, self.total_balance, &blocks, &shared.state);
             self.debts.follow_payments(self.allowances, self.total_balance, &blocks, &shared.state);
         }
         self.debts.decay_debts(self.header.slot);

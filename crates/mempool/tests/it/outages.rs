@@ -40,7 +40,7 @@ fn check_restarted_holder(block_size: u32, restart_slot: u64, mbit_s: [u16; 3]) 
         network.restart_node(index);
         let uplinks = Uplinks::new(&network.chain.spec.membership, &mbit_s);
         for input in [
-            PoolInput::Topology { regions: Regions::default(), uplinks, quorum_round_trip_ms: 0 },
+            PoolInput::Topology { regions: Regions::default(), uplinks },
             PoolInput::ReachablePeers(Default::default()),
             PoolInput::ReachablePeers([peer].into_iter().collect()),
         ] {
