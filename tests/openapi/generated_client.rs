@@ -25,7 +25,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     assert_eq!(payments_api::get_payments(node, vec![id.clone()], None)?, expected_items);
 
     let (account, end_ms) = (&payment.recipient, Some(time_ms));
-    let page = chain_api::get_statement(node, account, None, None, None, end_ms, None, None, None)?;
-    assert_eq!(&page.payments[0].id, id);
+    let get_page = |credits| {
+        chain_api::get_statement(node, account, None, None, None, end_ms, None, None, None, credits)
+    };
+    assert_eq!(&get_page(None)?.payments[0].id, id);
+    assert!(get_page(Some(false))?.payments.iter().all(|entry| &entry.id != id));
     Ok(())
 }

@@ -38,12 +38,12 @@ const LAST_BLOCK_TIMEOUT: Duration = Duration::from_secs(4);
         ("from_time_ms" = Option<u64>, Query, description = "The earliest `time_ms`."),
         ("before_time_ms" = Option<u64>, Query, description = "The earliest `time_ms` to exclude."),
         ("order" = inline(Option<Order>), Query, description = "The default is `asc`."),
-        ("credits" = Option<bool>, Query, description = "`false` omits the payments with direction \
-            `credit`. They still count toward `limit`, so any page may be empty."),
         ("limit" = Option<u32>, Query, minimum = 1, maximum = 1000,
             description = "The size of a page. The default is 100."),
         ("cursor" = Option<String>, Query, pattern = "^[0-9]{1,19}-[0-9]{1,9}-[0-9a-f]{64}(-[0-9]{1,19})?$",
             description = "The `next_cursor` of the previous page."),
+        ("credits" = Option<bool>, Query, description = "`false` omits the payments with direction \
+            `credit`. They still count toward `limit`, so any page may be empty."),
     ),
     responses(
         (status = 200, description = "The page.", body = StatementResponse),
