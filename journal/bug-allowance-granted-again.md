@@ -6,7 +6,7 @@
 
 **Fix.** Debts also follow finalized blocks, and are saved in `debts.{0,1}`. That missed pending payments: after a restart a sender got its 449 accounts again. Restored batches now reserve and charge their accounts.
 
-**Open.** Simultaneous requests at several nodes each get the allowance, and a faulty member is bound only by the rate. By reading, a node also charges nothing for the blocks that it missed while it was down. These options were rejected by argument, and not built:
+**Open.** Simultaneous requests at several nodes each get the allowance. A [faulty member](bug-faulty-member-exhausts-accounts.md) is bound by no allowance. The [proof for state limits](bug-two-regions-exceed-max-accounts.md) covers allowances too: no rule of the pool can make them exact. By reading, a node also charges nothing for the blocks that it missed while it was down. These options were rejected by argument, and not built:
 
 | Option | Defect |
 |---|---|
@@ -14,7 +14,7 @@
 | Each origin admits its share of an allowance in a round trip | A share is at least one account, so wallets with one account left still get one at every node. |
 | Reserve at a quorum before admitting | Unsigned reservations let a member block any wallet. With the signed payment, a peer could include what was refused. |
 | Proposers omit creations beyond debts that they derive from finalized blocks | Acknowledged payments expire. A node that starts from a snapshot has no such blocks. |
-| Debts in the ledger, with excess creations declined | It is complete, and left to try. It changes the state root, snapshots and state differences from some epoch on. It also declines funded payments, which breaks every client that replays outcomes from balances. |
+| Debts in the ledger, with excess creations declined | It is the only exact one. It changes the state root, snapshots and state differences from some epoch on. It also declines funded payments, which breaks every client that replays outcomes from balances. |
 
 **Cost.** A new file, written at most once for each block. A restart can charge a pending account twice.
 

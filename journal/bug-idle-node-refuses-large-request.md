@@ -13,8 +13,8 @@
 | if it has seen no rival when a quorum has answered | 1 of 500 |
 | **if it has seen none when all reachable members have answered** | 0 of 1,000 |
 
-**Open.** An observer keeps its small share of the free accounts and ids. The refusal has no effect, and a retry proceeds. Left to try: confirmations that carry the holder's reserved accounts.
+An observer is sent no batches, so it first kept its small share. Each member's confirmation now tells it whether that member has seen a rival, and it takes more only if no reachable one has. A member says so to at most one of two concurrent creators.
 
-**Cost.** Such a refusal takes 425 ms instead of 300.
+**Cost.** Such a refusal takes 425 ms instead of 300. One more kind of message.
 
-**Test.** `an_idle_network_acknowledges_a_request_of_a_whole_block`, `an_idle_member_acknowledges_a_request_for_half_of_the_free_accounts`; `known_issue_an_idle_observer_refuses_part_of_a_request_for_half_of_the_free_accounts`.
+**Test.** `an_idle_network_acknowledges_a_request_of_a_whole_block`, `an_idle_member_acknowledges_a_request_for_half_of_the_free_accounts`, `an_idle_observer_acknowledges_a_request_for_half_of_the_free_accounts`.

@@ -34,7 +34,7 @@ The review of the promises (a model) compared the manual of commit 51dd9d3 with 
 | 4 | What a wiped node needs | Only an address. The checkpoint serves the offline import of watermarks. |
 | 5 | Refusals of a known id | The pool and a [stale node](bug-stale-node-refuses-known-id.md) never refuse one. A request that is refused unread cannot be told apart. |
 | 6 | What 202 guarantees | A guarantee; see weakening 5. |
-| 7 | State limits | A 32nd above a limit may be acknowledged, because [nodes admit concurrently](bug-two-regions-exceed-max-accounts.md). The stronger statement is not reached, nor shown to be impossible. |
+| 7 | State limits | A 32nd above a limit may be acknowledged, because [nodes admit concurrently](bug-two-regions-exceed-max-accounts.md). That entry proves that an exact limit conflicts with finalizing every acknowledged payment. |
 | 8 | Old receipts | They stay valid, after a [migration](bug-oversized-receipts-do-not-verify.md) if oversized. |
 | 9 | The lag metrics | At most 3 with a quorum, once the 4 slots of a recovery have passed. |
 | 10 | Memory | 1 GiB suffices at the customer's size, and the alert follows the node's own limit. |
