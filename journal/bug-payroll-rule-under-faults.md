@@ -14,7 +14,7 @@ blocks or 2 million payments.
 
 **Test.** `a_rerun_that_cannot_read_the_chain_is_undecided_while_a_saved_payment_is`,
 `a_failed_node_does_not_stop_a_payroll_if_another_has_all_blocks` and
-`with_missing_history_the_retained_blocks_still_decide`.
+`with_missing_history_and_a_failing_node_the_retained_blocks_still_decide`.
 
 The third fix was [incomplete](bug-reversed-payroll-counts-as-paid.md), and the second
-[waived too much](bug-payroll-waives-wrong-heights.md).
+[waived too much](bug-payroll-waives-wrong-heights.md): over a gap, a node that stays down stops the payroll again.

@@ -20,6 +20,11 @@ The second client review (a model) measured a related cost: a statement has cred
 150,000 credits downloaded 60 MB. The statement's `credits=false` now omits them. It filters a page after
 reading it, so a request's work stays bounded, and the index keeps its format.
 
+**Open.** If the lookups too stay 15 slots behind the node's clock, nothing is paid. Signing from that clock
+instead of the slot that was read gives up the rule that prevents second payments: the row's id with the
+previous expiry slot could still be in an unread block. Signing from the slot that was read is the original bug.
+Expected to fail: `known_issue_a_payroll_is_paid_over_a_link_that_stays_20_slots_behind_the_chain`.
+
 **Cost.** After the change to lookups, a payment of another program or `--repeat` name that is finalized
 while the command runs is not noticed; that was never certain. Each 1,000 credits still take a request.
 

@@ -19,12 +19,13 @@ answered `pruned` or `not_indexed`, or `syncing` while it is ready and its statu
 no progress for 3 slots. A node of another chain has none of them.
 
 The third client review (a model) found that one gap waived all heights below it, although an observer that
-had missed three blocks served the older ones. The command now searches such a node for the end of its gap, and
-reads on from there. The search samples 128 heights in each pass, the node's lowest among them, so it is
-exact for one gap. Between two gaps it can miss a run of less than 1/128 of the older heights; asking for
-each height would take a million requests after 46 days.
+had missed three blocks served the older ones. The first fix searched for the end of the gap with 128 samples in
+each pass. That is exact for one gap, but it could [miss the blocks between two](bug-payroll-waives-blocks-between-gaps.md).
 
-**Cost.** Over a gap, a node that is down stops the payroll until it returns or is removed from `--node`.
+**Cost, open.** Over a gap, a node that is down stops the payroll until it returns or is removed from `--node`.
+That cannot be avoided: the command gets the same answers whether or not that node has a payment of a row, so a
+rule that proceeds in one case pays twice in the other. Expected to fail:
+`known_issue_with_missing_history_and_a_failed_node_the_retained_blocks_still_decide`.
 
 **Test.** `the_heights_that_a_node_serves_below_its_gap_are_not_waived`,
 `the_history_of_a_node_that_fails_for_the_whole_retry_timeout_is_not_waived`,

@@ -85,7 +85,12 @@ export interface NodeStatus {
   diagnosis?: { code: string; message: string } | null;
   first_retained_height: number;
   /** Present while the node fetches blocks, including older ones. */
-  sync_progress?: { stage: string; completed_count: number; total_count: number } | null;
+  sync_progress?: {
+    stage: string;
+    completed_count: number;
+    total_count: number;
+    missing_heights?: { first: number; last: number }[];
+  } | null;
   head: { slot: number; height: number; root: Hex };
   finalized: { checkpoint_slot: number; slot: number; height: number; root: Hex };
 }

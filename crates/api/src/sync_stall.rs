@@ -69,7 +69,12 @@ mod tests {
         let (monitor, start) = (SyncStallMonitor::new(Timing::new(4_000).unwrap()), Instant::now());
         (0..100).find(|&second| {
             let (stage, completed_count, total_count, height) = get_sample(second);
-            let progress = SyncProgress { stage: stage.into(), completed_count, total_count };
+            let progress = SyncProgress {
+                stage: stage.into(),
+                completed_count,
+                total_count,
+                missing_heights: Vec::new(),
+            };
             let now = start + Duration::from_secs(second);
             monitor.detect_stall(Some(&progress), Height(height), now)
         })

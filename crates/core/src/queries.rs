@@ -5,7 +5,7 @@ use slotfin_mempool::PoolView;
 use slotfin_storage::PaymentLocation;
 use slotfin_types::{
     PaymentId,
-    api::{PaymentResponse, PaymentStatus, Retirement, SyncProgress},
+    api::{HeightRange, PaymentResponse, PaymentStatus, Retirement, SyncProgress},
 };
 
 /// The status of the payment `id`. It may read the disk.
@@ -54,7 +54,12 @@ pub fn get_sync_progress(chain: &ChainView) -> Option<SyncProgress> {
             "backfill"
         }
     };
-    Some(SyncProgress { stage: stage.to_owned(), completed_count, total_count })
+    let ranges = chain.get_reader().get_missing_ranges();
+    let missing_heights = (ranges.iter())
+        .skip(ranges.len().saturating_sub(SyncProgress::MAX_MISSING_RANGES))
+        .map(|range| HeightRange { first: range.first, last: range.last })
+        .collect();
+    Some(SyncProgress { stage: stage.to_owned(), completed_count, total_count, missing_heights })
 }
 
 /// What a removed node has yet to hand over (R20); `None` for any other node.

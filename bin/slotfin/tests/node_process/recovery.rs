@@ -169,6 +169,8 @@ fn status_fails_for_a_ready_node_that_lacks_a_block() {
     fs::remove_file(network.get_path("data-0/blocks/00000000/000000000001.block")).unwrap();
     assert_eq!(node.send_request("/v1/blocks/1", None)["error"]["code"], "syncing");
     expect_failure(&network, &format!("status --node {}", node.api_address), "backfill");
+    let progress = node.send_request("/v1/status", None)["sync_progress"].take();
+    assert_eq!(progress["missing_heights"], json!([{ "first": 1, "last": 1 }]));
 }
 
 #[test]

@@ -10,6 +10,6 @@ pub use chain::{AccountResponse, BlockPayment, BlockResponse, FINALIZED_BLOCK_EV
 pub use error::{ErrorCode, ErrorDetail, ErrorResponse, UndecidedResponse};
 pub use payment::{BatchItem, DeclineReason, MAX_BATCH_PAYMENTS, PaymentResponse, PaymentStatus};
 pub use status::{
-    Diagnosis, FinalizedStatus, HeadStatus, JustifiedStatus, READY_SYNC_STATE, Retirement,
-    StatusResponse, SyncProgress, UplinkStatus,
+    Diagnosis, FinalizedStatus, HeadStatus, HeightRange, JustifiedStatus, READY_SYNC_STATE,
+    Retirement, StatusResponse, SyncProgress, UplinkStatus,
 };

@@ -54,9 +54,25 @@ pub struct SyncProgress {
     pub completed_count: u64,
     /// The headers, blocks or snapshot chunks that the node has at the end of the stage.
     pub total_count: u64,
+    /// The highest 256 gaps between `first_retained_height` and the finalized height, ascending.
+    #[serde(default)]
+    #[schema(required)]
+    pub missing_heights: Vec<HeightRange>,
+}
+
+/// Consecutive heights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HeightRange {
+    /// The lowest height.
+    pub first: Height,
+    /// The highest height.
+    pub last: Height,
 }
 
 impl SyncProgress {
+    /// Bounds the size of a status.
+    pub const MAX_MISSING_RANGES: usize = 256;
+
     /// Whether the node fetches only blocks below its state, which does not delay finality.
     pub fn is_backfill(&self) -> bool {
         self.stage == "backfill"
