@@ -205,6 +205,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn summing_a_range_does_not_read_all_runs_of_its_host() {
+        let membership = Membership::from_hosts(1, (1..=4_096).map(|stake| (NodeIndex(0), stake)));
+        let mut ranked = RankedVotes::new(&membership);
+        // Reading one of these runs panics. Binary searches for the first and the last read none.
+        ranked.host_runs[0][1_100..2_000].fill(u32::MAX);
+        let roster = Roster { job_time_percents: vec![100], ..Roster::default() };
+        let votes = LiveVotes::new(&membership, &ranked, &roster);
+        assert_eq!(votes.sum_stake(NodeIndex(0), 1..4_096), Stake(4_095 * 4_096 / 2));
+    }
+
+    #[test]
     fn runs_agree_with_a_sorted_list_of_single_votes() {
         for seed in 0..200 {
             let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);

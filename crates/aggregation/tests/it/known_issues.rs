@@ -1,6 +1,6 @@
 //! Bounds that the aggregator exceeds.
 
-use slotfin_aggregation::{Aggregator, AggregatorInput, Planner};
+use slotfin_aggregation::{Aggregator, AggregatorInput, Planner, encode_counted_partial};
 use slotfin_types::{NodeIndex, Roster, Slot};
 
 use crate::{
@@ -52,4 +52,34 @@ fn known_issue_backups_of_dead_mergers_justify_within_half_a_slot() {
     cluster.run_until(2, 0);
     let justified = cluster.get_worst_quorum(Slot(1).to_vote_round());
     assert!(justified.time_ms <= 2_000, "the failover justifies after 2,000 ms: {justified:?}");
+}
+
+#[test]
+#[should_panic(expected = "a withholder keeps its duties")]
+fn known_issue_a_withholder_that_broadcasts_one_vote_is_excluded() {
+    let mut cluster = make_cluster(4_095, 15);
+    let withholders = list_mergers(&cluster)[..5].to_vec();
+    let honest_nodes = Vec::from_iter((0..15).filter(|index| !withholders.contains(index)));
+    for &sender in &withholders {
+        cluster.nodes[sender].faults.is_withholding = true;
+        for slot in (1..=4).map(Slot) {
+            for round in [slot.to_vote_round(), slot.to_confirm_round()] {
+                let votes = sign_votes(&cluster.spec, sender, make_vote(round, 0));
+                let vote = votes.select_signers(&[sender].into_iter().collect()).unwrap();
+                let time = cluster.spec.clock.get_slot_start(slot) + 100;
+                for &recipient in &honest_nodes {
+                    let packet = encode_counted_partial(slot, &vote);
+                    let input = AggregatorInput::Packet(NodeIndex(sender as u32), packet);
+                    cluster.schedule_input(time, recipient, input);
+                }
+            }
+        }
+    }
+    cluster.run_until(5, 0);
+    for slot in (1..=4).map(Slot) {
+        assert!(cluster.get_worst_quorum(slot.to_confirm_round()).time_ms <= 4_000);
+    }
+    let blamed_peers = &cluster.nodes[honest_nodes[0]].blamed_peers;
+    let are_blamed = withholders.iter().all(|index| blamed_peers.contains(*index));
+    assert!(are_blamed, "a withholder keeps its duties");
 }
