@@ -10,4 +10,6 @@
 
 **Cost.** A slot that never agrees has no votes. By reading (a tester, a model), distant nodes then wait for the whole extension, also after the last step.
 
+**Attempt, undone.** In 577e45e, the pre-vote stopped counting as converging after the node's last step, so that it signed at the deadline. A unit test passed with it, and was not run without it. It changed step 4 of the pre-vote without a model check or a tester, so c62f8a7 removed it. No scenario is known in which the wait exceeds a limit.
+
 **Test.** `a_contested_pre_vote_without_a_signer_continues_after_the_deadline`, `the_deadline_gives_no_vote_against_a_missing_block_of_over_a_third_of_stake`, `a_node_that_waits_for_a_signed_block_keeps_steps_for_it`.

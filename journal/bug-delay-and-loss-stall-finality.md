@@ -35,7 +35,7 @@ With 4,096 validators, payments and ±950 ms of skew, a round and R6 still took 
 
 Later pulls were worse (13/24 against 5/24). Omitting the tree's submissions gained nothing.
 
-**Open.** That one run in 72, and 200 ms between sites on top of the injected delay. Lateness then accumulates until a round is lost.
+**Open.** That one run in 72, and 200 ms between sites on top of the injected delay. Lateness then accumulates until a round is lost. [Two further attempts](bug-remaining-lag-failures.md) failed.
 
 **Cost.** A change of the wire protocol. For 8 slots after a late one, control traffic triples and broadcast votes double. A failed round can delay the next by a slot.
 

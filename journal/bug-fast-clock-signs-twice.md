@@ -19,7 +19,9 @@ A rollback that sets no flag still lacked that margin. It now comes from the oth
 - After a restart of all nodes, the first slot had votes but no block. It finalized a block from before the outage, and the next one had a lag of 7.
 - Leaving that slot out, which is what a margin for every start costs, made recoveries take 4.03 and 4.15 slots.
 
-**Open, a regression.** A tester (a model) healed a bare quorum with clocks at +900 and -900 ms, 200 ms of delay and a restart. It took 4.01 to 4.98 slots in 4 of 16 runs, and at most 3.09 before. A simulation of it briefly reached a lag of 7 in 23 of 60 seeds: the fast proposer's turn ends before the slow clock has reported the slot, and the slow node's block comes too late. Left to try: time the turns of a slot after a stall from the quorum's report. The test is `known_issue_a_bare_quorum_with_opposite_skews_heals_in_time`.
+**Open, a regression.** A tester (a model) healed a bare quorum with clocks at +900 and -900 ms, 200 ms of delay and a restart. It took 4.01 to 4.98 slots in 4 of 16 runs, and at most 3.09 before. A simulation of it briefly reached a lag of 7 in 23 of 60 seeds: the fast proposer's turn ends before the slow clock has reported the slot, and the slow node's block comes too late. The test is `known_issue_a_bare_quorum_with_opposite_skews_heals_in_time`.
+
+**Attempt, undone.** In 58aa5d3, the turns and the first pre-vote of a slot after a stall counted from the node's lead over a quorum's clocks, at most an interval plus a round trip. None of the 60 seeds failed; it was not run on processes. Without a proposal, a fast node pre-voted its head that much later. It changed the proposers' rule without a model check or a tester, so c62f8a7 removed it.
 
 **Cost.** A minority stops signing sooner. A recovery waits about one hop longer, and 2 s more after a disk loss. The first proposal after genesis or after two failed slots waits for a round trip. After half of the restarts in a running network, a node votes in one slot in which it does not propose, which costs at most its turn.
 

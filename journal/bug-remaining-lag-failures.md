@@ -21,10 +21,27 @@ Seeds with `--changes` that pass at 51dd9d3:
 - 501480 still fails. All links fall to 25 Mbit/s while idle, and nodes queue 40 MB before they measure that.
 - 500742 now applies its change, and still exceeds the lag by a slow catch-up. Its "safety violation" was the kind `incomplete_run`: most nodes were still catching up when the run ended. No node forked.
 
-At 7699567, 14 runs of 700000..705000 fail, all on liveness; none is traced. A star marks those that pass at 51dd9d3.
+At 7699567, 14 runs of 700000..705000 fail, all on liveness. A star marks those that pass at 51dd9d3.
 
 - Without `--changes`: 703221, 703386\*, 703573\*, 704276, 704374, 704650\*.
 - With it: 700199\*, 700207\*, 700242, 700639\*, 701341, 701658\*, 701965\*, 702750\*.
+
+Only two of them have fast links, both with slots of 2 s, in which R7's waits do not shrink:
+
+- 703386: restored nodes that the quorum needs first sign 7.9 s after their start, and the round takes 1.8 s, of 8 s allowed.
+- 702750: a quorum reconnects after 1.9 s, a needed node repeats R7 for 5.3 s, and the round takes 1 s.
+
+The other twelve, and 364 and 409, have uplinks of 5 to 50 Mbit/s. They are not traced.
+
+Further attempts, none kept. They ran beside 58aa5d3, which was undone later.
+
+| Scenario | Attempt | Failing seeds, without and with it |
+|---|---|---|
+| `proposal-overload` (a flood beside a bare quorum) | No backup proposes while the blocks of over a third of stake are being imported. | 2 and 2 of 10 |
+| `delay-and-loss`, 200 ms between sites | Turns always count from a quorum's clocks, since opposite skews often split step 0. | 17 and 15 of 20 |
+| The same | A node that has not voted by a slot's end leaves out the next. | 10 and 10 of 10 |
+
+`false-pre-votes-and-skew` then failed 5 of 10 seeds at 25 Mbit/s, and none of 20 at 1,000.
 
 **Fix.** **Open.** `uplinks-of-5-mbit` and `overloaded-nodes` are not traced.
 
