@@ -6,4 +6,4 @@
 
 **Planning.** `LiveVotes::sum_stake`, which had about half of the samples, was linear in a host's distinct stakes. It now uses prefix sums: `summing_a_range_does_not_read_all_runs_of_its_host`.
 
-Planning still runs on the replica's thread. Over 80 fleets with uneven stakes, hosts, provers and links, a plan takes over 40 ms of CPU only on limited links with 64 or more nodes, and up to 232 ms at 1,000. There, `predict_tree_ms` lists the arrival times of all peers for each candidate. Following only the last paths gave the same 80 plans in at most 72 ms (one run each, on a busy machine); that is not merged yet.
+Planning still runs on the replica's thread. Over 80 fleets with uneven stakes, hosts, provers and links, a plan takes over 40 ms of CPU only on limited links with 64 or more nodes, and up to 232 ms at 1,000. There, `predict_tree_ms` lists the arrival times of all peers for each candidate. Following only the last paths gave the same 80 plans in at most 72 ms (one run each, on a busy machine); that is not merged. `known_issue_a_new_roster_is_planned_outside_of_the_replica_thread` shows where the search runs, not how long it takes.

@@ -9,6 +9,8 @@
 | Five proofs with repeats do the same. | The same. | A superset with repeats does not count. | `proofs_with_repeats_do_not_suppress_the_fallback` |
 | 120 proofs that each add one signer delayed finality from 1.3 to 3.7 s. | Verification went by claimed depth and whole stake. | It goes by added stake, weighted 1, 8 and 32 for raw votes, leaves and merged proofs. | `proofs_that_add_one_signer_do_not_delay_the_verification_of_leaves` |
 
+The rule on repeats [had a regression](bug-counted-proofs-suppress-collected-votes.md) above 65 nodes.
+
 **Why ranges.** Set cover has no efficient exact solution, so a liar can defeat any ranking. But the planner splits a host only into consecutive ranges of one order, and the greedy cover of an interval is optimal. So the result has at most as many pieces as the honest quorum has ranges.
 
 **Rejected by reasoning.** Taking each origin's largest proof: honest nodes forward up to six proofs of a liar's choice. Removing the smallest pieces first: a liar pads its proofs with covered signers.

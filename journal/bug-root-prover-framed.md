@@ -10,6 +10,8 @@
 
 **Rejected by reasoning.** Refusing deep proofs drops honest ones of another roster, and does nothing about small ones. Binding the depth would change the released receipts.
 
-**Cost.** Up to one verification for each remaining proof, on one node. A liar that broadcasts a needed odd proof to all spares a withholding root prover its blame. Mergers that withhold their proofs from the root prover alone can still get it blamed, if the other mergers are no quorum.
+**Cost.** Up to one verification for each remaining proof, on one node.
 
-**Tests.** `an_inflated_proof_depth_does_not_frame_the_root_prover`, `many_small_proofs_do_not_frame_the_root_prover` and `top_proofs_with_an_inflated_depth_do_not_frame_the_root_prover`.
+**Open.** A liar that broadcasts a needed odd proof to all spares a withholding root prover its blame. Mergers that withhold their proofs from the root prover alone can still get it blamed, if the other mergers are no quorum. Other nodes cannot tell either from its opposite, since they do not see what the root prover has received.
+
+**Tests.** `an_inflated_proof_depth_does_not_frame_the_root_prover`, `many_small_proofs_do_not_frame_the_root_prover` and `top_proofs_with_an_inflated_depth_do_not_frame_the_root_prover`. Open: `known_issue_an_inflated_proof_depth_does_not_excuse_a_withholding_root_prover` and `known_issue_mergers_that_omit_the_root_prover_do_not_frame_it`.

@@ -10,7 +10,7 @@ use slotfin_types::{
 
 use super::{
     Schedule,
-    collection::{Collection, needs_collection},
+    collection::{Collection, Publication, needs_collection},
     quota::Quotas,
     repair::Repair,
     routes::{MAX_DIRECT_PEERS, address_broadcast, bound_relay_ms},
@@ -209,8 +209,11 @@ impl Broadcasts {
         if schedule.is_certified() {
             return;
         }
-        for superset in self.collection.submit_own_votes(context, schedule, &self.tally) {
-            self.offer_partial(context, schedule, &superset);
+        for publication in self.collection.submit_own_votes(context, schedule, &self.tally) {
+            match publication {
+                Publication::Offer(superset) => self.offer_partial(context, schedule, &superset),
+                Publication::Broadcast(votes) => self.send_partial(context, schedule, votes),
+            }
         }
         for list in self.collection.poll_lists(context, &self.tally) {
             self.send_partial(context, schedule, list);

@@ -75,6 +75,15 @@ struct OwnVotes {
     next_attempt_time: UnixMs,
 }
 
+/// How a host publishes its votes once they are counted there, possibly on only some nodes.
+pub(super) enum Publication {
+    /// It offers this partial, which contains all of them.
+    Offer(Votes),
+    /// It broadcasts these votes itself: no one partial can be offered, and its collectors may
+    /// regard them as covered.
+    Broadcast(Votes),
+}
+
 #[derive(Default)]
 pub(super) struct Collection {
     own_votes: Vec<OwnVotes>,
@@ -95,20 +104,22 @@ impl Collection {
         }
     }
 
-    /// Sends this node's votes to further collectors. Returns the counted partials that have come to
-    /// contain them, which their origins may have sent to only some nodes.
+    /// Sends this node's votes to further collectors. Returns the publications of those that have
+    /// come to be counted.
     pub fn submit_own_votes(
         &mut self,
         context: &mut Context,
         schedule: &Schedule,
         tally: &Tally,
-    ) -> Vec<Votes> {
-        let mut supersets = Vec::new();
+    ) -> Vec<Publication> {
+        let mut publications = Vec::new();
         for mut own in std::mem::take(&mut self.own_votes) {
             if !context.poll_deadline(own.next_attempt_time) {
                 self.own_votes.push(own);
             } else if let Some(superset) = tally.find_counted_superset(&own.votes) {
-                supersets.push(superset.clone());
+                publications.push(Publication::Offer(superset.clone()));
+            } else if tally.are_signers_counted(&own.votes) {
+                publications.push(Publication::Broadcast(own.votes));
             } else if let Some(fanout) = ATTEMPT_FANOUTS.get(own.attempt_count) {
                 // A claim that covers the votes will be either counted or found invalid.
                 if !tally.find_uncovered_signers(&own.votes).is_empty() || own.attempt_count == 0 {
@@ -123,7 +134,7 @@ impl Collection {
                 self.own_votes.push(own);
             }
         }
-        supersets
+        publications
     }
 
     fn send_votes(&mut self, context: &mut Context, collector: NodeIndex, votes: &Votes) {

@@ -295,6 +295,12 @@ impl Tally {
             .find(|counted| !counted.has_repeats() && partial.signers.is_subset(&counted.signers))
     }
 
+    /// Whether the counted partials together contain all votes of `partial`.
+    pub fn are_signers_counted(&self, partial: &PartialCertificate) -> bool {
+        (self.messages.get(&partial.vote))
+            .is_some_and(|message| partial.signers.is_subset(&message.counted.signers))
+    }
+
     /// Whether the received partials, once verified, may still give a quorum.
     pub fn can_reach_quorum(&self, membership: &Membership) -> bool {
         !self.verifying.is_empty() || self.find_quorum_partials(membership).is_some()

@@ -17,9 +17,9 @@ use crate::{
 };
 
 /// The vote round of slot 1.
-const ROUND: Round = Round(2);
+pub const ROUND: Round = Round(2);
 
-fn make_single_vote(signer: usize, fork: u8) -> Verified<PartialCertificate> {
+pub fn make_single_vote(signer: usize, fork: u8) -> Verified<PartialCertificate> {
     Verified::assume_verified(PartialCertificate {
         vote: make_vote(ROUND, fork),
         signers: [signer].into_iter().collect(),
@@ -27,7 +27,7 @@ fn make_single_vote(signer: usize, fork: u8) -> Verified<PartialCertificate> {
     })
 }
 
-fn encode_broadcast(partial: &PartialCertificate) -> Packet {
+pub fn encode_broadcast(partial: &PartialCertificate) -> Packet {
     encode_counted_partial(Slot(1), partial)
 }
 
@@ -47,12 +47,27 @@ fn encode_relayed_broadcast(origin: usize, partial: &PartialCertificate) -> Pack
 }
 
 /// A `Submit` message for a plan that no node knows.
-fn encode_submission(partial: &PartialCertificate) -> Packet {
-    let addressed_partial = ((0u64, 0u32, 0u32, true), partial.clone()).as_ssz_bytes();
+pub fn encode_submission(partial: &PartialCertificate) -> Packet {
+    encode_addressed_submission((0, 0, 0), partial)
+}
+
+/// A `Submit` message for one input of one position of a plan.
+pub fn encode_addressed_submission(
+    (plan_id, position_index, input_index): (u64, u32, u32),
+    partial: &PartialCertificate,
+) -> Packet {
+    let address = (plan_id, position_index, input_index, true);
+    let addressed_partial = (address, partial.clone()).as_ssz_bytes();
     Packet { body: [&[0], &addressed_partial[..]].concat().into(), ..encode_broadcast(partial) }
 }
 
-fn send_packet(cluster: &mut Cluster, time: u64, sender: usize, recipient: usize, packet: Packet) {
+pub fn send_packet(
+    cluster: &mut Cluster,
+    time: u64,
+    sender: usize,
+    recipient: usize,
+    packet: Packet,
+) {
     let input = AggregatorInput::Packet(NodeIndex(sender as u32), packet);
     cluster.schedule_input(time, recipient, input);
 }
@@ -282,7 +297,11 @@ fn a_quorum_that_exceeds_the_certificate_limits_does_not_end_verification() {
     assert_eq!([count_proof(4, 64..72), count_proof(5, 0..8)], [1, 1]);
 }
 
-fn make_proof(round: Round, signers: impl Iterator<Item = usize>, depth: u8) -> PartialCertificate {
+pub fn make_proof(
+    round: Round,
+    signers: impl Iterator<Item = usize>,
+    depth: u8,
+) -> PartialCertificate {
     let proof = Proof { depth, signature: BlsSignature::default(), repeats: Vec::new() };
     let (vote, signers) = (make_vote(round, 0), signers.collect());
     PartialCertificate { vote, signers, signatures: Signatures::Proof(proof) }
@@ -407,4 +426,77 @@ fn proofs_with_repeats_do_not_suppress_the_fallback() {
         }
     }
     assert!(are_own_votes_counted, "the node did not broadcast its votes");
+}
+
+/// Stops the provers and further nodes, a third in total, which the others still consider live.
+/// Returns the stopped and the running nodes.
+pub fn silence_third(cluster: &mut Cluster) -> (Vec<usize>, Vec<usize>) {
+    cluster.run_until(1, 10);
+    let node_count = cluster.nodes.len();
+    let positions = cluster.nodes[0].aggregator.get_report().vote_plan.positions;
+    let mut faulty_nodes = Bitfield::from_iter(positions.iter().map(|job| job.node.to_usize()));
+    assert!((1..=node_count / 3).contains(&faulty_nodes.len()));
+    for node in (0..node_count).step_by(3) {
+        if faulty_nodes.len() < node_count / 3 {
+            faulty_nodes.insert(node);
+        }
+    }
+    faulty_nodes.iter().for_each(|node| cluster.nodes[node].faults.is_down = true);
+    (0..node_count).partition(|node| faulty_nodes.contains(*node))
+}
+
+/// A third of `node_count` nodes, with all provers, is faulty. For two honest hosts, which the
+/// quorum needs, one of them sends the proofs that `make_proofs` builds from the
+/// host's signers to the nodes of its group of collectors, and to the host if `is_sent_to_host`.
+/// Returns whether a node counts a quorum within the slot; the others then pull its certificate.
+pub fn has_quorum_of_collected_votes(
+    node_count: usize,
+    is_sent_to_host: bool,
+    make_proofs: fn(Vec<usize>) -> Vec<PartialCertificate>,
+) -> bool {
+    let mut cluster = make_cluster(4 * node_count, node_count);
+    let (faulty_nodes, honest_nodes) = silence_third(&mut cluster);
+    for host in [honest_nodes[0], honest_nodes[honest_nodes.len() - 1]] {
+        let group_size = node_count / 16;
+        let group = (0..node_count).filter(|node| node / group_size == host / group_size);
+        for recipient in group.filter(|node| is_sent_to_host || *node != host) {
+            for proof in make_proofs((host..4 * node_count).step_by(node_count).collect()) {
+                send_packet(
+                    &mut cluster,
+                    4_400,
+                    faulty_nodes[0],
+                    recipient,
+                    encode_broadcast(&proof),
+                );
+            }
+        }
+    }
+    cluster.run_until(2, 0);
+    cluster.iter_running().any(|node| node.quorums.contains_key(&ROUND))
+}
+
+#[test]
+fn a_proof_that_only_one_group_receives_does_not_suppress_collected_votes() {
+    assert!(has_quorum_of_collected_votes(96, true, |signers| {
+        vec![make_proof(ROUND, signers.into_iter(), 1)]
+    }));
+}
+
+#[test]
+fn a_proof_with_repeats_does_not_suppress_collected_votes() {
+    assert!(has_quorum_of_collected_votes(96, true, |signers| {
+        let repeat = Repeat { validator: ValidatorIndex(signers[0] as u32), extra_count: 1 };
+        let mut partial = make_proof(ROUND, signers.into_iter(), 1);
+        if let Signatures::Proof(proof) = &mut partial.signatures {
+            proof.repeats.push(repeat);
+        }
+        vec![partial]
+    }));
+}
+
+#[test]
+fn proofs_that_divide_the_votes_of_a_host_do_not_suppress_collected_votes() {
+    assert!(has_quorum_of_collected_votes(96, true, |signers| {
+        signers.chunks(2).map(|chunk| make_proof(ROUND, chunk.iter().copied(), 1)).collect()
+    }));
 }

@@ -24,6 +24,10 @@ pub struct Faults {
     pub is_down: bool,
     /// Sends and relays no partials.
     pub is_withholding: bool,
+    /// Discards the result of the last root job.
+    pub is_withholding_root: bool,
+    /// Sends no partials to this node.
+    pub skipped_recipient: Option<usize>,
     pub is_not_relaying: bool,
     pub is_not_voting: bool,
     pub is_missing_rosters: bool,
@@ -270,6 +274,11 @@ impl Cluster {
         for recipient in recipients {
             assert_ne!(recipient.to_usize(), sender);
             let node = &mut self.nodes[sender];
+            if packet.topic == Topic::Partials
+                && node.faults.skipped_recipient == Some(recipient.to_usize())
+            {
+                continue;
+            }
             node.sent_packet_count += 1;
             node.sent_bytes += packet.get_wire_bytes();
             let mut sent_ms = self.now as f64;
@@ -303,7 +312,11 @@ impl Cluster {
                 {
                     proof.depth = node.faults.claimed_depth.unwrap_or(proof.depth);
                 }
-                (task_id, Some(Verified::assume_verified(partial)), compute_job_end(shape))
+                let membership = &self.spec.membership;
+                let is_withheld = node.faults.is_withholding_root
+                    && membership.is_quorum(membership.sum_validator_stake(&partial.signers));
+                let partial = (!is_withheld).then(|| Verified::assume_verified(partial));
+                (task_id, partial, compute_job_end(shape))
             }
             Task::ProvePrepared { task_id, votes } => {
                 let shape = JobShape { raw_votes: votes.get_signer_count(), ..JobShape::default() };

@@ -6,6 +6,7 @@ mod cluster;
 mod early_leaves;
 mod failover;
 mod healthy;
+mod known_attacks;
 mod known_issues;
 mod partials;
 mod planner;
