@@ -9,7 +9,7 @@ sign conflicting votes, and a restarted node that is told to exit is an outage.
 ## Options
 
 These were compared by counterexample. The chosen rule is tested on such sequences in
-`crates/network/src/boot_registry.rs`.
+`crates/core/src/boot_registry.rs`.
 
 | Rule | Counterexample |
 |---|---|
@@ -24,7 +24,8 @@ These were compared by counterexample. The chosen rule is tested on such sequenc
 - A later start time supersedes permanently, but only through a handshake that began after the
   current process was first seen. TLS proves that the newcomer was running after that moment, which a
   dead predecessor cannot have been.
-- An earlier start time is accepted once the current process has no session, and supersedes nobody.
+- An earlier start time is accepted once the current process has no session, and
+  [supersedes it](bug-cut-off-copy-signs-twice.md).
   It is refused if that session outlives every stall timeout (15 s).
 - A process exits when more than a third of all stake, and at least two peers, refuse it.
 - A node opens no connection until every start-up check has passed, so a start that fails cannot
@@ -32,6 +33,6 @@ These were compared by counterexample. The chosen rule is tested on such sequenc
 
 ## Limits
 
-A peer's list of refused boot ids is in memory. A node with at least two thirds of stake never exits;
+A peer's list of refused boot ids is in memory. A node with at least two thirds of stake [never exits](bug-large-node-never-exits.md);
 its old process is only disconnected. If two processes run at once and the newer one's clock is behind
 the older one's start time, the newer one exits.

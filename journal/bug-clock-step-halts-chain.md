@@ -1,4 +1,4 @@
-# A forward clock step halted the chain until that time
+# A forward clock step halted the chain until that time (partly open)
 
 **Found by.** The consensus review (a model), on real processes. The case of a whole quorum came from the simulator.
 
@@ -21,7 +21,19 @@ The test review (a model) objected that this makes the signatures unavoidable, b
 | Continue above it with true slots, for example in a new epoch | Until slot `F - 150`, every payment that a block could hold is already `expired`, which never changes. |
 | Continue from `F` by an internal offset | R9: a node signs nothing for a slot that its clock has not reached. |
 
-So payments cannot resume in true slots before `F - 150`. That proves nothing for a step below 150 slots, and the third option breaks only this project's own rule, as a tester (a model) pointed out. It is left to try, and was not built: all nodes, restarted ones too, would have to agree on the offset within 1 s, and R7 relies on that time never stepping back. Operators can take that option themselves, by setting the clocks ahead again. `finality_resumes_when_the_clocks_of_a_quorum_return_to_the_signed_time` shows that this works, and the runbook describes it.
+So payments cannot resume in true slots before `F - 150`. That proves nothing for a step below 150 slots, and the third option breaks only this project's own rule, as a tester (a model) pointed out. But all nodes, restarted ones too, have to agree on the offset within 1 s, and R7 relies on that time never stepping back.
+
+**Failed attempt: an agreed clock advance** (b310596, removed by c62f8a7). If a quorum's clocks were over 2 slots before the slot that over a third of stake had signed or locked, nodes added an offset in memory, and followed the highest clock of over a third. The chain resumed in 1.3 slots after a step of an hour. A tester (a model) then showed on real processes:
+
+- **A double vote** (3 of 3 runs). During an advance, one node of four is down for 5 slots. The others crash after a vote, and one is wiped. The restart discards the advance, the nodes resume from the stale node's slot, and R7 skips too little.
+- During an advance, two clocks of five that were a year ahead for 14 s moved the chain by a year.
+- Correcting clocks that had only been behind left block times 9 to 20 s ahead for good, so a statement up to the true time omitted a finalized payment.
+- `watermarks export` ignored the advance, and covered slot 5 after a signature in slot 755.
+- Nodes that started before genesis finalized at once (repaired by 74bc793).
+
+The attempt's model had no R7, signatures or unequal nodes, and could find none of these. A repair of the first two was written, but no tester saw it, and it still let a wiped node repeat slots that it had signed alone. A double vote is worse than a halt, so the rule was removed.
+
+Operators can take the third option themselves, by setting the clocks ahead again. `finality_resumes_when_the_clocks_of_a_quorum_return_to_the_signed_time` shows that this works, and the runbook describes it.
 
 **Cost.** A correct forward step of a quorum pauses signing for 2 slots.
 

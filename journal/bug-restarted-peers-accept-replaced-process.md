@@ -17,10 +17,10 @@ Rejected by reasoning:
 - Storing the refused ids. It fails when peers lose their disks in turn or the list overflows, puts an fsync into the handshake, and makes a wrong refusal permanent.
 - Repeating R7 after every loss of the quorum, which adds up to 6 s to each healed partition.
 
-**Limits.** Two processes of a node with a third of stake or more can each have a quorum with disjoint peers. Each then sees exactly what a single process sees while the other peers are down, when it must sign, so no rule prevents that. It is outside the fault model. A process that no peer refuses, or that has two thirds of stake, does not exit; the peers that could tell it are few enough to be all liars.
+**Limits.** Two processes of a node with a third of stake or more can each have a quorum with disjoint peers. Each then sees exactly what a single process sees while the other peers are down, when it must sign, so no rule prevents that. It is outside the fault model. A process that no peer refuses, or that has two thirds of stake, [does not exit](bug-large-node-never-exits.md); the peers that could tell it are few enough to be all liars.
 
-**Open.** A second tester (a model) forked four nodes on real processes, also before this fix. The replacement of node 0 finalizes with nodes 1 and 2 while node 3 is down. It and node 1 stop, node 2 is wiped, and the original returns with node 3. The original has no flag, so node 2 recovers without the lock. These three see exactly a run without a replacement, in which they must resume. A returning process is thus an unmarked rollback, and with the wiped node half of the stake has lost data.
+**Open.** A returning process beside a wiped node can [fork the chain](bug-replaced-process-counts-as-intact.md), and R19 can let two processes [vote in one slot](bug-expired-leases-shorten-wait.md).
 
 **Cost.** 8 bytes in each answer. If a peer that the quorum needs restarts, the others wait as it does. A node that returns from an absence waits 2 to 6 s if its quorum needs peers that restarted meanwhile.
 
-**Test.** `replica::tests::leases` in `slotfin-replica`, and the model `leases` with five ablations. The model has no locks, flags, liars or pre-votes, and so missed the tester's three finds. Open: `known_issue_a_replaced_process_does_not_count_as_intact`, `known_issue_two_processes_with_a_third_of_stake_and_disjoint_peers_do_not_both_sign` and `known_issue_the_older_process_of_a_node_with_two_thirds_of_stake_exits`.
+**Test.** `replica::tests::leases` in `slotfin-replica`, and the model `leases`. Its first version had no locks, flags or liars, and so missed the testers' finds. It now has those, R6, R19, and a check that a remaining process signs again from every state, with nine ablations. Beside lost disks it excludes only double votes, and at a handover it holds only for processes that were `ready`: the two open bugs are its expected failures. It has no pre-votes, and repeats the replica's use of the real rule types instead of running the replica. With four nodes it cannot show the halt by a node's own flag, which only the replica's test covers.

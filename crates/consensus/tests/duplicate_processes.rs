@@ -1,7 +1,7 @@
-//! Two processes of one node, if that and the lost disks make up a third of stake.
+//! The cases in which the rules do not keep two processes of one node apart.
 #![cfg(test)]
 
-use slotfin_consensus::{DiskReport, Recovery, RecoveryAnswer, RecoveryProgress};
+use slotfin_consensus::{DiskReport, Recovery, RecoveryAnswer, RecoveryProgress, RecoveryWait};
 use slotfin_types::{DataLoss, Membership, NodeIndex};
 
 /// Each process reaches another peer, so neither lease ever ends.
@@ -35,4 +35,21 @@ fn known_issue_a_replaced_process_does_not_count_as_intact() {
     let progress = recovery
         .compute_progress(&membership, DiskReport { data_loss: Some(DataLoss::Empty), ..report });
     assert_ne!(progress, RecoveryProgress::Complete, "a wiped node recovers without its lock");
+}
+
+/// Node 0 recovers with nodes 1 and 2 at time 200. Another process then votes in the next epoch with
+/// nodes 2 and 3, until node 3 answers the first one at time 8,000.
+#[test]
+#[should_panic(expected = "the wait starts before the other process has lost its quorum")]
+fn known_issue_an_ended_lease_does_not_shorten_the_wait_after_a_handover() {
+    let membership = Membership::from_hosts(4, (0..4).map(|index| (NodeIndex(index), 1)));
+    let mut wait = RecoveryWait::default();
+    let [_, wait_start] = [([100, 200], [1, 2]), ([8_000, 8_100], [1, 3])].map(|(times, peers)| {
+        for (time, peer) in times.into_iter().flat_map(|time| peers.map(|peer| (time, peer))) {
+            let answer = RecoveryAnswer { boot_id: 1, nonce: time, report: DiskReport::default() };
+            wait.record_answer(time, NodeIndex(peer), answer, time + 1);
+        }
+        wait.complete_recovery(times[1], &membership, NodeIndex(0))
+    });
+    assert!(wait_start >= 8_000, "the wait starts before the other process has lost its quorum");
 }

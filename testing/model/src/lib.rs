@@ -21,7 +21,7 @@ use std::{fmt::Debug, hash::Hash};
 pub use early_challenge::EarlyChallengeModel;
 pub use early_proving::{EarlyProvingAblation, EarlyProvingFailure, EarlyProvingModel};
 pub use handover::{HandoverDraft, HandoverInvariant, HandoverModel, SetChange};
-pub use leases::{LeaseAblation, LeaseModel};
+pub use leases::{LeaseAblation, LeaseFaults, LeaseInvariant, LeaseModel};
 pub use lock_transfer::{LockTransferAblation, LockTransferModel};
 pub use quorum_clocks::{QuorumClockAblation, QuorumClockModel};
 pub use recovery::{DiskFaults, RecoveryAblation, RecoveryModel};

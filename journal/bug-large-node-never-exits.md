@@ -1,0 +1,20 @@
+# The replaced process of a large node does not exit (open)
+
+**Found by** the [design of the boot id guard](boot-id-guard.md) (a model), which documented it.
+
+**Symptom.** Two processes of a node with two thirds of stake both run on, each a quorum by itself. With a third, the older one runs on although one peer refuses it, and signs with the other. On three equal nodes, a tester (a model) saw both processes vote in 16 and 19 common rounds, for equal targets.
+
+**Cause.** A refusal is a peer's word, so a process exits only when over a third of stake says it. The peers of a large node's replacement can hold less.
+
+**Failed attempt: the successor's signature** (36f1cfd, removed by ffed126). In the handshake, a process signed the boot id that the peer had accepted before it. The peer attached that to its refusals, and a process with a third of stake or more exited on one such refusal. It cost 136 bytes in each direction.
+
+The tester ran a build with this rule on the three nodes above, and neither process exited (2 of 2 runs). By reading, that build signed the wrong boot id. No corrected build was tested on real processes. The rule also has two defects of its own: if the peers disagree on the successor, or one lies, both processes can exit; and a peer that has restarted has no signature.
+
+Rejected by reasoning:
+
+- Exiting when all peers refuse. With under a third of stake they may all lie, and would halt the chain.
+- A signed start time. A liar could replay that of a dead process whose clock was ahead.
+
+If no peer hears both processes, [no rule helps](bug-restarted-peers-accept-replaced-process.md).
+
+**Tests.** The expected failures `known_issue_the_older_process_of_a_node_with_two_thirds_of_stake_exits` in `slotfin-core`, and `known_issue_two_processes_with_a_third_of_stake_and_disjoint_peers_do_not_both_sign` in `slotfin-consensus`.
