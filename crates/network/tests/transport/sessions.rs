@@ -1,6 +1,6 @@
 //! Who may connect, and how sessions end and resume.
 
-use std::{io::Write as _, net::TcpStream};
+use std::{io::Write as _, net::TcpStream, time::Duration};
 
 use slotfin_network::{LinkFault, NetworkFaults, ServiceError};
 use slotfin_types::{ChainSpec, NodeIndex, Topic};
@@ -89,6 +89,45 @@ fn the_earlier_of_two_processes_with_one_identity_stops() {
     }
 }
 
+/// The peer has restarted since the replacement started, so it has never seen the original.
+#[test]
+#[should_panic(expected = "the peer refuses the replacement")]
+fn known_issue_a_replaced_process_does_not_displace_its_disconnected_replacement() {
+    let spec = make_spec(2);
+    let original = TestNode::start_node(&spec, 1, []);
+    // Two handshake timeouts, so that no handshake's duration hides the order of the starts.
+    std::thread::sleep(Duration::from_secs(11));
+    let replacement = TestNode::start_node(&spec, 1, []);
+    let peer = TestNode::start_node(&spec, 0, []);
+    let dial_peer = |node: &TestNode| {
+        let addresses = vec![(get_identity(0), peer.address.to_string())];
+        node.network.set_configured_peers(addresses, Vec::new()).unwrap();
+    };
+    let wait_for_verdict = |node: &TestNode| {
+        wait_until(|| {
+            node.network.get_statistics().connected_peers == 1 || !node.service_errors.is_empty()
+        })
+    };
+    dial_peer(&replacement);
+    wait_for_verdict(&replacement);
+    peer.assert_events(&["Connected(NodeIndex(1))"]);
+    replacement.set_link_fault(LinkFault {
+        peer: NodeIndex(0),
+        blocked: true,
+        ..LinkFault::default()
+    });
+    wait_until(|| {
+        [&peer, &replacement].iter().all(|node| node.network.get_statistics().connected_peers == 0)
+    });
+
+    dial_peer(&original);
+    wait_for_verdict(&original);
+    replacement.network.set_faults(&NetworkFaults::default());
+    wait_for_verdict(&replacement);
+    assert!(replacement.service_errors.is_empty(), "the peer refuses the replacement");
+    assert!(matches!(receive_item(&original.service_errors), ServiceError::Superseded(_)));
+}
+
 #[test]
 fn an_observer_connects_despite_idle_sockets_and_no_unlisted_or_foreign_node_does() {
     let spec = make_spec(2);
@@ -109,7 +148,7 @@ fn an_observer_connects_despite_idle_sockets_and_no_unlisted_or_foreign_node_doe
     node.send_packet(2, &packet);
     assert_eq!(observer.receive_packet(Topic::Blocks), packet);
     assert_delivery(&observer, &node);
-    std::thread::sleep(std::time::Duration::from_millis(300));
+    std::thread::sleep(Duration::from_millis(300));
     assert!(node.inboxes.control.is_empty());
     assert!(refused.iter().all(|node| node.network.get_statistics().connections_opened == 0));
 }
