@@ -88,7 +88,7 @@ Demotion bounds the number of lost slots, and the other rules keep them apart. A
 
 Over the file's full 20 minutes (b7dd2bd), three seeds give a p99 of 7.2 to 8.5 s, and four sites at 120 ms RTT give 7.3 s. The other eight behaviors give 5.3 to 7.3 s, in one run each at `--payment-scale 1000`.
 
-What remains: reputation is local. Liars that time a certificate to the deadline can make honest nodes disagree about a split, and a demoted liar at the top of a ranking can take the blame for the next one. A lying proposer can also vary its block to influence the new ranking. Reputation that is agreed on the chain would close the first two, at the price of a new header format. No behavior tests these attacks.
+What remains: reputation is local. Liars that time a certificate to the deadline can make honest nodes disagree about a split, and a demoted liar at the top of a ranking can take the blame for the next one. A lying proposer can also vary its block to influence the new ranking. Reputation that is agreed on the chain would close the first two, at the price of a new header format. No behavior makes these attacks; [unit tests](bug-liars-delay-aggregation.md) show them.
 
 ## What the fault search found
 

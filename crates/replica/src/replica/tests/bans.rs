@@ -1,9 +1,13 @@
-//! Bans never leave a network without proposers.
+//! Bans never leave a network without proposers, and liars can evade a demotion.
 
+use slotfin_consensus::PreVoteList;
 use slotfin_types::*;
 
 use super::harness::{Harness, SLOT, SLOT_START_MS};
-use crate::{ReplicaInput, ReplicaOutput, message::ControlMessage};
+use crate::{
+    ReplicaInput, ReplicaOutput,
+    message::{ControlMessage, PreVoteMessage},
+};
 
 fn pass_conflicting_proposals(harness: &mut Harness, rank: usize) {
     for payment_count in [1, 2] {
@@ -44,4 +48,54 @@ fn a_ban_ends_with_its_proposal_key() {
         _ => None,
     });
     assert_eq!(saved_bans, Some([false, true]));
+}
+
+/// The last-ranked replica with the proposals of `ranks`, 100 ms before the merge deadline of a slot
+/// in which half of the stake needed a second step.
+fn contest_slot(ranks: &[usize]) -> Harness {
+    let mut harness = Harness::new(3);
+    harness.are_peers_pre_voting = false;
+    harness.run_until(SLOT_START_MS);
+    for rank in ranks {
+        harness.pass_verified_proposal(harness.create_proposal(*rank));
+    }
+    let list = PreVoteList { roots: vec![Hash([1; 32]), Hash([2; 32])], is_final: false };
+    let message = ControlMessage::PreVote(PreVoteMessage { round: SLOT.to_vote_round(), list });
+    for rank in [1, 2] {
+        let packet = Packet::new(Topic::Control, SLOT, &message);
+        harness.pass_input(ReplicaInput::Packet(harness.ranking[rank], packet));
+    }
+    harness.run_until(SLOT_START_MS + Timing::DEFAULT.merge_deadline_ms() - 100);
+    harness
+}
+
+fn is_demoted_after_slot(mut harness: Harness, rank: usize) -> bool {
+    harness.run_until(SLOT_START_MS + 2 * Timing::DEFAULT.slot_ms());
+    harness.replica.reputation.is_demoted(harness.ranking[rank])
+}
+
+#[test]
+#[should_panic(expected = "the demoted proposer has taken the blame")]
+fn known_issue_a_demoted_proposer_does_not_take_the_blame_for_its_backup() {
+    let is_backup_demoted = |ranks: &[usize]| {
+        let mut harness = contest_slot(ranks);
+        let membership = harness.replica.context.membership().clone();
+        harness.replica.reputation.demote_proposer(&membership, harness.ranking[0], SLOT - 1);
+        is_demoted_after_slot(harness, 1)
+    };
+    assert!(is_backup_demoted(&[1]));
+    assert!(is_backup_demoted(&[0, 1]), "the demoted proposer has taken the blame");
+}
+
+/// Liars whose votes complete the quorum decide which nodes hold the certificate at the deadline.
+#[test]
+#[should_panic(expected = "the certificate's arrival decides the demotion")]
+fn known_issue_nodes_agree_on_a_demotion_if_the_certificate_arrives_at_the_deadline() {
+    let [before_deadline, after_deadline] = [0, 700].map(|delay_ms| {
+        let mut harness = contest_slot(&[0]);
+        harness.run_until(harness.replica.context.now() + delay_ms);
+        harness.certify_round(0, SLOT.to_vote_round().0);
+        is_demoted_after_slot(harness, 0)
+    });
+    assert!(before_deadline == after_deadline, "the certificate's arrival decides the demotion");
 }
