@@ -7,7 +7,7 @@
 | Refusals before a full block; retries in separate requests; the pool's state limits | [Restored or replaced](bug-loosened-admission-tests.md) |
 | The clock tolerance of separate hosts | [Replaced by measurement](bug-checker-ignores-clock-offsets.md) |
 | Three limits of the uplink estimator | Restored |
-| Merchants on shared HTTP/2 connections | [The mode is restored](bug-loosened-wallet-load.md), but has run only at 100 tx/s |
+| Merchants on shared HTTP/2 connections | [The mode is restored](bug-loosened-wallet-load.md), and passes at 3,000 tx/s |
 | Missing blocks of removed nodes | [Restored](bug-loosened-checks-of-leaving-nodes.md) |
 | The aggregation's bounds | Two are restored, and four are expected failures |
 | Clock steps of a majority, and wipes, in random seeds | The generator is not restored. Twelve fixed variants cover each, and a long step is an expected failure |
