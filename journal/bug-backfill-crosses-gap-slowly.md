@@ -6,6 +6,6 @@
 
 **Not built.** Skipping without that pause would make each node repeat its requests for a permanent gap at full speed, for ever. Skipping blocks without asking would miss available ones between them. A fix needs a message with a peer's stored ranges.
 
-**Related.** The runbook told the operator to restore an old backup on one node in order to fill a gap. On the only unpruned node, that removed the newer blocks from the network. It now says to copy the backup's block files, which the node verifies and adopts.
+**Related.** The runbook told the operator to restore an old backup on one node in order to fill a gap. On the only unpruned node, that removed the newer blocks from the network. It now says to give those blocks a second holder first, and to keep the old directory. Copying the backup's block files instead was tried, and failed in five cases that a restore handles: corrupt files, files of another owner, a node that has pruned, the proof of the backup's last block, and a backup that ends below a long gap.
 
 **Test.** `backfill::known_issue_backfill_crosses_a_long_unavailable_gap_slowly` in `slotfin-chain`.

@@ -3,17 +3,22 @@
 //! Header records and block files only supply the preimages of those roots, so no file that was
 //! copied from another chain can vouch for itself or for another one.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use slotfin_types::{BlockHeader, CertifiedCheckpoint, Hash, Height};
 
 use super::{
-    ChainReader, MissingRange, block_file::BlockFile, history::History, pruned_headers,
+    ChainReader, MissingRange,
+    block_file::{self, BlockFile},
+    history::History,
+    pruned_headers,
     reader::View,
 };
-use crate::{Disk, OpenMode, Result, StorageError, double_buffer::DoubleBuffer};
+use crate::{
+    Disk, OpenMode, Result, StorageError, double_buffer::DoubleBuffer, error::tolerate_data_loss,
+};
 
 /// The name of the double buffer that holds the [`GapParents`].
 pub(crate) const GAP_PARENTS_NAME: &str = "gap-parents";
@@ -84,12 +89,24 @@ impl ChainReader {
         self.gap_parents.lock().iter().rfind(|(parent, _)| *parent == height).map(|(_, root)| *root)
     }
 
-    /// The missing heights up to each former tip. Their files may exist, and be the only copies.
-    pub fn list_unlinked_ranges(&self) -> Vec<std::ops::RangeInclusive<u64>> {
-        let history = &self.get_view().history;
-        let find_range =
-            |height: Height| Some(history.find_missing_range(height)?.first.0..=height.0);
-        self.gap_parents.lock().iter().filter_map(|(height, _)| find_range(*height)).collect()
+    /// The missing heights that have a file, which may be the only copy. It omits a corrupt file at the
+    /// end of a missing range, since adoption has rejected it.
+    pub fn list_unlinked_ranges(&self) -> Result<Vec<RangeInclusive<u64>>> {
+        let disk = &*self.directory.disk;
+        let mut ranges: Vec<RangeInclusive<u64>> = Vec::new();
+        for MissingRange { first, last, .. } in self.get_missing_ranges() {
+            for height in block_file::list_file_heights(disk, first..=last)? {
+                if height == last {
+                    let file = BlockFile::open_finalized(disk, height, OpenMode::Read);
+                    if tolerate_data_loss(file.and_then(|file| file.read_block()))?.is_none() {
+                        continue;
+                    }
+                }
+                let previous_range = ranges.pop_if(|range| range.end() + 1 == height.0);
+                ranges.push(previous_range.map_or(height.0, |range| *range.start())..=height.0);
+            }
+        }
+        Ok(ranges)
     }
 
     /// The proof in the file at `height` if it finalizes `root`, even if that block is not served.
