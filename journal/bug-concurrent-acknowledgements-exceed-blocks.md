@@ -25,6 +25,6 @@ A review (a model) found three defects in the first version:
 
 Five slots is measured (500 seeds), not proved: overlapping quorums permit 2.6 blocks, and with liars 3.5, plus the shares.
 
-**Cost.** Wire version 4. An acknowledgement waits for the slowest node of a quorum. Simulated, the customer's load has no refusal and an acknowledgement p99 of 42 ms. With a third down and 5% loss at one remaining node, that p99 rose from 2 to 13 s in the first version. On real processes with 200 ms of delay, 5% loss and one of four nodes down, a tester (a model) got 504 for 42 to 51% of submissions, and none before. Acknowledging at the deadline with a third of stake was rejected, because it brings back acknowledgements inside a partition. Overloaded observers answer 504 before 429. A node admits a quarter of a block in each round trip, [unless the others are idle](bug-idle-node-refuses-large-request.md).
+**Cost.** A new wire version. An acknowledgement waits for the slowest node of a quorum. Simulated, the customer's load has no refusal and an acknowledgement p99 of 42 ms. With a third down and 5% loss at one remaining node, that p99 rose from 2 to 13 s in the first version. On real processes with 200 ms of delay, 5% loss and one of four nodes down, a tester (a model) got 504 for 42 to 51% of submissions, and none before. Acknowledging at the deadline with a third of stake was rejected, because it brings back acknowledgements inside a partition. Overloaded observers answer 504 before 429. A node admits a quarter of a block in each round trip, [unless the others are idle](bug-idle-node-refuses-large-request.md).
 
 **Test.** `grants.rs` and `floods.rs` in the pool.
