@@ -14,6 +14,7 @@ use slotfin_types::PaymentId;
 use super::{
     chain_debits::ChainDebits,
     payer_log::{LogOwner, PayerLog},
+    payment_identity::EXPIRY_INTERVAL_SLOTS,
     sidecar_files::list_sibling_files,
 };
 use crate::commands::output_file::write_output_file;
@@ -53,12 +54,23 @@ pub fn read_foreign_markers(
     Ok(markers.collect())
 }
 
-/// Fails if the payment of one of `foreign_markers` may be in the gap of `chain`.
+impl Marker {
+    /// Whether `chain` has read every block that can hold a payment of the marker's command. That command
+    /// began less than one interval before the marker's expiry slot. Commit 51dd9d3 replaced its marker
+    /// with each batch, so its payments can be in any block.
+    fn is_covered(&self, chain: &ChainDebits) -> bool {
+        self.is_reproducible
+            && chain.debits.contains_key(&self.id)
+            && chain.max_gap_slot + EXPIRY_INTERVAL_SLOTS <= self.id.get_expiry_slot()
+    }
+}
+
+/// Fails if a payment of the command of one of `foreign_markers` may be in a gap of `chain`.
 pub fn check_markers(foreign_markers: &[Marker], chain: &ChainDebits) -> anyhow::Result<()> {
-    match foreign_markers.iter().find(|marker| !chain.debits.contains_key(&marker.id)) {
+    match foreign_markers.iter().find(|marker| !marker.is_covered(chain)) {
         Some(Marker { path, state_file, .. }) if chain.has_gap => bail!(
-            "{} shows that this payer's payments were recorded in {state_file:?}, but neither \
-             --state-dir nor a node has them, so rows could be paid twice; pass that directory as \
+            "{} shows that this payer's payments were recorded in {state_file:?}, but \
+             --state-dir lacks them and the nodes may lack some, so rows could be paid twice; pass that directory as \
              --state-dir or, if it is lost, remove the paid rows and delete the .paid file",
             path.display()
         ),

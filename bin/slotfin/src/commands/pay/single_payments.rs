@@ -32,7 +32,7 @@ impl std::fmt::Display for UndecidedRow {
     }
 }
 
-/// Fails with [`UndecidedRow`] if `actions` signs a row that equals a single payment in `directory`,
+/// Fails with [`UndecidedRow`] if `actions` sends a row that equals a single payment in `directory`,
 /// whose outcome `chain` does not show.
 pub async fn check_single_payments(
     client: &Client,
@@ -45,8 +45,8 @@ pub async fn check_single_payments(
     if matcher.run.repeat_name.is_some() {
         return Ok(());
     }
-    let new_rows: HashMap<_, _> = (matcher.transfers.iter().zip(1..).zip(actions))
-        .filter_map(|(row, action)| matches!(action, RowAction::Sign(_)).then_some(row))
+    let unpaid_rows: HashMap<_, _> = (matcher.transfers.iter().zip(1..).zip(actions))
+        .filter_map(|(row, action)| (!matches!(action, RowAction::Skip(_))).then_some(row))
         .collect();
     // No node has accepted a later one, because `chain` lags by less than one interval.
     let max_expiry_slot = chain.slot + EXPIRY_INTERVAL_SLOTS + MAX_EXPIRY_SLOTS;
@@ -54,8 +54,9 @@ pub async fn check_single_payments(
         let (id, Payment { sender, recipient, amount, reference, .. }) =
             (signed.id, signed.payment);
         if let Some(&row) =
-            new_rows.get(&Transfer { recipient, amount, reference: Some(reference) })
+            unpaid_rows.get(&Transfer { recipient, amount, reference: Some(reference) })
             && sender == matcher.payer
+            && actions[row - 1].get_id() != Some(id)
             && client.check_payment_chain(signed).is_ok()
             && id.get_expiry_slot() <= max_expiry_slot
             && !chain.shows_outcome(id)
