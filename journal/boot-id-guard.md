@@ -26,7 +26,8 @@ These were compared by counterexample. The chosen rule is tested on such sequenc
   dead predecessor cannot have been.
 - An earlier start time is accepted once the current process has no session, and
   [supersedes it](bug-cut-off-copy-signs-twice.md).
-  It is refused if that session outlives every stall timeout (15 s).
+  It is refused if that session outlives every stall timeout (15 s), or if its
+  [uptime](bug-replaced-process-displaces-replacement.md) shows that it is no restart.
 - A process exits when more than a third of all stake, and at least two peers, refuse it.
 - A node opens no connection until every start-up check has passed, so a start that fails cannot
   displace a running process.

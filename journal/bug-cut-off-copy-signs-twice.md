@@ -10,6 +10,6 @@
 
 A peer forgets those boot ids when it restarts, which [leases](bug-restarted-peers-accept-replaced-process.md) make harmless.
 
-**Cost.** If a peer accepts an older process while the newer one is disconnected, it refuses the newer one until either restarts.
+**Cost.** If a peer accepts an older process while the newer one is disconnected, it refuses the newer one until either restarts. That [halted a chain](bug-replaced-process-displaces-replacement.md), and uptimes now prevent it in most cases.
 
 **Test.** The first test of that rule, and `a_replaced_process_does_not_return_although_its_start_time_is_later`.

@@ -2,7 +2,7 @@
 
 **Found by** the [design of the boot id guard](boot-id-guard.md) (a model), which documented it.
 
-**Symptom.** Two processes of a node with two thirds of stake both run on, each a quorum by itself. With a third, the older one runs on although one peer refuses it, and signs with the other. On three equal nodes, a tester (a model) saw both processes vote in 16 and 19 common rounds, for equal targets.
+**Symptom.** Two processes of a node with two thirds of stake both run on, each a quorum by itself. With a third, the older one runs on although one peer refuses it, and signs with the other. On three equal nodes, a tester (a model) saw both processes vote in 16 and 19 common rounds, for equal targets. That run needed a restarted peer to prefer the older process, which [uptimes now prevent](bug-replaced-process-displaces-replacement.md). A peer that never hears the replacement has the same effect.
 
 **Cause.** A refusal is a peer's word, so a process exits only when over a third of stake says it. The peers of a large node's replacement can hold less.
 

@@ -1,4 +1,4 @@
-# A replaced process got its replacement refused (open)
+# A replaced process got its replacement refused (partly open)
 
 **Found by** a tester of the core (a model), on real processes.
 
@@ -6,4 +6,22 @@
 
 **Cause.** The restarted peer has never seen the old process. It takes an earlier start time, while the accepted process has no session, for a restart with the clock set back, and [refuses the predecessor for good](bug-cut-off-copy-signs-twice.md).
 
-**Test.** The expected failure `sessions::known_issue_a_replaced_process_does_not_displace_its_disconnected_replacement` in `slotfin-network`.
+**Fix.** The hello has the process's uptime, on its monotonic clock. A restart begins after the predecessor's accepted handshake, so its uptime is below the predecessor's. A process with an earlier start time *and* a longer uptime is therefore no restart, and the peer refuses it instead of the accepted one.
+
+This is the verdict of a peer that has not restarted. It lets no further process sign: the refused one gets no lease, the accepted one keeps the lease that it had, and R9 holds [whichever process a peer answers](bug-restarted-peers-accept-replaced-process.md). The tester's script then passed twice in each of its two forms. So did, once, a case of three nodes in which both processes had run on and signed.
+
+Rejected by reasoning:
+
+| Option | Defect |
+|---|---|
+| An earlier start time supersedes nobody | It undoes the earlier fix: an original that started with a fast clock displaces its replacement. |
+| The uptime alone decides | A peer whose own machine was suspended refuses an ordinary restart. |
+| The age on the wall clock | A restart whose clock is then stepped forward looks old, and is refused. |
+
+**Cost.** 8 bytes in each hello. An original that returns after its replacement has ended is now refused by restarted peers too, and must be restarted. A peer can refuse a real restart only if the node's clock was set back, and the peer's machine suspended, each for longer than the predecessor's age. The next restart ends that.
+
+**Open.** By reasoning, the old behaviour remains if either clock misleads: the original started with a clock so fast that its start time is the later one, or its machine was suspended at an uptime below that of the replacement. Its hello then equals that of a restart, which must be accepted.
+
+**Way out.** Stop the original for good, and restart the replacement, whose new boot id no peer refuses. A refused process logs `the peer knows a newer process`. On real processes of 56adabe, that restart ended the refusal, and the chain then survived the crash of another node.
+
+**Tests.** `sessions::a_replaced_process_does_not_displace_its_disconnected_replacement` in `slotfin-network`, which failed before. In `slotfin-core`: `a_process_with_a_longer_uptime_does_not_displace_the_disconnected_later_one`, `a_restart_of_a_refused_replacement_is_accepted_and_supersedes_the_original`, and the expected failure `known_issue_a_process_on_a_suspended_machine_does_not_displace_its_replacement`.

@@ -32,11 +32,26 @@ pub enum Verdict {
     Superseded,
 }
 
+/// The process that a registry accepts, as of its first accepted hello.
+#[derive(Clone, Copy)]
+struct AcceptedProcess {
+    boot: Boot,
+    uptime: Duration,
+    handshake_start: Duration,
+    first_seen: Duration,
+}
+
+impl AcceptedProcess {
+    /// An upper bound on its uptime at `now`. Every later process has a smaller uptime.
+    fn get_max_uptime(self, now: Duration) -> Duration {
+        self.uptime + now.saturating_sub(self.handshake_start)
+    }
+}
+
 /// The processes that have presented one peer's identity. Times are on a monotonic clock.
 #[derive(Default)]
 pub struct BootRegistry {
-    /// The accepted process, and when it was first seen.
-    current: Option<(Boot, Duration)>,
+    current: Option<AcceptedProcess>,
     /// A process with an earlier start time than `current`, and when it was first seen.
     contender: Option<(Boot, Duration)>,
     superseded: VecDeque<Boot>,
@@ -45,32 +60,41 @@ pub struct BootRegistry {
 impl BootRegistry {
     /// Whether `boot` is the accepted process.
     pub fn is_current(&self, boot: Boot) -> bool {
-        self.current.is_some_and(|(current, _)| current == boot)
+        self.current.is_some_and(|current| current.boot == boot)
     }
 
     /// Decides on `boot`, which TLS proved to be running at some time after `handshake_start`.
-    /// `is_connected` says whether the accepted process has a session.
+    /// `uptime` is its age then, on its own monotonic clock. `is_connected` says whether the accepted
+    /// process has a session.
     pub fn admit_boot(
         &mut self,
         boot: Boot,
+        uptime: Duration,
         handshake_start: Duration,
         now: Duration,
         is_connected: bool,
     ) -> Verdict {
         match self.current {
-            Some((current, _)) if current == boot => return Verdict::Accepted,
+            Some(current) if current.boot == boot => return Verdict::Accepted,
             // This may be the delayed hello of a process that died before `current` started.
-            Some((_, first_seen)) if handshake_start <= first_seen => return Verdict::Deferred,
+            Some(current) if handshake_start <= current.first_seen => return Verdict::Deferred,
             _ if self.superseded.contains(&boot) => return Verdict::Superseded,
-            Some((current, _)) if boot < current && is_connected => {
+            // The uptime shows that this is no restart. It is not trusted alone, because the local
+            // monotonic clock stops while the machine is suspended.
+            Some(current) if boot < current.boot && uptime > current.get_max_uptime(now) => {
+                self.supersede_boot(boot);
+                return Verdict::Superseded;
+            }
+            Some(current) if boot < current.boot && is_connected => {
                 return self.handle_contender(boot, handshake_start, now);
             }
             // With an earlier start time, this is a restart after the clock was set back. The replaced
             // process never returns, because it does not know what `boot` signs.
-            Some((current, _)) => self.supersede_boot(current),
+            Some(current) => self.supersede_boot(current.boot),
             None => {}
         }
-        (self.current, self.contender) = (Some((boot, now)), None);
+        self.current = Some(AcceptedProcess { boot, uptime, handshake_start, first_seen: now });
+        self.contender = None;
         Verdict::Accepted
     }
 
@@ -121,17 +145,73 @@ mod tests {
     const EARLY: Boot = Boot { start_time_ms: 1, boot_id: 9 };
     const LATE: Boot = Boot { start_time_ms: 2, boot_id: 3 };
 
-    /// Each step has a boot, its handshake's start and end in seconds, and `is_connected`.
+    /// Each step has a boot, its handshake's start and end in seconds, and `is_connected`. The
+    /// uptimes are 0, so they order no processes.
     fn assert_verdicts(steps: &[(Boot, u64, u64, bool, Verdict)]) {
         let mut registry = BootRegistry::default();
         for (index, &(boot, start_s, end_s, is_connected, expected)) in steps.iter().enumerate() {
             let [start, end] = [start_s, end_s].map(Duration::from_secs);
             assert_eq!(
-                registry.admit_boot(boot, start, end, is_connected),
+                registry.admit_boot(boot, Duration::ZERO, start, end, is_connected),
                 expected,
                 "step {index}"
             );
         }
+    }
+
+    /// Each step has a boot, and its uptime and its handshake's start and end in seconds. The accepted
+    /// process has no session.
+    fn list_verdicts<const N: usize>(steps: [(Boot, u64, u64, u64); N]) -> [Verdict; N] {
+        let mut registry = BootRegistry::default();
+        steps.map(|(boot, uptime_s, start_s, end_s)| {
+            let [uptime, start, end] = [uptime_s, start_s, end_s].map(Duration::from_secs);
+            registry.admit_boot(boot, uptime, start, end, false)
+        })
+    }
+
+    #[test]
+    fn a_process_with_a_longer_uptime_does_not_displace_the_disconnected_later_one() {
+        assert_eq!(
+            list_verdicts([
+                (LATE, 50, 0, 1),
+                (EARLY, 62, 10, 11),
+                (LATE, 70, 20, 21),
+                (EARLY, 0, 30, 31)
+            ]),
+            [Accepted, Superseded, Accepted, Superseded]
+        );
+    }
+
+    /// The hello of `LATE` was sent at time 0 and read at 100. `EARLY` started at time 1.
+    #[test]
+    fn a_restart_with_the_clock_set_back_is_accepted_however_late_the_hellos_are_read() {
+        assert_eq!(list_verdicts([(LATE, 0, 0, 100), (EARLY, 199, 101, 200)]), [Accepted; 2]);
+    }
+
+    /// The registry's machine was suspended for an hour between the two handshakes.
+    #[test]
+    fn a_later_start_time_is_accepted_with_any_uptime() {
+        assert_eq!(list_verdicts([(EARLY, 5, 0, 1), (LATE, 3_000, 2, 3)]), [Accepted; 2]);
+    }
+
+    /// The machine of `EARLY` was suspended at an uptime of 40 s, before `LATE` started.
+    const SUSPENDED_ORIGINAL_STEPS: [(Boot, u64, u64, u64); 3] =
+        [(LATE, 50, 0, 1), (EARLY, 40, 10, 11), (LATE, 70, 20, 21)];
+
+    #[test]
+    #[should_panic(expected = "the replacement is refused")]
+    fn known_issue_a_process_on_a_suspended_machine_does_not_displace_its_replacement() {
+        let [.., verdict] = list_verdicts(SUSPENDED_ORIGINAL_STEPS);
+        assert_eq!(verdict, Accepted, "the replacement is refused");
+    }
+
+    #[test]
+    fn a_restart_of_a_refused_replacement_is_accepted_and_supersedes_the_original() {
+        let [first, second, third] = SUSPENDED_ORIGINAL_STEPS;
+        let restart = Boot { start_time_ms: 3, boot_id: 5 };
+        let [.., restart_verdict, original_verdict] =
+            list_verdicts([first, second, third, (restart, 0, 30, 31), (EARLY, 70, 40, 41)]);
+        assert_eq!([restart_verdict, original_verdict], [Accepted, Superseded]);
     }
 
     #[test]

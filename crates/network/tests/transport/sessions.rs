@@ -91,8 +91,7 @@ fn the_earlier_of_two_processes_with_one_identity_stops() {
 
 /// The peer has restarted since the replacement started, so it has never seen the original.
 #[test]
-#[should_panic(expected = "the peer refuses the replacement")]
-fn known_issue_a_replaced_process_does_not_displace_its_disconnected_replacement() {
+fn a_replaced_process_does_not_displace_its_disconnected_replacement() {
     let spec = make_spec(2);
     let original = TestNode::start_node(&spec, 1, []);
     // Two handshake timeouts, so that no handshake's duration hides the order of the starts.

@@ -8,6 +8,8 @@ use slotfin_types::{NodeIndex, UnixMs};
 
 struct RunningProcess {
     boot: Boot,
+    /// In simulated time, unlike the start time in `boot`.
+    started_at: UnixMs,
     /// By peer.
     registries: Vec<BootRegistry>,
 }
@@ -34,7 +36,7 @@ impl Boots {
                 boot_id: now,
             };
             let registries = (0..node_count).map(|_| BootRegistry::default()).collect();
-            *process = Some(RunningProcess { boot, registries });
+            *process = Some(RunningProcess { boot, started_at: now, registries });
         }
     }
 
@@ -53,6 +55,13 @@ impl Boots {
             return Verdict::Deferred;
         };
         let time = Duration::from_millis(now);
-        process.registries[peer.to_usize()].admit_boot(peer_process.boot, time, time, is_connected)
+        let uptime = Duration::from_millis(now.saturating_sub(peer_process.started_at));
+        process.registries[peer.to_usize()].admit_boot(
+            peer_process.boot,
+            uptime,
+            time,
+            time,
+            is_connected,
+        )
     }
 }
