@@ -1,10 +1,15 @@
 //! Many nodes download the same blocks from one holder with a slow uplink.
 
-use std::num::NonZeroU32;
+use std::{cell::RefCell, num::NonZeroU32, rc::Rc};
 
-use slotfin_types::ChainCommand;
+use slotfin_chain::ChainInput;
+use slotfin_types::{ChainCommand, NodeIndex};
 
-use crate::{harness::Cluster, node::Behavior};
+use crate::{
+    harness::Cluster,
+    node::Behavior,
+    wire::{STATE_SELECTOR, get_selector, is_state_request},
+};
 
 const NODE_COUNT: usize = 16;
 
@@ -52,4 +57,36 @@ fn redirects_to_nodes_that_forge_parts_cost_less_than_serving_everybody() {
     let faulty_nodes = [1, 2, 3, 4, 5].map(|index| (index, Behavior::Corrupting));
     let (duration_ms, _) = sync_from_one_holder(1, &faulty_nodes);
     assert!(duration_ms < 23_000, "{duration_ms} ms");
+}
+
+/// A holder may have redirected a peer to the node for the part that completed its download.
+#[test]
+fn a_node_still_serves_its_downloaded_state_after_it_has_caught_up() {
+    let mut cluster = Cluster::new(1, 3);
+    for index in 0..3 {
+        cluster.nodes[index].config.payment_scale = 1_024.try_into().unwrap();
+        cluster.restart_node(index);
+    }
+    (cluster.nodes[1].partition, cluster.nodes[2].partition) = (1, 1);
+    let checkpoint = cluster.finalize_slots(6, 20);
+    let last_request = Rc::new(RefCell::new(None));
+    let recorded_request = last_request.clone();
+    cluster.packet_filter = Some(Box::new(move |_, _, packet| {
+        if is_state_request(packet) {
+            recorded_request.replace(Some(packet.clone()));
+        }
+        true
+    }));
+    cluster.nodes[1].partition = 0;
+    cluster.send_finalize(1, checkpoint);
+    let checkpoint = cluster.finalize_slots(4, 1);
+    assert!(cluster.nodes[1].has_finalized(checkpoint));
+
+    cluster.nodes[2].partition = 0;
+    cluster.packet_filter = Some(Box::new(|sender, recipient, _| (sender, recipient) != (1, 2)));
+    let request = last_request.take().expect("node 1 has downloaded a state");
+    cluster.pass_input(1, ChainInput::Packet(NodeIndex(2), request));
+    cluster.run_for(100);
+    let mut selectors = cluster.held_packets.iter().map(|(_, packet)| get_selector(packet));
+    assert!(selectors.any(|selector| selector == Some(STATE_SELECTOR)), "the part is refused");
 }

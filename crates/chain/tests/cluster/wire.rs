@@ -51,6 +51,10 @@ pub fn get_selector(packet: &Packet) -> Option<u8> {
     matches!(packet.topic, Topic::Sync | Topic::Blocks).then(|| packet.body[PREFIX.len()])
 }
 
+pub fn is_state_request(packet: &Packet) -> bool {
+    get_selector(packet) == Some(0) && packet.body[PREFIX.len() + 1] == 2
+}
+
 pub fn decode_message<T: ssz::Decode>(packet: &Packet) -> T {
     T::from_ssz_bytes(&packet.body[PREFIX.len() + 1..]).unwrap()
 }
