@@ -30,27 +30,40 @@ const MAX_CACHED_ROOTS: usize = 1_024;
 pub(crate) type GapParents = Vec<(Height, Hash)>;
 
 /// An earlier release saved none, so the first start takes them from the highest readable file below
-/// each gap. Every start adds the files above that one to the gap in `history`.
+/// each gap. Each start adds the files above a parent to the gap in `history`.
 pub(super) fn load_gap_parents(disk: &dyn Disk, history: &mut History) -> Result<GapParents> {
-    let mut parents = GapParents::new();
+    let saved_parents: Option<GapParents> = DoubleBuffer::open(disk, GAP_PARENTS_NAME)?.1;
+    let mut parents = saved_parents.clone().unwrap_or_default();
     for range in history.list_stored_ranges() {
         let Some(&gap) = history.find_missing_range(Height(range.end() + 1)) else { continue };
         for height in range.rev().map(Height) {
+            // A lower root follows from a parent's header, also if that parent's file is lost.
+            let is_linked = |(parent, _): &(Height, Hash)| (height..=gap.last).contains(parent);
             match BlockFile::open_finalized(disk, height, OpenMode::Read) {
-                Err(error) if error.is_data_loss() => {
-                    history.add_missing_range(MissingRange { first: height, ..gap })
-                }
-                file => {
-                    parents.extend(file.map(|file| (height, file.summary.header.compute_root())));
+                Err(error) if !error.is_data_loss() => break,
+                Err(_) if parents.iter().any(is_linked) => break,
+                Err(_) => history.add_missing_range(MissingRange { first: height, ..gap }),
+                Ok(file) => {
+                    let header = file.summary.header;
+                    let parent = (height, header.compute_root());
+                    if saved_parents.is_none() {
+                        parents.push(parent);
+                    }
+                    if parents.contains(&parent)
+                        && pruned_headers::read_header(disk, height) != Some(header)
+                    {
+                        // A full disk must not prevent the start, and the next one repeats this.
+                        _ = pruned_headers::save_headers(disk, &[header]);
+                    }
                     break;
                 }
             }
         }
     }
-    match DoubleBuffer::open(disk, GAP_PARENTS_NAME)?.1 {
-        Some(saved_parents) => Ok(saved_parents),
-        None => save_gap_parents(disk, &parents).map(|()| parents),
+    if saved_parents.is_none() {
+        save_gap_parents(disk, &parents)?;
     }
+    Ok(parents)
 }
 
 /// Writes both copies, because the older value would not replace a corrupt newer one.
@@ -87,6 +100,21 @@ impl ChainReader {
     pub fn find_gap_parent(&self, height: Height) -> Option<Hash> {
         self.get_view().history.find_missing_range(height + 1)?;
         self.gap_parents.lock().iter().rfind(|(parent, _)| *parent == height).map(|(_, root)| *root)
+    }
+
+    /// The missing heights up to each former tip whose file was lost. A range without a stored block
+    /// below it is omitted: a sync without headers marks all blocks as missing, and they may be reversed.
+    pub(super) fn list_lost_gap_parents(&self) -> Vec<MissingRange> {
+        let history = &self.get_view().history;
+        let find_range = |&(last, last_root): &(Height, Hash)| {
+            let first = history.find_missing_range(last)?.first;
+            (first > history.first_retained_height.max(Height(1))).then_some(MissingRange {
+                first,
+                last,
+                last_root,
+            })
+        };
+        self.gap_parents.lock().iter().filter_map(find_range).collect()
     }
 
     /// The missing heights that have a file, which may be the only copy. It omits a corrupt file at the

@@ -364,3 +364,53 @@ fn the_first_start_identifies_the_blocks_below_lost_files_at_a_gap_of_an_earlier
         assert_eq!(open_store(&disk).0.get_reader().read_header(Height(2)), Ok(chain[2].header));
     }
 }
+
+/// A gap above block 6, whose header was pruned by an earlier release, and a copy of that disk.
+fn create_upgraded_disk_with_gap(chain: &[Arc<Block>]) -> (MemoryDisk, MemoryDisk) {
+    let disk = create_disk_with_gap(chain);
+    for path in ["gap-parents.0", "gap-parents.1", "headers/00000000.headers"] {
+        disk.remove_file(path).unwrap();
+    }
+    drop(open_store(&disk));
+    (disk.copy_deep(), disk)
+}
+
+#[test]
+fn the_blocks_below_a_gap_do_not_need_the_file_of_the_highest() {
+    let chain = make_chain(1, 20, 2);
+    let (disk, _) = create_upgraded_disk_with_gap(&chain);
+    disk.remove_file(&format_block_path(6)).unwrap();
+    let reader = open_store(&disk).0.get_reader();
+    assert_eq!(reader.read_block(Height(6)), Err(HistoryError::Missing));
+    assert_blocks_served(&reader, &chain[..=5]);
+}
+
+/// Removes the files of blocks 1 to 6 for one start, which reads those from `first_read_height` on.
+fn check_returned_files_below_gap(first_read_height: u64) {
+    let chain = make_chain(1, 301, 2);
+    let (disk, intact_disk) = create_upgraded_disk_with_gap(&chain[..=20]);
+    // A start reads the newest blocks, so the gap must lie below them.
+    finalize_each(&mut open_store(&disk).0, &chain[21..=300]);
+    (1..=6).for_each(|height| disk.remove_file(&format_block_path(height)).unwrap());
+    let mut store = open_store(&disk).0;
+    for height in first_read_height..=6 {
+        assert_eq!(store.get_reader().read_block(Height(height)), Err(HistoryError::Missing));
+    }
+    finalize_each(&mut store, &chain[301..]);
+    drop(store);
+    (1..=6).for_each(|height| copy_file(&intact_disk, &disk, &format_block_path(height)));
+    let reader = open_store(&disk).0.get_reader();
+    assert!(reader.read_block(Height(6)).is_ok(), "the returned file is not adopted");
+    assert_blocks_served(&reader, &chain[..=6]);
+}
+
+#[test]
+fn files_that_return_below_a_gap_are_adopted() {
+    (2..=7).for_each(check_returned_files_below_gap);
+}
+
+#[test]
+#[should_panic(expected = "the returned file is not adopted")]
+fn known_issue_files_below_a_gap_are_not_adopted_once_all_were_missing() {
+    check_returned_files_below_gap(1);
+}
