@@ -189,3 +189,22 @@ fn a_node_keeps_its_validator_count_when_its_leaked_key_is_replaced() {
         [&identity, &operator_key, &json!(validator_count)]
     );
 }
+
+#[test]
+fn a_block_that_no_node_has_does_not_prevent_a_change() {
+    let network = &FixtureNetwork::new();
+    let block_path = "data/north/blocks/00000000/000000000001.block";
+    fs::remove_file(network.get_directory().join(block_path)).unwrap();
+    let _north = network.start_node("north", |_| ());
+    network.wait_until_ready("north");
+    submit_approved_change(network, "--set max_block_payments=5000", 1);
+    wait_until(|| {
+        network.fetch_route("north", "/v1/blocks/1");
+        network.fetch_route("north", "/v1/status")["sync_progress"].is_object()
+            && fetch_pending_change(network, "north")["next_node_index"].is_u64()
+    });
+    let accept = format!("change accept change.json {GENESIS} --key north.key.json @north");
+    network.expect_output(&accept, 1, "pass --allow-missing-history if no node has them");
+    network.expect_success(&format!("{accept} --allow-missing-history"));
+    network.expect_success("change submit change.json --wait @north");
+}

@@ -32,7 +32,7 @@ enum Action {
     /// Confirm that your node is ready for the next epoch; over two thirds of its stake must
     ///
     /// --node is your own node, and --key is the key file that it uses in the next epoch.
-    Accept(sign::Args),
+    Accept(sign::AcceptArgs),
     /// Send a change to the network: once approved, and again once accepted
     ///
     /// An approved change admits its joining nodes as observers. An accepted one takes effect.

@@ -23,6 +23,16 @@ pub struct Args {
     options: FileOptions,
 }
 
+/// The options of `accept`.
+#[derive(clap::Args)]
+pub struct AcceptArgs {
+    #[command(flatten)]
+    signing: Args,
+    /// Accept although the node lacks finalized blocks, if no leaving node has them either
+    #[arg(long)]
+    allow_missing_history: bool,
+}
+
 fn sign_digest(secrets: &NodeSecrets, node: NodeIndex, digest: Hash) -> NodeSignature {
     let key = IdentityKey::from_seed(secrets.get_identity_seed());
     NodeSignature { node, signature: ChangeSignature(key.sign_root(&digest)) }
@@ -45,7 +55,8 @@ pub fn approve_change(Args { key, options }: &Args, output: Output) -> anyhow::R
     })
 }
 
-pub fn accept_change(Args { key, options }: &Args, output: Output) -> anyhow::Result<ExitCode> {
+pub fn accept_change(args: &AcceptArgs, output: Output) -> anyhow::Result<ExitCode> {
+    let Args { key, options } = &args.signing;
     let secrets = NodeSecrets::read_file(key)?;
     options.nodes.run_with_client(async |client| {
         let mut verified = options.load_change(&client).await?;
@@ -53,7 +64,7 @@ pub fn accept_change(Args { key, options }: &Args, output: Output) -> anyhow::Re
         let node = verified.next_set.find_node(&identity).with_context(|| {
             format!("--key has the identity {identity}, which no node has after the change")
         })?;
-        check_readiness(&client, id, node).await?;
+        check_readiness(&client, id, node, args.allow_missing_history).await?;
         let digest = Change::compute_acceptance_digest(&id);
         insert_signature(&mut verified.signed.acceptances, sign_digest(&secrets, node, digest));
         write_change(&options.file, &verified.signed)?;
@@ -62,7 +73,12 @@ pub fn accept_change(Args { key, options }: &Args, output: Output) -> anyhow::Re
 }
 
 /// The chain halts if the accepting nodes cannot vote in the next epoch.
-async fn check_readiness(client: &Client, id: Hash, node: NodeIndex) -> anyhow::Result<()> {
+async fn check_readiness(
+    client: &Client,
+    id: Hash,
+    node: NodeIndex,
+    allows_missing_history: bool,
+) -> anyhow::Result<()> {
     let pending = client.get_validators().await?.pending_change;
     let pending = pending.filter(|pending| pending.id == id).with_context(|| {
         format!("change {id} is not pending at --node; submit the approved change first")
@@ -81,9 +97,10 @@ async fn check_readiness(client: &Client, id: Hash, node: NodeIndex) -> anyhow::
     );
     // Otherwise the leaving nodes could be the last holders of the blocks that it lacks.
     ensure!(
-        status.sync_progress.is_none(),
+        allows_missing_history || status.sync_progress.is_none(),
         "node {node} is still downloading finalized blocks; accept once its sync_progress is null, \
-         or set its chain.retained_blocks if its peers have pruned them"
+         or set its chain.retained_blocks if its peers have pruned them, or pass \
+         --allow-missing-history if no node has them"
     );
     Ok(())
 }
