@@ -414,3 +414,18 @@ fn files_that_return_below_a_gap_are_adopted() {
 fn known_issue_files_below_a_gap_are_not_adopted_once_all_were_missing() {
     check_returned_files_below_gap(1);
 }
+
+#[test]
+fn the_path_to_a_proof_crosses_a_lost_block_by_its_header() {
+    let (chain, disk) = (make_chain(1, 8, 2), MemoryDisk::default());
+    let mut store = open_store(&disk).0;
+    store.finalize(&certify_block(&chain[8], 2), &chain[1..]).unwrap();
+    disk.remove_file(&format_block_path(5)).unwrap();
+    let reader = store.get_reader();
+    let expected_headers = Vec::from_iter(chain[3..].iter().map(|block| block.header));
+    assert_eq!(reader.find_proof(Height(3)).unwrap().headers, expected_headers);
+    assert_eq!(reader.find_proof(Height(5)).err(), Some(HistoryError::Missing));
+
+    copy_file(&create_disk(&make_chain(2, 8, 2)), &disk, "headers/00000000.headers");
+    assert_eq!(reader.find_proof(Height(3)).err(), Some(HistoryError::Missing));
+}
