@@ -4,7 +4,7 @@
 
 | Test | What became of it |
 |---|---|
-| The black-box checker excused refusals before any block that was 90% full. | The original, which excused none, contradicted the promise to refuse under overload. Now the block must be full, and a reference queue of all offered payments, drained by whole blocks, must exceed the limit too. A backlog that the network caused excuses nothing. |
+| The black-box checker excused refusals before any block that was 90% full. | The original, which excused none, contradicted the promise to refuse under overload. Now the block must lack less than one batch and less than a tenth of its limit, and a reference queue of all offered payments, drained by whole blocks, must exceed the limit too. A backlog that the network caused excuses nothing. |
 | The load generator sent retries in requests of their own. | Restored. It reads the [results of a 504](bug-one-payment-makes-request-undecided.md). |
 | A repeated request for a batch was served 192 times. | Restored to once. The pool now sends a peer a batch once in 100 ms. |
 | A sender got 12 more new accounts at a second node. | Restored to 0: a node's reserved share no longer hides a sender's own use. `one_sender_cannot_use_the_whole_creation_rate_through_any_nodes` is back with its 1,000 wallets, where one sender gets at most 50 of 100. The 96 belong to a sender with a quarter of all money. Other senders can still exceed a slot's rate by a node's reserved share, so that a flood cannot close that node. |

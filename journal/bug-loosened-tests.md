@@ -1,13 +1,14 @@
 # Open: tests that were loosened after failing runs
 
-**Found by** the review of the tests' history (a model). Reviews by other models, which wrote none of the changes, judged each state by reading, except where the table says otherwise.
+**Found by** the review of the tests' history (a model). Reviews by other models, which wrote none of the changes, judged each state by reading, except where the table says otherwise. The last of them found three still looser without a reason: the merchants' connections, four bounds of the aggregation, and the random generator.
 
 | Test | State |
 |---|---|
 | Refusals before a full block; retries in separate requests; the pool's state limits | [Restored or replaced](bug-loosened-admission-tests.md) |
 | The clock tolerance of separate hosts | [Replaced by measurement](bug-checker-ignores-clock-offsets.md) |
 | Three limits of the uplink estimator | Restored |
-| Merchants on shared HTTP/2 connections | [The mode is restored](bug-loosened-wallet-load.md), and passes at 3,000 tx/s |
+| Merchants on shared HTTP/2 connections | [The mode is restored](bug-loosened-wallet-load.md). CI runs it at 100 tx/s, and 40 s at 3,000 passed by hand. The original bursts to 9,000 have not run |
+| 429 for a valid payment in the schema test | Accepted only with the message of the expiry margin, up to 4 slots before the expiry. That is the margin under load, and looser than an idle node's |
 | Missing blocks of removed nodes | [Restored](bug-loosened-checks-of-leaving-nodes.md) |
 | The aggregation's bounds | Two are restored, and four are expected failures |
 | Clock steps of a majority, and wipes, in random seeds | The generator is not restored. Twelve fixed variants cover each, and a long step is an expected failure |
