@@ -1,6 +1,6 @@
 //! Keeps a payroll from repeating a recorded payment of `pay --to` that the debits do not show.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use slotfin_client::Client;
 use slotfin_types::{MAX_EXPIRY_SLOTS, Payment, PaymentId, api::PaymentStatus};
@@ -30,6 +30,22 @@ impl std::fmt::Display for UndecidedRow {
              paid. If the row is another debt, pass --repeat with a new NAME"
         )
     }
+}
+
+/// The rows that [`check_single_payments`] must check again, for the records from `offset` on.
+pub fn read_unchecked_rows(
+    matcher: &RowMatcher<'_>,
+    directory: &StateDirectory,
+    offset: u64,
+) -> HashSet<Transfer> {
+    (directory.read_single_payments_from(offset).into_iter().map(|signed| signed.payment))
+        .filter(|payment| payment.sender == matcher.payer && matcher.run.repeat_name.is_none())
+        .map(|Payment { recipient, amount, reference, .. }| Transfer {
+            recipient,
+            amount,
+            reference: Some(reference),
+        })
+        .collect()
 }
 
 /// Fails with [`UndecidedRow`] if `actions` sends a row that equals a single payment in `directory`,
