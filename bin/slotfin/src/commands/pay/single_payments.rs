@@ -27,7 +27,7 @@ impl std::fmt::Display for UndecidedRow {
             formatter,
             "row {row} equals a payment of `pay --to` that may still be \
              finalized, or already is. Run `slotfin status {id} --wait`, and remove the row if it is \
-             paid. If the row is another debt, pass --repeat with a new NAME"
+             paid. If the row is another debt, pay it from a file of its own with a new --repeat NAME"
         )
     }
 }
