@@ -13,6 +13,6 @@
 | The quick overload scenario let payments expire. | Every acknowledged payment must be included. Including every offered one contradicts the promise to refuse under overload. |
 | `expired` was accepted during the expiry slot. | The old rule was wrong: the block of that slot decides the payment. The `expiry` check demands that the node had finalized such a block, and `admission` that no block holds the payment. |
 | An outage of 1 ms gives 4 unchecked slots. | Kept. It is the promise, and the `recovery` check covers those slots. |
-| Black-box runs have no `flood` or `conflicting_batches`. | Kept. That checker fails any payment that it did not send, so they would need a new exemption. Scenarios cover both. |
+| Black-box runs have no `flood` or `conflicting_batches`. | `--misbehavior` selects them, so earlier seeds keep their schedules. The checker signs each unsent payment as the flood would have, and demands the same id and a time within the fault. CI has them only in scenarios. |
 
 Later, each of these fixes was reverted, and its test failed for its own reason: the deferral of a lower block limit, the tolerance for one burst, the deadline of look-ups, the results of a 504, and the removal of a replaced node's penalties.

@@ -14,7 +14,15 @@
 | Clock steps of a majority, and wipes, in random seeds | The generator is not restored. Twelve fixed variants cover each, and a long step is an expected failure |
 | 400 for a valid statement request | [Restored](bug-statement-schema-test.md) |
 | `mean_cores` | [Replaced by the original quantity](bug-loosened-prover-comparison.md) |
-| The checkers' standing exemptions | Lost holders and overload are stricter. The 4 unchecked slots after any outage stay, and the black-box run has no floods; [reasons](bug-loosened-admission-tests.md) |
-| The older [chain](bug-loosened-chain-pool-assertions.md) and [baseline](bug-loosened-baseline-test.md) assertions | The chain tests assert the current rule. The baselines still accept overdue payments, and the allowance for `expired` stays. No review checked the stalled consumer's test |
+| The checkers' standing exemptions | Lost holders and overload are stricter. The black-box run takes floods with `--misbehavior`. The 4 slots after an outage stay; see below |
+| The older [chain](bug-loosened-chain-pool-assertions.md) and [baseline](bug-loosened-baseline-test.md) assertions | The chain tests assert the current rule. The baselines' overdue payments and the allowance for `expired` stay; see below. No review checked the stalled consumer's test |
 
 The aggregation's bounds of 1,250 and 1,300 ms are restored. Those of 2,000 ms (now 2,240), 18 verifications, 16 pieces and a late confirm round without cost are expected failures in `crates/aggregation/tests/it/known_issues.rs`. The random generator is unchanged, but `random_variants.rs` runs its scenarios with wipes, and with steps of all clocks; a step of an hour forward is an expected failure. The lag check cannot see that halt, because the finalized slot lies in the future. Each expected lag failure of the simulator now needs a seed that passes without its trigger.
+
+Three exemptions follow from the customer's requirements:
+
+| Exemption | Requirement |
+|---|---|
+| No lag limit for 4 slots after any outage | "After a partition heals, finality resumes within 4 slots", whatever its length. An outage in the checkers is a time without a connected two thirds, so it is a partition or exceeds the fault model. The `recovery` check covers those slots. A node that was away beside a quorum is exempt only for as long as it was away. |
+| Overdue payments in the baselines | The baselines must reproduce "finality freezes while the head keeps advancing". No payment is finalized in a freeze, so a test that forbade them would forbid the failure that it demands. Both control runs accept no violation. |
+| `expired` during the expiry slot | A submission may be dropped "with an explicit status". Once that slot's block is finalized without the payment, no block can hold it, so the status is true. The checker demands both facts. |

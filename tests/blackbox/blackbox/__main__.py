@@ -18,6 +18,7 @@ from .devnet import Settings
 from .history import load_history, save_history
 from .hosts import Host
 from .processes import MAX_NODE_COUNT
+from .records import FLOOD_MISBEHAVIORS
 from .report import build_report, format_verdict
 from .runner import record_history, run_host
 
@@ -38,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--validators", type=int, default=4096, help="number of validators")
     parser.add_argument("--wallets", type=int, default=2_000_000, help="number of funded wallets")
     parser.add_argument("--tps", type=int, default=3000, help="payments a second; bursts triple it")
+    parser.add_argument("--misbehavior", choices=FLOOD_MISBEHAVIORS, help="of each Byzantine node")
     parser.add_argument("--out", type=Path, default=Path("out/blackbox"), help="output directory")
     parser.add_argument("--recheck", type=Path, metavar="FILE", help="only check a history.msgpack")
     parser.add_argument("--hosts", nargs="+", default=[], help="machines that run the nodes")
@@ -103,6 +105,7 @@ def main() -> int:
         arguments.duration_s,
         tuple(arguments.hosts),
         arguments.client,
+        arguments.misbehavior,
     )
     first_seed = secrets.randbelow(10**9) if arguments.seed is None else arguments.seed
     seeds = range(first_seed, first_seed + arguments.runs)

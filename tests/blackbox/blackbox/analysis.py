@@ -7,10 +7,12 @@ from operator import itemgetter
 
 from .clocks import ClockOffsets
 from .history import History
-from .payments import OPENING_BALANCE
-from .records import Block, BlockPayment, Fault, Sample
+from .payments import MAX_EXPIRY_DISTANCE_SLOTS, OPENING_BALANCE, derive_wallet, sign_payment
+from .records import FLOOD_MISBEHAVIORS, Block, BlockPayment, Fault, Payment, Sample
 from .timeline import Interval, build_segments
 from .workload import NEW_ACCOUNT_PREFIX
+
+FLOOD_WALLET = derive_wallet(0)
 
 
 class Replay:
@@ -81,6 +83,27 @@ class Analysis:
         reports.sort()
         maxima = accumulate((height for _, height in reports), max, initial=0)
         return [time_ms for time_ms, _ in reports], list(maxima)
+
+    def find_payment(self, payment_id: str) -> Payment | None:
+        """Return the payment that a client, or a node during its flood, signed with `payment_id`.
+
+        A flooding node pays 1 from `FLOOD_WALLET` to itself, with the longest expiry.
+        """
+        if submission := self.submissions.get(payment_id):
+            return submission.payment
+        if payment_id not in self.inclusions:
+            return None
+        run, entry = self.run, self.inclusions[payment_id][1]
+        slot = entry.expiry_slot - MAX_EXPIRY_DISTANCE_SLOTS
+        if not any(
+            run.get_slot(fault.start_ms) <= slot <= run.get_slot(fault.end_ms) + 1
+            for fault in self.history.faults
+            if fault.misbehavior in FLOOD_MISBEHAVIORS
+        ):
+            return None
+        fields = (FLOOD_WALLET, FLOOD_WALLET.account, 1, entry.expiry_slot, entry.reference)
+        flood_id, payment = sign_payment(run.chain_id, *fields)
+        return payment if flood_id == payment_id else None
 
     def get_reported_height(self, node: int, before_ms: int) -> int:
         """Return the highest height that `node` reported as finalized before `before_ms`."""

@@ -23,6 +23,7 @@ class Settings:
     """The machines that run the nodes. If it is empty, the client runs them."""
     client_address: str
     """The HOST:PORT at which `hosts` reach the client."""
+    misbehavior: str | None = None
 
 
 def write_devnet(binary: Path, flags: dict[str, object]) -> str:
@@ -108,4 +109,5 @@ def prepare_devnet(
         start_ms=genesis_time_ms,
         end_ms=genesis_time_ms + settings.duration_s * 1000,
         hosts=hosts,
+        misbehavior=settings.misbehavior,
     )

@@ -23,6 +23,7 @@ UNDECIDED = "undecided"
 NOT_CONNECTED = "not_connected"
 """The connection was refused: the request had no effect."""
 TERMINAL_STATUSES = frozenset({"finalized", "declined", "expired"})
+FLOOD_MISBEHAVIORS = ("flood", "conflicting_batches")
 DISK_LOSS_KINDS = frozenset({"wipe", "rollback", "restore"})
 RESTART_KINDS = DISK_LOSS_KINDS | {"kill", "absence"}
 
@@ -86,6 +87,8 @@ class Run(Struct):
     start_ms: int
     end_ms: int
     hosts: tuple[str, ...] = (LOOPBACK_IP,)
+    misbehavior: str | None = None
+    """Replaces the drawn misbehavior of each Byzantine fault."""
 
     def find_active_sets(self, time_ms: int) -> list[ValidatorSet]:
         """Return the set in effect at `time_ms`, or both sets during a handover."""

@@ -137,7 +137,9 @@ class Scheduler:
             duration_ms += 2 * SLOT_MS
         elif kind == "byzantine":
             misbehaviors = random.choice(MISBEHAVIOR_GROUPS)
-            fault.misbehavior = misbehaviors[duration_ms % len(misbehaviors)]
+            fault.misbehavior = (
+                self.run.misbehavior or misbehaviors[duration_ms % len(misbehaviors)]
+            )
             duration_ms += 4 * SLOT_MS
         fault.end_ms = min(start_ms + duration_ms, self.run.end_ms)
         return fault

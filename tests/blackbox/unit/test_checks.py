@@ -5,10 +5,20 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from blackbox.analysis import Analysis
+from blackbox.analysis import FLOOD_WALLET, Analysis
 from blackbox.checks import CHECKS, find_violations
 from blackbox.history import load_history, save_history
-from blackbox.records import NO_ANSWER, SLOT_MS, UNDECIDED, Attempt, ClockReading, Submission
+from blackbox.payments import sign_payment
+from blackbox.records import (
+    NO_ANSWER,
+    SLOT_MS,
+    UNDECIDED,
+    Attempt,
+    BlockPayment,
+    ClockReading,
+    Fault,
+    Submission,
+)
 from blackbox.report import build_report, format_verdict
 
 from . import defects
@@ -173,3 +183,27 @@ def test_saved_history_gives_the_same_verdict(tmp_path: Path) -> None:
     loaded_history = load_history(tmp_path / "history.msgpack")
     assert loaded_history == history
     assert format_verdict(build_report(Analysis(loaded_history))).startswith("FAIL")
+
+
+@pytest.mark.parametrize(
+    ("misbehavior", "amount", "expiry_slot", "is_violation"),
+    [
+        ("flood", 1, 151, False),
+        ("conflicting_batches", 1, 151, False),
+        ("censor", 1, 151, True),
+        ("flood", 2, 151, True),
+        ("flood", 1, 150, True),
+        ("flood", 1, 154, True),
+    ],
+)
+def test_block_may_hold_only_those_unsent_payments_that_a_flood_signs(
+    misbehavior: str, amount: int, expiry_slot: int, is_violation: bool
+) -> None:
+    history = build_history()
+    history.faults.append(Fault("byzantine", [3], SLOT_MS, 2 * SLOT_MS, misbehavior=misbehavior))
+    account, fields = FLOOD_WALLET.account, (expiry_slot, "00" * 16)
+    payment_id, _ = sign_payment(history.run.chain_id, FLOOD_WALLET, account, amount, *fields)
+    entry = BlockPayment(payment_id, account, account, str(amount), *fields, "finalized")
+    block = Analysis(history).chain[5]
+    block.payments, block.payment_count = [entry], 1
+    assert ("execution" in find_violations(Analysis(history))) == is_violation

@@ -143,8 +143,8 @@ def check_execution(analysis: Analysis) -> Iterator[str]:
             included_ids.add(entry.id)
             if not 0 <= entry.expiry_slot - block.slot <= MAX_EXPIRY_DISTANCE_SLOTS:
                 yield f"payment {entry.id} is outside its expiry window in slot {block.slot}"
-            submission = analysis.submissions.get(entry.id)
-            if submission is None or encode_body(submission.payment) != encode_body(entry):
+            payment = analysis.find_payment(entry.id)
+            if payment is None or encode_body(payment) != encode_body(entry):
                 yield f"height {height} holds {entry}, which no client sent"
     for height, entry in analysis.replay.wrong_outcomes:
         yield f"payment {entry.id} is {entry.status} at height {height}, contrary to the replay"

@@ -33,10 +33,9 @@ class ReceiptVerifier:
                 self.audited_signers[get_vote(entry)].update(entry.validators)
 
     def find_defect(self, receipt: Receipt) -> str | None:
-        submission = self.analysis.submissions.get(receipt.id)
         if (receipt.version, receipt.chain_id) != (1, self.analysis.run.chain_id):
             return f"has version {receipt.version} and chain_id {receipt.chain_id}"
-        if submission is None or submission.payment != receipt.payment:
+        if self.analysis.find_payment(receipt.id) != receipt.payment:
             return "differs from the submitted payment"
         if receipt.id not in self.analysis.inclusions or not receipt.headers:
             return "names no finalized block"
@@ -65,9 +64,9 @@ class ReceiptVerifier:
     def _compute_payments_root(self, block: Block) -> bytes:
         if block.height not in self.payments_roots:
             leaves = [
-                hash_leaf(submission.payment, entry.status == "finalized")
+                hash_leaf(payment, entry.status == "finalized")
                 for entry in block.payments
-                if (submission := self.analysis.submissions.get(entry.id))
+                if (payment := self.analysis.find_payment(entry.id))
             ]
             self.payments_roots[block.height] = compute_merkle_root(leaves)
         return self.payments_roots[block.height]
