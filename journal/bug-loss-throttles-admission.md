@@ -13,7 +13,7 @@
 | The same, and retries at other nodes are copied | 11 to 24 |
 | The minimum follows the probes | 9.5 to 10.4 |
 
-Each row has two to four runs, at different payment scales.
+Each row has two to four runs, at different payment scales. Three more seeds gave 12 to 32 s before, and 9.6 to 10.4 s with the last rule.
 
 A review (a model) then let all uplinks fall to 10 Mbit/s under 9,000 tx/s and 200 ms of delay. A link that falls is [measured late](bug-fast-link-measured-as-slow.md), and until then the larger window fills its queue. The highest clock lag of three seeds, whose limit is 3:
 

@@ -33,7 +33,7 @@ fn known_issue_the_tolerated_delay_and_loss_leave_requests_undecided() {
 }
 
 #[test]
-#[should_panic(expected = "the finality p99 is at most 4 slots")]
+#[should_panic(expected = "the finality latency is at most 4 slots")]
 fn known_issue_the_tolerated_delay_and_loss_throttle_the_customer_s_load() {
     let text = "name = 'throttling'\nseed = 1\nduration_s = 40\nload = [{ tps = 3000 }]\n\
         network = { nodes = 7, validators = 16, profile = 'leanvm' }\n\
@@ -41,7 +41,10 @@ fn known_issue_the_tolerated_delay_and_loss_throttle_the_customer_s_load() {
         { at_s = 1, duration_s = 40, target = 'all', kind = 'loss', loss_percent = 5.0 }]";
     let options = Options { payment_scale: NonZeroU32::new(16), ..Options::default() };
     let report = simulate_scenario(&Scenario::from_toml(text).unwrap(), &options).unwrap();
-    let latency_ms = report.summary.finality_latency_ms.p99.unwrap();
+    let latency_ms = report.summary.finality_latency_ms.max.unwrap();
     assert!(report.summary.passed, "{report}");
-    assert!(latency_ms <= 4 * 4_000, "the finality p99 is at most 4 slots, but is {latency_ms} ms");
+    assert!(
+        latency_ms <= 4 * 4_000,
+        "the finality latency is at most 4 slots, but is {latency_ms} ms"
+    );
 }
