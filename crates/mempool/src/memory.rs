@@ -15,6 +15,8 @@ const DEFAULT_BLOCK_COUNT: usize = 6;
 const MIN_BLOCK_PAYMENTS: usize = 1_024;
 /// An equal share of the limit is over a block for this many nodes.
 const NODES_PER_BLOCK: usize = 3;
+/// The sum of one minimum share for each node of the validator set.
+pub(crate) const MIN_SHARES_FRACTION: f64 = 0.25;
 
 /// The block size from which the limit is derived. A client may send its payments to every node, so
 /// each node's share must hold a block, as far as the memory of `default_block_size` allows.
@@ -40,12 +42,16 @@ impl Owner {
     /// The owner's fraction of a shared resource: its stake, but at least a quarter of an equal
     /// share, so that observers and the smallest members can submit payments too.
     pub fn get_share(self, membership: &Membership) -> f64 {
+        self.get_stake_share(membership).max(MIN_SHARES_FRACTION / membership.node_count() as f64)
+    }
+
+    /// The owner's fraction of all stake.
+    pub fn get_stake_share(self, membership: &Membership) -> f64 {
         let stake = match self {
             Self::Node(node) => membership.get_node_stake(node).0,
             Self::UnknownObserver | Self::Proposals => 0,
         };
-        (stake as f64 / membership.total_stake().0 as f64)
-            .max(0.25 / membership.node_count() as f64)
+        stake as f64 / membership.total_stake().0 as f64
     }
 }
 
