@@ -53,6 +53,8 @@ struct Poll {
 pub(crate) struct AvailabilityTracker {
     spec: Arc<ChainSpec>,
     node: NodeIndex,
+    /// The nodes that are not removed, in ascending order.
+    members: Vec<NodeIndex>,
     /// The uptime of each recent reporter's last report, latest last.
     reporters: VecDeque<(NodeIndex, u64)>,
     deferred: VecDeque<DeferredRanges>,
@@ -63,24 +65,39 @@ type DeferredRanges = (u64, NodeIndex, Vec<BatchRange>);
 
 impl AvailabilityTracker {
     pub fn new(spec: Arc<ChainSpec>, node: NodeIndex) -> Self {
-        Self { spec, node, reporters: VecDeque::new(), deferred: VecDeque::new() }
+        let members = spec
+            .membership
+            .iter_nodes()
+            .filter(|node| spec.set.get_member(*node).is_some())
+            .collect();
+        Self { spec, node, members, reporters: VecDeque::new(), deferred: VecDeque::new() }
     }
 
     fn is_direct(&self) -> bool {
         is_direct_network(&self.spec)
     }
 
-    /// The members to which `reporter` reports in a period. The result may contain `reporter`.
+    /// The nodes to which `reporter` reports in a period. The result may contain `reporter`.
+    ///
+    /// Removed nodes have a schedule of their own, so that they take no report from a member. They
+    /// need reports only until they have handed over their payments.
     pub fn list_recipients(&self, reporter: NodeIndex, period_index: u64) -> Vec<NodeIndex> {
-        let node_count = self.spec.membership.node_count();
         if self.is_direct() {
             return self.spec.membership.iter_nodes().collect();
         }
-        let fanout = (FANOUT_DIVIDEND / node_count).max(MIN_FANOUT);
         let digest = hash_parts(&[&self.spec.chain_id.0, &period_index.to_le_bytes()]);
-        let first = reporter.to_usize() + u32::from_le_bytes(digest.0.as_chunks().0[0]) as usize;
-        let recipients = (0..fanout).map(|rank| (first + rank * node_count / fanout) % node_count);
-        recipients.map(|index| NodeIndex(index as u32)).collect()
+        let rotation = u32::from_le_bytes(digest.0.as_chunks().0[0]) as usize;
+        let sample_ranks = |reporter_rank: usize, count: usize| {
+            let fanout = (FANOUT_DIVIDEND / count).max(MIN_FANOUT);
+            (0..fanout).map(move |step| (reporter_rank + rotation + step * count / fanout) % count)
+        };
+        let reporter_rank = self.members.binary_search(&reporter).unwrap_or(reporter.to_usize());
+        let members =
+            sample_ranks(reporter_rank, self.members.len()).map(|rank| self.members[rank]);
+        let removed_nodes = sample_ranks(reporter.to_usize(), self.spec.membership.node_count())
+            .map(|index| NodeIndex(index as u32))
+            .filter(|node| self.spec.set.get_member(*node).is_none());
+        members.chain(removed_nodes).collect()
     }
 
     /// Records that `peer` has reported. Returns whether the schedule has that report.
@@ -147,7 +164,7 @@ impl AvailabilityTracker {
         let Poll { reporter_count, polled_stake, holder_stake } =
             self.poll_reporters(time.uptime_ms, status);
         let timeout_ms = self.spec.clock.timing.batch_broadcast_timeout_ms();
-        if reporter_count < MIN_CONCLUSIVE_REPORTERS.min(membership.node_count() / 2) {
+        if reporter_count < MIN_CONCLUSIVE_REPORTERS.min(membership.member_count() / 2) {
             match status.availability {
                 Availability::Stalled => Availability::Unknown,
                 availability => availability,

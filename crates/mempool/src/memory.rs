@@ -42,7 +42,7 @@ impl Owner {
     /// The owner's fraction of a shared resource: its stake, but at least a quarter of an equal
     /// share, so that observers and the smallest members can submit payments too.
     pub fn get_share(self, membership: &Membership) -> f64 {
-        self.get_stake_share(membership).max(MIN_SHARES_FRACTION / membership.node_count() as f64)
+        self.get_stake_share(membership).max(MIN_SHARES_FRACTION / membership.member_count() as f64)
     }
 
     /// The owner's fraction of all stake.

@@ -35,12 +35,12 @@ const STANDBY_FACTOR: usize = 3;
 
 /// Whether the network of `spec` does without relays and sampled reports.
 pub(crate) fn is_direct_network(spec: &ChainSpec) -> bool {
-    spec.membership.node_count() <= MAX_DIRECT_NODES
+    spec.membership.member_count() <= MAX_DIRECT_NODES
 }
 
 /// Whether a survey stands for the quorum of holders in the network of `spec`.
 pub(crate) fn is_surveyed_network(spec: &ChainSpec) -> bool {
-    spec.membership.node_count() > MAX_UNSURVEYED_NODES
+    spec.membership.member_count() > MAX_UNSURVEYED_NODES
 }
 
 struct RelayTerm {
@@ -101,7 +101,7 @@ impl Routes {
         if !self.uplinks.are_limited() || !is_direct_network(&self.spec) {
             return usize::MAX;
         }
-        let upload_bytes = Payment::ENCODED_BYTES * self.spec.membership.node_count();
+        let upload_bytes = Payment::ENCODED_BYTES * self.spec.membership.member_count();
         let period_ms = self.spec.clock.timing.limited_batch_period_ms() as f64;
         (period_ms / self.uplinks.predict_upload_ms(self.node, upload_bytes)).ceil() as usize
     }

@@ -10,13 +10,15 @@ pub struct Membership {
     node_stakes: Vec<Stake>,
     node_validators: Vec<Vec<ValidatorIndex>>,
     total_stake: Stake,
+    member_count: usize,
 }
 
 impl Membership {
     /// The stakes of `set`, each of whose validators must be hosted by one of its nodes.
     pub fn new(set: &ValidatorSet) -> Self {
         let validators = set.validators.iter().map(|validator| (validator.node, validator.stake));
-        Self::from_hosts(set.nodes.len(), validators)
+        let member_count = set.nodes.iter().flatten().count();
+        Self { member_count, ..Self::from_hosts(set.nodes.len(), validators) }
     }
 
     /// `validators` has each validator's host, which must be below `node_count`, and its stake.
@@ -38,6 +40,7 @@ impl Membership {
             total_stake: node_stakes.iter().copied().sum(),
             node_stakes,
             node_validators,
+            member_count: node_count,
         }
     }
 
@@ -49,6 +52,11 @@ impl Membership {
     /// The number of node indexes, including those of removed nodes, which have no stake.
     pub fn node_count(&self) -> usize {
         self.node_stakes.len()
+    }
+
+    /// The size of the network: [`Self::node_count`] without the removed nodes.
+    pub fn member_count(&self) -> usize {
+        self.member_count
     }
 
     /// The number of nodes that have validators.
