@@ -21,9 +21,14 @@ follower, one task for each node waits until that node is ready, and reads its o
 The third client review (a model) found that a removed or cut-off node, which is ready but stale, gave the
 shop a cursor from which all other nodes had pruned the next block. A stale node no longer sets the start.
 
+The fourth client review (a model) noted that halving never passes a hole, so an order that was paid below one was
+not released. At a hole, the shop now reads each range that the node's `missing_heights` shows as stored, once
+in each process.
+
 **Cost.** Up to three requests a second to a node that is down, or that has such a hole. An older order can
 be released after a newer one, and of two payments for one order the newer may release it.
 
-**Test.** "a new checkout does not start at the blocks of a stale node",
+**Test.** "a checkout reads the blocks between two gaps of a node",
+"a new checkout does not start at the blocks of a stale node",
 "a new checkout starts at the oldest block of any node that answers", "a checkout reads the
 history of a node that was down at first" and "a checkout reads what a node with an endless backfill has".

@@ -112,10 +112,26 @@ async function backfillOrders(
   const getFirstHeight = () => state.firstHeight ?? 1;
   /** Halved after `syncing`, since the node may lack the oldest of the blocks that it would retain. */
   let maxBlockCount = getFirstHeight();
+  /** The ranges below a gap that this process has read. `state.firstHeight` stays above the gap. */
+  const completedRanges = new Set<string>();
   for (; getFirstHeight() > 1; await sleep(RETRY_DELAY_MS)) {
     try {
       const status = await client.getNodeStatus();
       if (status.sync_state !== "ready") continue;
+      const gaps = (status.sync_progress?.missing_heights ?? []).filter(
+        (gap) => gap.first < getFirstHeight(),
+      );
+      const isAtGap = gaps.some((gap) => gap.last + 1 >= getFirstHeight());
+      for (const [index, gap] of isAtGap ? [...gaps.entries()].reverse() : []) {
+        const fromHeight = Math.max(status.first_retained_height, (gaps[index - 1]?.last ?? 0) + 1);
+        const range = `${fromHeight}..${gap.first}`;
+        if (fromHeight >= gap.first || completedRanges.has(range)) continue;
+        for await (const block of client.followPayments(account, { fromHeight })) {
+          if (block.payments.length > 0) commitPayments(directory, state, block.payments);
+          if (block.height + 1 >= gap.first) break;
+        }
+        completedRanges.add(range);
+      }
       const fromHeight = Math.max(
         1,
         status.first_retained_height,

@@ -190,6 +190,29 @@ test("a checkout reads what a node with an endless backfill has", TIMEOUT, async
   await shop.stopProcess();
 });
 
+test("a checkout reads the blocks between two gaps of a node", TIMEOUT, async (context) => {
+  const sendStoredBlocks: RequestListener = (request, response) =>
+    (/from_height=[124-9]&/.test(`${request.url}`) ? createRefusal(503, "syncing") : sendBlocks)(
+      request,
+      response,
+    );
+  const url = await startNode(context, sendStoredBlocks, undefined, {
+    first_retained_height: 0,
+    sync_progress: {
+      stage: "backfill",
+      missing_heights: [
+        { first: 1, last: 2 },
+        { first: 4, last: 9 },
+      ],
+    },
+    finalized: { height: 9 },
+  });
+  const shop = startShop(context, createShopDirectory(context), [url]);
+  await shop.expectRelease(10);
+  await shop.expectRelease(3);
+  await shop.stopProcess();
+});
+
 test("a new checkout does not start at the blocks of a stale node", TIMEOUT, async (context) => {
   const staleNode = await startNode(
     context,
