@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use slotfin_types::{ChainSpec, NodeIndex, UnixMs, hash_parts};
+use slotfin_types::{Bitfield, ChainSpec, NodeIndex, UnixMs, hash_parts};
 
 use crate::PoolTime;
 use crate::routes::is_direct_network;
@@ -85,12 +85,7 @@ impl AvailabilityTracker {
         if self.is_direct() {
             return self.spec.membership.iter_nodes().collect();
         }
-        let digest = hash_parts(&[&self.spec.chain_id.0, &period_index.to_le_bytes()]);
-        let rotation = u32::from_le_bytes(digest.0.as_chunks().0[0]) as usize;
-        let sample_ranks = |reporter_rank: usize, count: usize| {
-            let fanout = (FANOUT_DIVIDEND / count).max(MIN_FANOUT);
-            (0..fanout).map(move |step| (reporter_rank + rotation + step * count / fanout) % count)
-        };
+        let sample_ranks = |rank, count| self.sample_ranks(period_index, rank, count);
         let reporter_rank = self.members.binary_search(&reporter).unwrap_or(reporter.to_usize());
         let members =
             sample_ranks(reporter_rank, self.members.len()).map(|rank| self.members[rank]);
@@ -98,6 +93,40 @@ impl AvailabilityTracker {
             .map(|index| NodeIndex(index as u32))
             .filter(|node| self.spec.set.get_member(*node).is_none());
         members.chain(removed_nodes).collect()
+    }
+
+    /// The nodes among `peers`, the reachable ones, to which this node reports in a period.
+    ///
+    /// If most members are unreachable, the schedule leaves the others without reports. They then
+    /// also get those of a network of their own size, which count for holders but not for polls.
+    pub fn choose_recipients(&self, peers: &Bitfield, period_index: u64) -> Vec<NodeIndex> {
+        let is_peer = |node: &NodeIndex| peers.contains(node.to_usize());
+        let mut recipients = self.list_recipients(self.node, period_index);
+        let reachable = Vec::from_iter(
+            self.members.iter().copied().filter(|node| *node == self.node || is_peer(node)),
+        );
+        if !self.is_direct() && (1..self.members.len().div_ceil(2)).contains(&reachable.len()) {
+            let rank = reachable.binary_search(&self.node).unwrap_or(self.node.to_usize());
+            let ranks = self.sample_ranks(period_index, rank, reachable.len());
+            recipients.extend(ranks.map(|rank| reachable[rank]));
+            recipients.sort_unstable();
+            recipients.dedup();
+        }
+        recipients.retain(is_peer);
+        recipients
+    }
+
+    /// The ranks among `count` nodes to which the one at `reporter_rank` reports in a period.
+    fn sample_ranks(
+        &self,
+        period_index: u64,
+        reporter_rank: usize,
+        count: usize,
+    ) -> impl Iterator<Item = usize> + use<> {
+        let digest = hash_parts(&[&self.spec.chain_id.0, &period_index.to_le_bytes()]);
+        let first_rank = reporter_rank + u32::from_le_bytes(digest.0.as_chunks().0[0]) as usize;
+        let fanout = (FANOUT_DIVIDEND / count).max(MIN_FANOUT);
+        (0..fanout).map(move |step| (first_rank + step * count / fanout) % count)
     }
 
     /// Records that `peer` has reported. Returns whether the schedule has that report.
