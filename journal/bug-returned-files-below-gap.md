@@ -6,10 +6,12 @@
 
 **Cause.** Each start merged absent files into the gap, and adoption began only at a gap's upper end. The header of the highest block below a gap had no record.
 
-**Fix.** A start records that header, and leaves the heights below a known root alone. Adoption also begins at each former tip inside a missing range that has a stored block below it.
+**Fix.** A start records that header, and leaves the heights below a known root alone.
 
-**Open.** If reads have marked every block below the gap as missing, the state equals that of a [sync without headers](bug-headers-lost-with-replaced-disks.md), whose old blocks may be reversed. Returned files then stay unserved until a peer has the headers. Backups include them. A fix needs the difference in the stored format.
+**Undone attempt.** Adoption also began at each former tip in a missing range that had a stored block below it. A tester (a model) made a real node serve reversed blocks with that: after a [sync without headers](bug-headers-lost-with-replaced-disks.md), a backfill that was in flight stored one low block.
+
+**Open.** A missing file directly below the gap joins the gap when a read or the scrub notices it. That state equals the one after a sync without headers, whose old blocks may be reversed. So the file stays unserved until a peer has the headers. Backups include it. A fix needs the difference in the stored format.
 
 **Cost.** None.
 
-**Tests.** `repair::files_that_return_below_a_gap_are_adopted`, `repair::the_blocks_below_a_gap_do_not_need_the_file_of_the_highest` and `repair::known_issue_files_below_a_gap_are_not_adopted_once_all_were_missing` in `slotfin-storage`.
+**Tests.** In `repair` of `slotfin-storage`: `files_that_return_below_a_gap_are_served_if_no_read_missed_them`, `the_blocks_below_a_gap_do_not_need_the_file_of_the_highest`, `a_late_backfill_does_not_link_the_blocks_below_a_sync_without_headers` and `known_issue_the_file_below_a_gap_is_not_adopted_after_a_read_missed_it`.

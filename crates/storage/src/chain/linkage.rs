@@ -102,21 +102,6 @@ impl ChainReader {
         self.gap_parents.lock().iter().rfind(|(parent, _)| *parent == height).map(|(_, root)| *root)
     }
 
-    /// The missing heights up to each former tip whose file was lost. A range without a stored block
-    /// below it is omitted: a sync without headers marks all blocks as missing, and they may be reversed.
-    pub(super) fn list_lost_gap_parents(&self) -> Vec<MissingRange> {
-        let history = &self.get_view().history;
-        let find_range = |&(last, last_root): &(Height, Hash)| {
-            let first = history.find_missing_range(last)?.first;
-            (first > history.first_retained_height.max(Height(1))).then_some(MissingRange {
-                first,
-                last,
-                last_root,
-            })
-        };
-        self.gap_parents.lock().iter().filter_map(find_range).collect()
-    }
-
     /// The missing heights that have a file, which may be the only copy. It omits a corrupt file at the
     /// end of a missing range, since adoption has rejected it.
     pub fn list_unlinked_ranges(&self) -> Result<Vec<RangeInclusive<u64>>> {

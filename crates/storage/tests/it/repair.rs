@@ -405,14 +405,14 @@ fn check_returned_files_below_gap(first_read_height: u64) {
 }
 
 #[test]
-fn files_that_return_below_a_gap_are_adopted() {
-    (2..=7).for_each(check_returned_files_below_gap);
+fn files_that_return_below_a_gap_are_served_if_no_read_missed_them() {
+    check_returned_files_below_gap(7);
 }
 
 #[test]
 #[should_panic(expected = "the returned file is not adopted")]
-fn known_issue_files_below_a_gap_are_not_adopted_once_all_were_missing() {
-    check_returned_files_below_gap(1);
+fn known_issue_the_file_below_a_gap_is_not_adopted_after_a_read_missed_it() {
+    check_returned_files_below_gap(6);
 }
 
 #[test]
@@ -428,4 +428,16 @@ fn the_path_to_a_proof_crosses_a_lost_block_by_its_header() {
 
     copy_file(&create_disk(&make_chain(2, 8, 2)), &disk, "headers/00000000.headers");
     assert_eq!(reader.find_proof(Height(3)).err(), Some(HistoryError::Missing));
+}
+
+#[test]
+fn a_late_backfill_does_not_link_the_blocks_below_a_sync_without_headers() {
+    let (chain, other_chain) = (make_chain(1, 6, 2), make_chain(2, 20, 2));
+    let disk = create_disk(&chain);
+    let mut store = open_store(&disk).0;
+    let finality = certify_block(&other_chain[20], 2);
+    store.finalize_after_unlinked_gap(&finality, &other_chain[20..], false).unwrap();
+    assert!(store.backfill_block(&chain[1], None).unwrap());
+    store.rebuild_indexes().unwrap();
+    assert_eq!(store.get_reader().read_block(Height(6)), Err(HistoryError::Missing));
 }
