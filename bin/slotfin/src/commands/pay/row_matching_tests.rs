@@ -129,3 +129,12 @@ fn the_retry_of_an_expired_payroll_does_not_count_the_payments_of_a_later_month(
         );
     }
 }
+
+#[test]
+fn a_saved_payment_is_not_sent_after_an_earlier_release_has_paid_its_row() {
+    let (mut payer, run) = (Payer::default(), create_run("payroll.csv", None));
+    payer.add_run(run.clone(), &[1, 2], PaymentStatus::Pending);
+    assert_eq!(payer.find_paying_runs(&run), Ok(vec![Some(0); 2]));
+    payer.add_run(create_import("urgent.csv", 1), &[2], PaymentStatus::Finalized);
+    payer.expect_refusal(&run, "which is not sent again");
+}
