@@ -11,6 +11,8 @@
 
 The rule on repeats [had a regression](bug-counted-proofs-suppress-collected-votes.md) above 65 nodes.
 
+**Later runs.** A reviewer (a model) ran seven `misbehavior` settings beside kills on processes, with up to 2,048 validators on 7 and 10 nodes. All five scenarios passed, and none of those settings builds the proofs above. With 13 and 24 nodes, which saturated their four cores, the lag reached 5 and 11; the first reached 7 before this fix, and both pass in the simulator. No run violated safety, and 400 random seeds have the same verdicts before and after it.
+
 **Why ranges.** Set cover has no efficient exact solution, so a liar can defeat any ranking. But the planner splits a host only into consecutive ranges of one order, and the greedy cover of an interval is optimal. So the result has at most as many pieces as the honest quorum has ranges.
 
 **Rejected by reasoning.** Taking each origin's largest proof: honest nodes forward up to six proofs of a liar's choice. Removing the smallest pieces first: a liar pads its proofs with covered signers.

@@ -2,19 +2,20 @@
 
 **Found by.** Sweeps of random seeds in the simulator, traced by a model.
 
-**How it showed.** Of 105 failing random scenarios, 45 failed at 6e5e48f, and 45 fail at 6211e52. Some passed and others began to fail, so the fixes between them show no gain on this set. The 45 of the table below fail at 56adabe and at 80e501a, on lag, recovery or inclusion. None violates safety. At 7d386be, none of 800 fresh runs failed (600000..600400, with and without `--changes`); at 8ccf17f, seeds 364 and 409 with `--changes` do.
+**How it showed.** Of 105 failing random scenarios, 45 failed at 6e5e48f, and 45 fail at 6211e52. Some passed and others began to fail, so the fixes between them show no gain on this set. The 47 of the table below fail at 92339bf, on lag, recovery or inclusion. Two of them, changes-105282 and changes-119731, pass at 56adabe and 80e501a by chance: of 12 seeds, 6 and 5 fail at 80e501a, and 4 each at 92339bf. None violates safety. At 7d386be, none of 800 fresh runs failed (600000..600400, with and without `--changes`); at 8ccf17f, seeds 364 and 409 with `--changes` do.
 
-**Cause.** The groups follow trace counters of 51dd9d3. Only the files in the last column were traced again. At 80e501a, each of the 39 files with a slow uplink passes at 1,000 Mbit/s. The other six, and random-119307, pass if their kills and disk losses are pauses.
+**Cause.** The groups follow trace counters of 51dd9d3. Only the files in the last column were traced again. Each of the 41 files with a slow uplink passes at 1,000 Mbit/s. The other six, and random-119307, pass if their kills and disk losses are pauses.
 
-Each group has an attempt, or R7's proof, in its entry; single files have none of their own. That proof covers a needed node that restarts while a third is absent. For the handovers and disk losses of that group, there is only the arithmetic in the table.
+Each named group has an attempt, or R7's proof, in its entry; single files have none of their own. That proof covers a needed node that restarts while a third is absent. For the handovers and disk losses of that group, there is only the arithmetic in the table.
 
 | Group | Failing files | Cause, and what was tried |
 |---|---|---|
 | [Socket backlog](bug-socket-backlog.md) | changes-106860, changes-109783, changes-118014, changes-118541, random-101723, random-105348, random-105972, random-116419, random-117479, random-12984, random-323, random-3876, random-4460, random-5613, random-6566, random-6672, random-8150 | See its entry, and the [window on bytes in flight](bug-large-host-late-after-outage.md). |
-| [Slow catch-up](bug-slow-catch-up.md) | changes-102701, changes-105200, changes-110193, changes-110895, changes-117623, changes-118752, changes-119216, changes-903296, random-109107, random-110957, random-114106 | See its entry. [Serving a downloaded state](bug-redirect-to-synced-node.md) repairs none of them. |
+| [Slow catch-up](bug-slow-catch-up.md) | changes-102701, changes-105200, changes-110193, changes-110895, changes-117623, changes-118752, changes-119216, changes-119731, changes-903296, random-109107, random-110957, random-114106 | See its entry. [Serving a downloaded state](bug-redirect-to-synced-node.md) repairs none of them. |
 | [R7's wait](bug-restart-wait.md) | changes-107416, changes-1619, random-115455, random-116075, random-119307, changes-116687 | In 1619 a wiped node waits 4 s after its sync, and the next slot starts up to 2 s later, of 8 s allowed. 115455 is alike. In 116687 a needed node repeats R7 after a handover. |
 | [Raw certificates](bug-raw-certificate-loop.md) | changes-106181, random-108409, random-110358, random-115312, random-19252 | 108409 pulls 5 MB at 25 Mbit/s. 110358 is a [regression](bug-withheld-leaves.md). |
 | [Large proposals](bug-proposal-overload.md) | changes-100316, changes-108206, changes-114036, changes-114059 | In 100316 no block is imported within its slot. 108206 is a slow catch-up. In 114059 a locked terminal block gets its child only after R7's wait. |
+| Not traced | changes-105282 | Uplinks of 20 Mbit/s and no fault: clock lag 4, and one overdue payment. No attempt. |
 | Liars on slow uplinks | changes-110939, random-14705 | In 110939 liars show a large host a quorum. Its votes then delay the block that the needed nodes fetch from it. 14705 recovers in 4.2 slots. Tried: [withholding lone votes](bug-deadline-splits-vote.md) and [local proving](bug-withheld-leaves.md). |
 
 Seeds with `--changes` that pass at 51dd9d3:
