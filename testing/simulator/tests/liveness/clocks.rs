@@ -75,3 +75,14 @@ fn clocks_on_opposite_sides_of_the_true_time_form_a_quorum() {
         check_faults(4, &faults);
     }
 }
+
+#[test]
+fn a_node_with_a_fast_clock_abstains_while_no_slot_fails() {
+    let mut scenario =
+        build_scenario(4, 50, &[format_lasting_fault("nodes:3", &format_skew(1_900))]);
+    scenario.network.slot_duration_ms = 2_000;
+    let report = slotfin_simulator::simulate_scenario(&scenario, &Default::default()).unwrap();
+    assert!(report.summary.passed, "{}", report.summary);
+    let count_partials = |node: usize| report.node_traffic[node]["Partials"].messages;
+    assert!(2 * count_partials(3) < count_partials(2), "{:?}", report.node_traffic);
+}
