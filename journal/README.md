@@ -161,6 +161,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [A node of another chain reported a finalized payment as expired](bug-expired-from-another-chain.md)
 - [Two processes of one node can vote in one slot after a handover (open)](bug-expired-leases-shorten-wait.md)
 - [Acknowledged payments are late when capacity falls](bug-falling-capacity-delays-payments.md)
+- [A node with a fast clock signed although no slot had failed](bug-fast-clock-does-not-abstain.md)
 - [A fast clock and a disk loss made a validator vote twice](bug-fast-clock-signs-twice.md)
 - [Loss or jitter made a fast uplink count as slow, and a fall was measured late](bug-fast-link-measured-as-slow.md)
 - [Partly open: a faulty member can use up all free accounts](bug-faulty-member-exhausts-accounts.md)
@@ -190,6 +191,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [One failed read marked an intact block as lost for good](bug-intact-block-lost-after-failed-read.md)
 - [One invalid payment failed the concurrent calls of the TypeScript client](bug-invalid-payment-fails-batch.md)
 - [A joined node outlived its killed launcher](bug-joined-node-outlives-launcher.md)
+- [A restarted joining node did not count itself as a holder](bug-joiner-is-no-holder-of-its-log.md)
 - [Nodes refused payments beside blocks that were 83% full](bug-large-batches-underfill-blocks.md)
 - [1,000 nodes stall after a cut, and planning can delay the replica](bug-large-fleets-stall.md)
 - [Open: after an outage, a large host on a slow uplink delays finality](bug-large-host-late-after-outage.md)

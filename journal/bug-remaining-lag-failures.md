@@ -36,7 +36,15 @@ Only two of them have fast links, both with slots of 2 s, in which R7's waits do
 
 The other twelve, and 364 and 409, have uplinks of 5 to 50 Mbit/s. They are not traced.
 
-Of 800000..800200, the same two runs fail at 6e7017c, 56adabe and 80e501a, with a lag of 4: 800102, and 800022 with `--changes`. Both have slow uplinks, and are not traced.
+At 92339bf, 50 of the 20,000 runs of 800000..810000 fail, all on liveness. 51dd9d3 failed 90 of 40,000 other runs, so the rate has not improved. Of the 50, 27 pass at 51dd9d3, and have a star; the seeds that fail only there were not counted.
+
+| Uplinks | Without `--changes` | With it |
+|---|---|---|
+| Some of at most 100 Mbit/s | 800102, 801759, 804195, 805082\*, 805372, 805794, 806764, 808281, 808906, 809015 | 800022\*, 800041\*, 800628\*, 800874\*, 801449\*, 801568, 801750, 802180\*, 802573\*, 803204, 804158\*, 804311\*, 805082, 805372\*, 805473\*, 806378\*, 806606\*, 806721\*, 807037\*, 807180, 807359, 807677, 807785\*, 808758, 808895, 809195\*, 809516, 809645 |
+| Fast, with slots of 2 s | 806386, 807219, 808618\* | 800811\*, 802938\*, 804058\*, 804507\*, 804860\*, 807341, 807861\* |
+| Fast, with slots of 4 s | 805122\* | 806225\* |
+
+806225 is [fixed](bug-joiner-is-no-holder-of-its-log.md). The others are not traced, and have no proof. All on fast links have a kill, a wipe or a rollback, so R7's wait is the likely cause.
 
 Further attempts, none kept. They ran beside 58aa5d3, which was undone later.
 
