@@ -226,6 +226,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [A new message kept the wire version](bug-message-without-wire-version.md)
 - [A node that missed a change refused every payment](bug-missed-change-closes-pool.md)
 - [Name look-ups had no timeout](bug-name-lookup-without-timeout.md)
+- [Open: a needed node with a fast clock never votes beside a withholder](bug-needed-fast-clock-never-votes.md)
 - [A paid payment was reported as not accepted](bug-not-accepted-for-paid-payment.md)
 - [One observer could replace another's confirmed batch](bug-observer-replaces-batch.md)
 - [Two unpruned observers could not repair each other](bug-observers-cannot-repair-each-other.md)
@@ -323,6 +324,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [`verify-data` and `backup` passed a directory that cannot restore its chain](bug-verification-passes-unusable-directory.md)
 - [A wait outlasted its limit while the node caught up](bug-wait-outlasts-quorum.md)
 - [watermarks export overwrote a merged file, and refused a node's own directory](bug-watermarks-export.md)
+- [Open: a wiped node recovers slowly after many changes of all members](bug-wiped-node-behind-many-handovers.md)
 - [A withdrawn joiner's answers counted for the next node at its index](bug-withdrawn-joiner-answers.md)
 - [A large host kept delegating its votes to withholders](bug-withheld-leaves.md)
 - [Open: a faulty node can force rounds onto their fallbacks](bug-withholder-keeps-its-duties.md)

@@ -176,3 +176,21 @@ Separate checkers, written by models that did not write the node, also judged th
 | e07008f | 102 | **a wait of 500 ms took 910** |
 
 At 6e5e48f, 25 of 36 runs passed. Six showed three new bugs of admission, three the stale node's refusal, one lost a change, probably with its entry node's disk, and one failed in its set-up.
+
+## Independent records after the leases
+
+A separate checker, written by models that did not write the node, judged the clients' record of commit 7699567 on 3 to 5 members and at most 15,000 wallets, on a busy machine. It had no Byzantine nodes, power losses, pruning or overload.
+
+| Seed | Validators | tx/s | Faults | Verdict |
+|--:|--:|--:|---|---|
+| 9001 | 4,096 | 500 | partitions, a kill, a wiped observer | **failed promise 17 by a fault of the checker**; the same record passes without it |
+| 9002 | 18 | 60 | 21 mixed, outages, 4 changes | pass; 3 acknowledged payments expired around outages |
+| 9003 | 12 | 60 | restores at votes and handovers, 3 changes | pass |
+| 9004 | 13 | 60 | exactly a third down, skew | pass |
+| 9005 | 4,096 | 3,000 to 9,000 | a wipe, a kill, a pause, skew | **as 9001** |
+| 9006 | 18 | 60 | 19 mixed, 2 changes | pass |
+| 9007 | 4,096 | 200 | a crash loop, cuts, 3 changes | pass |
+
+At 56adabe, a record with up to 34 members showed three bugs of admission: [removed nodes](bug-removed-nodes-count-as-members.md), [observers](bug-observers-exceed-backlog.md) and [terminal blocks](bug-terminal-block-drops-payment.md). Its author changed the checker after two failed runs. Another model accepted one change, which ignores audit lines after a run's end. The other hid a [bug of fast clocks](bug-fast-clock-does-not-abstain.md), which a directed script now checks.
+
+At 4afeb30, seeds 7101 to 7105 and 7201 to 7205 passed, as did 6 members with 4,092 validators at 800 tx/s. 78 acknowledged payments expired, all in outages.

@@ -86,3 +86,24 @@ fn a_node_with_a_fast_clock_abstains_while_no_slot_fails() {
     let count_partials = |node: usize| report.node_traffic[node]["Partials"].messages;
     assert!(2 * count_partials(3) < count_partials(2), "{:?}", report.node_traffic);
 }
+
+#[test]
+#[should_panic(expected = "the needed node with a fast clock has halted the chain")]
+fn known_issue_a_needed_node_with_a_fast_clock_votes_beside_a_withholder() {
+    let count_blocks = |skew_ms| {
+        let faults = [
+            format_lasting_fault("nodes:0", &format_skew(skew_ms)),
+            format_lasting_fault("nodes:3", "kind = 'byzantine', behavior = 'withhold'"),
+        ];
+        let mut scenario = build_scenario(4, 20, &faults);
+        scenario.network.slot_duration_ms = 2_000;
+        let report = slotfin_simulator::simulate_scenario(&scenario, &Default::default()).unwrap();
+        report.summary.slots.with_block
+    };
+    let control_count = count_blocks(900);
+    assert!(control_count >= 40, "the control has {control_count} blocks");
+    assert!(
+        2 * count_blocks(1_900) > control_count,
+        "the needed node with a fast clock has halted the chain"
+    );
+}
