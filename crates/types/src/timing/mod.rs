@@ -18,11 +18,13 @@ use std::ops::RangeInclusive;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {
     slot_ms: u64,
+    /// The nodes that each node stands for in the times that grow with the network.
+    node_weight: usize,
 }
 
 impl Timing {
     /// The times for 4-second slots.
-    pub const DEFAULT: Self = Self { slot_ms: 4_000 };
+    pub const DEFAULT: Self = Self { slot_ms: 4_000, node_weight: 1 };
     /// The valid values of `slot_duration_ms`.
     pub const SLOT_MS_RANGE: RangeInclusive<u64> = 2_000..=12_000;
 
@@ -34,7 +36,12 @@ impl Timing {
                 "slot_duration_ms is {slot_duration_ms}, expected {min_ms} to {max_ms}"
             ));
         }
-        Ok(Self { slot_ms: slot_duration_ms })
+        Ok(Self { slot_ms: slot_duration_ms, ..Self::DEFAULT })
+    }
+
+    /// The times of a network with `node_weight` times as many nodes. Only the simulator sets it.
+    pub const fn with_node_weight(self, node_weight: usize) -> Self {
+        Self { node_weight, ..self }
     }
 
     /// Converts `default_ms`, a time in a 4-second slot, to the same fraction of this slot.
