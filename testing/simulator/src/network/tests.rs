@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use slotfin_testkit::{
     conditions::FaultWindow,
-    scenario::{FaultKind, NetworkSettings, Scenario},
+    scenario::{FaultKind, Impairment, NetworkSettings, Scenario},
 };
-use slotfin_types::{PROOF_BYTES, Slot, Topic};
+use slotfin_types::{PROOF_BYTES, Packet, Slot, Topic};
 
 use super::*;
 use crate::{Options, context::GENESIS_TIME_MS};
@@ -43,8 +43,7 @@ impl Bench {
         let context = Arc::new(Context::new(&scenario, &Options::default()).unwrap());
         let (mut network, conditions) = (Network::new(context, 1), Conditions::new(&[], 0));
         network.apply_conditions(GENESIS_TIME_MS, &conditions);
-        (GENESIS_TIME_MS..START_MS)
-            .for_each(|now| network.deliver_due_events(now, &conditions, |_, _| ()));
+        (GENESIS_TIME_MS..START_MS).for_each(|now| network.run_session_transitions(now, |_, _| ()));
         let (windows, reports, arrivals) = Default::default();
         Self { network, windows, node_count, now_ms: 0, packet_count: 0, reports, arrivals }
     }
@@ -73,18 +72,24 @@ impl Bench {
     fn run_traffic(&mut self, duration_ms: u64, send_traffic: impl Fn(&mut Self)) {
         for _ in 0..duration_ms {
             let (now_ms, conditions) = (self.now_ms, Conditions::new(&self.windows, 0));
+            let mut inboxes = Vec::from_iter((0..self.node_count).map(|_| Vec::new()));
+            self.network.run_session_transitions(START_MS + now_ms, |_, _| ());
             self.network.deliver_due_events(
                 START_MS + now_ms,
                 &conditions,
-                |_, event| match event {
+                &mut inboxes,
+                Vec::push,
+            );
+            for event in inboxes.into_iter().flatten() {
+                match event {
                     TransportEvent::UploadRate(mbit_s) => self.reports.push(mbit_s.map(u32::from)),
                     TransportEvent::Packet(_, frame) => {
                         let send_ms = u64::from_le_bytes(*frame.packet.body.first_chunk().unwrap());
                         self.arrivals.push((frame.packet.topic, send_ms, now_ms));
                     }
                     _ => {}
-                },
-            );
+                }
+            }
             if now_ms.is_multiple_of(400) {
                 self.send_packet(Topic::Control, 100, 1..self.node_count);
             }
@@ -112,7 +117,7 @@ impl Bench {
     }
 
     fn get_mbit_s(&self) -> u32 {
-        self.network.uplinks[0].egress.get_mbit_s()
+        self.network.shards[0].uplinks[0].egress.get_mbit_s()
     }
 
     /// The longest delay of the packets of `topic` that were sent from `start_ms` on.
