@@ -41,6 +41,7 @@ impl CompactionFilter for PruningFilter {
         let entry_height = decode_position(item.key()).map(|position| position.height);
         let is_pruned =
             entry_height.or(decode_marker_key(item.key())).is_some_and(|height| height < limit);
-        Ok(if is_pruned { Verdict::Destroy } else { Verdict::Keep })
+        // `Destroy` requires keys that are written once, and refilling a lost batch rewrites keys.
+        Ok(if is_pruned { Verdict::Remove } else { Verdict::Keep })
     }
 }
