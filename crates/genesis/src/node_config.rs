@@ -47,6 +47,8 @@ genesis_file = "{GENESIS_FILE}"
 accounts_file = "{ACCOUNTS_FILE}"
 key_file = "{name}.key.json"
 data_dir = "data/{name}"
+# Reveals a data_dir that was returned to an earlier state. Keep it out of that volume's snapshots.
+audit_log = "audit/{name}.jsonl"
 
 [api]
 listen = "127.0.0.1:{api_port}"

@@ -7,9 +7,6 @@ use crate::frame::FrameError;
 /// A [`crate::NetworkSetup`] from which no transport can start.
 #[derive(Debug, thiserror::Error)]
 pub enum SetupError {
-    /// An observer's identity is already in use.
-    #[error("observers[{0}] {1} is a node in genesis or repeats an earlier observer")]
-    DuplicateObserver(usize, NodeIdentity),
     /// Nobody dials an observer, so it needs an address to dial.
     #[error("identity {0} is not in genesis, and an observer needs at least one entry in peers")]
     ObserverWithoutPeers(NodeIdentity),

@@ -1,10 +1,7 @@
 //! Who may connect, under which index, and which identity this node presents. A table is immutable;
 //! a handover, a pending change or a reload replaces it.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::HashMap, sync::Arc};
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use slotfin_types::{Epoch, NodeIdentity, NodeIndex, PeerSet, ValidatorSets};
@@ -52,18 +49,15 @@ pub(crate) struct PeerTable {
 }
 
 impl PeerSettings {
-    pub fn validate(&self, sets: &ValidatorSets, node: NodeIndex) -> Result<(), SetupError> {
+    /// Compares with no validator set: settings that were valid at a reload must be valid at each
+    /// later start.
+    pub fn validate(&self, node: NodeIndex) -> Result<(), SetupError> {
         if node == NodeIndex::OBSERVER && self.addresses.is_empty() {
             return Err(SetupError::ObserverWithoutPeers(derive_identity(
                 &self.identity_seeds[0],
             )?));
         }
-        let mut identities: HashSet<_> =
-            sets.get_latest().genesis.nodes.iter().map(|node| node.identity).collect();
-        match self.observers.iter().position(|observer| !identities.insert(*observer)) {
-            Some(index) => Err(SetupError::DuplicateObserver(index, self.observers[index])),
-            None => Ok(()),
-        }
+        Ok(())
     }
 
     /// Observers follow the peer set. One that a change admits has its index from that change.
@@ -116,7 +110,9 @@ impl PeerTable {
             addresses.insert(index, address.clone());
         }
         let mut added_peers = Vec::new();
-        for (identity, index) in indexes.into_iter().filter(|(_, index)| *index != node) {
+        // Nodes share their lists, so a removed node finds itself among the observers.
+        indexes.retain(|identity, index| *index != node && *identity != table.identity);
+        for (identity, index) in indexes {
             let kept_peer = (previous.filter(|previous| previous.identity == table.identity))
                 .and_then(|previous| previous.peers_by_identity.get(&identity))
                 .filter(|peer| peer.node == index);

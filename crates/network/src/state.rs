@@ -201,7 +201,7 @@ impl NetworkState {
         let mut settings = self.settings.lock();
         let (mut edited, previous) = (settings.clone(), self.get_table());
         edit_settings(&mut edited);
-        edited.validate(&self.sets, self.node)?;
+        edited.validate(self.node)?;
         let (table, added_peers) = PeerTable::new(&self.sets, self.node, &edited, Some(&previous))?;
         for (identity, peer) in &previous.peers_by_identity {
             if !table.peers_by_identity.get(identity).is_some_and(|kept| Arc::ptr_eq(kept, peer)) {

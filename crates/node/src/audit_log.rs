@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::Context as _;
 use parking_lot::Mutex;
+use serde::de::IgnoredAny;
 use slotfin_core::format_audit_line;
 use slotfin_replica::SignRequest;
 use slotfin_types::ValidatorIndex;
@@ -58,16 +59,45 @@ pub(crate) fn read_tail(file: &File) -> io::Result<Vec<u8>> {
     file.read_exact_at(&mut tail, length.saturating_sub(MAX_LINE_BYTES)).map(|()| tail)
 }
 
-/// Opens the log for appending, without the incomplete last line that a crash can leave.
-fn open_file(path: &Path) -> io::Result<File> {
+/// Whether `line` is a complete line of an audit log.
+fn is_audit_entry(line: &[u8]) -> bool {
+    serde_json::from_slice::<serde_json::Value>(line)
+        .is_ok_and(|entry| entry["kind"].is_string() && entry["validators"].is_array())
+}
+
+/// The length of the incomplete last line that a crash has left in `tail`; `None` unless `tail`
+/// ends an audit log. A power loss can replace unwritten bytes with zeros.
+fn measure_torn_line(tail: &[u8]) -> Option<usize> {
+    let mut lines = tail.rsplit(|byte| *byte == b'\n');
+    let torn_line = lines.next()?;
+    let written = torn_line.split(|byte| *byte == 0).next()?;
+    let is_entry_prefix = written.is_empty()
+        || is_audit_entry(written)
+        || (written.starts_with(b"{")
+            && serde_json::from_slice::<IgnoredAny>(written).is_err_and(|error| error.is_eof()));
+    let is_log = match lines.find(|line| !line.is_empty() && !line.contains(&0)) {
+        Some(last_line) => is_audit_entry(last_line),
+        // The first line of the file is torn.
+        None => {
+            tail.len() < MAX_LINE_BYTES as usize
+                && tail[written.len()..].iter().all(|byte| *byte == 0)
+        }
+    };
+    (is_log && is_entry_prefix).then_some(torn_line.len())
+}
+
+/// Opens the log for appending, without its torn line. A file with other content stays unchanged.
+fn open_file(path: &Path) -> anyhow::Result<File> {
     if let Some(directory) = path.parent() {
         std::fs::create_dir_all(directory)?;
     }
     let file = File::options().create(true).read(true).append(true).open(path)?;
-    let (length, tail) = (file.metadata()?.len(), read_tail(&file)?);
-    let torn_bytes = tail.iter().rev().take_while(|byte| **byte != b'\n').count();
+    let torn_bytes = measure_torn_line(&read_tail(&file)?).context(
+        "the file does not end with an audit entry, so it is left unchanged; name an audit log, or a \
+         file that is empty or absent",
+    )?;
     if torn_bytes > 0 {
-        file.set_len(length - torn_bytes as u64)?;
+        file.set_len(file.metadata()?.len() - torn_bytes as u64)?;
     }
     Ok(file)
 }
@@ -78,17 +108,42 @@ mod tests {
 
     use super::*;
 
+    fn create_request() -> SignRequest {
+        SignRequest::Vote(Vote { source: Checkpoint::default(), target: Checkpoint::default() })
+    }
+
     #[test]
-    fn a_new_line_replaces_a_torn_line() {
+    fn a_new_line_replaces_a_line_that_is_torn_at_any_byte() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("audit.jsonl");
-        std::fs::write(&path, "{}\n{\"kind\":\"vo").unwrap();
-        let request = SignRequest::Vote(Vote {
-            source: Checkpoint::default(),
-            target: Checkpoint::default(),
-        });
-        AuditLog::open(&path).unwrap().append_line(&[], &request).unwrap();
-        let expected = format!("{{}}\n{}", format_audit_line(&[], &request));
-        assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
+        let validators = [ValidatorIndex(12), ValidatorIndex(13)];
+        let line = format_audit_line(&validators, &create_request());
+        for (line_count, zeros) in [(0, ""), (0, "\0\0"), (2, ""), (2, "\0\0")] {
+            for length in 0..line.len() {
+                let content = [&line.repeat(line_count), &line[..length], zeros].concat();
+                std::fs::write(&path, content).unwrap();
+                AuditLog::open(&path).unwrap().append_line(&validators, &create_request()).unwrap();
+                assert_eq!(std::fs::read_to_string(&path).unwrap(), line.repeat(line_count + 1));
+            }
+        }
+    }
+
+    #[test]
+    fn a_file_with_other_content_is_refused_and_unchanged() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("other");
+        for content in [
+            &b"{\n  \"identity_seed\": \"00\"\n}"[..],
+            b"{\"identity_seed\":\"00\"}",
+            b"data_dir = 'data'\n",
+            b"\0\0\0\x07binary",
+            b"\0\x01\n\0\x02",
+            &vec![0; 2 << 20],
+        ] {
+            std::fs::write(&path, content).unwrap();
+            let error = format!("{:#}", AuditLog::open(&path).err().unwrap());
+            assert!(error.contains("does not end with an audit entry"), "{error}");
+            assert_eq!(std::fs::read(&path).unwrap(), content);
+        }
     }
 }

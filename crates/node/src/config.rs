@@ -66,7 +66,7 @@ pub struct NetworkConfig {
     pub listen: SocketAddr,
     /// The genesis nodes that this node dials. An entry for the node itself is ignored.
     pub peers: Vec<PeerConfig>,
-    /// The nodes outside genesis that may connect.
+    /// The identities that may connect although no validator set has them.
     pub observers: Vec<NodeIdentity>,
 }
 
@@ -158,10 +158,12 @@ impl NetworkConfig {
             "network.observers has {} entries, expected at most {MAX_OBSERVERS}",
             self.observers.len()
         );
+        // A node that joins or leaves is in both lists for a while.
+        identities.clear();
         for (index, identity) in self.observers.iter().enumerate() {
             ensure!(
                 identities.insert(identity),
-                "network.observers[{index}] {identity} repeats a peer or an earlier observer"
+                "network.observers[{index}] {identity} repeats an earlier observer"
             );
         }
         Ok(())

@@ -309,6 +309,9 @@ impl DataDirectory {
     /// Clears the `data_loss` flag on an operator's word that the chain continues from the block
     /// `root`, which must be the finalized tip. Returns that block's header.
     pub fn accept_checkpoint(&self, root: Hash) -> Result<BlockHeader> {
+        if self.is_superseded()? {
+            return Err(self.describe_supersession());
+        }
         let tip = self.read_tip()?;
         let (tip_root, height) = (tip.compute_root(), tip.height);
         let reason = if tip_root != root {

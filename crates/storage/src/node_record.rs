@@ -12,6 +12,7 @@ use crate::{
     error::tolerate_data_loss,
     manifest::MANIFEST_NAME,
     record,
+    supersession::has_supersession_marker,
     watermarks::WATERMARKS_NAME,
 };
 
@@ -167,6 +168,9 @@ fn detect_data_loss(disk: &dyn Disk, stored: Option<&NodeRecord>) -> Result<Opti
     if let Some(record) = stored
         && is_any_file_replaced(disk, record)?
     {
+        return Ok(Some(DataLoss::Replaced));
+    }
+    if has_supersession_marker(disk)? {
         return Ok(Some(DataLoss::Replaced));
     }
     if stored.is_none() && open_if_present(disk, MANIFEST_NAME)?.is_some() {

@@ -7,7 +7,6 @@ use std::{
 };
 
 use slotfin_storage::{DataDirectory, RealDisk};
-use slotfin_types::DataLoss;
 
 use super::data_options::DataOptions;
 
@@ -22,8 +21,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (config, spec) = args.data.load_config()?;
     let disk = Arc::new(RealDisk::new(&config.data_dir));
-    drop(DataDirectory::open_existing(disk.clone(), &spec)?);
-    DataDirectory::open(disk, &spec)?.set_data_loss(Some(DataLoss::Restored))?;
+    DataDirectory::open_existing(disk, &spec)?.mark_restored()?;
     writeln!(io::stdout(), "set the data_loss flag of {}", config.data_dir.display())?;
     Ok(ExitCode::SUCCESS)
 }

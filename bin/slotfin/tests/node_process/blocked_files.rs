@@ -19,13 +19,17 @@ fn the_stored_status_is_served_while_the_state_loads() {
     drop(node);
 
     let node = network.start_in_shell(0, "mkfifo fifo && export SLOTFIN_ACCOUNTS_FILE=fifo");
+    // The first read checks the file's hash, and the second loads the state.
+    let accounts = std::fs::read(network.get_path("accounts.bin")).unwrap();
+    wait_until(|| network.get_path("fifo").exists());
+    network.write_file("fifo", &accounts);
     wait_until(|| node.send_request("/v1/status", None) != Value::Null);
     let status = node.send_request("/v1/status", None);
     assert_eq!(status["sync_state"], "recovering");
     assert!(status["finalized"]["height"].as_u64() >= earlier_height);
     assert_eq!(node.send_request("/v1/blocks/0", None)["error"]["code"], "syncing");
 
-    network.write_file("fifo", std::fs::read(network.get_path("accounts.bin")).unwrap());
+    network.write_file("fifo", accounts);
     node.wait_until_ready();
     let route = format!("/v1/payments/{}?wait_ms=120000", node.submit_payment(1));
     assert_eq!(node.send_request(&route, None)["status"], "finalized");

@@ -2,7 +2,10 @@
 
 use rustix::process::Signal;
 
-use crate::harness::{TestNetwork, allocate_address};
+use crate::{
+    harness::{TestNetwork, allocate_address},
+    support::{assert_output, run_json_command},
+};
 
 #[test]
 fn an_observer_syncs_follows_and_submits() {
@@ -27,7 +30,28 @@ fn a_clone_at_a_new_address_with_an_empty_disk_replaces_the_original() {
     let clone = network.start_in_shell(0, &setup);
     nodes.remove(0).assert_exit(3, "superseded");
     clone.wait_until_ready();
+
+    // A supervisor's restart does not displace the clone.
+    let mut restarted = network.start_node(0);
+    assert_eq!(restarted.wait_for_exit_code(), Some(3));
+    assert!(restarted.read_log().contains("mark-restored"));
+    assert!(!restarted.read_log().contains("peer connected"));
     nodes[0].wait_until_finalized(&clone.submit_payment(1));
+
+    let directory = network.get_path("");
+    let report = run_json_command(&directory, "verify-data --config 0.toml");
+    assert_eq!(report["data_loss"], "replaced");
+    let root = report["finalized_root"].as_str().unwrap();
+    drop((clone, nodes));
+    assert_output(
+        &directory,
+        &format!("accept-checkpoint {root} --config 0.toml"),
+        1,
+        "superseded",
+    );
+    assert_output(&directory, "mark-restored --config 0.toml", 0, "set the data_loss flag");
+    let node = network.start_node(0);
+    crate::support::wait_until(|| node.send_request("/v1/status", None)["data_loss"] == "restored");
 }
 
 #[test]

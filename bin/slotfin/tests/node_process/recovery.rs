@@ -199,6 +199,57 @@ fn an_observer_takes_the_index_of_a_rotation_only_at_the_handover() {
     observer.wait_until_ready();
 }
 
+fn wait_for_statement(node: &NodeProcess) {
+    let account = slotfin_crypto::WalletKey::derive_devnet(0).get_account();
+    wait_until(|| {
+        let statement = node.send_request(&format!("/v1/accounts/{account}/payments"), None);
+        assert_ne!(statement["error"]["code"], "not_indexed");
+        statement["payments"].is_array()
+    });
+}
+
+#[test]
+fn an_observer_that_a_pending_change_names_answers_statements() {
+    let network = create_network(1);
+    let member = network.start_ready_nodes(1).remove(0);
+    let address = read_config(&network, 1)["network"]["listen"].take();
+    let address = address.as_str().unwrap();
+    expect_success(&network, &format!("keygen node joiner --address {address} --validators 1"));
+    edit_config(&network, 1, |config| {
+        (config["key_file"], config["fault_file"]) = (json!("joiner.key.json"), Value::Null);
+    });
+    submit_change(&network, &member, "--add joiner.public.json=1");
+    let joiner = network.start_node(1);
+    wait_until(|| {
+        joiner.send_request("/v1/validators", None)["pending_change"]["next_node_index"] == 1
+    });
+    wait_for_statement(&joiner);
+}
+
+#[test]
+fn a_removed_founder_continues_as_an_observer_and_the_members_restart() {
+    let network = create_network(2);
+    let mut nodes = network.start_ready_nodes(2);
+    finalize_change(&network, &nodes[0], "--remove 1");
+    wait_until(|| get_status(&nodes[1])["epoch"] == 1);
+    wait_for_statement(&nodes[1]);
+
+    nodes.clear();
+    for index in 0..2 {
+        let observers = json!([network.genesis.nodes[1].identity]);
+        edit_config(&network, index, |config| config["network"]["observers"] = observers);
+        let node = network.start_node(index);
+        wait_until(|| {
+            assert!(!node.read_log().contains("error:"));
+            node.read_log().contains("started")
+        });
+        nodes.push(node);
+    }
+    nodes[0].wait_until_ready();
+    nodes[1].wait_until_finalized(&nodes[0].submit_payment(1));
+    wait_for_statement(&nodes[1]);
+}
+
 #[test]
 fn a_node_that_has_joined_again_restores_a_backup_of_its_earlier_index() {
     let network = create_network(2);
@@ -283,6 +334,18 @@ fn the_audit_log_reveals_a_rollback_until_a_checkpoint_is_accepted() {
     drop(node);
     expect_success(&network, &format_acceptance(&network, 0));
     network.start_ready_nodes(1);
+}
+
+#[test]
+fn a_rotated_audit_log_reveals_a_rollback() {
+    let network = create_network(1);
+    roll_back_paths(&network, "data-0");
+    fs::rename(network.get_path("audit.jsonl"), network.get_path("audit.jsonl.1")).unwrap();
+    let node = network.start_node(0);
+    wait_until(|| {
+        assert_ne!(get_status(&node)["sync_state"], "ready");
+        get_status(&node)["data_loss"] == "restored"
+    });
 }
 
 #[test]

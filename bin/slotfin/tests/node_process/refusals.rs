@@ -1,8 +1,13 @@
 //! Starts that must fail, with a message that names the cause.
 
+use std::{fs, process::Command};
+
 use slotfin_crypto::NodeSecrets;
 
-use crate::{harness::TestNetwork, support::wait_until};
+use crate::{
+    harness::TestNetwork,
+    support::{assert_output, copy_fixture, run_command, wait_until},
+};
 
 #[test]
 fn a_data_directory_that_is_in_use_or_of_another_chain_is_refused() {
@@ -51,4 +56,33 @@ fn a_low_descriptor_limit_and_a_port_in_use_are_refused() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let setup = format!("export SLOTFIN_NETWORK_LISTEN={}", listener.local_addr().unwrap());
     network.start_in_shell(0, &setup).assert_exit(1, "cannot bind network.listen");
+}
+
+/// The release that wrote the directory can then still open it.
+#[test]
+fn a_refused_start_leaves_a_directory_of_an_earlier_format_unchanged() {
+    let fixture = copy_fixture();
+    let directory = fixture.path();
+    let list_checksums = || {
+        let script = "find data genesis.json north.key.json -type f | sort | xargs cksum";
+        run_command(Command::new("sh").args(["-c", script]).current_dir(directory))
+    };
+    let config = fs::read_to_string(directory.join("north.toml")).unwrap();
+    fs::write(directory.join("faults.toml"), format!("fault_file = 'faults'\n{config}")).unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (used, free) = (listener.local_addr().unwrap(), "127.0.0.1:0".parse().unwrap());
+    let expected_checksums = list_checksums();
+    for (flags, [peer_address, api_address], expected_text) in [
+        ("north.toml --accounts-file absent.bin", [free, free], "cannot load accounts_file"),
+        ("north.toml --accounts-file genesis.json", [free, free], "accounts_hash"),
+        ("north.toml --audit-log north.key.json", [free, free], "cannot open audit_log"),
+        ("north.toml --audit-log genesis.json", [free, free], "cannot open audit_log"),
+        ("north.toml", [used, free], "cannot bind network.listen"),
+        ("north.toml", [free, used], "cannot bind api.listen"),
+        ("faults.toml", [free, free], "is not a devnet key"),
+    ] {
+        let addresses = format!("--network-listen {peer_address} --api-listen {api_address}");
+        assert_output(directory, &format!("node --config {flags} {addresses}"), 1, expected_text);
+        assert_eq!(list_checksums(), expected_checksums, "{flags}");
+    }
 }

@@ -102,3 +102,22 @@ fn genesis_prints_the_first_step_with_its_warning() {
         "{text}"
     );
 }
+
+/// The audit log is what reveals a rollback of `data_dir`.
+#[test]
+fn generated_configurations_and_the_systemd_unit_keep_an_audit_log_outside_data_dir() {
+    let workspace = Workspace::with_keys();
+    workspace.expect_success(GENESIS_COMMAND);
+    let audit_paths = OPERATORS.map(|name| {
+        let config = NodeConfig::read_file(&workspace.resolve_path(&format!("{name}.toml")));
+        let NodeConfig { audit_log, data_dir, .. } = config.unwrap();
+        audit_log.filter(|path| !path.starts_with(data_dir)).unwrap()
+    });
+    assert_eq!(std::collections::BTreeSet::from(audit_paths).len(), OPERATORS.len());
+
+    let unit = include_str!("../../../../deploy/slotfin.service");
+    let find_value = |prefix| unit.lines().find_map(|line| line.strip_prefix(prefix)).unwrap();
+    let audit_path = find_value("Environment=SLOTFIN_AUDIT_LOG=");
+    assert!(audit_path.starts_with(&format!("/var/log/{}/", find_value("LogsDirectory="))));
+    assert!(include_str!("../../../../deploy/logrotate.conf").contains(audit_path));
+}

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use slotfin_account_index::AccountIndex;
 use slotfin_storage::ChainReader;
 
@@ -11,28 +12,54 @@ const DIRECTORY_NAME: &str = "account-index";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
-/// Starts to index the chain of `reader`, if the node is configured to.
-pub(super) fn start_indexer(
-    context: &DriverContext,
+/// Keeps the account index while the node should have one. By default, that is while it is outside
+/// the current validator set, whether or not a pending change or an earlier set gives it an index.
+pub(super) struct Indexer {
+    context: DriverContext,
     reader: ChainReader,
-) -> Option<Arc<AccountIndex>> {
-    let is_observer = context.node == slotfin_types::NodeIndex::OBSERVER;
-    if !context.config.api.account_index.unwrap_or(is_observer) {
-        return None;
+    index: Mutex<Option<Arc<AccountIndex>>>,
+}
+
+impl Indexer {
+    /// Starts the thread that indexes the chain of `reader`.
+    pub(super) fn start(context: &DriverContext, reader: ChainReader) -> Arc<Self> {
+        let indexer = Arc::new(Self { context: context.clone(), reader, index: Mutex::default() });
+        let writer = indexer.clone();
+        LowPriority::Background.spawn_thread("account-index", move || writer.run_writer());
+        indexer
     }
-    let index = Arc::new(AccountIndex::new(context.config.data_dir.join(DIRECTORY_NAME), reader));
-    let writer = index.clone();
-    LowPriority::Background.spawn_thread("account-index", move || {
+
+    /// `None` while the node keeps no index.
+    pub(super) fn get_index(&self) -> Option<Arc<AccountIndex>> {
+        let DriverContext { config, sets, node, .. } = &self.context;
+        let is_observer = || sets.get_latest().set.get_member(*node).is_none();
+        config.api.account_index.unwrap_or_else(is_observer).then(|| {
+            let create_index = || {
+                Arc::new(AccountIndex::new(
+                    config.data_dir.join(DIRECTORY_NAME),
+                    self.reader.clone(),
+                ))
+            };
+            self.index.lock().get_or_insert_with(create_index).clone()
+        })
+    }
+
+    fn run_writer(&self) -> ! {
         loop {
-            match writer.index_next_block() {
-                Ok(true) => {}
-                Ok(false) => std::thread::sleep(POLL_INTERVAL),
-                Err(error) => {
+            match self.get_index().map(|index| index.index_next_block()) {
+                Some(Ok(true)) => {}
+                Some(Ok(false)) => std::thread::sleep(POLL_INTERVAL),
+                Some(Err(error)) => {
                     tracing::warn!(%error, "the account index is unusable, and will be reopened or rebuilt");
                     std::thread::sleep(RETRY_DELAY);
                 }
+                None => {
+                    // Closes the database outside the lock.
+                    let index = self.index.lock().take();
+                    drop(index);
+                    std::thread::sleep(POLL_INTERVAL);
+                }
             }
         }
-    });
-    Some(index)
+    }
 }
