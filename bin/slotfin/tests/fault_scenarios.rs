@@ -7,14 +7,13 @@ use std::path::Path;
 use serde_json::Value;
 use slotfin_testkit::{report::PaymentCounts, scenario::Scenario};
 
-use support::{create_command, read_json, reserve_cores, run_command};
+use support::{create_command, read_json, run_command};
 
 /// `check_report` receives `report.json` of a run that passed, and the command's output.
 fn run_scenario(
     name: &str,
     check_report: fn(&Value, &str) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let _guard = reserve_cores();
     let file =
         Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/quick/{name}.toml"));
     let directory = tempfile::TempDir::with_prefix_in(name, env!("CARGO_TARGET_TMPDIR"))?.keep();

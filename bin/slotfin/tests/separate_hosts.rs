@@ -9,8 +9,7 @@ use serde_json::{Value, json};
 use slotfin_testkit::{ReservedPort, reserve_ports};
 
 use support::{
-    ChildGuard, assert_output, create_command, fetch_json, read_json, reserve_cores,
-    wait_for_value, wait_until,
+    ChildGuard, assert_output, create_command, fetch_json, read_json, wait_for_value, wait_until,
 };
 
 const NETWORK: &str = r#"
@@ -92,7 +91,6 @@ impl Run {
 
 #[test]
 fn hosts_inject_the_faults_and_the_client_applies_every_check() {
-    let _guard = reserve_cores();
     let run = Run::new(FAULTS, START_DELAY_MS);
     let hosts = [0, 1, 2].map(|index| run.start_host(index, "--linger-s 30"));
     run.assert_client_output(0, "wrote report.json");
@@ -118,7 +116,6 @@ fn hosts_inject_the_faults_and_the_client_applies_every_check() {
 
 #[test]
 fn generators_share_the_wallets_and_every_merchant_learns_of_finality() {
-    let _guard = reserve_cores();
     let fault = "{ at_s = 1, duration_s = 6, kind = 'pause', target = 'nodes:3' }";
     let mut run = Run::new(&format!("duration_s = 8\nfault = [{fault}]"), START_DELAY_MS);
     run.load_flags = "--generators 127.0.0.1,127.0.0.1 --clients wallets";
@@ -135,7 +132,6 @@ fn generators_share_the_wallets_and_every_merchant_learns_of_finality() {
 
 #[test]
 fn a_generator_without_records_fails_the_run() {
-    let _guard = reserve_cores();
     let mut run = Run::new("duration_s = 1", START_DELAY_MS);
     run.load_flags = "--generators 127.0.0.1,127.0.0.1";
     let _hosts = [0, 1, 2].map(|index| run.start_host(index, "--linger-s 20"));
@@ -150,7 +146,6 @@ fn a_generator_without_records_fails_the_run() {
 
 #[test]
 fn hosts_start_rotate_and_stop_the_nodes_of_a_change() {
-    let _guard = reserve_cores();
     let change = "{ at_s = 0, add_nodes = 1, remove = 'nodes:0', rotate_keys = 'nodes:2' }";
     let run = Run::new(&format!("duration_s = 20\nchange = [{change}]"), START_DELAY_MS);
     let _hosts = [0, 1, 2].map(|index| run.start_host(index, ""));
@@ -164,7 +159,6 @@ fn hosts_start_rotate_and_stop_the_nodes_of_a_change() {
 
 #[test]
 fn a_host_without_results_fails_the_run() {
-    let _guard = reserve_cores();
     let run = Run::new("duration_s = 1", START_DELAY_MS);
     let mut hosts = [0, 1, 2].map(|index| run.start_host(index, "--linger-s 20"));
     std::thread::scope(|scope| {
@@ -179,7 +173,6 @@ fn a_host_without_results_fails_the_run() {
 
 #[test]
 fn a_node_that_is_not_ready_at_time_0_is_an_error() {
-    let _guard = reserve_cores();
     let run = Run::new("duration_s = 1", 3_900);
     let _hosts = [0, 1, 2].map(|index| run.start_host(index, ""));
     run.assert_client_output(1, "ready at time 0");
@@ -187,7 +180,6 @@ fn a_node_that_is_not_ready_at_time_0_is_an_error() {
 
 #[test]
 fn hosts_with_different_arguments_are_refused() {
-    let _guard = reserve_cores();
     for (flags, expected_text) in [
         ("--seed 6", "host 1 differs from the client"),
         ("--linger-s 21", "host 1 differs from host 0 in --linger-s"),

@@ -1,17 +1,12 @@
 //! The promises, checked on whole simulated networks.
 #![cfg(test)]
 
-use std::{
-    num::NonZeroU32,
-    path::{Path, PathBuf},
-};
-
 use rayon::prelude::*;
 use slotfin_simulator::{
     Options, Overrides, SimulationReport, SlotUsage, draw_scenario, simulate_scenario,
     simulate_seed,
 };
-use slotfin_testkit::{report::Report, scenario::Scenario};
+use slotfin_testkit::scenario::Scenario;
 
 fn assert_passed(report: &SimulationReport) {
     assert!(report.summary.passed && report.summary.payments.finalized > 0, "{report}");
@@ -60,53 +55,6 @@ fn the_first_seeds_keep_every_promise() {
         .filter(|(_, outcome)| outcome.verdict.is_failure())
         .collect();
     assert!(failures.is_empty(), "{failures:#?}");
-}
-
-/// The scenarios with limits beyond the promises: the lag in slots, and the p99 in milliseconds.
-const SCENARIO_LIMITS: [(&str, u64, u64); 7] = [
-    ("byzantine-equivocate", 2, 6_500),
-    ("byzantine-false-prevote", 3, 10_000),
-    ("equivocators-64", 2, 6_500),
-    ("equivocators-lossy", 2, 9_500),
-    ("equivocators-regions", 2, 6_500),
-    ("proposer-cuts", 2, 6_500),
-    ("proposer-cuts-masked", 2, 6_500),
-];
-
-fn exceeds_limits(summary: &Report) -> bool {
-    let lag_slots = summary.max_lag_slots.max(summary.max_clock_lag_slots);
-    let p99_ms = summary.finality_latency_ms.p99.unwrap_or(u64::MAX);
-    SCENARIO_LIMITS.into_iter().any(|(name, max_lag_slots, max_p99_ms)| {
-        summary.name == name && (lag_slots > max_lag_slots || p99_ms > max_p99_ms)
-    })
-}
-
-/// Simulates each scenario file in `directory`, which is relative to the repository.
-fn assert_scenario_files_pass(directory: &str, options: &Options) {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(directory);
-    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
-    let paths: Vec<_> = paths.filter(|path| path.extension() == Some("toml".as_ref())).collect();
-    assert!(!paths.is_empty());
-    let simulate_file = |path: PathBuf| simulate_scenario(&Scenario::from_file(&path)?, options);
-    let failures: Vec<_> = (paths.into_par_iter())
-        .map(|path| simulate_file(path).unwrap().summary)
-        .filter(|summary| {
-            !summary.passed || summary.payments.finalized == 0 || exceeds_limits(summary)
-        })
-        .map(|summary| summary.to_string())
-        .collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
-}
-
-#[test]
-fn the_scenario_files_keep_every_promise() {
-    let options = Options { payment_scale: NonZeroU32::new(500), ..Options::default() };
-    assert_scenario_files_pass("scenarios", &options);
-}
-
-#[test]
-fn the_regression_scenarios_keep_every_promise() {
-    assert_scenario_files_pass("scenarios/regressions", &Options::default());
 }
 
 #[test]

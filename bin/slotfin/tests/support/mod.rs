@@ -7,7 +7,6 @@ use std::{
     os::unix::fs::PermissionsExt as _,
     path::Path,
     process::{Child, Command},
-    sync::RwLock,
     time::{Duration, Instant},
 };
 
@@ -104,16 +103,4 @@ pub fn run_json_command(directory: &Path, arguments: &str) -> Value {
     let output = create_command(directory, arguments).arg("--json").output().unwrap();
     assert!(output.status.success(), "{arguments}: {output:?}");
     serde_json::from_slice(&output.stdout).unwrap()
-}
-
-/// With fewer cores the scenarios run one at a time, because their provers burn real CPU.
-const MIN_CORES_FOR_PARALLEL_RUNS: usize = 16;
-/// A scenario with few cores, also by its CPU affinity, holds the write lock and runs alone.
-static CORES: RwLock<()> = RwLock::new(());
-
-/// Returns a guard of `CORES` to hold during a scenario.
-pub fn reserve_cores() -> impl Sized {
-    let core_count = std::thread::available_parallelism().unwrap().get();
-    let is_parallel = core_count >= MIN_CORES_FOR_PARALLEL_RUNS;
-    (is_parallel.then(|| CORES.read()), (!is_parallel).then(|| CORES.write()))
 }

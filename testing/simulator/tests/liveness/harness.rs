@@ -72,23 +72,30 @@ pub fn check_trigger(
     options: &Options,
     remove_trigger: fn(&mut Scenario, &mut Options),
 ) {
-    for seed in 1..=KNOWN_ISSUE_SEED_COUNT {
-        let (mut scenario, mut options) = (Scenario { seed, ..scenario.clone() }, options.clone());
-        let report = simulate_scenario(&scenario, &options).unwrap().summary;
-        let is_safe = report.violations.iter().all(|violation| violation.kind.is_liveness());
-        assert!(is_safe, "safety is violated: {report}\n{scenario:?}");
+    let find_failure = |seed: &u64| {
+        let mut scenario = Scenario { seed: *seed, ..scenario.clone() };
+        let report = simulate_scenario(&scenario, options).unwrap().summary;
+        if !report.violations.iter().all(|violation| violation.kind.is_liveness()) {
+            return Some(format!("safety is violated: {report}\n{scenario:?}"));
+        }
         let is_network_lagging = (report.violations.iter())
             .filter(|violation| violation.kind == ViolationKind::Lag)
             .map(|violation| violation.message.starts_with(NETWORK))
             .max();
-        if is_network_lagging >= Some(subject == NETWORK) {
-            remove_trigger(&mut scenario, &mut options);
-            let control = simulate_scenario(&scenario, &options).unwrap().summary;
-            assert!(
-                !control.passed,
-                "{subject} exceeds the lag limit only with the trigger: {report}"
-            );
+        if is_network_lagging < Some(subject == NETWORK) {
+            return None;
         }
+        let mut options = options.clone();
+        remove_trigger(&mut scenario, &mut options);
+        let control = simulate_scenario(&scenario, &options).unwrap().summary;
+        (control.passed)
+            .then(|| format!("{subject} exceeds the lag limit only with the trigger: {report}"))
+    };
+    // Most issues show in the first seeds. Parallel batches of doubling size at most double the work.
+    let seeds = Vec::from_iter(1..=KNOWN_ISSUE_SEED_COUNT);
+    let mut batches = seeds.chunk_by(|first, second| first.ilog2() == second.ilog2());
+    if let Some(message) = batches.find_map(|batch| batch.par_iter().find_map_first(find_failure)) {
+        panic!("{message}");
     }
 }
 
