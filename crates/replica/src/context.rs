@@ -4,11 +4,10 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use slotfin_types::{
-    ChainCommand, ChainSpec, Membership, NodeIndex, Outgoing, Packet, Round, Slot, Timing, Topic,
-    UnixMs, Uplinks,
+    ChainCommand, ChainSpec, Membership, NodeIndex, Round, Slot, Timing, UnixMs, Uplinks,
 };
 
-use crate::{ReplicaOutput, message::ControlMessage};
+use crate::ReplicaOutput;
 
 /// A requested scan waits 1 ms for this many nodes, so that a burst of changes shares one.
 const NODES_PER_SCAN_DELAY_MS: u64 = 32;
@@ -21,8 +20,6 @@ pub(crate) struct Context {
     next_scan: UnixMs,
     next_wakeup: UnixMs,
     uplinks: Uplinks,
-    /// The messages of a round are redundant before this slot.
-    redundancy_end_slot: Slot,
     outputs: VecDeque<ReplicaOutput>,
 }
 
@@ -37,7 +34,6 @@ impl Context {
             next_scan: now,
             next_wakeup: now,
             uplinks: Uplinks::default(),
-            redundancy_end_slot: Slot(0),
             outputs: VecDeque::new(),
         }
     }
@@ -89,14 +85,6 @@ impl Context {
 
     pub fn get_confirm_round(&self, slot: Slot) -> Round {
         self.get_vote_round(slot) + 1
-    }
-
-    pub fn get_slot_start(&self) -> UnixMs {
-        self.spec.clock.get_slot_start(self.slot)
-    }
-
-    pub fn get_slot_offset_ms(&self) -> u64 {
-        self.now.saturating_sub(self.get_slot_start())
     }
 
     /// Whether an input at `now` shows that the process was paused or the clock stepped (R9).
@@ -167,26 +155,5 @@ impl Context {
 
     pub fn command_chain(&mut self, command: ChainCommand) {
         self.push_output(ReplicaOutput::Chain(command));
-    }
-
-    pub fn send_control(&mut self, recipients: Vec<NodeIndex>, message: &ControlMessage) {
-        self.send_packet(recipients, Packet::new(Topic::Control, self.slot, message));
-    }
-
-    pub fn set_redundancy_end(&mut self, slot: Slot) {
-        self.redundancy_end_slot = slot;
-    }
-
-    /// Sends a `message` for which a round may wait.
-    pub fn send_awaited_control(&mut self, recipients: Vec<NodeIndex>, message: &ControlMessage) {
-        let is_redundant = self.slot < self.redundancy_end_slot;
-        let packet = Packet { is_redundant, ..Packet::new(Topic::Control, self.slot, message) };
-        self.send_packet(recipients, packet);
-    }
-
-    fn send_packet(&mut self, recipients: Vec<NodeIndex>, packet: Packet) {
-        if !recipients.is_empty() {
-            self.push_output(ReplicaOutput::Send(Outgoing { recipients, packet }));
-        }
     }
 }

@@ -16,6 +16,7 @@ use self::{requests::Requests, verifier::Verifier};
 use crate::{
     context::Context,
     message::{CountedVote, Progress, PullRequest},
+    pacer::Pacer,
 };
 
 /// The peer that sent a malformed or forged certificate.
@@ -66,26 +67,24 @@ impl CertificateSync {
         }
     }
 
-    pub fn send_due_pulls(
+    /// The pulls that are due, each with its recipient.
+    pub fn poll_due_pulls(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        pacer: Pacer,
         verified: Progress,
         tally: &Tally,
         reachable_peers: &Bitfield,
-        hop_ms: u64,
-    ) {
-        if !self.verifier.suspends_pulls(context) {
-            let is_idle = |peer| !self.verifier.has_sender(peer);
-            let create_request = |membership: &_| create_request(membership, verified, tally);
-            self.requests.send_due_pulls(
-                context,
-                create_request,
-                verified,
-                reachable_peers,
-                hop_ms,
-                is_idle,
-            );
+    ) -> Vec<(NodeIndex, PullRequest)> {
+        if self.verifier.suspends_pulls(context) {
+            return Vec::new();
         }
+        let policy = pacer.get_pull_policy(context.uplinks());
+        let is_idle = |peer| !self.verifier.has_sender(peer);
+        (self.requests.poll_due_claimants(context, verified, reachable_peers, &policy, is_idle))
+            .into_iter()
+            .map(|peer| (peer, create_request(context.membership(), verified, tally)))
+            .collect()
     }
 
     /// Queues a requested certificate for verification.

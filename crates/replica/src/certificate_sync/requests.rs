@@ -4,12 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use slotfin_types::{Bitfield, Membership, NodeIndex, RequestScheduler, RetryPolicy, UnixMs};
+use slotfin_types::{Bitfield, NodeIndex, RequestScheduler, RetryPolicy, UnixMs};
 
-use crate::{
-    context::Context,
-    message::{ControlMessage, Progress, PullRequest},
-};
+use crate::{context::Context, message::Progress};
 
 /// A request is answered by a finality proof, a lock certificate or both.
 const CERTIFICATES_PER_ANSWER: u8 = 2;
@@ -58,16 +55,15 @@ impl Requests {
         count.map(|count| *count -= 1).is_some()
     }
 
-    /// Asks one claimant for each due claim, among the peers for which `is_idle` holds.
-    pub fn send_due_pulls(
+    /// One claimant to ask for each due claim, among the peers for which `is_idle` holds.
+    pub fn poll_due_claimants(
         &mut self,
-        context: &mut Context,
-        create_request: impl Fn(&Membership) -> PullRequest,
+        context: &Context,
         verified: Progress,
         reachable_peers: &Bitfield,
-        hop_ms: u64,
+        policy: &RetryPolicy,
         is_idle: impl Fn(NodeIndex) -> bool,
-    ) {
+    ) -> Vec<NodeIndex> {
         let (now, node) = (context.now(), context.node());
         self.claims.retain(|peer, claim| {
             claim.progress.exceeds(verified) && reachable_peers.contains(peer.to_usize())
@@ -82,20 +78,13 @@ impl Requests {
                 }
             }
         }
-        let initial_timeout_ms =
-            context.timing().pull_timeout_ms(hop_ms) + context.uplinks().predict_proof_burst_ms();
-        let policy = RetryPolicy {
-            initial_timeout_ms,
-            max_timeout_ms: initial_timeout_ms,
-            initial_fanout: 1,
-            max_fanout: 1,
-        };
         let has_claim = |_: &Progress, peer| self.claims.contains_key(&peer) && is_idle(peer);
-        for (_, peer) in self.scheduler.poll_requests(now, &policy, has_claim) {
+        let requests = self.scheduler.poll_requests(now, policy, has_claim);
+        let claimants = Vec::from_iter(requests.into_iter().map(|(_, peer)| peer));
+        for peer in &claimants {
             tracing::debug!(%peer, ?verified, "pulling certificates");
-            self.expected_certificate_counts.insert(peer, CERTIFICATES_PER_ANSWER);
-            let request = create_request(context.membership());
-            context.send_control(vec![peer], &ControlMessage::Pull(request));
+            self.expected_certificate_counts.insert(*peer, CERTIFICATES_PER_ANSWER);
         }
+        claimants
     }
 }

@@ -48,10 +48,10 @@ fn large_certificates_are_paced() {
     while answer_count < peer_count {
         answer_count += count_answers(&mut context, &mut server, &locks);
         advance_time(&mut context, 100);
-        assert!(context.get_slot_offset_ms() < 3_900, "{answer_count} of {peer_count} answers");
+        assert!(context.now() - SLOT_START_MS < 3_900, "{answer_count} of {peer_count} answers");
     }
     // 20 MiB take 1.7 s at 100 Mbit/s.
-    assert!(context.get_slot_offset_ms() >= 1_500);
+    assert!(context.now() - SLOT_START_MS >= 1_500);
 }
 
 #[test]

@@ -24,14 +24,9 @@ fn record_claims(claimed_rounds: &[(u32, u64)], delay_ms: u64) -> (Context, Cert
 }
 
 fn poll_pulls(context: &mut Context, sync: &mut CertificateSync, verified_round: u64) -> Vec<u32> {
-    sync.send_due_pulls(
-        context,
-        create_progress(verified_round),
-        &Default::default(),
-        &(1..NODE_COUNT).collect(),
-        0,
-    );
-    take_recipients(context)
+    let (verified, peers) = (create_progress(verified_round), (1..NODE_COUNT).collect());
+    let pulls = sync.poll_due_pulls(context, create_pacer(0), verified, &Tally::default(), &peers);
+    pulls.into_iter().map(|(peer, _)| peer.0).collect()
 }
 
 #[test]

@@ -13,9 +13,8 @@ fn exchange_probes(
     detector: &mut FailureDetector,
     clock_offsets: &[(u32, u64)],
 ) {
-    let probe =
-        Probe { boot_id: detector.boot_id(), nonce: detector.next_nonce(), sent_at: context.now() };
-    detector.send_probe(context, detector.list_peers());
+    let peers = Vec::from_iter(detector.iter_peer_indexes());
+    let probe = detector.create_probe(context.now(), &peers);
     advance_time(context, 40);
     for (peer, offset_ms) in clock_offsets {
         let answer = Answer {
@@ -89,7 +88,7 @@ fn the_median_clock_ignores_an_outlier_and_answers_from_before_a_pause() {
     detector.discard_samples();
     let probe = Probe { boot_id: detector.boot_id(), nonce: 0, sent_at: context.now() };
     let old_answer = Answer { probe, clock: context.now(), lease_id: 0, status: Status::default() };
-    for peer in detector.list_peers() {
+    for peer in Vec::from_iter(detector.iter_peer_indexes()) {
         assert!(!detector.record_answer(&mut context, peer, &old_answer));
     }
     assert_eq!(detector.find_median_clock_offset(&context), None);

@@ -3,13 +3,9 @@
 use std::sync::Arc;
 
 use slotfin_types::*;
-use ssz::Decode as _;
 
 use crate::{
-    ReplicaOutput,
-    context::Context,
-    lock_tracker::LockTracker,
-    message::{ControlMessage, Progress},
+    ReplicaOutput, context::Context, lock_tracker::LockTracker, message::Progress, pacer::Pacer,
 };
 
 pub const SLOT: Slot = Slot(10);
@@ -23,24 +19,16 @@ pub fn create_context() -> Context {
     Context::new(Arc::new(spec), NodeIndex(0), SLOT_START_MS)
 }
 
+pub fn create_pacer(hop_ms: u64) -> Pacer {
+    Pacer::new(create_context().spec().clock, Pacing::Eager, hop_ms)
+}
+
 pub fn advance_time(context: &mut Context, duration_ms: u64) {
     context.set_time(context.now() + duration_ms);
 }
 
 pub fn take_outputs(context: &mut Context) -> Vec<ReplicaOutput> {
     std::iter::from_fn(|| context.pop_output()).collect()
-}
-
-/// Takes the outputs, and returns the recipients of their control messages.
-pub fn take_recipients(context: &mut Context) -> Vec<u32> {
-    let get_recipients = |output| match output {
-        ReplicaOutput::Send(Outgoing { recipients, packet }) => {
-            ControlMessage::from_ssz_bytes(&packet.body).unwrap();
-            recipients
-        }
-        _ => Vec::new(),
-    };
-    take_outputs(context).into_iter().flat_map(get_recipients).map(|node| node.0).collect()
 }
 
 pub fn create_progress(lock_round: u64) -> Progress {

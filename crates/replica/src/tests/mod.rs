@@ -2,6 +2,7 @@
 
 mod certificate_server;
 mod certificate_sync;
+mod control_plane;
 mod evidence;
 mod failure_detector;
 mod fixtures;

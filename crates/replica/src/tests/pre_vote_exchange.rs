@@ -36,7 +36,8 @@ fn a_missing_block_is_fetched_from_its_latest_reachable_announcers_after_its_imp
     for offset_ms in [0, due_ms - 1, due_ms] {
         assert!(take_outputs(&mut context).is_empty());
         context.set_time(SLOT_START_MS + offset_ms);
-        exchange.fetch_supported_block(&mut context, 0, &(1..3).collect(), |_| Some(300));
+        exchange
+            .fetch_supported_block(&mut context, create_pacer(0), &(1..3).collect(), |_| Some(300));
     }
     let Some(ReplicaOutput::Chain(ChainCommand::FetchBlock { root, holders, .. })) =
         context.pop_output()

@@ -6,7 +6,8 @@ use slotfin_types::*;
 use super::fixtures::*;
 use crate::{
     context::Context,
-    dissemination::list_echo_recipients,
+    control_plane::proposal_routes::list_echo_recipients,
+    pacer::Pacer,
     proposal_rule::decide_proposal,
     proposal_store::{ProposalStore, Validity},
     slot_view::SlotView,
@@ -65,19 +66,17 @@ impl SlotState {
             finalized_round: Round(0),
             follows_split: false,
             is_head_terminal: false,
-            hop_ms: 0,
+            pacer: create_pacer(0),
         }
     }
 
     fn decide_vote(&self) -> (Choice, u64) {
-        decide_vote(&self.get_view(), &Timing::DEFAULT)
+        decide_vote(&self.get_view())
     }
 
     /// When the node of each rank proposes.
     fn list_proposal_offsets(&self) -> [Option<u64>; NODE_COUNT] {
-        std::array::from_fn(|rank| {
-            decide_proposal(&self.get_view(), &Timing::DEFAULT, self.get_node(rank))
-        })
+        std::array::from_fn(|rank| decide_proposal(&self.get_view(), self.get_node(rank)))
     }
 }
 
@@ -108,7 +107,9 @@ fn an_early_block_waits_for_its_turn() {
     let mut state = SlotState::new();
     let backup_root = state.add_proposal(2, Validity::Valid);
     assert_eq!(state.decide_vote(), (Choice::Proposal(backup_root), 450));
-    assert_eq!(decide_vote(&state.get_view(), &Timing::new(2_000).unwrap()).1, 225);
+    let clock = SlotClock { genesis_time_ms: 0, timing: Timing::new(2_000).unwrap() };
+    let pacer = Pacer::new(clock, Pacing::Eager, 0);
+    assert_eq!(decide_vote(&SlotView { pacer, ..state.get_view() }).1, 225);
     let first_root = state.add_proposal(0, Validity::Valid);
     assert_eq!(state.decide_vote(), (Choice::Proposal(first_root), 0));
 }
@@ -140,7 +141,7 @@ fn every_other_slot_after_two_splits_ignores_proposals() {
     for (lock_age, expected) in [(2, proposal), (3, Choice::Head(SLOT - 1)), (4, proposal)] {
         let mut view = SlotView { follows_split: true, ..state.get_view() };
         view.lock.round = state.context.get_vote_round(SLOT - lock_age);
-        assert_eq!(decide_vote(&view, &Timing::DEFAULT).0, expected);
+        assert_eq!(decide_vote(&view).0, expected);
     }
 }
 

@@ -60,9 +60,12 @@ fn evidence_goes_to_a_logarithmic_number_of_peers() {
 fn a_new_lock_goes_to_all_peers_and_a_new_finalized_round_to_a_few() {
     for (is_lock_new, expected_count) in [(true, NODE_COUNT - 1), (false, 24)] {
         let mut harness = create_harness(200);
-        let progress = &mut harness.replica.announced_status.progress;
-        progress.finalized_round.0 += 2;
-        progress.lock_round.0 += 2 * u64::from(is_lock_new);
+        let crate::Replica { control_plane, context, detector, .. } = &mut harness.replica;
+        let mut status = control_plane.announced_status();
+        status.progress.finalized_round.0 += 2;
+        status.progress.lock_round.0 += 2 * u64::from(is_lock_new);
+        control_plane.announce_status(context, detector, status);
+        while context.pop_output().is_some() {}
         harness.run_until(SLOT_START_MS + 10);
         let recipients =
             list_recipients(&harness, |message| matches!(message, ControlMessage::Status(_)));

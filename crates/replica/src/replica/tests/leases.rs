@@ -100,7 +100,7 @@ fn a_liar_cannot_keep_the_lease_of_a_restarted_peer_unconfirmed() {
         let old_nonce = now.is_multiple_of(300).then(|| old_nonces.next().unwrap());
         let answers = [(old_nonce, 0, 0), (Some(nonce), now, 7), (Some(nonce), now, 0)];
         for (peer, (nonce, clock, boot_id)) in
-            harness.replica.detector.list_peers().into_iter().zip(answers)
+            Vec::from_iter(harness.replica.detector.iter_peer_indexes()).into_iter().zip(answers)
         {
             let Some(nonce) = nonce else { continue };
             let (probe, status) = (

@@ -8,7 +8,8 @@ use crate::{ReplicaInput, ReplicaOutput, SignRequest, SigningBlocker};
 /// The blocker, and whether the node announces that it does duties.
 fn get_signing_state(harness: &Harness) -> (Option<SigningBlocker>, bool) {
     let replica = &harness.replica;
-    let has_duties = replica.announced_status.first_duty_slot <= replica.context.slot();
+    let has_duties =
+        replica.control_plane.announced_status().first_duty_slot <= replica.context.slot();
     (replica.get_status().signing_blocker, has_duties)
 }
 

@@ -2,7 +2,7 @@
 
 use slotfin_types::{Bitfield, NodeIndex, Outgoing, Packet, SignedProposal, Topic};
 
-use crate::{ReplicaOutput, context::Context, message::ControlMessage};
+use crate::{context::Context, message::ControlMessage};
 
 /// A proposal goes over relay trees once sending it directly would exceed either of these.
 const DIRECT_UPLOAD_BYTES: usize = 512 * 1024;
@@ -11,12 +11,12 @@ const MIN_FANOUT: usize = 4;
 /// A node echoes a proposal to the peers whose distance in the ranking is a power of this.
 const ECHO_DISTANCE_BASE: usize = 3;
 
-/// Sends this node's own proposal to every node.
-pub(crate) fn broadcast_proposal(
-    context: &mut Context,
+/// The packets that take this node's own proposal to every node.
+pub(super) fn route_proposal(
+    context: &Context,
     reachable_peers: &Bitfield,
     signed: SignedProposal,
-) {
+) -> Vec<Outgoing> {
     let (slot, regions) = (signed.proposal.header.slot, signed.proposal.roster.regions.clone());
     let packet = Packet::new(Topic::Control, slot, &ControlMessage::Proposal(signed));
     let node_count = context.membership().node_count();
@@ -27,21 +27,14 @@ pub(crate) fn broadcast_proposal(
     let members: Bitfield =
         (0..node_count).filter(|node| is_direct || reachable_peers.contains(*node)).collect();
     // Two trees with disjoint relays, so that one failed relay delays nobody.
-    for tree_index in 0..if is_direct { 1 } else { 2 } {
-        let rotation = (slot.0 as u32).wrapping_add(tree_index * members.len() as u32 / 2);
-        for outgoing in Outgoing::to_regions(
-            context.node(),
-            &members,
-            &regions,
-            fanout,
-            rotation,
-            packet.clone(),
-        ) {
-            context.push_output(ReplicaOutput::Send(
-                outgoing.avoid_relays(context.uplinks().slow_nodes()),
-            ));
-        }
-    }
+    let (origin, slow_nodes) = (context.node(), context.uplinks().slow_nodes());
+    (0..if is_direct { 1 } else { 2 })
+        .flat_map(|tree_index| {
+            let rotation = (slot.0 as u32).wrapping_add(tree_index * members.len() as u32 / 2);
+            Outgoing::to_regions(origin, &members, &regions, fanout, rotation, packet.clone())
+        })
+        .map(|outgoing| outgoing.avoid_relays(slow_nodes))
+        .collect()
 }
 
 /// The peers to which `node` echoes a proposal of `proposer`, so that it reaches all nodes within a

@@ -1,0 +1,206 @@
+//! Converts between control messages and packets. Nothing else selects the recipients of an
+//! announcement, a route or a redundancy, or decides which node a received message is from.
+//!
+//! The other parts create messages, and name at most the peers that a request is for.
+
+pub(crate) mod proposal_routes;
+
+use slotfin_types::{NodeIndex, Outgoing, Packet, SignedProposal, Slot, Topic};
+use ssz::{Decode as _, DecodeError};
+
+use crate::{
+    ReplicaOutput,
+    context::Context,
+    failure_detector::FailureDetector,
+    message::{Answer, ControlMessage, PreVoteMessage, Probe, PullRequest, Status},
+    pacer::Pacer,
+};
+
+/// The number of peers, next in index order, that a node tells of a new finalized round.
+const FINALITY_RECIPIENT_COUNT: usize = 24;
+/// For how many slots after a late one the messages of a round are redundant.
+const REDUNDANCY_SLOTS: u64 = 8;
+/// In a larger network, the CPU time of the copies would delay the round.
+const MAX_REDUNDANCY_NODE_COUNT: usize = 128;
+
+/// Whether a round may wait for a message, which is then redundant after a late slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    Routine,
+    Awaited,
+}
+
+#[derive(Default)]
+pub(crate) struct ControlPlane {
+    announced_status: Status,
+    /// Awaited messages are redundant before this slot.
+    redundancy_end_slot: Slot,
+}
+
+/// Announcements, which are for every peer.
+impl ControlPlane {
+    pub fn announced_status(&self) -> Status {
+        self.announced_status
+    }
+
+    /// Makes the next status a change, because peers count statuses for each epoch.
+    pub fn enter_epoch(&mut self) {
+        self.announced_status = Status::default();
+    }
+
+    /// Announces `status` if it changed. A new finalized round alone goes to a few peers, which is
+    /// enough for a node that missed the proof to pull it.
+    pub fn announce_status(
+        &mut self,
+        context: &mut Context,
+        detector: &FailureDetector,
+        status: Status,
+    ) {
+        // A new rate travels with the next status or answer.
+        self.announced_status.upload_mbit_s = status.upload_mbit_s;
+        let mut previous = std::mem::replace(&mut self.announced_status, status);
+        if status == previous {
+            return;
+        }
+        previous.progress.finalized_round = status.progress.finalized_round;
+        let message = ControlMessage::Status(status);
+        if status != previous {
+            return self.broadcast_message(context, detector, &message);
+        }
+        // Observers get no partials, so they are always told.
+        let (node, node_count) = (context.node().to_usize(), context.membership().node_count());
+        let recipients = detector.iter_peer_indexes().filter(|peer| {
+            let distance = (peer.to_usize() + node_count - node % node_count) % node_count;
+            distance <= FINALITY_RECIPIENT_COUNT || peer.to_usize() >= node_count
+        });
+        self.send_message(context, recipients.collect(), &message, Urgency::Awaited);
+    }
+
+    pub fn announce_pre_votes(
+        &self,
+        context: &mut Context,
+        detector: &FailureDetector,
+        message: PreVoteMessage,
+    ) {
+        tracing::debug!(roots = ?message.list.roots, is_final = message.list.is_final, "sending pre-votes");
+        self.broadcast_message(context, detector, &ControlMessage::PreVote(message));
+    }
+
+    /// Repeats the announcement of `message` for `peer`, whose session has just begun.
+    pub fn repeat_pre_votes(
+        &self,
+        context: &mut Context,
+        peer: NodeIndex,
+        message: PreVoteMessage,
+    ) {
+        self.send_message(context, vec![peer], &ControlMessage::PreVote(message), Urgency::Awaited);
+    }
+
+    /// Sends this node's own proposal to every node.
+    pub fn announce_proposal(
+        &self,
+        context: &mut Context,
+        detector: &FailureDetector,
+        signed: SignedProposal,
+    ) {
+        for outgoing in proposal_routes::route_proposal(context, detector.reachable_peers(), signed)
+        {
+            context.push_output(ReplicaOutput::Send(outgoing));
+        }
+    }
+
+    /// Passes on the proposal of a peer. `ranking` is that of its slot.
+    pub fn echo_proposal(
+        &self,
+        context: &mut Context,
+        detector: &FailureDetector,
+        ranking: &[NodeIndex],
+        signed: SignedProposal,
+    ) {
+        let (node, proposer) = (context.node(), signed.proposal.header.proposer);
+        let reachable_peers = detector.reachable_peers();
+        let recipients =
+            proposal_routes::list_echo_recipients(ranking, reachable_peers, node, proposer);
+        self.send_message(context, recipients, &ControlMessage::Proposal(signed), Urgency::Routine);
+    }
+
+    /// The route of statuses and pre-votes: one packet for each peer, observers included.
+    fn broadcast_message(
+        &self,
+        context: &mut Context,
+        detector: &FailureDetector,
+        message: &ControlMessage,
+    ) {
+        let recipients = detector.iter_peer_indexes().collect();
+        self.send_message(context, recipients, message, Urgency::Awaited);
+    }
+}
+
+/// Requests and answers, which travel on the session with their peer.
+impl ControlPlane {
+    pub fn send_probe(
+        &self,
+        context: &mut Context,
+        peers: Vec<NodeIndex>,
+        probe: Probe,
+        urgency: Urgency,
+    ) {
+        self.send_message(context, peers, &ControlMessage::Probe(probe), urgency);
+    }
+
+    pub fn send_answer(&self, context: &mut Context, peer: NodeIndex, answer: Answer) {
+        self.send_message(context, vec![peer], &ControlMessage::Answer(answer), Urgency::Awaited);
+    }
+
+    pub fn send_pull(&self, context: &mut Context, peer: NodeIndex, request: PullRequest) {
+        self.send_message(context, vec![peer], &ControlMessage::Pull(request), Urgency::Routine);
+    }
+}
+
+/// Packets.
+impl ControlPlane {
+    /// The message in `packet` from `peer`, with its author. A relayed packet counts only if its
+    /// message is signed: the others are authenticated by their session alone. An error is the
+    /// fault of `peer`.
+    pub fn decode_packet(
+        peer: NodeIndex,
+        packet: &Packet,
+    ) -> Result<Option<(NodeIndex, ControlMessage)>, DecodeError> {
+        match ControlMessage::from_ssz_bytes(&packet.body) {
+            Ok(message @ ControlMessage::Proposal(_)) => {
+                Ok(Some((packet.get_origin(peer), message)))
+            }
+            _ if packet.is_relayed_by(peer) => Ok(None),
+            decoded => decoded.map(|message| Some((peer, message))),
+        }
+    }
+
+    /// Makes awaited messages redundant where that helps. A round of a bare quorum waits for every
+    /// link, so one of them nearly always retransmits.
+    pub fn record_late_round(&mut self, context: &Context, pacer: Pacer) {
+        if pacer.is_retransmission_slow()
+            && context.membership().count_hosts() <= MAX_REDUNDANCY_NODE_COUNT
+        {
+            self.redundancy_end_slot = context.slot() + REDUNDANCY_SLOTS;
+        }
+    }
+
+    pub fn end_redundancy(&mut self) {
+        self.redundancy_end_slot = Slot(0);
+    }
+
+    fn send_message(
+        &self,
+        context: &mut Context,
+        recipients: Vec<NodeIndex>,
+        message: &ControlMessage,
+        urgency: Urgency,
+    ) {
+        if !recipients.is_empty() {
+            let slot = context.slot();
+            let is_redundant = urgency == Urgency::Awaited && slot < self.redundancy_end_slot;
+            let packet = Packet { is_redundant, ..Packet::new(Topic::Control, slot, message) };
+            context.push_output(ReplicaOutput::Send(Outgoing { recipients, packet }));
+        }
+    }
+}
