@@ -19,7 +19,7 @@ use slotfin_types::{
 pub const MAX_DIRECT_NODES: usize = 32;
 /// Up to this size every member confirms each batch. That costs a node up to 10 packets a second
 /// from and to each member.
-const MAX_UNSURVEYED_NODES: usize = 128;
+const MAX_UNSAMPLED_NODES: usize = 128;
 /// The least numbers of relays in the network, and in each region.
 const MIN_RELAYS: usize = 8;
 const MIN_REGIONAL_RELAYS: usize = 2;
@@ -38,9 +38,9 @@ pub(crate) fn is_direct_network(spec: &ChainSpec) -> bool {
     spec.membership.member_count() <= MAX_DIRECT_NODES
 }
 
-/// Whether a survey stands for the quorum of holders in the network of `spec`.
-pub(crate) fn is_surveyed_network(spec: &ChainSpec) -> bool {
-    spec.membership.member_count() > MAX_UNSURVEYED_NODES
+/// Whether a sample stands for the quorum of holders in the network of `spec`.
+pub(crate) fn is_sampled_network(spec: &ChainSpec) -> bool {
+    spec.membership.member_count() > MAX_UNSAMPLED_NODES
 }
 
 struct RelayTerm {

@@ -23,7 +23,7 @@ impl Pool {
             return;
         }
         let (is_retired, anchor_height) = (self.is_retired(), self.spec.get_anchor_header().height);
-        let height = self.finality.get_swept_height().unwrap_or(anchor_height);
+        let height = self.finality.get_scanned_height().unwrap_or(anchor_height);
         let remaining =
             Vec::from_iter(self.store.iter_retained().filter(|batch @ Batch { status, .. }| {
                 (is_retired || status.has_replaced_origin)

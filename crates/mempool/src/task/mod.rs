@@ -2,8 +2,8 @@
 //! reports facts, and the pool decides.
 
 mod batches;
+mod state_scan;
 mod submissions;
-mod sweep;
 
 use std::fmt;
 use std::sync::Arc;
@@ -11,8 +11,8 @@ use std::sync::Arc;
 use slotfin_types::{ChainSpec, NodeIndex, Outgoing, Slot};
 
 pub(crate) use batches::{BatchGroup, CheckedBatch, Creation, Delivery, Verdict};
+pub(crate) use state_scan::{ScannedBatch, StateScan};
 pub(crate) use submissions::{Request, Submission};
-pub(crate) use sweep::{Sweep, SweptBatch};
 
 use crate::store::SealedBatch;
 use crate::view::SharedState;
@@ -61,7 +61,7 @@ pub(crate) enum TaskKind {
     Verify(Vec<Request>),
     Receive(BatchGroup),
     Serve(NodeIndex, Slot, Vec<Arc<SealedBatch>>),
-    Sweep(Box<Sweep>),
+    StateScan(Box<StateScan>),
 }
 
 pub(crate) enum ResultKind {
@@ -69,7 +69,7 @@ pub(crate) enum ResultKind {
     Verified(Vec<Request>),
     Received { is_excess: bool, verdicts: Vec<(Delivery, Verdict)> },
     Served(Vec<Outgoing>),
-    Swept(Box<Sweep>),
+    Scanned(Box<StateScan>),
 }
 
 /// Blocking work of the pool.
@@ -88,7 +88,7 @@ impl PoolTask {
             TaskKind::Prepare(_) | TaskKind::Verify(_) => TaskClass::Submissions,
             TaskKind::Receive(BatchGroup { is_excess: true, .. }) => TaskClass::ExcessBatches,
             TaskKind::Receive(_) => TaskClass::Batches,
-            TaskKind::Serve(..) | TaskKind::Sweep(_) => TaskClass::Upkeep,
+            TaskKind::Serve(..) | TaskKind::StateScan(_) => TaskClass::Upkeep,
         }
     }
 
@@ -106,8 +106,8 @@ impl PoolTask {
             TaskKind::Serve(.., batches) => {
                 size.scanned_count = batches.iter().map(|batch| batch.payments.len()).sum();
             }
-            TaskKind::Sweep(sweep) => {
-                size.scanned_count = sweep.batches.iter().map(|batch| batch.pending_count).sum();
+            TaskKind::StateScan(scan) => {
+                size.scanned_count = scan.batches.iter().map(|batch| batch.pending_count).sum();
             }
         }
         size
@@ -142,9 +142,9 @@ impl PoolTask {
                     packets.map(|packet| Outgoing::to_node(peer, packet.into_answer())).collect(),
                 )
             }
-            TaskKind::Sweep(mut sweep) => {
-                sweep.read_state(shared);
-                ResultKind::Swept(sweep)
+            TaskKind::StateScan(mut scan) => {
+                scan.read_state(shared);
+                ResultKind::Scanned(scan)
             }
         })
     }

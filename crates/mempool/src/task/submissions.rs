@@ -3,7 +3,7 @@
 use slotfin_ledger::{PreparedPayment, prepare_payments};
 use slotfin_types::{Height, Payment, Slot};
 
-use crate::fairness::SenderHash;
+use crate::admission::SenderHash;
 use crate::view::SharedState;
 use crate::{ClientId, Refusal};
 

@@ -63,7 +63,7 @@ fn a_silent_or_selective_relay_costs_one_failover() {
 }
 
 #[test]
-fn relays_that_serve_only_the_nodes_of_earlier_surveys_obtain_no_acknowledgement() {
+fn relays_that_serve_only_the_nodes_of_earlier_samples_obtain_no_acknowledgement() {
     let (mut test, asked) = (TestIntake::new(200, []), Rc::new(RefCell::new(BTreeSet::new())));
     let seen = asked.clone();
     test.network.is_delivered = Box::new(move |packet, node| {
@@ -125,7 +125,7 @@ fn only_a_few_nodes_relay_and_none_relays_an_invalid_batch() {
 }
 
 #[test]
-fn a_survey_is_repeated_although_the_send_window_is_full() {
+fn a_sample_is_repeated_although_the_send_window_is_full() {
     let mut test = TestIntake::new(40, []);
     let is_cut = Rc::new(Cell::new(true));
     let is_control_lost = is_cut.clone();

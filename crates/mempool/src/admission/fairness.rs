@@ -6,17 +6,12 @@
 //! balance divides the use and the share alike, and gains nothing. Neither does moving it: use is
 //! counted between two finalized blocks, during which no finalized balance changes.
 //!
-//! Accounts are never freed, so their creation also has a lasting limit: see [`allowance`].
-
-pub(crate) mod allowance;
-mod limits;
+//! Accounts are never freed, so their creation also has a lasting limit: see [`super::allowance`].
 
 use std::collections::{BTreeMap, HashSet};
 
 use slotfin_ledger::{KeyedHasher, KeyedMap};
 use slotfin_types::AccountKey;
-
-pub(crate) use limits::{BATCH_TOLERANCE, StateLimits, admits_block, get_lifetime_slots};
 
 use crate::memory::Owner;
 
@@ -43,7 +38,7 @@ impl SenderHash {
 }
 
 /// The fill level below which a sender may use `usage`, if its balance entitles it to `fair_usage`.
-fn compute_level(usage: f64, fair_usage: f64, doubling_count: f64) -> f64 {
+pub(super) fn compute_level(usage: f64, fair_usage: f64, doubling_count: f64) -> f64 {
     (1.0 - (usage / fair_usage).log2() / doubling_count).clamp(MIN_LEVEL, 1.0)
 }
 
@@ -65,6 +60,18 @@ impl std::ops::Add for Usage {
             payments: self.payments.saturating_add(other.payments),
             id_slots: self.id_slots.saturating_add(other.id_slots),
             accounts: self.accounts.saturating_add(other.accounts),
+        }
+    }
+}
+
+impl std::ops::Sub for Usage {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self {
+            payments: self.payments - other.payments,
+            id_slots: self.id_slots - other.id_slots,
+            accounts: self.accounts - other.accounts,
         }
     }
 }

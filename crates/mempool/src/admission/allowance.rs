@@ -1,10 +1,10 @@
 //! The lasting limit on the accounts that a balance may create.
 //!
-//! Each created account adds 1 to its sender's *debt*, which decays over about a day and may not
-//! exceed an allowance in proportion to the balance. Debt that a balance no longer covers follows
+//! Each created account adds 1 to its sender's *usage*, which decays over about a day and may not
+//! exceed an allowance in proportion to the balance. Usage that a balance no longer covers follows
 //! the money to its recipient, so splitting or moving a balance creates no allowance.
 //!
-//! Each node derives and saves its own debts. They never affect the validity of a block.
+//! Each node derives and saves its own record of the usage. It never affects the validity of a block.
 
 use std::collections::HashSet;
 
@@ -12,26 +12,26 @@ use slotfin_ledger::{ExecutedBlock, KeyedHasher, KeyedMap, StateReader};
 use slotfin_types::{AccountKey, ChainParameters, Outcome, Slot};
 use ssz_derive::{Decode, Encode};
 
-use super::compute_level;
+use super::fairness::compute_level;
 
 /// The allowance of all money, as a multiple of `max_new_accounts_per_slot`. By default, 0.1% of the
 /// money has an allowance of 10,747 accounts.
 const ALLOWANCE_SLOTS: f64 = 328.0;
 /// It is also at most this multiple of the room under `max_accounts`.
 const MAX_OVERCOMMIT_FACTOR: f64 = 8.0;
-/// Senders above their allowance share a debt of this fraction of `max_new_accounts_per_slot`, and
+/// Senders above their allowance share a reserve of this fraction of `max_new_accounts_per_slot`, and
 /// of at most half of the room. A second reserve of that size is for the first account of senders
 /// whose rank is too low for it: beside one very large balance, those are all the others.
 const RESERVE_FRACTION: f64 = 0.125;
 /// The part of that reserve that a sender may fill falls to its minimum over this many doublings.
 const RESERVE_DOUBLINGS: f64 = 12.0;
-/// An account counts as a first one below this debt, which includes it: about one in a day.
-const MAX_FIRST_ACCOUNT_DEBT: f64 = 1.5;
-/// Debts fall by a factor of e in this many slots: 36 hours by default.
+/// An account counts as a first one below this usage, which includes it: about one in a day.
+const MAX_FIRST_ACCOUNT_USAGE: f64 = 1.5;
+/// Usage falls by a factor of e in this many slots: 36 hours by default.
 const DECAY_SLOTS: f64 = 32_400.0;
 const DECAY_PERIOD_SLOTS: u64 = 256;
-const NEGLIGIBLE_DEBT: f64 = 1e-4;
-/// Changed debts are saved at most once in as many slots as they have multiples of this many senders.
+const NEGLIGIBLE_USAGE: f64 = 1e-4;
+/// Changed usage is saved at most once in as many slots as it has multiples of this many senders.
 const SAVED_SENDERS_PER_SLOT: u64 = 4_096;
 
 /// The sizes of the allowances in one state.
@@ -51,60 +51,60 @@ impl Allowances {
     }
 }
 
-/// The debts, as a node keeps them across restarts. Each is the bits of an `f64`.
+/// The usage of the allowances, as a node keeps it across restarts. Each value is the bits of an `f64`.
 #[derive(Clone, Debug, Encode, Decode)]
-pub struct SavedDebts {
+pub struct SavedAllowanceUsage {
     decay_slot: Slot,
-    reserve_debt: u64,
-    first_account_debt: u64,
+    reserve_usage: u64,
+    first_account_usage: u64,
     senders: Vec<(AccountKey, u64)>,
 }
 
-pub(crate) struct Debts {
+pub(crate) struct AllowanceUsage {
     senders: KeyedMap<AccountKey, f64>,
     /// New accounts that this node has seen in no batch, until their blocks name the senders.
     pub uncharged_accounts: HashSet<AccountKey, KeyedHasher>,
-    reserve_debt: f64,
-    first_account_debt: f64,
+    reserve_usage: f64,
+    first_account_usage: f64,
     decay_slot: Slot,
     save_slot: Slot,
     has_unsaved_changes: bool,
 }
 
-impl Debts {
+impl AllowanceUsage {
     pub fn new(hasher: KeyedHasher, slot: Slot) -> Self {
         let uncharged_accounts = HashSet::with_hasher(hasher.clone());
         Self {
             senders: KeyedMap::with_hasher(hasher),
             uncharged_accounts,
-            reserve_debt: 0.0,
-            first_account_debt: 0.0,
+            reserve_usage: 0.0,
+            first_account_usage: 0.0,
             decay_slot: slot,
             save_slot: slot,
             has_unsaved_changes: false,
         }
     }
 
-    pub fn restore_debts(&mut self, saved: SavedDebts) {
-        (self.decay_slot, self.reserve_debt) =
-            (saved.decay_slot, f64::from_bits(saved.reserve_debt));
-        self.first_account_debt = f64::from_bits(saved.first_account_debt);
+    pub fn restore_usage(&mut self, saved: SavedAllowanceUsage) {
+        (self.decay_slot, self.reserve_usage) =
+            (saved.decay_slot, f64::from_bits(saved.reserve_usage));
+        self.first_account_usage = f64::from_bits(saved.first_account_usage);
         self.senders
             .extend(saved.senders.into_iter().map(|(key, bits)| (key, f64::from_bits(bits))));
     }
 
-    /// The debts, if they are due to be saved with the block of `slot`.
-    pub fn take_unsaved_debts(&mut self, slot: Slot) -> Option<SavedDebts> {
+    /// The usage, if it is due to be saved with the block of `slot`.
+    pub fn take_unsaved_usage(&mut self, slot: Slot) -> Option<SavedAllowanceUsage> {
         let period_slots = self.senders.len() as u64 / SAVED_SENDERS_PER_SLOT;
         if !self.has_unsaved_changes || slot < self.save_slot + period_slots {
             return None;
         }
         (self.save_slot, self.has_unsaved_changes) = (slot, false);
-        Some(SavedDebts {
+        Some(SavedAllowanceUsage {
             decay_slot: self.decay_slot,
-            reserve_debt: self.reserve_debt.to_bits(),
-            first_account_debt: self.first_account_debt.to_bits(),
-            senders: self.senders.iter().map(|(key, debt)| (*key, debt.to_bits())).collect(),
+            reserve_usage: self.reserve_usage.to_bits(),
+            first_account_usage: self.first_account_usage.to_bits(),
+            senders: self.senders.iter().map(|(key, usage)| (*key, usage.to_bits())).collect(),
         })
     }
 
@@ -115,15 +115,15 @@ impl Debts {
         sender: AccountKey,
         money_share: f64,
     ) -> bool {
-        let debt = self.senders.get(&sender).unwrap_or(&0.0) + 1.0;
+        let usage = self.senders.get(&sender).unwrap_or(&0.0) + 1.0;
         let allowance = allowances.total * money_share;
-        debt <= allowance
-            || self.has_ranked_reserve(allowances, debt, allowance)
-            || (debt < MAX_FIRST_ACCOUNT_DEBT && self.first_account_debt < allowances.reserve)
+        usage <= allowance
+            || self.has_ranked_reserve(allowances, usage, allowance)
+            || (usage < MAX_FIRST_ACCOUNT_USAGE && self.first_account_usage < allowances.reserve)
     }
 
-    fn has_ranked_reserve(&self, allowances: Allowances, debt: f64, allowance: f64) -> bool {
-        self.reserve_debt < allowances.reserve * compute_level(debt, allowance, RESERVE_DOUBLINGS)
+    fn has_ranked_reserve(&self, allowances: Allowances, usage: f64, allowance: f64) -> bool {
+        self.reserve_usage < allowances.reserve * compute_level(usage, allowance, RESERVE_DOUBLINGS)
     }
 
     pub fn record_creation(
@@ -133,27 +133,27 @@ impl Debts {
         money_share: f64,
     ) {
         self.has_unsaved_changes = true;
-        let debt = self.senders.entry(sender).or_default();
-        *debt += 1.0;
-        let (debt, allowance) = (*debt, allowances.total * money_share);
-        if debt > allowance {
-            let is_ranked = debt >= MAX_FIRST_ACCOUNT_DEBT
-                || self.has_ranked_reserve(allowances, debt, allowance);
-            let shared_debt =
-                if is_ranked { &mut self.reserve_debt } else { &mut self.first_account_debt };
+        let usage = self.senders.entry(sender).or_default();
+        *usage += 1.0;
+        let (usage, allowance) = (*usage, allowances.total * money_share);
+        if usage > allowance {
+            let is_ranked = usage >= MAX_FIRST_ACCOUNT_USAGE
+                || self.has_ranked_reserve(allowances, usage, allowance);
+            let shared_usage =
+                if is_ranked { &mut self.reserve_usage } else { &mut self.first_account_usage };
             // A faulty origin can exceed a reserve, but must not close it for long.
-            *shared_debt = (*shared_debt + 1.0).min(allowances.reserve);
+            *shared_usage = (*shared_usage + 1.0).min(allowances.reserve);
         }
     }
 
-    pub fn decay_debts(&mut self, slot: Slot) {
+    pub fn decay_usage(&mut self, slot: Slot) {
         if slot >= self.decay_slot + DECAY_PERIOD_SLOTS {
             let factor = (-((slot.0 - self.decay_slot.0) as f64) / DECAY_SLOTS).exp();
-            (self.decay_slot, self.reserve_debt) = (slot, self.reserve_debt * factor);
-            self.first_account_debt *= factor;
-            self.senders.retain(|_, debt| {
-                *debt *= factor;
-                *debt >= NEGLIGIBLE_DEBT
+            (self.decay_slot, self.reserve_usage) = (slot, self.reserve_usage * factor);
+            self.first_account_usage *= factor;
+            self.senders.retain(|_, usage| {
+                *usage *= factor;
+                *usage >= NEGLIGIBLE_USAGE
             });
         }
     }
@@ -183,7 +183,7 @@ impl Debts {
         self.uncharged_accounts.shrink_to_fit();
     }
 
-    /// Moves debts along the payments of `blocks`, which end in `state`.
+    /// Moves usage along the payments of `blocks`, which end in `state`.
     pub fn follow_payments(
         &mut self,
         allowances: Allowances,
@@ -219,12 +219,12 @@ impl Debts {
         for (payment, [sender, recipient]) in transfers {
             add_gain(recipient, payment.amount.wrapping_neg());
             let later_gain = add_gain(sender, payment.amount);
-            let Some(debt) = self.senders.get_mut(&sender) else { continue };
+            let Some(usage) = self.senders.get_mut(&sender) else { continue };
             let balance = state.get_account(&payment.sender).0.wrapping_sub(later_gain);
-            let moved = (*debt - unit_allowance * balance as f64)
+            let moved = (*usage - unit_allowance * balance as f64)
                 .min(unit_allowance * payment.amount as f64);
             if moved > 0.0 {
-                *debt -= moved;
+                *usage -= moved;
                 self.has_unsaved_changes = true;
                 *self.senders.entry(recipient).or_default() += moved;
             }

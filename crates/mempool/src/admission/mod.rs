@@ -1,0 +1,158 @@
+//! Admission control (R15). Load is shed only here, before anything is acknowledged.
+//!
+//! [`AdmissionControl`] makes three decisions, with a growing tolerance:
+//!
+//! | Module | Decides whether |
+//! |---|---|
+//! | [`submissions`] | a client's payment enters a batch of this node |
+//! | [`grants`] | a stored batch may be acknowledged |
+//! | [`batches`] | a peer's batch is stored |
+//!
+//! It sends and stores nothing. Each decision reads the rest of the pool from a [`PoolLoad`], and
+//! charges a [`Usage`], so it does not depend on the form of a payment.
+
+mod allowance;
+mod batches;
+mod fairness;
+mod finality;
+mod grants;
+mod limits;
+mod load;
+mod scan;
+mod submissions;
+
+use std::sync::Arc;
+
+use slotfin_ledger::{KeyedHasher, KeyedMap, StateSize};
+use slotfin_types::{AccountKey, ChainParameters, ChainSpec, Height, NodeIndex, Slot};
+
+pub use allowance::SavedAllowanceUsage;
+pub(crate) use fairness::{RESERVED_FRACTION, SenderHash, Usage};
+pub(crate) use finality::FinalityMonitor;
+pub(crate) use grants::{Contention, GRANTED_BLOCKS, GrantRequest, GrantWindow};
+pub(crate) use limits::{admits_block, get_lifetime_slots};
+pub(crate) use load::{BACKLOG_BLOCKS, PoolLoad};
+pub(crate) use scan::AdmissionScan;
+pub(crate) use submissions::is_near_expiry;
+
+use crate::memory::Owner;
+use crate::task::Creation;
+use allowance::{AllowanceUsage, Allowances};
+use fairness::UsageTable;
+
+pub(crate) struct AdmissionControl {
+    spec: Arc<ChainSpec>,
+    node: NodeIndex,
+    hasher: KeyedHasher,
+    /// The parameters of an accepted change.
+    next_parameters: Option<ChainParameters>,
+    state_size: StateSize,
+    total_balance: u64,
+    usage: UsageTable,
+    /// The recipients of pending payments that have no account, with the height of the reservation.
+    reservations: KeyedMap<AccountKey, Height>,
+    /// `None` while a scan has it. Then, and before the first scan, creations wait in
+    /// `uncharged_creations`.
+    allowance_usage: Option<AllowanceUsage>,
+    uncharged_creations: Vec<Creation>,
+}
+
+impl AdmissionControl {
+    pub fn new(
+        spec: Arc<ChainSpec>,
+        node: NodeIndex,
+        hasher: &KeyedHasher,
+        finalized_slot: Slot,
+    ) -> Self {
+        Self {
+            spec,
+            node,
+            hasher: hasher.clone(),
+            next_parameters: None,
+            state_size: StateSize::default(),
+            total_balance: 0,
+            usage: UsageTable::new(hasher),
+            reservations: KeyedMap::with_hasher(hasher.clone()),
+            allowance_usage: Some(AllowanceUsage::new(hasher.clone(), finalized_slot)),
+            uncharged_creations: Vec::new(),
+        }
+    }
+
+    /// Enters the epoch of `spec`. `next_parameters` are those of an accepted change.
+    pub fn set_spec(&mut self, spec: Arc<ChainSpec>, next_parameters: Option<ChainParameters>) {
+        (self.spec, self.next_parameters) = (spec, next_parameters);
+    }
+
+    pub fn restore_allowance_usage(&mut self, saved: SavedAllowanceUsage) {
+        if let Some(allowance_usage) = &mut self.allowance_usage {
+            allowance_usage.restore_usage(saved);
+        }
+    }
+
+    /// The size of the finalized state at the last scan.
+    pub fn state_size(&self) -> StateSize {
+        self.state_size
+    }
+
+    pub fn has_pending_change(&self) -> bool {
+        self.next_parameters.is_some()
+    }
+
+    /// `max_block_payments`, or the lower value of an accepted change.
+    pub fn get_max_block_size(&self) -> usize {
+        let next_size = self.next_parameters.map(|next| next.max_block_payments);
+        self.spec.set.parameters.max_block_payments.min(next_size.unwrap_or(u32::MAX)) as usize
+    }
+
+    /// Whether a pending payment creates the account of `key`.
+    pub fn has_reservation(&self, key: &AccountKey) -> bool {
+        self.reservations.contains_key(key)
+    }
+
+    /// Whether another origin than `owner` has reserved an account since the last finalized block.
+    pub fn has_creations_beside(&self, owner: Owner) -> bool {
+        self.usage.total().accounts > self.usage.get_origin_usage(owner).accounts
+    }
+
+    /// Counts the account of `creation` as part of the state, and charges it once to its sender and
+    /// to `owner`. `height` is the finalized height.
+    pub fn reserve_account(&mut self, height: Height, owner: Owner, creation: Creation) {
+        if self.reservations.insert(creation.recipient, height).is_none() {
+            let charge = Usage { accounts: 1, ..Usage::default() };
+            self.usage
+                .add_usage(owner, [(SenderHash::new(&self.hasher, &creation.sender), charge)]);
+            self.charge_allowance(creation);
+        }
+    }
+
+    fn charge_allowance(&mut self, creation: Creation) {
+        let (allowances, money_share) =
+            (self.get_allowances(), self.get_money_share(creation.balance));
+        match self.allowance_usage.as_mut().filter(|_| self.total_balance > 0) {
+            Some(usage) => usage.record_creation(allowances, creation.sender, money_share),
+            None => self.uncharged_creations.push(creation),
+        }
+    }
+
+    fn get_allowances(&self) -> Allowances {
+        Allowances::new(&self.spec.set.parameters, self.state_size.account_count)
+    }
+
+    fn get_money_share(&self, balance: u64) -> f64 {
+        balance as f64 / self.total_balance.max(balance).max(1) as f64
+    }
+
+    /// If no confirm round finalizes a terminal block, the next slot's vote does, and that slot has no block.
+    fn get_handover_margin_slots(&self) -> u64 {
+        self.has_pending_change().into()
+    }
+
+    /// The size of the state once all pending payments, and the given additions, are finalized.
+    fn project_size(&self, load: &PoolLoad, account_count: usize, id_count: usize) -> StateSize {
+        let size = self.state_size;
+        StateSize {
+            account_count: size.account_count + (self.reservations.len() + account_count) as u64,
+            id_count: size.id_count + (load.count_pending_ids() + id_count) as u64,
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Whether a client's payment enters a batch of this node.
+
+use slotfin_types::{ChainParameters, Payment, Slot};
+
+use super::fairness::{Access, MIN_LEVEL, Resource};
+use super::limits::{BATCH_TOLERANCE, StateLimits};
+use super::{AdmissionControl, BACKLOG_BLOCKS, PoolLoad, Usage, get_lifetime_slots};
+use crate::Overload;
+use crate::memory::Owner;
+use crate::task::{Creation, Submission};
+use crate::validity::compute_min_expiry_slot;
+
+/// Unused block space is lost, so nobody is refused for its rank below a backlog of this many blocks.
+const UNRANKED_BLOCKS: f64 = 15.0 / 16.0;
+/// Below a backlog of this many blocks, a new payment is in the next block.
+const SHORT_BACKLOG_BLOCKS: f64 = 0.5;
+/// Behind a longer backlog, it may miss this many blocks.
+const BACKLOG_MARGIN_SLOTS: u64 = 3;
+/// The reserve for wallets that seldom pay has room for this fraction of a block.
+const RESERVE_DIVISOR: usize = 8;
+
+/// Whether a payment that arrives in `slot` could expire in a backlog.
+pub(crate) fn is_near_expiry(slot: Slot, expiry_slot: Slot) -> bool {
+    expiry_slot <= slot + BACKLOG_MARGIN_SLOTS
+}
+
+/// The result of [`AdmissionControl::check_submission`], and the only way to charge a submission.
+pub(crate) struct Permit {
+    /// What the submission would add.
+    pub usage: Usage,
+    access: Access,
+}
+
+impl AdmissionControl {
+    pub fn creates_account(&self, submission: &Submission) -> bool {
+        !submission.has_recipient && !self.has_reservation(&submission.prepared.payment.recipient)
+    }
+
+    /// Checks a valid payment against `load`. With `is_copy`, a peer's batch holds it already: it
+    /// then adds no id to the state, and has the tolerance of a batch.
+    pub fn check_submission(
+        &self,
+        load: &PoolLoad,
+        submission: &Submission,
+        is_copy: bool,
+    ) -> Result<Permit, Overload> {
+        let (owner, sender, id) =
+            (Owner::Node(self.node), submission.sender, submission.prepared.id);
+        let origin_share = owner.get_share(&self.spec.membership);
+        let money_share = self.get_money_share(submission.balance);
+        let lifetime_slots = get_lifetime_slots(load.slot, &id);
+        // A copy that is stored only for a proposal has reserved no account.
+        let creates_account = self.creates_account(submission);
+        let usage = Usage {
+            payments: 1,
+            id_slots: if is_copy { 0 } else { lifetime_slots },
+            accounts: creates_account.into(),
+        };
+        let (earlier_usage, mut access) = (self.usage.get_sender_usage(sender), Access::ByBalance);
+        let mut check_share = |resource: Resource, sender_usage, outranked, full| match resource
+            .grant_access(sender_usage, money_share)
+        {
+            Access::ByBalance => Ok(()),
+            Access::ByReserve
+                if self.usage.has_reserve_for(sender, load.block_size / RESERVE_DIVISOR) =>
+            {
+                access = Access::ByReserve;
+                Ok(())
+            }
+            Access::ByReserve | Access::Outranked => Err(outranked),
+            Access::Full => Err(full),
+        };
+
+        let capacity = BACKLOG_BLOCKS * load.block_size as f64;
+        let backlog = Resource {
+            capacity: capacity * if is_copy { 1.0 + BATCH_TOLERANCE } else { 1.0 },
+            min_level: UNRANKED_BLOCKS / BACKLOG_BLOCKS,
+            total_usage: load.count_backlog(),
+            origin_usage: (load.own_waiting_count + load.open_count) as f64,
+            origin_share,
+        };
+        let block_count = backlog.get_effective_usage() / load.block_size as f64;
+        check_share(
+            backlog,
+            (earlier_usage.payments, usage.payments),
+            Overload::SenderShare,
+            Overload::Backlog,
+        )?;
+        self.check_expiry_margin(load, block_count, id.get_expiry_slot())?;
+        if !load.has_memory {
+            return Err(Overload::Memory);
+        }
+        if is_copy && !creates_account {
+            return Ok(Permit { usage, access });
+        }
+
+        let parameters = &self.spec.set.parameters;
+        let limits = StateLimits { parameters, tolerance: 0.0 };
+        let size = self.project_size(load, usage.accounts as usize, usage.payments as usize);
+        let own_usage = self.usage.get_origin_usage(owner);
+        let ChainParameters {
+            max_accounts,
+            max_new_accounts_per_slot: rate,
+            max_unexpired_ids,
+            ..
+        } = *parameters;
+        limits.check_growth(size, creates_account, lifetime_slots)?;
+        let ids = Resource {
+            capacity: limits.get_shared_ids(),
+            min_level: MIN_LEVEL,
+            total_usage: (size.id_count - u64::from(usage.payments)) as f64,
+            origin_usage: own_usage.id_slots.into(),
+            origin_share,
+        };
+        check_share(
+            ids,
+            (earlier_usage.id_slots, lifetime_slots),
+            Overload::SenderIds(max_unexpired_ids),
+            Overload::Ids(max_unexpired_ids),
+        )?;
+        if creates_account {
+            let creations = Resource {
+                capacity: rate as f64,
+                min_level: MIN_LEVEL,
+                total_usage: self.usage.total().accounts.into(),
+                origin_usage: own_usage.accounts.into(),
+                origin_share,
+            };
+            check_share(
+                creations,
+                (earlier_usage.accounts, usage.accounts),
+                Overload::AccountRate(rate),
+                Overload::AccountRate(rate),
+            )?;
+            let (allowances, sender) = (self.get_allowances(), submission.prepared.payment.sender);
+            if (self.allowance_usage.as_ref())
+                .is_some_and(|usage| !usage.admits_creation(allowances, sender, money_share))
+            {
+                return Err(Overload::SenderAccounts(max_accounts));
+            }
+        }
+        Ok(Permit { usage, access })
+    }
+
+    /// Charges the `submission` of `permit` to its sender and to this node.
+    pub fn charge_submission(&mut self, load: &PoolLoad, submission: &Submission, permit: Permit) {
+        let (&Submission { sender, balance, .. }, owner) = (submission, Owner::Node(self.node));
+        if permit.access == Access::ByReserve {
+            self.usage.use_reserve(sender);
+        }
+        self.usage.add_usage(owner, [(sender, Usage { accounts: 0, ..permit.usage })]);
+        if !submission.has_recipient {
+            let Payment { sender, recipient, .. } = submission.prepared.payment;
+            let creation = Creation { recipient, sender, balance };
+            self.reserve_account(load.finalized_height, owner, creation);
+        }
+    }
+
+    /// Refuses a payment that may expire behind `block_count` blocks of others, or on a congested
+    /// uplink. An observer does not see the backlog, and judges by the size of recent blocks.
+    /// [`crate::validity::check_payment`] has the margin that applies otherwise.
+    fn check_expiry_margin(
+        &self,
+        load: &PoolLoad,
+        block_count: f64,
+        expiry_slot: Slot,
+    ) -> Result<(), Overload> {
+        let recent_block_count = load.recent_block_size as f64 / load.block_size as f64;
+        let is_observer = self.spec.set.get_member(self.node).is_none();
+        let may_wait = block_count >= SHORT_BACKLOG_BLOCKS
+            || (is_observer && recent_block_count >= SHORT_BACKLOG_BLOCKS);
+        let margin_slots = if may_wait { BACKLOG_MARGIN_SLOTS } else { load.is_congested.into() };
+        let min_expiry_slot = compute_min_expiry_slot(self.spec.clock, load.clock_ms)
+            + margin_slots
+            + self.get_handover_margin_slots();
+        match expiry_slot < min_expiry_slot {
+            true => Err(Overload::Expiry { expiry_slot, min_expiry_slot }),
+            false => Ok(()),
+        }
+    }
+}
