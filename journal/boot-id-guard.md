@@ -9,7 +9,7 @@ sign conflicting votes, and a restarted node that is told to exit is an outage.
 ## Options
 
 These were compared by counterexample. The chosen rule is tested on such sequences in
-`crates/core/src/boot_registry.rs`.
+`crates/network/src/boot_registry.rs`.
 
 | Rule | Counterexample |
 |---|---|

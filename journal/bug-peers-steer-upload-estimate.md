@@ -11,7 +11,7 @@ Requiring a third of stake for a rise was rejected, because a probe or a downloa
 
 **Cost:** Detection needs late markers to the large hosts. A liar can still double the estimate. Faulty peers can still lower it if they are at least six, and two thirds, of all recipients of broadcasts in a second.
 
-**Test:** `most_peers_cannot_lower_the_estimate_without_a_third_of_the_stake`, `false_receive_times_at_most_double_the_estimate` and `a_guessed_marker_id_acknowledges_nothing` in `crates/core/tests/egress.rs`. Expected to fail: `known_issue_the_only_recipients_of_a_broadcast_cannot_lower_the_estimate_without_stake`.
+**Test:** `most_peers_cannot_lower_the_estimate_without_a_third_of_the_stake`, `false_receive_times_at_most_double_the_estimate` and `a_guessed_marker_id_acknowledges_nothing` in `crates/egress/tests/egress.rs`. Expected to fail: `known_issue_the_only_recipients_of_a_broadcast_cannot_lower_the_estimate_without_stake`.
 
 **Sweep:** Of 59 earlier failing scenarios, 32 passed afterwards, against 40 some commits earlier. Seven of the ten that changed also fail with these rules
 switched off. Counting the stake of any slightly delayed peer passed 35, and ignoring stake 34.

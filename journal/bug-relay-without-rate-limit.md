@@ -19,4 +19,4 @@ paced. Each faulty origin can still put one level ahead of a vote, as an honest 
 that a faulty origin causes have quotas, which are unchanged.
 
 **Test:** `crates/network/tests/transport/relay_flood.rs`, and
-`own_frames_and_other_origins_precede_the_backlog_of_a_flooding_origin` in `crates/core/tests/egress.rs`.
+`own_frames_and_other_origins_precede_the_backlog_of_a_flooding_origin` in `crates/egress/tests/egress.rs`.

@@ -1,6 +1,6 @@
 //! What the transport holds for each traffic class.
 
-pub(crate) use slotfin_core::TrafficClass;
+pub(crate) use slotfin_egress::TrafficClass;
 
 /// The number of sockets that a connected peer takes.
 pub const CONNECTIONS_PER_PEER: usize = TrafficClass::ALL.len();

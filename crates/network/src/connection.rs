@@ -2,9 +2,8 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use slotfin_core::Boot;
-
 use crate::{
+    boot_registry::Boot,
     error::ConnectionError,
     handshake::Purpose,
     liveness::Liveness,

@@ -5,13 +5,13 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use slotfin_core::CONTENTION_TIMEOUT;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, sleep_until},
 };
 
 use crate::{
+    boot_registry::CONTENTION_TIMEOUT,
     class::TrafficClass,
     segment::SegmentKind,
     timeouts::{MAX_STALL_TIMEOUT, Timeouts},

@@ -3,7 +3,7 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use slotfin_core::{Frame, TrafficClass};
+use slotfin_egress::{Frame, TrafficClass};
 use slotfin_types::{Genesis, Packet, RelayTree};
 use tokio::io::AsyncRead;
 

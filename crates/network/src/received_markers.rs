@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use slotfin_core::{MARKER_ACKNOWLEDGEMENT_DELAY_MS, MarkerAcknowledgement};
+use slotfin_egress::{MARKER_ACKNOWLEDGEMENT_DELAY_MS, MarkerAcknowledgement};
 use tokio::sync::Notify;
 
 use crate::segment::MAX_ACKNOWLEDGEMENTS;

@@ -4,10 +4,12 @@
 use std::sync::Arc;
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
-use slotfin_core::{InvalidOriginSignature, RelayFilter, compute_relay_digest};
 use slotfin_types::{Hash, NodeIdentity, Packet, Slot};
 
-use crate::frame::FrameError;
+use crate::{
+    frame::FrameError,
+    relay_filter::{InvalidOriginSignature, RelayFilter, compute_relay_digest},
+};
 
 /// Signs `packet` as its origin, if it has a relay tree.
 pub(crate) fn sign_packet(key: &Ed25519KeyPair, chain_id: &Hash, packet: &mut Packet) {
@@ -42,7 +44,7 @@ pub(crate) fn admit_packet(
 
 #[cfg(test)]
 mod tests {
-    use slotfin_core::MAX_RECENT_PACKETS;
+    use crate::relay_filter::MAX_RECENT_PACKETS;
     use slotfin_types::{NodeIndex, Outgoing, RelayTree, Topic};
 
     use super::*;

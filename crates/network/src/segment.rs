@@ -2,7 +2,7 @@
 //! data segments form the frames. So markers and acknowledgements can pass within a frame.
 
 use bytes::{Buf as _, BufMut as _};
-use slotfin_core::{MAX_GRANT_BYTES, MarkerAcknowledgement};
+use slotfin_egress::{MAX_PERMIT_BYTES, MarkerAcknowledgement};
 
 use crate::frame::FrameError;
 
@@ -66,7 +66,7 @@ pub(crate) fn decode_header(bytes: [u8; HEADER_BYTES]) -> Result<(SegmentKind, u
     let is_list = size.is_multiple_of(ACKNOWLEDGEMENT_BYTES)
         && size / ACKNOWLEDGEMENT_BYTES <= MAX_ACKNOWLEDGEMENTS;
     match kind {
-        0 if (1..=MAX_GRANT_BYTES as usize).contains(&size) => Ok((SegmentKind::Data, size)),
+        0 if (1..=MAX_PERMIT_BYTES as usize).contains(&size) => Ok((SegmentKind::Data, size)),
         1 if size == size_of::<u64>() => Ok((SegmentKind::Marker, size)),
         2 if is_list => Ok((SegmentKind::Acknowledgement, size)),
         3 if size == 0 => Ok((SegmentKind::Keepalive, size)),

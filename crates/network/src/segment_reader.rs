@@ -3,7 +3,7 @@
 use std::{future::poll_fn, io, mem::MaybeUninit, pin::Pin, time::Duration};
 
 use governor::{DefaultDirectRateLimiter, Quota};
-use slotfin_core::MarkerAcknowledgement;
+use slotfin_egress::MarkerAcknowledgement;
 use tokio::{
     io::{AsyncRead, AsyncReadExt as _, ReadBuf},
     time::sleep,

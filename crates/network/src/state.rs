@@ -10,7 +10,6 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use slotfin_core::{Boot, BootRegistry, RelayFilter, Verdict};
 use slotfin_types::{
     Bitfield, ChainSpec, NodeIdentity, NodeIndex, Packet, Slot, UnixMs, ValidatorSets,
 };
@@ -21,6 +20,7 @@ use tokio::{
 
 use crate::{
     address_cache::AddressCache,
+    boot_registry::{Boot, BootRegistry, Verdict},
     class::{
         CONNECTIONS_PER_PEER, PerClass, TrafficClass, get_peer_quota_bytes, get_relay_quota_bytes,
     },
@@ -34,6 +34,7 @@ use crate::{
     pending_handshakes::convert_to_source,
     received_markers::ReceivedMarkers,
     redial_requests::RedialRequests,
+    relay_filter::RelayFilter,
     statistics::{Counter, Counters},
     uplink::Uplink,
 };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use slotfin_core::{Boot, BootRegistry, Verdict};
+use slotfin_network::{Boot, BootRegistry, Verdict};
 use slotfin_testkit::conditions::NodeConditions;
 use slotfin_types::{NodeIndex, UnixMs};
 

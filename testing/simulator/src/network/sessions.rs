@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use slotfin_core::Verdict;
+use slotfin_network::Verdict;
 use slotfin_testkit::conditions::Conditions;
 use slotfin_types::{Epoch, Height, NodeIdentity, NodeIndex, PeerSet, UnixMs};
 

@@ -1,12 +1,12 @@
 //! Releases bytes at the estimated rate, and now and then a burst that tests for a higher one.
 
-use super::class::Priority;
+use crate::class::Priority;
 
-/// The largest [`super::Grant`].
-pub const MAX_GRANT_BYTES: u64 = 64 << 10;
-const MIN_GRANT_BYTES: u64 = 8 << 10;
-/// Between those sizes, a grant occupies the link for this fraction of a millisecond.
-const GRANTS_PER_MS: u64 = 4;
+/// The largest [`crate::WritePermit`].
+pub const MAX_PERMIT_BYTES: u64 = 64 << 10;
+const MIN_PERMIT_BYTES: u64 = 8 << 10;
+/// Between those sizes, a permit occupies the link for this fraction of a millisecond.
+const PERMITS_PER_MS: u64 = 4;
 /// The link's queue is kept this long, which covers a timer that fires late.
 const TARGET_BACKLOG_MS: u64 = 3;
 /// Frames that have waited this long without a break start a probe.
@@ -24,7 +24,7 @@ const MAX_PROBE_INTERVAL_MS: u64 = 3_000;
 
 /// The bytes in the link's queue.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Backlog {
+pub(crate) struct Backlog {
     pub total_bytes: u64,
     /// As if the link carried only control and votes, which wait for nothing else.
     pub vote_bytes: u64,
@@ -45,12 +45,12 @@ impl Backlog {
 }
 
 /// A model of the link's queue.
-pub(super) struct Pacer {
+pub(crate) struct Pacer {
     bytes_per_ms: u64,
     time_ms: u64,
-    /// The granted bytes that a link of the estimated rate has not sent by `time_ms`.
+    /// The released bytes that a link of the estimated rate has not sent by `time_ms`.
     backlog: Backlog,
-    /// What the current probe may still grant.
+    /// What the current probe may still release.
     probe_bytes: u64,
     /// When the last probe started or the link was found full; `None` after a probe with a gain.
     last_probe_ms: Option<u64>,
@@ -79,8 +79,8 @@ impl Pacer {
         self.bytes_per_ms
     }
 
-    pub fn get_grant_bytes(&self) -> u64 {
-        (self.bytes_per_ms / GRANTS_PER_MS).clamp(MIN_GRANT_BYTES, MAX_GRANT_BYTES)
+    pub fn get_permit_bytes(&self) -> u64 {
+        (self.bytes_per_ms / PERMITS_PER_MS).clamp(MIN_PERMIT_BYTES, MAX_PERMIT_BYTES)
     }
 
     pub fn is_probing(&self) -> bool {
@@ -118,7 +118,7 @@ impl Pacer {
         (self.last_probe_ms, self.probed_bytes_per_ms) = (Some(self.time_ms), bytes_per_ms);
     }
 
-    /// The time until a frame of `priority` may be granted.
+    /// The time until a frame of `priority` may be released.
     pub fn get_delay_ms(&self, priority: Priority) -> u64 {
         let backlog_bytes = match priority {
             _ if self.is_probing() => 0,
@@ -129,7 +129,7 @@ impl Pacer {
         (backlog_bytes / self.bytes_per_ms + 1).saturating_sub(TARGET_BACKLOG_MS)
     }
 
-    pub fn record_grant(&mut self, priority: Priority, byte_count: u64) {
+    pub fn record_permit(&mut self, priority: Priority, byte_count: u64) {
         self.backlog.add_bytes(priority, byte_count);
         self.probe_bytes = self.probe_bytes.saturating_sub(byte_count);
     }
@@ -157,7 +157,7 @@ impl Pacer {
             time_ms + (interval_factor * probe_ms).min(MAX_PROBE_INTERVAL_MS) <= self.time_ms
         });
         // Behind a queue, a probe would show nothing.
-        let max_backlog_bytes = TARGET_BACKLOG_MS * self.bytes_per_ms + 2 * self.get_grant_bytes();
+        let max_backlog_bytes = TARGET_BACKLOG_MS * self.bytes_per_ms + 2 * self.get_permit_bytes();
         (is_due && self.backlog.total_bytes <= max_backlog_bytes).then(|| {
             (self.last_probe_ms, self.probed_bytes_per_ms) =
                 (Some(self.time_ms), self.bytes_per_ms);

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 
 use slotfin_types::NodeIndex;
 
-use super::{
+use crate::{
     Sessions,
     class::Priority,
     congestion::CongestionDetector,
@@ -29,7 +29,7 @@ const MAX_ROUND_TRIP_MS: u64 = 300;
 const SETTLING_MS: u64 = 500;
 const MIN_REPORT_INTERVAL_MS: u64 = 1_000;
 
-pub(super) struct Link {
+pub(crate) struct Link {
     pub pacer: Pacer,
     lower_bound: LowerBound,
     detector: CongestionDetector,
@@ -59,7 +59,7 @@ impl Link {
         ((self.pacer.bytes_per_ms() + BYTES_PER_MS_PER_MBIT_S / 2) / BYTES_PER_MS_PER_MBIT_S) as u32
     }
 
-    /// See [`super::Egress::poll_rate_change`].
+    /// See [`crate::Egress::poll_rate_change`].
     pub fn poll_rate_change(&mut self, now_ms: u64) -> Option<Option<NonZeroU32>> {
         let is_limiting = self.pacer.bytes_per_ms() < UNLIMITED_BYTES_PER_MS;
         let mbit_s = NonZeroU32::new(self.get_mbit_s()).filter(|_| is_limiting);
@@ -73,8 +73,8 @@ impl Link {
         })
     }
 
-    /// Whether a frame of `priority` may be granted at `now_ms`.
-    pub fn admit_grant(&mut self, now_ms: u64, priority: Priority) -> bool {
+    /// Whether a frame of `priority` may be released at `now_ms`.
+    pub fn admit_permit(&mut self, now_ms: u64, priority: Priority) -> bool {
         self.pacer.advance_time(now_ms);
         if self.pacer.get_delay_ms(priority) == 0 {
             return true;
@@ -82,7 +82,7 @@ impl Link {
         let is_probing = self.pacer.bytes_per_ms() < self.max_bytes_per_ms
             && self.pacer.record_wait(self.scaled_round_trip_ms / 16);
         if is_probing {
-            self.lower_bound.record_grant(now_ms, true);
+            self.lower_bound.record_permit(now_ms, true);
         }
         is_probing
     }
@@ -94,19 +94,19 @@ impl Link {
             return None;
         }
         let byte_count = self.pacer.start_idle_probe(self.scaled_round_trip_ms / 16)?;
-        self.lower_bound.record_grant(now_ms, true);
+        self.lower_bound.record_permit(now_ms, true);
         Some(byte_count)
     }
 
     /// Records a marker that follows enough bytes to load the link.
     pub fn record_bulk_marker(&mut self, now_ms: u64, peer: NodeIndex, is_broadcast: bool) {
-        self.lower_bound.record_grant(now_ms, false);
+        self.lower_bound.record_permit(now_ms, false);
         if is_broadcast {
             self.detector.record_broadcast(now_ms, peer);
         }
     }
 
-    /// `count_unacknowledged_bytes` counts the bytes in flight that were granted since a time.
+    /// `count_unacknowledged_bytes` counts the bytes in flight that were released since a time.
     pub fn record_delivery(
         &mut self,
         now_ms: u64,
@@ -124,14 +124,14 @@ impl Link {
         {
             let bytes_per_ms = sample.bytes_per_ms.clamp(MIN_BYTES_PER_MS, estimate);
             let path_bytes = bytes_per_ms * self.scaled_round_trip_ms / 16;
-            let backlog = count_unacknowledged_bytes(sample.grant_time_ms).map_bytes(|count| {
+            let backlog = count_unacknowledged_bytes(sample.permit_time_ms).map_bytes(|count| {
                 count.saturating_sub(path_bytes).min(bytes_per_ms * MAX_DRAIN_MS)
             });
             self.pacer.reset_rate(bytes_per_ms, backlog);
             if self.next_report_ms + SETTLING_MS <= now_ms {
                 self.next_report_ms = now_ms + SETTLING_MS;
             }
-            self.lower_bound.discard_intervals(sample.grant_time_ms);
+            self.lower_bound.discard_intervals(sample.permit_time_ms);
             tracing::debug!(mbit_s = self.get_mbit_s(), ?backlog, "the uplink is full");
         }
         let bound = self.lower_bound.add_delivery(now_ms, delivery).min(self.max_bytes_per_ms);

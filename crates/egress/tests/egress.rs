@@ -5,8 +5,8 @@
 use std::{collections::BTreeMap, num::NonZeroU32};
 
 use rand::{Rng as _, SeedableRng as _};
-use slotfin_core::{
-    ConnectionId, Egress, Frame, Grant, MarkerAcknowledgement, QueueTotals, TrafficClass,
+use slotfin_egress::{
+    ConnectionId, Egress, Frame, MarkerAcknowledgement, QueueTotals, TrafficClass, WritePermit,
 };
 use slotfin_types::{ChainSpec, Genesis, NodeIndex, Outgoing, Packet, Slot, Topic};
 
@@ -24,8 +24,8 @@ fn make_packet(topic: Topic, label: u64, wire_bytes: usize) -> Packet {
     Packet::new(topic, Slot(0), &label).pad_to(wire_bytes)
 }
 
-fn get_label(grant: &Grant) -> u64 {
-    u64::from_le_bytes(*grant.frame.packet.body.first_chunk().unwrap())
+fn get_label(permit: &WritePermit) -> u64 {
+    u64::from_le_bytes(*permit.frame.packet.body.first_chunk().unwrap())
 }
 
 impl Driver {
@@ -50,25 +50,25 @@ impl Driver {
         self.egress.push_frame(self.now_ms, peers.into_iter().map(NodeIndex).collect(), frame);
     }
 
-    /// The grants of the next `duration_ms`, with their times.
-    fn collect_grants(&mut self, duration_ms: u64) -> Vec<(u64, Grant)> {
-        let (mut grants, end_ms) = (Vec::new(), self.now_ms + duration_ms);
+    /// The permits of the next `duration_ms`, with their times.
+    fn collect_permits(&mut self, duration_ms: u64) -> Vec<(u64, WritePermit)> {
+        let (mut permits, end_ms) = (Vec::new(), self.now_ms + duration_ms);
         while self.now_ms < end_ms {
-            while let Some(grant) = self.egress.poll_grant(self.now_ms, self.slot) {
-                if !self.stalled_peers.contains(&grant.connection.peer.0) {
-                    self.egress.record_write(grant.connection, grant.get_byte_count());
+            while let Some(permit) = self.egress.poll_permit(self.now_ms, self.slot) {
+                if !self.stalled_peers.contains(&permit.connection.peer.0) {
+                    self.egress.record_write(permit.connection, permit.get_byte_count());
                 }
-                grants.push((self.now_ms, grant));
+                permits.push((self.now_ms, permit));
             }
             self.now_ms = self.egress.get_next_wakeup(self.now_ms).unwrap_or(end_ms).min(end_ms);
         }
-        grants
+        permits
     }
 
     /// The labels of the frames that end in the next `duration_ms`.
     fn collect_labels(&mut self, duration_ms: u64) -> Vec<u64> {
-        let grants = self.collect_grants(duration_ms).into_iter().map(|(_, grant)| grant);
-        grants.filter(Grant::is_last).map(|grant| get_label(&grant)).collect()
+        let permits = self.collect_permits(duration_ms).into_iter().map(|(_, permit)| permit);
+        permits.filter(WritePermit::is_last).map(|permit| get_label(&permit)).collect()
     }
 }
 
@@ -94,8 +94,9 @@ fn frames_leave_by_priority_and_control_is_never_paced() {
 fn copies_leave_one_at_a_time_in_ring_order_at_the_ceiling() {
     let mut driver = Driver::new(5, 8);
     driver.send_packet([0, 1, 3, 4], &make_packet(Topic::Partials, 0, 200_000));
-    let grants = driver.collect_grants(1_000).into_iter().filter(|(_, grant)| grant.is_last());
-    let ends = grants.map(|(time_ms, grant)| (time_ms.div_ceil(10) * 10, grant.connection.peer.0));
+    let permits = driver.collect_permits(1_000).into_iter().filter(|(_, permit)| permit.is_last());
+    let ends =
+        permits.map(|(time_ms, permit)| (time_ms.div_ceil(10) * 10, permit.connection.peer.0));
     assert_eq!(Vec::from_iter(ends), [(200, 3), (400, 4), (600, 0), (800, 1)]);
 }
 
@@ -114,11 +115,11 @@ fn a_frame_is_not_queued_again_until_its_copy_is_acknowledged_or_old() {
     let answer = proof.clone().into_answer();
     driver.send_packet([0], &proof);
     driver.send_packet([0], &answer);
-    let (_, last_grant) = driver.collect_grants(300).pop().unwrap();
+    let (_, last_permit) = driver.collect_permits(300).pop().unwrap();
     driver.send_packet([0], &answer);
     assert_eq!(driver.egress.get_totals().duplicate_count, 2);
 
-    let marker_id = last_grant.marker_id.unwrap();
+    let marker_id = last_permit.marker_id.unwrap();
     let acknowledgement = MarkerAcknowledgement { marker_id, receive_time_ms: 0 };
     driver.egress.record_acknowledgement(driver.now_ms, NodeIndex(0), acknowledgement);
     for _ in 0..2 {
@@ -132,7 +133,7 @@ fn late_answers_and_stale_votes_are_dropped_unless_they_have_started() {
     let mut driver = Driver::new(4, 8);
     driver.send_packet([0, 1], &make_packet(Topic::Partials, 1, 1_100_000));
     driver.send_packet([3], &make_packet(Topic::Certificates, 2, 100).into_answer());
-    driver.collect_grants(1);
+    driver.collect_permits(1);
     driver.slot = Slot(2);
     assert_eq!(driver.collect_labels(3_000), [1]);
     let expected = QueueTotals { dropped_count: 1, stale_count: 1, ..QueueTotals::default() };
@@ -173,8 +174,8 @@ fn stalled_peers_stay_within_the_memory_budget_and_a_reading_peer_loses_nothing(
         driver.send_packet([index], &own);
         driver.send_packet(0..1_000, &shared);
         assert!(driver.egress.get_totals().memory_bytes <= 16 << 20);
-        let grants = driver.collect_grants(1_000).into_iter().map(|(_, grant)| grant);
-        delivered_count += grants.filter(|it| it.is_last() && it.connection.peer.0 == 0).count();
+        let permits = driver.collect_permits(1_000).into_iter().map(|(_, permit)| permit);
+        delivered_count += permits.filter(|it| it.is_last() && it.connection.peer.0 == 0).count();
     }
     assert_eq!(delivered_count, 497);
 }
@@ -204,16 +205,16 @@ fn any_sequence_of_calls_keeps_frames_whole_and_leaves_nothing_behind() {
                     driver.send_packet(0..=peer, &Packet { is_answer: rng.random(), ..packet });
                 }
             }
-            for (_, grant) in driver.collect_grants(rng.random_range(0..5)) {
-                let next_offset = if grant.is_last() { 0 } else { grant.range.end };
-                let offset = offsets.insert(grant.connection, next_offset).unwrap_or(0);
-                assert_eq!(grant.range.start, offset, "seed {seed}");
-                let marker_id = grant.marker_id.unwrap_or(rng.random());
+            for (_, permit) in driver.collect_permits(rng.random_range(0..5)) {
+                let next_offset = if permit.is_last() { 0 } else { permit.range.end };
+                let offset = offsets.insert(permit.connection, next_offset).unwrap_or(0);
+                assert_eq!(permit.range.start, offset, "seed {seed}");
+                let marker_id = permit.marker_id.unwrap_or(rng.random());
                 let lie = MarkerAcknowledgement { marker_id, receive_time_ms: rng.random() };
-                driver.egress.record_acknowledgement(driver.now_ms, grant.connection.peer, lie);
+                driver.egress.record_acknowledgement(driver.now_ms, permit.connection.peer, lie);
             }
         }
-        driver.collect_grants(10_000_000);
+        driver.collect_permits(10_000_000);
         let totals = driver.egress.get_totals();
         assert_eq!((totals.queued_bytes, totals.memory_bytes), (0, 0), "seed {seed}");
     }
@@ -249,7 +250,7 @@ fn own_frames_and_other_origins_precede_the_backlog_of_a_flooding_origin() {
 }
 
 /// Sends batches to `peers` over a link of `mbit_s` for 10 s. `make_acknowledgement` gets a marker's
-/// id, its grant time and its arrival time. Returns the lowest estimate, and the highest after that.
+/// id, its permit time and its arrival time. Returns the lowest estimate, and the highest after that.
 fn measure_link(
     driver: &mut Driver,
     peers: &[u32],
@@ -267,10 +268,10 @@ fn measure_link(
                 &make_packet(Topic::Payments, now_ms, wire_bytes),
             );
         }
-        for (_, grant) in driver.collect_grants(1) {
-            link_bytes = link_bytes.max(now_ms * 125 * mbit_s) + grant.get_byte_count();
+        for (_, permit) in driver.collect_permits(1) {
+            link_bytes = link_bytes.max(now_ms * 125 * mbit_s) + permit.get_byte_count();
             let times_ms = [now_ms, link_bytes / (125 * mbit_s) + 20];
-            markers.extend(grant.marker_id.map(|id| (grant.connection.peer, id, times_ms)));
+            markers.extend(permit.marker_id.map(|id| (permit.connection.peer, id, times_ms)));
         }
         while let Some((peer, id, times_ms)) = markers.pop_front_if(|marker| marker.2[1] <= now_ms)
         {
@@ -313,9 +314,9 @@ fn a_guessed_marker_id_acknowledges_nothing() {
         let mut driver = Driver { now_ms: 100, ..Driver::new(2, 0) };
         driver.egress.set_marker_key([key; 4]);
         driver.send_packet([0], &make_packet(Topic::Control, 0, 4 << 20));
-        (driver.collect_grants(1), driver)
+        (driver.collect_permits(1), driver)
     });
-    let guesses = Vec::from_iter(drivers[0].0.iter().filter_map(|(_, grant)| grant.marker_id));
+    let guesses = Vec::from_iter(drivers[0].0.iter().filter_map(|(_, permit)| permit.marker_id));
     let is_raised = drivers.map(|(_, mut driver)| {
         for &marker_id in &guesses {
             let guess = MarkerAcknowledgement { marker_id, receive_time_ms: 0 };

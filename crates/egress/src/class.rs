@@ -44,7 +44,7 @@ impl TrafficClass {
     }
 
     /// The classes that carry `packet`.
-    pub(super) fn iter_for_packet(packet: &Packet) -> impl Iterator<Item = Self> + use<> {
+    pub(crate) fn iter_for_packet(packet: &Packet) -> impl Iterator<Item = Self> + use<> {
         let copy_classes =
             if packet.is_redundant { Self::list_copy_classes(packet.topic) } else { &[] };
         std::iter::once(Self::from_topic(packet.topic)).chain(copy_classes.iter().copied())
@@ -56,7 +56,7 @@ impl TrafficClass {
     }
 
     /// The wire bytes that may be queued for one peer.
-    pub(super) fn get_queue_capacity_bytes(self) -> u64 {
+    pub(crate) fn get_queue_capacity_bytes(self) -> u64 {
         match self {
             Self::Control => 8 << 20,
             Self::Consensus => 64 << 20,
@@ -76,7 +76,7 @@ pub struct ConnectionId {
 
 /// The order in which frames get the link, highest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Priority {
+pub(crate) enum Priority {
     /// Statuses, proposals, acknowledgements and every request. They are never paced.
     Control,
     /// Votes and proofs.

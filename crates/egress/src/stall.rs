@@ -1,7 +1,7 @@
 //! Recognizes delays that come from loss or jitter. A late segment holds back its connection, and
 //! the bytes behind it then arrive at once. Behind a queue, they arrive at the link's rate.
 
-use super::path::Delivery;
+use crate::path::Delivery;
 
 /// A shorter delay is no stall.
 const MIN_STALL_MS: u64 = 25;
@@ -12,7 +12,7 @@ const STALL_LIFETIME_MS: u64 = 16_000;
 
 /// The last pause in the arrivals of one connection.
 #[derive(Default)]
-pub(super) struct StallDetector {
+pub(crate) struct StallDetector {
     last_departure_ms: u64,
     pause_ms: u64,
     pause_end_ms: u64,
@@ -33,7 +33,7 @@ impl StallDetector {
         }
         self.released_bytes += delivery.marker.byte_count;
         let release_ms = departure_ms.saturating_sub(self.pause_end_ms) + 1;
-        (delivery.marker.grant_time_ms < self.pause_end_ms
+        (delivery.marker.permit_time_ms < self.pause_end_ms
             && self.released_bytes / release_ms >= RELEASE_BYTES_PER_MS)
             .then_some(self.pause_ms)
     }
@@ -41,7 +41,7 @@ impl StallDetector {
 
 /// The longest recent stall on the path to one peer.
 #[derive(Default)]
-pub(super) struct RecentStall {
+pub(crate) struct RecentStall {
     duration_ms: u64,
     time_ms: u64,
 }

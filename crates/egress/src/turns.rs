@@ -1,8 +1,8 @@
-//! Selects the connection of the next grant, in a time that is logarithmic in the busy ones.
+//! Selects the connection of the next permit, in a time that is logarithmic in the busy ones.
 
 use std::collections::BTreeSet;
 
-use super::{
+use crate::{
     class::{ConnectionId, Priority},
     connection::Connection,
 };
@@ -11,8 +11,8 @@ use super::{
 const ANSWER_WEIGHT: i64 = 15;
 
 #[derive(Default)]
-pub(super) struct Turns {
-    /// For each priority, the connections that can take a grant.
+pub(crate) struct Turns {
+    /// For each priority, the connections that can take a permit.
     connections: [BTreeSet<(u64, ConnectionId)>; 4],
     /// Positive while answers have had more than their share.
     answer_surplus_bytes: i64,
@@ -43,8 +43,8 @@ impl Turns {
         })
     }
 
-    /// Precedes the [`Turns::update_turn`] of the granted connection.
-    pub fn record_grant(&mut self, priority: Priority, byte_count: u64) {
+    /// Precedes the [`Turns::update_turn`] of the released connection.
+    pub fn record_permit(&mut self, priority: Priority, byte_count: u64) {
         let is_waiting = |priority: Priority| !self.connections[priority as usize].is_empty();
         self.answer_surplus_bytes += match priority {
             Priority::Answers if is_waiting(Priority::Batches) => byte_count as i64,

@@ -4,7 +4,7 @@
 //! the time at which it read it. The clocks need not agree: only the excess over the smallest
 //! difference counts. So a queue on the way back does not look like one on the way out.
 
-use super::{class::Priority, stall::RecentStall};
+use crate::{class::Priority, stall::RecentStall};
 
 /// How long a receiver may hold an acknowledgement, so that it shares a write with other frames.
 pub const MARKER_ACKNOWLEDGEMENT_DELAY_MS: u64 = 10;
@@ -14,18 +14,18 @@ const MINIMUM_PERIOD_MS: u64 = 16_000;
 /// A receiver's answer to a marker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MarkerAcknowledgement {
-    /// From [`super::Grant::marker_id`].
+    /// From [`crate::WritePermit::marker_id`].
     pub marker_id: u64,
     /// When the marker was read, on the receiver's monotonic clock.
     pub receive_time_ms: u64,
 }
 
 /// The low bits of a marker's id, which are a keyed hash of the others.
-pub(super) const MARKER_TAG_BITS: u32 = 20;
+pub(crate) const MARKER_TAG_BITS: u32 = 20;
 
 /// Generates ascending ids.
 #[derive(Default)]
-pub(super) struct MarkerIds {
+pub(crate) struct MarkerIds {
     pub key: [u64; 4],
     marker_count: u64,
 }
@@ -42,15 +42,15 @@ impl MarkerIds {
 
 /// A marker that awaits its acknowledgement.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Marker {
+pub(crate) struct Marker {
     pub id: u64,
     pub priority: Priority,
-    pub grant_time_ms: u64,
+    pub permit_time_ms: u64,
     /// The time that the link needs for everything up to the marker, at the estimated rate.
     pub expected_delay_ms: u64,
     /// The connection's bytes since its previous marker.
     pub byte_count: u64,
-    /// Those of `byte_count` that were granted at `grant_time_ms`.
+    /// Those of `byte_count` that were released at `permit_time_ms`.
     pub fresh_bytes: u64,
     /// The digest of the frame that ends at the marker.
     pub digest: Option<u64>,
@@ -78,7 +78,7 @@ impl WindowedMinimum {
 
 /// The delays to one peer without queueing.
 #[derive(Default)]
-pub(super) struct Path {
+pub(crate) struct Path {
     clock_difference_ms: WindowedMinimum,
     round_trip_ms: WindowedMinimum,
     /// The part of `clock_difference_ms` that every marker spent on this node's own link.
@@ -88,7 +88,7 @@ pub(super) struct Path {
 
 /// What an acknowledgement shows.
 #[derive(Debug)]
-pub(super) struct Delivery {
+pub(crate) struct Delivery {
     pub marker: Marker,
     /// When the marker left this node's link, if nothing else delayed it.
     pub departure_time_ms: u64,
@@ -109,24 +109,24 @@ impl Delivery {
 
     /// The delay that the estimated rate does not explain.
     pub fn get_excess_delay_ms(&self) -> u64 {
-        let Marker { grant_time_ms, expected_delay_ms, .. } = self.marker;
-        self.departure_time_ms.saturating_sub(grant_time_ms + expected_delay_ms)
+        let Marker { permit_time_ms, expected_delay_ms, .. } = self.marker;
+        self.departure_time_ms.saturating_sub(permit_time_ms + expected_delay_ms)
     }
 }
 
 impl Path {
-    /// Whatever `receive_time_ms` is, the departure lies between the grant and `now_ms`.
+    /// Whatever `receive_time_ms` is, the departure lies between the permit and `now_ms`.
     pub fn time_delivery(&mut self, now_ms: u64, marker: Marker, receive_time_ms: u64) -> Delivery {
-        let elapsed_ms = now_ms - marker.grant_time_ms;
+        let elapsed_ms = now_ms - marker.permit_time_ms;
         let round_trip_ms = self.round_trip_ms.add_value(now_ms, elapsed_ms as i64) as u64;
-        let difference_ms = receive_time_ms.wrapping_sub(marker.grant_time_ms) as i64;
+        let difference_ms = receive_time_ms.wrapping_sub(marker.permit_time_ms) as i64;
         let base_ms = self.clock_difference_ms.add_value(now_ms, difference_ms);
         let link_delay_ms = self.link_delay_ms.add_value(now_ms, marker.expected_delay_ms as i64);
         let delay_ms =
             difference_ms.abs_diff(base_ms).saturating_add(link_delay_ms as u64).min(elapsed_ms);
         Delivery {
             marker,
-            departure_time_ms: marker.grant_time_ms + delay_ms,
+            departure_time_ms: marker.permit_time_ms + delay_ms,
             round_trip_ms,
             growth_count: 0,
             pause_ms: 0,

@@ -4,7 +4,7 @@ use slotfin_types::{Membership, NodeIndex};
 
 /// By node index.
 #[derive(Default)]
-pub(super) struct Stakes(Vec<u64>);
+pub(crate) struct Stakes(Vec<u64>);
 
 impl Stakes {
     pub fn new(membership: &Membership) -> Self {

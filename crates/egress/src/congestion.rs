@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use slotfin_types::NodeIndex;
 
-use super::{Sessions, class::Priority, pacer::Pacer, path::Delivery, stakes::Stakes};
+use crate::{Sessions, class::Priority, pacer::Pacer, path::Delivery, stakes::Stakes};
 
 /// A smaller excess delay is noise.
 const MIN_EXCESS_DELAY_MS: u64 = 25;
@@ -40,9 +40,9 @@ struct Departure {
 
 /// What left the link while one marker was queued.
 #[derive(Clone, Copy)]
-pub(super) struct Sample {
+pub(crate) struct Sample {
     pub bytes_per_ms: u64,
-    pub grant_time_ms: u64,
+    pub permit_time_ms: u64,
     time_ms: u64,
     excess_delay_ms: u64,
 }
@@ -62,10 +62,10 @@ fn is_overtaken<'a>(delivery: &Delivery, rivals: impl Iterator<Item = &'a Depart
 }
 
 #[derive(Default)]
-pub(super) struct CongestionDetector {
+pub(crate) struct CongestionDetector {
     history: VecDeque<Departure>,
     samples: BTreeMap<NodeIndex, Sample>,
-    /// When each peer was last granted a large frame that it had not requested.
+    /// When each peer was last released a large frame that it had not requested.
     broadcast_times_ms: BTreeMap<NodeIndex, u64>,
     /// Earlier markers were paced at an estimate that has been replaced.
     last_detection_ms: u64,
@@ -91,13 +91,13 @@ impl CongestionDetector {
         let sample = self.sample_rate(now_ms, delivery, pacer);
         let previous = self.samples.insert(peer, sample?);
         // Markers in one queue wait at the same time.
-        let is_current = |time_ms: u64| time_ms >= delivery.marker.grant_time_ms;
+        let is_current = |time_ms: u64| time_ms >= delivery.marker.permit_time_ms;
         if previous.is_some_and(|sample| is_current(sample.time_ms)) {
             return None;
         }
         self.samples.retain(|_, sample| is_current(sample.time_ms));
-        let first_grant_ms = self.samples.values().map(|sample| sample.grant_time_ms).min()?;
-        if !self.has_enough_peers(first_grant_ms, peers) {
+        let first_permit_ms = self.samples.values().map(|sample| sample.permit_time_ms).min()?;
+        if !self.has_enough_peers(first_permit_ms, peers) {
             return None;
         }
         let mut samples = Vec::from_iter(std::mem::take(&mut self.samples).into_values());
@@ -129,20 +129,20 @@ impl CongestionDetector {
 
     /// The rate from the first late departure during the wait of `delivery` to its own.
     fn sample_rate(&self, now_ms: u64, delivery: &Delivery, pacer: &Pacer) -> Option<Sample> {
-        let (excess_delay_ms, grant_time_ms) =
-            (delivery.get_excess_delay_ms(), delivery.marker.grant_time_ms);
+        let (excess_delay_ms, permit_time_ms) =
+            (delivery.get_excess_delay_ms(), delivery.marker.permit_time_ms);
         // On an idle link, TCP spreads a burst over up to a round trip.
         if excess_delay_ms < MIN_EXCESS_DELAY_MS + MIN_GROWTH_MS.max(delivery.round_trip_ms)
             || delivery.may_be_stalled()
-            || grant_time_ms < self.last_detection_ms
+            || permit_time_ms < self.last_detection_ms
             || excess_delay_ms < self.get_noise_delay_ms(now_ms)
         {
             return None;
         }
         // By departure, because a queue on the way back makes acknowledgements arrive in groups.
-        let wait_ms = grant_time_ms..=delivery.departure_time_ms;
+        let wait_ms = permit_time_ms..=delivery.departure_time_ms;
         let departures = (self.history.iter().rev())
-            .take_while(|other| other.acknowledgement_time_ms >= grant_time_ms)
+            .take_while(|other| other.acknowledgement_time_ms >= permit_time_ms)
             .filter(|other| wait_ms.contains(&other.departure_time_ms));
         let rivals = departures.clone().filter(|other| other.priority == delivery.marker.priority);
         let departures = departures.filter(|other| other.excess_delay_ms >= MIN_EXCESS_DELAY_MS);
@@ -168,7 +168,7 @@ impl CongestionDetector {
         };
         is_queued.then_some(Sample {
             bytes_per_ms,
-            grant_time_ms,
+            permit_time_ms,
             time_ms: now_ms,
             excess_delay_ms,
         })
@@ -176,7 +176,7 @@ impl CongestionDetector {
 
     fn has_enough_peers(
         &self,
-        first_grant_ms: u64,
+        first_permit_ms: u64,
         (sessions, stakes): (&Sessions, &Stakes),
     ) -> bool {
         let peer_count = sessions.len();
@@ -186,7 +186,7 @@ impl CongestionDetector {
             return true;
         }
         let recipients = (self.broadcast_times_ms.iter())
-            .filter(|(_, time_ms)| **time_ms + RECIPIENT_WINDOW_MS >= first_grant_ms)
+            .filter(|(_, time_ms)| **time_ms + RECIPIENT_WINDOW_MS >= first_permit_ms)
             .map(|(peer, _)| peer);
         let late_recipients = recipients.clone().filter(|peer| self.samples.contains_key(peer));
         let late_count = late_recipients.clone().count();

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{
+use crate::{
     class::Priority,
     frame::Frame,
     path::{Delivery, MARKER_TAG_BITS, Marker, MarkerAcknowledgement, Path},
@@ -10,7 +10,7 @@ use super::{
     stall::StallDetector,
 };
 
-/// A connection gets no grant while its socket has not accepted this many granted bytes.
+/// A connection gets no permit while its socket has not accepted this many released bytes.
 const MAX_UNWRITTEN_BYTES: u64 = 256 << 10;
 /// An older frame no longer counts as in flight, because an acknowledgement can be lost.
 const MAX_FLIGHT_MS: u64 = 4_000;
@@ -18,13 +18,13 @@ const MAX_FLIGHT_MS: u64 = 4_000;
 const MAX_MARKER_COUNT: usize = 1_024;
 
 #[derive(Default)]
-pub(super) struct Connection {
+pub(crate) struct Connection {
     pub queue: FrameQueue,
     pub is_open: bool,
-    /// Its key among the connections that can take a grant.
+    /// Its key among the connections that can take a permit.
     pub turn: Option<(Priority, u64)>,
     /// The sequence at the end of its last turn.
-    pub grant_sequence: u64,
+    pub permit_sequence: u64,
     pub unwritten_bytes: u64,
     pub markers: MarkerLog,
 }
@@ -38,7 +38,7 @@ impl Connection {
         // A started certificate blocks its connection's votes, so only one is started.
         let takes_turns = priority == Priority::Answers
             && self.queue.get_first_frame()?.packet.topic != slotfin_types::Topic::Certificates;
-        Some((priority, if takes_turns { self.grant_sequence } else { sequence }))
+        Some((priority, if takes_turns { self.permit_sequence } else { sequence }))
     }
 
     /// A connection loses nothing, so a request for a second copy has only crossed the first.
@@ -73,22 +73,22 @@ impl DelayGrowth {
 
 /// The markers in flight, and the bytes since the last one.
 #[derive(Default)]
-pub(super) struct MarkerLog {
+pub(crate) struct MarkerLog {
     pending: VecDeque<Marker>,
     pub last_marker_ms: Option<u64>,
     /// The time of the last acknowledgement.
     last_delivery_ms: u64,
     pub unmarked_bytes: u64,
-    /// Those of `unmarked_bytes` that were granted at `last_grant_ms`.
+    /// Those of `unmarked_bytes` that were released at `last_permit_ms`.
     pub fresh_bytes: u64,
-    last_grant_ms: u64,
+    last_permit_ms: u64,
     growth: DelayGrowth,
     stalls: StallDetector,
 }
 
 impl MarkerLog {
-    pub fn record_grant(&mut self, now_ms: u64, byte_count: u64) {
-        if std::mem::replace(&mut self.last_grant_ms, now_ms) != now_ms {
+    pub fn record_permit(&mut self, now_ms: u64, byte_count: u64) {
+        if std::mem::replace(&mut self.last_permit_ms, now_ms) != now_ms {
             self.fresh_bytes = 0;
         }
         self.fresh_bytes += byte_count;
@@ -101,7 +101,7 @@ impl MarkerLog {
         }
         self.pending.push_back(marker);
         (self.last_marker_ms, self.unmarked_bytes, self.fresh_bytes) =
-            (Some(marker.grant_time_ms), 0, 0);
+            (Some(marker.permit_time_ms), 0, 0);
     }
 
     /// Removes the acknowledged marker and those before it. So does a wrong tag, which prevents a
@@ -139,6 +139,6 @@ impl MarkerLog {
     }
 
     pub fn iter_pending_since(&self, time_ms: u64) -> impl Iterator<Item = &Marker> {
-        self.pending.iter().rev().take_while(move |marker| marker.grant_time_ms >= time_ms)
+        self.pending.iter().rev().take_while(move |marker| marker.permit_time_ms >= time_ms)
     }
 }

@@ -10,7 +10,7 @@ use std::{
 
 use slotfin_types::{NodeIndex, Slot};
 
-use super::{class::Priority, frame::Frame};
+use crate::{class::Priority, frame::Frame};
 
 /// The backlog of one level, which fits two proofs. This node's own frames have level 0.
 const LEVEL_BYTES: u64 = 512 << 10;
@@ -19,7 +19,7 @@ const MAX_LEVEL: u64 = 63;
 const COPIES_PER_CHARGE: u64 = 8;
 
 /// Counts toward an origin's backlog until it is dropped.
-pub(super) struct BacklogCharge {
+pub(crate) struct BacklogCharge {
     backlog_bytes: Arc<AtomicU64>,
     byte_count: u64,
 }
@@ -31,7 +31,7 @@ impl Drop for BacklogCharge {
 }
 
 #[derive(Default)]
-pub(super) struct OriginBacklogs(BTreeMap<(NodeIndex, Priority), Arc<AtomicU64>>);
+pub(crate) struct OriginBacklogs(BTreeMap<(NodeIndex, Priority), Arc<AtomicU64>>);
 
 impl OriginBacklogs {
     /// Sets the order of the forwarded `frame`, which has `copy_count` recipients.

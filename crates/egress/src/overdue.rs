@@ -5,7 +5,7 @@
 
 use slotfin_types::Uplinks;
 
-use super::{Sessions, class::Priority, stakes::Stakes};
+use crate::{Sessions, class::Priority, stakes::Stakes};
 
 /// A marker is overdue this long after its expected delay and its path's round trip.
 const OVERDUE_MARGIN_MS: u64 = 250;
@@ -21,7 +21,7 @@ const MAX_HOLD_MS: u64 = 4_000;
 const HOLD_PERIOD_MS: u64 = 32_000;
 
 #[derive(Default)]
-pub(super) struct OverdueGate {
+pub(crate) struct OverdueGate {
     is_closed: bool,
     next_scan_ms: u64,
     /// When the gate first closed in the current period.
@@ -43,7 +43,7 @@ fn is_link_overdue(now_ms: u64, sessions: &Sessions, stakes: &Stakes) -> bool {
             .flat_map(|connection| connection.markers.iter_in_flight(now_ms))
             // The send window of the pool bounds batches.
             .filter(|marker| marker.priority != Priority::Batches)
-            .filter(|marker| marker.grant_time_ms + marker.expected_delay_ms < deadline_ms)
+            .filter(|marker| marker.permit_time_ms + marker.expected_delay_ms < deadline_ms)
             .map(|marker| marker.byte_count)
             .sum();
         peers.push(peer);

@@ -8,14 +8,14 @@ use std::{
 
 use slotfin_types::NodeIndex;
 
-use super::{class::Priority, frame::Frame, origins::BacklogCharge};
+use crate::{class::Priority, frame::Frame, origins::BacklogCharge};
 
 /// An entry of a queue whose buffer may be half empty.
 const ENTRY_MEMORY_BYTES: u64 = 2 * size_of::<Entry>() as u64;
 
 /// One recipient's copy of a frame.
 #[derive(Clone)]
-pub(super) struct Entry {
+pub(crate) struct Entry {
     pub frame: Arc<Frame>,
     /// Counts the queued copies of `frame`, whose memory is charged once.
     pub copies: Arc<Option<BacklogCharge>>,
@@ -41,7 +41,7 @@ pub struct QueueTotals {
 
 impl QueueTotals {
     /// Frees the memory of the frame of `entry`, if that is its last copy.
-    pub(super) fn release_entry(&mut self, entry: Entry) {
+    pub(crate) fn release_entry(&mut self, entry: Entry) {
         if Arc::into_inner(entry.copies).is_some() {
             self.memory_bytes -= entry.frame.get_memory_bytes();
         }
@@ -50,9 +50,9 @@ impl QueueTotals {
 
 /// Ordered by rank and then by sequence, except that a frame which has started stays first.
 #[derive(Default)]
-pub(super) struct FrameQueue {
+pub(crate) struct FrameQueue {
     entries: VecDeque<Entry>,
-    /// The granted bytes of the first entry.
+    /// The released bytes of the first entry.
     offset: u64,
     cost_bytes: u64,
     memory_bytes: u64,
@@ -109,7 +109,7 @@ impl FrameQueue {
         self.entries.front().filter(|_| self.offset == 0)
     }
 
-    /// The priority and the sequence of the next grant. A frame that has started inherits those of
+    /// The priority and the sequence of the next permit. A frame that has started inherits those of
     /// the entry that it blocks, but is always paced.
     pub fn get_next_turn(&self) -> Option<(Priority, u64)> {
         let get_turn =

@@ -2,12 +2,12 @@
 
 use slotfin_types::{Packet, Slot, Topic};
 
-use super::class::Priority;
+use crate::class::Priority;
 
 /// The size of a frame without a relay tree, a body and padding.
 pub const FRAME_HEADER_BYTES: usize = 25;
 /// Charged for each frame, which bounds the number of small ones.
-pub(super) const FRAME_OVERHEAD_BYTES: u64 = 256;
+pub(crate) const FRAME_OVERHEAD_BYTES: u64 = 256;
 /// A smaller duplicate costs less than its detection.
 const MIN_DIGESTED_BYTES: u64 = 2_048;
 
@@ -18,13 +18,13 @@ pub struct Frame {
     pub packet: Packet,
     /// The size of the header, the relay tree, the body and the padding.
     pub byte_count: u64,
-    pub(super) priority: Priority,
+    pub(crate) priority: Priority,
     /// Frames of one priority leave in the order of this level, which `origins` sets.
-    pub(super) backlog_level: u64,
+    pub(crate) backlog_level: u64,
     /// The packet's slot, or the current one if a forwarded packet claims a later one.
-    pub(super) order_slot: Slot,
+    pub(crate) order_slot: Slot,
     /// Equal for duplicates.
-    pub(super) digest: Option<u64>,
+    pub(crate) digest: Option<u64>,
 }
 
 impl Frame {
@@ -39,8 +39,8 @@ impl Frame {
         Self { order_slot: packet.slot, packet, byte_count, priority, backlog_level: 0, digest }
     }
 
-    /// A frame of `byte_count` bytes that only loads the link. It is granted at once.
-    pub(super) fn from_padding(byte_count: u64) -> Self {
+    /// A frame of `byte_count` bytes that only loads the link. It is released at once.
+    pub(crate) fn from_padding(byte_count: u64) -> Self {
         let packet = Packet::new(Topic::Sync, Slot(0), &[0u8; 0]);
         let packet = packet.pad_to(byte_count as usize - FRAME_HEADER_BYTES);
         Self {
@@ -59,13 +59,13 @@ impl Frame {
     }
 
     /// The order within one connection: current blocks pass history.
-    pub(super) fn get_rank(&self) -> (Priority, bool, u64) {
+    pub(crate) fn get_rank(&self) -> (Priority, bool, u64) {
         (self.priority, self.packet.topic == Topic::Sync, self.get_turn_order(0))
     }
 
     /// Orders frames by `sequence`, but votes of a later slot come first. A backlog from before the
     /// rate was known then costs its own slot only.
-    pub(super) fn get_turn_order(&self, sequence: u64) -> u64 {
+    pub(crate) fn get_turn_order(&self, sequence: u64) -> u64 {
         const SEQUENCES_PER_SLOT: u64 = 1 << 30;
         const SEQUENCES_PER_LEVEL: u64 = 1 << 56;
         let sequence = sequence + self.backlog_level * SEQUENCES_PER_LEVEL;
@@ -79,12 +79,12 @@ impl Frame {
     }
 
     /// The share of a queue's capacity.
-    pub(super) fn get_cost_bytes(&self) -> u64 {
+    pub(crate) fn get_cost_bytes(&self) -> u64 {
         self.byte_count + FRAME_OVERHEAD_BYTES
     }
 
     /// Padding is never held in memory.
-    pub(super) fn get_memory_bytes(&self) -> u64 {
+    pub(crate) fn get_memory_bytes(&self) -> u64 {
         self.packet.body.len() as u64 + FRAME_OVERHEAD_BYTES
     }
 }
