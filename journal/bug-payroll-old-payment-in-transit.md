@@ -1,4 +1,4 @@
-# A payroll repeats an earlier release's payment that is still in transit (partly open)
+# A payroll repeats an earlier release's payment that is still in transit
 
 **Found by.** The author of the payroll rule (a model).
 
@@ -26,9 +26,16 @@ Rejected:
 - Waiting always, at 68 s for every payroll. It adds only the case of an earlier release that is started
   again after this one has taken over the wallet, and does not close it; see below.
 
-**Open, and not fixable here.** An earlier release that signs after this release has begun to pay from the
-wallet, with another state directory and no marker, pays the row again. It reads no statement, and its
-payment, with a random reference, equals in form one for a new debt, so no node can refuse it either.
+**A limit that no program can remove.** An earlier release that signs after this release has begun to pay from the
+wallet, with another state directory and no marker, pays the row again. Three programs could act:
+
+- The earlier release reads no statement, and cannot be changed. All that it reads and we can write is the marker, which
+  this case lacks.
+- This release may have exited before the other starts.
+- A node sees a validly signed payment with a random reference. The same bytes are a correct `pay --to` for a new
+  debt of the same amount, which it must accept. A node is a function of those bytes and the chain, so it accepts both or neither.
+
+Only the wallet's owner can take the key from the earlier release. The manual says so.
 
 **Cost.** 17 slots for the first payroll of each wallet and state directory, and for a payroll after another
 program has paid from its wallet. A library, and another state directory's single payment or row with a
@@ -37,4 +44,4 @@ reference, count as such.
 **Test.** `the_first_payroll_of_a_state_directory_waits_for_payments_in_transit`,
 `a_marker_of_an_earlier_release_makes_a_payroll_wait_for_its_payments_in_transit` and
 `an_unrecorded_debit_makes_a_payroll_wait_for_payments_in_transit`, in virtual slots; and
-`known_issue_an_earlier_release_repeats_a_row_after_this_release_has_paid_it`.
+for the limit, `a_row_that_another_program_pays_later_is_a_second_debit_and_is_not_paid_a_third_time`.

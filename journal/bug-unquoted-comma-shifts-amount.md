@@ -17,7 +17,7 @@ A second review (a model) found that this version misread `1,500.00 per month`, 
 and `Rossi,Bob,410,2500` under `name,department,amount,id`, and refused six ordinary layouts. Columns that
 hold long numbers, or either a name or a number, are now kinds of their own.
 
-Still open: `KEY,Studio,54,2500` under that header pays 54, if the name is `Studio,54` and the writer
+A limit, which the manual states: `KEY,Studio,54,2500` under that header pays 54, if the name is `Studio,54` and the writer
 also omitted the last column. It is byte for byte a well-formed row, so no parser can refuse it and
 accept the export.
 
@@ -36,4 +36,4 @@ delimiter.
 
 **Test.** `no_row_with_unquoted_commas_is_misread`,
 `a_number_after_the_balance_is_accepted_where_the_header_announces_it`, and
-`known_issue_an_unquoted_name_that_ends_in_a_comma_and_a_number_shifts_the_balance`.
+`a_well_formed_row_is_read_by_its_header_although_a_malformed_one_can_equal_it`.

@@ -68,6 +68,8 @@ fn an_interrupted_payroll_pays_each_row_once() {
     assert_eq!(workspace.expect_success(&command)["previously_finalized_count"], ROW_COUNT);
 
     workspace.write_file("payroll.csv", &format!("to,amount\n{},999999\n", derive_address(0)));
+    workspace.expect_error(&command, "1200 of that file's paid rows are changed or missing");
+    let command = format!("{command} --skip-paid");
     workspace.expect_error(&command, "total 999999, but the payer's balance is 279400");
 
     let stored_payment = format!(

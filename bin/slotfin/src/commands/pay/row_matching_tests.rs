@@ -138,3 +138,25 @@ fn a_saved_payment_is_not_sent_after_an_earlier_release_has_paid_its_row() {
     payer.add_run(create_import("urgent.csv", 1), &[2], PaymentStatus::Finalized);
     payer.expect_refusal(&run, "which is not sent again");
 }
+
+#[test]
+fn a_payroll_in_which_every_paid_row_has_changed_is_refused() {
+    for (name, status) in [
+        (None, PaymentStatus::Finalized),
+        (None, PaymentStatus::Pending),
+        (Some("january"), PaymentStatus::Finalized),
+    ] {
+        let (mut payer, run) = (Payer::default(), create_run("payroll.csv", name));
+        payer.add_run(Run { rows_hash: Hash([1; 32]), ..run.clone() }, &[10, 20], status);
+        let expected_text = "2 of that file's paid rows are changed or missing";
+        payer.expect_refusal(&run, expected_text);
+        let next_month = create_run("payroll.csv", Some("february"));
+        assert_eq!(payer.find_paying_runs(&next_month), Ok(vec![None; 2]));
+
+        payer.min_recent_slot = Slot(u64::from(EXPIRY_SLOT) + 1);
+        match name {
+            Some(_) => payer.expect_refusal(&run, expected_text),
+            None => assert_eq!(payer.find_paying_runs(&run), Ok(vec![None; 2])),
+        }
+    }
+}
