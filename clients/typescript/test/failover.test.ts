@@ -142,6 +142,14 @@ test("a password is sent and never printed", async (context) => {
     assert.throws(() => new Client([invalid]), hidesPassword);
 });
 
+test("credentials need an explicit scheme", () => {
+  for (const url of ["user:secret@127.0.0.1:1", " secret@127.0.0.1:1"])
+    assert.throws(
+      () => new Client([url]),
+      ({ message }: Error) => message.includes("without a scheme") && !message.includes("secret"),
+    );
+});
+
 test("a receipt is awaited at a node that lags", async (context) => {
   const client = await createClient(context, (request, response) =>
     request.url?.endsWith("/receipt?wait_ms=300")

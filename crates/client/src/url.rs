@@ -4,7 +4,8 @@ use reqwest::Url;
 
 use crate::ClientError;
 
-/// The base URL of a node, without a trailing slash. `text` may omit `http://`.
+/// The base URL of a node, without a trailing slash. `text` may omit `http://` unless it has
+/// credentials, which that default would send unencrypted.
 pub fn normalize_url(text: &str) -> Result<String, ClientError> {
     // The error omits `text`: in an invalid URL, any part may be the password.
     let create_error = |cause: &str| {
@@ -14,9 +15,12 @@ pub fn normalize_url(text: &str) -> Result<String, ClientError> {
         ))
     };
     let text = text.trim();
-    let url =
-        Url::parse(&if text.contains("://") { text.to_owned() } else { format!("http://{text}") })
-            .map_err(|cause| create_error(&cause.to_string()))?;
+    let has_scheme = text.contains("://");
+    if !has_scheme && text.contains('@') {
+        return Err(create_error("credentials without a scheme"));
+    }
+    let url = Url::parse(&if has_scheme { text.to_owned() } else { format!("http://{text}") })
+        .map_err(|cause| create_error(&cause.to_string()))?;
     if !matches!(url.scheme(), "http" | "https") {
         return Err(create_error("unsupported scheme"));
     }

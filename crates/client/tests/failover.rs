@@ -307,6 +307,14 @@ async fn a_password_is_sent_and_never_printed() {
     }
 }
 
+#[test]
+fn credentials_need_an_explicit_scheme() {
+    for url in ["user:secret@127.0.0.1:1", " secret@127.0.0.1:1"] {
+        let message = Client::new([url], ClientOptions::default()).unwrap_err().to_string();
+        assert!(message.contains("without a scheme") && !message.contains("secret"), "{message}");
+    }
+}
+
 #[tokio::test]
 async fn a_recipient_that_no_wallet_has_is_refused() {
     let (client, wallet) = (start_nodes([Router::new()]).await, WalletKey::derive_devnet(0));

@@ -51,12 +51,13 @@ struct VerifyArgs {
     #[command(flatten)]
     trust: TrustOptions,
     /// Require this recipient
-    #[arg(long = "to", value_name = "ACCOUNT")]
+    #[arg(long = "to", value_name = "ACCOUNT", requires = "reference")]
     recipient: Option<AccountKey>,
     /// Require this amount
-    #[arg(long)]
+    #[arg(long, requires = "reference")]
     amount: Option<u64>,
-    /// Require this reference
+    /// Require the order's reference. Without it, the receipt of an earlier order with the same
+    /// recipient and amount would pass
     #[arg(long, value_name = "HEX")]
     reference: Option<Reference>,
 }

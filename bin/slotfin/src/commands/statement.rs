@@ -5,7 +5,12 @@ use std::{
     process::ExitCode,
 };
 
-use jiff::{Timestamp, ZonedDateTime, civil::DateTime, tz::TimeZone};
+use jiff::{
+    Timestamp,
+    civil::DateTime,
+    fmt::temporal::DateTimeParser,
+    tz::{Disambiguation, TimeZone},
+};
 use slotfin_client::StatementQuery;
 use slotfin_types::{
     Height, UnixMs,
@@ -43,7 +48,11 @@ pub struct Args {
 fn parse_time(text: &str) -> Result<UnixMs, jiff::Error> {
     let parse_as_utc = |_| TimeZone::UTC.to_timestamp(text.parse::<DateTime>()?);
     let timestamp = if text.contains('[') {
-        text.parse::<ZonedDateTime>()?.timestamp()
+        // A change of the zone's offset skips or repeats a local time. Only an offset identifies it.
+        DateTimeParser::new()
+            .disambiguation(Disambiguation::Reject)
+            .parse_zoned_datetime(text)?
+            .timestamp()
     } else {
         text.parse::<Timestamp>().or_else(parse_as_utc)?
     };
@@ -114,6 +123,20 @@ mod tests {
         }
         for text in ["2027-01-08T09:00[Europe/Roma]", "2027-01-08T09:00+05:00[Europe/Rome]"] {
             assert!(parse_time(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_nonexistent_or_ambiguous_local_time_is_refused() {
+        for text in ["2027-03-28T02:30[Europe/Rome]", "2027-10-31T02:30[Europe/Rome]"] {
+            let message = parse_time(text).unwrap_err().to_string();
+            assert!(message.contains("ambiguous"), "{text}: {message}");
+        }
+        for (text, expected) in [
+            ("2027-10-31T02:30+02:00[Europe/Rome]", "2027-10-31T00:30Z"),
+            ("2027-10-31T02:30+01:00[Europe/Rome]", "2027-10-31T01:30Z"),
+        ] {
+            assert_eq!(parse_time(text).unwrap(), parse_time(expected).unwrap(), "{text}");
         }
     }
 }

@@ -92,7 +92,7 @@ fn make_payments(workspace: &Workspace, recipient: &str) -> String {
 fn check_receipts(workspace: &Workspace, recipient: &str) {
     let format_command =
         |file: &str| format!("receipt verify {file} --genesis network/genesis.json");
-    let verify_paid = format_command("paid.json");
+    let verify_paid = format!("{} --reference {:032}", format_command("paid.json"), 1);
     assert_eq!(
         workspace.expect_success(&format!("{verify_paid} --to {recipient} --amount 1250"))["paid"],
         true

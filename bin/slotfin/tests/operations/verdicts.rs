@@ -160,6 +160,29 @@ fn a_usage_error_is_printed_as_json_and_without_passwords() {
 }
 
 #[test]
+fn a_node_url_with_credentials_and_without_a_scheme_is_refused() {
+    let network = FixtureNetwork::new();
+    let address = &network.get_addresses("north")[0];
+    let command = format!("status --node user:secret@{address} --retry-timeout-s 0");
+    network.expect_output(&command, 1, "credentials without a scheme");
+}
+
+#[test]
+fn a_receipt_is_not_compared_with_an_order_without_its_reference() {
+    let network = FixtureNetwork::new();
+    let payment = network.read_json("receipt.json")["payment"].take();
+    let [recipient, amount, reference] =
+        ["recipient", "amount", "reference"].map(|field| payment[field].as_str().unwrap());
+    let command = "receipt verify receipt.json --genesis genesis.json";
+    for flags in [format!("--to {recipient}"), format!("--amount {amount}")] {
+        network.expect_output(&format!("{command} {flags}"), 2, "--reference");
+    }
+    let command = format!("{command} --to {recipient} --amount {amount} --reference");
+    network.expect_success(&format!("{command} {reference}"));
+    network.expect_output(&format!("{command} {}", "f".repeat(32)), 1, "of another payment");
+}
+
+#[test]
 fn a_refusal_does_not_decide_a_payment_that_an_earlier_command_has_recorded() {
     let (_node, network, command) = start_network();
     let expiry_slot =
