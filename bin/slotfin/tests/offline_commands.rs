@@ -3,7 +3,13 @@
 
 mod support;
 
-use std::{fs, path::Path, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::Arc,
+};
 
 use slotfin_crypto::NodeSecrets;
 use slotfin_storage::*;
@@ -115,4 +121,57 @@ fn the_output_of_a_search_is_a_scenario_file() {
     let mut command = support::create_command(root.path(), "simulate worst.toml");
     let (code, text) = support::run_command(&mut command);
     assert!(code == Some(0) && text.contains("PASSED: \"search-"), "{text}");
+}
+
+/// Runs `slotfin` under `strace`. Returns the paths that it has created or renamed, and those among
+/// them whose directory it has not fsynced afterwards.
+fn trace_new_entries(root: &Path, arguments: &str) -> [BTreeSet<PathBuf>; 2] {
+    let trace_file = tempfile::NamedTempFile::new().unwrap();
+    let mut command = Command::new("strace");
+    command.args(["--follow-forks", "--decode-fds=path", "--successful-only"]);
+    command.arg("--trace=/^(open|mkdir|rename|link|fsync)").arg("--output").arg(trace_file.path());
+    command.arg(env!("CARGO_BIN_EXE_slotfin")).args(arguments.split(' ')).current_dir(root);
+    let (code, text) = support::run_command(&mut command);
+    assert_eq!(code, Some(0), "{arguments}: {text}");
+
+    let [mut new_paths, mut unsynced_paths] = [BTreeSet::new(), BTreeSet::<PathBuf>::new()];
+    for line in fs::read_to_string(trace_file.path()).unwrap().lines() {
+        if line.contains(" fsync(") {
+            let directory = Path::new(line.split(['<', '>']).nth(1).unwrap());
+            unsynced_paths.retain(|path| path.parent() != Some(directory));
+        } else if let Some(last_path) = line.rsplit('"').nth(1)
+            && (!line.contains(" open") || line.contains("O_CREAT"))
+            // Temporary files no longer exist.
+            && let Ok(path) = root.join(last_path).canonicalize()
+        {
+            new_paths.insert(path.clone());
+            unsynced_paths.insert(path);
+        }
+    }
+    [new_paths, unsynced_paths]
+}
+
+#[test]
+fn a_power_loss_removes_no_file_that_a_command_has_reported_as_written() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = &directory.path().canonicalize().unwrap();
+    create_node(root).bind_to_node(Some(NodeIndex(0))).unwrap();
+    let account = slotfin_crypto::WalletKey::derive_devnet(0).get_account();
+    fs::write(root.join("balances.csv"), format!("account,balance\n{account},1\n")).unwrap();
+    let mut failures = Vec::new();
+    for (arguments, expected_path) in [
+        ("watermarks export export.json --config node.toml", "export.json"),
+        // This replaces the file.
+        ("watermarks export export.json --config node.toml", "export.json"),
+        ("backup backups/first --config node.toml", "backups/first"),
+        ("keygen wallet shop --out wallets/new", "wallets/new/shop.wallet.json"),
+        ("keygen node north --address 127.0.0.1:1 --validators 1", "north.public.json"),
+        ("genesis north.public.json=1 --balances balances.csv --out a/b", "a/b/genesis.json"),
+        ("devnet --prepare-only --nodes 1 --validators 1 --wallets 2", "devnet/genesis.json"),
+    ] {
+        let [new_paths, unsynced_paths] = trace_new_entries(root, arguments);
+        assert!(new_paths.contains(&root.join(expected_path)), "{arguments}: {new_paths:?}");
+        failures.extend(unsynced_paths.into_iter().map(|path| (arguments, path)));
+    }
+    assert_eq!(failures, []);
 }

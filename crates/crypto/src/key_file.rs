@@ -8,7 +8,7 @@ use std::{
 };
 
 use serde::de::DeserializeOwned;
-use slotfin_types::text::read_open_file;
+use slotfin_types::{directories::sync_parent_directory, text::read_open_file};
 
 /// Larger than the key file of a node that hosts the largest validator set.
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -36,7 +36,7 @@ pub(crate) fn write_secret_file(path: &Path, text: &str) -> Result<(), KeyFileEr
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        File::open(path.with_file_name("."))?.sync_all()
+        sync_parent_directory(path)
     };
     write_file().map_err(|error| KeyFileError::Io(path.into(), error))
 }

@@ -6,6 +6,7 @@ use anyhow::{Context as _, anyhow, bail, ensure};
 use slotfin_crypto::{KeyError, ValidatorKeys};
 use slotfin_types::{
     ChainSpec, Genesis, GenesisNode, GenesisValidator, Hash, NodeIndex, ProverProfile, UnixMs,
+    directories::create_directories,
 };
 
 use crate::{
@@ -65,7 +66,7 @@ pub fn create_network(setup: &NetworkSetup, output_directory: &Path) -> anyhow::
     eprintln!("checking {} proofs of possession", draft.genesis.validators.len());
     check_possession(&draft)?;
 
-    std::fs::create_dir_all(output_directory)
+    create_directories(output_directory)
         .with_context(|| format!("cannot create directory {}", output_directory.display()))?;
     let mut genesis = draft.genesis;
     genesis.accounts_hash =

@@ -8,6 +8,7 @@ use slotfin_crypto::NodeSecrets;
 use slotfin_types::{
     BlsPublicKey, BlsSignature, Name, NodeIdentity, NodeIndex, NodeUpdate, OperatorKey,
     ValidatorEntry,
+    directories::sync_parent_directory,
     text::{MAX_JSON_FILE_BYTES, read_text_file, split_address},
 };
 
@@ -58,10 +59,11 @@ pub fn divide_stake(
     Ok((0..count).map(move |index| stake / count + u64::from(index < stake % count)))
 }
 
-/// Creates `path` with `text`. Fails if it exists.
+/// Durably creates `path` with `text`. Fails if it exists.
 pub(crate) fn create_file(path: &Path, text: &str) -> anyhow::Result<()> {
     File::create_new(path)
         .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+        .and_then(|()| sync_parent_directory(path))
         .with_context(|| format!("cannot create {}", path.display()))
 }
 

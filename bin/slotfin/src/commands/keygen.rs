@@ -6,7 +6,7 @@ use anyhow::{Context as _, ensure};
 use serde_json::json;
 use slotfin_crypto::{NodeSecrets, WalletKey};
 use slotfin_genesis::{PublicNode, check_name};
-use slotfin_types::Genesis;
+use slotfin_types::{Genesis, directories::create_directories};
 
 use super::output::Output;
 
@@ -56,7 +56,7 @@ impl Destination {
     /// Creates the output directory, and returns the path of a file that does not exist yet.
     fn prepare_path(&self, extension: &str) -> anyhow::Result<PathBuf> {
         check_name(&self.name)?;
-        std::fs::create_dir_all(&self.output_directory).with_context(|| {
+        create_directories(&self.output_directory).with_context(|| {
             format!("cannot create directory {}", self.output_directory.display())
         })?;
         let path = self.output_directory.join(format!("{}.{extension}", self.name));

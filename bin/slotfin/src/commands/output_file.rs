@@ -8,13 +8,13 @@ use std::{
 };
 
 use anyhow::{Context as _, ensure};
-use slotfin_types::text::decode_text;
+use slotfin_types::{directories::sync_parent_directory, text::decode_text};
 
 /// Above the size of every file that a command writes here.
 const MAX_INSPECTED_BYTES: u64 = 1 << 28;
 
-/// Atomically writes `text` to `path`. An existing file is replaced only if it is empty or if
-/// `is_superseded` accepts its text; `description` names such a file in the error.
+/// Atomically and durably writes `text` to `path`. An existing file is replaced only if it is empty
+/// or if `is_superseded` accepts its text; `description` names such a file in the error.
 pub fn write_output_file(
     path: &Path,
     text: &str,
@@ -26,7 +26,7 @@ pub fn write_output_file(
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 let file = write_temporary_file(path, text, Permissions::from_mode(0o666))?;
                 file.persist_noclobber(path).map_err(io::Error::from)?;
-                return Ok(());
+                return Ok(sync_parent_directory(path)?);
             }
             result => result?,
         };
@@ -41,8 +41,8 @@ pub fn write_output_file(
         );
         let target = path.canonicalize()?;
         let file = write_temporary_file(&target, text, metadata.permissions())?;
-        file.persist(target).map_err(io::Error::from)?;
-        Ok(())
+        file.persist(&target).map_err(io::Error::from)?;
+        Ok(sync_parent_directory(&target)?)
     };
     write_text().with_context(|| format!("cannot write {}", path.display()))
 }

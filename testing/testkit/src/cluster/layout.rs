@@ -6,8 +6,7 @@ use std::{
 };
 
 use anyhow::Context as _;
-
-use crate::files::create_directory;
+use slotfin_types::directories::create_directories;
 
 /// A locked network directory. The paths of a node are relative, as its configuration has them.
 #[derive(Debug)]
@@ -27,7 +26,8 @@ impl Layout {
 
     /// Creates `directory` if needed, and locks it.
     pub(crate) fn open(directory: &Path) -> anyhow::Result<Self> {
-        create_directory(directory)?;
+        create_directories(directory)
+            .with_context(|| format!("cannot create directory {}", directory.display()))?;
         let root = std::path::absolute(directory)?;
         let lock = File::open(&root).with_context(|| format!("cannot open {}", root.display()))?;
         lock.try_lock().with_context(|| format!("another launcher is using {}", root.display()))?;

@@ -91,6 +91,5 @@ pub fn write_marker(
     markers.push(Marker { owner, id, state_file, is_reproducible: true, path: path.clone() });
     let lines = markers.iter().map(|marker| Ok(serde_json::to_string(marker)? + "\n"));
     let text = lines.collect::<anyhow::Result<String>>()?;
-    write_output_file(&path, &text, "a list of markers", |_| is_marker_file)?;
-    Ok(File::open(path.parent().unwrap_or(&path))?.sync_all()?)
+    write_output_file(&path, &text, "a list of markers", |_| is_marker_file)
 }
