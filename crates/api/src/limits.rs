@@ -28,8 +28,6 @@ const MAX_CHANGE_BODY_BYTES: usize = 16 << 20;
 pub(crate) const MAX_PAYMENT_BODY_BYTES: usize = 8 << 10;
 /// The rate of large bodies that uses up a client's request rate.
 const CLIENT_BODY_BYTES_PER_SECOND: u64 = 64 << 20;
-/// An awaited id, in its request and in the index.
-const AWAITED_ID_BYTES: usize = 112;
 /// The step in which the memory of a body without a declared length grows.
 const BODY_GROWTH_BYTES: usize = 64 << 10;
 
@@ -127,19 +125,6 @@ impl Limits {
         let capacity = Capacity::new(self.memory.request_bytes - connection_bytes + reserve_bytes);
         (self.requests.acquire_lease(client, byte_count, capacity, Some(eviction_signal)))
             .ok_or_else(|| create_memory_refusal(client))
-    }
-
-    /// A request's own memory covers one id.
-    pub(crate) fn lease_wait_memory(
-        &self,
-        client: IpAddr,
-        id_count: usize,
-        eviction_signal: &Arc<Notify>,
-    ) -> ApiResult<Option<Lease>> {
-        let lease = || {
-            self.lease_request_memory(client, id_count * AWAITED_ID_BYTES, false, eviction_signal)
-        };
-        (id_count > 1).then(lease).transpose()
     }
 
     pub(crate) fn count_streams(&self) -> usize {

@@ -171,7 +171,8 @@ impl Lease {
         Some(())
     }
 
-    pub(crate) fn is_evicted(&self) -> bool {
+    #[cfg(test)]
+    fn is_evicted(&self) -> bool {
         let (Allocation { client, sequence, .. }, usage) =
             (self.allocation, self.quota.usage.lock());
         let held = usage.clients.get(&client);

@@ -12,7 +12,10 @@ use slotfin_types::{
     PaymentId, Receipt,
     api::{BatchItem, ErrorCode, ErrorResponse, PaymentResponse, PaymentStatus},
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout_at},
+};
 use utoipa::{
     PartialSchema, ToSchema,
     openapi::{ObjectBuilder, RefOr, Schema, Type},
@@ -32,6 +35,10 @@ use crate::{
 };
 
 const MAX_WAIT_MS: u64 = 120_000;
+/// An id of a batch, in its request and in the index of waits.
+const AWAITED_ID_BYTES: usize = 112;
+/// In addition, during its look-up: a copy, its share of the queued reads, and its status or error.
+const LOOKUP_BYTES: usize = 288;
 
 /// The schema of `wait_ms`. It has no `format`, because a value above `int64` is valid too.
 struct WaitMs;
@@ -77,8 +84,7 @@ async fn wait_for_statuses(
             return Ok(results);
         }
         drop(results);
-        let signal = Arc::default();
-        let lease = state.limits.lease_wait_memory(client, ids.len(), &signal)?;
+        let signal = Arc::<Notify>::default();
         answers = match state.get_worker_waits().register_wait(ids, generation, signal.clone()) {
             Some(wait) => {
                 let _ = timeout_at(deadline, signal.notified()).await;
@@ -86,9 +92,23 @@ async fn wait_for_statuses(
             }
             None => Vec::new(),
         };
-        if lease.is_some_and(|lease| lease.is_evicted()) {
-            return Err(create_memory_refusal(client));
-        }
+    }
+}
+
+/// Runs `work` within `byte_count` of the memory that all clients share, and cancels it if a client
+/// that holds less needs that memory.
+async fn run_with_lease<T>(
+    state: &ApiState,
+    client: IpAddr,
+    byte_count: usize,
+    work: impl Future<Output = ApiResult<T>>,
+) -> ApiResult<T> {
+    let eviction_signal = Arc::<Notify>::default();
+    let _lease = state.limits.lease_request_memory(client, byte_count, false, &eviction_signal)?;
+    tokio::select! {
+        biased;
+        result = work => result,
+        () = eviction_signal.notified() => Err(create_memory_refusal(client)),
     }
 }
 
@@ -99,15 +119,20 @@ async fn read_statuses(
     ids: &[PaymentId],
     answers: Vec<PaymentResponse>,
 ) -> ApiResult<Vec<ApiResult<PaymentResponse>>> {
-    let is_batch = ids.len() > answers.len() + 1;
-    let _turn =
-        if is_batch { Some(state.status_batches.wait_for_turn(client).await?) } else { None };
     let find_answer = |id: &PaymentId| {
         answers.binary_search_by_key(id, |answer| answer.id).ok().map(|index| Ok(answers[index]))
     };
-    let other_ids: Vec<_> = ids.iter().copied().filter(|id| find_answer(id).is_none()).collect();
-    let mut other_results = state.find_payments(client, &other_ids).await.into_iter();
-    Ok(ids.iter().filter_map(|id| find_answer(id).or_else(|| other_results.next())).collect())
+    let lookup = async {
+        let other_ids = Vec::from_iter(ids.iter().copied().filter(|id| find_answer(id).is_none()));
+        let mut other_results = state.find_payments(client, &other_ids).await.into_iter();
+        Ok(ids.iter().filter_map(|id| find_answer(id).or_else(|| other_results.next())).collect())
+    };
+    // A request's own memory covers one look-up.
+    if ids.len() <= answers.len() + 1 {
+        return lookup.await;
+    }
+    let _turn = state.status_batches.wait_for_turn(client).await?;
+    run_with_lease(state, client, ids.len() * LOOKUP_BYTES, lookup).await
 }
 
 /// The status of a payment.
@@ -167,7 +192,8 @@ pub(super) async fn get_payments(
     // A wait must not hold the memory that submissions need.
     drop(body);
     check_batch_size(ids.len())?;
-    let results = wait_for_statuses(&state, client, &ids, parse_wait_duration(query)?).await?;
+    let wait = wait_for_statuses(&state, client, &ids, parse_wait_duration(query)?);
+    let results = run_with_lease(&state, client, ids.len() * AWAITED_ID_BYTES, wait).await?;
     Ok(Json(results.into_iter().map(convert_to_item).collect()))
 }
 

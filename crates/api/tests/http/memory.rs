@@ -1,13 +1,17 @@
 //! Slow clients within a small memory budget.
 
+use futures_util::{StreamExt as _, stream::FuturesUnordered};
 use slotfin_api::ApiConfig;
-use slotfin_types::api::{BlockResponse, ErrorCode};
+use slotfin_types::{
+    PaymentId,
+    api::{BlockResponse, ErrorCode},
+};
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 
 use crate::{
-    client::{TestServer, assert_error, wait_until},
-    fake_node::create_payment,
-    limits::send_bytes,
+    client::{TEST_TIMEOUT, TestServer, assert_error, wait_until},
+    fake_node::{FakeNode, create_payment},
+    limits::{read_until_closed, send_bytes},
 };
 
 /// For one client in `start_server`.
@@ -172,4 +176,48 @@ async fn known_issue_a_flood_from_ten_addresses_does_not_close_an_idle_connectio
     }
     let _ = idle_socket.write_all(b"GET /health/live HTTP/1.0\r\n\r\n").await;
     assert!(idle_socket.read_u8().await.is_ok(), "a flood has closed an idle connection");
+}
+
+/// The memory for requests holds the look-ups of 3 batches, beside the connections.
+#[tokio::test]
+async fn the_status_batches_of_all_clients_share_the_memory_during_their_look_ups() {
+    const CLIENT_COUNT: u8 = 30;
+    let (server, id) = (start_server(), PaymentId::default());
+    let body = serde_json::to_string(&vec![id; 1_000]).unwrap();
+    let request = format!(
+        "POST /v1/payments/statuses HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let (stall, mut sockets) = (LookupStall::new(&server.node, id), Vec::new());
+    for host in 2..2 + CLIENT_COUNT {
+        let mut socket = connect_from_host(&server, host).await;
+        socket.write_all(request.as_bytes()).await.unwrap();
+        sockets.push(socket);
+    }
+    let mut responses = FuturesUnordered::from_iter(sockets.into_iter().map(read_until_closed));
+    let find_refusal = async {
+        while !responses.next().await?.contains("memory.budget_mib") {}
+        Some(())
+    };
+    let refusal = tokio::time::timeout(TEST_TIMEOUT, find_refusal).await;
+    assert_eq!(refusal, Ok(Some(())), "the batches exceed the memory");
+    drop((stall, responses));
+    server.wait_for_metric("slotfin_http_request_bytes", 0).await;
+    assert_eq!(server.post("/v1/payments/statuses", body).await.status(), 200);
+}
+
+/// Stalls the look-ups of an id until it is dropped, so that the server of a failed test can stop.
+struct LookupStall<'a>(&'a FakeNode);
+
+impl<'a> LookupStall<'a> {
+    fn new(node: &'a FakeNode, id: PaymentId) -> Self {
+        node.state.lock().stalled_payment_id = Some(id);
+        Self(node)
+    }
+}
+
+impl Drop for LookupStall<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().stalled_payment_id = None;
+    }
 }
