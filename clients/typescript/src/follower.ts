@@ -6,7 +6,7 @@ import { reserveConnection } from "./connections.js";
 import { readChunks } from "./endpoint.js";
 import { ForkError } from "./errors.js";
 import { parseBlocks } from "./events.js";
-import { getHedgeIntervalMs, pollOtherNodes, waitUntilOverdue } from "./hedging.js";
+import { pollOtherNodes, waitUntilOverdue } from "./hedging.js";
 import { normalizeKey } from "./hex.js";
 import type { Node } from "./node.js";
 import { computeCurrentSlot, isClockReliable, type NodePool } from "./node-pool.js";
@@ -69,7 +69,7 @@ async function* pollBlocks(
     const blockCount = Math.min(finalized.height + 1 - height, MAX_POLLED_BLOCKS);
     if (blockCount <= 0) {
       // All followers wake together, and so share one request.
-      const intervalMs = getHedgeIntervalMs(pool);
+      const intervalMs = pool.hedgeIntervalMs;
       await sleep(intervalMs - (performance.now() % intervalMs) + 1, signal);
       continue;
     }
@@ -106,7 +106,7 @@ async function searchBlock(
     pollOtherNodes(pool, () => followedNode, checkNode, signal),
   );
   // The followed node may be only a few milliseconds behind.
-  await sleep(getHedgeIntervalMs(pool), signal);
+  await sleep(pool.hedgeIntervalMs, signal);
   return node;
 }
 

@@ -3,15 +3,7 @@
 
 import { sleep } from "./cancellation.js";
 import type { Node } from "./node.js";
-import type { NodePool } from "./node-pool.js";
-
-/** The first hedged requests are this many to a slot. Their interval then grows to one slot. */
-const HEDGES_PER_SLOT = 16;
-
-/** The shortest time between two hedged requests of one call. */
-export function getHedgeIntervalMs(pool: NodePool): number {
-  return pool.slotDurationMs / HEDGES_PER_SLOT;
-}
+import { chooseNode, type NodePool } from "./node-pool.js";
 
 /**
  * Resolves once the block of `slot`, or of the next slot if that is earlier, should have been
@@ -30,12 +22,13 @@ export async function waitUntilOverdue(
     timeMs - Math.max(0, status.time_ms - status.clock_offset_ms - status.genesis_time_ms);
   const nextSlot = Math.floor(Math.max(0, startMs - genesisMs) / pool.slotDurationMs) + 1;
   const dueMs = genesisMs + (Math.min(slot, nextSlot) + 5 / 8) * pool.slotDurationMs;
-  await sleep(Math.max(dueMs, startMs + getHedgeIntervalMs(pool)) - performance.now(), signal);
+  await sleep(Math.max(dueMs, startMs + pool.hedgeIntervalMs) - performance.now(), signal);
 }
 
 /**
- * Calls `sendRequest` for each node but the awaited one in turn, until one gives a value, and resolves
- * to it with that node. `intervalMs` is the time until the next call. Abort `signal` afterwards.
+ * Calls `sendRequest` for each node but the awaited one in turn, within the budget, until one gives
+ * a value, and resolves to it with that node. `intervalMs` is the time until the next call. Abort
+ * `signal` afterwards.
  */
 export function pollOtherNodes<T>(
   pool: NodePool,
@@ -44,18 +37,25 @@ export function pollOtherNodes<T>(
   signal: AbortSignal,
 ): Promise<[Node, T]> {
   const sendRequests = async (resolve: (answer: [Node, T]) => void) => {
-    let intervalMs = getHedgeIntervalMs(pool);
+    let intervalMs = pool.hedgeIntervalMs;
     for (let previousNode = getAwaitedNode(); ;) {
-      const node = pool.listNodesAfter(previousNode).find((node) => node !== getAwaitedNode());
+      const [awaitedNode, durationMs] = [getAwaitedNode(), intervalMs];
+      const node = chooseNode(
+        pool.listNodesAfter(previousNode).filter((node) => node !== awaitedNode),
+      );
       if (!node) return;
-      const durationMs = intervalMs;
-      previousNode = node;
-      pool
-        .runOnCheckedNode(node, () => sendRequest(node, durationMs), signal)
-        .then(
-          (value) => value === undefined || resolve([node, value]),
-          (error) => signal.aborted || pool.recordFailure(node, error),
-        );
+      const pollNode = () =>
+        pool
+          .runOnCheckedNode(node, () => sendRequest(node, durationMs), signal)
+          .then(
+            (value) => {
+              if (value === undefined) return;
+              awaitedNode.backoff.recordFailure();
+              resolve([node, value]);
+            },
+            (error) => signal.aborted || pool.recordFailure(node, error),
+          );
+      if (pool.hedgeBudget.sendHedge(awaitedNode, node, pollNode)) previousNode = node;
       await sleep(intervalMs, signal);
       intervalMs = Math.min(intervalMs * 1.25, pool.slotDurationMs);
     }

@@ -58,6 +58,12 @@ impl ClientError {
                 .is_some_and(|code| code.is_retryable() || code == ErrorCode::RequestTimeout)
     }
 
+    /// Whether other calls would get this error from the node too. `overloaded` may be about one sender.
+    pub(crate) fn affects_other_calls(&self) -> bool {
+        matches!(self, Self::Unreachable { .. } | Self::NoResponse { .. } | Self::WrongChain { .. })
+            || matches!(self.get_code(), Some(ErrorCode::Syncing | ErrorCode::NoFinality))
+    }
+
     /// Whether the error is about the request rather than about the node.
     pub(crate) fn is_conclusive(&self) -> bool {
         !self.is_transient()

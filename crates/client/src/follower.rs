@@ -104,9 +104,11 @@ impl PaymentFollower {
             let Cursor { from_height, parent_root } = self.cursor;
             let block = stream.read_block(self.client.get_stall_timeout()).await;
             let Some(block) = block.filter(|block| block.height == from_height) else {
-                if let Some(&index) = stream.search.peek() {
-                    (self.next_node_index, self.has_switched) = (index, true);
-                }
+                let (client, index) = (&self.client, stream.node_index);
+                client.nodes[index].backoff.record_failure();
+                let holder_index = stream.search.peek().copied();
+                self.has_switched = holder_index.is_some();
+                self.next_node_index = holder_index.unwrap_or(client.choose_next_index(index));
                 self.stream = None;
                 continue;
             };
@@ -154,11 +156,11 @@ impl PaymentFollower {
         let result = self.connection.get_mut().insert(connection).await;
         *self.connection.get_mut() = None;
         let (index, (mut stream, status)) = result?;
+        self.next_node_index = self.client.choose_next_index(index);
         if std::mem::take(&mut self.has_switched) {
             stream.awaited_block_count =
                 (status.finalized.height.0 + 1).saturating_sub(self.cursor.from_height.0);
         }
-        self.next_node_index = index + 1;
         self.next_connection_time = Instant::now() + self.client.options.retry_delay;
         if let Some(expected) = self.cursor.parent_root {
             let clock = ClockSample::new(&status);

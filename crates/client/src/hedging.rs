@@ -7,7 +7,7 @@ use futures_util::{StreamExt as _, stream::FuturesUnordered};
 use slotfin_types::Slot;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Client, ClientError, node::Node};
+use crate::{Client, ClientError, failover::choose_node, node::Node};
 
 /// The first hedged requests are this many to a slot. Their interval then grows to one slot.
 const HEDGES_PER_SLOT: u32 = 16;
@@ -34,8 +34,9 @@ impl Client {
         sleep_until(due_time.max(start + self.get_hedge_interval())).await;
     }
 
-    /// Calls `send_request` for each node but the awaited one in turn, until one gives a value, and
-    /// returns it with that node's index. Its second argument is the time until the next call.
+    /// Calls `send_request` for each node but the awaited one in turn, within the budget, until one
+    /// gives a value, and returns it with that node's index. Its second argument is the time until the
+    /// next call.
     pub(crate) async fn poll_other_nodes<'a, T, F>(
         &'a self,
         get_awaited_index: impl Fn() -> usize,
@@ -44,14 +45,22 @@ impl Client {
     where
         F: Future<Output = Result<Option<T>, ClientError>>,
     {
-        let mut nodes = self.iter_nodes_from(get_awaited_index()).cycle();
+        let mut previous_index = get_awaited_index();
         let (mut requests, mut interval) = (FuturesUnordered::new(), self.get_hedge_interval());
         loop {
-            if let Some(node) =
-                nodes.by_ref().take(2).find(|node| node.index != get_awaited_index())
+            let awaited_node = &self.nodes[get_awaited_index()];
+            let nodes = self.iter_nodes_after(previous_index);
+            if let Some(node) = choose_node(nodes.filter(|node| node.index != awaited_node.index))
+                && let Some(hedge_guard) = self.hedge_budget.start_hedge(awaited_node, node)
             {
+                previous_index = node.index;
                 let request = self.run_on_checked_node(node, send_request(node, interval));
-                requests.push(async move { Some((node.index, request.await.ok()??)) });
+                requests.push(async move {
+                    let _hedge_guard = hedge_guard;
+                    let value = request.await.ok()??;
+                    awaited_node.backoff.record_failure();
+                    Some((node.index, value))
+                });
             }
             let next_time = Instant::now() + interval;
             loop {

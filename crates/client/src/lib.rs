@@ -19,12 +19,15 @@
 //! # }
 //! ```
 
+mod backoff;
 mod batcher;
 mod client;
 mod endpoint;
 mod error;
 mod events;
+mod failover;
 mod follower;
+mod hedge_budget;
 mod hedging;
 mod node;
 mod payments;

@@ -279,9 +279,9 @@ impl Client {
                 // A refusal says nothing about the first submission; the status decides.
                 let _ = self.submit_payment(signed).await;
             }
-            // The next node shows whether the payment has left this one.
-            first_index = index + 1;
             min_interval.await;
+            // The next node shows whether the payment has left this one.
+            first_index = self.choose_next_index(index);
         }
     }
 }

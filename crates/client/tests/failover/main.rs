@@ -1,6 +1,8 @@
 //! Failures that real nodes cannot produce on demand, from mock nodes on loopback.
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
+mod shared_cases;
+
 use std::{
     collections::HashMap,
     convert::Infallible,

@@ -1,0 +1,51 @@
+# Random failover, a shared backoff and a budget for hedged requests
+
+## Problem
+
+With single wallets, a crash of a third of stake during a burst of 9,000 tx/s gave a p99 of 6.8, 7.0 and 23 s, against
+5.7 s with batches. The nodes finalized every block in its slot and refused nothing, so the cause was on the clients' side.
+
+- Submissions and merchants shared four threads of the generator, and needed up to 5.8 cores. Submissions timed out, and
+  their retries kept the backlog until 20,000 descriptors were open. We first suspected `TIME_WAIT`, but port selection was 0.6% of the profile.
+- A client failed over to the next index. The node after the dead ones held 18,122 of 61,192 waits.
+- Dead nodes drew 7,000 connection attempts a second, because each call found them dead by itself.
+- A late client sees every answer as overdue, and each of its waits then sent an extra request every 250 ms.
+
+Experiments before this change, with one run each on 23 cores. All reported that the generator fell behind:
+
+| | p99, s | Submissions without an answer |
+|---|--:|--:|
+| Before | 35.9 | 153,198 |
+| No hedged requests | 8.1 | 18,750 |
+| 12 threads | 7.0 | 556 |
+| A separate runtime for merchants | 6.2 | 220 |
+
+The separate runtime is kept. More threads would take cores from the nodes in every run, and without hedged requests a
+paused node costs 12 to 16 s; see [hedged requests](hedged-requests.md).
+
+## Design
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which node is next | Each client draws one random order. The first URL stays first, since it may be the merchant's own observer. | A draw for each call splits one client's batch of 1,000 over all nodes. |
+| What a backoff does | It moves the node to the end of a pass. | Skipping it would break "every node is asked before an error is returned", on which payrolls rely, and would delay a client with one node. |
+| How it grows | The delay is the age of the first failure, between 1 and 4 retry delays. | A count of failures reaches its limit with one failed batch. |
+| What starts it | No answer, another chain, 503, or being overtaken by a hedged request. A paused node gives no error, since its request is cancelled. | `overloaded`, which may be about one sender. |
+| The budget | Open hedged requests are limited to a quarter of open calls, and at least 16. | A token bucket is empty after a stall, when the next pause needs it, and its size depends on the client's load. |
+| A client whose only node in use pauses | The first hedged request that wins marks the node as failed. Leaving it for a node that has not failed is then unlimited. | A plain budget needs four or more rounds to move all waits. |
+
+## Effect of each part
+
+From the cases that both libraries run against mock nodes:
+
+| Part | Case | Without | With |
+|---|---|--:|--:|
+| Random order | 90 clients leave a node; the busiest of three others gets | 90 | about 35 |
+| Backoff | 20 calls alternate between two busy nodes; requests to a third, dead one | 10 | 1 |
+| Budget | 200 calls at two silent nodes; hedged requests | 200, and more for waits | 50 |
+
+## Costs
+
+- At the first slot of a pause, waits beyond the budget are hedged one interval later, 250 to 310 ms.
+- The generator's merchants still start at a random node, dead or not. Those that share connections now also share backoffs
+  and the budget, as the users of one client do. Independent merchants would try a second dead node more often.
