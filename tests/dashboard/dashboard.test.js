@@ -8,6 +8,7 @@ import { Devnet, NODE_COUNT, TIMEOUT_MS, waitUntil } from "./devnet.js";
 
 /** The address of the key `abab…ab`, which has never been paid. */
 const UNUSED_ADDRESS = "slotfin14w46h2at4w46h2at4w46h2at4w46h2at4w46h2at4w46h2at4w4sa2dq8z";
+const ADDRESS = "slotfin1[a-z0-9]{58}";
 const VIEWPORT = { width: 1320, height: 900 };
 
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM_BIN });
@@ -47,6 +48,26 @@ function waitForNonEmptyBlock() {
     const block = await devnet.fetchJson(`/v1/blocks/${finalized.height}`);
     return block.payment_count > 0 && block;
   });
+}
+
+/** Opens the dashboard of a node in the page. @param {number} nodeIndex @param {string} query */
+async function openDashboard(nodeIndex, query = "") {
+  await page.goto("about:blank");
+  await page.goto(`${devnet.nodes[nodeIndex].api_url}/#lookup=${query}`);
+}
+
+/** @param {string} account @param {string} id @returns {Promise<StatementEntry>} */
+function fetchStatementEntry(account, id) {
+  return waitUntil(async () => {
+    const { payments } = await devnet.fetchJson(
+      `/v1/accounts/${account}/payments?order=desc&limit=1000`,
+    );
+    return payments?.find((/** @type {StatementEntry} */ entry) => entry.id === id);
+  });
+}
+
+async function fetchCurrentSlot() {
+  return (await devnet.fetchJson("/v1/status")).current_slot;
 }
 
 async function getTimelineSlot() {
@@ -108,16 +129,63 @@ describe("dashboard", () => {
     const [{ id, sender, recipient, amount }] = (await waitForNonEmptyBlock()).payments;
     await submitQuery(id);
     const expectedAmount = BigInt(amount).toLocaleString("en-US");
-    await waitForText(
-      "#lookup-result",
-      `sender${sender}recipient${recipient}amount${expectedAmount}reference`,
-    );
-    await page.getByRole("button", { name: recipient }).first().click();
+    const fields = `sender(${ADDRESS})${sender}recipient(${ADDRESS})${recipient}amount${expectedAmount}reference`;
+    await waitForText("#lookup-result", new RegExp(fields));
+    const [, , address] =
+      `${await page.locator("#lookup-result").textContent()}`.match(fields) ?? [];
+    assert.equal((await fetchStatementEntry(address, id)).recipient, recipient);
+    await page.getByRole("link", { name: address }).first().click();
     await waitForText("#lookup-result", /Accountbalance[1-9]/);
-    await editResponses(`/v1/accounts/${recipient}`, (account) => {
+    await editResponses(`/v1/accounts/${address}`, (account) => {
       account.balance = "18446744073709551615";
     });
     await waitForText("#lookup-result", "balance18,446,744,073,709,551,615");
+  });
+
+  test("shows the time of a payment", async () => {
+    const { slot, payments } = await waitForNonEmptyBlock();
+    const { genesis_time_ms, slot_duration_ms } = await devnet.fetchJson("/v1/status");
+    await submitQuery(payments[0].id);
+    const time = new Date(genesis_time_ms + slot * slot_duration_ms).toISOString();
+    await waitForText("#lookup-result", `time${time.slice(0, 10)} ${time.slice(11, 19)} UTC`);
+  });
+
+  test("shows balance 0 for the recipient of a payment who has spent it", async () => {
+    const [{ id }] = (await waitForNonEmptyBlock()).payments;
+    await editResponses(`/v1/payments/${id}/receipt`, (receipt) => {
+      receipt.payment.recipient = "ab".repeat(32);
+    });
+    await submitQuery(id);
+    await page.getByRole("link", { name: UNUSED_ADDRESS }).click();
+    await waitForText("#lookup-result", /^Accountbalance0/);
+  });
+
+  test("lists an account's recent payments, and links to each", async () => {
+    const [{ id, recipient }] = (await waitForNonEmptyBlock()).payments;
+    await submitQuery(recipient);
+    await waitForText("#statement", /UTC(from |to )slotfin1\w+…[+−]?[\d,]+(finalized|declined)/);
+    // Later payments would replace the rows.
+    const entry = await fetchStatementEntry(recipient, id);
+    await page.route(/payments\?order=desc/, (route) =>
+      route.fulfill({ json: { payments: [entry] } }),
+    );
+    await page.locator(`#statement a[href$="${id}"]`).click();
+    await waitForText("#lookup-result", "finalized: the money moved");
+  });
+
+  test("keeps a look-up across a reload and Back, and links to it", async () => {
+    const { height, payments } = await waitForNonEmptyBlock();
+    await submitQuery(payments[0].id);
+    await submitQuery(`${height}`);
+    await page.reload();
+    await waitForText("#lookup-result", `Finalized block at height ${height}`);
+    await page.goBack();
+    await waitForText("#lookup-result", "finalized: the money moved");
+    assert.equal(await page.getByLabel("Look up a payment").inputValue(), payments[0].id);
+    const link = await page.getByRole("link", { name: "Link to this result" }).getAttribute("href");
+    await page.goto("about:blank");
+    await page.goto(`${devnet.url}/${link}`);
+    await waitForText("#lookup-result", "finalized: the money moved");
   });
 
   test("looks up an address and a block, and refuses a mistyped address", async () => {
@@ -143,11 +211,11 @@ describe("dashboard", () => {
 
   test("shows the hex key of an emptied account as an account", async () => {
     const [{ sender }] = (await waitForNonEmptyBlock()).payments;
-    await editResponses(`/v1/accounts/${sender}`, (account) => {
+    await editResponses("/v1/accounts/*", (account) => {
       account.balance = "0";
     });
     await submitQuery(sender);
-    await waitForText("#lookup-result", "Accountbalance0");
+    await waitForText("#lookup-result", /^Accountbalance0/);
   });
 
   test("reports a look-up's timeout, then updates the result without input", async () => {
@@ -212,6 +280,39 @@ describe("dashboard", () => {
       "#missed-deadlines",
       "Missed – block: 900 ms (deadline 800 ms); root proof: none (deadline 3,200 ms).",
     );
+  });
+
+  test("names the longest job, and keeps the labels of a fast slot apart", async () => {
+    const times = {
+      validated_ms: 9,
+      voted_ms: 12,
+      justified_ms: 30,
+      root_ms: 35,
+      finalized_ms: 60,
+    };
+    await editResponses("/v1/slots", ({ slots }) => {
+      for (const record of slots) Object.assign(record, times);
+    });
+    await waitForText("#timeline", "finalized: 60 ms");
+    await waitForText("#slowest-step", /longest job: [a-z ]+, [\d,]+ ms/);
+    const boxes = await page.evaluate(() =>
+      [...document.querySelectorAll("#timeline .milestone-label")]
+        .map((label) => /** @type {SVGTextElement} */ (label).getBBox())
+        .map(({ x, y, width, height }) => ({
+          left: x,
+          top: y,
+          right: x + width,
+          bottom: y + height,
+        })),
+    );
+    assert.equal(boxes.length, 5);
+    boxes.forEach((box, index) => {
+      for (const other of boxes.slice(index + 1)) {
+        const overlapX = Math.min(box.right, other.right) - Math.max(box.left, other.left);
+        const overlapY = Math.min(box.bottom, other.bottom) - Math.max(box.top, other.top);
+        assert.ok(overlapX <= 0 || overlapY <= 0, JSON.stringify([box, other]));
+      }
+    });
   });
 
   test("shows the chain's block for a slot that its node missed", async () => {
@@ -383,9 +484,40 @@ describe("dashboard", () => {
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
   });
 
-  test("names a node that is cut off while the rest finalize", async () => {
+  test("says where to find an account's payments on a node without the index", async () => {
     await page.setViewportSize(VIEWPORT);
+    await openDashboard(3, UNUSED_ADDRESS);
+    await waitForText("#lookup-result", /Accountbalance0.*no account index.*observer/);
+  });
+
+  test("shows the slots during which its node was paused as missed", async () => {
+    const missedSlot = (await fetchCurrentSlot()) + 2;
+    await devnet.pauseNode(3, () =>
+      waitUntil(async () => (await fetchCurrentSlot()) > missedSlot + 1),
+    );
+    await waitUntil(async () => (await getTimelineSlot()) > missedSlot + 1);
+    await page.getByRole("button", { name: "Pause" }).click();
+    const titlesBySlot = new Map();
+    while ((await getTimelineSlot()) >= missedSlot - 2) {
+      const title = await page.locator("#timeline-title").innerText();
+      titlesBySlot.set(await getTimelineSlot(), title);
+      const summary = await page.locator("#slowest-step").innerText();
+      const stepMs = summary.match(/step: [a-z ]+, ([\d,]+) ms/)?.[1].replace(",", "");
+      assert.ok(Number(stepMs ?? 0) <= 8000, summary);
+      await page.getByRole("button", { name: "Previous" }).click();
+    }
+    assert.match(titlesBySlot.get(missedSlot), /missed the slot|has received no block/);
+    const bar = page.locator("#history g", { hasText: `Slot ${missedSlot}:` });
+    await bar.locator(".missed, .failed").waitFor();
+  });
+
+  test("says that its node is cut off, not that finality is stalled", async () => {
     devnet.setPartition([3]);
+    await waitForText("#banner", /This node is cut off[\s\S]*25\.0% of stake is reachable/);
+  });
+
+  test("names a node that is cut off while the rest finalize", async () => {
+    await openDashboard(0);
     await waitForText(
       "#banner",
       /Finalizing with reduced stake[\s\S]*75\.0%.*Unreachable: node-3\./,
@@ -397,6 +529,19 @@ describe("dashboard", () => {
     await waitForText("#banner", /stalled: no quorum[\s\S]*50\.0%.*Unreachable: node-2, node-3\./);
     await waitForText("#finalized", /clock lag [4-9]/);
     await page.locator("#history .failed").first().waitFor();
+  });
+
+  test("calls a payment undecided during a stall", async () => {
+    const expirySlot = (await fetchCurrentSlot()) + 10;
+    await submitQuery(expirySlot.toString(16).padStart(8, "0") + "ab".repeat(28));
+    await waitForText("#lookup-result", /^Undecided.*do not pay again/);
+  });
+
+  test("shows no earlier latency or refusals when it is opened during a stall", async () => {
+    await openDashboard(0);
+    await waitForText("#refusals", /last \d+ s/);
+    assert.equal(await page.locator("#latency strong").innerText(), "–");
+    assert.doesNotMatch(await page.locator("#refusals").innerText(), /malformed/);
   });
 
   test("shows the newest slots of a stall on a phone without scrolling", async () => {
@@ -423,6 +568,6 @@ describe("dashboard", () => {
 
   test("had no script error and loaded no outside asset", () => {
     assert.deepEqual(scriptErrors, []);
-    assert.deepEqual([...requestedOrigins], [devnet.url]);
+    assert.deepEqual([...requestedOrigins], [devnet.url, devnet.nodes[3].api_url]);
   });
 });

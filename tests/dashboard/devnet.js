@@ -1,4 +1,4 @@
-// A small devnet that the tests can partition and stop.
+// A small devnet that the tests can partition, pause and stop.
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
@@ -42,6 +42,8 @@ export class Devnet {
   #exit = once(this.#process, "exit");
   /** The API of node 0, which `waitUntilReady` sets. */
   url = "";
+  /** @type {{api_url: string, pid: number}[]} */
+  nodes = [];
 
   async waitUntilReady() {
     const manifestPath = join(this.#directory, "devnet.json");
@@ -49,7 +51,8 @@ export class Devnet {
       const { exitCode } = this.#process;
       if (exitCode !== null) throw new Error(`slotfin devnet exited with code ${exitCode}`);
       if (!existsSync(manifestPath)) return false;
-      this.url = JSON.parse(readFileSync(manifestPath, "utf8")).nodes[0].api_url;
+      this.nodes = JSON.parse(readFileSync(manifestPath, "utf8")).nodes;
+      this.url = this.nodes[0].api_url;
       return (await fetch(`${this.url}/health`).catch(() => null))?.ok;
     });
   }
@@ -70,6 +73,12 @@ export class Devnet {
       writeFileSync(`${path}.new`, JSON.stringify({ links }));
       renameSync(`${path}.new`, path);
     }
+  }
+
+  /** @param {number} index @param {() => Promise<unknown>} waitForEnd */
+  async pauseNode(index, waitForEnd) {
+    process.kill(this.nodes[index].pid, "SIGSTOP");
+    await waitForEnd().finally(() => process.kill(this.nodes[index].pid, "SIGCONT"));
   }
 
   async stopNodes() {

@@ -23,20 +23,26 @@ export function getFinalizedSlot(peer) {
   return Math.floor((peer.finalized_round % 2 ** 32) / 2);
 }
 
+/** @param {NodeStatus} status @param {bigint} stake */
+function isQuorum(status, stake) {
+  return 3n * stake >= 2n * BigInt(status.total_stake);
+}
+
+/** @param {Peer[]} peers */
+function sumUnreachableStake(peers) {
+  return peers.reduce((sum, peer) => (peer.is_reachable ? sum : sum + BigInt(peer.stake)), 0n);
+}
+
 /**
  * The stake that counts toward the quorum. Without a reachable quorum no node is live, so the
  * reachable stake is the informative figure then.
  * @param {Snapshot} snapshot
  */
 export function measureParticipation({ status, peers }) {
-  const totalStake = BigInt(status.total_stake);
-  /** @param {bigint} stake */
-  const isQuorum = (stake) => 3n * stake >= 2n * totalStake;
-  const reachableStake = peers
-    .filter((peer) => !peer.is_reachable)
-    .reduce((rest, peer) => rest - BigInt(peer.stake), totalStake);
-  return isQuorum(reachableStake)
-    ? { stake: status.live_stake, state: "live", hasQuorum: isQuorum(BigInt(status.live_stake)) }
+  const reachableStake = BigInt(status.total_stake) - sumUnreachableStake(peers);
+  const hasQuorum = isQuorum(status, BigInt(status.live_stake));
+  return isQuorum(status, reachableStake)
+    ? { stake: status.live_stake, state: "live", hasQuorum }
     : { stake: `${reachableStake}`, state: "reachable", hasQuorum: false };
 }
 
@@ -119,6 +125,12 @@ function diagnoseStall(snapshot) {
   const clockLag = status.current_slot - status.finalized.checkpoint_slot;
   const { hasQuorum, state } = measureParticipation(snapshot);
   if (hasQuorum && clockLag <= MAX_LAG_SLOTS) return null;
+  if (isQuorum(status, sumUnreachableStake(snapshot.peers))) {
+    const outlook =
+      "The nodes that it cannot reach have a quorum, and finalize unless they are down.";
+    const detail = `${outlook} ${describeParticipation(snapshot)}`;
+    return { severity: "critical", title: "This node is cut off", detail };
+  }
   const cause = hasQuorum ? findFailedStep(snapshot) : `no quorum is ${state}`;
   return {
     severity: "critical",

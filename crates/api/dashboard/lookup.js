@@ -1,14 +1,13 @@
-// The look-up form: a payment by id, an account by key or address, or a block by height.
+// Resolves a look-up: a payment by id, an account by key or address, or a block by height.
 
-import { createHtml, findElement, formatCount, formatIdentifier } from "./dom.js";
+import { formatAddress } from "./address.js";
+import { createHtml, formatCount, formatIdentifier } from "./dom.js";
 
 /** @typedef {{elements: Element[], isFinal: boolean}} LookupResult */
 
-const POLL_PERIOD_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const MAX_EXPIRY_SLOTS = 150;
-/** The fields whose value is itself a query. */
-const LINKED_FIELDS = ["sender", "recipient", "height"];
+const RECENT_PAYMENT_COUNT = 10;
 /** The error codes that a repeated request would get again. */
 const PERMANENT_ERROR_CODES = ["malformed", "pruned"];
 
@@ -26,16 +25,49 @@ function createHeadline(severity, text) {
   return createHtml("p", { "data-severity": severity }, text);
 }
 
-/** @param {Record<string, string | number | undefined>} fields */
+/** @param {string} text */
+function createNote(text) {
+  return createHtml("p", { class: "note" }, text);
+}
+
+/** @param {string} query */
+export function formatQueryUrl(query) {
+  return `#${new URLSearchParams({ lookup: query })}`;
+}
+
+export function readQueryFromUrl() {
+  return new URLSearchParams(location.hash.slice(1)).get("lookup")?.trim() ?? "";
+}
+
+/** @param {string | number} query @param {string} text */
+function createQueryLink(query, text = `${query}`) {
+  return createHtml("a", { href: formatQueryUrl(`${query}`) }, text);
+}
+
+/** Unlike a hex key, an address cannot be taken for a payment id. @param {string} key */
+function createAccountField(key) {
+  return createHtml("span", {}, createQueryLink(formatAddress(key)), createNote(key));
+}
+
+/** @param {Record<string, Element | string | number | undefined>} fields */
 function createFieldList(fields) {
   const rows = Object.entries(fields).flatMap(([field, value]) => {
     if (value === undefined) return [];
-    const content = LINKED_FIELDS.includes(field)
-      ? createHtml("button", { type: "button", class: "link" }, `${value}`)
-      : `${value}`;
+    const content = value instanceof Element ? value : `${value}`;
     return [createHtml("dt", {}, formatIdentifier(field)), createHtml("dd", {}, content)];
   });
   return createHtml("dl", {}, ...rows);
+}
+
+/** @param {number} timeMs */
+function formatTime(timeMs) {
+  return `${new Date(timeMs).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+}
+
+/** The start of `slot`, as in a statement. @param {number} slot */
+async function fetchSlotTime(slot) {
+  const status = await fetchJson("v1/status");
+  return formatTime(status.genesis_time_ms + slot * status.slot_duration_ms);
 }
 
 /** @param {string} amount A decimal integer, which may exceed 2^53. */
@@ -48,35 +80,93 @@ async function describeBlock(height) {
   const path = `v1/blocks/${height}`;
   const block = await fetchJson(`${path}?payments=false`);
   const { slot, root, parent_root } = block;
+  const time = await fetchSlotTime(slot);
   const [proposer, payments] = [`node ${block.proposer}`, formatCount(block.payment_count)];
   const elements = [
     createHeadline("healthy", `Finalized block at height ${formatCount(block.height)}`),
-    createFieldList({ slot, proposer, payments, root, parent_root }),
+    createFieldList({ time, slot, proposer, payments, root, parent_root }),
     createHtml("a", { href: path, download: `block-${block.height}.json` }, "Download the block"),
   ];
   return { elements, isFinal: true };
 }
 
-/** @param {{balance: string, height: number}} account @returns {LookupResult} */
-function describeAccount({ balance, height }) {
-  const fields = createFieldList({ balance: formatAmount(balance), height });
-  return { elements: [createHeadline("healthy", "Account"), fields], isFinal: false };
+/** @param {StatementEntry} entry */
+function createStatementRow({ id, direction, sender, recipient, amount, status, time_ms }) {
+  const isCredit = direction === "credit";
+  const address = formatAddress(isCredit ? sender : recipient);
+  const sign = status === "finalized" ? { credit: "+", debit: "−", both: "" }[direction] : "";
+  const cells = [
+    [createQueryLink(id, formatTime(time_ms))],
+    [isCredit ? "from " : "to ", createQueryLink(address, `${address.slice(0, 16)}…`)],
+    [sign + formatAmount(amount)],
+    [status],
+  ];
+  return createHtml("tr", {}, ...cells.map((content) => createHtml("td", {}, ...content)));
 }
 
-/** @param {PaymentStatus} status Of a payment in a finalized block. @returns {Promise<LookupResult>} */
+/** @param {StatementEntry[] | Error} payments Newest first. */
+function describeStatement(payments) {
+  if (payments instanceof Error) {
+    return createNote(
+      payments.cause === "not_indexed"
+        ? "This node keeps no account index. For the account's payments, open this page on an " +
+            "observer, or on a node with api.account_index = true."
+        : `The account's payments are unavailable: ${payments.message}`,
+    );
+  }
+  if (payments.length === 0) return createNote("The account has no payments.");
+  const caption = createHtml("caption", { class: "note" }, "Recent payments, newest first");
+  return createHtml("table", { id: "statement" }, caption, ...payments.map(createStatementRow));
+}
+
+/** @param {string} address @returns {Promise<Account>} */
+async function fetchAccount(address) {
+  const path = `v1/accounts/${encodeURIComponent(address)}`;
+  const statement = fetchJson(`${path}/payments?order=desc&limit=${RECENT_PAYMENT_COUNT}`).then(
+    (page) => page.payments,
+    (error) => error,
+  );
+  return { ...(await fetchJson(path)), address, payments: await statement };
+}
+
+/** @param {Account} account @param {Severity} severity @returns {LookupResult} */
+function describeAccount({ address, balance, height, payments }, severity = "healthy") {
+  const fields = { balance: formatAmount(balance), address, height: createQueryLink(height) };
+  const headline = createHeadline(severity, "Account");
+  const elements = [headline, createFieldList(fields), describeStatement(payments)];
+  return { elements, isFinal: false };
+}
+
+/** @param {Required<PaymentStatus>} status Of a payment in a finalized block. @returns {Promise<LookupResult>} */
 async function describeIncludedPayment({ id, status, reason, slot, height, block_root }) {
   const path = `v1/payments/${id}/receipt`;
-  const { payment } = await fetchJson(path);
-  const { sender, recipient, reference } = payment;
-  const amount = formatAmount(payment.amount);
+  const [{ payment }, time] = await Promise.all([fetchJson(path), fetchSlotTime(slot)]);
   const elements = [
     status === "finalized"
       ? createHeadline("healthy", "finalized: the money moved")
       : createHeadline("critical", "declined: finalized without effect"),
-    createFieldList({ reason, sender, recipient, amount, reference, slot, height, block_root }),
+    createFieldList({
+      reason,
+      time,
+      sender: createAccountField(payment.sender),
+      recipient: createAccountField(payment.recipient),
+      amount: formatAmount(payment.amount),
+      reference: payment.reference,
+      slot,
+      height: createQueryLink(height),
+      block_root,
+    }),
     createHtml("a", { href: path, download: `receipt-${id}.json` }, "Download the receipt"),
   ];
   return { elements, isFinal: true };
+}
+
+/** @returns {LookupResult} */
+function describeUndecidedPayment() {
+  const note =
+    "This node is not finalizing, and its finalized blocks do not have the payment. It may still " +
+    "be finalized, or already is at other nodes. Release nothing, and do not pay again.";
+  return { elements: [createHeadline("warning", "Undecided"), createNote(note)], isFinal: false };
 }
 
 /**
@@ -91,43 +181,50 @@ function describeMissingPayment({ status, expiry_slot }) {
   const note = `Check the id. If it is correct, ${outlook}.`;
   const elements = [
     createHeadline("warning", "No payment with this id was found"),
-    createHtml("p", { class: "note" }, note),
+    createNote(note),
   ];
   return { elements, isFinal: false };
 }
 
 /**
- * An empty account's key cannot be distinguished from an id with a mistyped expiry slot.
- * @param {{balance: string, height: number}} account @returns {LookupResult}
+ * An unused account's key cannot be distinguished from an id with a mistyped expiry slot.
+ * @param {Account} account @returns {LookupResult}
  */
-function describeUnknownHex({ balance, height }) {
+function describeUnknownHex(account) {
   const elements = [
     createHeadline("warning", "No payment with this id was found"),
-    createHtml("p", { class: "note" }, "Check the id. If it is the key of an account:"),
-    createHeadline("inactive", "Account"),
-    createFieldList({ balance, height }),
+    createNote("Check the id. If it is the key of an account:"),
+    ...describeAccount(account, "inactive").elements,
   ];
   return { elements, isFinal: false };
 }
 
-/** @param {string} query @returns {Promise<LookupResult>} */
-async function resolveQuery(query) {
-  if (/^\d[\d,]{0,25}$/.test(query)) return describeBlock(query.replaceAll(",", ""));
-  const segment = encodeURIComponent(query);
-  const fetchAccount = () => fetchJson(`v1/accounts/${segment}`);
-  if (/^slotfin1/i.test(query)) return describeAccount(await fetchAccount());
-  // Payment ids and account keys both have 64 hex digits.
-  const payment = await fetchJson(`v1/payments/${segment}`);
+/** An id starts with its expiry slot. Hardly any key starts with a slot that a payment can have. @param {string} hex */
+async function isPossibleId(hex) {
+  const status = await fetchJson("v1/status");
+  return Number.parseInt(hex.slice(0, 8), 16) <= status.current_slot + MAX_EXPIRY_SLOTS;
+}
+
+/** Payment ids and account keys both have 64 hex digits. @param {string} query @returns {Promise<LookupResult>} */
+async function describeHex(query) {
+  const hex = query.replace(/^0x/i, "");
+  let payment;
+  try {
+    payment = await fetchJson(`v1/payments/${encodeURIComponent(query)}`);
+  } catch (error) {
+    const isStale = error instanceof Error && error.cause === "no_finality";
+    if (isStale && (await isPossibleId(hex))) return describeUndecidedPayment();
+    throw error;
+  }
   if ("height" in payment) return describeIncludedPayment(payment);
   if (payment.status === "pending") {
     const text = "pending: held by this node or in an unfinalized block";
     return { elements: [createHeadline("warning", text)], isFinal: false };
   }
-  // An id starts with its expiry slot. Hardly any key starts with a slot that a payment can have.
-  const [account, status] = await Promise.all([fetchAccount(), fetchJson("v1/status")]);
-  const isPossibleId = payment.expiry_slot <= status.current_slot + MAX_EXPIRY_SLOTS;
-  if (account.balance !== "0") return describeAccount(account);
-  return isPossibleId ? describeMissingPayment(payment) : describeUnknownHex(account);
+  const account = await fetchAccount(formatAddress(hex));
+  const hasPayments = Array.isArray(account.payments) && account.payments.length > 0;
+  if (account.balance !== "0" || hasPayments) return describeAccount(account);
+  return (await isPossibleId(hex)) ? describeMissingPayment(payment) : describeUnknownHex(account);
 }
 
 /** @param {Error} error @returns {LookupResult} */
@@ -137,40 +234,17 @@ function describeError(error) {
       ? `The node did not answer within ${REQUEST_TIMEOUT_MS / 1000} s`
       : error.message;
   const isFinal = PERMANENT_ERROR_CODES.includes(`${error.cause}`);
-  const notes = isFinal
-    ? []
-    : [createHtml("p", { class: "note" }, "The look-up is being retried.")];
+  const notes = isFinal ? [] : [createNote("The look-up is being retried.")];
   return { elements: [createHeadline("critical", message), ...notes], isFinal };
 }
 
-export function attachLookupForm() {
-  const input = /** @type {HTMLInputElement} */ (findElement("#lookup-query"));
-  const output = findElement("#lookup-result");
-
-  /** Polls until the result is final, or until another query detaches `container`. */
-  async function pollQuery() {
-    const query = input.value.trim();
-    if (query === "") return;
-    const container = createHtml("div", {}, createHtml("p", { class: "note" }, "Looking up…"));
-    output.replaceChildren(container);
-    while (container.isConnected) {
-      const { elements, isFinal } = await resolveQuery(query).catch(describeError);
-      // Replacing equal content would clear the selection and repeat a screen reader's output.
-      const isUnchanged = container.isEqualNode(createHtml("div", {}, ...elements));
-      if (!isUnchanged) container.replaceChildren(...elements);
-      if (isFinal) return;
-      await new Promise((resolve) => setTimeout(resolve, POLL_PERIOD_MS));
-    }
+/** @param {string} query @returns {Promise<LookupResult>} */
+export async function resolveQuery(query) {
+  try {
+    if (/^\d[\d,]{0,25}$/.test(query)) return await describeBlock(query.replaceAll(",", ""));
+    if (/^slotfin1/i.test(query)) return describeAccount(await fetchAccount(query.toLowerCase()));
+    return await describeHex(query);
+  } catch (error) {
+    return describeError(/** @type {Error} */ (error));
   }
-
-  input.addEventListener("input", () => output.replaceChildren());
-  output.addEventListener("click", ({ target }) => {
-    if (!(target instanceof HTMLButtonElement)) return;
-    input.value = target.textContent ?? "";
-    pollQuery();
-  });
-  findElement("#lookup-form").addEventListener("submit", (event) => {
-    event.preventDefault();
-    pollQuery();
-  });
 }

@@ -3,9 +3,10 @@
 import { diagnoseFinality } from "./diagnosis.js";
 import { findElement, formatCount } from "./dom.js";
 import { renderHistory } from "./history.js";
-import { attachLookupForm } from "./lookup.js";
+import { attachLookupForm } from "./lookup-form.js";
 import { MetricsWindow } from "./metrics.js";
 import { renderPeers } from "./peers.js";
+import { normalizeRecords } from "./slots.js";
 import { renderTiles } from "./tiles.js";
 import { attachTimelineControls, renderTimeline } from "./timeline.js";
 import { pollValidators } from "./validators.js";
@@ -61,7 +62,8 @@ async function fetchSnapshot() {
   const [metricsText, ...bodies] = await Promise.all(paths.map(fetchText));
   metrics.addScrape(metricsText, performance.now());
   const [status, { slots }, { peers }, aggregation] = bodies.map((body) => JSON.parse(body));
-  return { status, slots, peers, aggregation, blocks: await fetchRecentBlocks(status) };
+  const blocks = await fetchRecentBlocks(status);
+  return { status, slots: normalizeRecords(status, slots), peers, aggregation, blocks };
 }
 
 /** @param {Diagnosis} diagnosis */

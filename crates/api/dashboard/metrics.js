@@ -6,7 +6,7 @@ const MAX_INTERPOLATED_WIDTH = 1;
 
 export class MetricsWindow {
   /**
-   * The first entry is empty, so the window covers the node's whole uptime until it is full.
+   * The window starts at the page's first scrape. After a restart of the node, the first entry is empty.
    * @type {{timeMs: number, values: Map<string, number>}[]}
    */
   #scrapes = [];
@@ -16,8 +16,9 @@ export class MetricsWindow {
     const lines = [...text.matchAll(/^([^#\s]\S*) (\S+)$/gm)];
     const values = new Map(lines.map(([, series, value]) => [series, Number(value)]));
     const startTime = "lean_node_start_time_seconds";
-    if (values.get(startTime) !== this.#scrapes.at(-1)?.values.get(startTime)) {
-      this.#scrapes = [{ timeMs, values: new Map() }];
+    const previous = this.#scrapes.at(-1);
+    if (!previous || values.get(startTime) !== previous.values.get(startTime)) {
+      this.#scrapes = [{ timeMs, values: previous ? new Map() : values }];
     }
     this.#scrapes.push({ timeMs, values });
     while (timeMs - this.#scrapes[1].timeMs >= WINDOW_MS) this.#scrapes.shift();
@@ -28,7 +29,8 @@ export class MetricsWindow {
     if (oldest.values.size === 0) return "since start";
     // A gap in the polling lengthens the window.
     const periodMs = this.#scrapes[this.#scrapes.length - 1].timeMs - oldest.timeMs;
-    return periodMs < 1.05 * WINDOW_MS ? "last minute" : `last ${Math.round(periodMs / 1000)} s`;
+    const isMinute = WINDOW_MS <= periodMs && periodMs < 1.05 * WINDOW_MS;
+    return isMinute ? "last minute" : `last ${Math.round(periodMs / 1000)} s`;
   }
 
   /**

@@ -1,17 +1,17 @@
 // Draws one slot in its five intervals. Above are the steps and jobs that this node measured. Below
 // are the planned proof trees, with one row for each prover.
 
-import { createSvg, findElement, formatCount } from "./dom.js";
+import { createSvg, findElement, formatCount, formatIdentifier } from "./dom.js";
 import { isVoterInSlot } from "./validators.js";
 
 const INTERVALS = ["propose", "vote", "aggregate", "merge", "confirm"];
-/** Each marker's label, field in a slot record, deadline in intervals, and row index. */
+/** Each marker's label, field in a slot record, and deadline in intervals. */
 const MILESTONES = /** @type {const} */ ([
-  ["block", "validated_ms", 1, 0],
-  ["voted", "voted_ms", 2, 1],
-  ["justified", "justified_ms", 4, 0],
-  ["root proof", "root_ms", 4, 2],
-  ["finalized", "finalized_ms", 5, 1],
+  ["block", "validated_ms", 1],
+  ["voted", "voted_ms", 2],
+  ["justified", "justified_ms", 4],
+  ["root proof", "root_ms", 4],
+  ["finalized", "finalized_ms", 5],
 ]);
 /** The consecutive steps to finality: each one's name, and the field that holds its end. */
 const STEPS = /** @type {const} */ ([
@@ -23,8 +23,8 @@ const STEPS = /** @type {const} */ ([
 const MIN_LABELED_STEP_WIDTH = 105;
 const MAX_RETAINED_SLOTS = 256;
 const [WIDTH, LEFT, RIGHT] = [1240, 84, 1236];
-const [MILESTONES_TOP, MILESTONE_ROW_HEIGHT, MEASURED_TOP] = [28, 15, 80];
-const [JOBS_TOP, PLAN_HEADING_TOP, PLAN_TOP] = [100, 124, 148];
+const [MILESTONES_TOP, MILESTONE_ROW_HEIGHT, MEASURED_TOP] = [26, 15, 108];
+const [JOBS_TOP, PLAN_HEADING_TOP, PLAN_TOP] = [128, 152, 176];
 const [MAX_PLAN_HEIGHT, MAX_ROW_HEIGHT, MIN_LABELED_ROW_HEIGHT] = [208, 22, 11];
 
 /** @typedef {(timeMs: number) => number} TimeScale */
@@ -43,11 +43,11 @@ function listMilestones(record) {
   const isVoter = isVoterInSlot(latestStatus, record.slot);
   return MILESTONES.filter(
     ([, field]) => isVoter || field === "finalized_ms" || record[field] !== null,
-  ).map(([name, field, intervalCount, rowIndex]) => {
+  ).map(([name, field, intervalCount]) => {
     const [timeMs, deadlineMs] = [record[field], intervalCount * intervalMs];
     const severity = timeMs === null ? "critical" : timeMs > deadlineMs ? "warning" : "healthy";
     const label = `${name}: ${timeMs === null ? "none" : `${formatCount(timeMs)} ms`}`;
-    return { label, severity, timeMs, deadlineMs, rowIndex };
+    return { label, severity, timeMs, deadlineMs };
   });
 }
 
@@ -102,10 +102,16 @@ function drawSteps(toX, record) {
   });
 }
 
-/** @param {TimeScale} toX @param {SlotRecord} record */
+/**
+ * Each label has its own row, below those to its left, so that later markers start below it.
+ * @param {TimeScale} toX @param {SlotRecord} record
+ */
 function drawMilestones(toX, record) {
-  return listMilestones(record).map(({ label, severity, timeMs, deadlineMs, rowIndex }) => {
-    const [x, y] = [toX(timeMs ?? deadlineMs), MILESTONES_TOP + rowIndex * MILESTONE_ROW_HEIGHT];
+  const markers = listMilestones(record)
+    .map((milestone) => ({ ...milestone, x: toX(milestone.timeMs ?? milestone.deadlineMs) }))
+    .sort((left, right) => left.x - right.x);
+  return markers.map(({ label, severity, x }, rowIndex) => {
+    const y = MILESTONES_TOP + rowIndex * MILESTONE_ROW_HEIGHT;
     const anchor =
       x > RIGHT - 140 ? { x: x - 6, "text-anchor": "end" } : { x: x + 6, "text-anchor": "start" };
     return createSvg(
@@ -231,6 +237,18 @@ function describeBlock({ record, block }) {
   return `${formatCount(payment_count)} payments, proposed by node ${proposer}${note}`;
 }
 
+/** Empty without a job. @param {SlotView["jobs"]} jobs */
+function describeLongestJob(jobs) {
+  /** @param {ProvingJob} job */
+  const getDurationMs = (job) => job.end_ms - job.start_ms;
+  const [job] = jobs.toSorted((left, right) => getDurationMs(right) - getDurationMs(left));
+  if (!job) return "";
+  const kind = job.shape.depth === 0 ? "leaf proof" : "merge";
+  const jobClass = formatIdentifier(job.class);
+  const name = job.class.endsWith("_round") ? `${kind} of the ${jobClass}` : jobClass;
+  return ` This node's longest job: ${name}, ${formatCount(getDurationMs(job))} ms.`;
+}
+
 /** @param {SlotView} view */
 function renderSummary(view) {
   const { record, jobs } = view;
@@ -238,12 +256,10 @@ function renderSummary(view) {
   findElement("#timeline-title").textContent = title;
   const [step] = listSteps(record);
   const stepLabel = record.finalized_ms === null ? "Slowest completed step" : "Slowest step";
-  const longestJobMs = Math.max(...jobs.map((job) => job.end_ms - job.start_ms));
   findElement("#slowest-step").textContent =
     (step
       ? `${stepLabel}: ${step.name}, ${formatCount(step.durationMs)} ms.`
-      : "No step completed.") +
-    (jobs.length > 0 ? ` This node's longest job: ${formatCount(longestJobMs)} ms.` : "");
+      : "No step completed.") + describeLongestJob(jobs);
   const misses = listMilestones(record)
     .filter(({ severity }) => severity !== "healthy")
     .map(({ label, deadlineMs }) => `${label} (deadline ${formatCount(deadlineMs)} ms)`);

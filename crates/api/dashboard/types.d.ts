@@ -98,6 +98,24 @@ interface PaymentStatus {
   block_root?: string;
 }
 
+interface StatementEntry {
+  id: string;
+  direction: "debit" | "credit" | "both";
+  sender: string;
+  recipient: string;
+  amount: string;
+  status: string;
+  time_ms: number;
+}
+
+interface Account {
+  address: string;
+  balance: string;
+  height: number;
+  /** Its recent payments, or why the node does not serve them. */
+  payments: StatementEntry[] | Error;
+}
+
 interface Member {
   node: number;
   name: string;
