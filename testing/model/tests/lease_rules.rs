@@ -3,11 +3,13 @@
 use rayon::prelude::*;
 use slotfin_model::{LeaseRuleAblation, LeaseRuleModel};
 
-/// These seeds find all but three of the ablations' counterexamples.
+/// The first 6 seeds find all but three of the ablations' counterexamples.
 fn assert_no_conflict(has_handover: bool) {
     let all_sets = LeaseRuleModel::STANDARD_SETS.par_iter();
     all_sets.filter(|sets| sets.contains('/') == has_handover).for_each(|sets| {
-        let result = LeaseRuleModel::new(sets, None).search_conflicts(0..6);
+        // Sets of 2 or 3 nodes have short campaigns, and survive few kinds of faults.
+        let campaign_count = if sets.len() <= "111+1".len() { 24 } else { 6 };
+        let result = LeaseRuleModel::new(sets, None).search_conflicts(0..campaign_count);
         assert_eq!(result.counterexample, None, "{sets}");
         assert!(result.shared_signer_state_count > 0, "{sets}: no node signed in two processes");
     });
