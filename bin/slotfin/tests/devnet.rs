@@ -24,12 +24,14 @@ fn spawn_without_output(command: &mut Command) -> ChildGuard {
     ChildGuard::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()))
 }
 
-/// Consecutive free ports, which the devnet reserves itself. The reservation of the port after them
-/// excludes other tests.
+/// Consecutive free ports, which the devnet reserves itself. The reservation of the port before them
+/// stops other tests before they probe these.
 fn reserve_api_ports() -> (u16, ReservedPort) {
     let count = usize::from(NODE_COUNT) + 1;
-    let reserve_range = |port| Some((port, reserve_ports(Some(port), count).ok()?.pop()?));
-    (10_000..12_000).step_by(count).find_map(reserve_range).unwrap()
+    let reserve_range =
+        |port| Some((port + 1, reserve_ports(Some(port), count).ok()?.into_iter().next()?));
+    // No other launcher selects ports in this range.
+    (10_000..10_240).step_by(count).find_map(reserve_range).unwrap()
 }
 
 fn get_json(port: u16, path: &str) -> Option<Value> {
