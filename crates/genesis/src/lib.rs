@@ -4,6 +4,7 @@
 mod accounts;
 mod ambiguity;
 mod balances;
+mod distribution;
 mod network;
 mod node_config;
 mod public_file;
@@ -11,6 +12,7 @@ mod table;
 
 pub use accounts::write_accounts;
 pub use balances::OpeningBalances;
+pub use distribution::{Distribution, generate_validators};
 pub use network::{NetworkSetup, StakedNode, create_network};
 pub use public_file::{PublicNode, check_name, divide_stake};
 pub use table::{TableFormat, TableRow};
