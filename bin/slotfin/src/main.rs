@@ -27,7 +27,7 @@ const BROKEN_PIPE_EXIT_CODE: u8 = 141;
 
 /// A validator network that finalizes payments inside their own 4-second slot.
 #[derive(Parser)]
-#[command(name = "slotfin", version)]
+#[command(name = "slotfin", version = env!("SLOTFIN_VERSION"))]
 struct CommandLine {
     #[command(subcommand)]
     command: commands::Command,
@@ -38,6 +38,7 @@ struct CommandLine {
 fn run_command(command_line: CommandLine) -> anyhow::Result<ExitCode> {
     match command_line.command {
         // Simulated nodes log in virtual time, and only with `--trace`.
+        #[cfg(feature = "test-tools")]
         commands::Command::Simulate(_) => {}
         commands::Command::Node(_) => {
             let queue = slotfin_node::LogQueue::get_global();

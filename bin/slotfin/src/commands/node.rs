@@ -52,7 +52,10 @@ fn load_config(args: Args) -> anyhow::Result<NodeConfig> {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = load_config(args.clone())?;
     // A node refuses a fault file unless its keys are the public ones of a devnet.
+    #[cfg(feature = "test-tools")]
     let adversary = config.fault_file.is_some().then(slotfin_adversary::create_devnet_factory);
+    #[cfg(not(feature = "test-tools"))]
+    let adversary = None;
     let result = run_node(config, Box::new(move || load_config(args.clone())), adversary);
     let is_log_written = LogQueue::get_global().wait_until_written();
     match result {
