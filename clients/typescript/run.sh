@@ -9,15 +9,12 @@ command -v "${CHROMIUM_BIN:-chromium}" >/dev/null ||
 CHROMIUM_BIN=${CHROMIUM_BIN:-$(command -v chromium)}
 export SLOTFIN_BIN CHROMIUM_BIN
 cd "$(dirname "$0")"
-npm ci --no-audit --no-fund --ignore-scripts
-npx biome ci --error-on-warnings
-rm -rf dist
-npx tsc
-node --test --test-reporter=spec dist/test/devnet.test.js
+[[ ${IS_PREPARED:-} ]] || ./prepare.sh
 
-# The other tests run on every supported version of Node.js.
-for version in 20.19.0 22.24.0 24.24.1 26.15.1; do
-  npx --yes --package "node@$version" node --version
-  find dist/test -name '*.test.js' ! -name devnet.test.js -exec \
-    npx --yes --package "node@$version" node --test --test-reporter=dot {} +
-done
+# The tests without a devnet run on every supported version of Node.js.
+stages=('devnet: node --test --test-reporter=spec dist/test/devnet.test.js')
+files=$(find dist/test -name '*.test.js' ! -name devnet.test.js -printf ' %p')
+while read -r version; do
+  stages+=("node-$version: npx --yes --package node@$version node --test --test-concurrency=2 --test-reporter=dot$files")
+done <test/node-versions.txt
+../../scripts/run-stages --cores-per-stage 4 "${stages[@]}"

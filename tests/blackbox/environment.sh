@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Sourced by run.sh and test.sh: installs the pinned dependencies into .venv and activates it.
+# Sourced by the scripts in this directory: installs the pinned dependencies into .venv and activates it.
 test_directory=$(realpath "$(dirname "${BASH_SOURCE[0]}")")
 
 install_requirements() (
@@ -12,5 +12,5 @@ install_requirements() (
 )
 
 install_requirements requirements.txt
-SLOTFIN_BIN=$(realpath "${SLOTFIN_BIN:-$test_directory/../../target/release/slotfin}")
+SLOTFIN_BIN=$(realpath --canonicalize-missing "${SLOTFIN_BIN:-$test_directory/../../target/release/slotfin}")
 export SLOTFIN_BIN PATH=$test_directory/.venv/bin:$PATH PYTHONPATH=$test_directory

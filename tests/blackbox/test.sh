@@ -3,7 +3,7 @@
 #   SLOTFIN_BIN  the slotfin binary (default: target/release/slotfin)
 set -euo pipefail
 source "$(dirname "$0")/environment.sh"
-install_requirements requirements-dev.txt
+[[ ${IS_PREPARED:-} ]] || "$test_directory/prepare.sh"
 (cd "$test_directory" && pytest --quiet)
 # The schedule of this seed has every kind of fault. A later --seed overrides it.
 exec python -m blackbox --seed 1 --duration-s 60 \

@@ -10,7 +10,5 @@ command -v "${CHROMIUM_BIN:-chromium}" >/dev/null ||
 CHROMIUM_BIN=${CHROMIUM_BIN:-$(command -v chromium)}
 export SLOTFIN_BIN CHROMIUM_BIN
 cd "$(dirname "$0")"
-npm ci --no-audit --no-fund
-npx biome ci --error-on-warnings --config-path . . ../../crates/api/dashboard
-npx tsc
+[[ ${IS_PREPARED:-} ]] || ./prepare.sh
 node --test-reporter=spec dashboard.test.js

@@ -4,10 +4,10 @@
 set -euo pipefail
 slotfin_bin=$(realpath "${SLOTFIN_BIN:?must be the path of the slotfin binary}")
 test_directory=$(realpath "$(dirname "$0")")
+target_directory=$(realpath --canonicalize-missing "${CARGO_TARGET_DIR:-$test_directory/../../target}")
 
-python3 -m venv "$test_directory/.venv"
+[[ ${IS_PREPARED:-} ]] || "$test_directory/prepare.sh"
 export PATH=$test_directory/.venv/bin:$PATH PYTHONDONTWRITEBYTECODE=1
-pip install --quiet --disable-pip-version-check --requirement "$test_directory/requirements.txt"
 
 run_directory=$(mktemp -d)
 cd "$run_directory"
@@ -24,12 +24,14 @@ api_url=$(python -c 'import json; print(json.load(open("devnet/devnet.json"))["n
 
 PAYMENT_ID=$(python "$test_directory/pay_from_docs.py" "$api_url")
 export PAYMENT_ID
-openapi-generator-cli generate --input-spec "$api_url/openapi.json" --generator-name rust \
+# The client needs the node's description, so it is built beside other tests, at the lowest priority.
+chrt --idle 0 openapi-generator-cli generate --input-spec "$api_url/openapi.json" --generator-name rust \
   --additional-properties supportAsync=false --output generated >/dev/null
 cp "$test_directory/generated_client.rs" generated/src/main.rs
 # It pins the dependencies that the generated crate shares with the workspace.
 cp "$test_directory/../../Cargo.lock" generated
-RUSTFLAGS=--allow=warnings cargo run --quiet --manifest-path generated/Cargo.toml \
-  --target-dir generated/target --no-default-features -- "$api_url" "$PAYMENT_ID"
+RUSTFLAGS=--allow=warnings CARGO_PROFILE_DEV_DEBUG=false chrt --idle 0 cargo build --quiet \
+  --manifest-path generated/Cargo.toml --target-dir "$target_directory/openapi" --no-default-features
+"$target_directory/openapi/debug/openapi" "$api_url" "$PAYMENT_ID"
 PYTHONPATH=$test_directory SCHEMATHESIS_HOOKS=hooks \
   schemathesis --config-file "$test_directory/schemathesis.toml" run "$api_url/openapi.json"
