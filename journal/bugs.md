@@ -1,0 +1,231 @@
+# Bugs
+
+One entry for each bug: how it showed, its cause, and the repairs that were tried. The [decisions](README.md)
+have their own index.
+
+- [Absent members took the reports that a proposer needed](bug-absent-members-take-reports.md)
+- [`accept-checkpoint` ignored `SLOTFIN_AUDIT_LOG`](bug-acceptance-ignores-audit-log-override.md)
+- [One flipped bit in the account index made statements omit payments](bug-account-index-omits-payments.md)
+- [A panic of the account index's database stopped the node once](bug-account-index-panic.md)
+- [A damaged account index aborted a node at each start, or was never rebuilt](bug-account-index-stops-node.md)
+- [A node acknowledged payments that could no longer reach a block](bug-acknowledgement-near-expiry.md)
+- [Acknowledgements had long tails above 32 nodes](bug-acknowledgement-tails-with-relays.md)
+- [The adversary of a node process did nothing after the first set change](bug-adversary-inert-after-change.md)
+- [Open: four earlier bounds of the aggregation, and fallbacks of very large sets](bug-aggregation-bounds.md)
+- [A wallet could use its allowance of new accounts several times](bug-allowance-granted-again.md)
+- [Open: backfill crosses unavailable blocks slowly](bug-backfill-crosses-gap-slowly.md)
+- [A backfill on a slow disk stalled finality](bug-backfill-stalls-finality.md)
+- [`backup` failed on an intact node that backfills, or beside a stray file](bug-backup-fails-during-backfill.md)
+- [`backup` omitted `conflict.json`](bug-backup-omits-conflict-proofs.md)
+- [`backup` did not say that its copy lacked blocks](bug-backup-silent-about-gaps.md)
+- [Bans outlived their keys and stalled finality](bug-bans-stall-finality.md)
+- [Batch repair delayed the block that the quorum waited for](bug-batch-repair-delays-justified-block.md)
+- [Tokio aborts at a thread limit if it has no blocking thread](bug-blocking-thread-limit.md)
+- [A small chunked change was always refused, and two clients could hold all body memory](bug-body-memory.md)
+- [A browser showed a cached balance](bug-browser-caches-answers.md)
+- [In a browser, open waits blocked the page's payments](bug-browser-waits-block-payments.md)
+- [One burst got an honest observer restricted](bug-burst-restricts-observer.md)
+- [The black-box checker judged separate hosts by the client's clock](bug-checker-ignores-clock-offsets.md)
+- [A new checkout skipped a paid order, or never started, on pruned nodes](bug-checkout-on-pruned-nodes.md)
+- [`accept-checkpoint genesis` started a second chain beside a peer with history](bug-checkpoint-accepted-beside-silent-peer.md)
+- [A verified backup was unusable without `checkpoint_file`](bug-checkpoint-handovers-not-stored.md)
+- [`accept-checkpoint` accepted a checkpoint whose state nobody could rebuild](bug-checkpoint-without-state.md)
+- [A client congested its own link](bug-client-congests-its-link.md)
+- [Long waits and cancelled followers stayed at a silent node](bug-client-stays-at-silent-node.md)
+- [The clients ignored a clock offset of less than one slot](bug-client-truncates-clock-offset.md)
+- [A forward clock step halted the chain until that time (partly open)](bug-clock-step-halts-chain.md)
+- [Smaller faults of the wallet commands](bug-command-line-faults.md)
+- [Nodes together acknowledged more than the blocks could take](bug-concurrent-acknowledgements-exceed-blocks.md)
+- [A handover of a conflicting chain halted the network without exit code 4](bug-conflicting-handover.md)
+- [Sending each payment to several nodes collapsed admission](bug-copies-collapse-admission.md)
+- [Copies filled the pool beside half-empty blocks](bug-copies-exhaust-pool-memory.md)
+- [A corrupt copy of a rarely saved value failed `verify-data` after every restart](bug-corrupt-value-file-stays.md)
+- [Proofs sent to few nodes can suppress honest votes (partly open)](bug-counted-proofs-suppress-collected-votes.md)
+- [A late crossed dial ended both sessions, and all name look-ups started at once](bug-crossed-dials.md)
+- [After a clock step, a valid statement cursor counted as one of another chain](bug-cursor-refused-after-clock-step.md)
+- [A cut-off process and its replacement signed conflicting votes](bug-cut-off-copy-signs-twice.md)
+- [A node on a damaged copy reported its history as complete](bug-damaged-copy-reports-complete-history.md)
+- [The dashboard made false statements](bug-dashboard-false-statements.md)
+- [The dashboard reported a stall for an observer's wrong clock](bug-dashboard-observer-clock.md)
+- [The vote deadline split a pre-vote that was about to agree](bug-deadline-splits-vote.md)
+- [Open: a deferred change leaves every submission undecided](bug-deferred-change-blocks-acknowledgements.md)
+- [Tolerated delay and loss stalled finality](bug-delay-and-loss-stall-finality.md)
+- [`devnet --peer-port` was silently ignored](bug-devnet-ignores-peer-port.md)
+- [A dropped directory lock stayed held by a child process](bug-directory-lock-inherited.md)
+- [Stalled disk reads blocked every HTTP thread](bug-disk-reads-on-http-threads.md)
+- [One dropped batch closed its entry node](bug-dropped-batch-closes-entry-node.md)
+- [A dust flood can block payments to new accounts](bug-dust-uses-account-reserve.md)
+- [Every honest node voted for its own block](bug-each-node-votes-for-its-own-block.md)
+- [Two equal pay commands in one slot paid once](bug-equal-payments-in-one-slot.md)
+- [The command line took a failed request for a verdict](bug-error-counts-as-verdict.md)
+- [A node of another chain reported a finalized payment as expired](bug-expired-from-another-chain.md)
+- [Two processes of one node can vote in one slot after a handover (open)](bug-expired-leases-shorten-wait.md)
+- [Acknowledged payments are late when capacity falls](bug-falling-capacity-delays-payments.md)
+- [A node with a fast clock signed although no slot had failed](bug-fast-clock-does-not-abstain.md)
+- [A fast clock and a disk loss made a validator vote twice](bug-fast-clock-signs-twice.md)
+- [Loss or jitter made a fast uplink count as slow, and a fall was measured late](bug-fast-link-measured-as-slow.md)
+- [Partly open: a faulty member can use up all free accounts](bug-faulty-member-exhausts-accounts.md)
+- [A retry of a finalized payment got 429](bug-finalized-retry-refused.md)
+- [A flooding member delayed honest payments](bug-flooding-member-delays-payments.md)
+- [A follower moved between nodes for ever if each was slow to start a block](bug-follower-loops-on-slow-block.md)
+- [A follower did not notice a restart from backups](bug-follower-misses-rollback.md)
+- [A block file of another chain was served](bug-foreign-block-file.md)
+- [A copied block file caused a false exit with code 4](bug-foreign-file-at-terminal-height.md)
+- [A node on a full disk could not start in order to prune](bug-full-disk-cannot-prune.md)
+- [A gap that no peer can fill stopped the repair of every lower block (partly open)](bug-gap-blocks-lower-repairs.md)
+- [A new query parameter shifted the arguments of generated clients](bug-generated-client-arguments.md)
+- [A pruning node fetched all history while finality was halted](bug-halted-node-backfills-pruned-history.md)
+- [Acknowledged payments expired in the slot after a terminal block](bug-handover-expires-payments.md)
+- [A change to a set that cannot finalize halts the chain for good (partly open)](bug-handover-to-set-that-cannot-finalize.md)
+- [Connections without keys kept a restarted node out](bug-handshake-flood.md)
+- [A request with 150 small headers got 431](bug-header-count-limit.md)
+- [Header reads bypassed the queue of their client](bug-header-reads-bypass-queue.md)
+- [A node reported its history as complete after one timeout of a header request](bug-header-timeout-counts-as-refusal.md)
+- [A node could not rejoin if no peer had the headers above its tip (partly open)](bug-headers-lost-with-replaced-disks.md)
+- [A node refused every payment with `/health` 200](bug-healthy-node-refuses-payments.md)
+- [A node with a nearly dead upload had `/health` 200](bug-healthy-node-with-dead-upload.md)
+- [`history_unavailable` could name a slow link or a restarted download](bug-history-unavailable-on-slow-link.md)
+- [Clients exhausted a node's memory in four ways](bug-http-memory-exhaustion.md)
+- [With small limits, an idle node refused part of a request](bug-idle-node-refuses-large-request.md)
+- [Imported watermarks halted a recovery from backups, without a message](bug-imported-watermarks-halt-recovery.md)
+- [One failed read marked an intact block as lost for good](bug-intact-block-lost-after-failed-read.md)
+- [One invalid payment failed the concurrent calls of the TypeScript client](bug-invalid-payment-fails-batch.md)
+- [A joined node outlived its killed launcher](bug-joined-node-outlives-launcher.md)
+- [A restarted joining node did not count itself as a holder](bug-joiner-is-no-holder-of-its-log.md)
+- [Nodes refused payments beside blocks that were 83% full](bug-large-batches-underfill-blocks.md)
+- [1,000 nodes stall after a cut, and planning can delay the replica](bug-large-fleets-stall.md)
+- [Open: after an outage, a large host on a slow uplink delays finality](bug-large-host-late-after-outage.md)
+- [The replaced process of a large node does not exit (open)](bug-large-node-never-exits.md)
+- [Submissions were answered after about a second](bug-late-answers-to-submissions.md)
+- [A late lock left the next slot without a proposal](bug-late-lock-leaves-no-proposal.md)
+- [A removed node showed `may_stop` with the only files of unlinked blocks](bug-leaver-forgets-unlinked-files.md)
+- [Liars could block a certificate with valid proofs](bug-liars-block-certificate.md)
+- [Liars can steer a ranking and evade a demotion](bug-liars-delay-aggregation.md)
+- [Light HTTP/2 clients were reset](bug-light-http2-clients-reset.md)
+- [Tests of admission had been loosened](bug-loosened-admission-tests.md)
+- [The baselines' test accepted any violation of a time limit](bug-loosened-baseline-test.md)
+- [Two chain tests no longer asserted where a block's payments are pending](bug-loosened-chain-pool-assertions.md)
+- [The simulator had relaxed two checks of leaving nodes](bug-loosened-checks-of-leaving-nodes.md)
+- [The test of twice the provers no longer compared `mean_cores`](bug-loosened-prover-comparison.md)
+- [Open: tests that were loosened after failing runs](bug-loosened-tests.md)
+- [The wallet load lost its connection for each merchant](bug-loosened-wallet-load.md)
+- [Heavy loss ended sessions whose addresses worked](bug-loss-ends-sessions.md)
+- [Open: delay and loss leave submissions undecided](bug-loss-leaves-submissions-undecided.md)
+- [Open: tolerated delay and loss throttle admission](bug-loss-throttles-admission.md)
+- [Open: a slow uplink with loss counts as fast](bug-lossy-slow-link-counts-as-fast.md)
+- [A lost block took the receipts of intact blocks below it](bug-lost-block-hides-receipts.md)
+- [A block that no node has prevented every change](bug-lost-block-prevents-changes.md)
+- [One flipped bit in a backup's commit record discarded its chain](bug-lost-commit-record-discards-chain.md)
+- [A corrupt or deleted handover made the replay compute a wrong state](bug-lost-handover-replays-wrong-state.md)
+- [A low block limit throttled congested links](bug-low-limit-throttles-links.md)
+- [Lowering the block limit let an acknowledged backlog expire](bug-lowered-block-limit-expires-backlog.md)
+- [A lowered block limit closed every pool after one member's flood](bug-lowered-limit-closes-pools.md)
+- [A marker let a second state directory repeat the rows that were paid in a gap](bug-marker-passes-beside-gap.md)
+- [A removed node said `may_stop` while it had the only copy of old blocks](bug-may-stop-with-only-copy.md)
+- [`SlotfinMemoryHigh` could not fire on a machine of the recommended size](bug-memory-alert-has-fixed-limit.md)
+- [A new message kept the wire version](bug-message-without-wire-version.md)
+- [A node that missed a change refused every payment](bug-missed-change-closes-pool.md)
+- [Name look-ups had no timeout](bug-name-lookup-without-timeout.md)
+- [Open: a needed node with a fast clock never votes beside a withholder](bug-needed-fast-clock-never-votes.md)
+- [A paid payment was reported as not accepted](bug-not-accepted-for-paid-payment.md)
+- [One observer could replace another's confirmed batch](bug-observer-replaces-batch.md)
+- [Two unpruned observers could not repair each other](bug-observers-cannot-repair-each-other.md)
+- [Many observers acknowledged more than the blocks carried](bug-observers-exceed-backlog.md)
+- [A corrupt, obsolete `pending.change` failed every backup](bug-obsolete-pending-change-fails-backups.md)
+- [Open: a file that is missing from a backup of commit 6266c6c goes unnoticed](bug-old-backup-lacks-manifest.md)
+- [One pending payment made a whole request undecided](bug-one-payment-makes-request-undecided.md)
+- [Acknowledged payments expire during an outage](bug-outage-outlasts-expiry.md)
+- [`accept-checkpoint` took an outdated checkpoint beside a peer that had finalized more](bug-outdated-checkpoint-accepted.md)
+- [Open: an overload stalls nodes of one core](bug-overload-stalls-small-nodes.md)
+- [Valid receipts of 6266c6c with an oversized proof no longer verified](bug-oversized-receipts-do-not-verify.md)
+- [An acknowledged payment can lose all its holders](bug-payment-loses-all-holders.md)
+- [A payroll repeats an earlier release's payment that is still in transit (partly open)](bug-payroll-old-payment-in-transit.md)
+- [A payroll paid rows twice or not at all, with exit code 0](bug-payroll-paid-twice-or-skipped.md)
+- [A payroll repeated a pending single payment](bug-payroll-repeats-single-payment.md)
+- [The first version of the payroll rule failed on pruned nodes and in outages](bug-payroll-rule-under-faults.md)
+- [After a slow read of whole blocks, a payroll signed payments that had expired](bug-payroll-signs-expired-payments.md)
+- [A payroll waited 3 slots for each gap of a node](bug-payroll-waits-for-each-gap.md)
+- [A payroll waived the blocks between two gaps of a node](bug-payroll-waives-blocks-between-gaps.md)
+- [A payroll waived heights that a node had, and could not waive others](bug-payroll-waives-wrong-heights.md)
+- [Two concurrent payrolls with an equal row shared one payment](bug-payrolls-share-one-payment.md)
+- [A peer's version string aborted a node at its next scrape](bug-peer-version-aborts-scrape.md)
+- [Faulty peers could steer a node's upload estimate](bug-peers-steer-upload-estimate.md)
+- [A payroll with a failed row reported another command's payment as its own](bug-preempted-row-reported-finalized.md)
+- [Large proposals prolonged a stall](bug-proposal-overload.md)
+- [The proxy answered with an empty 200](bug-proxy-empty-200.md)
+- [The proxy passed a truncated block on as complete](bug-proxy-hides-truncated-block.md)
+- [One client of the proxy ended all other clients' waits](bug-proxy-shared-connection-closed.md)
+- [The proxy refused an offered upgrade, and had no body timeout](bug-proxy-upgrade-and-stalled-body.md)
+- [Raw certificates kept nodes behind on slow uplinks](bug-raw-certificate-loop.md)
+- [At a thread limit, one receipt request aborted a validator](bug-receipt-at-thread-limit.md)
+- [Waits for receipts behind the proxy got other requests refused](bug-receipt-waits-fill-connections.md)
+- [A disaster recovery never ended if a node knew a handover newer than the backups](bug-recovery-behind-handover.md)
+- [A redirect to a node that had just synced delayed a third node by two slots](bug-redirect-to-synced-node.md)
+- [Refused settlements blocked a client's other payments](bug-refused-settlements-block-others.md)
+- [A refused start changed another node's directory](bug-refused-start-changes-directory.md)
+- [A node that had left and joined again could not restore its older backup](bug-rejoined-node-cannot-restore.md)
+- [Relayed bytes had no rate limit](bug-relay-without-rate-limit.md)
+- [SIGHUP killed a node that was restarting itself for a new index](bug-reload-kills-joining-node.md)
+- [Scenarios that still exceed the lag limit](bug-remaining-lag-failures.md)
+- [Removed nodes counted in the proof of a supersession](bug-removed-indexes-in-supersession.md)
+- [A removed node that stayed an observer acknowledged nothing](bug-removed-node-as-observer.md)
+- [A network that had shrunk kept the pool's rules for large networks](bug-removed-nodes-count-as-members.md)
+- [Acknowledged payments were lost after a replaced change](bug-replaced-joiner-loses-payments.md)
+- [A replaced process and a wiped node can reverse finalized payments (open)](bug-replaced-process-counts-as-intact.md)
+- [A replaced process got its replacement refused (partly open)](bug-replaced-process-displaces-replacement.md)
+- [A request for a reported block did not repair its index or proof](bug-request-does-not-repair-index.md)
+- [A rerun sent a refused row that had been paid singly since](bug-rerun-sends-refused-row.md)
+- [Restarts of a different third in each slot exceed the lag limit](bug-restart-wait.md)
+- [After an outage, a lone holder spread acknowledged payments too slowly](bug-restarted-holder-spreads-slowly.md)
+- [Restarted peers let a replaced process sign beside its replacement](bug-restarted-peers-accept-replaced-process.md)
+- [`restore` accepted a backup on which the node then refused to run](bug-restore-of-another-nodes-backup.md)
+- [A resubmitted batch took seconds on a slow disk](bug-resubmitted-batch-exceeds-deadline.md)
+- [Retired keys can forge history for a reader without a trusted checkpoint (open)](bug-retired-keys-forge-history.md)
+- [Retired keys could make a syncing node exit with 4](bug-retired-keys-stop-syncing-node.md)
+- [Files below a gap were not adopted when they returned (partly open)](bug-returned-files-below-gap.md)
+- [On pruned nodes, a reversed payroll counted as paid](bug-reversed-payroll-counts-as-paid.md)
+- [Two rollbacks set no `data_loss` flag](bug-rollback-without-flag.md)
+- [Restoring one node at a time, as the runbook said, lost history for good](bug-rolling-restore-loses-history.md)
+- [A faulty node could get an honest root prover excluded](bug-root-prover-framed.md)
+- [An observer whose keys a pending change rotated in exited in a loop](bug-rotation-target-crash-loop.md)
+- [The scrub skipped payment indexes and proofs](bug-scrub-skips-indexes-and-proofs.md)
+- [A second change disconnected the first one's removed node](bug-second-change-disconnects-leaver.md)
+- [A session outlived its data connections](bug-session-without-data-connections.md)
+- [A silent data connection was replaced after up to 31 s](bug-silent-data-connection.md)
+- [Under tolerated skew, acknowledged payments expired](bug-skew-expires-acknowledged-payment.md)
+- [An intact node waited for peers instead of replaying its own blocks](bug-skipped-replay-never-retried.md)
+- [Nodes on slow uplinks catch up late (partly open)](bug-slow-catch-up.md)
+- [Slow fsyncs froze finality while the head advanced](bug-slow-fsyncs-freeze-finality.md)
+- [A slow, unmeasured node filled its sockets](bug-socket-backlog.md)
+- [An upgraded node without peers stayed in `backfill`](bug-sole-member-backfills-for-ever.md)
+- [A stale node refused an id that it had acknowledged](bug-stale-node-refuses-known-id.md)
+- [An old terminal block exceeded the lag limit after an outage](bug-stale-terminal-block.md)
+- [Stalled readers hung the proxy, and were never evicted on HTTP/2](bug-stalled-http2-readers.md)
+- [A blocked signer was reported as signing](bug-stalled-signer-reports-signing.md)
+- [A state server could make its requester serve wrong differences](bug-state-difference-omits-reverted-balance.md)
+- [An interrupted state download was never retried](bug-state-download-not-retried.md)
+- [An intact node joined a conflicting chain by a state difference](bug-state-sync-joins-conflicting-chain.md)
+- [A statement at a lagging node reported too low a height](bug-statement-height-falls.md)
+- [The schema test accepted any 400 from the statement route](bug-statement-schema-test.md)
+- [A statement from a node with a slow clock omitted the last block](bug-statement-slow-clock.md)
+- [A statement with a time bound omitted payments during a backfill](bug-statement-time-bound.md)
+- [A full terminal block dropped a payment in its expiry slot](bug-terminal-block-drops-payment.md)
+- [Skew below 1 s halted the chain](bug-tolerated-skew-halts-chain.md)
+- [A torn proof failed `verify-data` for good](bug-torn-proof-stays.md)
+- [A torn record hid the next single payment](bug-torn-record-hides-single-payment.md)
+- [Small wallets were refused beside a treasury](bug-treasury-outranks-small-wallets.md)
+- [A file that ended inside a quoted amount was read with the shortened amount](bug-truncated-quoted-amount.md)
+- [`scripts/test` had never finished on 2 cores](bug-two-cores-unverified.md)
+- [Two regions acknowledged payments over the limit of accounts](bug-two-regions-exceed-max-accounts.md)
+- [An undetected restore can reverse finalized payments (partly open)](bug-undetected-restore.md)
+- [An unquoted comma shifted the amount of a payroll or a balance](bug-unquoted-comma-shifts-amount.md)
+- [A download waited for the backlog of an unreachable peer](bug-unreachable-peer-delays-download.md)
+- [An unready node served an empty trusted checkpoint](bug-unready-node-serves-empty-checkpoint.md)
+- [`verify-data` and `backup` passed a directory that cannot restore its chain](bug-verification-passes-unusable-directory.md)
+- [A wait outlasted its limit while the node caught up](bug-wait-outlasts-quorum.md)
+- [watermarks export overwrote a merged file, and refused a node's own directory](bug-watermarks-export.md)
+- [Open: a wiped node recovers slowly after many changes of all members](bug-wiped-node-behind-many-handovers.md)
+- [A withdrawn joiner's answers counted for the next node at its index](bug-withdrawn-joiner-answers.md)
+- [A large host kept delegating its votes to withholders](bug-withheld-leaves.md)
+- [Open: a faulty node can force rounds onto their fallbacks](bug-withholder-keeps-its-duties.md)
+- [A wrong accounts file did not stop a node that had a snapshot](bug-wrong-accounts-file-accepted.md)
