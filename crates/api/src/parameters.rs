@@ -69,6 +69,19 @@ impl QueryParameters {
         Ok(())
     }
 
+    /// The value of a parameter that the description gives the format `int32` and the minimum 0.
+    pub(crate) fn parse_int32(&self, name: &str) -> ApiResult<Option<u32>> {
+        let to_unsigned = |value: i32| {
+            value.try_into().map_err(|_| {
+                ApiError::new(
+                    ErrorCode::Malformed,
+                    format!("{name} is {value}, expected at least 0"),
+                )
+            })
+        };
+        self.parse_value(name)?.map(to_unsigned).transpose()
+    }
+
     /// The value of `name`, if present. Letter case is ignored.
     pub(crate) fn parse_value<T: FromStr<Err: Display>>(&self, name: &str) -> ApiResult<Option<T>> {
         let Some((_, value)) = self.0.iter().find(|(candidate, _)| candidate == name) else {

@@ -43,6 +43,11 @@ fn collect_node_samples(state: &ApiState, status: &StatusResponse) -> Vec<Sample
             .with_label("client", "slotfin"),
         Sample::new("slotfin_epoch", "Changes of the validator set", spec.epoch.0.into()),
         Sample::new("slotfin_ready", "1 if sync_state is ready", status.is_ready().into()),
+        Sample::new(
+            "slotfin_healthy",
+            "1 if /health is 200",
+            status.check_health(0).is_ok().into(),
+        ),
         Sample::new("slotfin_signing_blocked", "1 if signing is blocked", blocker.is_some().into())
             .with_label("reason", blocker.unwrap_or("none")),
         Sample::new(

@@ -29,6 +29,7 @@ use crate::{
     metrics::Metrics,
     replication::ReplicationMonitor,
     staleness::{Staleness, StalenessMonitor},
+    stop_check::StopChecker,
     sync_stall::SyncStallMonitor,
     waits::WaitIndex,
 };
@@ -64,6 +65,7 @@ pub(crate) struct ApiState {
     pub(crate) metrics: Metrics,
     pub(crate) latency: LatencySampler,
     pub(crate) replication: ReplicationMonitor,
+    pub(crate) stop_checker: StopChecker,
     waits: Vec<(runtime::Id, WaitIndex)>,
     staleness: StalenessMonitor,
     sync_stall: SyncStallMonitor,
@@ -97,6 +99,7 @@ impl ApiState {
             metrics: Metrics::new(backend.get_time_ms())?,
             latency: LatencySampler::default(),
             replication: ReplicationMonitor::default(),
+            stop_checker: StopChecker::default(),
             staleness: StalenessMonitor::new(backend.get_spec().clock.timing, Instant::now()),
             sync_stall: SyncStallMonitor::new(backend.get_spec().clock.timing),
             lookups: FairQueue::new("look-ups of old payments", MAX_CONCURRENT_LOOKUPS),

@@ -10,7 +10,7 @@ use slotfin_types::{
     PeerSet, Prover, ValidatorSets,
 };
 
-use crate::{ChainConfig, Job, JobResult};
+use crate::{ChainConfig, Job, JobResult, session_query::SessionSender};
 
 /// Everything that a chain starts from.
 #[derive(Clone)]
@@ -50,6 +50,8 @@ pub enum ChainInput {
     BatchesArrived,
     /// An unverified handover proof that the transport received outside a session.
     Handover(Arc<Handover>),
+    /// Asks each reachable member which members it reaches.
+    QuerySessions(SessionSender),
     /// A job ended.
     JobDone(JobResult),
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use slotfin_ledger::DifferencePart;
 use slotfin_storage::CertifiedCheckpoint;
 use slotfin_types::{
-    ApprovedChange, Block, BlockHeader, Certificate, Change, Epoch, Handover, Hash, Height,
-    NodeIndex, Outcome, Packet, Payment, SignedChange, Slot, Topic, merkle,
+    ApprovedChange, Bitfield, Block, BlockHeader, Certificate, Change, Epoch, Handover, Hash,
+    Height, NodeIndex, Outcome, Packet, Payment, SignedChange, Slot, Topic, merkle,
 };
 use ssz::Decode as _;
 use ssz_derive::{Decode, Encode};
@@ -240,6 +240,9 @@ pub(crate) enum Message {
     EpochStatus(EpochStatus),
     /// The answer to `Request::Epoch` with this status.
     EpochUpdate((EpochStatus, EpochUpdate)),
+    /// Asks which members the receiver reaches. The value identifies the query.
+    SessionQuery(u64),
+    SessionAnswer((u64, Bitfield)),
 }
 
 impl Message {
@@ -255,6 +258,8 @@ impl Message {
             | Self::Backlog(_)
             | Self::HistoryQuery(_)
             | Self::HistoryAnswer(_)
+            | Self::SessionQuery(_)
+            | Self::SessionAnswer(_)
             | Self::EpochStatus(_)
             | Self::EpochUpdate(_) => None,
             Self::Unavailable(request) => Some(*request),

@@ -105,7 +105,8 @@ impl NodeRecord {
             tracing::warn!(?cause, "data_dir is empty or has lost data");
         }
         let record = stored.unwrap_or_default();
-        Ok(Self { data_loss: detected.or(record.data_loss), ..record })
+        let superseded = has_supersession_marker(disk)?.then_some(DataLoss::Replaced);
+        Ok(Self { data_loss: detected.or(superseded).or(record.data_loss), ..record })
     }
 
     /// Saves the record with the ids of the present files, and then removes the signs of a loss,
@@ -168,9 +169,6 @@ fn detect_data_loss(disk: &dyn Disk, stored: Option<&NodeRecord>) -> Result<Opti
     if let Some(record) = stored
         && is_any_file_replaced(disk, record)?
     {
-        return Ok(Some(DataLoss::Replaced));
-    }
-    if has_supersession_marker(disk)? {
         return Ok(Some(DataLoss::Replaced));
     }
     if stored.is_none() && open_if_present(disk, MANIFEST_NAME)?.is_some() {

@@ -82,6 +82,10 @@ pub struct PendingChange {
     pub is_accepted: bool,
     /// The answering node's index in `next_set`; null unless it holds all of that member's keys.
     pub next_node_index: Option<NodeIndex>,
+    /// The other members of `next_set` with which the answering node has no session.
+    #[serde(default)]
+    #[schema(required)]
+    pub unconnected_nodes: Vec<NodeIndex>,
     /// The set that it leads to.
     pub next_set: SetSummary,
 }

@@ -8,7 +8,7 @@ use slotfin_crypto::{NodeSecrets, WalletKey};
 use slotfin_genesis::{PublicNode, check_name};
 use slotfin_types::{Genesis, directories::create_directories};
 
-use super::output::Output;
+use super::{change::operator_file::PublicOperator, output::Output};
 
 /// The arguments of `slotfin keygen`.
 #[derive(clap::Args)]
@@ -25,8 +25,8 @@ enum KeyKind {
     Node(NodeArgs),
     /// Write NAME.key.json for a node without validators, and print its identity
     Observer(Destination),
-    /// Write NAME.operator.json, which approves changes and can stay offline, and print its key
-    Operator(Destination),
+    /// Write NAME.operator.json, which approves changes and can stay offline, and NAME.operator.public.json
+    Operator(OperatorArgs),
     /// Write NAME.wallet.json, and print its account and address
     Wallet(Destination),
 }
@@ -41,6 +41,15 @@ struct NodeArgs {
     /// The number of validators that the node hosts
     #[arg(long = "validators", value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=Genesis::MAX_VALIDATORS as i64))]
     validator_count: u32,
+}
+
+#[derive(clap::Args)]
+struct OperatorArgs {
+    #[command(flatten)]
+    destination: Destination,
+    /// Write only the public file, for the key in this secret file of an operator or a node
+    #[arg(long = "from", value_name = "FILE")]
+    existing_key_file: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -74,7 +83,7 @@ pub fn run(Args { kind, output }: Args) -> anyhow::Result<ExitCode> {
     output.report_error(match kind {
         KeyKind::Node(args) => generate_node(&args, output),
         KeyKind::Observer(destination) => generate_observer(&destination, output),
-        KeyKind::Operator(destination) => generate_operator(&destination, output),
+        KeyKind::Operator(args) => generate_operator(&args, output),
         KeyKind::Wallet(destination) => generate_wallet(&destination, output),
     })
 }
@@ -104,13 +113,25 @@ fn generate_observer(destination: &Destination, output: Output) -> anyhow::Resul
     )
 }
 
-fn generate_operator(destination: &Destination, output: Output) -> anyhow::Result<ExitCode> {
-    let (secrets, path) = (NodeSecrets::generate(0), destination.prepare_path("operator.json")?);
-    secrets.write_file(&path)?;
-    let (operator_key, key_file) = (secrets.get_identity(), path.to_string_lossy());
+fn generate_operator(args: &OperatorArgs, output: Output) -> anyhow::Result<ExitCode> {
+    let public_path = args.destination.prepare_path("operator.public.json")?;
+    let (secrets, key_path) = match &args.existing_key_file {
+        Some(path) => (NodeSecrets::read_file(path)?, path.clone()),
+        None => {
+            let (secrets, path) =
+                (NodeSecrets::generate(0), args.destination.prepare_path("operator.json")?);
+            secrets.write_file(&path)?;
+            (secrets, path)
+        }
+    };
+    PublicOperator::new(&secrets).write_file(&public_path)?;
+    let (operator_key, key_file, public_file) =
+        (secrets.get_identity(), key_path.to_string_lossy(), public_path.to_string_lossy());
     output.print_result(
-        &json!({ "operator_key": operator_key, "key_file": key_file }),
-        &format!("operator key  {operator_key}\nsecret file   {key_file}"),
+        &json!({ "operator_key": operator_key, "key_file": key_file, "public_file": public_file }),
+        &format!(
+            "operator key  {operator_key}\nsecret file   {key_file}\npublic file   {public_file}"
+        ),
     )
 }
 

@@ -96,3 +96,24 @@ fn a_node_whose_upload_is_too_slow_for_a_submission_is_unhealthy_without_any() {
     fs::remove_file(network.get_path("0.faults")).unwrap();
     wait_until(|| nodes[0].send_request("/health", None)["status"] == "ready");
 }
+
+#[test]
+fn the_stop_check_sees_peers_without_a_session_and_a_peer_that_has_just_stopped() {
+    let network = create_network(4);
+    let nodes = network.start_ready_nodes(4);
+    let check_stop = |index: usize| nodes[index].send_request("/health/stop", None);
+    let has_cause = |answer: serde_json::Value, cause: &str| {
+        answer["error"]["message"].as_str().is_some_and(|message| message.contains(cause))
+    };
+    wait_until(|| check_stop(3)["status"] == "may_stop");
+
+    let links = serde_json::json!({"links": [{"peer": 1, "blocked": true}]});
+    network.write_file("0.faults", links.to_string());
+    wait_until(|| has_cause(check_stop(3), "with each other: 0 and 1"));
+    fs::remove_file(network.get_path("0.faults")).unwrap();
+    wait_until(|| check_stop(3)["status"] == "may_stop");
+
+    // No timeout has shown the pause yet, and the last answer is less than a slot old.
+    nodes[2].send_signal(rustix::process::Signal::STOP);
+    assert_eq!(check_stop(3)["error"]["code"], "no_finality");
+}

@@ -169,6 +169,11 @@ fn status_fails_for_a_ready_node_that_lacks_a_block() {
     fs::remove_file(network.get_path("data-0/blocks/00000000/000000000001.block")).unwrap();
     assert_eq!(node.send_request("/v1/blocks/1", None)["error"]["code"], "syncing");
     expect_failure(&network, &format!("status --node {}", node.api_address), "backfill");
+    assert_eq!(node.send_request("/health", None)["error"]["code"], "syncing");
+    for route in ["/health/serving", "/health?max_missing_blocks=1"] {
+        wait_until(|| node.send_request(route, None)["status"] == "ready");
+    }
+    expect_success(&network, &format!("status --max-missing-blocks 1 --node {}", node.api_address));
     let progress = node.send_request("/v1/status", None)["sync_progress"].take();
     assert_eq!(progress["missing_heights"], json!([{ "first": 1, "last": 1 }]));
 }
@@ -224,6 +229,45 @@ fn an_observer_that_a_pending_change_names_answers_statements() {
         joiner.send_request("/v1/validators", None)["pending_change"]["next_node_index"] == 1
     });
     wait_for_statement(&joiner);
+}
+
+/// The joiners have copies of a member's configuration, which lists neither of them.
+#[test]
+fn joiners_without_a_session_with_each_other_cannot_accept() {
+    let network = create_network(1);
+    let member = network.start_ready_nodes(1).remove(0);
+    let addresses = [allocate_address(), allocate_address()];
+    let mut config = read_config(&network, 1);
+    config.as_object_mut().unwrap().remove("fault_file");
+    for (index, address) in (1..).zip(&addresses) {
+        expect_success(&network, &format!("keygen node {index} --address {address}"));
+        config["key_file"] = json!(format!("{index}.key.json"));
+        config["data_dir"] = json!(format!("data-{index}"));
+        config["network"]["listen"] = json!(address);
+        network.write_file(&format!("{index}.toml"), toml::to_string(&config).unwrap());
+    }
+    submit_change(&network, &member, "--add 1.public.json=150 --add 2.public.json=150");
+    let joiners = [1, 2].map(|index| network.start_node(index));
+    for (index, joiner) in (1..).zip(&joiners) {
+        wait_until(|| {
+            joiner.send_request("/v1/validators", None)["pending_change"]["next_node_index"]
+                == index
+        });
+        joiner.wait_until_ready();
+    }
+    let acceptance = format!(
+        "change accept change.json --genesis genesis.json --key 1.key.json --node {}",
+        joiners[0].api_address
+    );
+    expect_failure(&network, &acceptance, "no session with nodes 2 ");
+
+    let identity = crate::support::read_json(network.get_path("2.public.json"))["identity"].take();
+    edit_config(&network, 1, |config| {
+        let peer = json!({ "identity": identity, "address": addresses[1] });
+        config["network"]["peers"].as_array_mut().unwrap().push(peer);
+    });
+    joiners[0].send_signal(rustix::process::Signal::HUP);
+    expect_success(&network, &acceptance);
 }
 
 #[test]

@@ -39,9 +39,16 @@ fn submit_approved_change(network: &FixtureNetwork) {
         network.expect_success(&format!("keygen node {file} --address {address} --validators 2"));
     }
     let key = network.expect_success("keygen operator north")["operator_key"].take();
+    network.expect_success("keygen operator copy --from north.operator.json");
+    let mut unproven = network.read_json("copy.operator.public.json");
+    assert_eq!(unproven, network.read_json("north.operator.public.json"));
+    unproven["operator_key"] = network.read_json("east.public.json")["identity"].take();
+    network.write_file("unproven.json", &unproven);
     let propose = format!("change propose {GENESIS} @north");
     for (flags, expected_text) in [
         ("", "the change is empty"),
+        (&format!("--operator-key 0={}", key.as_str().unwrap()), "operator's public file"),
+        ("--operator-key 0=unproven.json", "proof_of_possession is not a signature"),
         ("--remove west", "no staying node has the name or index \"west\""),
         ("--add east.public.json=1", "at least 1 for each of its 2 validators"),
         ("--set max_unexpired_ids=1", "max_unexpired_ids is 1, expected at least 15000"),
@@ -51,8 +58,7 @@ fn submit_approved_change(network: &FixtureNetwork) {
     }
     let propose = format!(
         "{propose} --add east.public.json=1000 --rotate South=south-2.public.json \
-         --operator-key 0={} --set max_block_payments=5000",
-        key.as_str().unwrap()
+         --operator-key 0=north.operator.public.json --set max_block_payments=5000"
     );
     network.expect_output(&propose, 0, "node 2 (east) will have a third of stake");
     network.expect_output(&propose, 1, "change.json exists");

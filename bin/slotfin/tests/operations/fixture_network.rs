@@ -58,7 +58,7 @@ impl FixtureNetwork {
     }
 
     pub fn wait_until_ready(&self, name: &str) {
-        wait_until(|| self.fetch_route(name, "/health")["status"] == "ready");
+        wait_until(|| self.fetch_route(name, "/health/serving")["status"] == "ready");
     }
 
     /// Null without an answer.

@@ -174,8 +174,7 @@ fn a_node_keeps_its_validator_count_when_its_leaked_key_is_replaced() {
     network.expect_success(&format!("{propose} --allow-fewer-validators"));
 
     let flags = [find_runbook_command("--rotate"), find_runbook_command("--operator-key")];
-    let flags = flags.join(" ").replace("KEY", operator_key.as_str().unwrap());
-    submit_approved_change(network, &flags, 1);
+    submit_approved_change(network, &flags.join(" "), 1);
     network.write_config("north", |config| config["next_key_file"] = json!("north-2.key.json"));
     north.send_signal(Signal::HUP);
     complete_change(network, &[("north", "north-2")]);

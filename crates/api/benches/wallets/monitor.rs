@@ -29,7 +29,7 @@ async fn probe_route(run: &Run, path: &str) -> Value {
 
 async fn sample_node(run: &Run) {
     let (_, _, metrics, slots) = tokio::join!(
-        probe_route(run, "/health"),
+        probe_route(run, "/health/serving"),
         probe_route(run, "/health/live"),
         probe_route(run, "/metrics"),
         fetch_json::<Value>(run.args.node, choose_client(), "/v1/slots", &[], 5),

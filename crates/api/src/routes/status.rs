@@ -1,28 +1,17 @@
-//! The node's status and readiness.
+//! The node's status.
 
 use std::time::Duration;
 
 use axum::{Json, extract::State};
 use serde::Serialize;
-use slotfin_types::api::{
-    ErrorCode, ErrorResponse, FinalizedStatus, HeadStatus, JustifiedStatus, READY_SYNC_STATE,
-    StatusResponse,
-};
-use utoipa::ToSchema;
+use slotfin_types::api::{FinalizedStatus, HeadStatus, JustifiedStatus, StatusResponse};
 
 use crate::{
-    ApiError, ApiResult,
-    diagnosis::{NO_QUORUM_MESSAGE, diagnose_status},
+    diagnosis::diagnose_status,
     state::{ApiState, SharedState},
 };
 
 const REPLICA_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(100);
-
-#[derive(Serialize, ToSchema)]
-pub(super) struct HealthResponse {
-    /// `ready` from `/health`, and `live` from `/health/live`.
-    status: &'static str,
-}
 
 /// The state of the node and of its chain. It is answered while the node is not ready, too.
 #[utoipa::path(get, path = "/v1/status", tag = "node",
@@ -36,29 +25,6 @@ pub(super) async fn get_status(State(state): State<SharedState>) -> Json<StatusR
         let _ = tokio::time::timeout(REPLICA_CATCH_UP_TIMEOUT, caught_up).await;
     }
     Json(describe_status(&state))
-}
-
-/// Whether the node answers all data requests and takes payments. Route traffic by it.
-#[utoipa::path(get, path = "/health", tag = "node", responses(
-    (status = 200, description = "The node is ready, is not stale, reaches a quorum, and admits payments.", body = HealthResponse),
-    (status = 503, description = "`syncing` or `no_finality`.", body = ErrorResponse),
-))]
-pub(super) async fn get_health(
-    State(state): State<SharedState>,
-) -> ApiResult<Json<HealthResponse>> {
-    state.check_current()?;
-    if !state.status.borrow().is_quorum_reachable {
-        return Err(ApiError::new(ErrorCode::NoFinality, NO_QUORUM_MESSAGE.into()));
-    }
-    state.check_admission(true)?;
-    Ok(Json(HealthResponse { status: READY_SYNC_STATE }))
-}
-
-/// Whether the process runs. Restart a node by this route, never by `/health`.
-#[utoipa::path(get, path = "/health/live", tag = "node",
-    responses((status = 200, description = "The process runs.", body = HealthResponse)))]
-pub(super) async fn get_liveness() -> Json<HealthResponse> {
-    Json(HealthResponse { status: "live" })
 }
 
 pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {

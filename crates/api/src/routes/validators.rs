@@ -6,14 +6,13 @@ use axum::{Extension, Json, extract::State, response::Response};
 use bytes::Bytes;
 use slotfin_types::{
     ApprovedChange, ChainSpec, Epoch, Handover, SignedChange,
-    api::{ErrorCode, ErrorResponse},
+    api::ErrorResponse,
     set_summary::{CompletedChange, PendingChange, SetSummary, ValidatorsResponse},
 };
 
 use super::DataRouteErrors;
 use crate::{
-    ApiError, ApiResult, Backend, json_body::parse_body, parameters::QueryParameters,
-    state::SharedState,
+    ApiResult, Backend, json_body::parse_body, parameters::QueryParameters, state::SharedState,
 };
 
 /// Names may be in any script.
@@ -21,7 +20,11 @@ const MAX_SPECIAL_BYTES: usize = 512 << 10;
 
 fn describe_change(backend: &dyn Backend, approved: &ApprovedChange) -> PendingChange {
     let ApprovedChange { signed, id, next_set, is_accepted, .. } = approved;
+    let (peers, own_index) = (backend.list_connected_peers(), backend.get_node_index());
+    let unconnected_nodes = (next_set.iter_members().map(|(node, _)| node))
+        .filter(|node| *node != own_index && !peers.contains(node.to_usize()));
     PendingChange {
+        unconnected_nodes: unconnected_nodes.collect(),
         id: *id,
         expiry_slot: signed.change.expiry_slot,
         is_accepted: *is_accepted,
@@ -42,11 +45,7 @@ fn describe_last_change(backend: &dyn Backend, spec: &ChainSpec) -> Option<Compl
 }
 
 pub(super) fn parse_first_epoch(query: &QueryParameters) -> ApiResult<Epoch> {
-    // The description gives it the format `int32`.
-    let epoch: i32 = query.parse_value("from_epoch")?.unwrap_or(0);
-    epoch.try_into().map(Epoch).map_err(|_| {
-        ApiError::new(ErrorCode::Malformed, format!("from_epoch is {epoch}, expected at least 0"))
-    })
+    Ok(Epoch(query.parse_int32("from_epoch")?.unwrap_or(0)))
 }
 
 /// The current validator set and its pending change, as far as this node knows them.

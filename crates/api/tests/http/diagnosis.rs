@@ -90,7 +90,34 @@ async fn a_validator_that_finalizes_but_cannot_sign_has_a_diagnosis() {
         status.clock_offset_ms = 3_000;
     });
     assert_eq!(server.get_json("/v1/status").await["diagnosis"]["code"], "clock_skew");
-    assert_eq!(server.get("/health").await.status(), 200);
+    assert_eq!(server.get("/health").await.status(), 503);
+    assert_eq!(server.get("/health/serving").await.status(), 200);
+}
+
+#[tokio::test]
+async fn a_node_that_lacks_history_serves_but_is_not_healthy() {
+    let server = TestServer::start();
+    for (stage, query, expected_status) in [
+        ("backfill", "", 503),
+        ("backfill", "?max_missing_blocks=6", 503),
+        ("backfill", "?max_missing_blocks=7", 200),
+        ("backfill", "?max_missing_blocks=-1", 400),
+        ("blocks", "?max_missing_blocks=7", 503),
+    ] {
+        server.node.state.lock().sync_progress = Some(slotfin_types::api::SyncProgress {
+            stage: stage.into(),
+            completed_count: 3,
+            total_count: 10,
+            missing_heights: Vec::new(),
+        });
+        let response = server.get(&format!("/health{query}")).await;
+        assert_eq!(response.status(), expected_status, "{stage} {query}");
+        assert_eq!(server.get("/health/serving").await.status(), 200);
+    }
+    let fetch_metrics = async || server.get("/metrics").await.text().await.unwrap();
+    assert!(fetch_metrics().await.contains("\nslotfin_healthy 0"));
+    server.node.state.lock().sync_progress = None;
+    assert!(fetch_metrics().await.contains("\nslotfin_healthy 1"));
 }
 
 #[tokio::test]

@@ -122,9 +122,13 @@ async fn over_the_connection_limit_only_monitoring_routes_are_served() {
     let _silent_sockets = join_all((0..200).map(|_| send_bytes(&server, b""))).await;
     // A client discards a response that arrives before its request has left.
     assert_eq!(read_until_closed(oldest_socket).await, "");
-    for (path, expected_status) in
-        [("/v1/status", 429), ("/health", 200), ("/health/live", 200), ("/metrics", 200)]
-    {
+    for (path, expected_status) in [
+        ("/v1/status", 429),
+        ("/health", 200),
+        ("/health/serving", 200),
+        ("/health/live", 200),
+        ("/metrics", 200),
+    ] {
         assert_eq!(server.get(path).await.status(), expected_status, "{path}");
     }
 }

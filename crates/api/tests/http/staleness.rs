@@ -29,6 +29,7 @@ async fn a_stale_node_refuses_exactly_the_answers_that_may_be_out_of_date() {
     assert_eq!([&status["sync_state"], &status["is_stale"]], [&json!("ready"), &json!(true)]);
     for path in [
         "/health",
+        "/health/serving",
         "/v1/blocks/2",
         "/v1/blocks/2?payments=false",
         &format!("/v1/accounts/{}", create_account(0)),

@@ -3,11 +3,13 @@
 
 mod chain;
 mod error;
+mod health;
 mod payment;
 mod status;
 
 pub use chain::{AccountResponse, BlockPayment, BlockResponse, FINALIZED_BLOCK_EVENT};
 pub use error::{ErrorCode, ErrorDetail, ErrorResponse, UndecidedResponse};
+pub use health::HealthError;
 pub use payment::{BatchItem, DeclineReason, MAX_BATCH_PAYMENTS, PaymentResponse, PaymentStatus};
 pub use status::{
     Diagnosis, FinalizedStatus, HeadStatus, HeightRange, JustifiedStatus, READY_SYNC_STATE,

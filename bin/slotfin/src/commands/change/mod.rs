@@ -1,6 +1,7 @@
 //! `slotfin change`: the steps of a change of the validator set, on a file that operators exchange.
 
 mod file;
+pub(super) mod operator_file;
 mod propose;
 mod report;
 mod sign;

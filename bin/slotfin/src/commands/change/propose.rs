@@ -2,15 +2,16 @@
 
 use std::{collections::BTreeMap, fmt::Display, path::PathBuf, process::ExitCode, str::FromStr};
 
-use anyhow::{Context as _, bail, ensure};
+use anyhow::{bail, ensure};
 use slotfin_genesis::{PublicNode, divide_stake};
 use slotfin_types::{
-    AccountKey, ChainSpec, Change, Name, NodeIndex, NodeUpdate, OperatorKey, ParameterUpdate,
-    SignedChange, Slot, ValidatorEntry,
+    ChainSpec, Change, Name, NodeIndex, NodeUpdate, ParameterUpdate, SignedChange, Slot,
+    ValidatorEntry,
 };
 
 use super::{
     file::{VerifiedChange, follow_handovers, load_keys, write_change},
+    operator_file::PublicOperator,
     report::print_change,
 };
 use crate::commands::{client_options::NodeOptions, output::Output, trust_options::TrustOptions};
@@ -35,9 +36,9 @@ pub struct Args {
     /// Set a node's total stake
     #[arg(long = "stake", value_name = "NODE=STAKE", value_parser = parse_pair::<u64>)]
     stakes: Vec<(String, u64)>,
-    /// Set a node's operator key, from `slotfin keygen operator`
-    #[arg(long = "operator-key", value_name = "NODE=HEX", value_parser = parse_pair::<OperatorKey>)]
-    operator_keys: Vec<(String, OperatorKey)>,
+    /// Set a node's operator key to that of a public file from `slotfin keygen operator`
+    #[arg(long = "operator-key", value_name = "NODE=FILE", value_parser = parse_pair::<PathBuf>)]
+    operator_keys: Vec<(String, PathBuf)>,
     /// Set a chain parameter, such as max_block_payments=100000
     #[arg(long = "set", value_name = "NAME=VALUE", value_parser = parse_pair::<u64>)]
     parameters: Vec<(String, u64)>,
@@ -135,10 +136,8 @@ impl Args {
                 validator.stake = stake;
             }
         }
-        for (label, key) in &self.operator_keys {
-            (slotfin_crypto::check_account(&AccountKey(key.0)).ok())
-                .with_context(|| format!("operator key {key} is not a valid Ed25519 public key"))?;
-            find_entry(entries, label)?.operator_key = *key;
+        for (label, path) in &self.operator_keys {
+            find_entry(entries, label)?.operator_key = PublicOperator::read_proven_key(path)?;
         }
         Ok(())
     }

@@ -1,17 +1,29 @@
 //! `slotfin change approve` and `accept`: add one signature to a change file.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    path::PathBuf,
+    process::ExitCode,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context as _, ensure};
+use anyhow::{Context as _, anyhow, ensure};
 use slotfin_client::Client;
 use slotfin_crypto::{IdentityKey, NodeSecrets};
-use slotfin_types::{Change, ChangeSignature, Hash, NodeIndex, NodeSignature};
+use slotfin_types::{
+    Change, ChangeSignature, Hash, Membership, NodeIndex, NodeSignature, ValidatorSet,
+    api::{HealthError, StatusResponse},
+    set_summary::PendingChange,
+};
 
 use super::{
     file::{FileOptions, insert_signature, write_change},
     report::print_change,
 };
 use crate::commands::output::Output;
+
+/// Lets the sessions of a node that has just started or reloaded come up.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The file is changed in place. Operators may sign separate copies, which `submit` merges.
 #[derive(clap::Args)]
@@ -64,7 +76,8 @@ pub fn accept_change(args: &AcceptArgs, output: Output) -> anyhow::Result<ExitCo
         let node = verified.next_set.find_node(&identity).with_context(|| {
             format!("--key has the identity {identity}, which no node has after the change")
         })?;
-        check_readiness(&client, id, node, args.allow_missing_history).await?;
+        wait_for_readiness(&client, id, node, &verified.next_set, args.allow_missing_history)
+            .await?;
         let digest = Change::compute_acceptance_digest(&id);
         insert_signature(&mut verified.signed.acceptances, sign_digest(&secrets, node, digest));
         write_change(&options.file, &verified.signed)?;
@@ -73,34 +86,74 @@ pub fn accept_change(args: &AcceptArgs, output: Output) -> anyhow::Result<ExitCo
 }
 
 /// The chain halts if the accepting nodes cannot vote in the next epoch.
-async fn check_readiness(
+async fn wait_for_readiness(
     client: &Client,
     id: Hash,
     node: NodeIndex,
+    next_set: &ValidatorSet,
     allows_missing_history: bool,
 ) -> anyhow::Result<()> {
-    let pending = client.get_validators().await?.pending_change;
-    let pending = pending.filter(|pending| pending.id == id).with_context(|| {
-        format!("change {id} is not pending at --node; submit the approved change first")
-    })?;
-    ensure!(
-        pending.next_node_index == Some(node),
-        "--node does not hold the next keys of node {node}; name that node's own API, or set its \
-         next_key_file and send it SIGHUP"
-    );
-    let status = client.get_node_status().await?;
-    ensure!(
-        status.is_ready() && !status.is_stale,
-        "node {node} has sync_state {:?} and is_stale {}; accept once it is ready and current",
-        status.sync_state,
-        status.is_stale
-    );
+    let deadline = Instant::now() + READINESS_TIMEOUT;
+    loop {
+        let pending = client.get_validators().await?.pending_change;
+        let pending = pending.filter(|pending| pending.id == id).with_context(|| {
+            format!("change {id} is not pending at --node; submit the approved change first")
+        })?;
+        ensure!(
+            pending.next_node_index == Some(node),
+            "--node does not hold the next keys of node {node}; name that node's own API, or set \
+             its next_key_file and send it SIGHUP"
+        );
+        let status = client.get_node_status().await?;
+        let result = check_participation(&status, node, allows_missing_history)
+            .and_then(|()| check_sessions(&pending, node, next_set));
+        if result.is_ok() || Instant::now() >= deadline {
+            return result;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Closed admission is no obstacle, because a deferred change causes it and another one ends it.
+fn check_participation(
+    status: &StatusResponse,
+    node: NodeIndex,
+    allows_missing_history: bool,
+) -> anyhow::Result<()> {
     // Otherwise the leaving nodes could be the last holders of the blocks that it lacks.
+    let max_missing_blocks = if allows_missing_history { u64::MAX } else { 0 };
+    status.check_participation(max_missing_blocks).map_err(|cause| {
+        let advice = match cause {
+            HealthError::MissingHistory(_) => {
+                ", or set its chain.retained_blocks if its peers have pruned them, or pass \
+                 --allow-missing-history if no node has them"
+            }
+            _ => "",
+        };
+        anyhow!(
+            "node {node} is not ready: {cause}; accept once `slotfin status` exits with 0{advice}"
+        )
+    })
+}
+
+fn check_sessions(
+    pending: &PendingChange,
+    node: NodeIndex,
+    next_set: &ValidatorSet,
+) -> anyhow::Result<()> {
+    let (unconnected, connected): (Vec<_>, Vec<_>) =
+        next_set.iter_members().partition(|(member, _)| pending.unconnected_nodes.contains(member));
+    let membership = Membership::new(next_set);
+    let stake =
+        membership.sum_node_stake(&connected.iter().map(|(node, _)| node.to_usize()).collect());
+    let names = unconnected.iter().map(|(node, member)| format!("{node} {:?}", member.name));
     ensure!(
-        allows_missing_history || status.sync_progress.is_none(),
-        "node {node} is still downloading finalized blocks; accept once its sync_progress is null, \
-         or set its chain.retained_blocks if its peers have pruned them, or pass \
-         --allow-missing-history if no node has them"
+        membership.is_quorum(stake),
+        "node {node} and its sessions have stake {stake} of {} in the next set, less than two \
+         thirds: it has no session with nodes {}; start them, add them to its network.peers, and \
+         send it SIGHUP",
+        membership.total_stake(),
+        Vec::from_iter(names).join(", ")
     );
     Ok(())
 }

@@ -1,0 +1,39 @@
+# Checks before a stop or a change look at sessions
+
+**Problem.** Testers (models) halted the chain twice after checks that had passed.
+
+- Two of four nodes moved, and so had no session with each other. Each still reached 75% of stake. The runbook compared one
+  node's live stake with two thirds, and the stop of a third node left both with 50%.
+- Three joining nodes reached all members but not each other. `change accept` passed on each, and the new set had no quorum.
+
+Both took "is up" for "is connected to the others".
+
+**The stop check.** A node signs only while it reaches a quorum, so the nodes that go on are the largest set in which each
+has a quorum. Such sets are closed under union, so repeated removal finds the largest. The seeded test compares that with a
+search of all subsets on 2,000 random graphs of 2 to 9 nodes, in which each node reaches each other one with a probability
+of 0.7 to 1. A stop was safe in 599. The old check, even with perfect knowledge of who is up, also passed 768 unsafe ones.
+These graphs are far worse than real networks, so that is no failure rate.
+
+| Source of the graph | Verdict |
+|---|---|
+| The operator asks each node's API | APIs listen on loopback, at different operators. |
+| A bitfield in each status | Every change of a session would be broadcast, for a rare question. |
+| A query to the members | Chosen. One message each way for each member, at most once a slot. |
+
+The query lives in the chain's state machine, which already knows the reachable peers and answers a similar question for a
+removed node. It travels ahead of sync traffic.
+
+A cache for one slot was the first idea for the rate limit. But a script that stops one node and asks the next would get an
+answer from before that stop. Requests instead wait for the next query that starts after their arrival, and a silent peer
+counts as down. The process test pauses a node directly after a 200, and expects 503.
+
+The design also judged peers without the query by the local view. That was left out, since such peers have another wire version.
+
+**Acceptance.** `change accept` requires sessions with a quorum of the next set, by index, so a rotating node counts under its
+current identity. It polls for 10 s first, because joining nodes restart themselves and redial. It uses the transport's
+sessions, which exist between joining nodes whether or not they probe each other.
+
+**Limits.** The check is no lock, and a faulty peer can claim sessions that it lacks. An acceptance describes one instant.
+
+**Tests.** `stop_check::tests`, `monitoring::the_stop_check_sees_peers_without_a_session_and_a_peer_that_has_just_stopped`,
+`recovery::joiners_without_a_session_with_each_other_cannot_accept`.
