@@ -5,8 +5,11 @@
 **Cause.** A batch leased memory only while it waited for a block. During its look-up it held its ids twice, 63 queued reads
 and its results, and only each client's batches were limited, to two.
 
-**Fix.** A batch leases 112 bytes an id from its parsing to its answer, and 288 more during a look-up. Both come from the
+**Fix.** A batch leases 400 bytes an id before each look-up, and 112 while it waits. Both come from the
 memory for open requests, so all batches share one limit, and a smaller client evicts the largest. A single status still leases nothing.
+
+The first version leased 112 bytes at once and 288 more at its turn. Memory fell to 178 MiB, but only 32 of 19,359 requests got
+an answer: each new batch was the smaller client, so it evicted a look-up in progress. Equal batches must have equal leases.
 
 Rejected: a global queue of a few batches. Batches of old ids, which wait for the disk, would fill it, and delay a merchant's batch
 that memory can answer. With leases that happens only once the memory is full.

@@ -127,6 +127,19 @@ impl Limits {
             .ok_or_else(|| create_memory_refusal(client))
     }
 
+    /// Leases `id_bytes` for each id of a batch. A request's own memory covers one id.
+    pub(crate) fn lease_id_memory(
+        &self,
+        client: IpAddr,
+        id_count: usize,
+        id_bytes: usize,
+        eviction_signal: &Arc<Notify>,
+    ) -> ApiResult<Option<Lease>> {
+        let lease =
+            || self.lease_request_memory(client, id_count * id_bytes, false, eviction_signal);
+        (id_count > 1).then(lease).transpose()
+    }
+
     pub(crate) fn count_streams(&self) -> usize {
         self.streams.get_used_bytes() / RANK_UNIT_BYTES
     }

@@ -171,8 +171,7 @@ impl Lease {
         Some(())
     }
 
-    #[cfg(test)]
-    fn is_evicted(&self) -> bool {
+    pub(crate) fn is_evicted(&self) -> bool {
         let (Allocation { client, sequence, .. }, usage) =
             (self.allocation, self.quota.usage.lock());
         let held = usage.clients.get(&client);

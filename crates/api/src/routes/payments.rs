@@ -12,10 +12,7 @@ use slotfin_types::{
     PaymentId, Receipt,
     api::{BatchItem, ErrorCode, ErrorResponse, PaymentResponse, PaymentStatus},
 };
-use tokio::{
-    sync::Notify,
-    time::{Instant, timeout_at},
-};
+use tokio::time::{Instant, timeout_at};
 use utoipa::{
     PartialSchema, ToSchema,
     openapi::{ObjectBuilder, RefOr, Schema, Type},
@@ -35,10 +32,11 @@ use crate::{
 };
 
 const MAX_WAIT_MS: u64 = 120_000;
-/// An id of a batch, in its request and in the index of waits.
+/// An awaited id, in its request and in the index.
 const AWAITED_ID_BYTES: usize = 112;
-/// In addition, during its look-up: a copy, its share of the queued reads, and its status or error.
-const LOOKUP_BYTES: usize = 288;
+/// An id during its look-up: two copies, its share of the queued reads, and its status or error. It is
+/// leased at once, because a smaller first lease would evict the look-ups in progress.
+const LOOKUP_BYTES: usize = 400;
 
 /// The schema of `wait_ms`. It has no `format`, because a value above `int64` is valid too.
 struct WaitMs;
@@ -84,7 +82,8 @@ async fn wait_for_statuses(
             return Ok(results);
         }
         drop(results);
-        let signal = Arc::<Notify>::default();
+        let signal = Arc::default();
+        let lease = state.limits.lease_id_memory(client, ids.len(), AWAITED_ID_BYTES, &signal)?;
         answers = match state.get_worker_waits().register_wait(ids, generation, signal.clone()) {
             Some(wait) => {
                 let _ = timeout_at(deadline, signal.notified()).await;
@@ -92,23 +91,9 @@ async fn wait_for_statuses(
             }
             None => Vec::new(),
         };
-    }
-}
-
-/// Runs `work` within `byte_count` of the memory that all clients share, and cancels it if a client
-/// that holds less needs that memory.
-async fn run_with_lease<T>(
-    state: &ApiState,
-    client: IpAddr,
-    byte_count: usize,
-    work: impl Future<Output = ApiResult<T>>,
-) -> ApiResult<T> {
-    let eviction_signal = Arc::<Notify>::default();
-    let _lease = state.limits.lease_request_memory(client, byte_count, false, &eviction_signal)?;
-    tokio::select! {
-        biased;
-        result = work => result,
-        () = eviction_signal.notified() => Err(create_memory_refusal(client)),
+        if lease.is_some_and(|lease| lease.is_evicted()) {
+            return Err(create_memory_refusal(client));
+        }
     }
 }
 
@@ -123,16 +108,20 @@ async fn read_statuses(
         answers.binary_search_by_key(id, |answer| answer.id).ok().map(|index| Ok(answers[index]))
     };
     let lookup = async {
+        let is_batch = ids.len() > answers.len() + 1;
+        let _turn =
+            if is_batch { Some(state.status_batches.wait_for_turn(client).await?) } else { None };
         let other_ids = Vec::from_iter(ids.iter().copied().filter(|id| find_answer(id).is_none()));
         let mut other_results = state.find_payments(client, &other_ids).await.into_iter();
         Ok(ids.iter().filter_map(|id| find_answer(id).or_else(|| other_results.next())).collect())
     };
-    // A request's own memory covers one look-up.
-    if ids.len() <= answers.len() + 1 {
-        return lookup.await;
+    let eviction_signal = Arc::default();
+    let _lease = state.limits.lease_id_memory(client, ids.len(), LOOKUP_BYTES, &eviction_signal)?;
+    tokio::select! {
+        biased;
+        result = lookup => result,
+        () = eviction_signal.notified() => Err(create_memory_refusal(client)),
     }
-    let _turn = state.status_batches.wait_for_turn(client).await?;
-    run_with_lease(state, client, ids.len() * LOOKUP_BYTES, lookup).await
 }
 
 /// The status of a payment.
@@ -192,8 +181,7 @@ pub(super) async fn get_payments(
     // A wait must not hold the memory that submissions need.
     drop(body);
     check_batch_size(ids.len())?;
-    let wait = wait_for_statuses(&state, client, &ids, parse_wait_duration(query)?);
-    let results = run_with_lease(&state, client, ids.len() * AWAITED_ID_BYTES, wait).await?;
+    let results = wait_for_statuses(&state, client, &ids, parse_wait_duration(query)?).await?;
     Ok(Json(results.into_iter().map(convert_to_item).collect()))
 }
 

@@ -189,7 +189,10 @@ async fn the_status_batches_of_all_clients_share_the_memory_during_their_look_up
         body.len()
     );
     let (stall, mut sockets) = (LookupStall::new(&server.node, id), Vec::new());
-    for host in 2..2 + CLIENT_COUNT {
+    let mut first_socket = connect_from_host(&server, 2).await;
+    first_socket.write_all(request.as_bytes()).await.unwrap();
+    server.wait_for_metric("slotfin_http_request_bytes", 400_000).await;
+    for host in 3..2 + CLIENT_COUNT {
         let mut socket = connect_from_host(&server, host).await;
         socket.write_all(request.as_bytes()).await.unwrap();
         sockets.push(socket);
@@ -202,6 +205,8 @@ async fn the_status_batches_of_all_clients_share_the_memory_during_their_look_up
     let refusal = tokio::time::timeout(TEST_TIMEOUT, find_refusal).await;
     assert_eq!(refusal, Ok(Some(())), "the batches exceed the memory");
     drop((stall, responses));
+    let response = read_until_closed(first_socket).await;
+    assert!(response.starts_with("HTTP/1.0 200"), "an equal batch has evicted one: {response}");
     server.wait_for_metric("slotfin_http_request_bytes", 0).await;
     assert_eq!(server.post("/v1/payments/statuses", body).await.status(), 200);
 }
