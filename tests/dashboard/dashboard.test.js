@@ -356,6 +356,13 @@ describe("dashboard", () => {
     await waitForText("#peers", /this node.*4 Mbit\/s.*slow uplink · 3 Mbit\/s/);
   });
 
+  test("shows a backfill", async () => {
+    await editResponses("/v1/status", (status) => {
+      status.sync_progress = { stage: "backfill", completed_count: 5, total_count: 1200 };
+    });
+    await waitForText("#banner", /fetching older history[\s\S]*5 of 1,200/);
+  });
+
   test("shows the cause that the node reports", async () => {
     await editResponses("/v1/status", (status) => {
       status.sync_state = "syncing";

@@ -167,6 +167,11 @@ function diagnoseProgress(snapshot) {
       detail: describeParticipation(snapshot) + slowProvers + slowUplinks,
     };
   }
+  if (status.sync_progress?.stage === "backfill") {
+    const { completed_count, total_count } = status.sync_progress;
+    const detail = `${formatCount(completed_count)} of ${formatCount(total_count)}. Replace no other node's disk until it has ended.`;
+    return { severity: "warning", title: "Finalizing, and fetching older history", detail };
+  }
   const record = slots.findLast((candidate) => candidate.finalized_ms !== null);
   const detail = record?.justified_on
     ? `Slot ${formatCount(record.slot)} was justified on ${formatIdentifier(record.justified_on)} ` +
