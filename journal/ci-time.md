@@ -66,6 +66,8 @@ rather than speed. It used nice 10 in place of idle priority, in order to get a 
 | OpenAPI; black box; dashboard; TypeScript; proxy; package | 304; 149; 119; 98; 60; 16 |
 
 The overload scenario took 136 s there, and no other real-time test exceeded 100 s.
+On two cores, beside a simulator test at idle priority, the crash scenario passed in 75 s and the overload
+scenario in 130 s. The whole suite has not been run on two cores.
 
 Before the change there were 1,288 Rust tests and two doctests. The lists differ only in that two tests,
 each of a directory, became 88 tests of one file each, with the same checks.
