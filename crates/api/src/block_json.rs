@@ -9,7 +9,7 @@ use std::{ops::Range, sync::Arc, time::Instant};
 use slotfin_types::{AccountKey, BlockHeader, Outcome, api::BlockResponse};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit};
 
-use crate::{ApiResult, FinalizedBlock, blocking::run_blocking, streaming::SMALL_CHUNK_BYTES};
+use crate::{ApiResult, FinalizedBlock, blocking::run_blocking, memory::SMALL_CHUNK_BYTES};
 
 /// Exceeds the longest JSON of a payment, with the end of a block and of an event.
 const MAX_PAYMENT_JSON_BYTES: usize = 448;

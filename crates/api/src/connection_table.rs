@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use slotfin_types::api::ErrorCode;
 
-use crate::{ApiConfig, ApiError, ApiResult, memory::MemoryLimits, socket::Activity};
+use crate::{ApiConfig, ApiError, ApiResult, activity::Activity, memory::MemoryLimits};
 
 const SCAN_PERIOD: Duration = Duration::from_millis(100);
 /// Evicted connections that are not closed yet. They exceed the limits.

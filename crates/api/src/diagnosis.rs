@@ -1,14 +1,15 @@
-//! Explains why the node is not ready or not finalizing, in its status and in its log.
+//! The node's status, which explains why it is not ready or not finalizing, and the log of that cause.
 
 use std::time::{Duration, Instant};
 
+use serde::Serialize;
 use slotfin_replica::{ReplicaStatus, SigningBlocker};
 use slotfin_types::{
     MAX_CLOCK_SKEW_MS,
-    api::{Diagnosis, StatusResponse},
+    api::{Diagnosis, FinalizedStatus, HeadStatus, JustifiedStatus, StatusResponse},
 };
 
-use crate::{routes::describe_status, state::ApiState};
+use crate::state::ApiState;
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 const REPEAT_PERIOD: Duration = Duration::from_secs(60);
@@ -21,9 +22,63 @@ pub(crate) const NO_QUORUM_MESSAGE: &str = "less than two thirds of stake answer
 const SIGNING_BLOCKED_MESSAGE: &str = "the node signs nothing; see signing_blocker, and check that \
     the volumes of data_dir and audit_log accept writes";
 
+pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
+    let (status, backend) = (*state.status.borrow(), &state.backend);
+    let (spec, time_ms) = (backend.get_sets().get_latest(), backend.get_time_ms());
+    let response = StatusResponse {
+        chain_id: spec.chain_id,
+        genesis_time_ms: spec.clock.genesis_time_ms,
+        slot_duration_ms: spec.clock.timing.slot_ms(),
+        epoch: spec.epoch,
+        validator_count: spec.membership.validator_count(),
+        node_count: spec.set.iter_members().count(),
+        prover_profile: spec.genesis.prover_profile,
+        time_ms,
+        current_slot: spec.clock.get_slot(time_ms),
+        sync_state: get_variant_name(status.sync_state),
+        is_stale: state.detect_staleness().is_some(),
+        diagnosis: None,
+        first_retained_height: backend.get_first_retained_height(),
+        sync_progress: backend.get_sync_progress(),
+        head: HeadStatus {
+            slot: status.head.slot,
+            height: status.head.height,
+            root: status.head.compute_root(),
+        },
+        justified: JustifiedStatus {
+            checkpoint_slot: spec.get_lock_slot(status.justified.round),
+            root: status.justified.root,
+        },
+        finalized: FinalizedStatus {
+            epoch: status.finalized.round.to_epoch(),
+            checkpoint_slot: status.finalized.round.to_slot(),
+            slot: status.finalized_header.slot,
+            height: status.finalized_header.height,
+            root: status.finalized.root,
+        },
+        node_index: Some(backend.get_node_index())
+            .filter(|node| spec.set.get_member(*node).is_some()),
+        retirement: backend.get_retirement(),
+        signing_blocker: status.signing_blocker.map(get_variant_name),
+        data_loss: status.data_loss.map(get_variant_name),
+        // The replica learns of a new set a moment after `get_sets` shows it.
+        live_stake: status.live_stake.0.min(spec.membership.total_stake().0),
+        total_stake: spec.membership.total_stake().0,
+        clock_offset_ms: status.clock_offset_ms,
+        uplink: status.uplink,
+    };
+    let diagnosis = diagnose_status(state, &response, &status);
+    StatusResponse { diagnosis, ..response }
+}
+
+/// The serialized name of a unit variant.
+fn get_variant_name(variant: impl Serialize) -> String {
+    std::fmt::from_fn(|formatter| variant.serialize(formatter)).to_string()
+}
+
 /// The most specific cause; `None` exactly if the node is ready, is not stale, reaches a quorum,
 /// admits payments, and signs unless it has no validators.
-pub(crate) fn diagnose_status(
+fn diagnose_status(
     state: &ApiState,
     status: &StatusResponse,
     &ReplicaStatus { signing_blocker: blocker, is_quorum_reachable, .. }: &ReplicaStatus,
@@ -105,7 +160,7 @@ pub(crate) async fn log_diagnoses(state: &ApiState) {
     let (mut last_condition, mut last_log_time) = (None, start);
     loop {
         tokio::time::sleep(POLL_PERIOD).await;
-        state.replication.sample_state(state);
+        state.replication.sample_state(&*state.backend, &state.metrics);
         let status = describe_status(state);
         let is_backfill_stalled = state.detect_sync_stall(&status) && is_backfilling(&status);
         let is_starting = !status.is_ready()

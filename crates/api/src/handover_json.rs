@@ -12,7 +12,7 @@ use bytes::Bytes;
 use slotfin_types::{Epoch, Handover, ValidatorSets};
 use tokio::sync::Mutex;
 
-use crate::{ApiResult, blocking::run_blocking, request::BufferedBytes};
+use crate::{ApiResult, blocking::run_blocking, memory::BufferedBytes};
 
 type EncodedHandover = (Arc<Handover>, Bytes);
 

@@ -8,8 +8,6 @@ use tokio::sync::Notify;
 
 use crate::{limits::Http2Lease, memory::CONNECTION_BYTES, state::SharedState};
 
-/// The input that `h2` decodes before the streams' tasks run, and before its output is written.
-pub(crate) const MAX_READ_CREDIT_BYTES: usize = 4 << 10;
 /// The buffers and tables of `h2` with all streams open and a full credit of minimal frames.
 const MAX_CONNECTION_BYTES: usize = 512 << 10;
 /// A request of 12 bytes takes up to 1.5 KiB in those tables.

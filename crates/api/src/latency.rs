@@ -4,12 +4,10 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use prometheus::Histogram;
 use slotfin_types::{PaymentId, api::PaymentStatus};
 
-use crate::{
-    blocking::run_blocking,
-    state::{ApiState, SharedState},
-};
+use crate::Backend;
 
 const MIN_SAMPLE_SPACING: Duration = Duration::from_millis(4);
 /// New samples are skipped while this many are not terminal.
@@ -31,25 +29,22 @@ impl LatencySampler {
             samples.push((id, arrival_time));
         }
     }
-}
 
-/// Records the latency of the samples that each new tip finalizes.
-pub(crate) async fn observe_latencies(state: &SharedState) {
-    let mut changes = state.subscribe_changes();
-    while changes.changed().await.is_ok() {
-        let (state, finality_time) = (state.clone(), Instant::now());
-        let _ = run_blocking(move || close_samples(&state, finality_time)).await;
+    /// Ends the samples that are terminal, and records in `latencies` those that a block includes.
+    pub(crate) fn close_samples(
+        &self,
+        backend: &dyn Backend,
+        latencies: &Histogram,
+        finality_time: Instant,
+    ) {
+        let mut samples = std::mem::take(&mut *self.open_samples.lock());
+        samples.retain(|(id, arrival_time)| {
+            let Ok(payment) = backend.read_payment(id) else { return false };
+            if matches!(payment.status, PaymentStatus::Finalized | PaymentStatus::Declined) {
+                latencies.observe((finality_time - *arrival_time).as_secs_f64());
+            }
+            !payment.status.is_terminal()
+        });
+        self.open_samples.lock().splice(..0, samples);
     }
-}
-
-fn close_samples(state: &ApiState, finality_time: Instant) {
-    let mut samples = std::mem::take(&mut *state.latency.open_samples.lock());
-    samples.retain(|(id, arrival_time)| {
-        let Ok(payment) = state.backend.read_payment(id) else { return false };
-        if matches!(payment.status, PaymentStatus::Finalized | PaymentStatus::Declined) {
-            state.metrics.finality_latency.observe((finality_time - *arrival_time).as_secs_f64());
-        }
-        !payment.status.is_terminal()
-    });
-    state.latency.open_samples.lock().splice(..0, samples);
 }

@@ -4,6 +4,9 @@ use bytes::Bytes;
 
 /// The buffers and tasks of one connection, with one small request body or response chunk.
 pub(crate) const CONNECTION_BYTES: usize = 32 << 10;
+/// The size of a response chunk while the shared buffer is full. It is part of the connection's own
+/// memory, so stalled clients cannot stop another client's response.
+pub(crate) const SMALL_CHUNK_BYTES: usize = 8 << 10;
 /// More memory for request bodies or for response chunks would not raise throughput.
 const MAX_BUFFER_BYTES: usize = 64 << 20;
 
@@ -36,6 +39,10 @@ impl MemoryLimits {
         }
     }
 }
+
+/// An extension of a streamed response: the bytes that only this response keeps in memory.
+#[derive(Clone, Copy)]
+pub(crate) struct BufferedBytes(pub(crate) usize);
 
 /// `data` as [`Bytes`] that hold `guard` until their last clone is dropped.
 pub(crate) fn attach_guard(

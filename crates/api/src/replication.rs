@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use slotfin_replica::PeerReport;
 use slotfin_types::api::ErrorCode;
 
-use crate::{ApiError, ApiResult, Backend, state::ApiState};
+use crate::{ApiError, ApiResult, Backend, metrics::Metrics};
 
 /// A burst of proofs or a retransmission delays confirmations for less than this.
 const MIN_LATE_DURATION: Duration = Duration::from_secs(3);
@@ -40,8 +40,8 @@ fn is_quorum_slow(backend: &dyn Backend) -> bool {
 
 impl ReplicationMonitor {
     /// It must be called periodically.
-    pub(crate) fn sample_state(&self, state: &ApiState) {
-        let (backend, accepted_count) = (&*state.backend, state.metrics.accepted_payments.get());
+    pub(crate) fn sample_state(&self, backend: &dyn Backend, metrics: &Metrics) {
+        let accepted_count = metrics.accepted_payments.get();
         // Probes can wait behind a backlog that payments do not.
         let is_acknowledging =
             std::mem::replace(&mut *self.accepted_count.lock(), accepted_count) < accepted_count;
@@ -52,11 +52,15 @@ impl ReplicationMonitor {
     }
 
     /// Refuses with 503 if all samples of `MIN_LATE_DURATION` were late, and a new one is too.
-    pub(crate) fn check_replication(&self, state: &ApiState) -> ApiResult<()> {
+    pub(crate) fn check_replication(
+        &self,
+        backend: &dyn Backend,
+        metrics: &Metrics,
+    ) -> ApiResult<()> {
         let is_persistent =
             || self.late_start.lock().is_some_and(|start| start.elapsed() >= MIN_LATE_DURATION);
         if is_persistent() {
-            self.sample_state(state);
+            self.sample_state(backend, metrics);
         }
         if !is_persistent() {
             return Ok(());
@@ -64,7 +68,7 @@ impl ReplicationMonitor {
         let message = format!(
             "no quorum answers this node within {} ms, so its submissions get 504; check its \
              uplink and /v1/peers",
-            state.backend.get_spec().clock.timing.answer_timeout_ms()
+            backend.get_spec().clock.timing.answer_timeout_ms()
         );
         Err(ApiError::new(ErrorCode::NoFinality, message))
     }

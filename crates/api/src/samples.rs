@@ -5,7 +5,7 @@ use slotfin_aggregation::{AggregationReport, LevelCounts};
 use slotfin_replica::{CertificateLevel, PeerReport, SlotRecord};
 use slotfin_types::{Slot, Timing, api::StatusResponse};
 
-use crate::{Sample, routes::describe_status, state::ApiState};
+use crate::{Sample, diagnosis::describe_status, state::ApiState};
 
 pub(crate) fn collect_samples(state: &ApiState) -> Vec<Sample> {
     let status = describe_status(state);

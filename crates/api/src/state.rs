@@ -164,7 +164,7 @@ impl ApiState {
         if self.staleness.detect_closed_admission(is_closed, Instant::now()) {
             admission
         } else if is_otherwise_healthy {
-            self.replication.check_replication(self)
+            self.replication.check_replication(&*self.backend, &self.metrics)
         } else {
             Ok(())
         }

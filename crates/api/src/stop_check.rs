@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout_at},
 };
 
-use crate::{ApiError, ApiResult, Backend, state::ApiState};
+use crate::{ApiError, ApiResult, Backend};
 
 /// Each signing node, with the nodes that it reaches.
 type SessionGraph = BTreeMap<usize, Bitfield>;
@@ -92,12 +92,9 @@ async fn query_peers(backend: &dyn Backend, deadline: Instant) -> ApiResult<()> 
 }
 
 impl StopChecker {
-    /// Refuses with 503 unless the node may stop.
-    pub(crate) async fn check_stop(&self, state: &ApiState) -> ApiResult<()> {
-        let (arrival, backend) = (Instant::now(), &*state.backend);
-        if backend.is_loading() {
-            return state.check_ready();
-        }
+    /// Refuses with 503 unless the node, which has loaded its state, may stop.
+    pub(crate) async fn check_stop(&self, backend: &dyn Backend) -> ApiResult<()> {
+        let arrival = Instant::now();
         if backend.get_retirement().is_some_and(|retirement| !retirement.may_stop) {
             let message = "a change has removed the node, and it is still handing over its payments and blocks";
             return Err(ApiError::new(ErrorCode::Syncing, message.into()));

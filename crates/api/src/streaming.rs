@@ -10,13 +10,14 @@ use bytes::Bytes;
 use futures_util::{StreamExt, future::ready, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::{config::to_duration, memory::attach_guard, state::ApiState};
+use crate::{
+    config::to_duration,
+    memory::{SMALL_CHUNK_BYTES, attach_guard},
+    state::ApiState,
+};
 
 /// The size of a chunk while the server's shared buffer has capacity.
 const LARGE_CHUNK_BYTES: usize = 96 << 10;
-/// The size of a chunk otherwise. It is part of the connection's own memory, so stalled clients
-/// cannot stop another client's response.
-pub(crate) const SMALL_CHUNK_BYTES: usize = 8 << 10;
 /// A body's unwritten chunks are at most this many large ones, or one small one.
 const WINDOW_CHUNK_COUNT: u32 = 4;
 

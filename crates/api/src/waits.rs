@@ -5,10 +5,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
 use slab::Slab;
-use slotfin_types::{BlockHeader, Height, PaymentId, api::PaymentResponse};
+use slotfin_types::{BlockHeader, PaymentId, api::PaymentResponse};
 use tokio::sync::{Notify, RwLock};
 
-use crate::{FinalizedBlock, state::SharedState};
+use crate::FinalizedBlock;
 
 /// The waits that are woken together. Their answers share a few writes, which a proxy forwards
 /// while the next group is being answered.
@@ -105,6 +105,19 @@ impl WaitIndex {
         })
     }
 
+    /// Wakes the waiters of [`Self::select_wakeups`], and returns once they have run.
+    pub(crate) async fn wake_waiters(&self, blocks: Option<Vec<FinalizedBlock>>) {
+        let mut wakeups = self.select_wakeups(blocks);
+        // A proxy sends consecutive requests on the same connection.
+        wakeups.sort_unstable_by_key(|(sequence, _)| *sequence);
+        let _admission = self.admission.write().await;
+        for group in wakeups.chunks(WAKE_GROUP_SIZE) {
+            group.iter().for_each(|(_, signal)| signal.notify_one());
+            // Unlike a yield, a new task runs only after all woken ones.
+            let _ = tokio::spawn(async {}).await;
+        }
+    }
+
     /// The waiters whose ids `blocks` include or expire; all waiters without `blocks`.
     fn select_wakeups(&self, blocks: Option<Vec<FinalizedBlock>>) -> Vec<Wakeup> {
         let mut index = self.index.lock();
@@ -141,28 +154,5 @@ impl Drop for Wait<'_> {
             index.entries.remove(&create_entry(id, self.key));
         }
         index.waiters.remove(self.key);
-    }
-}
-
-/// Wakes the waits of the calling worker.
-pub(crate) async fn wake_waits(state: SharedState) {
-    let (mut changes, mut last_height) = (state.subscribe_changes(), Height(0));
-    changes.mark_changed();
-    while changes.changed().await.is_ok() {
-        let tip_height = state.get_tip().height;
-        let blocks: Option<Vec<_>> = (last_height.0 + 1..=tip_height.0)
-            .map(|height| state.backend.get_recent_block(Height(height)))
-            .collect();
-        last_height = tip_height;
-        let may_wait = state.check_current().and(state.check_quorum()).is_ok();
-        let mut wakeups = state.get_worker_waits().select_wakeups(blocks.filter(|_| may_wait));
-        // A proxy sends consecutive requests on the same connection.
-        wakeups.sort_unstable_by_key(|(sequence, _)| *sequence);
-        let _admission = state.get_worker_waits().admission.write().await;
-        for group in wakeups.chunks(WAKE_GROUP_SIZE) {
-            group.iter().for_each(|(_, signal)| signal.notify_one());
-            // Unlike a yield, a new task runs only after all woken ones.
-            let _ = tokio::spawn(async {}).await;
-        }
     }
 }

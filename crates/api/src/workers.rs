@@ -8,8 +8,8 @@ use tokio::{
     sync::watch,
 };
 
-use crate::server::SHUTDOWN_TIMEOUT;
-
+/// The time that requests in progress get to finish at shutdown.
+pub(crate) const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 const STEP_DURATION: Duration = Duration::from_millis(100);
 /// For each worker. The queues of all kinds of reads together admit fewer.
 const MAX_BLOCKING_THREADS: usize = 32;

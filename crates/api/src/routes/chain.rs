@@ -16,7 +16,7 @@ use slotfin_types::{
     api::{AccountResponse, BlockResponse, ErrorResponse},
 };
 
-use super::DataRouteErrors;
+use super::errors::DataRouteErrors;
 use crate::{
     ApiResult,
     block_json::describe_header,

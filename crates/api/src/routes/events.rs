@@ -14,7 +14,7 @@ use axum::{
 use slotfin_types::{AccountKey, Height, api::FINALIZED_BLOCK_EVENT};
 use tokio::time::{Instant, timeout_at};
 
-use super::DataRouteErrors;
+use super::errors::DataRouteErrors;
 use crate::{
     ApiResult,
     block_reader::BlockReader,

@@ -5,10 +5,9 @@ use serde::Serialize;
 use slotfin_types::api::{ErrorCode, ErrorResponse, HealthError, READY_SYNC_STATE};
 use utoipa::ToSchema;
 
-use super::describe_status;
 use crate::{
     ApiError, ApiResult,
-    diagnosis::NO_QUORUM_MESSAGE,
+    diagnosis::{NO_QUORUM_MESSAGE, describe_status},
     parameters::QueryParameters,
     state::{ApiState, SharedState},
 };
@@ -89,9 +88,9 @@ pub(super) async fn get_liveness() -> Json<HealthResponse> {
 pub(super) async fn get_stop_advice(
     State(state): State<SharedState>,
 ) -> ApiResult<Json<HealthResponse>> {
-    state
-        .stop_checker
-        .check_stop(&state)
-        .await
-        .map(|()| Json(HealthResponse { status: "may_stop" }))
+    let advice = match state.backend.is_loading() {
+        true => state.check_ready(),
+        false => state.stop_checker.check_stop(&*state.backend).await,
+    };
+    advice.map(|()| Json(HealthResponse { status: "may_stop" }))
 }

@@ -19,7 +19,7 @@ use utoipa::{
 };
 
 use super::{
-    DataRouteErrors,
+    errors::DataRouteErrors,
     submission::{check_batch_size, convert_to_item},
 };
 use crate::{

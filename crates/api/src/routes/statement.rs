@@ -12,7 +12,7 @@ use slotfin_types::{
     },
 };
 
-use super::DataRouteErrors;
+use super::errors::DataRouteErrors;
 use crate::{
     ApiError, ApiResult, Backend,
     parameters::{PathSegment, QueryParameters},

@@ -10,7 +10,7 @@ use slotfin_types::{
     set_summary::{CompletedChange, PendingChange, SetSummary, ValidatorsResponse},
 };
 
-use super::DataRouteErrors;
+use super::errors::DataRouteErrors;
 use crate::{
     ApiResult, Backend, json_body::parse_body, parameters::QueryParameters, state::SharedState,
 };
