@@ -10,6 +10,8 @@ memory for open requests, so all batches share one limit, and a smaller client e
 
 The first version leased 112 bytes at once and 288 more at its turn. Memory fell to 178 MiB, but only 32 of 19,359 requests got
 an answer: each new batch was the smaller client, so it evicted a look-up in progress. Equal batches must have equal leases.
+With that, the peak was 214 MiB, and 278 of 31,833 requests got an answer. Each figure is one run of a debug build, on four busy cores
+that the clients shared.
 
 Rejected: a global queue of a few batches. Batches of old ids, which wait for the disk, would fill it, and delay a merchant's batch
 that memory can answer. With leases that happens only once the memory is full.
