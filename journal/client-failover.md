@@ -36,13 +36,13 @@ paused node costs 12 to 16 s; see [hedged requests](hedged-requests.md).
 
 ## Effect of each part
 
-From the cases that both libraries run against mock nodes:
+From the cases that both libraries run against mock nodes. "Without" is the TypeScript client of 353a9c9:
 
 | Part | Case | Without | With |
 |---|---|--:|--:|
-| Random order | 90 clients leave a node; the busiest of three others gets | 90 | about 35 |
+| Random order | 90 clients leave a node; the next of three others gets | 90 | 30 on average |
 | Backoff | 20 calls alternate between two busy nodes; requests to a third, dead one | 10 | 1 |
-| Budget | 200 calls at two silent nodes; hedged requests | 200, and more for waits | 50 |
+| Budget | 200 calls at two silent nodes; hedged requests | 200; 1,299 for waits | 50 |
 
 ## Costs
 
