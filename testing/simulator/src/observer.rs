@@ -75,6 +75,8 @@ impl Observer {
             node: host.node,
             time_ms: now,
             is_ready: status.sync_state == SyncState::Ready,
+            is_recovering_from_loss: status.data_loss.is_some()
+                && status.sync_state == SyncState::Recovering,
             current_slot: self.clock.get_slot(host.read_clock(now)),
             head_slot: status.head.slot,
             finalized_checkpoint_slot: status.finalized.round.to_slot(),

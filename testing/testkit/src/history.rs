@@ -17,6 +17,8 @@ pub struct StatusSample {
     pub time_ms: UnixMs,
     /// Whether `sync_state` was `ready`.
     pub is_ready: bool,
+    /// Whether `data_loss` was set, and `sync_state` was `recovering`.
+    pub is_recovering_from_loss: bool,
     /// `current_slot`.
     pub current_slot: Slot,
     /// `head.slot`.

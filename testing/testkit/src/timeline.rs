@@ -1,8 +1,8 @@
 //! Which nodes formed a healthy, connected quorum at each time of a run, and when the lag limits
 //! apply.
 //!
-//! It follows from the injected faults alone, never from what the nodes report, so a node cannot
-//! exempt itself from a check.
+//! It follows from the injected faults, so a node cannot exempt itself from a check. The nodes report
+//! only when their recovery from an injected disk loss ends, and that has a limit of its own.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,6 +13,7 @@ use slotfin_types::{MAX_CLOCK_SKEW_MS, NodeIndex, SlotClock, Timing, UnixMs};
 
 use crate::{
     conditions::{Conditions, FaultWindow, NodeConditions},
+    history::StatusSample,
     scenario::FaultKind,
 };
 
@@ -89,11 +90,13 @@ fn is_healthy(node: &NodeConditions, timing: Timing) -> bool {
         && node.impairment.loss_percent <= MAX_HEALTHY_LOSS_PERCENT
 }
 
-/// The connected, healthy nodes that hold a quorum of each of `epochs`, in ascending order.
+/// The connected, healthy nodes that hold a quorum of each of `epochs`, in ascending order. Flagged
+/// nodes are among them, but their stake does not count.
 fn find_quorum(
     conditions: &Conditions,
     epochs: &[&EpochSpan],
     timing: Timing,
+    is_flagged: impl Fn(usize) -> bool,
 ) -> Option<Vec<usize>> {
     let mut sides = BTreeMap::<_, Vec<usize>>::new();
     for node in (0..epochs.first()?.node_stakes.len() as u32).map(NodeIndex) {
@@ -104,7 +107,8 @@ fn find_quorum(
     sides.into_values().find(|side| {
         epochs.iter().all(|EpochSpan { node_stakes, .. }| {
             let total_stake: u128 = node_stakes.iter().map(|&stake| u128::from(stake)).sum();
-            let stake: u128 = side.iter().map(|&index| u128::from(node_stakes[index])).sum();
+            let intact_nodes = side.iter().filter(|&&index| !is_flagged(index));
+            let stake: u128 = intact_nodes.map(|&index| u128::from(node_stakes[index])).sum();
             3 * stake >= 2 * total_stake
         })
     })
@@ -143,10 +147,67 @@ impl Timeline {
         epochs: Vec<EpochSpan>,
         windows: Vec<FaultWindow>,
     ) -> Self {
+        Self::from_flagged_spans(clock, run_span, epochs, windows, &[])
+    }
+
+    /// Counts the stake of a node with the `data_loss` flag as absent until it has recovered (R7). The
+    /// node's own limits still apply. `statuses` must be in time order for each node.
+    ///
+    /// Its flag counts only after an injected disk loss or as it joins, and until it is first `ready`.
+    pub fn exclude_flagged_stake(self, statuses: &[StatusSample]) -> Self {
+        let mut flagged_spans = vec![Spans::new(); self.nodes.len()];
+        // For each node: its previous status, and the time of its last `ready` one.
+        let mut previous = vec![(None::<&StatusSample>, None::<UnixMs>); self.nodes.len()];
+        for status in statuses {
+            let index = status.node.to_usize();
+            let Some((previous_status, ready_ms)) = previous.get_mut(index) else { continue };
+            let previous_ms = previous_status.replace(status).map_or(0, |status| status.time_ms);
+            let spans = &mut flagged_spans[index];
+            if let Some(open_span) = spans.last_mut().filter(|span| span.end == UnixMs::MAX) {
+                open_span.end = status.time_ms;
+            }
+            if status.is_ready {
+                *ready_ms = Some(status.time_ms);
+            } else if status.is_recovering_from_loss
+                && let Some(loss_ms) = self.find_disk_loss(status.node, *ready_ms, status.time_ms)
+            {
+                let flagged_until_ms = spans.last().map_or(0, |span| span.end);
+                append_span(spans, loss_ms.max(previous_ms).max(flagged_until_ms)..UnixMs::MAX);
+            }
+        }
+        let Self { clock, run_span, epochs, windows, .. } = self;
+        Self::from_flagged_spans(clock, run_span, epochs, windows, &flagged_spans)
+    }
+
+    /// The start of the first disk loss of `node` that ends from `ready_ms` on and starts by `time_ms`.
+    /// A joining node has an empty disk from the beginning.
+    fn find_disk_loss(
+        &self,
+        node: NodeIndex,
+        ready_ms: Option<UnixMs>,
+        time_ms: UnixMs,
+    ) -> Option<UnixMs> {
+        let is_joining = ready_ms.is_none() && self.epochs[0].node_stakes[node.to_usize()] == 0;
+        (self.iter_node_windows(node))
+            .filter(|window| window.kind.is_disk_loss() && ready_ms <= Some(window.end_ms))
+            .map(|window| window.start_ms)
+            .chain(is_joining.then_some(0))
+            .filter(|start_ms| *start_ms <= time_ms)
+            .min()
+    }
+
+    fn from_flagged_spans(
+        clock: SlotClock,
+        run_span: Range<UnixMs>,
+        epochs: Vec<EpochSpan>,
+        windows: Vec<FaultWindow>,
+        flagged_spans: &[Spans],
+    ) -> Self {
         let boundaries: BTreeSet<_> = windows
             .iter()
             .flat_map(|window| [window.start_ms, window.end_ms])
             .chain(epochs.iter().flat_map(|epoch| [epoch.span.start, epoch.span.end]))
+            .chain(flagged_spans.iter().flatten().flat_map(|span| [span.start, span.end]))
             .filter(|time_ms| run_span.contains(time_ms))
             .chain([run_span.start, run_span.end])
             .collect();
@@ -156,7 +217,11 @@ impl Timeline {
             let conditions = Conditions::new(&windows, start_ms);
             let active_epochs: Vec<_> =
                 epochs.iter().filter(|epoch| epoch.span.contains(&start_ms)).collect();
-            let Some(members) = find_quorum(&conditions, &active_epochs, clock.timing) else {
+            let is_flagged = |index: usize| {
+                flagged_spans.get(index).is_some_and(|spans| find_span(spans, start_ms).is_some())
+            };
+            let Some(members) = find_quorum(&conditions, &active_epochs, clock.timing, is_flagged)
+            else {
                 append_span(&mut outages, start_ms..end_ms);
                 for presence in nodes.iter_mut().chain([&mut network]) {
                     presence.extend_exemption(u64::MAX, clock.timing);

@@ -272,3 +272,48 @@ fn conflicting_signatures_of_one_validator_fail() {
     );
     assert_violation(&check_with(create_proposal(2, 8)), "two proposals for slot 2");
 }
+
+/// Node 0 returns from `kind` at 40 s and reports a recovery from loss in `flagged_seconds`. It is
+/// `ready` outside `unready_seconds`, and node 1 is paused from 30 s for `pause_ms`.
+fn create_flagged_run(
+    kind: FaultKind,
+    pause_ms: u64,
+    flagged_seconds: std::ops::Range<u64>,
+    unready_seconds: std::ops::Range<u64>,
+) -> (Vec<StatusSample>, Timeline) {
+    let mut statuses = create_statuses(|second, status| {
+        if status.node.0 == 0 {
+            status.is_recovering_from_loss = flagged_seconds.contains(&second);
+            status.is_ready = !unready_seconds.contains(&second) && !status.is_recovering_from_loss;
+        }
+    });
+    statuses.retain(|status| status.node.0 != 0 || !(20_000..40_000).contains(&status.time_ms));
+    let loss = FaultWindow { kind, ..create_pause(0, 20_000, 20_000) };
+    let timeline = create_timeline_from(vec![loss, create_pause(1, 30_000, pause_ms)]);
+    let timeline = timeline.exclude_flagged_stake(&statuses);
+    (statuses, timeline)
+}
+
+#[test]
+fn flagged_stake_is_absent_only_from_an_injected_loss_until_its_recovery() {
+    for (kind, flagged_seconds, unready_seconds, expected_end_ms) in [
+        (FaultKind::Wipe {}, 40..50, 40..60, 50_000),
+        (FaultKind::Wipe {}, 40..100, 40..100, 90_000),
+        (FaultKind::Wipe {}, 0..0, 40..60, 40_000),
+        (FaultKind::Wipe {}, 50..60, 40..45, 40_000),
+        (FaultKind::Kill {}, 40..50, 40..60, 40_000),
+    ] {
+        let (_, timeline) = create_flagged_run(kind, 60_000, flagged_seconds, unready_seconds);
+        assert_eq!(timeline.get_outages(), std::slice::from_ref(&(30_000..expected_end_ms)));
+    }
+}
+
+#[test]
+fn a_flagged_node_beside_an_intact_quorum_exempts_neither_the_network_nor_itself() {
+    let (statuses, timeline) = create_flagged_run(FaultKind::Wipe {}, 0, 40..100, 40..100);
+    assert_eq!(timeline.get_network_checked_spans(), std::slice::from_ref(&(0..120_000)));
+    assert_violation(
+        &check_liveness(&statuses, &timeline).violations,
+        "node 0 restarted at 40.0 s",
+    );
+}

@@ -9,7 +9,7 @@ from .clocks import ClockOffsets
 from .history import History
 from .payments import MAX_EXPIRY_DISTANCE_SLOTS, OPENING_BALANCE, derive_wallet, sign_payment
 from .records import FLOOD_MISBEHAVIORS, Block, BlockPayment, Fault, Payment, Sample
-from .timeline import Interval, build_segments
+from .timeline import Interval, build_segments, find_flagged_intervals
 from .workload import NEW_ACCOUNT_PREFIX
 
 FLOOD_WALLET = derive_wallet(0)
@@ -66,7 +66,10 @@ class Analysis:
             self.samples[sample.node].append(sample)
         end_ms = max((sample.answered_ms for sample in history.samples), default=self.run.end_ms)
         span = Interval(self.run.start_ms, max(end_ms, self.run.start_ms + 1))
-        self.segments = build_segments(self.run, history.faults, span)
+        flagged_intervals = [
+            find_flagged_intervals(history.faults, node, self.samples[node]) for node in self.nodes
+        ]
+        self.segments = build_segments(self.run, history.faults, span, flagged_intervals)
         self._height_reports = [self._index_height_reports(node) for node in self.nodes]
 
     def _index_height_reports(self, node: int) -> tuple[list[int], list[int]]:

@@ -215,6 +215,7 @@ class NodeStatus(Struct, gc=False):
     total_stake: str
     retirement: Retirement | None = None
     sync_progress: SyncProgress | None = None
+    data_loss: str | None = None
 
 
 class Sample(Struct, gc=False):
@@ -227,6 +228,10 @@ class Sample(Struct, gc=False):
 
     def is_ready(self) -> bool:
         return self.status is not None and self.status.sync_state == "ready"
+
+    def is_recovering_from_loss(self) -> bool:
+        status = self.status
+        return bool(status and status.data_loss and status.sync_state == "recovering")
 
     def may_stop(self) -> bool:
         return bool(self.status and self.status.retirement and self.status.retirement.may_stop)

@@ -1,11 +1,14 @@
-"""Derives from the injected faults alone when each node belonged to a connected quorum."""
+"""Derives from the injected faults when each node belonged to a connected quorum.
+
+The nodes report only when their recovery from an injected disk loss ends, which has its own limit.
+"""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
-from .records import RESTART_KINDS, SLOT_MS, Fault, Run
+from .records import DISK_LOSS_KINDS, NEVER_MS, RESTART_KINDS, SLOT_MS, Fault, Run, Sample
 
 MAX_RECOVERY_MS = 4 * SLOT_MS
 NODE_FAULT_KINDS = RESTART_KINDS | {"pause", "byzantine"}
@@ -24,8 +27,36 @@ class Segment(NamedTuple):
     quorum: frozenset[int]
 
 
-def find_quorum(run: Run, faults: list[Fault], time_ms: int) -> frozenset[int]:
-    """A node with a slow uplink counts as healthy. A handover needs a quorum of both sets."""
+def find_flagged_intervals(faults: list[Fault], node: int, samples: list[Sample]) -> list[Interval]:
+    """Return when `node` had the `data_loss` flag and had not recovered.
+
+    The flag counts only after a disk loss or as the node joins, and until the node is first ready.
+    """
+    losses = [
+        fault
+        for fault in faults
+        if node in fault.nodes and fault.kind in DISK_LOSS_KINDS | {"absence"}
+    ]
+    answered_samples = [sample for sample in samples if sample.status]
+    times = [0, *(sample.sent_ms for sample in answered_samples), NEVER_MS]
+    intervals: list[Interval] = []
+    for sample, previous_ms, next_ms in zip(answered_samples, times, times[2:], strict=False):
+        if sample.is_ready():
+            losses = [fault for fault in losses if fault.end_ms >= sample.sent_ms]
+        loss_ms = min((fault.start_ms for fault in losses), default=NEVER_MS)
+        if sample.is_recovering_from_loss() and loss_ms <= sample.sent_ms:
+            flagged_until_ms = intervals[-1].end_ms if intervals else 0
+            intervals.append(Interval(max(loss_ms, previous_ms, flagged_until_ms), next_ms))
+    return merge_intervals(intervals)
+
+
+def find_quorum(
+    run: Run, faults: list[Fault], time_ms: int, flagged_nodes: Collection[int] = ()
+) -> frozenset[int]:
+    """A node with a slow uplink counts as healthy. A handover needs a quorum of both sets.
+
+    `flagged_nodes` can be members, but their stake does not count.
+    """
     active_faults = [
         fault
         for fault in faults
@@ -37,17 +68,30 @@ def find_quorum(run: Run, faults: list[Fault], time_ms: int) -> frozenset[int]:
         if not any(node in fault.nodes for fault in node_faults):
             sides[tuple(node in fault.nodes for fault in active_faults)].append(node)
     for side in sides.values():
-        if all(validator_set.has_quorum(side) for validator_set in run.find_active_sets(time_ms)):
+        intact_nodes = [node for node in side if node not in flagged_nodes]
+        if all(item.has_quorum(intact_nodes) for item in run.find_active_sets(time_ms)):
             return frozenset(side)
     return frozenset()
 
 
-def build_segments(run: Run, faults: list[Fault], span: Interval) -> list[Segment]:
+def build_segments(
+    run: Run, faults: list[Fault], span: Interval, flagged_intervals: Sequence[list[Interval]] = ()
+) -> list[Segment]:
+    """`flagged_intervals` has the result of `find_flagged_intervals` for each node."""
+
+    def find_flagged_nodes(time_ms: int) -> set[int]:
+        return {
+            node
+            for node, intervals in enumerate(flagged_intervals)
+            if any(start_ms <= time_ms < end_ms for start_ms, end_ms in intervals)
+        }
+
     times = {*span, *(time_ms for fault in faults for time_ms in (fault.start_ms, fault.end_ms))}
+    times |= {time_ms for intervals in flagged_intervals for item in intervals for time_ms in item}
     for validator_set in run.validator_sets:
         times |= {validator_set.submitted_ms, validator_set.finalized_ms or span.end_ms}
     return [
-        Segment(start_ms, end_ms, find_quorum(run, faults, start_ms))
+        Segment(start_ms, end_ms, find_quorum(run, faults, start_ms, find_flagged_nodes(start_ms)))
         for start_ms, end_ms in pairwise(sorted(times))
         if span.start_ms <= start_ms < span.end_ms
     ]

@@ -17,6 +17,7 @@ from blackbox.records import (
     BlockPayment,
     ClockReading,
     Fault,
+    FaultKind,
     Submission,
 )
 from blackbox.report import build_report, format_verdict
@@ -76,6 +77,33 @@ def test_wiped_node_may_report_a_lower_height_while_syncing() -> None:
     defects.lose_height_in_kill(history)
     history.faults[0].kind = "wipe"
     assert find_violations(Analysis(history)) == {}
+
+
+@pytest.mark.parametrize(
+    ("kind", "flagged_slots", "paused_nodes", "expected_slots"),
+    [
+        ("wipe", range(6, 9), [1], [5, 6, 7, 8]),
+        ("wipe", range(6, 9), [], []),
+        ("wipe", range(8, 9), [1], [5]),
+        ("kill", range(6, 9), [1], [5]),
+    ],
+)
+def test_flagged_stake_is_absent_only_from_a_disk_loss_until_its_recovery(
+    kind: FaultKind, flagged_slots: range, paused_nodes: list[int], expected_slots: list[int]
+) -> None:
+    history = build_history()
+    defects.add_fault(history, kind, [0], range(5, 6))
+    defects.add_fault(history, "pause", paused_nodes, range(5, 12))
+    defects.set_status(history, range(5, 6), None)
+    status = replace(build_status(0, "recovering"), data_loss="empty")
+    defects.set_status(history, flagged_slots, status)
+    outages = [segment for segment in Analysis(history).segments if not segment.quorum]
+    slots = [
+        slot
+        for slot in range(12)
+        if any(item.start_ms <= (slot + 0.9) * SLOT_MS < item.end_ms for item in outages)
+    ]
+    assert slots == expected_slots
 
 
 def test_lag_of_three_slots_is_allowed() -> None:

@@ -119,9 +119,10 @@ impl History {
         if let Some(path) = &options.fault_windows_file {
             run.read_fault_windows(path)?;
         }
+        let statuses = read_records(&directory)?;
         Ok(Self {
-            timeline: run.build_timeline(),
-            statuses: read_records(&directory)?,
+            timeline: run.build_timeline().exclude_flagged_stake(&statuses),
+            statuses,
             observations: Observations::read_file(&directory)?,
             run,
             directory,
@@ -142,9 +143,12 @@ pub struct RunSamples {
 /// Reads the samples in a run's `output_directory`, for measures that `report.json` lacks.
 pub fn read_samples(output_directory: &Path) -> anyhow::Result<RunSamples> {
     let directory = output_directory.join(RECORDS_DIRECTORY);
+    let statuses = read_records(&directory)?;
     Ok(RunSamples {
-        timeline: RunDescription::read_file(&directory)?.build_timeline(),
-        statuses: read_records(&directory)?,
+        timeline: RunDescription::read_file(&directory)?
+            .build_timeline()
+            .exclude_flagged_stake(&statuses),
+        statuses,
         slots: Observations::read_file(&directory)?.slots,
     })
 }

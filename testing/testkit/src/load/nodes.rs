@@ -164,6 +164,8 @@ impl NodeSet {
                 node,
                 time_ms: read_clock_ms(),
                 is_ready: status.is_ready(),
+                is_recovering_from_loss: status.data_loss.is_some()
+                    && status.sync_state == "recovering",
                 current_slot: status.current_slot,
                 head_slot: status.head.slot,
                 finalized_checkpoint_slot: status.finalized.checkpoint_slot,

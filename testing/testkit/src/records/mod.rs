@@ -28,7 +28,7 @@ pub(crate) use reader::{Observations, iter_records, read_records};
 pub(crate) use remote::{RecordCopier, create_record_routes};
 pub(crate) use writer::Recorder;
 
-pub(crate) const FORMAT_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 2;
 /// The subdirectory of an output directory that holds the records.
 pub(crate) const RECORDS_DIRECTORY: &str = "records";
 const RUN_FILE: &str = "run.json";
