@@ -24,8 +24,7 @@ fn known_issue_two_processes_with_a_third_of_stake_and_disjoint_peers_do_not_bot
 /// The replacement of node 0 has finalized with nodes 1 and 2. Node 2 is wiped, and hears only the
 /// original process of node 0, and node 3, which was down.
 #[test]
-#[should_panic(expected = "a wiped node recovers without its lock")]
-fn known_issue_a_replaced_process_does_not_count_as_intact() {
+fn a_wiped_node_does_not_recover_from_a_replaced_process_and_a_stale_node() {
     let membership = Membership::from_hosts(4, (0..4).map(|index| (NodeIndex(index), 1)));
     let (mut recovery, report) = (Recovery::new(&membership, NodeIndex(2)), DiskReport::default());
     for (peer, nonce) in [(0, 0), (3, 0), (0, 1), (3, 1)] {

@@ -54,14 +54,15 @@ fn answers_count_together_only_with_a_common_nonce_and_unchanged_boot_ids() {
 }
 
 #[test]
-fn nodes_without_the_flag_must_hold_more_than_a_third() {
+fn nodes_without_the_flag_must_be_a_quorum() {
     let (membership, mut recovery) = start_recovery(6);
     let intact = create_intact_report(0);
     for (peer, report, expected) in [
         (1, EMPTY, AwaitingQuorum),
         (2, intact, AwaitingQuorum),
         (3, intact, AwaitingIntactStake),
-        (4, intact, Complete),
+        (4, intact, AwaitingIntactStake),
+        (5, intact, Complete),
     ] {
         record_answers(&mut recovery, peer, &[0, 1], report);
         assert_eq!(recovery.compute_progress(&membership, EMPTY), expected, "peer {peer}");

@@ -27,8 +27,7 @@ pub enum SigningBlocker {
     NoValidators,
     /// Recovery, or the wait that follows it, is incomplete (R7).
     Recovering,
-    /// Of the quorum that answers, the nodes without the `data_loss` flag hold at most a third of
-    /// stake (R7).
+    /// A quorum answers, but only with nodes that have the `data_loss` flag and have not recovered (R7).
     DataLoss,
     /// Less than a quorum answers its probes (R9).
     NoQuorumConnected,

@@ -29,7 +29,7 @@ pub enum HandoverDraft {
     LeavingOnReports,
     /// R6 does not apply to the anchor.
     UnwitnessedAnchor,
-    /// A process skips R7 in the new epoch if the handover's slot is after the process's start.
+    /// A process skips R7 in the new epoch if the handover's slot reaches its floor.
     RecoveryByClock,
     /// A node that has left keeps its keys, on a disk that nobody maintains.
     RetainedKeys,
@@ -37,6 +37,9 @@ pub enum HandoverDraft {
     RecoveryWithoutAnchor,
     /// R7 also completes if no node of genesis holds a lock, which was the rule of commit 6266c6c.
     StartFromEmptyDisks,
+    /// A process is ready with any checkpoint after its clock's start, which was the rule of commit
+    /// 353a9c9. Its clock is slow.
+    ReadyWithoutFloor,
 }
 
 /// What must hold in every state.
@@ -94,8 +97,8 @@ struct Node {
     watermark_epoch: u8,
     is_recovering: bool,
     has_data_loss: bool,
-    /// The slot in which the process started, until it is ready.
-    start_slot: Option<u8>,
+    /// Until the process is ready: the slot of the lock with which it recovered, or 0 before.
+    floor_slot: Option<u8>,
     has_left: bool,
     /// Whether the node counts against the fault bound. The node cannot read this field or the next.
     is_faulty: bool,
@@ -202,11 +205,24 @@ impl HandoverModel {
     fn can_recover(&self, state: &State, &Node { epoch, lock, .. }: &Node) -> bool {
         let member_count = self.get_set(epoch).len();
         let answer_count = self.count_members(state, epoch, |peer| peer.lock <= lock);
-        let intact_count =
-            self.count_members(state, epoch, |peer| peer.lock <= lock && !peer.has_data_loss);
+        let is_intact = |peer: &Node| !(peer.has_data_loss && peer.is_recovering);
         let is_new_network = self.draft == Some(HandoverDraft::StartFromEmptyDisks)
             && (lock, answer_count) == (Checkpoint::default(), member_count);
-        is_new_network || (self.is_quorum(epoch, answer_count) && 3 * intact_count > member_count)
+        is_new_network || self.has_quorum(state, epoch, |peer| peer.lock <= lock && is_intact(peer))
+    }
+
+    /// The lock with which node `index` can complete R7. To bound the state count, a joining node
+    /// saves none in epoch 0, and takes the lowest that suffices.
+    fn find_recovery_lock(&self, state: &State, index: usize) -> Option<Checkpoint> {
+        let node = state.nodes[index];
+        let is_joining = node.epoch == 0 && !self.get_set(0).contains(&index);
+        let joiner_locks = state
+            .certificates
+            .iter()
+            .map(|entry| entry.0)
+            .filter(|lock| is_joining && lock.epoch == 0);
+        let mut locks = [node.lock].into_iter().chain(joiner_locks);
+        locks.find(|&lock| self.can_recover(state, &Node { lock, ..node }))
     }
 
     fn can_sign(&self, state: &State, index: usize) -> bool {
@@ -284,7 +300,7 @@ impl HandoverModel {
         actions.push(Action::VoteAlone(index));
         let holds_anchor = node.lock.epoch == node.epoch
             || self.draft == Some(HandoverDraft::RecoveryWithoutAnchor);
-        if node.is_recovering && holds_anchor && self.can_recover(state, node) {
+        if node.is_recovering && holds_anchor {
             actions.push(Action::CompleteRecovery(index));
         }
         let sets = [0, 1].map(|epoch| self.get_set(epoch));
@@ -346,7 +362,6 @@ impl Model for HandoverModel {
 
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
         let mut state = previous.clone();
-        let start_slot = Some(state.certificates.len() as u8);
         match action {
             Action::Justify { target, absent_node } => {
                 let mut voters = self.iter_voters(target.epoch, absent_node);
@@ -369,14 +384,14 @@ impl Model for HandoverModel {
             Action::SaveFinalityProof(index, finalized) => {
                 let (node, is_terminal) = (&mut state.nodes[index], finalized.block.is_terminal());
                 if !node.is_recovering
-                    && node.start_slot < Some(finalized.slot)
+                    && node.floor_slot <= Some(finalized.slot)
                     && (!is_terminal || self.draft == Some(HandoverDraft::RecoveryByClock))
                 {
-                    (node.start_slot, node.is_faulty, node.has_data_loss) = (None, false, false);
+                    (node.floor_slot, node.is_faulty, node.has_data_loss) = (None, false, false);
                 }
                 match is_terminal {
                     true => {
-                        (node.epoch, node.is_recovering) = (1, node.start_slot.take().is_some())
+                        (node.epoch, node.is_recovering) = (1, node.floor_slot.take().is_some())
                     }
                     false if self.get_set(0).contains(&index) => {
                         node.lock = node.lock.max(finalized)
@@ -386,26 +401,31 @@ impl Model for HandoverModel {
             }
             Action::CompleteRecovery(index) => {
                 let is_last = self.draft == Some(HandoverDraft::SingleRecovery);
+                let lock = self.find_recovery_lock(previous, index)?;
                 let node = &mut state.nodes[index];
                 node.is_recovering = false;
+                if self.draft != Some(HandoverDraft::ReadyWithoutFloor) {
+                    node.floor_slot = node.floor_slot.and(Some(lock.slot));
+                }
                 node.has_data_loss &= node.epoch == 0;
-                node.start_slot.take_if(|_| is_last);
+                node.floor_slot.take_if(|_| is_last);
                 node.is_faulty &= node.epoch == 0 && self.is_handover_held(previous) && !is_last;
             }
             Action::LoseDisk { node: index, keeps_watermarks } => {
                 let Node { signed_source_slot, watermark_epoch, .. } = state.nodes[index];
                 state.nodes[index] = Node {
                     watermark_epoch: if keeps_watermarks { watermark_epoch } else { 0 },
-                    is_recovering: self.get_set(0).contains(&index),
+                    is_recovering: true,
                     is_faulty: true,
                     has_data_loss: self.change == SetChange::Growth,
-                    start_slot,
+                    floor_slot: Some(0),
                     signed_source_slot,
                     ..Node::default()
                 };
             }
             Action::Leave(index) if self.draft == Some(HandoverDraft::RetainedKeys) => {
-                state.nodes[index] = Node { is_recovering: true, start_slot, ..Node::default() };
+                state.nodes[index] =
+                    Node { is_recovering: true, floor_slot: Some(0), ..Node::default() };
             }
             Action::Leave(index) => state.nodes[index] = Node { has_left: true, ..Node::default() },
         }

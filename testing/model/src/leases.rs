@@ -256,8 +256,7 @@ impl LeaseModel {
         if process.leases.is_valid(node) || self.is_ablated(UnleasedWitness) {
             process.witness.record_answer(&self.membership, node, boot_id, nonce);
         }
-        answer.report =
-            peer.disk.build_report(process.disk.is_recovering || self.is_ablated(LastingPeerFlag));
+        answer.report = peer.disk.build_report(self.is_ablated(LastingPeerFlag));
         if self.is_ablated(RenewalIgnoresLocks) && !process.disk.is_recovering {
             answer.report.lock_round = Round(0);
         }

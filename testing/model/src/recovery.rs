@@ -37,6 +37,8 @@ pub enum RecoveryAblation {
     IgnoredOwnFlag,
     /// A restart clears the `data_loss` flag.
     VolatileFlag,
+    /// Flagged nodes fill the quorum if the others hold over a third, which was the rule of commit 353a9c9.
+    FlaggedQuorum,
 }
 
 /// Which disk losses occur.
@@ -49,6 +51,20 @@ pub enum DiskFaults {
     },
     /// Each sets the flag, and any number of nodes recover at once.
     Detected,
+    /// Both kinds. Only those without the flag count toward the third, with the stake of `liar`.
+    Mixed {
+        /// As in [`DiskFaults::Undetected`].
+        liar: Option<NodeIndex>,
+    },
+}
+
+impl DiskFaults {
+    fn get_liar(self) -> Option<NodeIndex> {
+        match self {
+            Self::Undetected { liar } | Self::Mixed { liar } => liar,
+            Self::Detected => None,
+        }
+    }
 }
 
 /// The bounds of the model.
@@ -124,6 +140,7 @@ impl State {
 pub enum Action {
     SaveLock(NodeIndex),
     Wipe(NodeIndex),
+    RollBack(NodeIndex),
     ClearFlagByRestart(NodeIndex),
     RecoverWithLock(NodeIndex),
     StartAsking(NodeIndex),
@@ -149,7 +166,8 @@ impl RecoveryModel {
     }
 
     fn is_within_fault_model(&self, state: &State) -> bool {
-        let faulty_stake = state.sum_stake(|node| node.is_liar || node.is_recovering);
+        let faulty_stake =
+            state.sum_stake(|node| node.is_liar || node.is_recovering && !node.disk.has_flag);
         self.faults == DiskFaults::Detected || 3 * faulty_stake.0 < self.membership.total_stake().0
     }
 
@@ -170,6 +188,7 @@ impl RecoveryModel {
             return None;
         }
         node.answers[state.nonce] = Some(disk);
+        disk.has_flag &= !self.is_ablated(FlaggedQuorum);
         let nonces = match self.ablation {
             Some(OneExchange) => 0..=1,
             Some(NoCommonNonce) => 0..=u64::from(first_answer.is_some()),
@@ -189,8 +208,15 @@ impl RecoveryModel {
 
     fn recover_without_lock(&self, state: &mut State) -> Option<()> {
         let (asker, recovery) = state.recovery.take()?;
-        let has_flag = state.nodes[asker.to_usize()].disk.has_flag
+        let mut has_flag = state.nodes[asker.to_usize()].disk.has_flag
             && !self.is_ablated(RecoveryAblation::IgnoredOwnFlag);
+        if self.is_ablated(RecoveryAblation::FlaggedQuorum) {
+            let intact_stake = state.sum_stake(|node| {
+                let disk = node.answers[state.nonce].or(node.is_asker.then_some(node.disk));
+                disk.is_some_and(|disk| !disk.has_flag)
+            });
+            has_flag = self.membership.exceeds_one_third(intact_stake).then_some(false)?;
+        }
         let own_report =
             DiskReport { lock_round: Round(0), data_loss: has_flag.then_some(DataLoss::Restored) };
         let inflated_membership = self.is_ablated(RecoveryAblation::SmallQuorum).then(|| {
@@ -217,7 +243,7 @@ impl Model for RecoveryModel {
         let node_count = self.membership.node_count();
         let create_state = |holder_bits: u32| {
             let nodes = self.membership.iter_nodes().map(|index| {
-                let is_liar = self.faults == DiskFaults::Undetected { liar: Some(index) };
+                let is_liar = self.faults.get_liar() == Some(index);
                 let has_lock = holder_bits >> index.0 & 1 == 1 && !is_liar;
                 let stake = self.membership.get_node_stake(index);
                 Node { stake, is_liar, disk: Disk { has_lock, has_flag: false }, ..Node::default() }
@@ -233,12 +259,14 @@ impl Model for RecoveryModel {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let has_asker = state.recovery.is_some();
+        let has_wipes = !matches!(self.faults, DiskFaults::Undetected { .. });
         for (index, node) in self.membership.iter_nodes().zip(&state.nodes) {
             let Disk { has_lock, has_flag } = node.disk;
             let is_flag_volatile = self.is_ablated(RecoveryAblation::VolatileFlag);
             let candidates = [
                 (!node.is_liar && !has_lock, Action::SaveLock(index)),
-                (!node.is_liar, Action::Wipe(index)),
+                (!node.is_liar && has_wipes, Action::Wipe(index)),
+                (!node.is_liar && self.faults != DiskFaults::Detected, Action::RollBack(index)),
                 (has_flag && is_flag_volatile, Action::ClearFlagByRestart(index)),
                 (node.is_recovering && has_lock, Action::RecoverWithLock(index)),
                 (node.is_recovering && !has_lock && !has_asker, Action::StartAsking(index)),
@@ -263,8 +291,8 @@ impl Model for RecoveryModel {
                     state.end_exchange();
                 }
             }
-            Action::Wipe(index) => {
-                let has_flag = self.faults == DiskFaults::Detected;
+            Action::Wipe(index) | Action::RollBack(index) => {
+                let has_flag = action == Action::Wipe(index);
                 state.restart_node(index, Disk { has_lock: false, has_flag });
             }
             Action::ClearFlagByRestart(index) => {

@@ -7,7 +7,7 @@ fn assert_violation(draft: HandoverDraft, invariant: HandoverInvariant, slot_cou
         change: SetChange::Replacement,
         slot_count,
         has_byzantine_node: false,
-        has_rival_blocks: draft == RetainedKeys,
+        has_rival_blocks: matches!(draft, RetainedKeys | ReadyWithoutFloor),
         draft: Some(draft),
         invariant,
     };
@@ -50,6 +50,11 @@ fn an_anchor_without_a_witness_halts() {
 #[test]
 fn skipping_recovery_by_the_clock_allows_a_surround_vote() {
     assert_violation(RecoveryByClock, NoSurroundVote, 3);
+}
+
+#[test]
+fn becoming_ready_below_the_recovered_lock_allows_a_surround_vote() {
+    assert_violation(ReadyWithoutFloor, NoSurroundVote, 3);
 }
 
 #[test]

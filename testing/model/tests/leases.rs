@@ -22,7 +22,7 @@ fn two_processes_sign_for_different_slots_whatever_their_peers_forget() {
         (SecondProcessOnly, NoConflictingVotes),
         (Handover, NoConflictingVotes),
         (Liar, NoConflictingVotes),
-        (DiskLosses, NoDoubleVotes),
+        (DiskLosses, NoConflictingVotes),
     ] {
         let verdict = check_leases(faults, invariant, None);
         assert_eq!(verdict.counterexample, None, "{faults:?}");
@@ -67,12 +67,4 @@ fn each_part_of_the_renewal_is_needed_to_exclude_a_halt() {
 fn known_issue_two_processes_do_not_vote_in_one_slot_after_a_handover() {
     let verdict = check_leases(HandoverBeforeReady, NoDoubleVotes, None);
     assert_eq!(verdict.counterexample, None, "both processes vote in one slot");
-}
-
-/// The replaced process has no `data_loss` flag, so it counts as intact stake in R7.
-#[test]
-#[should_panic(expected = "the votes of the two processes conflict")]
-fn known_issue_a_replaced_process_beside_a_wiped_peer_signs_no_conflicting_vote() {
-    let verdict = check_leases(DiskLosses, NoConflictingVotes, None);
-    assert_eq!(verdict.counterexample, None, "the votes of the two processes conflict");
 }

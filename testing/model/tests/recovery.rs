@@ -16,6 +16,8 @@ fn no_recovery_completes_without_a_witnessed_lock() {
         (&[1, 1, 2, 3], NO_LIAR, 3),
         (&[1; 3], Detected, 3),
         (&[1, 1, 2, 2], Detected, 2),
+        (&[1; 4], Mixed { liar: None }, 2),
+        (&[1, 1, 2, 2], Mixed { liar: Some(NodeIndex(0)) }, 2),
     ] {
         let verdict = check_model(RecoveryModel::new(stakes, faults, nonce_count, None));
         assert_eq!(verdict.counterexample, None, "{stakes:?} {faults:?}");
@@ -33,8 +35,10 @@ fn each_part_of_r7_is_needed_to_exclude_a_fork() {
         (ReplayedAnswers, 7, NO_LIAR, 2),
         (SmallQuorum, 7, NO_LIAR, 2),
         (IgnoredPeerFlags, 4, Detected, 2),
-        (IgnoredOwnFlag, 4, Detected, 2),
+        (IgnoredOwnFlag, 3, Detected, 2),
         (VolatileFlag, 4, Detected, 2),
+        (FlaggedQuorum, 4, Mixed { liar: None }, 2),
+        (FlaggedQuorum, 4, Mixed { liar: Some(NodeIndex(0)) }, 2),
     ] {
         let model = RecoveryModel::new(&vec![1; node_count], faults, nonce_count, Some(ablation));
         assert!(check_model(model).counterexample.is_some(), "{ablation:?}");

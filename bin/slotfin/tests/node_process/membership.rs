@@ -20,11 +20,11 @@ fn an_observer_syncs_follows_and_submits() {
     observer.wait_until_finalized(&payment_id);
 }
 
-/// With two nodes, finality needs the votes of the new process.
+/// Once node 2 has stopped, finality needs the votes of the new process.
 #[test]
 fn a_clone_at_a_new_address_with_an_empty_disk_replaces_the_original() {
-    let network = TestNetwork::create_files(2);
-    let mut nodes = network.start_ready_nodes(2);
+    let network = TestNetwork::create_files(3);
+    let mut nodes = network.start_ready_nodes(3);
     let setup =
         format!("export SLOTFIN_DATA_DIR=clone SLOTFIN_NETWORK_LISTEN={}", allocate_address());
     let clone = network.start_in_shell(0, &setup);
@@ -36,6 +36,7 @@ fn a_clone_at_a_new_address_with_an_empty_disk_replaces_the_original() {
     assert_eq!(restarted.wait_for_exit_code(), Some(3));
     assert!(restarted.read_log().contains("mark-restored"));
     assert!(!restarted.read_log().contains("peer connected"));
+    nodes.truncate(1);
     nodes[0].wait_until_finalized(&clone.submit_payment(1));
 
     let directory = network.get_path("");

@@ -72,8 +72,8 @@ fn a_restore_of_five_of_six_nodes_does_not_reverse_a_finalized_payment() {
     wait_until_blocked(&intact_node, None);
     let root = get_status(&intact_node)["finalized"]["root"].take();
     wait_until(|| nodes.iter().all(|node| get_status(node)["finalized"]["root"] == root));
-    nodes.truncate(3);
-    for index in [3, 4] {
+    nodes.truncate(2);
+    for index in [2, 3, 4] {
         assert_command(&network, index, "accept-checkpoint genesis", 1, "has already started");
         let other_root = format!("accept-checkpoint {:064}", 1);
         assert_command(&network, index, &other_root, 1, "its finalized block is");
@@ -84,6 +84,31 @@ fn a_restore_of_five_of_six_nodes_does_not_reverse_a_finalized_payment() {
     for node in &nodes {
         node.wait_until_finalized(&payment_id);
         assert_eq!(get_status(node)["data_loss"], Value::Null);
+    }
+}
+
+/// The replaced directory of node 0 has no flag, and node 3 has missed the payment.
+#[test]
+fn a_replaced_directory_beside_a_wiped_node_does_not_reverse_a_finalized_payment() {
+    let network = TestNetwork::create_files(4);
+    let mut nodes = network.start_ready_nodes(4);
+    drop(nodes.remove(0));
+    run_shell(&network, "mv data-0 replaced-0");
+    nodes.insert(0, network.start_node(0));
+    nodes[0].wait_until_ready();
+    nodes.truncate(3);
+    let payment_id = nodes[1].submit_payment(7);
+    nodes[1].wait_until_finalized(&payment_id);
+    drop(nodes);
+
+    run_shell(&network, "rm -r data-0 data-2; mv replaced-0 data-0");
+    let mut nodes = Vec::from([0, 2, 3].map(|index| network.start_node(index)));
+    for (node, expected_flag) in nodes.iter().zip([None, Some("empty"), None]) {
+        wait_until_blocked(node, expected_flag);
+    }
+    nodes.push(network.start_node(1));
+    for node in &nodes {
+        node.wait_until_finalized(&payment_id);
     }
 }
 
@@ -123,7 +148,7 @@ fn a_node_that_sees_conflicting_finality_saves_both_proofs_and_stays_stopped() {
 
 #[test]
 fn genesis_is_refused_beside_a_peer_with_history() {
-    let network = TestNetwork::create_files(2);
+    let network = TestNetwork::create_files(3);
     network.new_nodes.lock().unwrap().remove(&1);
     let peer = network.start_node(0);
     wait_until(|| peer.read_log().contains("started"));
@@ -138,6 +163,7 @@ fn genesis_is_refused_beside_a_peer_with_history() {
         assert_command(&network, 1, &arguments, 1, "has finalized height");
     }
     assert!(!network.get_path("data-1").exists());
+    let _second_peer = network.start_node(2);
     network.start_node(1).wait_until_ready();
 }
 
