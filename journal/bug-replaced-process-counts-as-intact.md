@@ -1,4 +1,4 @@
-# A replaced process and a wiped node can reverse finalized payments (open)
+# A replaced process and a wiped node reversed finalized payments
 
 **Found by** a tester of [the leases](bug-restarted-peers-accept-replaced-process.md) (a model), on real processes. It is older than they are.
 
@@ -13,7 +13,7 @@ They finalize another block at the payment's height, and the payment is `unknown
 
 **Cause.** R7 lets nodes with the `data_loss` flag fill its quorum, if over a third of stake has no flag. The old directory has none, although it lacks the replacement's locks. It is an [unmarked rollback](bug-undetected-restore.md), and with the wiped node half of the stake has lost data.
 
-**Failed attempt: recover only from a quorum of intact stake** (a637ec5, removed by ffed126). The steps above then end in a halt instead of a fork. But:
+**First attempt: recover only from a quorum of intact stake** (a637ec5, removed by ffed126). The steps above then end in a halt instead of a fork. But:
 
 - A tester (a model) halted two networks that had lost no disk, until `accept-checkpoint`: by the first start of one node of four beside a crashed one, and by moving a node with 40% of stake as a copy of its directory. Both resume by themselves under R7.
 - Two lost disks of four, or one of two, also needed an operator. Two tests on real processes failed for that, and two simulated scenarios resumed late or never.
@@ -27,6 +27,18 @@ They finalize another block at the payment's height, and the payment is `unknown
 | Peers store each node's latest directory, and refuse earlier ones | By reasoning, no fix alone: node 3 can miss the replacement, and node 2 loses the record. |
 | Only processes with unbroken leases count as intact | By reasoning, nodes 0 and 3 keep each other's leases if they are cut off together. |
 
-**Avoidance.** Stop a replaced process for good, and run `slotfin mark-restored` before its directory is used again.
+**Fix.** The first attempt, restored: R7 needs a quorum of *intact* answers. A node is intact if it has no flag, or has recovered in the current epoch. What changed is the judgment of its cost. Every run that it halts has flagged, absent and lying stake above a third, which is beyond what the network promises to survive, and a halt can be ended while a reversed payment cannot. It also makes flagged losses unlimited beside liars and unmarked rollbacks; before, they were unlimited only alone.
 
-**Tests.** The expected failures `known_issue_a_replaced_process_does_not_count_as_intact` in `slotfin-consensus`, and `known_issue_a_replaced_process_beside_a_wiped_peer_signs_no_conflicting_vote` in `slotfin-model`.
+The objections to the first attempt were met like this:
+
+| Objection | Answer |
+|---|---|
+| A new network did not start beside a crashed node. | It does if its nodes have accepted genesis, which the manual asks of each. |
+| A node with over a third of stake, or one of two, halts the chain when it is moved by copying or wiped. | That remains. The runbook names the case, and `accept-checkpoint` ends it. A command that clears a copy's flag ahead of time was rejected: machine images and restore scripts would repeat it. |
+| The checkers were loosened. | They now leave out only the *stake* of a flagged node, and only from an injected loss until it reports its recovery. The node stays a member of the connected side, so it must still be `ready` within 10 slots. A run whose faulty stake is at most a third has a quorum without it, and is checked as before. |
+
+Two other rules for the checkers were rejected by reasoning. A fixed recovery time needs no report from the node, but must be the worst case, and exempts every faster recovery for the difference. Ending at `ready` exempts the slots in which the node already votes, and would excuse a chain that stalls in them for ever.
+
+**Model.** The recovery model gained a mix of faults: any number of flagged losses, beside a liar or unmarked rollbacks below a third. The earlier rule forks in it on 4 nodes, and the intact quorum does not. One ablation lost its counterexample on 4 nodes: to ignore the node's own flag now needs a node with a third of stake, so it runs on 3.
+
+**Tests.** `restores::a_replaced_directory_beside_a_wiped_node_does_not_reverse_a_finalized_payment` on real processes, and `a_wipe_while_a_third_of_stake_is_down_halts_the_chain_until_one_node_returns` in the simulator.
