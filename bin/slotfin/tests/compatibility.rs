@@ -25,7 +25,9 @@ fn offline_commands_read_every_version_1_file() {
     let expected = json!({
         "finalized_height": 5, "block_count": 5, "payment_count": 4, "proof_count": 5,
         "snapshot_heights": [4], "intake_payment_count": 5, "missing_ranges": [], "defects": [],
-        "watermarks": { "source_round": 10, "target_round": 11, "proposal_slot": 5 },
+        "watermarks": {
+            "source_round": 10, "target_round": 11, "proposal_slot": 5, "open_slot": null,
+        },
     });
     for (field, value) in expected.as_object().unwrap() {
         assert_eq!(report[field], *value, "{field}");

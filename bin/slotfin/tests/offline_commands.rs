@@ -49,8 +49,12 @@ fn create_node(root: &Path) -> DataDirectory {
         CertifiedCheckpoint { checkpoint, certificate: Arc::new(Certificate { pieces }) };
     let block = Arc::new(Block { header, ..Block::default() });
     ChainStore::open(&directory).unwrap().0.finalize(&finality, &[block]).unwrap();
-    let watermarks =
-        Watermarks { source_round: Round(6), target_round: Round(7), proposal_slot: Slot(3) };
+    let watermarks = Watermarks {
+        source_round: Round(6),
+        target_round: Round(7),
+        proposal_slot: Slot(3),
+        open_slot: None,
+    };
     WatermarkFile::open(&directory).unwrap().save(watermarks).unwrap();
     directory
 }

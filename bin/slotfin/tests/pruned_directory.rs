@@ -24,6 +24,7 @@ struct Fixture {
 const COMMIT_EACAD40: Fixture = Fixture { commit: "eacad40", tip_height: 165, epoch: 0 };
 const COMMIT_6266C6C: Fixture = Fixture { commit: "6266c6c", tip_height: 165, epoch: 1 };
 const COMMIT_51DD9D3: Fixture = Fixture { commit: "51dd9d3", tip_height: 166, epoch: 1 };
+const COMMIT_353A9C9: Fixture = Fixture { commit: "353a9c9", tip_height: 166, epoch: 1 };
 
 fn continue_chain(Fixture { commit, tip_height, epoch }: Fixture, is_restored: bool) {
     let archive_path = format!("{FIXTURE_DIRECTORY}/{commit}-pruned.tar.gz");
@@ -51,6 +52,7 @@ fn continue_chain(Fixture { commit, tip_height, epoch }: Fixture, is_restored: b
         "finalized_height": tip_height, "block_count": BLOCK_COUNT,
         "payment_count": 1, "missing_ranges": [], "defects": [],
     });
+    assert_eq!(report["watermarks"]["open_slot"], json!(null));
     for (field, value) in expected.as_object().unwrap() {
         assert_eq!(report[field], *value, "{field} in {report}");
     }
@@ -84,7 +86,8 @@ fn continue_chain(Fixture { commit, tip_height, epoch }: Fixture, is_restored: b
     let payment = format!("--key-file payer.wallet.json --to {payee} --amount 300");
     run_command(&format!("pay {payment} --wait --node {api_address}"));
     assert_eq!(run_command(&format!("balance {payee} --node {api_address}"))["balance"], "321");
-    run_command("backup upgraded --config north.toml");
+    let report = run_command("backup upgraded --config north.toml");
+    assert!(report["watermarks"]["open_slot"].is_u64(), "{report}");
 }
 
 #[test]
@@ -110,4 +113,15 @@ fn a_node_continues_a_pruned_directory_of_commit_6266c6c() {
 #[test]
 fn a_node_continues_a_pruned_backup_of_commit_6266c6c() {
     continue_chain(COMMIT_6266C6C, true);
+}
+
+#[test]
+fn a_node_continues_a_pruned_directory_of_commit_353a9c9() {
+    // The node finalized one more block after its backup.
+    continue_chain(Fixture { tip_height: 167, ..COMMIT_353A9C9 }, false);
+}
+
+#[test]
+fn a_node_continues_a_pruned_backup_of_commit_353a9c9() {
+    continue_chain(COMMIT_353A9C9, true);
 }

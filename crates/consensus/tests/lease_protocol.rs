@@ -118,6 +118,17 @@ fn vote_needs_reports_of_its_slot_and_source_but_no_further_exchange() {
 }
 
 #[test]
+fn false_lock_does_not_hide_later_reports() {
+    let mut network = Network::new();
+    let mut report = network.get_process(1).get_report();
+    report.position.lock_round = Round(2_000);
+    network.processes[0].1.record_report(&network.membership, NodeIndex(1), report);
+    network.advance_processes(&[0, 1, 2], 0, 1);
+    network.send_reports(&[1, 2], 0);
+    assert_eq!(network.find_refusal(0, make_vote(0, 1)), None);
+}
+
+#[test]
 fn proposal_is_permitted_one_slot_early_only_shortly_after_a_lock() {
     for (lock_slot, open_slot, last_slot) in [(0, 1, 1), (1, 1, 2), (1, 2, 3), (1, 3, 3)] {
         let mut network = Network::new();
@@ -161,6 +172,15 @@ fn recovery_needs_two_exchanges_with_an_intact_quorum() {
     assert!(network.recover(restarted, &[1, wiped]));
 }
 
+/// The replacement of node 0 has finalized with nodes 1 and 2. Node 2 is wiped, and hears only the
+/// original process of node 0, and node 3, which was down.
+#[test]
+fn wiped_node_does_not_recover_from_a_replaced_process_and_a_stale_node() {
+    let mut network = Network::new();
+    let wiped = network.start_process(2, EMPTY_DISK);
+    assert!(!network.recover(wiped, &[0, 3]));
+}
+
 #[test]
 fn disk_of_an_earlier_format_is_intact_once_it_has_an_open_slot() {
     let mut network = Network::new();
@@ -185,6 +205,31 @@ fn two_processes_of_a_node_never_get_permits_for_one_slot() {
     network.challenge_peers(0, &[1, 2, 3]);
     network.challenge_peers(0, &[1, 2, 3]);
     assert_eq!(network.find_refusal(0, make_vote(0, 1)), Some(PermitRefusal::AwaitingReports));
+}
+
+/// The first process recovers with nodes 1 and 2. The second then votes in the next epoch with nodes
+/// 2 and 3, before node 3 answers the first.
+#[test]
+fn two_processes_of_a_node_never_get_permits_for_one_slot_after_a_handover() {
+    let mut network = Network::new();
+    let [first, second] = [0, 0].map(|node| network.start_process(node, GENESIS_DISK));
+    assert!(network.recover(first, &[1, 2]));
+    let anchor_round = Epoch(1).to_anchor_round();
+    for process in [first, second, 1, 2, 3] {
+        network.get_process(process).enter_epoch(Epoch(1));
+        network.get_process(process).record_lock(anchor_round);
+    }
+    (1..4).for_each(|peer| assert!(network.recover(peer, &[1, 2, 3])));
+    assert!(network.recover(first, &[1, 2]) && network.recover(second, &[2, 3]));
+    network.advance_processes(&[first, second, 1, 2, 3], 0, 1);
+    let intent = SigningIntent::Vote { source_round: anchor_round, slot: Slot(1) };
+    for (process, peers, expected) in
+        [(second, [2, 3], None), (first, [1, 3], Some(PermitRefusal::AwaitingReports))]
+    {
+        network.challenge_peers(process, &peers);
+        network.challenge_peers(process, &peers);
+        assert_eq!(network.find_refusal(process, intent), expected);
+    }
 }
 
 #[test]

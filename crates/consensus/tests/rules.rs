@@ -118,31 +118,6 @@ fn tally_finds_conflicting_votes() {
 }
 
 #[test]
-fn witness_needs_a_report_and_a_later_answer_from_one_boot() {
-    let membership = &build_spec(&[1, 1, 1]).membership;
-    let (peer, late_peer) = (NodeIndex(1), NodeIndex(2));
-    let mut witness = Witness::new(membership, NodeIndex(0));
-    witness.raise_lock(membership, Round(2));
-    assert!(!witness.is_witnessed() && !witness.needs_challenge(membership));
-    witness.record_report(membership, peer, 10, Round(2));
-    assert!(!witness.is_witnessed() && witness.needs_challenge(membership));
-    witness.open_challenge(membership, 5);
-
-    witness.record_answer(membership, peer, 10, 4);
-    assert!(!witness.is_witnessed(), "the probe preceded the challenge");
-    witness.record_report(membership, late_peer, 20, Round(2));
-    witness.record_answer(membership, late_peer, 20, 5);
-    assert!(!witness.is_witnessed(), "the report followed the challenge");
-    witness.record_report(membership, peer, 11, Round(2));
-    witness.record_answer(membership, peer, 11, 5);
-    assert!(!witness.is_witnessed(), "the peer restarted in between");
-
-    witness.open_challenge(membership, 6);
-    witness.record_answer(membership, peer, 11, 6);
-    assert!(witness.is_witnessed());
-}
-
-#[test]
 fn ranking_covers_every_node_and_follows_stake() {
     let spec = build_spec(&[10, 20, 30, 15, 25]);
     let mut first_counts = [0u64; 5];

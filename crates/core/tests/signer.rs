@@ -67,8 +67,12 @@ fn release_vote(
 
 #[test]
 fn conflicting_messages_are_refused_before_and_after_a_power_loss() {
-    let covering =
-        Watermarks { source_round: Round(99), target_round: Round(99), proposal_slot: Slot(99) };
+    let covering = Watermarks {
+        source_round: Round(99),
+        target_round: Round(99),
+        proposal_slot: Slot(99),
+        open_slot: None,
+    };
     let assert_refusals = |signer: &mut Signer| {
         // A double vote, a surrounding vote, a surrounded vote and a second proposal.
         let votes = [create_vote(4, 12, 3), create_vote(2, 14, 2), create_vote(6, 8, 2)];
@@ -97,8 +101,12 @@ fn conflicting_messages_are_refused_before_and_after_a_power_loss() {
 #[test]
 fn the_duties_that_recovery_skipped_are_saved_with_the_first_release() {
     let mut signer = open_signer(&MemoryDisk::default());
-    let skipped =
-        Watermarks { source_round: Round(0), target_round: Round(11), proposal_slot: Slot(5) };
+    let skipped = Watermarks {
+        source_round: Round(0),
+        target_round: Round(11),
+        proposal_slot: Slot(5),
+        open_slot: Some(Slot(7)),
+    };
     signer.release_signatures(skipped, &create_proposal_request(6, vec![])).unwrap();
     assert_eq!(signer.get_watermarks(), Watermarks { proposal_slot: Slot(6), ..skipped });
     assert!(release_vote(&mut signer, create_vote(4, 10, 2)).is_err());
@@ -153,7 +161,7 @@ fn a_release_needs_no_disk_access_after_its_watermarks_were_saved() {
     let disk = MemoryDisk::default();
     let mut signer = open_signer(&disk);
     let watermarks =
-        Watermarks { source_round: Round(4), target_round: Round(6), proposal_slot: Slot(0) };
+        Watermarks { source_round: Round(4), target_round: Round(6), ..Watermarks::default() };
     signer.save_watermarks(watermarks).unwrap();
     disk.fail_after(0);
     assert!(release_vote(&mut signer, create_vote(4, 6, 2)).is_ok());

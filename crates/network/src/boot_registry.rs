@@ -28,7 +28,7 @@ pub enum Verdict {
     Accepted,
     /// The receiver may try again.
     Deferred,
-    /// The receiver's boot id is refused permanently.
+    /// Another process of the receiver's node is accepted in its place.
     Superseded,
 }
 
@@ -78,7 +78,9 @@ impl BootRegistry {
             Some(current) if current.boot == boot => return Verdict::Accepted,
             // This may be the delayed hello of a process that died before `current` started.
             Some(current) if handshake_start <= current.first_seen => return Verdict::Deferred,
-            _ if self.superseded.contains(&boot) => return Verdict::Superseded,
+            // A refusal ends with the session of the accepted process, which may have been the older
+            // one. Leases keep two processes from conflicting, in whichever order they are accepted.
+            _ if is_connected && self.superseded.contains(&boot) => return Verdict::Superseded,
             // The uptime shows that this is no restart. It is not trusted alone, because the local
             // monotonic clock stops while the machine is suspended.
             Some(current) if boot < current.boot && uptime > current.get_max_uptime(now) => {
@@ -88,8 +90,7 @@ impl BootRegistry {
             Some(current) if boot < current.boot && is_connected => {
                 return self.handle_contender(boot, handshake_start, now);
             }
-            // With an earlier start time, this is a restart after the clock was set back. The replaced
-            // process never returns, because it does not know what `boot` signs.
+            // With an earlier start time, this is a restart after the clock was set back.
             Some(current) => self.supersede_boot(current.boot),
             None => {}
         }
@@ -116,6 +117,7 @@ impl BootRegistry {
     }
 
     fn supersede_boot(&mut self, boot: Boot) {
+        self.superseded.retain(|superseded| *superseded != boot);
         self.superseded.truncate(MAX_SUPERSEDED_BOOTS - 1);
         self.superseded.push_front(boot);
     }
@@ -176,7 +178,7 @@ mod tests {
                 (LATE, 50, 0, 1),
                 (EARLY, 62, 10, 11),
                 (LATE, 70, 20, 21),
-                (EARLY, 0, 30, 31)
+                (EARLY, 82, 30, 31)
             ]),
             [Accepted, Superseded, Accepted, Superseded]
         );
@@ -199,10 +201,8 @@ mod tests {
         [(LATE, 50, 0, 1), (EARLY, 40, 10, 11), (LATE, 70, 20, 21)];
 
     #[test]
-    #[should_panic(expected = "the replacement is refused")]
-    fn known_issue_a_process_on_a_suspended_machine_does_not_displace_its_replacement() {
-        let [.., verdict] = list_verdicts(SUSPENDED_ORIGINAL_STEPS);
-        assert_eq!(verdict, Accepted, "the replacement is refused");
+    fn a_replacement_is_accepted_again_once_the_process_of_a_suspended_machine_has_no_session() {
+        assert_eq!(list_verdicts(SUSPENDED_ORIGINAL_STEPS), [Accepted; 3]);
     }
 
     #[test]
@@ -215,12 +215,13 @@ mod tests {
     }
 
     #[test]
-    fn a_later_process_supersedes_an_earlier_one_permanently() {
+    fn a_later_process_supersedes_an_earlier_one_while_it_has_a_session() {
         assert_verdicts(&[
             (EARLY, 0, 1, false, Accepted),
             (LATE, 2, 3, true, Accepted),
             (EARLY, 4, 5, true, Superseded),
-            (EARLY, 90, 91, false, Superseded),
+            (EARLY, 90, 91, true, Superseded),
+            (EARLY, 92, 93, false, Accepted),
         ]);
     }
 

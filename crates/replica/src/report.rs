@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SyncState {
-    /// It waits for fresh statuses from a quorum (R7).
+    /// It waits for fresh statuses from a quorum (L4).
     Recovering,
     /// It has not yet finalized a checkpoint from a slot after its start (R8).
     Syncing,
@@ -25,9 +25,9 @@ pub enum SyncState {
 pub enum SigningBlocker {
     /// It hosts no validators.
     NoValidators,
-    /// Recovery, or the wait that follows it, is incomplete (R7).
+    /// Its recovery is incomplete, or completed in this slot (L4).
     Recovering,
-    /// A quorum answers, but only with nodes that have the `data_loss` flag and have not recovered (R7).
+    /// A quorum answers, but only with nodes that have the `data_loss` flag and have not recovered (L4).
     DataLoss,
     /// Less than a quorum answers its probes (R9).
     NoQuorumConnected,
@@ -45,7 +45,7 @@ pub struct ReplicaStatus {
     pub sync_state: SyncState,
     /// `None` while the node signs.
     pub signing_blocker: Option<SigningBlocker>,
-    /// The flag of the disk (R7).
+    /// The flag of the disk (L4).
     pub data_loss: Option<DataLoss>,
     /// The fork choice.
     pub head: BlockHeader,

@@ -1,16 +1,16 @@
-//! Detects from the results alone that a node does not vote although R7 and R9 allow it.
+//! Detects from the results alone that a node does not vote although L4 and R9 allow it.
 //!
 //! The verdict is only reported. It blocks no request, so the first result ends it.
 
 use slotfin_types::{Timing, UnixMs};
 
-/// The time for which the signer may return nothing while a vote is requested.
+/// The time for which the signer may return nothing while a vote or an open slot is requested.
 const SIGNER_TIMEOUT_SLOTS: u64 = 2;
 /// A node that neither votes nor saves a lock for this many slots takes no part in the rounds.
 const MAX_IDLE_SLOTS: u64 = 3;
 
 pub(crate) struct StallDetector {
-    /// The time of the first vote request since the signer's last result.
+    /// The time of the first such request since the signer's last result.
     request_time: Option<UnixMs>,
     progress_time: UnixMs,
 }
@@ -29,7 +29,7 @@ impl StallDetector {
         self.request_time = None;
     }
 
-    /// Records that no vote is due: the node has voted or saved a lock, or R7 or R9 blocks it.
+    /// Records that no vote is due: the node has voted or saved a lock, or L4 or R9 blocks it.
     pub fn record_progress(&mut self, now: UnixMs) {
         self.progress_time = now;
     }

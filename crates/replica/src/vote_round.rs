@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use slotfin_consensus::Duty;
 use slotfin_types::{Slot, UnixMs, Vote};
 
 /// This node's vote: `PreVoting`, `Signing` and then `Released`, unless the slot is `Shed`.
@@ -38,24 +37,12 @@ enum SplitCheck {
     Done,
 }
 
-/// Whether the clocks of a quorum allow a signature (R9).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum ClockGate {
-    #[default]
-    Idle,
-    /// This signature waits for them.
-    Awaited(Duty),
-    /// They have allowed a vote, and so allow every signature of the slot.
-    Open,
-}
-
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct VoteRound {
     phase: VotePhase,
     proposal_phase: ProposalPhase,
     split_check: SplitCheck,
     has_saved_confirm_watermarks: bool,
-    pub clock_gate: ClockGate,
 }
 
 impl VoteRound {
@@ -182,13 +169,5 @@ impl VoteRounds {
         {
             round.split_check = SplitCheck::Done;
         }
-    }
-
-    /// The latest signature up to `max_slot` that waits for the clocks of a quorum.
-    pub fn find_awaited_duty(&self, max_slot: Slot) -> Option<(Slot, Duty)> {
-        self.rounds.range(..=max_slot).rev().find_map(|(slot, round)| match round.clock_gate {
-            ClockGate::Awaited(duty) => Some((*slot, duty)),
-            ClockGate::Idle | ClockGate::Open => None,
-        })
     }
 }

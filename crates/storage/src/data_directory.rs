@@ -10,12 +10,12 @@ use std::sync::{
 
 use parking_lot::Mutex;
 use slotfin_types::{
-    BlockHeader, ChainSpec, DataLoss, Hash, Height, NodeIdentity, NodeIndex, Watermarks,
+    BlockHeader, ChainSpec, DataLoss, Hash, Height, NodeIdentity, NodeIndex, Slot, Watermarks,
 };
 
 use crate::{
     CertifiedCheckpoint, ChainReader, ChainStore, Disk, DiskLock, OpenMode, Result, SnapshotStore,
-    StorageError,
+    StorageError, WatermarkFile,
     chain::{
         LOCK_NAME, TIP_NAME, history::History, recovery::rebuild_commit_record,
         unverified_blocks::require_verification,
@@ -24,12 +24,12 @@ use crate::{
     manifest::MANIFEST_NAME,
     node_record::NodeRecord,
     reserved_space::RESERVE_NAME,
-    watermarks::WATERMARKS_NAME,
+    watermarks::{StoredWatermarks, WATERMARKS_NAME},
 };
 
 /// The version of every file format in the directory. It rises whenever an older release would
 /// ignore or misread a file that this one writes. All lower versions are read.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 /// The entries that show that a directory holds a chain's data.
 const DATA_NAMES: [&str; 5] = ["blocks", "intake", "snapshots", "tip.0", "watermarks.0"];
 /// The recorded owner of an observer's directory.
@@ -239,7 +239,7 @@ impl DataDirectory {
 
     /// Fails if the watermarks forbid every vote from the stored lock (R5).
     fn check_source_watermark(&self) -> Result<()> {
-        let Some(Watermarks { source_round, .. }) =
+        let Some(StoredWatermarks(Watermarks { source_round, .. })) =
             read_newest_value(&*self.disk, WATERMARKS_NAME)?
         else {
             return Ok(());
@@ -296,7 +296,7 @@ impl DataDirectory {
         })
     }
 
-    /// The `data_loss` flag (R7). Opening the [`ChainStore`] can also set it.
+    /// The `data_loss` flag (L4). Opening the [`ChainStore`] can also set it.
     pub fn get_data_loss(&self) -> Option<DataLoss> {
         self.record.lock().data_loss
     }
@@ -322,6 +322,13 @@ impl DataDirectory {
             self.check_source_watermark()?;
             self.initialize_files()?;
             self.check_state_sources(&ChainStore::open(self)?.0.get_reader())?;
+            let mut watermark_file = WatermarkFile::open(self)?;
+            // A new network has opened no slot. Any other directory keeps what it knows.
+            if tip == self.genesis_header
+                && watermark_file.get_watermarks() == Watermarks::default()
+            {
+                watermark_file.save(Watermarks::from_open_slot(Slot(0)))?;
+            }
             return self.set_data_loss(None).map(|()| tip);
         };
         Err(StorageError::Refused { path: self.disk.resolve_path(""), reason })

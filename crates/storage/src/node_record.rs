@@ -1,4 +1,4 @@
-//! The record of a data directory's owner and of its `data_loss` flag (R7), and the detection of
+//! The record of a data directory's owner and of its `data_loss` flag (L4), and the detection of
 //! lost data. A kill or a power loss is never detected as one.
 
 use slotfin_types::{DataLoss, NodeIdentity, NodeIndex};

@@ -24,7 +24,7 @@ use crate::{
     node_record::{NODE_RECORD_NAME, NodeRecord, TRACKED_NAMES},
     record,
     snapshot::SNAPSHOT_DIRECTORY,
-    watermarks::WATERMARKS_NAME,
+    watermarks::{StoredWatermarks, WATERMARKS_NAME},
 };
 
 /// Further defects are only counted.
@@ -87,7 +87,8 @@ pub fn verify_directory(
             verifier.add_defect_at(&path, "it has lost its content");
         }
     }
-    verifier.report.watermarks = verifier.verify_buffer(WATERMARKS_NAME)?.unwrap_or_default();
+    StoredWatermarks(verifier.report.watermarks) =
+        verifier.verify_buffer(WATERMARKS_NAME)?.unwrap_or_default();
     let lock = verifier.verify_buffer::<CertifiedCheckpoint>(LOCK_NAME)?;
     let history = verifier.verify_buffer(TIP_NAME)?;
     for name in double_buffer::list_buffer_names(disk)? {

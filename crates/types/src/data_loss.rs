@@ -1,4 +1,4 @@
-//! The `data_loss` flag (R7), which marks a node whose disk is known to lack synced data.
+//! The `data_loss` flag (L4), which marks a node whose disk is known to lack synced data.
 
 use serde::{Deserialize, Serialize};
 use ssz_derive::{Decode, Encode};

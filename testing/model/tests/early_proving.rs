@@ -41,12 +41,3 @@ fn releasing_before_the_witness_forks_after_two_wipes() {
 fn dropping_the_second_exchange_allows_a_surround_vote() {
     assert!(has_failure(NoSecondExchange, ConflictingVotes, 2));
 }
-
-#[test]
-fn an_early_challenge_is_sound_only_if_the_peers_alone_are_a_quorum() {
-    for stakes in [[1, 1, 1, 1], [2, 1, 2, 3]] {
-        let verdict = check_model(EarlyChallengeModel::new(&stakes, 2, false));
-        assert_eq!((verdict.counterexample, verdict.has_progress), (None, true));
-        assert!(check_model(EarlyChallengeModel::new(&stakes, 1, true)).counterexample.is_some());
-    }
-}

@@ -41,7 +41,7 @@ impl Chain {
         if !self.is_state_at_tip() {
             return;
         }
-        // Nodes that are still recovering would have to recover again in the next epoch (R19).
+        // Nodes that are still recovering would have to recover again in the next epoch (L5).
         if self.last_finalized_slot.is_none_or(|finalized_slot| finalized_slot + 2 < slot)
             || self.would_change_lose_quorum()
         {

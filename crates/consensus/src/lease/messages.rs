@@ -34,8 +34,7 @@ define_number! {
 
 /// A process's lock and the last slot that it has opened. Both are on its disk.
 ///
-/// Neither value decreases within an epoch, so a later position of one process also compares as
-/// greater.
+/// Neither value decreases within an epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 pub struct Position {
     /// The round of the lock.
@@ -48,6 +47,18 @@ impl Position {
     /// Whether neither value is below that of `other`.
     pub fn covers(self, other: Self) -> bool {
         self.lock_round >= other.lock_round && self.open_slot >= other.open_slot
+    }
+
+    /// The later of two positions of one process. Each value is compared by itself, so that one false
+    /// lock does not hide the open slots of all later reports.
+    pub(super) fn merge(self, other: Self) -> Self {
+        if self.get_epoch() != other.get_epoch() {
+            return self.max(other);
+        }
+        Self {
+            lock_round: self.lock_round.max(other.lock_round),
+            open_slot: self.open_slot.max(other.open_slot),
+        }
     }
 
     /// The epoch of the lock.
@@ -91,7 +102,7 @@ pub struct Lease {
 }
 
 /// A request for a [`ChallengeAnswer`]. Every probe carries one, and none is ever repeated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 pub struct Challenge {
     /// The process that asks.
     pub boot_id: BootId,

@@ -36,13 +36,14 @@ impl ReportHistory {
             (self.generation, self.generation_nonce) = (report.generation, next_nonce);
         }
         let (last_nonce, last_position) = self.reports[KEPT_REPORT_COUNT - 1];
-        if report.position <= last_position {
+        let position = last_position.merge(report.position);
+        if position == last_position {
             return;
         }
         if last_nonce < self.generation_nonce {
             self.reports.rotate_left(1);
         }
-        self.reports[KEPT_REPORT_COUNT - 1] = (self.generation_nonce, report.position);
+        self.reports[KEPT_REPORT_COUNT - 1] = (self.generation_nonce, position);
     }
 
     /// The first nonce for which a report that covers `intent` counts.

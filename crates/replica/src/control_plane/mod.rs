@@ -56,8 +56,10 @@ impl ControlPlane {
         detector: &FailureDetector,
         status: Status,
     ) {
-        // A new rate travels with the next status or answer.
-        self.announced_status.upload_mbit_s = status.upload_mbit_s;
+        // These travel with the next status, answer or pre-vote.
+        let Status { generation, open_slot, upload_mbit_s, .. } = status;
+        self.announced_status =
+            Status { generation, open_slot, upload_mbit_s, ..self.announced_status };
         let mut previous = std::mem::replace(&mut self.announced_status, status);
         if status == previous {
             return;

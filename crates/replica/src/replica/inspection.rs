@@ -1,14 +1,21 @@
 //! Read-only views of the replica, for its driver to publish.
 
 use slotfin_aggregation::AggregationReport;
+use slotfin_consensus::Phase;
 
-use crate::{Equivocation, PeerReport, Replica, ReplicaStatus, SigningBlocker, SlotRecord};
+use crate::{
+    Equivocation, PeerReport, Replica, ReplicaStatus, SigningBlocker, SlotRecord, SyncState,
+};
 
 impl Replica {
     /// The current state.
     pub fn get_status(&self) -> ReplicaStatus {
         ReplicaStatus {
-            sync_state: self.readiness.get_sync_state(),
+            sync_state: match self.leases.phase() {
+                Phase::Recovering => SyncState::Recovering,
+                Phase::Recovered { .. } => SyncState::Syncing,
+                Phase::Ready { .. } => SyncState::Ready,
+            },
             signing_blocker: self.find_signing_blocker(),
             data_loss: self.readiness.get_data_loss(),
             head: self.head,

@@ -15,7 +15,6 @@ use crate::{
 
 impl Replica {
     pub(super) fn run_due_duties(&mut self) {
-        self.challenge_reporters();
         self.confirm_if_due();
         self.select_vote_slot();
         if !self.context.poll_timer(self.get_duty_start()) {
@@ -25,12 +24,14 @@ impl Replica {
             }
             return;
         }
-        let phase = self.rounds.get_round(self.pre_votes.vote_slot()).phase();
-        if phase == VotePhase::PreVoting && self.is_vote_open() {
+        let slot = self.pre_votes.vote_slot();
+        // The report in a pre-vote counts for the peers' votes only if it has opened their slot.
+        if self.rounds.get_round(slot).phase() == VotePhase::PreVoting
+            && slot <= self.leases.get_position().open_slot
+            && self.is_vote_open()
+        {
             self.pre_vote_if_due();
-            if self.witness.is_witnessed() {
-                self.vote_if_due();
-            }
+            self.vote_if_due();
         }
         self.propose_if_due();
     }

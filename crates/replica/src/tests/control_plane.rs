@@ -9,7 +9,7 @@ use crate::{
 };
 
 fn is_probe_redundant(plane: &ControlPlane, context: &mut Context, urgency: Urgency) -> bool {
-    let probe = Probe { boot_id: 1, nonce: 0, sent_at: 0 };
+    let probe = Probe::default();
     plane.send_probe(context, vec![NodeIndex(1)], probe, urgency);
     let Some(ReplicaOutput::Send(outgoing)) = context.pop_output() else {
         panic!("expected a packet");

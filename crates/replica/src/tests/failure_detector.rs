@@ -1,3 +1,4 @@
+use slotfin_consensus::{Challenge, Nonce};
 use slotfin_types::*;
 
 use super::fixtures::*;
@@ -7,6 +8,10 @@ use crate::{
     message::{Answer, Probe, Status},
 };
 
+fn create_answer(probe: Probe, clock: UnixMs) -> Answer {
+    Answer { probe, clock, is_intact: true, lease: None, status: Status::default() }
+}
+
 /// Probes all peers. Those in `clock_offsets` answer after 40 ms.
 fn exchange_probes(
     context: &mut Context,
@@ -14,15 +19,12 @@ fn exchange_probes(
     clock_offsets: &[(u32, u64)],
 ) {
     let peers = Vec::from_iter(detector.iter_peer_indexes());
-    let probe = detector.create_probe(context.now(), &peers);
+    let challenge = Challenge { nonce: Nonce(context.now()), ..Challenge::default() };
+    let probe = Probe { challenge, sent_at: context.now() };
+    detector.record_probe(&probe, &peers);
     advance_time(context, 40);
     for (peer, offset_ms) in clock_offsets {
-        let answer = Answer {
-            probe,
-            clock: probe.sent_at + 20 + offset_ms,
-            lease_id: 0,
-            status: Status::default(),
-        };
+        let answer = create_answer(probe, probe.sent_at + 20 + offset_ms);
         assert!(detector.record_answer(context, NodeIndex(*peer), &answer));
     }
     detector.update_reachability(context);
@@ -30,7 +32,7 @@ fn exchange_probes(
 
 fn create_connected_detector() -> (Context, FailureDetector) {
     let mut context = create_context();
-    let mut detector = FailureDetector::new(&context, 1);
+    let mut detector = FailureDetector::new(&context);
     exchange_probes(&mut context, &mut detector, &[(1, 500), (2, 600), (3, 90_000)]);
     (context, detector)
 }
@@ -85,9 +87,9 @@ fn exclusions_never_take_away_the_quorum() {
 fn the_median_clock_ignores_an_outlier_and_answers_from_before_a_pause() {
     let (mut context, mut detector) = create_connected_detector();
     assert_eq!(detector.find_median_clock_offset(&context), Some(500));
-    detector.discard_samples();
-    let probe = Probe { boot_id: detector.boot_id(), nonce: 0, sent_at: context.now() };
-    let old_answer = Answer { probe, clock: context.now(), lease_id: 0, status: Status::default() };
+    detector.discard_samples(Nonce(context.now() + 1));
+    let challenge = Challenge { nonce: Nonce(context.now()), ..Challenge::default() };
+    let old_answer = create_answer(Probe { challenge, sent_at: context.now() }, context.now());
     for peer in Vec::from_iter(detector.iter_peer_indexes()) {
         assert!(!detector.record_answer(&mut context, peer, &old_answer));
     }

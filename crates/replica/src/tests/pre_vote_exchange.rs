@@ -13,7 +13,8 @@ fn create_exchange(slot: Slot) -> (Context, PreVoteExchange) {
     let (context, mut exchange) = (create_context(), PreVoteExchange::default());
     exchange.enter_slot(&context);
     let list = PreVoteList { roots: vec![ROOT], is_final: false };
-    let message = PreVoteMessage { round: context.get_vote_round(slot), list };
+    let message =
+        PreVoteMessage { round: context.get_vote_round(slot), list, report: Default::default() };
     (1..NODE_COUNT as u32)
         .for_each(|peer| exchange.record_message(&context, NodeIndex(peer), &message));
     (context, exchange)

@@ -192,7 +192,7 @@ fn a_version_1_backup_with_any_corrupt_file_is_refused() {
     ["manifest", "gap-parents.0"].iter().for_each(|path| backup.remove_file(path).unwrap());
     let marker = backup.list_paths().into_iter().find(|path| path.starts_with("format-")).unwrap();
     backup.remove_file(&marker).unwrap();
-    backup.open_file(&marker.replace("format-3", "format-1"), OpenMode::Create).unwrap();
+    backup.open_file(&marker.replace("format-4", "format-1"), OpenMode::Create).unwrap();
     assert_eq!(copy_disk(&backup, &MemoryDisk::default()).unwrap().block_count, 3);
     for (path, bytes) in read_files(&backup) {
         let damaged = copy_with_content(&backup, &path, Some(&flip_bit(&bytes, bytes.len() - 1)));

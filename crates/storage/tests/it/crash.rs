@@ -42,6 +42,8 @@ fn make_watermarks(step: u64) -> Watermarks {
         source_round: Round(step),
         target_round: Round(2 * step),
         proposal_slot: Slot(step),
+        // The record grows, as it does after an upgrade to data format 4.
+        open_slot: (step > 2).then_some(Slot(step)),
     }
 }
 

@@ -37,9 +37,9 @@ fn foreign_directories_are_refused_and_left_unchanged() {
     assert_refused(&other_spec.unwrap(), &format!("belongs to chain {}", spec.chain_id));
 
     let [current, future] =
-        [3, 4].map(|version| format!("format-{version}-chain-{}", spec.chain_id));
+        [4, 5].map(|version| format!("format-{version}-chain-{}", spec.chain_id));
     disk.rename_file(&current, &future).unwrap();
-    assert_refused(&spec, "has format version 4");
+    assert_refused(&spec, "has format version 5");
     disk.remove_file(&future).unwrap();
     assert_refused(&spec, &format!("create an empty file {current}"));
 }
@@ -55,13 +55,13 @@ fn an_io_error_names_the_path_and_the_cause() {
 
 #[test]
 fn an_older_directory_gets_the_current_version_before_any_other_write() {
-    (1..=2).for_each(check_format_upgrade);
+    (1..=3).for_each(check_format_upgrade);
 }
 
 fn check_format_upgrade(old_version: u32) {
     let chain_id = make_spec().chain_id;
     let [old_marker, marker] =
-        [old_version, 3].map(|version| format!("format-{version}-chain-{chain_id}"));
+        [old_version, 4].map(|version| format!("format-{version}-chain-{chain_id}"));
     for operation_count in 0.. {
         let disk = MemoryDisk::default();
         disk.open_file(&old_marker, OpenMode::Create).unwrap();

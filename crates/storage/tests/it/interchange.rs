@@ -10,8 +10,12 @@ use slotfin_types::*;
 use crate::fixtures::*;
 
 const CHAIN_ID: Hash = Hash([0xab; 32]);
-const WATERMARKS: Watermarks =
-    Watermarks { source_round: Round(20), target_round: Round(23), proposal_slot: Slot(9) };
+const WATERMARKS: Watermarks = Watermarks {
+    source_round: Round(20),
+    target_round: Round(23),
+    proposal_slot: Slot(9),
+    open_slot: None,
+};
 
 fn make_keys() -> BTreeSet<BlsPublicKey> {
     [0xc1, 0xc2].map(|byte| BlsPublicKey([byte; 96])).into()

@@ -1,4 +1,4 @@
-//! The times of recovery (R7).
+//! The times of recovery (L4).
 
 use super::Timing;
 

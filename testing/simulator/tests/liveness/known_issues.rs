@@ -5,7 +5,7 @@ use std::num::{NonZeroU16, NonZeroU32, NonZeroUsize};
 use slotfin_simulator::{Options, simulate_scenario};
 use slotfin_testkit::scenario::{FaultKind, Scenario};
 
-use crate::harness::{NETWORK, NODE, check_trigger, read_scenario};
+use crate::harness::{NETWORK, NODE, check_seeds, check_trigger, read_scenario};
 
 fn check_file(
     name: &str,
@@ -34,12 +34,11 @@ fn remove_byzantine_faults(scenario: &mut Scenario, _: &mut Options) {
     scenario.faults.retain(|fault| !matches!(fault.kind, FaultKind::Byzantine { .. }));
 }
 
+/// The two nodes pre-vote different blocks, and each may have had a quorum with the absent third.
 #[test]
-#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
-fn known_issue_finality_continues_while_a_different_third_restarts_in_each_slot() {
-    check_file("restart-wait", NETWORK, &Options::default(), |scenario, _| {
-        scenario.faults.iter_mut().for_each(|fault| fault.kind = FaultKind::Pause {})
-    });
+#[should_panic(expected = "finalized no later checkpoint")]
+fn known_issue_a_bare_quorum_with_opposite_skews_heals_in_time() {
+    check_seeds(&read_scenario("known-issues/skewed-healing"), &Options::default(), 32);
 }
 
 #[test]
@@ -85,16 +84,6 @@ fn known_issue_finality_continues_beside_false_pre_votes_and_skew() {
 }
 
 #[test]
-#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
-fn known_issue_finality_resumes_with_a_wiped_voter_behind_several_handovers() {
-    check_file("wiped-voter-behind-handovers", NETWORK, &Options::default(), |scenario, _| {
-        for fault in scenario.faults.iter_mut().filter(|fault| fault.kind.is_disk_loss()) {
-            fault.kind = FaultKind::Kill {};
-        }
-    });
-}
-
-#[test]
 #[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
 fn known_issue_nodes_of_one_core_refuse_an_overload_instead_of_stalling() {
     check_file("overloaded-nodes", NODE, &create_one_core_options(), |_, options| {
@@ -128,14 +117,6 @@ fn known_issue_busy_nodes_build_the_root_proof_within_the_merge_interval() {
     let report = simulate_scenario(&Scenario::from_toml(text).unwrap(), &create_one_core_options());
     let slots = report.unwrap().summary.slots;
     assert_eq!(slots.root_by_deadline, slots.total, "a root proof missed the merge interval");
-}
-
-#[test]
-#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
-fn known_issue_a_bare_quorum_with_opposite_skews_heals_in_time() {
-    check_file("skewed-healing", NODE, &Options::default(), |scenario, _| {
-        scenario.faults.retain(|fault| !matches!(fault.kind, FaultKind::ClockSkew { .. }))
-    });
 }
 
 #[test]

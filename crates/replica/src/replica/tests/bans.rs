@@ -60,7 +60,11 @@ fn contest_slot(ranks: &[usize]) -> Harness {
         harness.pass_verified_proposal(harness.create_proposal(*rank));
     }
     let list = PreVoteList { roots: vec![Hash([1; 32]), Hash([2; 32])], is_final: false };
-    let message = ControlMessage::PreVote(PreVoteMessage { round: SLOT.to_vote_round(), list });
+    let message = ControlMessage::PreVote(PreVoteMessage {
+        round: SLOT.to_vote_round(),
+        list,
+        report: Default::default(),
+    });
     for rank in [1, 2] {
         let packet = Packet::new(Topic::Control, SLOT, &message);
         harness.pass_input(ReplicaInput::Packet(harness.ranking[rank], packet));

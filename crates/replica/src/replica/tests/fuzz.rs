@@ -3,14 +3,14 @@
 use rand::{Rng as _, SeedableRng as _, seq::IndexedRandom as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_aggregation::{Task, TaskResult};
-use slotfin_consensus::PreVoteList;
+use slotfin_consensus::{BootId, Challenge, Nonce, PreVoteList};
 use slotfin_types::*;
 use ssz::{Decode as _, Encode as _};
 
 use super::harness::{Harness, NODE_COUNT, SLOT};
 use crate::{
     ReplicaInput, ReplicaOutput, SignRequest,
-    message::{Answer, ControlMessage, PreVoteMessage, Probe, Progress, Status},
+    message::{ControlMessage, PreVoteMessage, Probe, Progress, Status},
 };
 
 fn create_certificate() -> Certificate {
@@ -29,27 +29,20 @@ fn create_certificate() -> Certificate {
 fn create_packets(harness: &Harness) -> Vec<Packet> {
     let progress = Progress { lock_round: Round(2), finalized_round: Round(2) };
     let status = Status { progress, job_time_percent: 100, ..Status::default() };
-    let probe = Probe {
-        boot_id: harness.replica.detector.boot_id(),
-        nonce: 1,
-        sent_at: harness.replica.context.now(),
-    };
+    let challenge = Challenge { boot_id: BootId(1), nonce: Nonce(1) };
+    let probe = Probe { challenge, sent_at: harness.replica.context.now() };
     let mut packets =
         vec![Packet::new(Topic::Certificates, SLOT, &create_certificate()).pad_to(1 << 20)];
     for message in [
         ControlMessage::Status(status),
         ControlMessage::Probe(probe),
-        ControlMessage::Answer(Answer {
-            probe,
-            clock: probe.sent_at,
-            lease_id: status.boot_id,
-            status,
-        }),
+        ControlMessage::Answer(harness.create_answer(probe, status)),
         ControlMessage::Proposal(harness.create_proposal(0)),
         ControlMessage::Pull(progress.into()),
         ControlMessage::PreVote(PreVoteMessage {
             round: SLOT.to_vote_round(),
             list: PreVoteList { roots: vec![Hash([1; 32]); 20], is_final: true },
+            report: status.get_report(),
         }),
     ] {
         packets.push(Packet::new(Topic::Control, SLOT, &message));

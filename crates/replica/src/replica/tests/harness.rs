@@ -1,15 +1,15 @@
 //! Drives a replica whose peers answer every probe and repeat its pre-votes. Tests play
-//! the chain and the verifiers.
+//! the chain and the verifiers, and the signer except for its saving of open slots.
 
 use std::sync::Arc;
 
-use slotfin_consensus::rank_proposers;
+use slotfin_consensus::{Generation, Lease, Position, rank_proposers};
 use slotfin_types::*;
 use ssz::Decode as _;
 
 use crate::{
     Replica, ReplicaInput, ReplicaOutput, ReplicaSetup,
-    message::{Answer, ControlMessage, Status},
+    message::{Answer, ControlMessage, PreVoteMessage, Probe, Status},
 };
 
 /// The slot that a test examines. The replica has recovered before it.
@@ -25,8 +25,12 @@ pub struct Harness {
     pub outputs: Vec<ReplicaOutput>,
     /// The peers' clock minus the replica's.
     pub peer_offset_ms: u64,
-    /// What the peers answer; `None` while they are silent.
+    /// What the peers answer, with the slot of their clock as open; `None` while they are silent.
     pub peer_status: Option<Status>,
+    /// The lease that they grant.
+    pub peer_lease: Option<Lease>,
+    /// Whether an open slot is saved when the replica asks.
+    pub is_disk_working: bool,
     pub are_peers_pre_voting: bool,
 }
 
@@ -45,12 +49,22 @@ impl Harness {
 
     /// [`Harness::start`] in a network of `node_count` nodes.
     pub fn start_in_network(node_count: usize, rank: usize) -> Self {
+        Self::start_on_disk(node_count, rank, Watermarks::from_open_slot(Slot(0)), None)
+    }
+
+    /// [`Harness::start_in_network`] on a disk with `watermarks` and the flag `data_loss`.
+    pub fn start_on_disk(
+        node_count: usize,
+        rank: usize,
+        watermarks: Watermarks,
+        data_loss: Option<DataLoss>,
+    ) -> Self {
         let validators = (0..node_count as u32).map(|index| (NodeIndex(index), 1));
         let spec = Arc::new(ChainSpec::new(Genesis::without_keys(node_count, validators)).unwrap());
         let ranking = rank_proposers(&spec, SLOT);
         let setup = ReplicaSetup {
             restored: RestoredChain {
-                data_loss: None,
+                data_loss,
                 finalized_header: spec.genesis_header,
                 finality: None,
                 lock: None,
@@ -61,7 +75,7 @@ impl Harness {
             core_count: 2,
             node: ranking[rank],
             boot_id: 1,
-            watermarks: Watermarks::default(),
+            watermarks,
         };
         let replica = Replica::new(setup, SLOT_START_MS - SLOT_MS);
         Self {
@@ -71,6 +85,8 @@ impl Harness {
             peer_offset_ms: 0,
             are_peers_pre_voting: true,
             peer_status: Some(Status::default()),
+            peer_lease: Some(Lease { generation: Generation(0), floor: Position::default() }),
+            is_disk_working: true,
         }
     }
 
@@ -86,14 +102,41 @@ impl Harness {
         self.drain_outputs();
     }
 
+    /// The status of the peers at the current time.
+    pub fn get_peer_status(&self) -> Option<Status> {
+        let context = &self.replica.context;
+        let open_slot = context.spec().clock.get_slot(context.now() + self.peer_offset_ms);
+        Some(Status { open_slot, ..self.peer_status? })
+    }
+
+    /// A probe that the replica may have sent just now.
+    pub fn create_probe(&mut self) -> Probe {
+        Probe {
+            challenge: self.replica.leases.create_challenge(),
+            sent_at: self.replica.context.now(),
+        }
+    }
+
+    pub fn create_answer(&self, probe: Probe, status: Status) -> Answer {
+        let (clock, lease) = (self.replica.context.now() + self.peer_offset_ms, self.peer_lease);
+        Answer {
+            probe,
+            clock,
+            is_intact: status.data_loss.is_none() || lease.is_some(),
+            lease,
+            status,
+        }
+    }
+
     fn create_reply(&self, packet: &Packet) -> Option<Packet> {
-        let status = self.peer_status?;
+        let status = self.get_peer_status()?;
         let reply = match ControlMessage::from_ssz_bytes(&packet.body).ok()? {
             ControlMessage::Probe(probe) => {
-                let clock = self.replica.context.now() + self.peer_offset_ms;
-                ControlMessage::Answer(Answer { probe, clock, lease_id: status.boot_id, status })
+                ControlMessage::Answer(self.create_answer(probe, status))
             }
-            pre_vote @ ControlMessage::PreVote(_) if self.are_peers_pre_voting => pre_vote,
+            ControlMessage::PreVote(message) if self.are_peers_pre_voting => {
+                ControlMessage::PreVote(PreVoteMessage { report: status.get_report(), ..message })
+            }
             _ => return None,
         };
         Some(Packet { epoch: packet.epoch, ..Packet::new(Topic::Control, packet.slot, &reply) })
@@ -108,6 +151,12 @@ impl Harness {
                 for peer in recipients {
                     self.replica.handle_input(now, ReplicaInput::Packet(*peer, reply.clone()));
                 }
+            }
+            if let ReplicaOutput::SaveWatermarks(Watermarks { open_slot: Some(slot), .. }) = output
+                && self.is_disk_working
+            {
+                let now = self.replica.context.now();
+                self.replica.handle_input(now, ReplicaInput::OpenSlotSaved(slot));
             }
             self.outputs.push(output);
         }
@@ -135,6 +184,10 @@ impl Harness {
                 }
                 ReplicaOutput::Chain(ChainCommand::Finalize { checkpoint, proof, .. }) => {
                     ChainEvent::Finalized { checkpoint, header, proof }
+                }
+                ReplicaOutput::SaveWatermarks(Watermarks { open_slot: Some(slot), .. }) => {
+                    self.pass_input(ReplicaInput::OpenSlotSaved(slot));
+                    continue;
                 }
                 _ => continue,
             };

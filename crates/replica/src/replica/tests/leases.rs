@@ -1,22 +1,63 @@
-//! A process signs for no slot of another one with its keys, even after its peers have restarted.
+//! The replica feeds the lease protocol, opens slots, and probes the peers that a permit waits for.
 
+use slotfin_consensus::{BootId, Challenge, Generation, Lease, Nonce, Position};
 use slotfin_types::*;
 use ssz::Decode as _;
 
-use super::harness::{Harness, SLOT, SLOT_MS, SLOT_START_MS};
+use super::harness::{Harness, NODE_COUNT, SLOT, SLOT_MS, SLOT_START_MS};
 use crate::{
     ReplicaInput, ReplicaOutput, SigningBlocker,
     message::{Answer, ControlMessage, Probe, Progress, Status},
-    readiness::Readiness,
 };
 
-/// The replica is cut off until just before `SLOT + 1`. All peers restart meanwhile.
+impl Harness {
+    /// The peers restart, and recover in the current slot with a lock of `lock_round`.
+    fn restart_peers(&mut self, lock_round: Round) {
+        let progress = Progress { lock_round, finalized_round: Round(0) };
+        self.peer_status = Some(Status { boot_id: BootId(7), progress, ..Status::default() });
+        let floor = Position { lock_round, open_slot: self.replica.context.slot() };
+        self.peer_lease = Some(Lease { generation: Generation(0), floor });
+    }
+
+    fn list_sent_messages(&self) -> Vec<ControlMessage> {
+        let decode_message = |output: &ReplicaOutput| match output {
+            ReplicaOutput::Send(outgoing) => {
+                ControlMessage::from_ssz_bytes(&outgoing.packet.body).ok()
+            }
+            _ => None,
+        };
+        self.outputs.iter().filter_map(decode_message).collect()
+    }
+
+    /// The replica's last answer after a probe from process `boot_id` of the first proposer.
+    fn fetch_answer(&mut self, boot_id: u64) -> Answer {
+        let challenge = Challenge { boot_id: BootId(boot_id), nonce: Nonce(0) };
+        let probe = ControlMessage::Probe(Probe { challenge, sent_at: 0 });
+        let packet = Packet::new(Topic::Control, SLOT, &probe);
+        self.pass_input(ReplicaInput::Packet(self.ranking[0], packet));
+        let mut answers =
+            self.list_sent_messages().into_iter().filter_map(|message| match message {
+                ControlMessage::Answer(answer) => Some(answer),
+                _ => None,
+            });
+        answers.next_back().unwrap()
+    }
+
+    fn list_saved_slots(&self) -> Vec<u64> {
+        let get_slot = |output: &ReplicaOutput| match output {
+            ReplicaOutput::SaveWatermarks(watermarks) => Some(watermarks.open_slot?.0),
+            _ => None,
+        };
+        self.outputs.iter().filter_map(get_slot).collect()
+    }
+}
+
+/// The replica is cut off until just after the start of `SLOT + 1`. All peers restart meanwhile.
 fn reconnect_to_restarted_peers(lock_round: Round) -> Harness {
     let mut harness = Harness::new(1);
     harness.peer_status = None;
-    harness.run_until(SLOT_START_MS + SLOT_MS - 500);
-    let progress = Progress { lock_round, finalized_round: Round(0) };
-    harness.peer_status = Some(Status { boot_id: 7, progress, ..Status::default() });
+    harness.run_until(SLOT_START_MS + SLOT_MS + 100);
+    harness.restart_peers(lock_round);
     harness.outputs.clear();
     harness
 }
@@ -26,7 +67,6 @@ fn a_process_that_returns_to_restarted_peers_skips_the_slots_of_a_replacement() 
     let mut harness = reconnect_to_restarted_peers(Round(0));
     harness.run_until(SLOT_START_MS + 2 * SLOT_MS - 10);
     assert_eq!((harness.list_proposed_slots(), harness.list_signed_votes()), (vec![], vec![]));
-    assert_eq!(harness.replica.get_status().signing_blocker, Some(SigningBlocker::Recovering));
     harness.run_until(SLOT_START_MS + 3 * SLOT_MS - 10);
     assert_eq!(harness.list_signed_votes(), [(0, 8)]);
 }
@@ -37,16 +77,15 @@ fn a_process_that_returns_to_restarted_peers_awaits_the_lock_of_a_replacement() 
     harness.run_until(SLOT_START_MS + 4 * SLOT_MS);
     assert_eq!(harness.list_signed_votes(), []);
     harness.certify_round(0, 4);
-    harness.run_until(SLOT_START_MS + 6 * SLOT_MS - 10);
-    assert_eq!(harness.list_signed_votes(), [(4, 14)]);
+    harness.run_until(SLOT_START_MS + 5 * SLOT_MS - 10);
+    assert_eq!(harness.list_signed_votes(), [(4, 12)]);
 }
 
 #[test]
-fn restarted_peers_do_not_witness_the_source_of_a_slot_that_was_reached_earlier() {
+fn restarted_peers_do_not_count_for_the_confirm_vote_of_their_floors_slot() {
     let mut harness = Harness::new(1);
     harness.run_until(SLOT_START_MS + 3_000);
-    let progress = Progress { lock_round: Round(4), finalized_round: Round(0) };
-    harness.peer_status = Some(Status { boot_id: 7, progress, ..Status::default() });
+    harness.restart_peers(Round(4));
     harness.certify_round(0, 4);
     harness.run_until(SLOT_START_MS + SLOT_MS);
     assert_eq!(harness.list_signed_votes(), [(0, 4)]);
@@ -55,84 +94,116 @@ fn restarted_peers_do_not_witness_the_source_of_a_slot_that_was_reached_earlier(
 #[test]
 fn an_answer_to_another_process_ends_a_lease() {
     let mut harness = Harness::new(1);
-    let lease_ids = [1, 1, 2, 1].map(|boot_id| {
-        let probe = ControlMessage::Probe(Probe { boot_id, nonce: 0, sent_at: 0 });
-        harness.outputs.clear();
-        harness.pass_input(ReplicaInput::Packet(
-            harness.ranking[0],
-            Packet::new(Topic::Control, SLOT, &probe),
-        ));
-        harness.outputs.iter().find_map(|output| {
-            let ReplicaOutput::Send(Outgoing { packet, .. }) = output else { return None };
-            match ControlMessage::from_ssz_bytes(&packet.body) {
-                Ok(ControlMessage::Answer(answer)) => Some(answer.lease_id),
-                _ => None,
-            }
-        })
+    let leases = [1, 1, 2, 1].map(|boot_id| {
+        harness.pass_input(ReplicaInput::PeerConnected(harness.ranking[0]));
+        harness.fetch_answer(boot_id).lease.unwrap()
     });
-    assert_eq!(lease_ids.map(|lease_id| lease_id == lease_ids[0]), [true, true, false, false]);
+    assert_eq!(leases.map(|lease| lease == leases[0]), [true, true, false, false]);
+}
+
+#[test]
+fn a_second_boot_id_in_one_session_gets_no_answer_and_ends_no_lease() {
+    let mut harness = Harness::new(1);
+    let answers = [1, 2, 1].map(|boot_id| harness.fetch_answer(boot_id));
+    assert_eq!(answers, [answers[0]; 3]);
 }
 
 /// A wiped peer keeps its flag until it finalizes, which may need this node.
 #[test]
-fn a_running_process_renews_its_leases_with_wiped_peers_only_if_they_have_recovered() {
-    for (first_duty_slot, expected_votes) in [(Slot(4), &[(0, 8)][..]), (Slot(u64::MAX), &[])] {
-        let mut harness = reconnect_to_restarted_peers(Round(0));
-        let status = harness.peer_status.as_mut().unwrap();
-        (status.data_loss, status.first_duty_slot) = (Some(DataLoss::Empty), first_duty_slot);
-        harness.run_until(SLOT_START_MS + 3 * SLOT_MS - 10);
-        assert_eq!(harness.list_signed_votes(), expected_votes);
-    }
+fn wiped_peers_count_for_a_recovery_only_once_they_have_recovered() {
+    let mut harness = Harness::start(1);
+    harness.peer_status = Some(Status { data_loss: Some(DataLoss::Empty), ..Status::default() });
+    let lease = harness.peer_lease.take();
+    harness.run_until(SLOT_START_MS + 1_000);
+    assert_eq!(harness.replica.get_status().signing_blocker, Some(SigningBlocker::DataLoss));
+    harness.peer_lease = lease;
+    harness.run_until(SLOT_START_MS + 2 * SLOT_MS - 10);
+    assert_eq!(harness.list_signed_votes(), [(0, 6)]);
 }
 
-/// The first peer stays reachable under its valid lease, but answers only old nonces with an old clock.
-/// The second has restarted.
+/// In a network of this size, the periodic probes would take over a slot.
 #[test]
-fn a_liar_cannot_keep_the_lease_of_a_restarted_peer_unconfirmed() {
+fn a_new_generation_delays_a_vote_by_one_challenge() {
+    let mut harness = Harness::start_in_network(500, 200);
+    harness.run_until(SLOT_START_MS - 10);
+    harness.peer_status = Some(Status { generation: Generation(1), ..Status::default() });
+    let signed = harness.create_proposal(0);
+    harness.run_until(SLOT_START_MS + 10);
+    harness.pass_verified_proposal(signed.clone());
+    harness.pass_input(ReplicaInput::Chain(ChainEvent::BlockImported(signed.proposal.header)));
+    assert_eq!(harness.list_signed_votes(), []);
+    harness.run_until(SLOT_START_MS + 100);
+    assert_eq!(harness.list_signed_votes(), [(0, 4)]);
+}
+
+#[test]
+fn a_slot_is_saved_one_interval_ahead_and_reported_only_from_its_start() {
     let mut harness = Harness::new(1);
-    let mut old_nonces = harness.replica.detector.next_nonce()..;
-    harness.peer_status = None;
-    harness.run_until(SLOT_START_MS + SLOT_MS - 500);
-    while harness.replica.context.now() < SLOT_START_MS + 3 * SLOT_MS - 10 {
-        let now = harness.replica.context.now() + 100;
-        harness.run_until(now);
-        let nonce = harness.replica.detector.next_nonce() - 1;
-        let old_nonce = now.is_multiple_of(300).then(|| old_nonces.next().unwrap());
-        let answers = [(old_nonce, 0, 0), (Some(nonce), now, 7), (Some(nonce), now, 0)];
-        for (peer, (nonce, clock, boot_id)) in
-            Vec::from_iter(harness.replica.detector.iter_peer_indexes()).into_iter().zip(answers)
-        {
-            let Some(nonce) = nonce else { continue };
-            let (probe, status) = (
-                Probe { boot_id: 1, nonce, sent_at: now },
-                Status { boot_id, ..Status::default() },
-            );
-            let answer = ControlMessage::Answer(Answer { probe, clock, lease_id: boot_id, status });
-            harness
-                .pass_input(ReplicaInput::Packet(peer, Packet::new(Topic::Control, SLOT, &answer)));
-        }
-    }
-    assert_eq!(harness.list_signed_votes(), [(0, 8)]);
+    assert_eq!(harness.list_saved_slots(), [1]);
+    harness.run_until(SLOT_START_MS - 10);
+    assert_eq!(harness.list_saved_slots(), [1, 2]);
+    assert_eq!(harness.fetch_answer(1).status.open_slot, Slot(1));
+    harness.run_until(SLOT_START_MS);
+    assert_eq!(harness.fetch_answer(1).status.open_slot, SLOT);
 }
 
 #[test]
-fn a_wiped_node_that_has_recovered_counts_as_intact_for_its_own_renewal() {
-    let mut harness = Harness::start_in_network(3, 1);
-    let context = &harness.replica.context;
-    harness.replica.readiness =
-        Readiness::new(context.spec(), context.node(), Some(DataLoss::Empty), context.now());
-    harness.run_until(SLOT_START_MS);
-    harness.peer_status = None;
-    for now in (SLOT_START_MS..SLOT_START_MS + 3 * SLOT_MS).step_by(100) {
-        harness.run_until(now);
-        let probe =
-            Probe { boot_id: 1, nonce: harness.replica.detector.next_nonce() - 1, sent_at: now };
-        let status = Status { boot_id: 7, ..Status::default() };
-        let answer = ControlMessage::Answer(Answer { probe, clock: now, lease_id: 7, status });
-        harness.pass_input(ReplicaInput::Packet(
-            harness.ranking[0],
-            Packet::new(Topic::Control, SLOT, &answer),
-        ));
+fn a_slot_is_neither_reported_nor_signed_for_before_its_fsync() {
+    let mut harness = Harness::new(1);
+    harness.is_disk_working = false;
+    harness.run_until(SLOT_START_MS + 2_500);
+    assert_eq!(harness.fetch_answer(1).status.open_slot, Slot(1));
+    assert_eq!((harness.list_proposed_slots(), harness.list_signed_votes()), (vec![], vec![]));
+    harness.pass_input(ReplicaInput::OpenSlotSaved(SLOT));
+    assert_eq!(harness.list_signed_votes(), [(0, 4)]);
+}
+
+#[test]
+fn an_implausible_clock_saves_no_slot() {
+    for watermarks in [Watermarks::default(), Watermarks::from_open_slot(Slot(0))] {
+        let mut harness = Harness::start_on_disk(NODE_COUNT, 1, watermarks, None);
+        harness.peer_offset_ms = 2 * MAX_CLOCK_SKEW_MS + 1;
+        harness.run_until(SLOT_START_MS + SLOT_MS);
+        assert_eq!(harness.list_saved_slots(), [0; 0]);
     }
-    assert_eq!(harness.list_signed_votes(), [(0, 8)]);
+}
+
+/// The watermarks of data formats 1 to 3 have no open slot.
+#[test]
+fn an_upgraded_directory_is_intact_once_it_has_saved_the_slots_of_the_next_4_s() {
+    for (target_round, expected_slot) in [(0, 2), (7, 3)] {
+        let watermarks = Watermarks { target_round: Round(target_round), ..Watermarks::default() };
+        let mut harness = Harness::start_on_disk(NODE_COUNT, 1, watermarks, None);
+        harness.is_disk_working = false;
+        harness.run_until(SLOT_START_MS - 1_000);
+        assert_eq!(harness.list_saved_slots(), [expected_slot]);
+        assert!(!harness.fetch_answer(1).is_intact);
+
+        harness.is_disk_working = true;
+        harness.pass_input(ReplicaInput::OpenSlotSaved(Slot(expected_slot)));
+        let answer = harness.fetch_answer(1);
+        assert_eq!((answer.is_intact, answer.status.open_slot), (true, Slot(expected_slot)));
+        harness.run_until((expected_slot + 2) * SLOT_MS - 10);
+        assert_eq!(harness.list_signed_votes(), [(0, 2 * expected_slot + 2)]);
+    }
+}
+
+#[test]
+fn a_slow_disk_saves_the_next_slots_with_a_vote() {
+    let mut harness = Harness::new(1);
+    harness.run_until(SLOT_START_MS + 2_600);
+    let root = harness.replica.context.spec().genesis_header.compute_root();
+    let [source, target] = [0, 4].map(|round| Checkpoint { round: Round(round), root });
+    harness.pass_input(ReplicaInput::VotesSigned(Verified::assume_verified(PartialCertificate {
+        vote: Vote { source, target },
+        signers: [harness.ranking[1].to_usize()].into_iter().collect(),
+        signatures: Signatures::Raw(vec![BlsSignature::default()]),
+    })));
+    harness.run_until(SLOT_START_MS + 2 * SLOT_MS - 10);
+    let signed_slots = harness.outputs.iter().filter_map(|output| match output {
+        ReplicaOutput::Sign(watermarks, _) => watermarks.open_slot,
+        _ => None,
+    });
+    assert_eq!(signed_slots.max(), Some(Slot(5)));
+    assert_eq!(harness.list_saved_slots(), [1, 2, 3, 5]);
 }

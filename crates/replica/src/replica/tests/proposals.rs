@@ -37,7 +37,11 @@ fn run_slot(harness: &mut Harness) -> (Option<Hash>, Option<Hash>) {
 
 fn pass_pre_votes(harness: &mut Harness, ranks: &[usize], root: Hash) {
     let list = PreVoteList { roots: vec![root], is_final: false };
-    let message = ControlMessage::PreVote(PreVoteMessage { round: SLOT.to_vote_round(), list });
+    let message = ControlMessage::PreVote(PreVoteMessage {
+        round: SLOT.to_vote_round(),
+        list,
+        report: Default::default(),
+    });
     for rank in ranks {
         let packet = Packet::new(Topic::Control, SLOT, &message);
         harness.pass_input(ReplicaInput::Packet(harness.ranking[*rank], packet));
@@ -210,7 +214,11 @@ fn the_deadline_gives_no_vote_against_a_missing_block_of_over_a_third_of_stake()
     import_proposal(&mut harness, 1);
     let late_root = harness.create_proposal(0).proposal.header.compute_root();
     let list = PreVoteList { roots: vec![late_root], is_final: true };
-    let message = ControlMessage::PreVote(PreVoteMessage { round: SLOT.to_vote_round(), list });
+    let message = ControlMessage::PreVote(PreVoteMessage {
+        round: SLOT.to_vote_round(),
+        list,
+        report: Default::default(),
+    });
     for rank in [0, 1] {
         let packet = Packet::new(Topic::Control, SLOT, &message);
         harness.pass_input(ReplicaInput::Packet(harness.ranking[rank], packet));

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use slotfin_consensus::BootId;
 use slotfin_types::*;
 
 use super::harness::{Harness, SLOT, SLOT_START_MS};
 use crate::{
     ReplicaInput, ReplicaOutput,
-    message::{Answer, ControlMessage, Probe, Status},
+    message::{ControlMessage, Status},
 };
 
 /// Delivers `packet` from the last-ranked node through the node with `relay_rank`.
@@ -29,13 +30,9 @@ fn pass_relayed_packet(harness: &mut Harness, relay_rank: usize, mut packet: Pac
 #[test]
 fn a_relayed_message_neither_speaks_for_its_relay_nor_excludes_it() {
     let mut harness = Harness::new(1);
-    let status = Status { boot_id: 77, ..Status::default() };
-    let probe = Probe {
-        boot_id: harness.replica.detector.boot_id(),
-        nonce: 0,
-        sent_at: harness.replica.context.now(),
-    };
-    let answer = Answer { probe, clock: probe.sent_at, lease_id: 0, status };
+    let (status, probe) =
+        (Status { boot_id: BootId(77), ..Status::default() }, harness.create_probe());
+    let answer = harness.create_answer(probe, status);
     for message in [ControlMessage::Status(status), ControlMessage::Answer(answer)] {
         pass_relayed_packet(&mut harness, 0, Packet::new(Topic::Control, SLOT, &message));
     }
@@ -45,7 +42,7 @@ fn a_relayed_message_neither_speaks_for_its_relay_nor_excludes_it() {
     let status_after_packets = harness.replica.detector.get_status(harness.ranking[0]);
     harness.run_until(SLOT_START_MS);
     let (detector, relay) = (&harness.replica.detector, harness.ranking[0]);
-    assert_eq!(status_after_packets, Status::default());
+    assert_eq!(status_after_packets.boot_id, BootId(0));
     assert!(detector.live_nodes().contains(relay.to_usize()));
 }
 

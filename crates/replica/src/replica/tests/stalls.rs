@@ -16,6 +16,8 @@ fn get_signing_state(harness: &Harness) -> (Option<SigningBlocker>, bool) {
 #[test]
 fn a_signer_that_does_not_answer_for_2_slots_is_reported_until_it_answers() {
     let mut harness = Harness::new(1);
+    harness.run_until(SLOT_START_MS);
+    harness.is_disk_working = false;
     harness.run_until(SLOT_START_MS + 2 * SLOT_MS + 1_990);
     assert_eq!(get_signing_state(&harness), (None, true));
     harness.run_until(SLOT_START_MS + 4 * SLOT_MS - 10);
@@ -25,14 +27,21 @@ fn a_signer_that_does_not_answer_for_2_slots_is_reported_until_it_answers() {
         ReplicaOutput::Sign(_, SignRequest::Vote(vote)) => Some(*vote),
         _ => None,
     });
-    let vote = last_vote.unwrap();
-    assert_eq!(vote.get_slot(), harness.replica.context.slot());
     harness.pass_input(ReplicaInput::VotesSigned(Verified::assume_verified(PartialCertificate {
-        vote,
+        vote: last_vote.unwrap(),
         signers: [harness.ranking[1].to_usize()].into_iter().collect(),
         signatures: Signatures::Raw(vec![BlsSignature::default()]),
     })));
     assert_eq!(get_signing_state(&harness), (None, true));
+}
+
+#[test]
+fn a_signer_that_saves_no_open_slot_for_2_slots_loses_its_duties() {
+    let mut harness = Harness::new(1);
+    harness.is_disk_working = false;
+    harness.run_until(SLOT_START_MS + 2 * SLOT_MS);
+    assert_eq!(harness.list_signed_votes(), []);
+    assert_eq!(get_signing_state(&harness), (Some(SigningBlocker::Stalled), false));
 }
 
 #[test]
