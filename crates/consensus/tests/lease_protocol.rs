@@ -159,6 +159,19 @@ fn wiped_node_regains_the_position_of_its_votes_and_signs_only_above_it() {
 }
 
 #[test]
+fn false_lock_does_not_hide_later_answers_from_a_recovery() {
+    let mut network = Network::new();
+    let restarted = network.start_process(0, GENESIS_DISK);
+    network.challenge_peers(restarted, &[1, 2]);
+    let challenge = network.get_process(restarted).create_challenge();
+    let mut answer = network.get_process(1).answer_challenge(NodeIndex(0), challenge);
+    answer.report.position.lock_round = Round(2_000);
+    network.processes[restarted].1.record_answer(&network.membership, NodeIndex(1), &answer);
+    network.advance_processes(&[restarted, 1, 2], 0, 1);
+    assert!(network.recover(restarted, &[1, 2]));
+}
+
+#[test]
 fn recovery_needs_two_exchanges_with_an_intact_quorum() {
     let mut network = Network::new();
     let restarted = network.start_process(0, GENESIS_DISK);

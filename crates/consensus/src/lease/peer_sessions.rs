@@ -81,10 +81,11 @@ impl PeerProcess {
     }
 
     fn record_recovery_answer(&mut self, answer: RecoveryAnswer, own_position: Position) {
+        // An answer that contradicts the pending one replaces it too, which only a liar can cause.
         let is_replaceable = |pending: RecoveryAnswer| {
-            pending.nonce < answer.nonce
-                && (own_position.covers(pending.position)
-                    || pending.position.covers(answer.position))
+            let has_advanced =
+                answer.position != pending.position && answer.position.covers(pending.position);
+            pending.nonce < answer.nonce && (own_position.covers(pending.position) || !has_advanced)
         };
         if answer.nonce >= self.first_nonce && self.pending_answer.is_none_or(is_replaceable) {
             self.covered_answer = self.find_covered_answer(own_position);
