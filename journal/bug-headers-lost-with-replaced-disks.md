@@ -14,6 +14,6 @@
 
 **A node that keeps its blocks** at first still waited: it would have to serve blocks that may be reversed, or drop what may be the only copy. It now does neither. It continues, and the same commit marks its old blocks as missing, so they answer 503 and their files stay. When a peer serves the headers, [backfill](bug-gap-blocks-lower-repairs.md) follows them down, and adopts the files or exits with 4. Until then `slotfin status` exits with 1. Backups at first omitted those blocks; they now copy every file in a missing range, and list its checksum in the manifest (`a_backup_holds_the_blocks_below_an_unlinked_gap`). The review of that fix (a model) found that a removed node with such files showed `may_stop`; it now asks the members for them too (`a_removed_node_has_not_handed_over_blocks_that_no_header_links`). A tester (a model) found that such a conflict lacked the local proof, because the old tip was marked as missing first. The proof is now written before that, and read from the file. Another found that block files copied into the gap were adopted without the comparison with the old tip; the lowest now stays missing (`copied_files_do_not_link_a_gap_to_a_conflicting_former_tip`).
 
-**Cost.** A new pruning node downloads about 1 GB of headers for each year of the chain, and each start reads them in the background. A conflict whose headers no peer has is not detected (`known_issue_a_fork_below_headers_that_no_peer_has_is_not_detected`). No fix exists: with and without the fork, the node receives the same messages, and its tip is a valid finalized block.
+**Cost.** A new pruning node downloads about 1 GB of headers for each year of the chain, and each start reads them in the background. A conflict whose headers no peer has is not detected ([a limit](limits-of-restores.md)). No fix exists: with and without the fork, the node receives the same messages, and its tip is a valid finalized block.
 
 **Tests.** `ancestry::a_pruning_node_gives_up_its_old_blocks_if_a_quorum_lacks_the_headers_above_them`, `backfill::a_node_returns_after_its_pruning_peers_have_replaced_their_disks_in_turn`, `backfill::a_start_repairs_corrupt_headers_of_pruned_blocks`, `backfill::an_old_snapshot_does_not_make_a_pruning_node_wait_for_pruned_blocks`, and `ancestry::an_unpruned_node_rejoins_without_the_headers_above_its_tip_and_serves_its_blocks_once_linked`, in `slotfin-chain`.

@@ -6,6 +6,6 @@
 
 **Fix.** The two cases have the same inputs, so no offline check can refuse one and accept the other. Refusing both would break the restore of any backup from before a rotation. Instead, such a copy records no owner, and the node adopts it once it knows its index. That is safe: a restored copy has the `data_loss` flag, so neither its lock nor its watermarks are relied on.
 
-**Cost.** That mix-up is reported only with a `checkpoint_file` that has the node's keys. It stays a known issue, with `foreign_files::known_issue_the_backup_of_another_node_is_restored_if_it_precedes_the_keys`.
+**Cost.** That mix-up is reported only with a `checkpoint_file` that has the node's keys. It is [a limit](limits-of-restores.md).
 
 **Test.** `foreign_files::a_backup_that_is_restored_with_unknown_keys_serves_whichever_node_they_belong_to`.

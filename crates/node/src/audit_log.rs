@@ -26,16 +26,19 @@ pub(crate) struct AuditLog {
 
 impl AuditLog {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
-        let file =
-            open_file(path).with_context(|| format!("cannot open audit_log {}", path.display()))?;
-        Ok(Self { path: path.into(), file: file.into() })
+        let log = Self { path: path.into(), file: open_file(path)?.into() };
+        remove_torn_line(&log.file.lock(), path)?;
+        Ok(log)
     }
 
     /// Continues in the file that `path` names now. On failure it keeps the open file.
     pub fn reopen_file(&self) -> anyhow::Result<()> {
+        // The signer does not wait for a blocked open.
+        let reopened = open_file(&self.path)?;
         // Without the lock, a line that is being written would be truncated as torn.
         let mut file = self.file.lock();
-        *file = Self::open(&self.path)?.file.into_inner();
+        remove_torn_line(&reopened, &self.path)?;
+        *file = reopened;
         Ok(())
     }
 
@@ -86,20 +89,29 @@ fn measure_torn_line(tail: &[u8]) -> Option<usize> {
     (is_log && is_entry_prefix).then_some(torn_line.len())
 }
 
-/// Opens the log for appending, without its torn line. A file with other content stays unchanged.
+fn describe_open_failure(path: &Path) -> String {
+    format!("cannot open audit_log {}", path.display())
+}
+
 fn open_file(path: &Path) -> anyhow::Result<File> {
-    if let Some(directory) = path.parent() {
-        std::fs::create_dir_all(directory)?;
-    }
-    let file = File::options().create(true).read(true).append(true).open(path)?;
-    let torn_bytes = measure_torn_line(&read_tail(&file)?).context(
-        "the file does not end with an audit entry, so it is left unchanged; name an audit log, or a \
-         file that is empty or absent",
-    )?;
-    if torn_bytes > 0 {
-        file.set_len(file.metadata()?.len() - torn_bytes as u64)?;
-    }
-    Ok(file)
+    (path.parent().map_or(Ok(()), std::fs::create_dir_all))
+        .and_then(|()| File::options().create(true).read(true).append(true).open(path))
+        .with_context(|| describe_open_failure(path))
+}
+
+/// Refuses a file with other content, and leaves it unchanged.
+fn remove_torn_line(file: &File, path: &Path) -> anyhow::Result<()> {
+    let truncate_file = || -> anyhow::Result<()> {
+        let torn_bytes = measure_torn_line(&read_tail(file)?).context(
+            "the file does not end with an audit entry, so it is left unchanged; name an audit log, \
+             or a file that is empty or absent",
+        )?;
+        if torn_bytes > 0 {
+            file.set_len(file.metadata()?.len() - torn_bytes as u64)?;
+        }
+        Ok(())
+    };
+    truncate_file().with_context(|| describe_open_failure(path))
 }
 
 #[cfg(test)]

@@ -1,15 +1,57 @@
 //! SIGHUP: reopens the audit log, and reloads the peer addresses, the observers and the key files.
 
-use std::sync::Arc;
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
-use anyhow::Context as _;
+use anyhow::{Context as _, anyhow};
 use slotfin_crypto::NodeSecrets;
-use tokio::signal::unix::Signal;
+use tokio::{
+    signal::unix::Signal,
+    sync::{Semaphore, oneshot},
+};
 
 use crate::{DriverContext, NetworkConfig, NodeConfig, audit_log::AuditLog};
 
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// For each kind of file. A read that has timed out keeps its thread until it returns.
+const MAX_BLOCKED_READS: usize = 16;
+
 /// Reads the configuration file again, with its overrides.
 pub type ConfigLoader = Box<dyn Fn() -> anyhow::Result<NodeConfig> + Send + Sync>;
+
+/// Reads one kind of file with a timeout. A pipe without a writer, or a hung mount, blocks for ever.
+struct FileReader {
+    description: &'static str,
+    threads: Arc<Semaphore>,
+}
+
+impl FileReader {
+    fn new(description: &'static str) -> Self {
+        Self { description, threads: Arc::new(Semaphore::new(MAX_BLOCKED_READS)) }
+    }
+
+    /// The result of a read that ends after the timeout is dropped.
+    async fn run_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let wait_for_result = async {
+            let permit = self.threads.clone().try_acquire_owned().map_err(|_| {
+                anyhow!("{MAX_BLOCKED_READS} earlier reads are still blocked; restart the node")
+            })?;
+            let (sender, receiver) = oneshot::channel();
+            let thread = std::thread::Builder::new().name("reload".into());
+            thread.spawn(move || drop((sender.send(read()), permit)))?;
+            tokio::time::timeout(READ_TIMEOUT, receiver).await.map_err(|_| {
+                anyhow!("the read is blocked after {READ_TIMEOUT:?}, as on a pipe or a hung mount")
+            })??
+        };
+        wait_for_result.await.with_context(|| format!("cannot load {}", self.description))
+    }
+}
 
 pub(crate) struct Reloader {
     pub context: DriverContext,
@@ -20,45 +62,63 @@ pub(crate) struct Reloader {
 }
 
 impl Reloader {
-    /// Reloads after each signal of `hangup`. An error is logged, and never stops the node.
+    /// Reloads after each signal of `hangup`. An error is logged, and neither stops the node nor
+    /// prevents the reload of an independent file.
     pub async fn handle_signals(self, mut hangup: Signal) {
         let reloader = Arc::new(self);
+        let [audit_reader, config_reader, key_reader, next_key_reader] =
+            ["audit_log", "the configuration", "key_file", "next_key_file"].map(FileReader::new);
         while hangup.recv().await.is_some() {
-            let reloader = reloader.clone();
-            // It fails only while the runtime shuts down.
-            let _ = tokio::task::spawn_blocking(move || reloader.reload_files()).await;
+            if let Some(log) = reloader.audit_log.clone()
+                && let Err(error) = audit_reader.run_read(move || log.reopen_file()).await
+            {
+                tracing::error!("kept the open audit log: {error:#}");
+            }
+            let loader = reloader.clone();
+            let config = config_reader.run_read(move || (loader.load_config)()).await;
+            let config = match config.and_then(|config| reloader.apply_config(config)) {
+                Ok(config) => config,
+                Err(error) => {
+                    tracing::error!("kept the previous configuration: {error:#}");
+                    continue;
+                }
+            };
+            let mut is_complete = true;
+            for (reader, path) in [
+                (&key_reader, Some(&config.key_file)),
+                (&next_key_reader, config.next_key_file.as_ref()),
+            ] {
+                if let Some(path) = path
+                    && let Err(error) = reloader.load_keys(reader, path).await
+                {
+                    tracing::error!("reloaded the peers, but kept the loaded keys: {error:#}");
+                    is_complete = false;
+                }
+            }
+            if is_complete {
+                tracing::info!("reloaded the configuration");
+            }
         }
     }
 
-    fn reload_files(&self) {
-        if let Some(Err(error)) = self.audit_log.as_ref().map(|log| log.reopen_file()) {
-            tracing::error!("kept the open audit log: {error:#}");
-        }
-        match self.reload_config() {
-            Ok(()) => tracing::info!("reloaded the configuration"),
-            Err(error) => tracing::error!("kept the previous configuration: {error:#}"),
-        }
+    async fn load_keys(&self, reader: &FileReader, path: &Path) -> anyhow::Result<()> {
+        let (DriverContext { keys, network, .. }, path) = (&self.context, PathBuf::from(path));
+        keys.add_secrets(reader.run_read(move || Ok(NodeSecrets::read_file(&path)?)).await?);
+        let seeds = keys.list_secrets().iter().map(|held| *held.get_identity_seed()).collect();
+        Ok(network.set_identity_seeds(seeds)?)
     }
 
-    fn reload_config(&self) -> anyhow::Result<()> {
-        let DriverContext { keys, network, .. } = &self.context;
-        let (initial, config) = (&self.initial_config, (self.load_config)()?);
-        let secrets = NodeSecrets::read_file(&config.key_file).context("cannot load key_file")?;
-        let next_secrets =
-            (config.next_key_file.as_deref().map(NodeSecrets::read_file).transpose())
-                .context("cannot load next_key_file")?;
-        network
+    /// Applies the peers and the observers of `config`, and returns it.
+    fn apply_config(&self, config: NodeConfig) -> anyhow::Result<NodeConfig> {
+        (self.context.network)
             .set_configured_peers(config.network.list_addresses(), config.network.observers.clone())
             .context("invalid [network] table")?;
-        [secrets].into_iter().chain(next_secrets).for_each(|secrets| keys.add_secrets(secrets));
-        let seeds = keys.list_secrets().iter().map(|held| *held.get_identity_seed()).collect();
-        network.set_identity_seeds(seeds)?;
-
+        let initial = &self.initial_config;
         let fixed_values = NodeConfig {
             key_file: initial.key_file.clone(),
             next_key_file: initial.next_key_file.clone(),
             network: NetworkConfig { listen: config.network.listen, ..initial.network.clone() },
-            ..config
+            ..config.clone()
         };
         if fixed_values != *initial {
             tracing::warn!(
@@ -66,6 +126,6 @@ impl Reloader {
                  the other changed values need a restart"
             );
         }
-        Ok(())
+        Ok(config)
     }
 }

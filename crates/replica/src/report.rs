@@ -33,6 +33,8 @@ pub enum SigningBlocker {
     NoQuorumConnected,
     /// Its clock is too far from those of its peers (R9).
     ClockSkew,
+    /// Its watermarks forbid the coming votes from its lock (R5).
+    Watermarks,
     /// A signature has been pending for 2 slots, or it has neither voted nor saved a lock for 3
     /// slots.
     Stalled,

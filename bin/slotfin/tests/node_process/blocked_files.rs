@@ -63,3 +63,28 @@ fn a_stalled_read_of_a_recent_payment_blocks_no_other_request() {
         socket
     });
 }
+
+#[test]
+fn a_blocked_read_of_a_reload_is_logged_and_delays_no_other_setting() {
+    let network = TestNetwork::create_files(1);
+    let config = std::fs::read_to_string(network.get_path("0.toml")).unwrap();
+    let without_observers = config.split("observers").next().unwrap();
+    network.write_file("0.toml", without_observers);
+    let (member, observer) = (network.start_ready_nodes(1).remove(0), network.start_node(1));
+    let replace_with_fifo = |name: &str| {
+        std::fs::remove_file(network.get_path(name)).unwrap();
+        let status = Command::new("mkfifo").arg("-m600").arg(network.get_path(name)).status();
+        assert!(status.unwrap().success());
+    };
+
+    replace_with_fifo("0.toml");
+    member.send_signal(Signal::HUP);
+    wait_until(|| member.read_log().contains("cannot load the configuration: the read is blocked"));
+
+    std::fs::remove_file(network.get_path("0.toml")).unwrap();
+    network.write_file("0.toml", &config);
+    replace_with_fifo("0.key");
+    member.send_signal(Signal::HUP);
+    wait_until(|| member.read_log().contains("cannot load key_file: the read is blocked"));
+    observer.wait_until_ready();
+}

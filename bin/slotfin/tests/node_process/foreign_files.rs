@@ -8,7 +8,7 @@ use slotfin_types::{ChainSpec, DataLoss, NodeIndex, ValidatorIndex};
 
 use crate::{
     harness::TestNetwork,
-    support::{assert_output, create_command, run_command, wait_until},
+    support::{assert_output, run_command, wait_until},
 };
 
 fn start_and_kill(network: &TestNetwork, index: usize, shell_setup: &str) {
@@ -75,19 +75,6 @@ fn a_backup_that_is_restored_with_unknown_keys_serves_whichever_node_they_belong
         assert!(!node.read_log().contains("it belongs to"));
         node.send_request("/v1/status", None)["data_loss"] == "restored"
     });
-}
-
-#[test]
-#[should_panic(expected = "restore accepted the backup of another node")]
-fn known_issue_the_backup_of_another_node_is_restored_if_it_precedes_the_keys() {
-    let network = TestNetwork::create_files(2);
-    let directory = network.get_path("");
-    start_and_kill(&network, 0, "true");
-    assert_output(&directory, "backup copy --config 0.toml", 0, "wrote and verified");
-    NodeSecrets::generate(1).write_file(&network.get_path("joiner.key")).unwrap();
-    let arguments = "restore copy --config 1.toml --key-file joiner.key";
-    let (code, _) = run_command(&mut create_command(&directory, arguments));
-    assert_ne!(code, Some(0), "restore accepted the backup of another node");
 }
 
 #[test]

@@ -86,3 +86,40 @@ fn a_refused_start_leaves_a_directory_of_an_earlier_format_unchanged() {
         assert_eq!(list_checksums(), expected_checksums, "{flags}");
     }
 }
+
+/// `/dev/shm` is a mount of its own.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_layout_of_data_dir_works_or_is_refused_before_the_node_starts() {
+    let network = TestNetwork::create_files(1);
+    drop(network.start_ready_nodes(1));
+    let volume = tempfile::tempdir_in("/dev/shm").unwrap();
+    let run_shell = |script: &str| {
+        let script =
+            format!("relocate() {{ mv $1 $VOLUME; ln -s $VOLUME/${{1##*/}} $1; }}; {script}");
+        let mut command = Command::new("sh");
+        command.args(["-ec", &script]).env("VOLUME", volume.path());
+        assert!(
+            command.current_dir(network.get_path("data-0")).status().unwrap().success(),
+            "{script}"
+        );
+    };
+    for (edit, undo) in [
+        ("relocate blocks", "rm blocks; mv $VOLUME/blocks ."),
+        ("relocate staged", "rm staged; mv $VOLUME/staged ."),
+        ("relocate blocks/00000000", "rm blocks/00000000; mv $VOLUME/00000000 blocks"),
+        ("ln -s $VOLUME/unmounted epochs", "rm epochs"),
+        ("touch epochs", "rm epochs"),
+    ] {
+        run_shell(edit);
+        let node = network.start_node(0);
+        wait_until(|| node.read_log().contains("started") || node.read_log().contains("error:"));
+        assert!(!node.read_log().contains("started"), "{edit}");
+        node.assert_exit(1, "data-0/");
+        run_shell(undo);
+    }
+
+    run_shell("for name in blocks staged snapshots intake headers; do relocate $name; done");
+    let node = network.start_ready_nodes(1).remove(0);
+    node.wait_until_finalized(&node.submit_payment(1));
+}

@@ -1,7 +1,8 @@
 //! Read-only views of the replica, for its driver to publish.
 
 use slotfin_aggregation::AggregationReport;
-use slotfin_consensus::Phase;
+use slotfin_consensus::{Phase, SigningRefusal};
+use slotfin_types::{Checkpoint, Vote};
 
 use crate::{
     Equivocation, PeerReport, Replica, ReplicaStatus, SigningBlocker, SlotRecord, SyncState,
@@ -33,7 +34,19 @@ impl Replica {
         let is_stalled = self.stall_detector.is_stalled(self.context.now(), self.context.timing());
         (self.readiness.get_blocker())
             .or((!self.can_sign()).then_some(SigningBlocker::Recovering))
+            .or(self.do_watermarks_forbid_votes().then_some(SigningBlocker::Watermarks))
             .or(is_stalled.then_some(SigningBlocker::Stalled))
+    }
+
+    /// Tries a vote on a copy of the signing guard. The node may have signed in the next slot already.
+    fn do_watermarks_forbid_votes(&self) -> bool {
+        let (source, mut trial_guard) = (self.locks.lock().checkpoint, self.guard);
+        let target =
+            Checkpoint { round: self.context.get_vote_round(self.context.slot() + 2), ..source };
+        matches!(
+            trial_guard.approve_vote(&Vote { source, target }),
+            Err(SigningRefusal::TargetRound(_) | SigningRefusal::SourceRound(_))
+        )
     }
 
     /// The last [`crate::ReplicaInput::UploadRate`].

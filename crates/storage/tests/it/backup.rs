@@ -264,9 +264,9 @@ fn a_stray_file_in_any_directory_fails_no_copy() {
     assert_eq!(copy_disk(&*disk, &MemoryDisk::default()).unwrap().block_count, 3);
 }
 
+/// It has no manifest, so it equals the intact backup of a node that had no snapshot yet.
 #[test]
-#[should_panic(expected = "a backup without its snapshot is restored")]
-fn known_issue_a_file_that_is_missing_from_a_backup_of_format_version_1_is_not_named() {
+fn a_backup_of_format_version_1_without_its_snapshot_keeps_every_block_and_the_flag() {
     let (backup, chain_id) = (MemoryDisk::default(), make_spec().chain_id);
     copy_disk(&create_full_disk(), &backup).unwrap();
     for path in backup.list_paths() {
@@ -275,8 +275,13 @@ fn known_issue_a_file_that_is_missing_from_a_backup_of_format_version_1_is_not_n
         }
     }
     backup.open_file(&format!("format-1-chain-{chain_id}"), OpenMode::Create).unwrap();
-    let result = copy_disk(&backup, &MemoryDisk::default());
-    assert!(result.is_err(), "a backup without its snapshot is restored");
+    let restored = MemoryDisk::default();
+    copy_disk(&backup, &restored).unwrap();
+    assert_eq!(open_directory(&restored).unwrap().get_data_loss(), Some(DataLoss::Restored));
+    assert_blocks_served(&open_store(&restored).0.get_reader(), &make_chain(1, 4, 2)[..=3]);
+
+    backup.remove_file("blocks/00000000/000000000002.block").unwrap();
+    assert!(copy_disk(&backup, &MemoryDisk::default()).is_err());
 }
 
 #[test]

@@ -441,3 +441,13 @@ fn a_late_backfill_does_not_link_the_blocks_below_a_sync_without_headers() {
     store.rebuild_indexes().unwrap();
     assert_eq!(store.get_reader().read_block(Height(6)), Err(HistoryError::Missing));
 }
+
+#[test]
+fn a_start_repairs_the_header_record_of_height_0() {
+    let disk = create_disk(&make_chain(1, 4, 2));
+    let file = disk.open_file("headers/00000000.headers", OpenMode::Update).unwrap();
+    file.write_at(20, b"xxxx").unwrap();
+    assert_eq!(verify_disk(&disk).defect_count, 1);
+    drop(open_store(&disk));
+    assert_eq!(verify_disk(&disk).defect_count, 0);
+}

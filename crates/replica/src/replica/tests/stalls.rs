@@ -61,3 +61,17 @@ fn the_wait_after_a_recovery_is_reported() {
     harness.run_until(SLOT_START_MS);
     assert_eq!(get_signing_state(&harness), (None, true));
 }
+
+#[test]
+fn watermarks_that_forbid_every_vote_are_reported() {
+    let intact = Watermarks::from_open_slot(Slot(0));
+    for watermarks in [
+        Watermarks { source_round: Round(2), target_round: Round(3), ..intact },
+        Watermarks { target_round: Epoch(1).get_vote_round(Slot(1)), ..intact },
+    ] {
+        let mut harness = Harness::start_on_disk(4, 1, watermarks, None);
+        harness.run_until(SLOT_START_MS + SLOT_MS);
+        assert_eq!(harness.list_signed_votes(), []);
+        assert_eq!(get_signing_state(&harness).0, Some(SigningBlocker::Watermarks));
+    }
+}
