@@ -37,6 +37,22 @@ test("a checkpoint replaces its handovers and excludes earlier epochs", async ()
   await assert.rejects(verifier.verifyPaid(receipts[0]), /before the trusted checkpoint/);
 });
 
+test("a checked handover joins the checkpoint once a block is the retirement delay later", async () => {
+  const [header, handover] = [receipts[1].headers[0], checkpoint[0]];
+  const ageMs = (Number(header?.slot) - Number(handover.header.slot)) * 4_000;
+  const earlyVerifier = new ReceiptVerifier(genesis, [], { retirementDelayMs: ageMs + 1 });
+  await earlyVerifier.verifyPaid(receipts[1]);
+  await earlyVerifier.verifyPaid(receipts[0]);
+  assert.equal(earlyVerifier.trustedEpoch, 0);
+
+  const verifier = new ReceiptVerifier(genesis, [], { retirementDelayMs: ageMs });
+  await verifier.verifyPaid(receipts[1]);
+  for (const item of [verifier, new ReceiptVerifier(genesis, verifier.exportCheckpoint())]) {
+    await assert.rejects(item.verifyPaid(receipts[0]), /before the trusted checkpoint/);
+    await item.verifyPaid(receipts[2]);
+  }
+});
+
 test("a checkpoint must start at genesis, so that no receipt supplies one of its handovers", () => {
   const laterHandovers = receipts[2].handovers?.slice(1);
   assert.throws(() => new ReceiptVerifier(genesis, laterHandovers), /ends epoch 1, expected 0/);

@@ -2,19 +2,21 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
 use quick_cache::sync::Cache;
 use slotfin_crypto::{EpochKeys, KeyError, ValidatorKeys};
 use slotfin_types::{
     BlockHeader, Certificate, ChainSpec, ChangeVerifier, Epoch, Handover, HandoverError, Hash,
-    Outcome, PaymentId, Receipt, ReceiptError, hash_parts,
+    Outcome, PaymentId, Receipt, ReceiptError, Slot, hash_parts,
 };
 use ssz::Encode as _;
 
 /// More than the blocks of a day.
 const MAX_CACHED_PROOFS: usize = 50_000;
+/// For how long after an epoch's end its keys stay trusted, in the time of the chain.
+const RETIREMENT_DELAY_MS: u64 = 24 * 3_600_000;
 
 /// Why a receipt does not show that money moved.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,6 +36,9 @@ pub enum VerificationError {
     /// The receipt's epoch and that of the trusted checkpoint.
     #[error("finality_proof is of epoch {0}, before the trusted checkpoint's epoch {1}")]
     BeforeCheckpoint(Epoch, Epoch),
+    /// The receipt's epoch, and the slot of its block, which is after that epoch's terminal block.
+    #[error("finality_proof is of epoch {0}, which had ended before its block's slot {1}")]
+    AfterHandover(Epoch, Slot),
     /// The verifier has followed another handover from this epoch than the trusted checkpoint has.
     #[error("the checkpoint contradicts the verified handover that ends epoch {0}")]
     ContradictoryCheckpoint(Epoch),
@@ -44,11 +49,15 @@ pub enum VerificationError {
 
 /// Verifies the receipts of one chain. Reuse it: its construction checks every validator's key,
 /// and it checks a finality proof only once for all receipts of a block.
+///
+/// It keeps the handovers that it has checked. Once it has verified a block of a day after one, that
+/// handover joins its trusted checkpoint, so the keys that it retired can forge nothing.
 #[derive(Debug)]
 pub struct ReceiptVerifier {
     keys: EpochKeys,
     /// The keys of earlier epochs are not trusted.
-    trusted_epoch: Epoch,
+    trusted_epoch: AtomicU32,
+    is_checkpoint_fixed: bool,
     /// The hashes of proofs with valid signatures.
     valid_proofs: Cache<Hash, ()>,
     proof_check_count: AtomicU64,
@@ -61,7 +70,8 @@ impl ReceiptVerifier {
         let keys = EpochKeys::new(Arc::new(spec).into(), keys);
         Ok(Self {
             keys,
-            trusted_epoch: Epoch(0),
+            trusted_epoch: AtomicU32::new(0),
+            is_checkpoint_fixed: false,
             valid_proofs,
             proof_check_count: AtomicU64::new(0),
         })
@@ -69,8 +79,8 @@ impl ReceiptVerifier {
 
     /// Trusts only the epoch that `handovers` lead to from genesis, and later ones. Keys that were
     /// retired before it can then forge nothing.
-    pub fn with_checkpoint(mut self, handovers: &[Handover]) -> Result<Self, VerificationError> {
-        self.trusted_epoch = Epoch(handovers.len() as u32);
+    pub fn with_checkpoint(self, handovers: &[Handover]) -> Result<Self, VerificationError> {
+        self.trusted_epoch.fetch_max(handovers.len() as u32, Relaxed);
         for (epoch, handover) in (0..).map(Epoch).zip(handovers) {
             if *self.follow_handovers(handovers, epoch + 1)?.get_anchor_header() != handover.header
             {
@@ -78,6 +88,35 @@ impl ReceiptVerifier {
             }
         }
         Ok(self)
+    }
+
+    /// Never advances the trusted checkpoint, so that an archive of receipts verifies in any order.
+    /// Keys that were retired after the checkpoint can then forge a receipt.
+    pub fn allow_retired_keys(self) -> Self {
+        Self { is_checkpoint_fixed: true, ..self }
+    }
+
+    /// The epoch of the trusted checkpoint. Receipts of earlier ones are refused.
+    pub fn get_trusted_epoch(&self) -> Epoch {
+        Epoch(self.trusted_epoch.load(Relaxed))
+    }
+
+    /// The trusted checkpoint. Store it, and pass it to [`Self::with_checkpoint`] at the next start.
+    pub fn export_checkpoint(&self) -> Vec<Handover> {
+        let specs = (1..=self.get_trusted_epoch().0)
+            .map_while(|epoch| self.keys.get_sets().get_for_epoch(Epoch(epoch)));
+        specs.filter_map(|spec| spec.handover.as_deref().cloned()).collect()
+    }
+
+    /// Trusts no epoch that had ended a day before `slot`, which is that of a verified block.
+    fn advance_checkpoint(&self, slot: Slot) {
+        let epochs = (self.get_trusted_epoch().0 + 1..).map(Epoch);
+        for spec in epochs.map_while(|epoch| self.keys.get_sets().get_for_epoch(epoch)) {
+            let age_slots = slot.0.saturating_sub(spec.get_anchor_header().slot.0);
+            if age_slots >= RETIREMENT_DELAY_MS.div_ceil(spec.clock.timing.slot_ms()) {
+                self.trusted_epoch.fetch_max(spec.epoch.0, Relaxed);
+            }
+        }
     }
 
     /// The latest epoch whose handover has been verified. A receipt needs only later handovers.
@@ -128,13 +167,22 @@ impl ReceiptVerifier {
         &self,
         receipt: &'a Receipt,
     ) -> Result<&'a BlockHeader, VerificationError> {
-        let epoch = receipt.finality_proof.get_epoch().unwrap_or(self.trusted_epoch);
-        if epoch < self.trusted_epoch {
-            return Err(VerificationError::BeforeCheckpoint(epoch, self.trusted_epoch));
+        let trusted_epoch = self.get_trusted_epoch();
+        let epoch = receipt.finality_proof.get_epoch().unwrap_or(trusted_epoch);
+        if epoch < trusted_epoch {
+            return Err(VerificationError::BeforeCheckpoint(epoch, trusted_epoch));
         }
         let header =
             receipt.check_structure(&*self.follow_handovers(&receipt.handovers, epoch)?)?;
         self.check_signatures(&receipt.finality_proof)?;
+        if let Some(next) = self.keys.get_sets().get_for_epoch(epoch + 1)
+            && header.slot > next.get_anchor_header().slot
+        {
+            return Err(VerificationError::AfterHandover(epoch, header.slot));
+        }
+        if !self.is_checkpoint_fixed {
+            self.advance_checkpoint(header.slot);
+        }
         match receipt.outcome {
             Outcome::Paid => Ok(header),
             Outcome::InsufficientFunds => Err(VerificationError::Declined(receipt.id)),

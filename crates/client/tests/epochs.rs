@@ -12,6 +12,8 @@ use slotfin_types::*;
 struct Network {
     spec: Arc<ChainSpec>,
     secrets: Vec<NodeSecrets>,
+    /// The slots from the anchor to the next block.
+    delay_slots: u64,
 }
 
 fn build_update(node: u32, secrets: &NodeSecrets) -> NodeUpdate {
@@ -51,7 +53,7 @@ impl Network {
             (validator.public_key, validator.proof_of_possession) =
                 secrets.compute_public_keys()[0];
         }
-        Self { spec: Arc::new(ChainSpec::new(genesis).unwrap()), secrets }
+        Self { spec: Arc::new(ChainSpec::new(genesis).unwrap()), secrets, delay_slots: 1 }
     }
 
     /// A change that rotates all keys, after `edit_change`, and the new secrets.
@@ -88,7 +90,7 @@ impl Network {
             change: change.map(Arc::new),
         };
         block.header = BlockHeader {
-            slot: block.header.slot + 1,
+            slot: block.header.slot + self.delay_slots,
             height: block.header.height + 1,
             parent_root: self.spec.anchor.root,
             payment_count: block.compute_leaves().len() as u32,
@@ -121,7 +123,7 @@ impl Network {
             finality_proof: self.finalize_header(&block.header),
         };
         let spec = Arc::new(self.spec.apply_handover(Arc::new(handover.clone())).unwrap());
-        (handover, Self { spec, secrets })
+        (handover, Self { spec, secrets, delay_slots: 1 })
     }
 
     fn issue_receipt(&self, change: Option<SignedChange>, handovers: &[Handover]) -> Receipt {
@@ -310,4 +312,42 @@ fn a_checkpoint_is_refused_if_the_verifier_has_followed_a_rival_handover() {
         verifier.verify_paid(&receipt).unwrap();
         assert_eq!(verifier.with_checkpoint(&[trusted_handover]).is_ok(), is_consistent);
     }
+}
+
+#[test]
+fn retired_keys_forge_nothing_once_a_verifier_has_seen_a_block_of_a_day_later() {
+    const DAY_SLOTS: u64 = 21_600;
+    let first = Network::new();
+    let (handover, second) = first.hand_over();
+    let (handovers, backdated_receipt) = ([handover], first.issue_receipt(None, &[]));
+    let issue_receipt =
+        |delay_slots| Network { delay_slots, ..second.clone() }.issue_receipt(None, &handovers);
+    let refusal = Err(VerificationError::BeforeCheckpoint(Epoch(0), Epoch(1)));
+
+    let verifier = first.create_verifier();
+    verifier.verify_paid(&issue_receipt(DAY_SLOTS - 1)).unwrap();
+    verifier.verify_paid(&backdated_receipt).unwrap();
+    assert_eq!(verifier.export_checkpoint(), []);
+    verifier.verify_paid(&issue_receipt(DAY_SLOTS)).unwrap();
+    assert_eq!(verifier.verify_paid(&backdated_receipt), refusal);
+
+    let restarted = first.create_verifier().with_checkpoint(&verifier.export_checkpoint()).unwrap();
+    assert_eq!(restarted.verify_paid(&backdated_receipt), refusal);
+
+    let archive_verifier = first.create_verifier().allow_retired_keys();
+    archive_verifier.verify_paid(&issue_receipt(DAY_SLOTS)).unwrap();
+    archive_verifier.verify_paid(&backdated_receipt).unwrap();
+}
+
+#[test]
+fn retired_keys_cannot_continue_an_epoch_whose_handover_the_verifier_has_checked() {
+    let first = Network::new();
+    let (handover, second) = first.hand_over();
+    let verifier = first.create_verifier();
+    verifier.verify_paid(&second.issue_receipt(None, &[handover])).unwrap();
+    let forged_receipt = Network { delay_slots: 2, ..first }.issue_receipt(None, &[]);
+    assert_eq!(
+        verifier.verify_paid(&forged_receipt),
+        Err(VerificationError::AfterHandover(Epoch(0), Slot(2)))
+    );
 }

@@ -29,6 +29,17 @@ import {
 
 /** More than the blocks of a day. */
 const MAX_CACHED_PROOFS = 50_000;
+const DEFAULT_SLOT_DURATION_MS = 4_000;
+const DEFAULT_RETIREMENT_DELAY_MS = 24 * 3_600_000;
+
+export interface VerifierOptions {
+  /**
+   * For how long after an epoch's end its keys stay trusted, in the time of the chain; a day by
+   * default. With `Infinity` an archive of receipts verifies in any order, and keys that were
+   * retired after `checkpoint` can forge one.
+   */
+  retirementDelayMs?: number;
+}
 
 export interface VerifiedPayment extends Omit<PaymentBody, "expiry_slot"> {
   paid: true;
@@ -41,6 +52,9 @@ export interface VerifiedPayment extends Omit<PaymentBody, "expiry_slot"> {
 /**
  * Verifies the receipts of one chain. Reuse it: it decodes each validator's key once, and checks a
  * finality proof once for all receipts of a block.
+ *
+ * It keeps the handovers that it has checked. Once it has verified a block of a day after one, that
+ * handover joins its trusted checkpoint, so the keys that it retired can forge nothing.
  */
 export class ReceiptVerifier {
   readonly chainId: Hex;
@@ -49,6 +63,9 @@ export class ReceiptVerifier {
   /** By epoch. */
   readonly #sets: EpochSet[];
   readonly #checkpoint: Handover[];
+  /** The one that ends each of `#sets` but the last. */
+  readonly #verifiedHandovers: Handover[] = [];
+  readonly #retirementDelaySlots: number;
   /** Settles when no handover is being verified, so that concurrent receipts verify one once. */
   #handoverQueue: Promise<unknown> = Promise.resolve();
   /** By the hash of the proof, oldest first. */
@@ -60,7 +77,12 @@ export class ReceiptVerifier {
    * that were retired before it can forge nothing.
    * @throws {RangeError} if `checkpoint` omits a handover.
    */
-  constructor(genesis: Genesis, checkpoint: Handover[] = []) {
+  constructor(genesis: Genesis, checkpoint: Handover[] = [], options: VerifierOptions = {}) {
+    const { retirementDelayMs = DEFAULT_RETIREMENT_DELAY_MS } = options;
+    if (!(retirementDelayMs > 0))
+      throw new RangeError(`retirementDelayMs is ${retirementDelayMs}, expected more than 0`);
+    this.#retirementDelaySlots =
+      retirementDelayMs / (genesis.slot_duration_ms ?? DEFAULT_SLOT_DURATION_MS);
     this.chainId = computeChainId(genesis);
     this.#sets = [createGenesisSet(genesis)];
     this.#checkpoint = [...structuredClone(checkpoint)];
@@ -74,6 +96,16 @@ export class ReceiptVerifier {
   /** The latest epoch whose handovers the verifier has. A receipt needs only later ones. */
   get knownEpoch(): number {
     return Math.max(this.#sets.length - 1, this.#checkpoint.length);
+  }
+
+  /** The epoch of the trusted checkpoint. Receipts of earlier ones are refused. */
+  get trustedEpoch(): number {
+    return this.#checkpoint.length;
+  }
+
+  /** The trusted checkpoint. Store it, and pass it to the constructor at the next start. */
+  exportCheckpoint(): Handover[] {
+    return structuredClone(this.#checkpoint);
   }
 
   /**
@@ -135,7 +167,21 @@ export class ReceiptVerifier {
     const { round, root } = await this.#checkProofOnce(receipt.finality_proof, set);
     if (getRoundEpoch(round) !== epoch) throw new Error("finality_proof has votes of two epochs");
     checkHash("the block of finality_proof", root, lastRoot);
+    const [slot, ending] = [Number(header.slot), this.#verifiedHandovers[epoch]];
+    if (ending && slot > Number(ending.header.slot))
+      throw new Error(
+        `finality_proof is of epoch ${epoch}, which had ended before its block's slot ${slot}`,
+      );
+    this.#advanceCheckpoint(slot);
     return header;
+  }
+
+  /** Trusts no epoch that had ended the retirement delay before `slot`, that of a verified block. */
+  #advanceCheckpoint(slot: number): void {
+    for (const handover of this.#verifiedHandovers.slice(this.#checkpoint.length)) {
+      if (slot - Number(handover.header.slot) < this.#retirementDelaySlots) return;
+      this.#checkpoint.push(handover);
+    }
   }
 
   /** Verifies the unknown ones of `handovers` up to `epoch`, and returns its set. */
@@ -152,6 +198,7 @@ export class ReceiptVerifier {
           throw new Error(`the handover that ends epoch ${set.epoch} is invalid: ${error.message}`);
         });
         this.#sets.push(next);
+        this.#verifiedHandovers.push(handover);
       }
       throw new Error(`handovers lacks the one that ends epoch ${this.#sets.length - 1}`);
     });
