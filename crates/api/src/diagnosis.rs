@@ -1,5 +1,7 @@
 //! The node's status, which explains why it is not ready or not finalizing, and the log of that cause.
 
+mod lost_disks;
+
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
@@ -9,6 +11,7 @@ use slotfin_types::{
     api::{Diagnosis, FinalizedStatus, HeadStatus, JustifiedStatus, StatusResponse},
 };
 
+use self::lost_disks::MissingNodes;
 use crate::state::ApiState;
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
@@ -81,8 +84,9 @@ fn get_variant_name(variant: impl Serialize) -> String {
 fn diagnose_status(
     state: &ApiState,
     status: &StatusResponse,
-    &ReplicaStatus { signing_blocker: blocker, is_quorum_reachable, .. }: &ReplicaStatus,
+    replica_status: &ReplicaStatus,
 ) -> Option<Diagnosis> {
+    let ReplicaStatus { signing_blocker: blocker, is_quorum_reachable, .. } = *replica_status;
     let is_finalizing = status.is_ready() && !status.is_stale && is_quorum_reachable;
     let admission = state.check_admission(is_finalizing);
     let is_signing_blocked = blocker.is_some_and(|cause| cause != SigningBlocker::NoValidators);
@@ -93,7 +97,14 @@ fn diagnose_status(
         current_slot, finalized, clock_offset_ms, live_stake, total_stake, ..
     } = *status;
     let chain_slot = status.justified.checkpoint_slot.max(finalized.checkpoint_slot);
-    let height = finalized.height;
+    let (height, backend) = (finalized.height, &state.backend);
+    let spec = backend.get_sets().get_latest();
+    let missing_nodes = MissingNodes::new(
+        &spec,
+        backend.get_node_index(),
+        replica_status,
+        &backend.get_peer_reports(),
+    );
     let (code, message) = if state.backend.is_loading() {
         ("loading", "the node is loading its keys and its state from data_dir".into())
     } else if clock_offset_ms.unsigned_abs() > MAX_CLOCK_SKEW_MS {
@@ -104,7 +115,7 @@ fn diagnose_status(
     } else if current_slot < chain_slot {
         let message = format!(
             "the clock is in slot {current_slot}, but the chain has reached slot {chain_slot}; \
-             correct the clocks, or wait until that slot has passed"
+             correct the clocks or, if they are right, see clock_advance_ms in docs/runbook.md"
         );
         ("clock_behind_chain", message)
     } else if status.time_ms < status.genesis_time_ms {
@@ -126,10 +137,8 @@ fn diagnose_status(
         ("history_unavailable", message)
     } else if status.sync_progress.is_some() && !is_backfilling(status) {
         ("catching_up", format!("the node is at height {height} and is syncing from its peers"))
-    } else if blocker == Some(SigningBlocker::DataLoss) {
-        let message = "too many of the connected nodes have an empty or restored data_dir; start \
-                       the other nodes or, also for a new network, see `slotfin accept-checkpoint --help`";
-        ("data_loss", message.into())
+    } else if blocker == Some(SigningBlocker::DataLoss) || missing_nodes.is_halted(&spec) {
+        ("data_loss", missing_nodes.describe_halt(&spec))
     } else if blocker == Some(SigningBlocker::Recovering) {
         ("recovering", "the node is waiting for the locks of two thirds of stake".into())
     } else if is_finalizing {
