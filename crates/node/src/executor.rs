@@ -53,8 +53,8 @@ impl Executor {
         }
     }
 
-    pub(crate) fn get_interceptor(&self) -> Option<&dyn Interceptor> {
-        self.interceptor.as_deref()
+    pub(crate) fn clone_interceptor(&self) -> Option<Arc<dyn Interceptor>> {
+        self.interceptor.clone()
     }
 
     pub(crate) fn get_replica_inputs(&self) -> Receiver<ReplicaInput> {
@@ -75,7 +75,7 @@ impl Executor {
 
     /// Whether a received packet goes to its state machine.
     pub fn admit_delivery(&self, delivery: &Delivery) -> bool {
-        self.get_interceptor().is_none_or(|interceptor| {
+        self.interceptor.as_ref().is_none_or(|interceptor| {
             interceptor.admit_packet(self.clock.read_ms(), delivery.sender, &delivery.packet)
         })
     }
