@@ -18,6 +18,9 @@ use slotfin_types::{
 /// Holds over 100,000 entries of `network.peers`.
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
+/// 100 years.
+const MAX_CLOCK_ADVANCE_MS: u64 = 36_525 * 86_400_000;
+
 /// The largest number of entries in `network.observers`.
 pub(crate) const MAX_OBSERVERS: usize = 1_024;
 
@@ -41,6 +44,9 @@ pub struct NodeConfig {
     pub audit_log: Option<PathBuf>,
     /// The file of injected faults. Refused unless the node has a derived devnet key.
     pub fault_file: Option<PathBuf>,
+    /// Added to the system clock. All nodes set one value if the chain has reached a future slot.
+    #[serde(default)]
+    pub clock_advance_ms: u64,
     /// Connections to other nodes.
     #[serde(default)]
     pub network: NetworkConfig,
@@ -113,6 +119,11 @@ impl NodeConfig {
         if let Some(line) = values.lines().find(|line| line.contains(char::REPLACEMENT_CHARACTER)) {
             bail!("{line} has bytes that are not UTF-8; save the file as UTF-8");
         }
+        ensure!(
+            config.clock_advance_ms <= MAX_CLOCK_ADVANCE_MS,
+            "clock_advance_ms is {}, expected at most {MAX_CLOCK_ADVANCE_MS}",
+            config.clock_advance_ms
+        );
         config.network.validate_lists()?;
         Ok(config)
     }
