@@ -88,8 +88,8 @@ function diagnoseNode(snapshot) {
     const detail = `It is ${offset} its peers' median${effect}. Check NTP.`;
     return { severity: "critical", title: "This node's clock is wrong", detail };
   }
-  if (status.signing_blocker === "data_loss") {
-    const detail = "Start the other nodes, or follow the runbook to accept a checkpoint.";
+  if (status.signing_blocker === "data_loss" || status.diagnosis?.code === "data_loss") {
+    const detail = "The chain halts, because continuing could reverse finalized payments.";
     return { severity: "critical", title: "Too many nodes have an empty or restored disk", detail };
   }
   if (status.sync_state === "recovering") {

@@ -4,6 +4,7 @@ use std::{fmt::Display, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context as _, bail};
 use serde_json::json;
+use slotfin_client::VerificationError;
 use slotfin_types::{AccountKey, Payment, PaymentId, Receipt, Reference};
 
 use super::{
@@ -11,7 +12,7 @@ use super::{
     output::Output,
     output_file::write_output_file,
     receipt_shrinking::{ShrinkArgs, shrink_receipt},
-    trust_options::{TrustOptions, read_json},
+    trust_options::{KeptCheckpoint, TrustOptions, read_json},
 };
 
 /// The arguments of `slotfin receipt`.
@@ -50,6 +51,8 @@ struct VerifyArgs {
     file: PathBuf,
     #[command(flatten)]
     trust: TrustOptions,
+    #[command(flatten)]
+    kept_checkpoint: KeptCheckpoint,
     /// Require this recipient
     #[arg(long = "to", value_name = "ACCOUNT", requires = "reference")]
     recipient: Option<AccountKey>,
@@ -101,9 +104,13 @@ fn verify_receipt(args: &VerifyArgs, output: Output) -> anyhow::Result<ExitCode>
     let file = args.file.display();
     let receipt: Receipt =
         read_json(&args.file).with_context(|| format!("cannot load the receipt {file}"))?;
-    let verifier = args.trust.create_receipt_verifier()?;
-    let header =
-        verifier.verify_paid(&receipt).with_context(|| format!("{file} is no proof of payment"))?;
+    let header = match args.trust.verify_paid(&receipt, &args.kept_checkpoint)? {
+        Err(error @ VerificationError::BeforeCheckpoint(..)) => bail!(
+            "{file} is no proof of payment: {error}; for an old receipt from a source that you trust, \
+             pass --allow-retired-keys and no later --checkpoint"
+        ),
+        result => result.with_context(|| format!("{file} is no proof of payment"))?,
+    };
     let Payment { sender, recipient, amount, reference, .. } = receipt.payment;
     check_field("recipient", recipient, args.recipient)?;
     check_field("amount", amount, args.amount)?;

@@ -7,12 +7,15 @@ use std::{
 
 use anyhow::Context as _;
 use serde::de::DeserializeOwned;
-use slotfin_client::ReceiptVerifier;
+use slotfin_client::{ReceiptVerifier, VerificationError};
 use slotfin_node::{read_checkpoint, read_genesis};
 use slotfin_types::{
-    Handover, ValidatorSets,
+    BlockHeader, Handover, Hash, Receipt, ValidatorSets,
+    directories::create_directories_with_mode,
     text::{MAX_JSON_FILE_BYTES, read_text_file},
 };
+
+use super::{output_file::write_output_file, state_directory::StateDirectory};
 
 /// The trusted files.
 #[derive(clap::Args)]
@@ -42,13 +45,55 @@ impl TrustOptions {
         read_checkpoint(spec, path).with_context(|| describe_failure(path))
     }
 
-    /// A verifier that trusts no key that was retired before the checkpoint.
-    pub fn create_receipt_verifier(&self) -> anyhow::Result<ReceiptVerifier> {
-        let verifier =
-            ReceiptVerifier::new(read_genesis(&self.genesis)?).context("invalid genesis")?;
-        let Some(path) = &self.checkpoint else { return Ok(verifier) };
-        read_json::<Vec<Handover>>(path)
-            .and_then(|handovers| Ok(verifier.with_checkpoint(&handovers)?))
-            .with_context(|| describe_failure(path))
+    /// Verifies `receipt` with no key that was retired before the checkpoint, or before the one that
+    /// `kept` has. Returns the header of its block.
+    pub fn verify_paid<'a>(
+        &self,
+        receipt: &'a Receipt,
+        kept: &KeptCheckpoint,
+    ) -> anyhow::Result<Result<&'a BlockHeader, VerificationError>> {
+        let spec = read_genesis(&self.genesis)?;
+        let kept_path = kept.find_path(spec.chain_id);
+        let mut verifier = ReceiptVerifier::new(spec).context("invalid genesis")?;
+        for path in self.checkpoint.iter().chain(kept_path.iter().filter(|path| path.exists())) {
+            verifier = read_json::<Vec<Handover>>(path)
+                .and_then(|handovers| Ok(verifier.with_checkpoint(&handovers)?))
+                .with_context(|| describe_failure(path))?;
+        }
+        let trusted_epoch = verifier.get_trusted_epoch();
+        let result = verifier.verify_paid(receipt);
+        // The verdict holds without the file, and an exit code of 1 would deny the payment.
+        if let Some(path) = kept_path.filter(|_| verifier.get_trusted_epoch() > trusted_epoch)
+            && let Err(error) = save_checkpoint(&path, &verifier.export_checkpoint())
+        {
+            eprintln!("warning: {error:#}; check --state-dir");
+        }
+        Ok(result)
     }
+}
+
+/// The checkpoint that earlier commands have advanced, by the handovers that they checked.
+#[derive(clap::Args)]
+pub struct KeptCheckpoint {
+    #[command(flatten)]
+    state: StateDirectory,
+    /// For an old receipt: ignore the checkpoint in the state directory, which refuses each epoch
+    /// that had ended a day before a verified receipt. Retired keys can then forge the receipt
+    #[arg(long)]
+    allow_retired_keys: bool,
+}
+
+impl KeptCheckpoint {
+    fn find_path(&self, chain_id: Hash) -> Option<PathBuf> {
+        let directory = self.state.get_path().ok().filter(|_| !self.allow_retired_keys)?;
+        std::path::absolute(directory.join(format!("checkpoint-{chain_id}.json"))).ok()
+    }
+}
+
+fn save_checkpoint(path: &Path, handovers: &[Handover]) -> anyhow::Result<()> {
+    create_directories_with_mode(path.parent().unwrap_or(path), 0o700)
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    write_output_file(path, &serde_json::to_string(handovers)?, "an earlier checkpoint", |text| {
+        serde_json::from_str(text).is_ok_and(|old: Vec<Handover>| old.len() <= handovers.len())
+    })
 }

@@ -133,3 +133,38 @@ fn shrinking_also_migrates_the_finality_proof_of_the_payment() {
         );
     }
 }
+
+#[test]
+fn retired_keys_forge_no_receipt_once_one_of_a_day_later_was_verified() {
+    let fixture = Fixture::new();
+    let directory = fixture.get_directory();
+    let receipt: Receipt =
+        serde_json::from_value(read_json(directory.join("receipt.json"))).unwrap();
+    let terminal_slot = receipt.handovers[0].header.slot;
+    for (name, epoch, slot) in
+        [("backdated", Epoch(0), terminal_slot), ("later", Epoch(1), terminal_slot + 43_200)]
+    {
+        let header = BlockHeader { slot, ..receipt.headers[0] };
+        let source = Checkpoint { round: epoch.get_vote_round(slot), root: header.compute_root() };
+        let vote = Vote { source, target: Checkpoint { round: source.round + 1, ..source } };
+        let pieces = vec![ProofBuilder::new(&fixture, epoch).sign_votes(vote, 0..QUORUM_SIZE)];
+        let signed = Receipt {
+            headers: vec![header],
+            finality_proof: Certificate { pieces },
+            ..receipt.clone()
+        };
+        std::fs::write(directory.join(format!("{name}.json")), json!(signed).to_string()).unwrap();
+    }
+    for (arguments, exit_code, expected_text) in [
+        ("receipt.json", 0, "paid"),
+        ("backdated.json", 0, "paid"),
+        ("later.json --state-dir genesis.json", 0, "warning: cannot write"),
+        ("later.json", 0, "paid"),
+        ("backdated.json", 1, "pass --allow-retired-keys"),
+        ("backdated.json --allow-retired-keys", 0, "paid"),
+        ("receipt.json", 0, "paid"),
+    ] {
+        let command = format!("receipt verify {arguments} --genesis genesis.json");
+        assert_output(directory, &command, exit_code, expected_text);
+    }
+}
