@@ -1,4 +1,4 @@
-# A forward clock step halted the chain until that time (partly open)
+# A forward clock step halted the chain until that time
 
 **Found by.** The consensus review (a model), on real processes. The case of a whole quorum came from the simulator.
 
@@ -11,7 +11,7 @@
 - Withholding a step for as long as its size let a *correct* step by an hour halt the chain for an hour.
 - Letting a step back offset a later forward step disabled the guard after one correction. A tester (a model) showed that.
 
-**Open.** A quorum that stays ahead for longer, or restarts so, still halts the chain. While rounds follow the clock, no rule can tell it from a quorum that returns after an outage, which must sign.
+**Beyond any rule.** A quorum that stays ahead for longer, or restarts so, still halts the chain. While rounds follow the clock, no rule can tell it from a quorum that returns after an outage, which must sign.
 
 The test review (a model) objected that this makes the signatures unavoidable, but does not exclude a recovery. The rest of the argument: that quorum also finalizes a block of the future slot `F`, and then reports as `expired` every absent payment that expires by `F`. A block of slot `s` holds only payments that expire by `s + 150`. So after the correction, each option breaks a promise:
 
@@ -33,8 +33,12 @@ So payments cannot resume in true slots before `F - 150`. That proves nothing fo
 
 The attempt's model had no R7, signatures or unequal nodes, and could find none of these. A repair of the first two was written, but no tester saw it, and it still let a wiped node repeat slots that it had signed alone. A double vote is worse than a halt, so the rule was removed.
 
-Operators can take the third option themselves, by setting the clocks ahead again. `finality_resumes_when_the_clocks_of_a_quorum_return_to_the_signed_time` shows that this works, and the runbook describes it.
+**The procedure.** Operators take the third option by hand, with `clock_advance_ms` in every node's configuration. A start logs the value that its directory needs. It differs from the failed attempt in each point that broke it: it is in a file, so a restart keeps it; no peer's clock can raise it; nothing sets it without an operator; and `watermarks export` reads it. It also came only after [leases with floors](leases-with-floors.md), with which no clock affects safety, so a wrong or unequal value can only halt. Before, operators had to set the machines' clocks ahead, and with them those of TLS, logs and every other program.
+
+Block times stay ahead by the advance. It can be lowered only by stopping the chain for as long, because slots never repeat.
+
+Leases made the halt itself more likely: a quorum that *starts* with fast clocks now opens the future slot before it signs anything.
 
 **Cost.** A correct forward step of a quorum pauses signing for 2 slots.
 
-**Test.** `testing/simulator/tests/liveness/clocks.rs`, with `known_issue_finality_resumes_after_a_long_forward_step_of_a_quorum`.
+**Tests.** `testing/simulator/tests/liveness/clocks.rs`, and `halts::a_chain_that_reached_a_future_slot_resumes_with_the_logged_clock_advance` on real processes, with a day's jump.
