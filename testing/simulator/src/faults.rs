@@ -1,22 +1,29 @@
 //! Starts and ends a scenario's faults, and resolves their targets at their start.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use slotfin_consensus::rank_proposers;
 use slotfin_storage::MemoryDisk;
 use slotfin_testkit::{
     conditions::FaultWindow,
-    scenario::{Duty, FaultKind, ScenarioError, convert_to_ms},
+    scenario::{Duty, FaultKind, ScenarioError, SecondDisk, convert_to_ms},
 };
 use slotfin_types::{NodeIndex, UnixMs};
 
 use crate::{cluster::Cluster, context::Context, event_queue::EventQueue, host::Host};
+
+/// For how long the first process of a duplicated node is down at the fault's end.
+const RESTART_MS: u64 = 100;
 
 /// Each variant holds the index of a fault.
 enum FaultStep {
     /// Copies all disks for a later rollback, whose target is not known yet.
     CopyDisks(usize),
     Start(usize),
+    /// Kills the second processes of a `duplicate`.
+    StopSecond(usize),
+    /// Kills its first processes until its end.
+    RestartFirst(usize),
     End(usize),
 }
 
@@ -35,7 +42,8 @@ pub(crate) type TargetResolver<'a> =
 
 pub(crate) struct FaultInjector<'a> {
     resolve_target: TargetResolver<'a>,
-    active_faults: BTreeSet<usize>,
+    /// The nodes of each fault that has started and not ended.
+    active_faults: BTreeMap<usize, Vec<NodeIndex>>,
     context: &'a Context,
     start_ms: UnixMs,
     steps: EventQueue<FaultStep>,
@@ -53,11 +61,17 @@ impl<'a> FaultInjector<'a> {
                 steps.push_event(start_ms + copy_ms, FaultStep::CopyDisks(index));
             }
             steps.push_event(start_ms + span.start, FaultStep::Start(index));
+            if let FaultKind::Duplicate { second_s, .. } = fault.kind {
+                let restart_ms = span.end.saturating_sub(RESTART_MS).max(span.start);
+                let stop_ms = restart_ms.min(span.start + convert_to_ms(second_s));
+                steps.push_event(start_ms + stop_ms, FaultStep::StopSecond(index));
+                steps.push_event(start_ms + restart_ms, FaultStep::RestartFirst(index));
+            }
             steps.push_event(start_ms + span.end, FaultStep::End(index));
         }
         Self {
             resolve_target,
-            active_faults: BTreeSet::new(),
+            active_faults: BTreeMap::new(),
             context,
             start_ms,
             steps,
@@ -83,7 +97,18 @@ impl<'a> FaultInjector<'a> {
                     self.disk_copies.insert(index, copies.collect());
                 }
                 FaultStep::Start(index) => has_changed |= self.start_fault(index, cluster)?,
-                FaultStep::End(index) if self.active_faults.remove(&index) => {
+                FaultStep::StopSecond(index) => {
+                    let (machines, nodes) = (cluster.machines, self.active_faults.get(&index));
+                    let twins =
+                        nodes.into_iter().flatten().filter_map(|node| machines.find_twin(*node));
+                    cluster.stopped_machines.extend(twins);
+                    has_changed = true;
+                }
+                FaultStep::RestartFirst(index) => {
+                    self.restart_first_processes(index, cluster);
+                    has_changed = true;
+                }
+                FaultStep::End(index) if self.active_faults.remove(&index).is_some() => {
                     tracing::warn!("fault {index} ends");
                     has_changed = true;
                 }
@@ -96,6 +121,18 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
+    fn restart_first_processes(&self, index: usize, cluster: &mut Cluster) {
+        let nodes = self.active_faults.get(&index).cloned().unwrap_or_default();
+        for node in &nodes {
+            cluster.hosts[node.to_usize()].restore_if_superseded();
+            cluster.stopped_machines.remove(node);
+        }
+        let scenario = &self.context.scenario;
+        let end_ms = self.start_ms + scenario.faults[index].get_span_ms(scenario).end;
+        let (start_ms, kind) = (cluster.now, FaultKind::Kill {});
+        cluster.fault_windows.push(FaultWindow { start_ms, end_ms, nodes, kind });
+    }
+
     /// Returns whether the fault has a target.
     fn start_fault(&mut self, index: usize, cluster: &mut Cluster) -> Result<bool, ScenarioError> {
         let (context, scenario) = (self.context, &self.context.scenario);
@@ -105,20 +142,42 @@ impl<'a> FaultInjector<'a> {
         if nodes.is_empty() {
             return Ok(false);
         }
-        self.active_faults.insert(index);
+        self.active_faults.insert(index, nodes.clone());
         let (kind, span) =
             (scenario.faults[index].kind, scenario.faults[index].get_span_ms(scenario));
         tracing::warn!(?kind, ?nodes, "fault {index} starts");
-        if kind.is_disk_loss() {
+        if let FaultKind::Duplicate { disk, .. } = kind {
+            start_second_processes(cluster, &nodes, disk);
+        } else if kind.is_disk_loss() {
             let copies = self.disk_copies.remove(&index).unwrap_or_default();
             for node in &nodes {
                 let disk = copies.get(node.to_usize()).cloned().unwrap_or_default();
-                cluster.hosts[node.to_usize()].replace_disk(disk, kind.is_detected_disk_loss());
+                let host = &mut cluster.hosts[node.to_usize()];
+                host.replace_disk(disk, kind.is_detected_disk_loss());
+                host.restore_if_superseded();
             }
         }
         let [start_ms, end_ms] = [span.start, span.end].map(|offset_ms| self.start_ms + offset_ms);
         cluster.fault_windows.push(FaultWindow { start_ms, end_ms, nodes, kind });
         Ok(true)
+    }
+}
+
+/// A second process of an overlapping fault is replaced.
+fn start_second_processes(cluster: &mut Cluster, nodes: &[NodeIndex], second_disk: SecondDisk) {
+    let machines = cluster.machines;
+    let twins = Vec::from_iter(nodes.iter().filter_map(|node| machines.find_twin(*node)));
+    cluster.stopped_machines.extend(&twins);
+    cluster.apply_faults();
+    for (node, twin) in nodes.iter().zip(twins) {
+        let disk = match second_disk {
+            SecondDisk::Empty => MemoryDisk::default(),
+            _ => cluster.hosts[node.to_usize()].disk.copy_deep(),
+        };
+        let host = cluster.get_host_mut(twin);
+        host.replace_disk(disk, second_disk != SecondDisk::Snapshot);
+        host.restore_if_superseded();
+        cluster.stopped_machines.remove(&twin);
     }
 }
 

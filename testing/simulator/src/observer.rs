@@ -49,6 +49,7 @@ impl Observer {
     pub fn sample_nodes(&mut self, cluster: &mut Cluster) -> serde_json::Result<()> {
         let is_slot_start =
             (cluster.now - self.clock.genesis_time_ms).is_multiple_of(self.clock.timing.slot_ms());
+        cluster.second_hosts.iter_mut().for_each(|host| self.blocks.append(&mut host.new_blocks));
         for host in &mut cluster.hosts {
             self.blocks.append(&mut host.new_blocks);
             let Some(process) = host.get_running_process() else { continue };
@@ -124,16 +125,17 @@ impl Observer {
     }
 
     /// Checks agreement, durability and signatures, that no process exited by itself, and that
-    /// every node has backfilled its history.
-    pub fn check_safety(&self, hosts: &[Host], timeline: &Timeline) -> Vec<Violation> {
-        let honest_hosts = hosts.iter().filter(|host| timeline.is_honest(host.node));
+    /// every node has backfilled its history, unless the run ends in a halt.
+    pub fn check_safety(&self, cluster: &Cluster, timeline: &Timeline) -> Vec<Violation> {
+        let hosts = cluster.hosts.iter().chain(&cluster.second_hosts);
+        let honest_hosts = hosts.clone().filter(|host| timeline.is_honest(host.node));
         let audit_entries: Vec<_> =
             honest_hosts.flat_map(|host| host.effects.audit_entries.iter().cloned()).collect();
-        let exits = hosts.iter().filter_map(|host| {
+        let exits = hosts.filter_map(|host| {
             let message = format!("node {} exited: {:#}", host.node, host.exit_error.as_ref()?);
             Some(Violation::new(Check::Run, message))
         });
-        let gaps = hosts.iter().filter_map(|host| {
+        let gaps = cluster.hosts.iter().filter(|_| !timeline.ends_in_halt()).filter_map(|host| {
             let count = host.get_running_process()?.view.get_progress().missing_block_count;
             let message = format!("node {} lacks {count} finalized blocks at the end", host.node);
             (count > 0).then_some(Violation::new(Check::Durability, message))

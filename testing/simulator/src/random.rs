@@ -1,7 +1,7 @@
 //! Draws a scenario from a seed: a fleet shape, links, a load and overlapping faults.
 //!
-//! No drawn scenario exceeds the assumption on which safety rests: stake that lies, recovers from
-//! disk loss or has a clock that is seconds off stays below a third together (R7, R9).
+//! No drawn scenario exceeds the assumption on which safety rests: stake that lies, has two processes
+//! or has lost data without the `data_loss` flag stays below a third together.
 
 use rand::{
     Rng, SeedableRng,
@@ -18,7 +18,7 @@ use slotfin_testkit::{
 };
 use slotfin_types::{MAX_CLOCK_SKEW_MS, NodeIndex};
 
-use crate::{Overrides, random_changes::draw_changes};
+use crate::{Overrides, random_changes::draw_changes, random_losses::add_losses};
 
 const BEHAVIORS: &[Misbehavior] = &[
     Misbehavior::Equivocate,
@@ -51,7 +51,7 @@ pub(crate) fn choose_item<T: Clone>(rng: &mut ChaCha8Rng, items: &[T]) -> T {
 }
 
 /// A number of seconds below `max_s`, in whole milliseconds.
-fn draw_seconds(rng: &mut ChaCha8Rng, max_s: f64) -> f64 {
+pub(crate) fn draw_seconds(rng: &mut ChaCha8Rng, max_s: f64) -> f64 {
     (rng.random_range(0.001..max_s) * 1e3).round() / 1e3
 }
 
@@ -109,20 +109,28 @@ fn draw_rare_settings(seed: u64, network: &mut NetworkSettings, load_steps: &mut
     }
 }
 
-struct FaultGenerator {
-    rng: ChaCha8Rng,
+pub(crate) struct FaultGenerator {
+    pub rng: ChaCha8Rng,
     /// The stake of each node in each epoch.
-    epoch_stakes: Vec<Vec<u64>>,
+    pub epoch_stakes: Vec<Vec<u64>>,
 }
 
 impl FaultGenerator {
     /// A maximal random set of nodes with less than a third of stake, or exactly a third if
     /// `may_equal_third`. This holds in every epoch. It may be empty.
     fn draw_minority(&mut self, may_equal_third: bool) -> Vec<NodeIndex> {
+        self.draw_minority_of(self.list_nodes(), may_equal_third)
+    }
+
+    /// [`FaultGenerator::draw_minority`] among `nodes`.
+    pub fn draw_minority_of(
+        &mut self,
+        mut nodes: Vec<NodeIndex>,
+        may_equal_third: bool,
+    ) -> Vec<NodeIndex> {
         let total_stakes = self.epoch_stakes.iter().map(|stakes| stakes.iter().sum::<u64>());
         let mut spare_stakes: Vec<_> =
             total_stakes.map(|total| (total - u64::from(!may_equal_third)) / 3).collect();
-        let mut nodes = self.list_nodes();
         nodes.shuffle(&mut self.rng);
         nodes.retain(|node| {
             let remainders: Option<_> = (spare_stakes.iter().zip(&self.epoch_stakes))
@@ -133,12 +141,12 @@ impl FaultGenerator {
         nodes
     }
 
-    fn list_nodes(&self) -> Vec<NodeIndex> {
+    pub fn list_nodes(&self) -> Vec<NodeIndex> {
         (0..self.epoch_stakes[0].len() as u32).map(NodeIndex).collect()
     }
 
     /// All of `nodes` or a random subset; `None` if there are none.
-    fn draw_subset(&mut self, nodes: &[NodeIndex], all_probability: f64) -> Option<Target> {
+    pub fn draw_subset(&mut self, nodes: &[NodeIndex], all_probability: f64) -> Option<Target> {
         nodes.first()?;
         let is_all = self.rng.random_bool(all_probability);
         let count = if is_all { nodes.len() } else { self.rng.random_range(1..=nodes.len()) };
@@ -274,7 +282,8 @@ impl FaultGenerator {
     }
 }
 
-/// Whether the protocol assumes that less than a third of stake has faults of `kind`.
+/// Whether overlapping faults of `kind` affect less than a third of stake. `random_losses` has the
+/// flagged losses and wrong clocks beyond that.
 fn is_limited_to_minority(kind: FaultKind) -> bool {
     match kind {
         FaultKind::ClockSkew { skew_ms } => skew_ms.unsigned_abs() > 2 * MAX_CLOCK_SKEW_MS,
@@ -322,8 +331,7 @@ pub fn draw_scenario(
         [generator.draw_overlapping_faults(), generator.draw_kills_of_all(&times_s)].concat()
     };
     faults.extend(generator.draw_bandwidth_fault());
-    faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
-    overrides.apply_to_scenario(Scenario {
+    let mut scenario = Scenario {
         name: format!("random-{seed}"),
         traffic: TrafficSettings {
             sender_skew: 0.8,
@@ -336,5 +344,8 @@ pub fn draw_scenario(
         load_steps,
         faults,
         ..scenario
-    })
+    };
+    add_losses(&mut scenario, overrides);
+    scenario.faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
+    overrides.apply_to_scenario(scenario)
 }

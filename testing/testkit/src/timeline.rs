@@ -83,6 +83,7 @@ pub struct Timeline {
 fn is_healthy(node: &NodeConditions, timing: Timing) -> bool {
     !node.is_down
         && !node.is_paused
+        && !node.is_duplicated
         && node.misbehavior.is_none()
         && node.clock_skew_ms.unsigned_abs() < MAX_CLOCK_SKEW_MS
         && node.impairment.delay_ms.saturating_add(node.impairment.jitter_ms)
@@ -288,6 +289,13 @@ impl Timeline {
     /// The windows without a quorum.
     pub fn get_outages(&self) -> &[Range<UnixMs>] {
         &self.outages
+    }
+
+    /// Whether the run ends without a quorum although all its faults have ended, which takes flagged
+    /// nodes with over a third of stake.
+    pub fn ends_in_halt(&self) -> bool {
+        self.outages.last().is_some_and(|outage| outage.end == self.run_span.end)
+            && self.windows.iter().all(|window| window.end_ms < self.run_span.end)
     }
 
     /// The spans in which `node` is a healthy member of a connected quorum.

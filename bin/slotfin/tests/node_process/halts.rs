@@ -41,12 +41,13 @@ fn a_wipe_beside_a_lost_node_halts_the_chain_until_the_checkpoint_is_accepted() 
     wait_until(|| get_status(&nodes[0])["is_stale"] == true);
     fs::remove_dir_all(network.get_path("data-2")).unwrap();
     nodes.push(network.start_node(2));
-    let expected_text = "of 4, stake 1 (node 2) has an empty or restored data_dir, and stake 1 \
-                         (node 3) does not answer; start or reconnect the absent nodes";
+    let expected_text = "of 4, stake 1 (node 2 \"node-2\") has an empty or restored data_dir, and \
+                         stake 1 (node 3 \"node-3\") does not answer; start or reconnect";
     nodes.iter().for_each(|node| wait_for_diagnosis(node, "data_loss", expected_text));
 
     let root = wait_for_value(|| {
-        let mut roots = Vec::from_iter(nodes.iter().map(|node| get_status(node)["finalized"]["root"].take()));
+        let mut roots =
+            Vec::from_iter(nodes.iter().map(|node| get_status(node)["finalized"]["root"].take()));
         roots.dedup();
         roots.pop().filter(|_| roots.is_empty())
     });
@@ -61,7 +62,9 @@ fn a_wipe_beside_a_lost_node_halts_the_chain_until_the_checkpoint_is_accepted() 
 #[test]
 fn a_chain_that_reached_a_future_slot_resumes_with_the_logged_clock_advance() {
     let network = create_network(2);
-    (0..2).for_each(|index| network.write_file(&format!("{index}.faults"), r#"{"clock_skew_ms": 86400000}"#));
+    (0..2).for_each(|index| {
+        network.write_file(&format!("{index}.faults"), r#"{"clock_skew_ms": 86400000}"#)
+    });
     let nodes = network.start_ready_nodes(2);
     let payment_id = nodes[0].submit_payment(7);
     nodes[1].wait_until_finalized(&payment_id);

@@ -5,6 +5,7 @@
 mod blocked_files;
 mod deployment;
 mod foreign_files;
+mod halts;
 mod harness;
 mod membership;
 mod monitoring;

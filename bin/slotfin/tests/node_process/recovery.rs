@@ -393,13 +393,9 @@ fn a_rotated_audit_log_reveals_a_rollback() {
 }
 
 #[test]
-#[should_panic(expected = "the node continues from a restored directory")]
-fn known_issue_an_unmarked_rollback_without_an_audit_log_is_not_detected() {
+fn outside_the_fault_model_a_rollback_of_the_audit_log_too_is_not_detected() {
     let network = create_network(1);
     let node = start_after_rollback(&network, "data-0 audit.jsonl");
-    wait_until(|| {
-        let status = get_status(&node);
-        assert_ne!(status["sync_state"], "ready", "the node continues from a restored directory");
-        status["signing_blocker"] == "data_loss"
-    });
+    node.wait_until_ready();
+    assert!(!node.read_log().contains("has lost data"));
 }

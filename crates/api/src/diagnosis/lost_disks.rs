@@ -93,9 +93,9 @@ mod tests {
         let validators = (0..30).map(|index| (NodeIndex(index), 1));
         let spec = ChainSpec::new(Genesis::without_keys(30, validators)).unwrap();
         for (flagged_count, absent_count, is_halted, expected) in [
-            (1, 9, false, "stake 1 (node 0) has"),
-            (0, 11, false, "node 7, 3 more) does not answer"),
-            (10, 1, true, "stake 1 (node 10) does not answer; start or reconnect the absent nodes"),
+            (1, 9, false, "stake 1 (node 0 \"node-0\") has"),
+            (0, 11, false, "node 7 \"node-7\", 3 more) does not answer"),
+            (10, 1, true, "\"node-10\") does not answer; start or reconnect the absent nodes"),
             (11, 1, true, "start the absent nodes, which may know more"),
             (11, 0, true, "3 more) has an empty or restored data_dir; the operators must run"),
         ] {

@@ -1,4 +1,4 @@
-//! When two nodes are connected. A session follows the state of its link with the delays of the
+//! When two machines are connected. A session follows the state of its link with the delays of the
 //! real transport: a stall timeout before it closes, a back-off and a handshake before it opens.
 
 use std::{ops::Range, sync::Arc};
@@ -7,10 +7,15 @@ use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_network::Verdict;
 use slotfin_testkit::conditions::Conditions;
-use slotfin_types::{Epoch, Height, NodeIdentity, NodeIndex, PeerSet, UnixMs};
+use slotfin_types::{Bitfield, Epoch, Height, NodeIdentity, NodeIndex, PeerSet, UnixMs};
 
 use super::{MIN_DELAY_MS, TransportEvent, boots::Boots};
-use crate::{changes::derive_identity, context::Context, event_queue::EventQueue};
+use crate::{
+    changes::derive_identity,
+    context::Context,
+    event_queue::EventQueue,
+    machines::{MachineIndex, Machines},
+};
 
 pub(super) const STALL_TIMEOUT_MS: Range<u64> = 2_000..6_000;
 const RECONNECT_BACKOFF_MS: Range<u64> = 0..1_000;
@@ -43,12 +48,13 @@ struct Transition {
 
 pub(super) struct Sessions {
     context: Arc<Context>,
+    pub machines: Machines,
     rng: ChaCha8Rng,
-    /// The lower triangle of the node matrix.
+    /// The lower triangle of the machine matrix.
     sessions: Vec<Session>,
     transitions: EventQueue<Transition>,
     boots: Boots,
-    /// Whom each node admits.
+    /// Whom each machine admits.
     peer_sets: Vec<Arc<PeerSet>>,
 }
 
@@ -59,21 +65,36 @@ fn compute_pair_index(left: NodeIndex, right: NodeIndex) -> usize {
 
 impl Sessions {
     pub fn new(context: Arc<Context>, seed: u64) -> Self {
-        let node_count = context.scenario.get_total_node_count();
+        let machines @ Machines { machine_count, .. } = Machines::new(&context.scenario);
         let peer_set = Arc::new(PeerSet::new(&context.spec.clone().into(), None, Height(0)));
         Self {
-            peer_sets: vec![peer_set; node_count],
+            peer_sets: vec![peer_set; machine_count],
+            machines,
             context,
             rng: ChaCha8Rng::seed_from_u64(seed),
-            sessions: vec![Session::default(); node_count * (node_count + 1) / 2],
+            sessions: vec![Session::default(); machine_count * (machine_count + 1) / 2],
             transitions: EventQueue::default(),
-            boots: Boots::new(node_count),
+            boots: Boots::new(machines),
         }
     }
 
     pub fn is_open(&self, left: NodeIndex, right: NodeIndex) -> bool {
         let session = self.sessions.get(compute_pair_index(left, right));
         session.is_some_and(|session| session.state == SessionState::Open)
+    }
+
+    /// The machine of the node `peer` with which `machine` has a session. It has at most one.
+    pub fn find_open_peer(&self, machine: MachineIndex, peer: NodeIndex) -> Option<MachineIndex> {
+        // A packet can name a node that the run does not have.
+        let peer = Some(peer).filter(|peer| peer.to_usize() < self.machines.node_count)?;
+        [peer]
+            .into_iter()
+            .chain(self.machines.find_twin(peer))
+            .find(|peer| self.is_open(machine, *peer))
+    }
+
+    pub fn get_refusing_peers(&self, machine: MachineIndex) -> Option<&Bitfield> {
+        self.boots.get_refusing_peers(machine)
     }
 
     pub fn get_next_time(&self) -> Option<UnixMs> {
@@ -86,7 +107,9 @@ impl Sessions {
         for (left, left_state) in &states {
             self.boots.apply_conditions(now, *left, left_state);
             for (right, right_state) in &states[..left.to_usize()] {
-                let is_down = left_state.is_down || right_state.is_down;
+                let is_down = left_state.is_down
+                    || right_state.is_down
+                    || self.machines.find_twin(*left) == Some(*right);
                 let is_paused = left_state.is_paused || right_state.is_paused;
                 self.update_session(now, conditions, [*left, *right], is_down, is_paused);
             }
@@ -95,8 +118,9 @@ impl Sessions {
 
     /// The identities that the two nodes present, if each admits the other's.
     fn get_admitted_identities(&self, [left, right]: [NodeIndex; 2]) -> Option<[NodeIdentity; 2]> {
-        let get_identity = |node: NodeIndex, peer: NodeIndex| {
-            let presented = self.peer_sets[node.to_usize()]
+        let get_identity = |machine: MachineIndex, peer: MachineIndex| {
+            let node = self.machines.get_node(machine);
+            let presented = self.peer_sets[machine.to_usize()]
                 .get_identity(node)
                 .unwrap_or_else(|| derive_identity(node, Epoch(0)));
             self.peer_sets[peer.to_usize()]
@@ -182,6 +206,40 @@ impl Sessions {
         self.transitions.push_event(now + timeout_ms, Transition { nodes, version });
     }
 
+    /// The verdict of `machine` on the hello of `peer`. An acceptance closes its session with the
+    /// other process of that node, which then dials again.
+    fn admit_peer(
+        &mut self,
+        now: UnixMs,
+        (machine, peer): (MachineIndex, MachineIndex),
+        deliver_event: &mut impl FnMut(MachineIndex, TransportEvent),
+    ) -> Verdict {
+        let has_session = |peer: &MachineIndex| {
+            self.sessions[compute_pair_index(machine, *peer)].state != SessionState::Closed
+        };
+        let connected_twin = self.machines.find_twin(peer).filter(has_session);
+        let is_connected = has_session(&peer) || connected_twin.is_some();
+        let verdict = self.boots.admit_peer(now, machine, peer, is_connected);
+        if let Some(twin) = connected_twin.filter(|_| verdict == Verdict::Accepted) {
+            let session = &mut self.sessions[compute_pair_index(machine, twin)];
+            (session.state, session.version) =
+                (SessionState::Closed, session.version.wrapping_add(1));
+            let delay_ms = self.rng.random_range(RECONNECT_BACKOFF_MS)
+                + HANDSHAKE_ROUND_TRIPS * u64::from(session.round_trip_ms);
+            self.transitions.push_event(
+                now + delay_ms,
+                Transition { nodes: [machine, twin], version: session.version },
+            );
+            for (receiver, other) in [(machine, twin), (twin, machine)] {
+                deliver_event(
+                    receiver,
+                    TransportEvent::Disconnected(self.machines.get_node(other)),
+                );
+            }
+        }
+        verdict
+    }
+
     /// Opens and closes the sessions that are due at `now`.
     pub fn run_due_transitions(
         &mut self,
@@ -191,13 +249,12 @@ impl Sessions {
         let Some((_, transitions)) = self.transitions.pop_due_events(now) else { return };
         for Transition { nodes: [left, right], version } in transitions {
             let is_admitted = self.get_admitted_identities([left, right]).is_some();
-            let session = &mut self.sessions[compute_pair_index(left, right)];
+            let session = self.sessions[compute_pair_index(left, right)];
             if session.version != version {
                 continue;
             }
             let directions = [(left, right), (right, left)];
-            let is_connected = session.state != SessionState::Closed;
-            let admit_peer = |(node, peer)| self.boots.admit_peer(now, node, peer, is_connected);
+            let admit_peer = |direction| self.admit_peer(now, direction, &mut deliver_event);
             let is_accepted = session.is_usable
                 && is_admitted
                 && directions.map(admit_peer) == [Verdict::Accepted; 2];
@@ -214,13 +271,14 @@ impl Sessions {
                     deliver_event(node, TransportEvent::Handover(peer, None));
                 }
                 if session.state != SessionState::Closed {
-                    deliver_event(node, TransportEvent::Disconnected(peer));
+                    deliver_event(node, TransportEvent::Disconnected(self.machines.get_node(peer)));
                 }
                 if is_accepted {
-                    deliver_event(node, TransportEvent::Connected(peer));
+                    deliver_event(node, TransportEvent::Connected(self.machines.get_node(peer)));
                 }
             }
-            session.state = if is_accepted { SessionState::Open } else { SessionState::Closed };
+            self.sessions[compute_pair_index(left, right)].state =
+                if is_accepted { SessionState::Open } else { SessionState::Closed };
         }
     }
 }

@@ -101,7 +101,7 @@ pub fn check_trigger(
 
 /// After a forward step of all clocks, the finalized checkpoint is ahead of the true time and shows
 /// no lag. The halt shows as payments that no block holds.
-pub fn check_inclusion_after_clock_step(mut scenario: Scenario, options: &Options) {
+pub fn check_halt_after_clock_step(mut scenario: Scenario, options: &Options) {
     let report = simulate_scenario(&scenario, options).unwrap().summary;
     let is_safe = report.violations.iter().all(|violation| violation.kind.is_liveness());
     assert!(is_safe, "safety is violated: {report}\n{scenario:?}");
@@ -109,5 +109,5 @@ pub fn check_inclusion_after_clock_step(mut scenario: Scenario, options: &Option
     check_seed(&scenario, options, scenario.seed);
     let has_halted = (report.violations.iter())
         .any(|violation| violation.message.contains("is in no finalized block"));
-    assert!(!has_halted, "the clock step has halted the chain: {report}");
+    assert!(has_halted, "the clock step has not halted the chain: {report}");
 }

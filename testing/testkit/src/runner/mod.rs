@@ -91,6 +91,11 @@ fn remove_data_directories(layout: &Layout) -> anyhow::Result<()> {
 
 fn validate_scenario(scenario: &Scenario) -> anyhow::Result<()> {
     scenario.validate()?;
+    if let Some(index) = (scenario.faults.iter())
+        .position(|fault| matches!(fault.kind, crate::scenario::FaultKind::Duplicate { .. }))
+    {
+        anyhow::bail!("fault[{index}] is a duplicate, which only `slotfin simulate` runs");
+    }
     // Whether a target is empty does not depend on the duties, so it is known before the run.
     let epoch_stakes = scenario.list_epoch_stakes();
     for index in 0..scenario.faults.len() {

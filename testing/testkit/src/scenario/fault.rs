@@ -49,6 +49,16 @@ pub enum FaultKind {
         #[serde(default)]
         detected: bool,
     },
+    /// A second process with the target's keys, on a machine that no other fault targets. At the end,
+    /// the first process is restarted, after `mark-restored` if it was superseded.
+    Duplicate {
+        /// The data directory of the second process.
+        #[serde(default)]
+        disk: SecondDisk,
+        /// For how long the second process runs.
+        #[serde(default = "get_max_duration_s")]
+        second_s: f64,
+    },
     /// Drops the packets between the target and the other nodes.
     Partition {
         /// Drops only what the target sends.
@@ -81,6 +91,19 @@ pub enum FaultKind {
     },
 }
 
+/// The data directory of a second process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SecondDisk {
+    /// A new directory, which has the `data_loss` flag.
+    #[default]
+    Empty,
+    /// A copy of the first one's files, which has the flag.
+    Copy,
+    /// A snapshot of the first one's machine, which has no flag.
+    Snapshot,
+}
+
 /// Delay and loss on one direction of a link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -101,6 +124,7 @@ impl FaultKind {
             Self::Pause {} => "pause",
             Self::Wipe {} => "wipe",
             Self::Rollback { .. } => "rollback",
+            Self::Duplicate { .. } => "duplicate",
             Self::Partition { .. } => "partition",
             Self::Delay(_) => "delay",
             Self::Loss(_) => "loss",
@@ -111,7 +135,7 @@ impl FaultKind {
         }
     }
 
-    /// Whether the process is killed at the start and started again at the end.
+    /// Whether the process is killed, and started again at the end.
     pub fn is_restart(&self) -> bool {
         matches!(self, Self::Kill {}) || self.is_disk_loss()
     }
@@ -126,9 +150,9 @@ impl FaultKind {
         matches!(self, Self::Partition { .. } | Self::Delay(_) | Self::Loss(_))
     }
 
-    /// Whether the node loses data that it had synced.
+    /// Whether the node loses data that it had synced, on either of its disks.
     pub fn is_disk_loss(&self) -> bool {
-        matches!(self, Self::Wipe {} | Self::Rollback { .. })
+        matches!(self, Self::Wipe {} | Self::Rollback { .. } | Self::Duplicate { .. })
     }
 
     /// Whether the node must have the `data_loss` flag afterwards.
@@ -141,6 +165,9 @@ impl FaultKind {
         match *self {
             Self::Rollback { rollback_s, .. } => {
                 check_range("rollback_s", rollback_s, 0.0..=MAX_DURATION_S)
+            }
+            Self::Duplicate { second_s, .. } => {
+                check_range("second_s", second_s, 0.0..=MAX_DURATION_S)
             }
             Self::Delay(impairment) | Self::Loss(impairment) => {
                 check_range("delay_ms", impairment.delay_ms, 0..=60_000)?;

@@ -11,7 +11,7 @@ use slotfin_types::{Genesis, ProverProfile, Timing, text::decode_text};
 
 use crate::fleet::Distribution;
 pub use change::{PlannedChange, ScenarioChange};
-pub use fault::{Fault, FaultKind, Impairment};
+pub use fault::{Fault, FaultKind, Impairment, SecondDisk};
 pub use target::{Duty, Selection, Target};
 
 /// The largest time or duration in a scenario: one week.
