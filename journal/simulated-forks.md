@@ -1,0 +1,40 @@
+# Making the simulator find forks
+
+**Problem.** Tens of thousands of random scenarios had no safety violation, and yet commit 353a9c9 could fork in two ways: [a replaced directory](bug-replaced-process-counts-as-intact.md) and [wiped joining nodes](bug-joiners-ready-in-old-epoch.md). Testers and reviews (models) found both. The simulator could not have:
+
+- It ran one process for each node, and had its own start-up sequence, without the checks of the audit log and of a superseded directory.
+- Its generator kept all disk losses and all large clock errors inside one minority, although the fault model allows any number of flagged losses.
+- Its faults were independent. A fork needs three or four on disjoint sets, at matching times.
+
+## Two processes
+
+| Option | Result |
+|---|---|
+| Switch a node between two saved processes | Rejected by reasoning: the two never run at once. |
+| A second *machine* for each node | Built. Links, uplinks and faults name machines; packets and the upload scheduler name nodes. The boot id guard of the real transport decides which machine has a peer's session. |
+
+No fault targets the second machine. So a partition of the node splits its two processes, and a pause or kill makes the first one a replaced process or directory. That needs no new syntax for targets. Runs without a `duplicate` have no second machines, and cost the same.
+
+As a control, the two processes of one node of three do sign conflicting votes, and those of one node of four do not.
+
+## One start-up sequence
+
+`slotfin-core` now has it as three types, one for each stage. A single function did not fit: the node binds its ports before the first write, and starts its API before the slow steps. The simulator keeps the last audited vote of each machine, and so runs the detection of rollbacks at every start. It also checks that no kill or power loss sets the flag.
+
+## The generator
+
+One seed in eight draws roles instead of faults: *stale* nodes miss a part of the chain, *informed* ones go away as those return, *flagged* ones lose their disks, and *faulty* ones, below a third, roll back unmarked, lie or return as a replaced process. In 60% the returning nodes' clocks make the old chain look current. For the second fork, the stale nodes are the old set's quorum, and stop within 800 ms around the confirm round of the terminal block.
+
+The drawn files were run on the release build of 353a9c9, which has neither fix. It cannot run those with a second process.
+
+| Shape | Share of seeds 0 to 799, with and without `--changes` | Forks or conflicting votes on 353a9c9 |
+|---|--:|--:|
+| Roles, with a rollback or a liar | about 4% | 18 of 40 |
+| Roles, with a replaced process | about 3% | not run |
+| The old quorum stops at a handover | 3% | 1 of 50 |
+
+So about one seed in 60 finds the first fork, and about one in 800 with `--changes` the second, which needs the kill inside one hop.
+
+A run whose flagged stake exceeds a third halts for good. Letting a simulated operator accept a checkpoint was rejected: that is an unmarked rollback beyond the fault model, so the run could then break safety legitimately. Such a run instead need not complete its payments and changes. Its answers are still compared with the chain, including the blocks whose every copy was wiped.
+
+**First find.** One of the first 96 such runs showed a fault in the new leases. A node that had reported a false lock, and was honest again, blocked every recovery that needed it. Its false answer had the higher lock and its true ones the later slot, so none replaced it.
