@@ -63,6 +63,12 @@ impl WorkingSet {
         self.find_new_position(key).map(|position| self.balances[position as usize].0)
     }
 
+    /// The balance of `account`, if the payments use it.
+    pub fn find_balance(&self, account: AccountIndex) -> Option<u64> {
+        let position = self.balances.binary_search_by_key(&account, |(other, _)| *other).ok()?;
+        Some(self.balances[position].1)
+    }
+
     /// The position of `key`, which the state does not have. The first call creates its account.
     pub fn insert_new_account(&mut self, key: AccountKey) -> u32 {
         *self.new_positions.entry(key).or_insert_with(|| {

@@ -16,6 +16,7 @@ use crate::snapshot::Snapshot;
 use crate::snapshot::StateDifference;
 use crate::state::{
     AccountIndex, EpochCommitment, FinalizedState, Overlay, StateReader, StateVersion,
+    UnfinalizedBlocks,
 };
 
 /// A valid block whose overlay the ledger holds.
@@ -116,6 +117,7 @@ impl Ledger {
     pub fn remove_block(&mut self, root: &Hash) {
         self.overlays.remove(root);
         self.remove_detached_overlays();
+        self.publish_overlays();
     }
 
     /// Makes an imported child of the finalized tip the new tip, and drops the other forks.
@@ -146,6 +148,12 @@ impl Ledger {
         self.overlays.clear();
         self.finalized_root = descendant.header.compute_root();
         self.finalized.advance_to(descendant, changed_accounts);
+        self.publish_overlays();
+    }
+
+    fn publish_overlays(&self) {
+        self.finalized
+            .set_unfinalized_blocks(UnfinalizedBlocks::from_overlays(self.overlays.values()));
     }
 
     fn remove_detached_overlays(&mut self) {
@@ -200,6 +208,7 @@ impl Ledger {
         self.overlays
             .entry(root)
             .or_insert_with(|| Overlay::new(&block, commitment, effects, version));
+        self.publish_overlays();
         ExecutedBlock { root, block, ids, chunk_roots: Arc::new(tree.chunk_roots) }
     }
 }

@@ -13,6 +13,7 @@ use slotfin_types::{AccountKey, ChainParameters, Outcome, Slot};
 use ssz_derive::{Decode, Encode};
 
 use super::fairness::compute_level;
+use super::find_first;
 
 /// The allowance of all money, as a multiple of `max_new_accounts_per_slot`. By default, 0.1% of the
 /// money has an allowance of 10,747 accounts.
@@ -30,9 +31,15 @@ const MAX_FIRST_ACCOUNT_USAGE: f64 = 1.5;
 /// Usage falls by a factor of e in this many slots: 36 hours by default.
 const DECAY_SLOTS: f64 = 32_400.0;
 const DECAY_PERIOD_SLOTS: u64 = 256;
+/// After this many periods, any usage has decayed to nothing.
+const MAX_DECAY_PERIODS: u64 = 4_096;
 const NEGLIGIBLE_USAGE: f64 = 1e-4;
 /// Changed usage is saved at most once in as many slots as it has multiples of this many senders.
 const SAVED_SENDERS_PER_SLOT: u64 = 4_096;
+
+fn compute_decay_factor(slot_count: u64) -> f64 {
+    (-(slot_count as f64) / DECAY_SLOTS).exp()
+}
 
 /// The sizes of the allowances in one state.
 #[derive(Clone, Copy)]
@@ -40,6 +47,7 @@ pub(crate) struct Allowances {
     /// The allowance of all money.
     total: f64,
     reserve: f64,
+    limit: (&'static str, u64),
 }
 
 impl Allowances {
@@ -47,7 +55,21 @@ impl Allowances {
         let rate = parameters.max_new_accounts_per_slot as f64;
         let free_count = parameters.max_accounts.saturating_sub(account_count) as f64;
         let total = (ALLOWANCE_SLOTS * rate).min(MAX_OVERCOMMIT_FACTOR * free_count);
-        Self { total, reserve: (RESERVE_FRACTION * rate).min(free_count / 2.0) }
+        let limit = match total < ALLOWANCE_SLOTS * rate {
+            true => ("max_accounts", parameters.max_accounts),
+            false => ("max_new_accounts_per_slot", parameters.max_new_accounts_per_slot),
+        };
+        Self { total, reserve: (RESERVE_FRACTION * rate).min(free_count / 2.0), limit }
+    }
+
+    /// The parameter that determines the allowance of all money, and its value.
+    pub fn limit(self) -> (&'static str, u64) {
+        self.limit
+    }
+
+    /// Whether a sender with `allowance` may reach `usage` while the reserve has `reserve_usage`.
+    fn has_ranked_reserve(self, reserve_usage: f64, usage: f64, allowance: f64) -> bool {
+        reserve_usage < self.reserve * compute_level(usage, allowance, RESERVE_DOUBLINGS)
     }
 }
 
@@ -115,15 +137,59 @@ impl AllowanceUsage {
         sender: AccountKey,
         money_share: f64,
     ) -> bool {
-        let usage = self.senders.get(&sender).unwrap_or(&0.0) + 1.0;
-        let allowance = allowances.total * money_share;
-        usage <= allowance
-            || self.has_ranked_reserve(allowances, usage, allowance)
-            || (usage < MAX_FIRST_ACCOUNT_USAGE && self.first_account_usage < allowances.reserve)
+        self.admits_after_decay(allowances, self.get_usage(sender), money_share, 1.0)
     }
 
-    fn has_ranked_reserve(&self, allowances: Allowances, usage: f64, allowance: f64) -> bool {
-        self.reserve_usage < allowances.reserve * compute_level(usage, allowance, RESERVE_DOUBLINGS)
+    /// The slot whose block lets `sender` create an account, if nobody else uses the reserves
+    /// meanwhile. `None` if it may create one now.
+    pub fn find_next_creation(
+        &self,
+        allowances: Allowances,
+        sender: AccountKey,
+        money_share: f64,
+    ) -> Option<Slot> {
+        let usage = self.get_usage(sender);
+        let period_count = find_first(MAX_DECAY_PERIODS, |period_count| {
+            let factor = compute_decay_factor(period_count * DECAY_PERIOD_SLOTS);
+            self.admits_after_decay(allowances, usage, money_share, factor)
+        });
+        (period_count > 0).then(|| self.decay_slot + period_count * DECAY_PERIOD_SLOTS)
+    }
+
+    /// The number of accounts that `sender` may create in a row.
+    pub fn count_creations(
+        &self,
+        allowances: Allowances,
+        sender: AccountKey,
+        money_share: f64,
+    ) -> u64 {
+        let (usage, allowance) = (self.get_usage(sender), allowances.total * money_share);
+        let own_count = (allowance - usage) as u64;
+        let reserve_count = find_first(allowances.reserve.ceil() as u64, |count| {
+            let new_usage = usage + (own_count + count + 1) as f64;
+            !allowances.has_ranked_reserve(self.reserve_usage + count as f64, new_usage, allowance)
+        });
+        (own_count + reserve_count)
+            .max(self.admits_creation(allowances, sender, money_share).into())
+    }
+
+    fn get_usage(&self, sender: AccountKey) -> f64 {
+        self.senders.get(&sender).copied().unwrap_or(0.0)
+    }
+
+    /// Whether a sender with `usage` may create an account once all usage has fallen by `factor`.
+    fn admits_after_decay(
+        &self,
+        allowances: Allowances,
+        usage: f64,
+        money_share: f64,
+        factor: f64,
+    ) -> bool {
+        let (usage, allowance) = (usage * factor + 1.0, allowances.total * money_share);
+        usage <= allowance
+            || allowances.has_ranked_reserve(self.reserve_usage * factor, usage, allowance)
+            || (usage < MAX_FIRST_ACCOUNT_USAGE
+                && self.first_account_usage * factor < allowances.reserve)
     }
 
     pub fn record_creation(
@@ -138,7 +204,7 @@ impl AllowanceUsage {
         let (usage, allowance) = (*usage, allowances.total * money_share);
         if usage > allowance {
             let is_ranked = usage >= MAX_FIRST_ACCOUNT_USAGE
-                || self.has_ranked_reserve(allowances, usage, allowance);
+                || allowances.has_ranked_reserve(self.reserve_usage, usage, allowance);
             let shared_usage =
                 if is_ranked { &mut self.reserve_usage } else { &mut self.first_account_usage };
             // A faulty origin can exceed a reserve, but must not close it for long.
@@ -148,7 +214,7 @@ impl AllowanceUsage {
 
     pub fn decay_usage(&mut self, slot: Slot) {
         if slot >= self.decay_slot + DECAY_PERIOD_SLOTS {
-            let factor = (-((slot.0 - self.decay_slot.0) as f64) / DECAY_SLOTS).exp();
+            let factor = compute_decay_factor(slot.0 - self.decay_slot.0);
             (self.decay_slot, self.reserve_usage) = (slot, self.reserve_usage * factor);
             self.first_account_usage *= factor;
             self.senders.retain(|_, usage| {

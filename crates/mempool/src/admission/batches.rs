@@ -34,13 +34,12 @@ impl AdmissionControl {
             BATCH_SHARE_FACTOR * RESERVED_FRACTION * owner.get_share(&self.spec.membership);
         let max_new_count = BATCH_SHARE_FACTOR * parameters.max_new_accounts_per_slot as f64;
         // The origin admitted the payments in this order, perhaps before it saw the pending ones.
-        let exceeds_lifetime_limit =
-            (self.state_size.id_count + 1..).zip(new_ids).any(|(id_count, id)| {
-                id_count as f64 > limits.get_max_ids(get_lifetime_slots(load.slot, id)).ceil()
-            });
+        let exceeds_lifetime_limit = (self.state_size.id_count + 1..)
+            .zip(new_ids)
+            .any(|(id_count, id)| !limits.admits_ids(id_count, get_lifetime_slots(load.slot, id)));
         if !new_ids.is_empty()
             && (exceeds_lifetime_limit
-                || limits.check_growth(size, new_count > 0, 0).is_err()
+                || !limits.admits_growth(size, new_count > 0, 0)
                 || (size.id_count as f64).min(f64::from(usage.id_slots) / id_share)
                     > limits.get_shared_ids()
                 || (new_count > 0 && (usage.accounts as usize + new_count) as f64 > max_new_count))

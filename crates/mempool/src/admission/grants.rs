@@ -140,7 +140,9 @@ impl AdmissionControl {
     ) -> Option<BatchGrant> {
         let limits =
             StateLimits { parameters: &self.spec.set.parameters, tolerance: GRANT_TOLERANCE };
-        limits.check_growth(self.project_size(load, 0, 0), creates_accounts, 0).ok()?;
+        if !limits.admits_growth(self.project_size(load, 0, 0), creates_accounts, 0) {
+            return None;
+        }
         // A node with a lower limit than the others' must not deny what their blocks carry.
         let max_block_size = self.get_max_block_size();
         let block_size = load.recent_block_size.clamp(load.block_size, max_block_size) as f64;

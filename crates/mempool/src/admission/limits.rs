@@ -7,7 +7,6 @@
 use slotfin_ledger::{ExecutedBlock, StateSize};
 use slotfin_types::{ChainParameters, MAX_EXPIRY_SLOTS, PaymentId, Slot};
 
-use crate::Overload;
 use crate::validity::MAX_LAG_SLOTS;
 
 pub(crate) const BATCH_TOLERANCE: f64 = 1.0 / 16.0;
@@ -44,21 +43,20 @@ impl StateLimits<'_> {
         self.get_max_ids(MAX_EXPIRY_SLOTS as u32 / 2)
     }
 
-    /// Checks payments that bring the state to `size`, and that live for up to `lifetime_slots`.
-    pub fn check_growth(
+    /// Whether the state may hold `id_count` ids with one that lives for `lifetime_slots`.
+    pub fn admits_ids(&self, id_count: u64, lifetime_slots: u32) -> bool {
+        id_count as f64 <= self.get_max_ids(lifetime_slots).ceil()
+    }
+
+    /// Whether payments may bring the state to `size`, if they live for up to `lifetime_slots`.
+    pub fn admits_growth(
         &self,
         size: StateSize,
         creates_accounts: bool,
         lifetime_slots: u32,
-    ) -> Result<(), Overload> {
-        let ChainParameters { max_accounts, max_unexpired_ids, .. } = *self.parameters;
-        if creates_accounts && size.account_count as f64 > self.get_max_accounts() {
-            Err(Overload::Accounts(max_accounts))
-        } else if size.id_count as f64 > self.get_max_ids(lifetime_slots).ceil() {
-            Err(Overload::Ids(max_unexpired_ids))
-        } else {
-            Ok(())
-        }
+    ) -> bool {
+        (!creates_accounts || size.account_count as f64 <= self.get_max_accounts())
+            && self.admits_ids(size.id_count, lifetime_slots)
     }
 }
 
@@ -77,7 +75,7 @@ pub(crate) fn admits_block(
     let (max_lifetime, id_slots) =
         lifetimes.fold((0, 0), |(max, sum), slots| (slots.max(max), sum + u64::from(slots)));
     executed.ids.is_empty()
-        || (limits.check_growth(size, new_account_count > 0, max_lifetime).is_ok()
+        || (limits.admits_growth(size, new_account_count > 0, max_lifetime)
             && (size.id_count as f64 <= limits.get_shared_ids()
                 || id_slots as f64 <= limits.get_max_ids(0) / 2.0)
             && new_account_count <= MAX_BLOCK_RATE_SLOTS * parameters.max_new_accounts_per_slot)

@@ -40,6 +40,16 @@ use crate::task::Creation;
 use allowance::{AllowanceUsage, Allowances};
 use fairness::UsageTable;
 
+/// The lowest value below `end` for which the monotonic `predicate` holds, or else `end`.
+fn find_first(mut end: u64, predicate: impl Fn(u64) -> bool) -> u64 {
+    let mut start = 0;
+    while start < end {
+        let middle = start.midpoint(end);
+        (start, end) = if predicate(middle) { (start, middle) } else { (middle + 1, end) };
+    }
+    end
+}
+
 pub(crate) struct AdmissionControl {
     spec: Arc<ChainSpec>,
     node: NodeIndex,
@@ -47,6 +57,8 @@ pub(crate) struct AdmissionControl {
     /// The parameters of an accepted change.
     next_parameters: Option<ChainParameters>,
     state_size: StateSize,
+    /// For each expiry slot of the state's ids, the number of ids that have expired by it.
+    expired_counts: Vec<(Slot, u64)>,
     total_balance: u64,
     usage: UsageTable,
     /// The recipients of pending payments that have no account, with the height of the reservation.
@@ -70,6 +82,7 @@ impl AdmissionControl {
             hasher: hasher.clone(),
             next_parameters: None,
             state_size: StateSize::default(),
+            expired_counts: Vec::new(),
             total_balance: 0,
             usage: UsageTable::new(hasher),
             reservations: KeyedMap::with_hasher(hasher.clone()),

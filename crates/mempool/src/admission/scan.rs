@@ -1,7 +1,7 @@
 //! Updates admission from the finalized state, as part of a [`crate::task::StateScan`].
 
 use slotfin_ledger::{ExecutedBlock, PAYMENTS_PER_LOCK, PreparedPayment, StateReader, StateSize};
-use slotfin_types::{AccountKey, BlockHeader, Height};
+use slotfin_types::{AccountKey, BlockHeader, Height, Slot};
 
 use super::AdmissionControl;
 use super::allowance::{AllowanceUsage, Allowances, SavedAllowanceUsage};
@@ -21,6 +21,7 @@ pub(crate) struct AdmissionScan {
     /// The recipients with a reservation. The task keeps those that have an account.
     recipients: Vec<AccountKey>,
     size: StateSize,
+    expired_counts: Vec<(Slot, u64)>,
     /// The sum of all balances, which never changes. 0 if it is not known.
     total_balance: u64,
 }
@@ -38,6 +39,10 @@ impl AdmissionScan {
         let state = reader.lock_state();
         let (old_account_count, read_height) = (self.size.account_count, state.get_header().height);
         self.size = state.compute_size();
+        self.expired_counts.extend(state.iter_expiry_counts().scan(0, |sum, (slot, count)| {
+            *sum += count;
+            Some((slot, *sum))
+        }));
         if self.total_balance == 0 {
             self.total_balance = state.sum_balances();
         } else {
@@ -69,6 +74,7 @@ impl AdmissionControl {
             allowances: self.get_allowances(),
             recipients: self.reservations.keys().copied().collect(),
             size: self.state_size,
+            expired_counts: Vec::new(),
             total_balance: self.total_balance,
         })
     }
@@ -82,7 +88,7 @@ impl AdmissionControl {
     ) -> Option<SavedAllowanceUsage> {
         let BlockHeader { height, slot, .. } = scan.header;
         (self.state_size, self.total_balance) = (scan.size, scan.total_balance);
-        self.allowance_usage = Some(scan.usage);
+        (self.expired_counts, self.allowance_usage) = (scan.expired_counts, Some(scan.usage));
         self.usage.start_period();
         scan.recipients.iter().for_each(|key| _ = self.reservations.remove(key));
         let is_current = |start_height: &Height| height < *start_height + RESERVATION_BLOCKS;

@@ -1,10 +1,10 @@
 //! Whether a client's payment enters a batch of this node.
 
-use slotfin_types::{ChainParameters, Payment, Slot};
+use slotfin_types::{AccountKey, ChainParameters, Payment, Slot};
 
 use super::fairness::{Access, MIN_LEVEL, Resource};
 use super::limits::{BATCH_TOLERANCE, StateLimits};
-use super::{AdmissionControl, BACKLOG_BLOCKS, PoolLoad, Usage, get_lifetime_slots};
+use super::{AdmissionControl, BACKLOG_BLOCKS, PoolLoad, Usage, find_first, get_lifetime_slots};
 use crate::Overload;
 use crate::memory::Owner;
 use crate::task::{Creation, Submission};
@@ -104,7 +104,21 @@ impl AdmissionControl {
             max_unexpired_ids,
             ..
         } = *parameters;
-        limits.check_growth(size, creates_account, lifetime_slots)?;
+        if creates_account && size.account_count > max_accounts {
+            return Err(match self.state_size.account_count >= max_accounts {
+                true => Overload::ExhaustedAccounts(max_accounts),
+                false => Overload::Accounts(max_accounts),
+            });
+        }
+        if !limits.admits_ids(size.id_count, lifetime_slots) {
+            // The ids expire, and the payment's own lifetime falls.
+            let slot_count = find_first(lifetime_slots.into(), |slot_count| {
+                let id_count = size.id_count - self.count_expired_ids(load.slot + slot_count);
+                limits.admits_ids(id_count, lifetime_slots - slot_count as u32)
+            });
+            let retry_after_s = self.compute_retry_after_s(load, load.slot + slot_count);
+            return Err(Overload::Ids { max_count: max_unexpired_ids, retry_after_s });
+        }
         let ids = Resource {
             capacity: limits.get_shared_ids(),
             min_level: MIN_LEVEL,
@@ -116,7 +130,7 @@ impl AdmissionControl {
             ids,
             (earlier_usage.id_slots, lifetime_slots),
             Overload::SenderIds(max_unexpired_ids),
-            Overload::Ids(max_unexpired_ids),
+            Overload::Ids { max_count: max_unexpired_ids, retry_after_s: None },
         )?;
         if creates_account {
             let creations = Resource {
@@ -132,14 +146,51 @@ impl AdmissionControl {
                 Overload::AccountRate(rate),
                 Overload::AccountRate(rate),
             )?;
-            let (allowances, sender) = (self.get_allowances(), submission.prepared.payment.sender);
-            if (self.allowance_usage.as_ref())
-                .is_some_and(|usage| !usage.admits_creation(allowances, sender, money_share))
-            {
-                return Err(Overload::SenderAccounts(max_accounts));
-            }
+            self.check_allowance(load, submission)?;
         }
         Ok(Permit { usage, access })
+    }
+
+    fn check_allowance(&self, load: &PoolLoad, submission: &Submission) -> Result<(), Overload> {
+        let (allowances, sender) = (self.get_allowances(), submission.prepared.payment.sender);
+        let Some(usage) = &self.allowance_usage else { return Ok(()) };
+        if usage.admits_creation(allowances, sender, self.get_money_share(submission.balance)) {
+            return Ok(());
+        }
+        let retry_after_s = usage
+            .find_next_creation(allowances, sender, self.get_money_share(submission.max_balance))
+            .and_then(|slot| self.compute_retry_after_s(load, slot));
+        let (limit, limit_value) = allowances.limit();
+        Err(Overload::SenderAccounts { limit, limit_value, retry_after_s })
+    }
+
+    /// The seconds until the end of `slot`, whose block is finalized by then. `None` if that may be
+    /// the next block.
+    fn compute_retry_after_s(&self, load: &PoolLoad, slot: Slot) -> Option<u32> {
+        let delay_ms = self.spec.clock.get_slot_start(slot + 1).saturating_sub(load.clock_ms);
+        (slot > load.slot + 1).then(|| delay_ms.div_ceil(1_000).try_into().unwrap_or(u32::MAX))
+    }
+
+    /// The ids of the finalized state that the block of `slot` removes.
+    fn count_expired_ids(&self, slot: Slot) -> u64 {
+        let end_index = self.expired_counts.partition_point(|(other, _)| *other <= slot);
+        self.expired_counts[..end_index].last().map_or(0, |(_, count)| *count)
+    }
+
+    /// How many more accounts `sender` may create with `balance`. `None` while a scan runs.
+    pub fn count_available_accounts(&self, sender: AccountKey, balance: u64) -> Option<u64> {
+        let used_count = self.state_size.account_count + self.reservations.len() as u64;
+        let count = (self.allowance_usage.as_ref()?).count_creations(
+            self.get_allowances(),
+            sender,
+            self.get_money_share(balance),
+        );
+        Some(count.min(self.spec.set.parameters.max_accounts.saturating_sub(used_count)))
+    }
+
+    /// The chain parameter that determines the allowances, and its value.
+    pub fn get_account_limit(&self) -> (&'static str, u64) {
+        self.get_allowances().limit()
     }
 
     /// Charges the `submission` of `permit` to its sender and to this node.

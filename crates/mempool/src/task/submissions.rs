@@ -12,6 +12,9 @@ pub(crate) struct Submission {
     pub prepared: PreparedPayment,
     pub sender: SenderHash,
     pub balance: u64,
+    /// The highest balance that another node may have finalized: `u64::MAX` if this node lacks a
+    /// block. It is `balance` if that covers the amount and the recipient has an account.
+    pub max_balance: u64,
     pub has_recipient: bool,
     pub is_included: bool,
     /// Why the payment enters no new batch. A known id is still not refused for load.
@@ -22,6 +25,8 @@ pub(crate) struct Request {
     /// Orders requests by arrival.
     pub number: u64,
     pub client: ClientId,
+    /// The latest slot whose block the client may have seen finalized.
+    finalizable_slot: Slot,
     /// The payments, until they become `submissions`.
     pub payments: Vec<Payment>,
     pub submissions: Vec<Submission>,
@@ -33,9 +38,23 @@ pub(crate) struct Request {
 }
 
 impl Request {
-    pub fn new(number: u64, client: ClientId, payments: Vec<Payment>) -> Self {
+    pub fn new(
+        number: u64,
+        client: ClientId,
+        finalizable_slot: Slot,
+        payments: Vec<Payment>,
+    ) -> Self {
         let (submissions, tip_height, tip_slot, verified_count) = Default::default();
-        Self { number, client, payments, submissions, tip_height, tip_slot, verified_count }
+        Self {
+            number,
+            client,
+            finalizable_slot,
+            payments,
+            submissions,
+            tip_height,
+            tip_slot,
+            verified_count,
+        }
     }
 
     pub fn payment_count(&self) -> usize {
@@ -58,8 +77,16 @@ impl Request {
             submission.balance = state.get_sender_balance(&submission.prepared);
             submission.has_recipient = state.has_recipient(&submission.prepared);
         }
+        let unfinalized = shared.state.get_unfinalized_blocks();
+        let lacks_block = unfinalized.get_head_slot(&state) < self.finalizable_slot;
         for submission in &mut self.submissions {
+            let Payment { sender, amount, .. } = &submission.prepared.payment;
             submission.is_included = state.is_included(&submission.prepared.id);
+            submission.max_balance = match submission.balance {
+                balance if balance >= *amount && submission.has_recipient => balance,
+                _ if lacks_block => u64::MAX,
+                _ => unfinalized.find_max_balance(&state, sender).unwrap_or(0),
+            };
         }
     }
 }
@@ -74,6 +101,7 @@ pub(super) fn prepare_requests(shared: &SharedState, requests: &mut [Request]) {
                 sender: SenderHash::new(&shared.hasher, &prepared.payment.sender),
                 prepared,
                 balance: 0,
+                max_balance: 0,
                 has_recipient: false,
                 is_included: false,
                 refusal: None,

@@ -2,6 +2,7 @@
 
 use slotfin_mempool::{ClientId, PoolInput, Undecided};
 use slotfin_types::Payment;
+use slotfin_types::api::ErrorCode;
 
 use crate::fixture::{SLOT_MS, create_payment};
 use crate::intake::TestIntake;
@@ -13,7 +14,7 @@ fn a_payment_is_acknowledged_until_1_500_ms_before_its_expiry_slot_and_then_incl
         test.network.advance_clock(time);
         let payment = Payment { expiry_slot: 1, ..create_payment(0, 1, 5, time) };
         let code = test.send_request([payment]).0.unwrap()[0].err().map(|error| error.get_code());
-        assert_eq!(code, (time >= 2_500).then_some("overloaded"), "at {time} ms");
+        assert_eq!(code, (time >= 2_500).then_some(ErrorCode::Overloaded), "at {time} ms");
         acknowledged_count += usize::from(code.is_none());
     }
     assert_eq!(test.network.run_slot(1).0.ids.len(), acknowledged_count);
@@ -24,7 +25,7 @@ fn a_refusal_says_expired_only_once_the_expiry_slot_is_finalized() {
     let mut test = TestIntake::new(4, []);
     let payment = Payment { expiry_slot: 1, ..create_payment(0, 1, 5, 0) };
     test.network.advance_clock(2 * SLOT_MS + 100);
-    for expected_code in ["overloaded", "expired"] {
+    for expected_code in [ErrorCode::Overloaded, ErrorCode::Expired] {
         assert_eq!(
             test.send_request([payment]).0.unwrap()[0].unwrap_err().get_code(),
             expected_code
