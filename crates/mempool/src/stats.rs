@@ -23,6 +23,8 @@ pub struct PoolCounters {
     pub sealed_batches: u64,
     /// Batches sent a second time, over another relay.
     pub rebroadcast_batches: u64,
+    /// Peers' batches by which this node acknowledges retried payments.
+    pub adopted_batches: u64,
     /// Batches that this node broadcast as a relay.
     pub relayed_batches: u64,
     /// Peers' batches stored.

@@ -162,6 +162,7 @@ impl AdmissionControl {
             max_block_size,
             height: load.finalized_height,
             uses_share,
+            is_pinned: false,
         })
     }
 
