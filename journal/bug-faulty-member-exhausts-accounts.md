@@ -14,6 +14,19 @@
 
 **Failed attempt.** Commit 6e23e69 gave each origin and proposer a lasting *overdraft* for accounts far beyond the allowances, and for those of unfunded senders. A tester (a model) showed that it charged honest nodes: a peer that finalizes 200 ms late sees a new treasury as unfunded. After six requests of 512 accounts, at a rate of 1,000, 10 to 12 of 12 further creations got 504, and the charge would have lasted for days. It was undone.
 
-**Open.** A faulty member is still bound by no allowance. The batches of an unfunded sender can also exceed `max_accounts` together, by what the pool stores of that origin before the limit is reached. Reserving their accounts was rejected by argument: payments that are never proposed would make honest nodes refuse real ones.
+**Second fix, for the third way.** Each such batch was checked alone, so ten of them created 990 accounts where 168 were allowed. Reserving their accounts had been rejected, because payments that are never proposed would make honest nodes refuse real ones, and refusing them had failed, because a late peer takes a new treasury for unfunded. The pool now reads the [unfinalized blocks](bug-top-up-refused-at-another-node.md), which separates the two cases:
 
-**Test.** `a_batch_is_held_to_the_account_limits_before_its_sender_is_funded`; `known_issue_batches_of_a_sender_that_is_funded_later_exceed_max_accounts_together`, `known_issue_a_faulty_origin_exceeds_an_allowance`.
+- If one of them funds the sender, the accounts are reserved and charged like any others. The reservations last while the batch does, even if that block is orphaned.
+- Otherwise the batch is not stored. An honest origin's batch is then repaired once the peer has the block.
+
+**Open.** A faulty member is still bound by no allowance, only by the rate and by `max_accounts`. These were examined again, and not built:
+
+| Option | Defect |
+|---|---|
+| An overdraft for each origin, now with unfinalized balances | It no longer charges honest origins for late peers. But a wallet that races its allowance at all nodes uses up every honest origin's overdraft, and from then on takes other clients' payments down with its batches. It also leaves the member's own blocks, which create four times as many accounts. |
+| Passing over a block that exceeds an allowance | Each node derives the usage from what it has seen, so voters disagree, and a node that started from a snapshot knows none. A wallet could split every vote. |
+| The same without history, by balances alone | Voters agree, but each block gets a whole allowance again. By arithmetic it lowers 262,144 accounts a block to the two reserves, 8,192, plus that allowance, which only postpones the exhaustion. |
+
+So no rule of the pool suffices, but a program could: [usage in the ledger](bug-allowance-granted-again.md), with excess creations declined. That needs a new outcome, which released clients cannot parse, and so a protocol version that is activated by a change.
+
+**Test.** `a_batch_is_held_to_the_account_limits_before_its_sender_is_finalized`, `batches_of_a_sender_that_is_funded_later_do_not_exceed_max_accounts_together`; `known_issue_a_faulty_origin_exceeds_an_allowance`.

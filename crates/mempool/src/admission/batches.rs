@@ -22,10 +22,14 @@ impl AdmissionControl {
         batch: &mut CheckedBatch,
         new_ids: &[PaymentId],
     ) -> Option<Usage> {
+        // Its accounts would need a reservation for as long as the sender may be funded. The batch of
+        // an honest origin is repaired once this node has the block that it lacks.
+        if batch.has_unfunded_creation {
+            return None;
+        }
         let parameters = &self.spec.set.parameters;
         let limits = StateLimits { parameters, tolerance: BATCH_TOLERANCE };
-        let recipients = (batch.creations.iter().map(|creation| &creation.recipient))
-            .chain(&batch.unfunded_recipients);
+        let recipients = batch.creations.iter().map(|creation| &creation.recipient);
         let new_count =
             BTreeSet::from_iter(recipients.filter(|key| !self.has_reservation(key))).len();
         let size = self.project_size(load, new_count, new_ids.len().min(batch.pending_count));
