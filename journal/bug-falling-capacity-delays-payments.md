@@ -12,4 +12,6 @@
 | `--random --changes --seed 105282` | 4 | 0, but a clock lag of 4 for 1.2 s |
 | `fleet/capacity-150000.toml`, twice what simulated nodes carry | 906 | 924; both also exceed the lag |
 
-**Test.** `known_issue_a_falling_block_limit_delays_an_acknowledged_backlog`.
+Blocks now [keep the size that their grants assumed](block-limit-under-overload.md), which leaves only the case in which such blocks fail.
+
+**Test.** `a_falling_block_limit_does_not_delay_an_acknowledged_backlog`.

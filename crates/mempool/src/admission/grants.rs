@@ -160,6 +160,7 @@ impl AdmissionControl {
         let reserved_count = share_block_count * RESERVED_FRACTION * block_size;
         (!uses_share || self.is_within_share(store, owner, reserved_count)).then_some(BatchGrant {
             max_block_size,
+            block_size: block_size as usize,
             height: load.finalized_height,
             uses_share,
             is_pinned: false,
