@@ -1,4 +1,4 @@
-# Open: an overload stalls nodes of one core
+# An overload stalled nodes of one core
 
 **Found by** a run at 200,000 tx/s, and reproduced in the simulator with one core for each node.
 
@@ -15,6 +15,8 @@
 | Blocks hold only widely reported batches | 9, 6, 9 |
 | The last two together | 5, 7, 6, 6 |
 
-They all act after the first burst. Left to try: a first window that follows the node's measured speed of verification.
+They all act after the first burst.
 
-**Test.** `known_issue_nodes_of_one_core_refuse_an_overload_instead_of_stalling`.
+**Fix.** Signature checks now [yield to consensus](payments-yield-to-consensus.md).
+
+**Test.** `nodes_of_one_core_refuse_an_overload_instead_of_stalling`.

@@ -85,14 +85,6 @@ fn known_issue_finality_continues_beside_false_pre_votes_and_skew() {
 
 #[test]
 #[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
-fn known_issue_nodes_of_one_core_refuse_an_overload_instead_of_stalling() {
-    check_file("overloaded-nodes", NODE, &create_one_core_options(), |_, options| {
-        *options = Options::default()
-    });
-}
-
-#[test]
-#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
 fn known_issue_a_burst_at_a_handover_on_slow_uplinks_is_finalized_in_time() {
     check_file("burst-at-handover", NODE, &Options::default(), remove_uplink_limits);
 }

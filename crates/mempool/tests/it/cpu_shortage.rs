@@ -1,0 +1,73 @@
+//! Signature checks yield to the prover and the verifiers.
+
+use slotfin_mempool::wire::BatchStream;
+use slotfin_mempool::{ClientId, CoreUsage, Overload, PoolInput};
+use slotfin_types::{NodeIndex, Slot};
+
+use crate::fixture::create_payment;
+use crate::intake::TestIntake;
+use crate::network::TestNetwork;
+
+fn set_core_usage(network: &TestNetwork, core_count: usize, consensus_count: usize) {
+    let input = PoolInput::CoreUsage(CoreUsage { core_count, consensus_count });
+    network.nodes[0].pass_input(network.now, input);
+}
+
+/// Node 1 sends node 0 this many batches of 500 payments.
+fn send_batches(network: &TestNetwork, batch_count: u64) {
+    let mut stream = BatchStream::new(network.chain.spec.chain_id, NodeIndex(1), 0);
+    for reference in 0..batch_count {
+        let payments = (0..500).map(|sender| create_payment(sender, 1, 1, reference)).collect();
+        let packet = stream.seal_batch(&network.chain.get_keys(1), payments).to_packet(Slot(0));
+        network.nodes[0].handle_packet(network.now, NodeIndex(1), &packet);
+    }
+}
+
+fn count_verified(network: &TestNetwork) -> u64 {
+    network.nodes[0].pool.get_stats().counters.verified_signatures
+}
+
+#[test]
+fn checks_are_limited_only_while_consensus_needs_their_core() {
+    for (core_count, consensus_count, expected_counts) in [
+        (1, 1, 5_000..7_500),
+        (2, 2, 10_000..13_000),
+        (2, 1, 20_000..20_001),
+        (1, 0, 20_000..20_001),
+    ] {
+        let mut network = TestNetwork::new(2, 262_144);
+        network.isolated_nodes = [0].into();
+        set_core_usage(&network, core_count, consensus_count);
+        send_batches(&network, 40);
+        network.advance_clock(1_000);
+        let verified_count = count_verified(&network);
+        assert!(expected_counts.contains(&verified_count), "{verified_count} signatures");
+        set_core_usage(&network, core_count, 0);
+        assert_eq!(count_verified(&network), 20_000);
+    }
+}
+
+#[test]
+fn a_flood_of_excess_batches_leaves_the_rate_to_clients() {
+    let mut test = TestIntake::new(4, []);
+    set_core_usage(&test.network, 1, 1);
+    send_batches(&test.network, 40);
+    test.network.advance_clock(1_500);
+    let (answer, delay_ms) = test.send_request([create_payment(0, 2, 1, 0)]);
+    assert!(answer.unwrap()[0].is_ok() && delay_ms < 150, "{delay_ms} ms");
+}
+
+#[test]
+fn late_confirmations_close_the_send_window_only_at_a_node_that_lacks_the_cpu() {
+    for consensus_count in [0, 1] {
+        let mut test = TestIntake::new(4, 1..4);
+        set_core_usage(&test.network, 1, consensus_count);
+        send_batches(&test.network, 4);
+        let input = PoolInput::Submit(9, ClientId(0), vec![create_payment(0, 2, 1, 0)]);
+        test.network.nodes[0].pass_input(test.network.now, input);
+        test.network.advance_clock(2_000);
+        assert!(test.network.nodes[0].machine.get_mut().poll_answer().unwrap().1.is_err());
+        let answer = test.send_request([create_payment(0, 2, 1, 1)]).0;
+        assert_eq!(answer == Ok(vec![Err(Overload::Replication.into())]), consensus_count == 1);
+    }
+}

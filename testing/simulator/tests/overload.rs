@@ -1,0 +1,33 @@
+//! More payments than the nodes' CPUs can carry.
+#![allow(clippy::unwrap_used, reason = "a failed step must fail the test")]
+
+use std::num::{NonZeroU32, NonZeroUsize};
+
+use slotfin_simulator::{Options, simulate_scenario};
+use slotfin_testkit::scenario::Scenario;
+
+/// The run must keep every promise, and still acknowledge `min_acknowledged_count` simulated payments.
+fn check_overload(text: &str, options: &Options, min_acknowledged_count: u64) {
+    let report = simulate_scenario(&Scenario::from_toml(text).unwrap(), options).unwrap().summary;
+    assert!(report.passed && report.payments.overdue == 0, "{report}");
+    assert!(report.payments.acknowledged >= min_acknowledged_count, "{report}");
+}
+
+#[test]
+fn nodes_of_one_core_refuse_an_overload_instead_of_stalling() {
+    let text = "name = 'overloaded-nodes'\nseed = 1\nduration_s = 40\nload = [{ tps = 200000 }]";
+    check_overload(text, &Options { core_count: NonZeroUsize::MIN, ..Options::default() }, 125);
+}
+
+#[test]
+fn the_largest_block_limit_leaves_no_payment_overdue() {
+    let text = "name = 'large-block-overload'\nseed = 1\nduration_s = 60\n\
+        network = { nodes = 7, validators = 64, node_mbit_s = 10000, max_block_payments = 1048576 }\n\
+        load = [{ tps = 20000 }, { at_s = 10, tps = 400000 }, { at_s = 46, tps = 20000 }]";
+    let options = Options {
+        core_count: NonZeroUsize::new(8).unwrap(),
+        payment_scale: NonZeroU32::new(500),
+        ..Options::default()
+    };
+    check_overload(text, &options, 8_000);
+}
