@@ -13,6 +13,7 @@ import {
   computeCurrentSlot,
   convertError,
   isConclusive,
+  isExhaustedLimit,
   NodePool,
 } from "./node-pool.js";
 import { computeId, encodeMessage } from "./payment-format.js";
@@ -364,7 +365,8 @@ export class Client {
     const undecided = new UndecidedError(signed.id, error.cause);
     if (!isConclusive(error.cause)) throw undecided;
     this.#checkPaymentChain(signed);
-    if (LOOKUP_REFUSAL_CODES.includes(error.cause.code)) throw error;
+    if (LOOKUP_REFUSAL_CODES.includes(error.cause.code) || isExhaustedLimit(error.cause))
+      throw error;
     const { status } = await this.getPaymentStatus(signed.id, signal).catch((cause) => {
       throw cause instanceof NodeError ? undecided : cause;
     });

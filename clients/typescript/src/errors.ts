@@ -7,11 +7,15 @@ import type { Hex } from "./types.js";
 export class NodeError extends Error {
   override readonly name = "NodeError";
 
-  /** `code` is an error code of the API, `unreachable`, `no_response` or `wrong_chain`. */
+  /**
+   * `code` is an error code of the API, `unreachable`, `no_response` or `wrong_chain`. `retryAfterS` is
+   * the time for which a state limit refuses the payment, if that outlasts the next block.
+   */
   constructor(
     readonly node: string,
     readonly code: string,
     detail: string,
+    readonly retryAfterS?: number,
   ) {
     super(`${node}: ${code}: ${detail}`);
   }

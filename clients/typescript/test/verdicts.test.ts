@@ -163,3 +163,19 @@ test("a follower stops if the chain has become shorter than its cursor", async (
     height: 49,
   });
 });
+
+test("a limit that lasts for minutes ends a settlement with its cause", async (context) => {
+  const error = { code: "overloaded", message: "max_new_accounts_per_slot", retry_after_s: 900 };
+  const url = await startNode(context, (request, response) =>
+    request.url?.endsWith("/batch")
+      ? response.end(JSON.stringify([{ error }, { error }]))
+      : response.writeHead(429).end(JSON.stringify({ error })),
+  );
+  for (const payments of [[signed], [signed, signed]]) {
+    const client = new Client([url], { retryTimeoutMs: 3_600_000 });
+    for (const result of await client.settlePayments(payments)) {
+      assert.ok(result instanceof NotAcceptedError);
+      assert.equal(result.cause.retryAfterS, 900);
+    }
+  }
+});

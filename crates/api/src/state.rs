@@ -10,7 +10,7 @@ use std::{
 use futures_util::{StreamExt as _, stream};
 use slotfin_replica::{ReplicaStatus, SyncState};
 use slotfin_types::{
-    BlockHeader, PaymentId,
+    BlockHeader, Payment, PaymentId,
     api::{ErrorCode, PaymentResponse, StatusResponse},
 };
 use tokio::{
@@ -239,6 +239,17 @@ impl ApiState {
             }
         };
         results.into_iter().map(|result| result.and_then(check_freshness)).collect()
+    }
+
+    /// A refusal for each of `payments` whose signature is invalid, or could not be verified in time.
+    pub(crate) async fn check_signatures(
+        &self,
+        client: IpAddr,
+        payments: Vec<Payment>,
+    ) -> Vec<ApiResult<()>> {
+        let (backend, payment_count) = (self.backend.clone(), payments.len());
+        let check = self.lookups.run_read(client, move || Ok(backend.check_signatures(&payments)));
+        check.await.unwrap_or_else(|error| vec![Err(error); payment_count])
     }
 
     /// The status of each of `ids` by this node's chain and pool, even if it is stale.

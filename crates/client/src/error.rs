@@ -8,6 +8,9 @@ use slotfin_types::{
     api::{ErrorCode, ErrorDetail},
 };
 
+/// A refusal for longer than this is not retried.
+const MAX_RETRY_AFTER_S: u32 = 30;
+
 /// Why a request failed, after all retries.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message describes its variant")]
@@ -50,12 +53,24 @@ impl ClientError {
         }
     }
 
-    /// Whether the same node may succeed later.
+    /// The seconds for which a state limit refuses the payment, if that outlasts the next block.
+    pub fn get_retry_after_s(&self) -> Option<u32> {
+        match self {
+            Self::Refused { detail, .. } => detail.retry_after_s,
+            _ => None,
+        }
+    }
+
+    fn is_exhausted_limit(&self) -> bool {
+        self.get_retry_after_s() > Some(MAX_RETRY_AFTER_S)
+    }
+
+    /// Whether the same node may succeed soon.
     pub(crate) fn is_transient(&self) -> bool {
+        let is_retryable =
+            |code: ErrorCode| code.is_retryable() || code == ErrorCode::RequestTimeout;
         matches!(self, Self::Unreachable { .. } | Self::NoResponse { .. })
-            || self
-                .get_code()
-                .is_some_and(|code| code.is_retryable() || code == ErrorCode::RequestTimeout)
+            || (self.get_code().is_some_and(is_retryable) && !self.is_exhausted_limit())
     }
 
     /// Whether other calls would get this error from the node too. `overloaded` may be about one sender.
@@ -75,6 +90,7 @@ impl ClientError {
     /// Whether a node refuses a submission in this way only if its chain lacks the payment.
     pub(crate) fn follows_lookup(&self) -> bool {
         matches!(self.get_code(), Some(ErrorCode::InsufficientFunds | ErrorCode::ExpiryTooFar))
+            || self.is_exhausted_limit()
     }
 }
 

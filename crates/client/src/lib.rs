@@ -19,6 +19,7 @@
 //! # }
 //! ```
 
+mod allowance;
 mod backoff;
 mod batcher;
 mod client;

@@ -85,7 +85,7 @@ impl Client {
                 let message = format!("slot {slot} is not finalized yet");
                 return Err(node
                     .endpoint
-                    .create_refusal(ErrorDetail { code: ErrorCode::Syncing, message }));
+                    .create_refusal(ErrorDetail::new(ErrorCode::Syncing, message)));
             }
             let result = node.submit_payment(&signed.payment, is_undecided.load(Relaxed)).await;
             if result.as_ref().is_err_and(ClientError::is_conclusive) {

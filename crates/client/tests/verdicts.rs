@@ -230,3 +230,19 @@ async fn a_follower_stops_if_the_chain_has_become_shorter_than_its_cursor() {
     let result = tokio::time::timeout(Duration::from_secs(30), follower.receive_block()).await;
     assert!(matches!(result, Ok(Err(ClientError::Fork { height: Height(49), .. }))), "{result:?}");
 }
+
+#[tokio::test]
+async fn only_a_limit_that_lasts_for_minutes_ends_a_settlement_with_its_cause() {
+    for (retry_after_s, is_conclusive) in [(30, false), (900, true)] {
+        let error = json!({ "code": "overloaded", "message": "", "retry_after_s": retry_after_s });
+        let response = (StatusCode::TOO_MANY_REQUESTS, Json(json!({ "error": error })));
+        let node = start_node(Router::new().fallback(response)).await;
+        let result = create_client(&[&node.url]).settle_payment(&create_payment(CHAIN_ID, 1)).await;
+        match result.unwrap_err() {
+            SubmitError::NotAccepted(cause) => {
+                assert_eq!((is_conclusive, cause.get_retry_after_s()), (true, Some(900)));
+            }
+            SubmitError::Undecided(..) => assert!(!is_conclusive),
+        }
+    }
+}

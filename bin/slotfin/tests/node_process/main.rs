@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a failed setup step fails the test")]
 
+mod allowances;
 mod blocked_files;
 mod deployment;
 mod foreign_files;

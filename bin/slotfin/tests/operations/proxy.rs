@@ -19,7 +19,8 @@ pub struct Request {
 
 impl Request {
     pub fn is_submission(&self) -> bool {
-        self.method == Method::POST && !self.uri.path().ends_with("/statuses")
+        self.method == Method::POST
+            && matches!(self.uri.path(), "/v1/payments" | "/v1/payments/batch")
     }
 
     pub async fn forward_to_node(self) -> Answer {

@@ -1,12 +1,14 @@
 //! The JSON bodies of the HTTP API, shared by the server and by Rust clients. Their doc comments
 //! are the descriptions in `/openapi.json`.
 
+mod allowance;
 mod chain;
 mod error;
 mod health;
 mod payment;
 mod status;
 
+pub use allowance::{AllowanceRequest, AllowanceResponse};
 pub use chain::{AccountResponse, BlockPayment, BlockResponse, FINALIZED_BLOCK_EVENT};
 pub use error::{ErrorCode, ErrorDetail, ErrorResponse, UndecidedResponse};
 pub use health::HealthError;
