@@ -27,7 +27,7 @@ A node that the rate has delayed within 4 s also closes its window completely wh
 
 A wrong guess: a proposal's missing batches looked like consensus work that must not wait, but exempting them let the whole backlog through at the start of each slot, when the prover needs the core most.
 
-RESULTS
+**Real processes.** `quick/overload.toml` with four nodes and the generator on two cores, in a development build on a busy machine, with both variants at the same time on separate cores. It finalized 22,293 tx/s without the rule, and 23,094 with it. The generator fell behind, so these rates are the finalized payments divided by the scenario's duration, and only their ratio counts.
 
 **Not done.** Decrypting and framing payment packets still runs at the normal priority, on the threads that carry votes. The windows bound it only indirectly.
 
