@@ -168,6 +168,22 @@ fn an_implausible_clock_saves_no_slot() {
     }
 }
 
+/// They may be founders whose set has long been replaced, and whose clocks are all wrong.
+#[test]
+fn a_quorum_of_wiped_nodes_saves_no_slot() {
+    for (node_count, expected_slots) in [(1, &[][..]), (NODE_COUNT, &[2])] {
+        let data_loss = Some(DataLoss::Empty);
+        let mut harness = Harness::start_on_disk(node_count, 0, Watermarks::default(), data_loss);
+        harness.peer_status = Some(Status { data_loss, ..Status::default() });
+        harness.peer_lease = None;
+        harness.run_until(SLOT_START_MS);
+        assert_eq!(harness.list_saved_slots(), [0; 0]);
+        harness.peer_status = Some(Status::default());
+        harness.run_until(SLOT_START_MS + 1_000);
+        assert_eq!(harness.list_saved_slots(), expected_slots);
+    }
+}
+
 /// The watermarks of data formats 1 to 3 have no open slot.
 #[test]
 fn an_upgraded_directory_is_intact_once_it_has_saved_the_slots_of_the_next_4_s() {
