@@ -1,7 +1,7 @@
 //! More payments than the nodes' CPUs can carry.
 #![allow(clippy::unwrap_used, reason = "a failed step must fail the test")]
 
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::{NonZeroU16, NonZeroU32, NonZeroUsize};
 
 use slotfin_simulator::{Options, simulate_scenario};
 use slotfin_testkit::scenario::Scenario;
@@ -30,4 +30,17 @@ fn the_largest_block_limit_leaves_no_payment_overdue() {
         ..Options::default()
     };
     check_overload(text, &options, 8_000);
+}
+
+#[test]
+fn a_thousand_nodes_of_two_cores_finalize_through_a_cut_at_peak_load() {
+    let options = Options {
+        core_count: NonZeroUsize::new(2).unwrap(),
+        node_weight: NonZeroU16::new(5).unwrap(),
+        ..Options::default()
+    };
+    // On a busy machine, the shards of each millisecond would wait for a preempted thread.
+    let thread_pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    let text = include_str!("../../../scenarios/fleet/stall-200-nodes.toml");
+    thread_pool.install(|| check_overload(text, &options, 1));
 }

@@ -1,6 +1,6 @@
 //! The scenarios of `scenarios/known-issues`, which exceed a promised limit.
 
-use std::num::{NonZeroU16, NonZeroU32, NonZeroUsize};
+use std::num::{NonZeroU32, NonZeroUsize};
 
 use slotfin_simulator::{Options, simulate_scenario};
 use slotfin_testkit::scenario::{FaultKind, Scenario};
@@ -115,23 +115,4 @@ fn known_issue_busy_nodes_build_the_root_proof_within_the_merge_interval() {
 #[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
 fn known_issue_a_large_host_proves_its_votes_in_time_after_an_outage() {
     check_file("slow-local-proving", NODE, &Options::default(), remove_uplink_limits);
-}
-
-#[test]
-#[should_panic(expected = "the network exceeds the lag limit after the cut")]
-fn known_issue_1000_nodes_of_two_cores_finalize_through_a_cut_at_peak_load() {
-    let scenario = read_scenario("known-issues/stall-200-nodes");
-    let options = Options {
-        core_count: NonZeroUsize::new(2).unwrap(),
-        node_weight: NonZeroU16::new(5).unwrap(),
-        ..Options::default()
-    };
-    // On a busy machine, the shards of each millisecond would wait for a preempted thread.
-    let thread_pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
-    let report = thread_pool.install(|| simulate_scenario(&scenario, &options)).unwrap().summary;
-    let is_safe = report.violations.iter().all(|violation| violation.kind.is_liveness());
-    assert!(is_safe, "safety is violated: {report}");
-    let is_stalled = report.violations.iter().any(|it| it.message.starts_with(NETWORK));
-    assert!(!is_stalled, "the network exceeds the lag limit after the cut: {report}");
-    assert!(report.passed, "liveness is violated: {report}");
 }
