@@ -29,7 +29,8 @@ impl StallDetector {
         self.request_time = None;
     }
 
-    /// Records that no vote is due: the node has voted or saved a lock, or L4 or R9 blocks it.
+    /// Records that no vote is due: the node has voted or saved a lock, L4 or R9 blocks it, or no
+    /// quorum is live.
     pub fn record_progress(&mut self, now: UnixMs) {
         self.progress_time = now;
     }

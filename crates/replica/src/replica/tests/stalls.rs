@@ -1,9 +1,10 @@
 //! A node that does not vote reports a signing blocker.
 
+use slotfin_consensus::BootId;
 use slotfin_types::*;
 
 use super::harness::{Harness, SLOT_MS, SLOT_START_MS};
-use crate::{ReplicaInput, ReplicaOutput, SignRequest, SigningBlocker};
+use crate::{ReplicaInput, ReplicaOutput, SignRequest, SigningBlocker, message::Status};
 
 /// The blocker, and whether the node announces that it does duties.
 fn get_signing_state(harness: &Harness) -> (Option<SigningBlocker>, bool) {
@@ -52,6 +53,17 @@ fn a_node_that_lacks_the_finalized_block_for_3_slots_is_reported() {
     harness.count_raw_votes(Vote { source, target });
     harness.run_until(SLOT_START_MS + 3 * SLOT_MS + 10);
     assert_eq!(get_signing_state(&harness).0, Some(SigningBlocker::Stalled));
+}
+
+#[test]
+fn a_node_that_waits_for_the_recovery_of_its_peers_is_not_reported() {
+    let mut harness = Harness::new(1);
+    let (boot_id, first_duty_slot) = (BootId(7), Slot(u64::MAX));
+    harness.peer_status = Some(Status { boot_id, first_duty_slot, ..Status::default() });
+    harness.peer_lease = None;
+    harness.run_until(SLOT_START_MS + 4 * SLOT_MS);
+    assert_eq!(harness.list_signed_votes(), []);
+    assert_eq!(get_signing_state(&harness), (None, true));
 }
 
 #[test]
