@@ -1,4 +1,4 @@
-# Two processes of one node can vote in one slot after a handover (open)
+# Two processes of one node can vote in one slot after a handover
 
 **Found by** a review of [the leases](bug-restarted-peers-accept-replaced-process.md) (a model), and confirmed by the model check. It has not been tried on real processes.
 
@@ -8,8 +8,8 @@
 
 **Attempt.** Only leases that last until the nonce of the repeated recovery shorten its wait. With that rule, both tests below find no violation, and the model of the wait still passes with all its ablations. A node that is not yet `ready` at a handover would wait up to 2 s plus a slot again, if its quorum needs a peer that it has only just met.
 
-It was part of a637ec5 (`crates/consensus/src/recovery_wait.rs`), and ffed126 removed it with the [intact quorum](bug-replaced-process-counts-as-intact.md) of the same commit. No fault of it is known, but it never ran without that rule in the simulator or on real processes. It changes R19, and the rules were frozen for this release. It is the fix to try next.
+It was part of a637ec5 (`crates/consensus/src/recovery_wait.rs`), and ffed126 removed it with the [intact quorum](bug-replaced-process-counts-as-intact.md) of the same commit. No fault of it is known, but it never ran without that rule in the simulator or on real processes. It changes R19, and the rules were frozen for this release.
 
-**Avoidance.** It needs two running processes with one key file, and a peer's restart. Stop a replaced process for good, above all before a change of the validator set.
+**Fix.** [Leases with floors](leases-with-floors.md) have no wait. A signature counts a peer only under a lease whose floor is below it, in every epoch.
 
-**Tests.** The expected failures `known_issue_an_ended_lease_does_not_shorten_the_wait_after_a_handover` in `slotfin-consensus`, and `known_issue_two_processes_do_not_vote_in_one_slot_after_a_handover` in `slotfin-model`.
+**Test.** `two_processes_of_a_node_never_get_permits_for_one_slot_after_a_handover` in `slotfin-consensus`.

@@ -1,4 +1,4 @@
-# A replaced process got its replacement refused (partly open)
+# A replaced process got its replacement refused
 
 **Found by** a tester of the core (a model), on real processes.
 
@@ -20,8 +20,8 @@ Rejected by reasoning:
 
 **Cost.** 8 bytes in each hello. An original that returns after its replacement has ended is now refused by restarted peers too, and must be restarted. A peer can refuse a real restart only if the node's clock was set back, and the peer's machine suspended, each for longer than the predecessor's age. The next restart ends that.
 
-**Open.** By reasoning, the old behaviour remains if either clock misleads: the original started with a clock so fast that its start time is the later one, or its machine was suspended at an uptime below that of the replacement. Its hello then equals that of a restart, which must be accepted.
+**Second fix.** By reasoning, the old behaviour remained if either clock misleads: the original started with a clock so fast that its start time is the later one, or its machine was suspended at an uptime below that of the replacement. Its hello then equals that of a restart, which must be accepted. Since [floors](leases-with-floors.md) make either process safe, a refusal now ends with the accepted process's session. A running original can still displace its replacement.
 
 **Way out.** Stop the original for good, and restart the replacement, whose new boot id no peer refuses. A refused process logs `the peer knows a newer process`. On real processes of 56adabe, that restart ended the refusal, and the chain then survived the crash of another node.
 
-**Tests.** `sessions::a_replaced_process_does_not_displace_its_disconnected_replacement` in `slotfin-network`, which failed before. In `slotfin-core`: `a_process_with_a_longer_uptime_does_not_displace_the_disconnected_later_one`, `a_restart_of_a_refused_replacement_is_accepted_and_supersedes_the_original`, and the expected failure `known_issue_a_process_on_a_suspended_machine_does_not_displace_its_replacement`.
+**Tests.** `sessions::a_replaced_process_does_not_displace_its_disconnected_replacement` in `slotfin-network`, which failed before. In `slotfin-core`: `a_process_with_a_longer_uptime_does_not_displace_the_disconnected_later_one`, `a_restart_of_a_refused_replacement_is_accepted_and_supersedes_the_original`, and `a_replacement_is_accepted_again_once_the_process_of_a_suspended_machine_has_no_session`.
