@@ -1,8 +1,8 @@
 //! Preparing a vote, saving its watermarks and releasing it as three steps (R5).
 //!
 //! Four equal nodes have voted for block A in slot 1. In slot 2, a node that is not locked on A
-//! votes for its rival B. R6 is one step here, as [`EarlyChallengeModel`] shows it to be, and so is
-//! R7. The nodes are symmetric, so a state keeps them sorted.
+//! votes for its rival B. The source test of L2 and L3 is one step here, and so is
+//! L4. The nodes are symmetric, so a state keeps them sorted.
 //!
 //! [`EarlyChallengeModel`]: crate::EarlyChallengeModel
 
@@ -28,9 +28,9 @@ pub enum EarlyProvingAblation {
     WatermarksBeforeLock,
     /// A discarded preparation becomes public.
     LeakedDiscard,
-    /// A release does not wait for R6.
+    /// A release does not wait for L2.
     ReleaseBeforeWitness,
-    /// R6 has no second exchange, so reports from different times add up.
+    /// L3 is left out, so reports from different times add up.
     NoSecondExchange,
 }
 
@@ -69,7 +69,7 @@ struct Node {
 pub struct State {
     slot: Slot,
     nodes: Vec<Node>,
-    /// The highest source round that R6 allows.
+    /// The highest source round that L2 allows.
     witnessed_round: Round,
     wipe_count: usize,
 }
@@ -153,7 +153,7 @@ impl EarlyProvingModel {
         }
     }
 
-    /// R7 skips the slot in which a forgotten signature may exist.
+    /// L4 skips the slot in which a forgotten signature may exist.
     fn restart_node(&self, node: &mut Node, slot: Slot) {
         self.discard_preparation(node);
         node.guard = SigningGuard::new(node.saved_watermarks);

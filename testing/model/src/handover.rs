@@ -1,6 +1,6 @@
 //! One handover with rival terminal blocks, and either unbounded disk losses or one Byzantine node.
 //!
-//! A quorum's votes, R6 and R7 are each one atomic step; the other models have their messages. Any
+//! A quorum's votes, L2 and L4 are each one atomic step; `lease_rules` has their messages. Any
 //! certificate may reach any node at any time, so stale nodes keep voting in an epoch that has ended.
 
 use stateright::{Model, Property};
@@ -23,19 +23,19 @@ pub enum SetChange {
 /// A simpler design that the model refutes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HandoverDraft {
-    /// A process completes R7 once, even in an epoch that has ended.
+    /// A process completes L4 once, even in an epoch that has ended.
     SingleRecovery,
     /// A node leaves once a quorum of the new set reports the new epoch.
     LeavingOnReports,
-    /// R6 does not apply to the anchor.
+    /// L2 does not apply to the anchor.
     UnwitnessedAnchor,
-    /// A process skips R7 in the new epoch if the handover's slot reaches its floor.
+    /// A process skips L4 in the new epoch if the handover's slot reaches its floor.
     RecoveryByClock,
     /// A node that has left keeps its keys, on a disk that nobody maintains.
     RetainedKeys,
-    /// R7 completes in the new epoch before the node holds the terminal block.
+    /// L4 completes in the new epoch before the node holds the terminal block.
     RecoveryWithoutAnchor,
-    /// R7 also completes if no node of genesis holds a lock, which was the rule of commit 6266c6c.
+    /// L4 also completes if no node of genesis holds a lock, which was the rule of commit 6266c6c.
     StartFromEmptyDisks,
     /// A process is ready with any checkpoint after its clock's start, which was the rule of commit
     /// 353a9c9. Its clock is slow.
@@ -211,7 +211,7 @@ impl HandoverModel {
         is_new_network || self.has_quorum(state, epoch, |peer| peer.lock <= lock && is_intact(peer))
     }
 
-    /// The lock with which node `index` can complete R7. To bound the state count, a joining node
+    /// The lock with which node `index` can complete L4. To bound the state count, a joining node
     /// saves none in epoch 0, and takes the lowest that suffices.
     fn find_recovery_lock(&self, state: &State, index: usize) -> Option<Checkpoint> {
         let node = state.nodes[index];

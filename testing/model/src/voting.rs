@@ -26,7 +26,7 @@ pub enum VotingAblation {
     /// A wiped node may come back below a lock that it signed from: the effect of every
     /// [`crate::LockTransferAblation`].
     ForgottenLock,
-    /// Recovery does not raise the watermarks (R7).
+    /// Recovery does not raise the watermarks (L4).
     NoSkippedSlots,
 }
 

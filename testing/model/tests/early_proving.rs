@@ -1,4 +1,4 @@
-//! Early proving (R5) and the early challenge (R6) hold, and each simpler draft fails.
+//! Early proving (R5) holds, and each simpler draft fails.
 
 use slotfin_model::{EarlyProvingAblation::*, EarlyProvingFailure::*, *};
 

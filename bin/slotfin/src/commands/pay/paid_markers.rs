@@ -55,6 +55,11 @@ pub fn read_foreign_markers(
 }
 
 impl Marker {
+    /// Whether the marker's command paid the file at `payroll_path`, and not another in its directory.
+    pub fn is_for_file(&self, payroll_path: &str) -> bool {
+        self.path == Path::new(payroll_path).with_added_extension(MARKER_EXTENSION)
+    }
+
     /// Whether `chain` has read every block that can hold a payment of the marker's command. That command
     /// began less than one interval before the marker's expiry slot. Commit 51dd9d3 replaced its marker
     /// with each batch, so its payments can be in any block.

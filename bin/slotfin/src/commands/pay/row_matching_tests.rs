@@ -50,6 +50,7 @@ impl Payer {
             run,
             transfers: &[1, 2].map(|amount| Transfer { recipient, amount, reference: None }),
             own_import_index: self.own_import_index,
+            path_aliases: &[],
             single_ids: &HashSet::new(),
             foreign_markers: &[],
             min_recent_slot: self.min_recent_slot,
