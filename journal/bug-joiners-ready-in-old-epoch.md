@@ -2,7 +2,7 @@
 
 **Found by** the review of the design of leases (a model), in the simulator, at commit 353a9c9. No node lies, and every disk loss sets the flag.
 
-**Symptom.** `scenarios/halts/joiners-ready-in-old-epoch.toml`. Three of four founders are killed after they have confirmed the terminal block, and before they see its finality. Twelve joining nodes finalize in the new epoch. Eleven of them are then wiped, and return beside the three founders with clocks that are 40 s behind. They finalize other blocks at the same heights. The kill must fall into a short window: of 17.1, 17.3, 17.4, 17.5 and 17.7 s, only 17.4 forks.
+**Symptom.** Three of four founders are killed after they have confirmed the terminal block, and before they see its finality. Twelve joining nodes finalize in the new epoch. Eleven of them are then wiped, and return beside the three founders with clocks that are 40 s behind. They finalize other blocks at the same heights. The kill must fall into a short window: of 17.1, 17.3, 17.4, 17.5 and 17.7 s, only 17.4 forks. `scenarios/halts/joiners-ready-in-old-epoch.toml` is a smaller form with a [wider window](simulated-forks.md).
 
 **Cause.** A process that has been `ready` skips its recovery in later epochs, because it is taken to have started before them. But `ready` asked only for a checkpoint after the slot in which the process started *by its own clock*, and a node without validators did not recover at all. The wiped nodes synced an old checkpoint from the founders, found it current, became `ready` and cleared their flags. They entered the new epoch as intact nodes with no lock.
 

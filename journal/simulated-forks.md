@@ -33,7 +33,7 @@ The drawn files were run on the release build of 353a9c9, which has neither fix.
 | Roles, with a replaced process | about 3% | not run |
 | The old quorum stops at a handover | 3% | 1 of 50 |
 
-So about one seed in 60 finds the first fork, and about one in 800 with `--changes` the second, which needs the kill inside one hop.
+So about one seed in 60 finds the first fork. The second needs the kill between one founder's finality and the others'. With leases that gap shrank to about 2 ms, and the regression test of 8 kill times passed even with L5's floor removed. The test and the generator now delay each stale node's links by 200 ms. Those delays add up between two stale nodes, and not toward the informed founder, which widens the gap to 300 ms. Without the floor, 3 of 16 kill times in steps of 100 ms then fork, and so do 3 of 40 drawn scenarios of this shape: about one seed in 200 with `--changes`.
 
 A run whose flagged stake exceeds a third halts for good. Letting a simulated operator accept a checkpoint was rejected: that is an unmarked rollback beyond the fault model, so the run could then break safety legitimately. Such a run instead need not complete its payments and changes. Its answers are still compared with the chain, including the blocks whose every copy was wiped.
 

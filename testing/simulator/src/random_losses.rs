@@ -8,7 +8,9 @@ use rand_chacha::ChaCha8Rng;
 use slotfin_adversary::Misbehavior;
 use slotfin_testkit::{
     fleet::Distribution,
-    scenario::{Fault, FaultKind, NetworkSettings, Scenario, ScenarioChange, SecondDisk, Target},
+    scenario::{
+        Fault, FaultKind, Impairment, NetworkSettings, Scenario, ScenarioChange, SecondDisk, Target,
+    },
 };
 use slotfin_types::NodeIndex;
 
@@ -69,8 +71,7 @@ fn draw_roles(generator: &mut FaultGenerator) -> Roles {
 /// Makes `scenario` a small set that grows, so that the new set needs no quorum of the old one, which
 /// is `stale`.
 fn draw_growth(rng: &mut ChaCha8Rng, scenario: &mut Scenario) -> Roles {
-    let founder_count: usize = rng.random_range(3..=4);
-    let stale_count = (2 * founder_count).div_ceil(3);
+    let (founder_count, stale_count) = (4, 3);
     let node_count = 3 * stale_count + rng.random_range(0..=3);
     scenario.network = NetworkSettings {
         nodes: founder_count,
@@ -185,11 +186,17 @@ pub(crate) fn add_losses(scenario: &mut Scenario, overrides: &Overrides) {
     if overrides.has_changes && is_fleet_drawn && generator.rng.random_bool(0.5) {
         let rng = &mut generator.rng;
         let roles = draw_growth(rng, scenario);
-        // The old quorum may have confirmed the terminal block without seeing its finality.
-        let stop_s = TERMINAL_SLOT_START_S + 0.8 + draw_seconds(rng, 0.8);
+        // The old quorum may have confirmed the terminal block without seeing its finality. Its
+        // delays add up, so it sees that later than the other founder.
+        let (delay_s, stop_s) =
+            (TERMINAL_SLOT_START_S + 0.8, TERMINAL_SLOT_START_S + 1.9 + draw_seconds(rng, 0.8));
+        let delay = FaultKind::Delay(Impairment { delay_ms: 200, ..Impairment::default() });
         scenario.load_steps.truncate(1);
         scenario.load_steps[0].tps = 5;
         scenario.faults = draw_losses(rng, &roles, stop_s, FaultKind::Kill {});
+        scenario.faults.extend(
+            roles.stale.iter().filter_map(|node| create_fault([delay_s, stop_s], &[*node], delay)),
+        );
     } else {
         let roles = draw_roles(&mut generator);
         let rng = &mut generator.rng;

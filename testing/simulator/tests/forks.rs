@@ -5,13 +5,13 @@ use rayon::prelude::*;
 use slotfin_simulator::{Options, simulate_scenario};
 use slotfin_testkit::{check::Check, report::Report, scenario::Scenario};
 
-/// The kills fall before, inside and after the confirm round of the terminal block.
+/// The kills fall before, inside and after the time in which only node 0 has the handover.
 #[test]
 fn wiped_joiners_with_slow_clocks_do_not_become_ready_in_the_old_epoch() {
     let text = include_str!("../../../scenarios/halts/joiners-ready-in-old-epoch.toml");
-    (0..8).into_par_iter().for_each(|step| {
+    (0..5).into_par_iter().for_each(|step| {
         let mut scenario = Scenario::from_toml(text).unwrap();
-        scenario.faults[0].at_s = 16.6 + 0.2 * f64::from(step);
+        scenario.faults[0].at_s = 17.9 + 0.2 * f64::from(step);
         let report = simulate_scenario(&scenario, &Options::default()).unwrap().summary;
         assert_eq!(report.violations, [], "at_s = {}", scenario.faults[0].at_s);
     });
