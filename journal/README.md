@@ -17,6 +17,9 @@ One entry for each design decision: the problem, the options with their figures,
 - [viable-sets](viable-sets.md): refusing a validator set that could never finalize, and why not as a validity rule.
 - [certificate-limits](certificate-limits.md): what one member could do with a certificate, and why a limit alone would stall.
 - [boot-id-guard](boot-id-guard.md): which of two processes with one identity exits.
+- [leases-with-floors](leases-with-floors.md): why no two processes of a node sign in conflict, without any clock.
+- [replica-structure](replica-structure.md): vote rounds, the pacer and the control plane as parts of the replica.
+- [pacemaker](pacemaker.md): why rounds that advance by progress do not keep the lag limit.
 
 ## Aggregation
 
@@ -53,6 +56,13 @@ One entry for each design decision: the problem, the options with their figures,
 - [state-difference](state-difference.md): voting before the missed blocks arrive, against executing them, and syncing nodes that serve each other.
 - [block-storage](block-storage.md): one file for each block, written once.
 - [payment-index](payment-index.md): an index inside each block file, against an LSM tree.
+- [admission-extraction](admission-extraction.md): admission as a part with private state.
+- [retries-without-broadcast](retries-without-broadcast.md): acknowledging a retry by the batch that already holds it.
+- [block-limit-under-overload](block-limit-under-overload.md): a block limit that follows execution, grants and outages.
+- [payments-yield-to-consensus](payments-yield-to-consensus.md): signature checks that yield to the prover and the verifiers.
+- [acknowledgement-limits](acknowledgement-limits.md): which acknowledged payments can still expire, and which limits stay inexact.
+- [ifma-verifier](ifma-verifier.md): a batch verifier of twice the speed, and why it is not shipped.
+- [limits-of-restores](limits-of-restores.md): what no program can tell about a restored directory.
 
 ## Node and clients
 
@@ -73,6 +83,10 @@ One entry for each design decision: the problem, the options with their figures,
 - [receipt-serving](receipt-serving.md): receipts that do not rehash their block, and their threads.
 - [account-index](account-index.md): the index behind statements.
 - [statement-bounds](statement-bounds.md): statements whose upper bound has just passed.
+- [client-failover](client-failover.md): random failover, a shared backoff and a budget for hedged requests.
+- [one-health-signal](one-health-signal.md): one rule behind every signal that an operator waits for.
+- [stop-check](stop-check.md): checks before a stop or a change that look at sessions.
+- [audit-log-by-default](audit-log-by-default.md): rollback detection without a setting.
 
 ## Testing
 
@@ -101,3 +115,10 @@ One entry for each design decision: the problem, the options with their figures,
 - [first-release-figures](first-release-figures.md): the measurements of the first release.
 - [upgrade-check](upgrade-check.md): a network of the released version, upgraded with its history and its clients.
 - [first-working-commit](first-working-commit.md): the reference for later measurements.
+- [where-the-time-goes](where-the-time-goes.md): each phase of a slot on separate machines, against the hardware's limit.
+- [lease-model](lease-model.md): searching the shipped lease code for conflicting signatures.
+- [simulated-forks](simulated-forks.md): making the simulator find forks.
+- [simulator-speed](simulator-speed.md): parallel shards, weighted nodes, and a double charge.
+- [ci-time](ci-time.md): CI in two concurrent phases, and keeping real-time tests from starving.
+- [promise-audit](promise-audit.md): where the manual promised less than the customer asked.
+- [changes-in-0.1](changes-in-0.1.md): what the first four versions added, changed and fixed.

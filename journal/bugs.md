@@ -13,6 +13,7 @@ have their own index.
 - [The adversary of a node process did nothing after the first set change](bug-adversary-inert-after-change.md)
 - [Open: four earlier bounds of the aggregation, and fallbacks of very large sets](bug-aggregation-bounds.md)
 - [A wallet could use its allowance of new accounts several times](bug-allowance-granted-again.md)
+- [An exhausted allowance was reported as transient](bug-allowance-reported-as-transient.md)
 - [Open: backfill crosses unavailable blocks slowly](bug-backfill-crosses-gap-slowly.md)
 - [A backfill on a slow disk stalled finality](bug-backfill-stalls-finality.md)
 - [`backup` failed on an intact node that backfills, or beside a stray file](bug-backup-fails-during-backfill.md)
@@ -33,12 +34,13 @@ have their own index.
 - [A client congested its own link](bug-client-congests-its-link.md)
 - [Long waits and cancelled followers stayed at a silent node](bug-client-stays-at-silent-node.md)
 - [The clients ignored a clock offset of less than one slot](bug-client-truncates-clock-offset.md)
-- [A forward clock step halted the chain until that time (partly open)](bug-clock-step-halts-chain.md)
+- [A forward clock step halted the chain until that time](bug-clock-step-halts-chain.md)
 - [Smaller faults of the wallet commands](bug-command-line-faults.md)
 - [Nodes together acknowledged more than the blocks could take](bug-concurrent-acknowledgements-exceed-blocks.md)
 - [A handover of a conflicting chain halted the network without exit code 4](bug-conflicting-handover.md)
 - [Sending each payment to several nodes collapsed admission](bug-copies-collapse-admission.md)
 - [Copies filled the pool beside half-empty blocks](bug-copies-exhaust-pool-memory.md)
+- [A payroll in which every amount was corrected was paid again](bug-corrected-payroll-is-paid-twice.md)
 - [A corrupt copy of a rarely saved value failed `verify-data` after every restart](bug-corrupt-value-file-stays.md)
 - [Proofs sent to few nodes can suppress honest votes (partly open)](bug-counted-proofs-suppress-collected-votes.md)
 - [A late crossed dial ended both sessions, and all name look-ups started at once](bug-crossed-dials.md)
@@ -46,6 +48,7 @@ have their own index.
 - [A cut-off process and its replacement signed conflicting votes](bug-cut-off-copy-signs-twice.md)
 - [A node on a damaged copy reported its history as complete](bug-damaged-copy-reports-complete-history.md)
 - [The dashboard made false statements](bug-dashboard-false-statements.md)
+- [The dashboard misled its users during faults, and lost their look-ups](bug-dashboard-misleads-during-faults.md)
 - [The dashboard reported a stall for an observer's wrong clock](bug-dashboard-observer-clock.md)
 - [The vote deadline split a pre-vote that was about to agree](bug-deadline-splits-vote.md)
 - [Open: a deferred change leaves every submission undecided](bug-deferred-change-blocks-acknowledgements.md)
@@ -59,7 +62,7 @@ have their own index.
 - [Two equal pay commands in one slot paid once](bug-equal-payments-in-one-slot.md)
 - [The command line took a failed request for a verdict](bug-error-counts-as-verdict.md)
 - [A node of another chain reported a finalized payment as expired](bug-expired-from-another-chain.md)
-- [Two processes of one node can vote in one slot after a handover (open)](bug-expired-leases-shorten-wait.md)
+- [Two processes of one node can vote in one slot after a handover](bug-expired-leases-shorten-wait.md)
 - [Acknowledged payments are late when capacity falls](bug-falling-capacity-delays-payments.md)
 - [A node with a fast clock signed although no slot had failed](bug-fast-clock-does-not-abstain.md)
 - [A fast clock and a disk loss made a validator vote twice](bug-fast-clock-signs-twice.md)
@@ -92,6 +95,8 @@ have their own index.
 - [One invalid payment failed the concurrent calls of the TypeScript client](bug-invalid-payment-fails-batch.md)
 - [A joined node outlived its killed launcher](bug-joined-node-outlives-launcher.md)
 - [A restarted joining node did not count itself as a holder](bug-joiner-is-no-holder-of-its-log.md)
+- [Wiped joining nodes with slow clocks forked the chain](bug-joiners-ready-in-old-epoch.md)
+- [A known id with a bad signature got 202](bug-known-id-with-bad-signature.md)
 - [Nodes refused payments beside blocks that were 83% full](bug-large-batches-underfill-blocks.md)
 - [1,000 nodes stall after a cut, and planning can delay the replica](bug-large-fleets-stall.md)
 - [Open: after an outage, a large host on a slow uplink delays finality](bug-large-host-late-after-outage.md)
@@ -132,14 +137,14 @@ have their own index.
 - [Two unpruned observers could not repair each other](bug-observers-cannot-repair-each-other.md)
 - [Many observers acknowledged more than the blocks carried](bug-observers-exceed-backlog.md)
 - [A corrupt, obsolete `pending.change` failed every backup](bug-obsolete-pending-change-fails-backups.md)
-- [Open: a file that is missing from a backup of commit 6266c6c goes unnoticed](bug-old-backup-lacks-manifest.md)
+- [Limit: a file that is missing from a backup of commit 6266c6c goes unnoticed](bug-old-backup-lacks-manifest.md)
 - [One pending payment made a whole request undecided](bug-one-payment-makes-request-undecided.md)
 - [Acknowledged payments expire during an outage](bug-outage-outlasts-expiry.md)
 - [`accept-checkpoint` took an outdated checkpoint beside a peer that had finalized more](bug-outdated-checkpoint-accepted.md)
-- [Open: an overload stalls nodes of one core](bug-overload-stalls-small-nodes.md)
+- [An overload stalled nodes of one core](bug-overload-stalls-small-nodes.md)
 - [Valid receipts of 6266c6c with an oversized proof no longer verified](bug-oversized-receipts-do-not-verify.md)
 - [An acknowledged payment can lose all its holders](bug-payment-loses-all-holders.md)
-- [A payroll repeats an earlier release's payment that is still in transit (partly open)](bug-payroll-old-payment-in-transit.md)
+- [A payroll repeats an earlier release's payment that is still in transit](bug-payroll-old-payment-in-transit.md)
 - [A payroll paid rows twice or not at all, with exit code 0](bug-payroll-paid-twice-or-skipped.md)
 - [A payroll repeated a pending single payment](bug-payroll-repeats-single-payment.md)
 - [The first version of the payroll rule failed on pruned nodes and in outages](bug-payroll-rule-under-faults.md)
@@ -163,6 +168,7 @@ have their own index.
 - [A redirect to a node that had just synced delayed a third node by two slots](bug-redirect-to-synced-node.md)
 - [Refused settlements blocked a client's other payments](bug-refused-settlements-block-others.md)
 - [A refused start changed another node's directory](bug-refused-start-changes-directory.md)
+- [A refused start locked out the previous release](bug-refused-start-raises-format.md)
 - [A node that had left and joined again could not restore its older backup](bug-rejoined-node-cannot-restore.md)
 - [Relayed bytes had no rate limit](bug-relay-without-rate-limit.md)
 - [SIGHUP killed a node that was restarting itself for a new index](bug-reload-kills-joining-node.md)
@@ -171,8 +177,8 @@ have their own index.
 - [A removed node that stayed an observer acknowledged nothing](bug-removed-node-as-observer.md)
 - [A network that had shrunk kept the pool's rules for large networks](bug-removed-nodes-count-as-members.md)
 - [Acknowledged payments were lost after a replaced change](bug-replaced-joiner-loses-payments.md)
-- [A replaced process and a wiped node can reverse finalized payments (open)](bug-replaced-process-counts-as-intact.md)
-- [A replaced process got its replacement refused (partly open)](bug-replaced-process-displaces-replacement.md)
+- [A replaced process and a wiped node reversed finalized payments](bug-replaced-process-counts-as-intact.md)
+- [A replaced process got its replacement refused](bug-replaced-process-displaces-replacement.md)
 - [A request for a reported block did not repair its index or proof](bug-request-does-not-repair-index.md)
 - [A rerun sent a refused row that had been paid singly since](bug-rerun-sends-refused-row.md)
 - [Restarts of a different third in each slot exceed the lag limit](bug-restart-wait.md)
@@ -180,10 +186,11 @@ have their own index.
 - [Restarted peers let a replaced process sign beside its replacement](bug-restarted-peers-accept-replaced-process.md)
 - [`restore` accepted a backup on which the node then refused to run](bug-restore-of-another-nodes-backup.md)
 - [A resubmitted batch took seconds on a slow disk](bug-resubmitted-batch-exceeds-deadline.md)
-- [Retired keys can forge history for a reader without a trusted checkpoint (open)](bug-retired-keys-forge-history.md)
+- [Retired keys can forge history for a reader without a trusted checkpoint](bug-retired-keys-forge-history.md)
 - [Retired keys could make a syncing node exit with 4](bug-retired-keys-stop-syncing-node.md)
 - [Files below a gap were not adopted when they returned (partly open)](bug-returned-files-below-gap.md)
 - [On pruned nodes, a reversed payroll counted as paid](bug-reversed-payroll-counts-as-paid.md)
+- [Two checks took a node's role from genesis or from its start](bug-role-fixed-at-genesis-or-start.md)
 - [Two rollbacks set no `data_loss` flag](bug-rollback-without-flag.md)
 - [Restoring one node at a time, as the runbook said, lost history for good](bug-rolling-restore-loses-history.md)
 - [A faulty node could get an honest root prover excluded](bug-root-prover-framed.md)
@@ -192,6 +199,7 @@ have their own index.
 - [A second change disconnected the first one's removed node](bug-second-change-disconnects-leaver.md)
 - [A session outlived its data connections](bug-session-without-data-connections.md)
 - [A silent data connection was replaced after up to 31 s](bug-silent-data-connection.md)
+- [Faults that a node showed late or never](bug-silent-reload-and-late-refusals.md)
 - [Under tolerated skew, acknowledged payments expired](bug-skew-expires-acknowledged-payment.md)
 - [An intact node waited for peers instead of replaying its own blocks](bug-skipped-replay-never-retried.md)
 - [Nodes on slow uplinks catch up late (partly open)](bug-slow-catch-up.md)
@@ -209,18 +217,23 @@ have their own index.
 - [The schema test accepted any 400 from the statement route](bug-statement-schema-test.md)
 - [A statement from a node with a slow clock omitted the last block](bug-statement-slow-clock.md)
 - [A statement with a time bound omitted payments during a backfill](bug-statement-time-bound.md)
+- [Batches of statuses took a node far beyond its memory formula](bug-status-batches-exceed-memory.md)
+- [A superseded process returned without a flag](bug-superseded-process-restarts.md)
 - [A full terminal block dropped a payment in its expiry slot](bug-terminal-block-drops-payment.md)
 - [Skew below 1 s halted the chain](bug-tolerated-skew-halts-chain.md)
+- [A finalized top-up was refused as `insufficient_funds` at another node](bug-top-up-refused-at-another-node.md)
 - [A torn proof failed `verify-data` for good](bug-torn-proof-stays.md)
 - [A torn record hid the next single payment](bug-torn-record-hides-single-payment.md)
 - [Small wallets were refused beside a treasury](bug-treasury-outranks-small-wallets.md)
 - [A file that ended inside a quoted amount was read with the shortened amount](bug-truncated-quoted-amount.md)
 - [`scripts/test` had never finished on 2 cores](bug-two-cores-unverified.md)
 - [Two regions acknowledged payments over the limit of accounts](bug-two-regions-exceed-max-accounts.md)
-- [An undetected restore can reverse finalized payments (partly open)](bug-undetected-restore.md)
+- [An undetected restore can reverse finalized payments](bug-undetected-restore.md)
+- [Mistyped operator keys prevented every later change](bug-unproven-operator-keys.md)
 - [An unquoted comma shifted the amount of a payroll or a balance](bug-unquoted-comma-shifts-amount.md)
 - [A download waited for the backlog of an unreachable peer](bug-unreachable-peer-delays-download.md)
 - [An unready node served an empty trusted checkpoint](bug-unready-node-serves-empty-checkpoint.md)
+- [Four defaults of the command line and the clients were unsafe](bug-unsafe-client-defaults.md)
 - [`verify-data` and `backup` passed a directory that cannot restore its chain](bug-verification-passes-unusable-directory.md)
 - [A wait outlasted its limit while the node caught up](bug-wait-outlasts-quorum.md)
 - [watermarks export overwrote a merged file, and refused a node's own directory](bug-watermarks-export.md)

@@ -44,6 +44,23 @@ From the cases that both libraries run against mock nodes. "Without" is the Type
 | Backoff | 20 calls alternate between two busy nodes; requests to a third, dead one | 10 | 1 |
 | Budget | 200 calls at two silent nodes; hedged requests | 200; 1,299 for waits | 50 |
 
+## At full size
+
+`wallets-crash-at-peak.toml` on one idle 32-core machine, three runs of each commit, alternately. c04dbe3 has all
+three parts and the merchants' runtime, and also the leases, with which the killed nodes vote 4 s sooner. The
+parts were not measured separately here.
+
+| | 353a9c9 | c04dbe3 |
+|---|---|---|
+| p99, s | 28.17, 8.26, 6.49 | **5.79, 5.79, 5.78** |
+| p99.9, s | 36.58, 9.85, 6.94 | 6.02, 6.01, 5.98 |
+| Attempts without an answer | 193,441; 29,231; 1,354 | 374; 648; 902 |
+| The generator's delay at p99, ms | 3,289; 1,086; 514 | 80; 329; 161 |
+| From a killed node's start to its first vote, s | 6.79, 6.77, 6.77 | 2.80, 2.77, 2.80 |
+
+The generator is on time, below 100 ms, in only one of the three runs. It shares the cores with 16 nodes. Failed
+connection attempts stay at 41,000, because each payment's first attempt goes to its drawn node, dead or not.
+
 ## Costs
 
 - At the first slot of a pause, waits beyond the budget are hedged one interval later, 250 to 310 ms.
