@@ -12,6 +12,6 @@
 
 **Cost.** Up to one verification for each remaining proof, on one node.
 
-**Open.** A liar that broadcasts a needed odd proof to all spares a withholding root prover its blame. Mergers that withhold their proofs from the root prover alone can still get it blamed, if the other mergers are no quorum. Other nodes cannot tell either from its opposite, since they do not see what the root prover has received.
+**Open.** A liar that broadcasts a needed odd proof to all spares a withholding root prover its blame. Other nodes cannot tell that from an honest failure, since they do not see what the root prover has received. Mergers that withheld their proofs from the root prover alone could also get it blamed, until it became a [subscriber](subscriptions.md).
 
-**Tests.** `an_inflated_proof_depth_does_not_frame_the_root_prover`, `many_small_proofs_do_not_frame_the_root_prover` and `top_proofs_with_an_inflated_depth_do_not_frame_the_root_prover`. Open: `known_issue_an_inflated_proof_depth_does_not_excuse_a_withholding_root_prover` and `known_issue_mergers_that_omit_the_root_prover_do_not_frame_it`.
+**Tests.** `an_inflated_proof_depth_does_not_frame_the_root_prover`, `mergers_that_omit_the_root_prover_do_not_frame_it`, `many_small_proofs_do_not_frame_the_root_prover` and `top_proofs_with_an_inflated_depth_do_not_frame_the_root_prover`. Open: `known_issue_an_inflated_proof_depth_does_not_excuse_a_withholding_root_prover`.

@@ -6,14 +6,11 @@
 
 **Why no rule excludes them.** Requiring a proof does not help: the merger then sends its own leaf. That is exactly what an honest merger sends when its children withhold, and submissions are private, so no third node can tell the two apart. Excluding the merger would let children frame it.
 
-Faulty nodes can also spend a peer's two backup jobs, its share for forwarding and its answers to pulls. The last takes 32 nodes. Each of those ends in the same fallback, which their own withholding already forces, so they were left. A round without a quorum blames nobody, because the observer may be the one that is cut off.
+Faulty nodes could also spend a peer's two backup jobs, its share for forwarding and its answers to pulls; [subscriptions](subscriptions.md) describes the fixes. A round without a quorum blames nobody, because the observer may be the one that is cut off.
 
-None of these was run on processes, and no fix was built.
+Neither open attack was run on processes. The second needs over a third of stake to be silent.
 
 | Attack | Test |
 |---|---|
 | A merger broadcasts one vote | `known_issue_a_withholder_that_broadcasts_one_vote_is_excluded` |
 | A withholder in a round without a quorum | `known_issue_a_withholder_is_excluded_during_a_stall` |
-| One vote, submitted for its leaf and for that leaf's parent, takes both backup jobs | `known_issue_a_faulty_node_cannot_spend_the_backup_jobs_of_a_peer` |
-| Six proofs for an unknown plan take the quota for forwarding | `known_issue_a_faulty_node_cannot_spend_the_forwarding_quota_of_a_peer` |
-| 32 nodes take the pulls of a piece | `known_issue_faulty_nodes_cannot_spend_the_pulls_of_a_proof` |

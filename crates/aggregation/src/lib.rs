@@ -10,7 +10,7 @@ mod context;
 mod duties;
 mod interface;
 mod job;
-mod message;
+pub mod message;
 mod plan;
 mod planner;
 mod prover_scheduler;

@@ -33,6 +33,9 @@ pub enum Misbehavior {
     /// Sends each vote as a piece of its own, and serves certificates and handovers with such
     /// pieces and with empty repeats.
     InflateProofs,
+    /// Releases no own vote, sends the proofs and lists that it builds to only a few nodes, relays
+    /// nothing, pulls every partial, and offers partials without serving them.
+    FaultyProver,
 }
 
 impl Misbehavior {
@@ -48,6 +51,7 @@ impl Misbehavior {
                 Box::new(crate::conflicting_batches::ConflictingBatches::default())
             }
             Self::FaultyRelay => Box::new(crate::faulty_relay::FaultyRelay::default()),
+            Self::FaultyProver => Box::new(crate::faulty_prover::FaultyProver::default()),
             Self::Censor => Box::new(crate::censor::Censor::default()),
             Self::PoisonProofs => Box::new(crate::altered_proofs::PoisonProofs),
             Self::InflateProofs => Box::new(crate::altered_proofs::InflateProofs),

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use slotfin_adversary::create_devnet_factory;
+use slotfin_aggregation::message::Message;
 use slotfin_core::{Effect, Interceptor, Work};
 use slotfin_crypto::NodeSecrets;
 use slotfin_replica::{
@@ -127,6 +128,26 @@ fn a_false_status_claims_a_higher_lock() {
     assert!(
         matches!(message, ControlMessage::Status(status) if status.progress.lock_round > Round(0))
     );
+}
+
+#[test]
+fn a_faulty_prover_sends_the_votes_of_others_to_few_nodes_and_its_own_to_none() {
+    let adversary = create_adversary(Some("faulty_prover"));
+    let list_recipients = |signer: usize| {
+        let target = Checkpoint { round: Round(6), root: Hash([1; 32]) };
+        let packet = Message::Broadcast(PartialCertificate {
+            vote: Vote { source: Checkpoint::default(), target },
+            signers: [signer].into_iter().collect(),
+            signatures: Signatures::Raw(vec![SIGNATURE]),
+        })
+        .to_packet();
+        let recipients = (1..NODE_COUNT as u32).map(NodeIndex).collect();
+        let sent = list_sent_packets(&*adversary, Effect::Send(Outgoing { recipients, packet }));
+        Vec::from_iter(sent.into_iter().flat_map(|outgoing| outgoing.recipients))
+    };
+    assert_eq!(list_recipients(0), []);
+    assert_eq!(list_recipients(5), [NodeIndex(5)]);
+    assert!(!adversary.is_relaying());
 }
 
 #[test]

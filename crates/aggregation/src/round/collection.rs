@@ -75,15 +75,6 @@ struct OwnVotes {
     next_attempt_time: UnixMs,
 }
 
-/// How a host publishes its votes once they are counted there, possibly on only some nodes.
-pub(super) enum Publication {
-    /// It offers this partial, which contains all of them.
-    Offer(Votes),
-    /// It broadcasts these votes itself: no one partial can be offered, and its collectors may
-    /// regard them as covered.
-    Broadcast(Votes),
-}
-
 #[derive(Default)]
 pub(super) struct Collection {
     own_votes: Vec<OwnVotes>,
@@ -104,28 +95,33 @@ impl Collection {
         }
     }
 
-    /// Sends this node's votes to further collectors. Returns the publications of those that have
-    /// come to be counted.
+    /// Sends this node's votes to further collectors, until one counted partial contains them, which
+    /// subscriptions then spread. Returns the votes that this node must broadcast itself, because
+    /// other partials divide them or the last collectors have failed.
     pub fn submit_own_votes(
         &mut self,
         context: &mut Context,
         schedule: &Schedule,
         tally: &Tally,
-    ) -> Vec<Publication> {
-        let mut publications = Vec::new();
+    ) -> Vec<Votes> {
+        let mut unpublished_votes = Vec::new();
         for mut own in std::mem::take(&mut self.own_votes) {
             if !context.poll_deadline(own.next_attempt_time) {
                 self.own_votes.push(own);
-            } else if let Some(superset) = tally.find_counted_superset(&own.votes) {
-                publications.push(Publication::Offer(superset.clone()));
-            } else if tally.are_signers_counted(&own.votes) {
-                publications.push(Publication::Broadcast(own.votes));
-            } else if let Some(fanout) = ATTEMPT_FANOUTS.get(own.attempt_count) {
+            } else if tally.find_counted_superset(&own.votes).is_some() {
+                continue;
+            } else if tally.are_signers_counted(&own.votes)
+                || own.attempt_count == ATTEMPT_FANOUTS.len()
+            {
+                unpublished_votes.push(own.votes);
+            } else {
                 // A claim that covers the votes will be either counted or found invalid.
                 if !tally.find_uncovered_signers(&own.votes).is_empty() || own.attempt_count == 0 {
                     let asked_count = ATTEMPT_FANOUTS[..own.attempt_count].iter().sum();
                     let collectors = list_collectors(context, schedule).into_iter();
-                    for collector in collectors.skip(asked_count).take(*fanout) {
+                    for collector in
+                        collectors.skip(asked_count).take(ATTEMPT_FANOUTS[own.attempt_count])
+                    {
                         self.send_votes(context, collector, &own.votes);
                     }
                     own.attempt_count += 1;
@@ -134,7 +130,7 @@ impl Collection {
                 self.own_votes.push(own);
             }
         }
-        publications
+        unpublished_votes
     }
 
     fn send_votes(&mut self, context: &mut Context, collector: NodeIndex, votes: &Votes) {

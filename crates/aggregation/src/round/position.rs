@@ -16,8 +16,8 @@ use crate::{
     prover_scheduler::{Admission, ProverScheduler},
 };
 
-/// The most jobs of one round for positions in which the plan gives this node no part. This
-/// bounds the proving work that peers can cause.
+/// The most jobs of one round for positions in which the plan gives this node no part, and which
+/// have a live candidate before it. This bounds the proving work that peers can cause.
 const MAX_BACKUP_JOBS: usize = 2;
 
 enum Phase {
@@ -123,7 +123,11 @@ impl HeldPosition {
         }
         let is_own_input =
             |input: &PlannedInput| self.plan.get_sender(&input.source) == context.node;
-        let is_backup = position.node != context.node && !position.inputs.iter().any(is_own_input);
+        let mut candidates = self.plan.iter_candidates(self.index);
+        let first_candidate =
+            candidates.find(|node| *node == context.node || context.is_live(*node));
+        let is_backup =
+            first_candidate != Some(context.node) && !position.inputs.iter().any(is_own_input);
         let (indexes, shape) = self.select_inputs(context);
         let is_useful = shape.raw_votes > 0 || shape.children > 1;
         if !is_useful || is_backup && *backup_job_count == MAX_BACKUP_JOBS {

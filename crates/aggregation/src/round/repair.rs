@@ -1,5 +1,5 @@
-//! The receiver's side of loss repair: pulls an announced partial that is still needed and has not
-//! arrived after the announcement's timeout.
+//! The receiver's side of loss repair: pulls a partial that is still needed, if a publisher offers
+//! it, or if it has not arrived after the timeout of an announcement.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +15,16 @@ use crate::{
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct AnnouncedPartial {
     digest: Hash,
-    is_root: bool,
+    kind: HolderKind,
+}
+
+/// How a holder has named a partial. Each kind has its own requests, so that announcements, which any
+/// node can send, cannot delay the pulls from publishers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum HolderKind {
+    Announcer,
+    RootAnnouncer,
+    Publisher,
 }
 
 /// What this node knows about the partial with one digest.
@@ -26,6 +35,8 @@ struct Availability {
     copy_origins: BTreeSet<NodeIndex>,
     /// The announcements that a copy made unnecessary are needed again if that copy is dropped.
     announcements: Vec<(NodeIndex, AnnouncedPartial, UnixMs)>,
+    /// The kind and the time of the first pull. The other kinds wait for its timeout.
+    first_pull: Option<(HolderKind, UnixMs)>,
 }
 
 #[derive(Default)]
@@ -48,10 +59,26 @@ impl Repair {
         })
     }
 
+    pub fn is_pulled_from(&self, digest: Hash, peer: NodeIndex) -> bool {
+        self.sent_pulls.contains(&(digest, peer))
+    }
+
+    pub fn is_pulled(&self, digest: Hash) -> bool {
+        self.partials.get(&digest).is_some_and(|partial| partial.first_pull.is_some())
+    }
+
+    /// Whether `peer` has offered the partial with `digest`, and not announced it as its own.
+    pub fn is_only_offered_by(&self, digest: Hash, peer: NodeIndex) -> bool {
+        let announcements = self.partials.get(&digest).into_iter().flat_map(|it| &it.announcements);
+        let mut kinds =
+            announcements.filter(|(holder, ..)| *holder == peer).map(|it| it.1.kind).peekable();
+        kinds.peek().is_some() && kinds.all(|kind| kind == HolderKind::Publisher)
+    }
+
     pub fn add_copy(&mut self, digest: Hash, origin: NodeIndex) {
         self.partials.entry(digest).or_default().copy_origins.insert(origin);
-        for is_root in [false, true] {
-            self.requests.complete_item(&AnnouncedPartial { digest, is_root }, origin);
+        for kind in [HolderKind::Announcer, HolderKind::RootAnnouncer, HolderKind::Publisher] {
+            self.requests.complete_item(&AnnouncedPartial { digest, kind }, origin);
         }
     }
 
@@ -75,30 +102,50 @@ impl Repair {
         let proof_ms = context.uplinks.predict_transfer_ms(PROOF_BYTES) as u64;
         let max_timeout_ms = context.spec.clock.timing.max_partial_loss_timeout_ms(proof_ms);
         let due_time = context.now + max_timeout_ms.min(timeout_ms.into());
-        let partial = AnnouncedPartial { digest: id.digest, is_root };
-        let availability = self.partials.entry(id.digest).or_default();
-        availability.announcements.push((announcer, partial, due_time));
+        let kind = if is_root { HolderKind::RootAnnouncer } else { HolderKind::Announcer };
+        self.add_holder(AnnouncedPartial { digest: id.digest, kind }, announcer, due_time);
+    }
+
+    pub fn add_offer(&mut self, context: &Context, publisher: NodeIndex, digest: Hash) {
+        let partial = AnnouncedPartial { digest, kind: HolderKind::Publisher };
+        self.add_holder(partial, publisher, context.now);
+    }
+
+    fn add_holder(&mut self, partial: AnnouncedPartial, holder: NodeIndex, due_time: UnixMs) {
+        let availability = self.partials.entry(partial.digest).or_default();
+        availability.announcements.push((holder, partial, due_time));
         if availability.copy_origins.is_empty() {
-            self.requests.add_holder(partial, announcer, due_time);
+            self.requests.add_holder(partial, holder, due_time);
         }
     }
 
-    /// Sends the pulls that are due: for a root unless `has_root`, and for other partials until
-    /// the round is certified.
-    pub fn send_due_pulls(&mut self, context: &mut Context, schedule: &Schedule, has_root: bool) {
+    /// Sends the pulls that are due: for a root unless `has_root`, and for other partials if
+    /// `lacks_quorum`.
+    pub fn send_due_pulls(
+        &mut self,
+        context: &mut Context,
+        schedule: &Schedule,
+        has_root: bool,
+        lacks_quorum: bool,
+    ) {
         self.requests.retain_items(|partial| {
-            if partial.is_root { !has_root } else { !schedule.is_certified() }
+            if partial.kind == HolderKind::RootAnnouncer { !has_root } else { lacks_quorum }
         });
-        let policy = Timing::partial_pull_policy(schedule.plan().get_transit_ms());
-        let pulls = self.requests.poll_requests(context.now, &policy, |partial, announcer| {
-            self.sent_pulls.insert((partial.digest, announcer))
+        let (now, policy) =
+            (context.now, Timing::partial_pull_policy(schedule.plan().get_transit_ms()));
+        let pulls = self.requests.poll_requests(now, &policy, |partial, holder| {
+            let first_pull = &mut self.partials.entry(partial.digest).or_default().first_pull;
+            let (first_kind, first_time) = *first_pull.get_or_insert((partial.kind, now));
+            (first_kind == partial.kind
+                || context.poll_deadline(first_time + policy.initial_timeout_ms))
+                && self.sent_pulls.insert((partial.digest, holder))
         });
-        for (partial, announcer) in pulls {
+        for (partial, holder) in pulls {
             let id = PartialId { round: schedule.round(), digest: partial.digest };
             context.counters.pull_count += 1;
-            context.send_packet(announcer, Message::Pull(id).to_packet());
+            context.send_packet(holder, Message::Pull(id).to_packet());
         }
-        if let Some(wakeup) = self.requests.get_next_wakeup(context.now) {
+        if let Some(wakeup) = self.requests.get_next_wakeup(now) {
             context.poll_deadline(wakeup);
         }
     }

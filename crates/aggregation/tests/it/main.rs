@@ -5,6 +5,7 @@ mod byzantine;
 mod cluster;
 mod early_leaves;
 mod failover;
+mod faulty_provers;
 mod healthy;
 mod known_attacks;
 mod known_issues;
