@@ -17,6 +17,11 @@ pub enum BackupPolicy {
     /// bytes; turn it on for a few unreliable nodes with fast links. See
     /// `journal/aggregation-alternatives.md`.
     Parallel,
+    /// Always, and for leaves too, if each job finds a prover without one; otherwise on suspicion.
+    /// On 1,000 nodes of four cores, this finalizes the slot of a cut about 300 ms sooner. It is off
+    /// because it doubles the proof bytes of every slot; turn it on for hundreds of nodes with fast
+    /// links and at least four cores. See `journal/redundant-jobs.md`.
+    Redundant,
 }
 
 /// Which votes a tree proves.

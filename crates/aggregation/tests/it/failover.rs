@@ -2,12 +2,12 @@
 
 use rand::{Rng as _, SeedableRng as _, seq::index::sample};
 use rand_chacha::ChaCha8Rng;
-use slotfin_aggregation::AggregationConfig;
+use slotfin_aggregation::{AggregationConfig, BackupPolicy};
 use slotfin_types::{Bitfield, ProverProfile, Slot};
 
 use crate::{
     cluster::{Cluster, list_mergers, make_cluster},
-    partials::make_spec,
+    partials::{make_even_spec, make_spec},
 };
 
 #[test]
@@ -183,4 +183,21 @@ fn raw_confirm_votes_replace_more_lost_leaves_than_there_are_spare_ones() {
     cluster.run_until(2, 0);
     let finalized = cluster.get_worst_quorum(Slot(1).to_confirm_round());
     assert!(finalized.min_depth.is_none() && finalized.time_ms <= 2_100, "{finalized:?}");
+}
+
+#[test]
+fn redundant_jobs_end_a_round_on_proofs_although_every_planned_prover_is_silent() {
+    let get_quorum = |backups: BackupPolicy| {
+        let config = AggregationConfig { backups, ..AggregationConfig::default() };
+        let mut cluster = Cluster::new(make_even_spec(4_096, 128), &config);
+        cluster.run_until(1, 10);
+        for position in cluster.nodes[0].aggregator.get_report().vote_plan.positions {
+            cluster.nodes[position.node.to_usize()].faults.is_withholding = true;
+        }
+        cluster.run_until(2, 0);
+        cluster.get_worst_quorum(Slot(1).to_vote_round())
+    };
+    let [single, redundant] = [BackupPolicy::OnSuspicion, BackupPolicy::Redundant].map(get_quorum);
+    assert_eq!([single, redundant].map(|quorum| quorum.min_depth.is_some()), [false, true]);
+    assert!(redundant.time_ms < single.time_ms, "{redundant:?} {single:?}");
 }
