@@ -19,9 +19,15 @@ Both functions are in `slotfin_types::api`, and take only a status, so the comma
 `check_health` is `check_participation` without any diagnosis. An acceptance must not wait for that last part: a deferred
 change closes admission, and only the acceptance of another change ends that.
 
+**A door that this list missed.** A tester of the runbook (a model) had `SLOTFIN_NODES` set to two nodes, as wallets do.
+`slotfin status` failed over, and exited with 0 for a node that had just been wiped. Using only the first URL would still
+pass for the wrong node, and refusing several would break scripts that only read the chain id. It now asks each listed node by
+itself, and all must be healthy. `change accept` speaks for one node, so it refuses several.
+
 **Which meaning keeps the path.** A new path for rollouts would have left every existing StatefulSet unsafe. So `/health`
 became strict, and the old meaning moved to `/health/serving`. A load balancer that stays on `/health` loses a node during
 its backfill, and all nodes if a block is lost everywhere. That is the upgrade step, and it loses no data.
 
-**Tests.** `diagnosis::a_node_that_lacks_history_serves_but_is_not_healthy`,
+**Tests.** `monitoring::a_question_about_a_node_does_not_fail_over_to_a_healthy_one`,
+`diagnosis::a_node_that_lacks_history_serves_but_is_not_healthy`,
 `recovery::status_fails_for_a_ready_node_that_lacks_a_block`.

@@ -59,6 +59,11 @@ fn format_nodes(nodes: impl Iterator<Item = String>) -> String {
 }
 
 fn describe_refusal(backend: &dyn Backend, graph: &SessionGraph) -> ApiError {
+    if !backend.subscribe_status().borrow().is_quorum_reachable {
+        let message = "this node reaches no quorum, so it signs nothing and cannot judge the others; \
+                       it may stop if /health is 200 on nodes with two thirds of stake";
+        return ApiError::new(ErrorCode::NoFinality, message.into());
+    }
     let spec = backend.get_sets().get_latest();
     let absent_nodes = (spec.set.iter_members().map(|(node, _)| node))
         .filter(|node| *node != backend.get_node_index() && !graph.contains_key(&node.to_usize()));

@@ -1,6 +1,6 @@
 //! The options by which the wallet commands reach nodes and wait for a payment.
 
-use std::{process::ExitCode, time::Duration};
+use std::time::Duration;
 
 use slotfin_client::{Client, ClientOptions};
 use slotfin_types::{
@@ -34,10 +34,10 @@ pub struct NodeOptions {
 
 impl NodeOptions {
     /// Runs `command` to completion with a client of the nodes.
-    pub fn run_with_client(
+    pub fn run_with_client<T>(
         &self,
-        command: impl AsyncFnOnce(Client) -> anyhow::Result<ExitCode>,
-    ) -> anyhow::Result<ExitCode> {
+        command: impl AsyncFnOnce(Client) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
         let options = ClientOptions {
             chain_id: self.chain_id,
             retry_timeout: Duration::from_secs(self.retry_timeout_s.into()),
@@ -48,6 +48,11 @@ impl NodeOptions {
             .enable_all()
             .build()?
             .block_on(command(client))
+    }
+
+    /// The options of each node by itself. A question about a node must not fail over to another.
+    pub fn split_nodes(&self) -> Vec<Self> {
+        self.urls.iter().map(|url| Self { urls: vec![url.clone()], ..*self }).collect()
     }
 }
 

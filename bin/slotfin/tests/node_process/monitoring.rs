@@ -117,3 +117,28 @@ fn the_stop_check_sees_peers_without_a_session_and_a_peer_that_has_just_stopped(
     nodes[2].send_signal(rustix::process::Signal::STOP);
     assert_eq!(check_stop(3)["error"]["code"], "no_finality");
 }
+
+#[test]
+fn a_question_about_a_node_does_not_fail_over_to_a_healthy_one() {
+    let network = create_network(1);
+    let member = network.start_ready_nodes(1).remove(0);
+    network.write_file("1.faults", r#"{"links": [{"peer": 0, "blocked": true}]}"#);
+    let isolated = network.start_node(1);
+    wait_until(|| isolated.read_log().contains("started"));
+    wait_until(|| member.send_request("/health", None)["status"] == "ready");
+    let (healthy, unhealthy) = (&member.api_address, &isolated.api_address);
+    let stopped = crate::harness::allocate_address();
+    for (command, urls, expected_text) in [
+        ("status", [unhealthy, healthy], "observer"),
+        ("status", [healthy, unhealthy], "observer"),
+        ("status --retry-timeout-s 1", [&stopped, healthy], &stopped),
+        (
+            "change accept change.json --genesis genesis.json --key 0.key",
+            [healthy, unhealthy],
+            "names 2 nodes",
+        ),
+    ] {
+        let arguments = format!("{command} --node {},{}", urls[0], urls[1]);
+        crate::support::assert_output(&network.get_path(""), &arguments, 1, expected_text);
+    }
+}

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::commands::output::Output;
 
-/// Lets the sessions of a node that has just started or reloaded come up.
+/// Lets a node learn of a change that was just submitted, load its keys and open its sessions.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -69,6 +69,11 @@ pub fn approve_change(Args { key, options }: &Args, output: Output) -> anyhow::R
 
 pub fn accept_change(args: &AcceptArgs, output: Output) -> anyhow::Result<ExitCode> {
     let Args { key, options } = &args.signing;
+    let node_count = options.nodes.split_nodes().len();
+    ensure!(
+        node_count == 1,
+        "--node or SLOTFIN_NODES names {node_count} nodes, expected only the API of the accepting node"
+    );
     let secrets = NodeSecrets::read_file(key)?;
     options.nodes.run_with_client(async |client| {
         let mut verified = options.load_change(&client).await?;
@@ -85,7 +90,6 @@ pub fn accept_change(args: &AcceptArgs, output: Output) -> anyhow::Result<ExitCo
     })
 }
 
-/// The chain halts if the accepting nodes cannot vote in the next epoch.
 async fn wait_for_readiness(
     client: &Client,
     id: Hash,
@@ -95,23 +99,33 @@ async fn wait_for_readiness(
 ) -> anyhow::Result<()> {
     let deadline = Instant::now() + READINESS_TIMEOUT;
     loop {
-        let pending = client.get_validators().await?.pending_change;
-        let pending = pending.filter(|pending| pending.id == id).with_context(|| {
-            format!("change {id} is not pending at --node; submit the approved change first")
-        })?;
-        ensure!(
-            pending.next_node_index == Some(node),
-            "--node does not hold the next keys of node {node}; name that node's own API, or set \
-             its next_key_file and send it SIGHUP"
-        );
-        let status = client.get_node_status().await?;
-        let result = check_participation(&status, node, allows_missing_history)
-            .and_then(|()| check_sessions(&pending, node, next_set));
+        let result = check_readiness(client, id, node, next_set, allows_missing_history).await;
         if result.is_ok() || Instant::now() >= deadline {
             return result;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// The chain halts if the accepting nodes cannot vote in the next epoch.
+async fn check_readiness(
+    client: &Client,
+    id: Hash,
+    node: NodeIndex,
+    next_set: &ValidatorSet,
+    allows_missing_history: bool,
+) -> anyhow::Result<()> {
+    let pending = client.get_validators().await?.pending_change;
+    let pending = pending.filter(|pending| pending.id == id).with_context(|| {
+        format!("change {id} is not pending at --node; submit the approved change first")
+    })?;
+    ensure!(
+        pending.next_node_index == Some(node),
+        "--node does not hold the next keys of node {node}; name that node's own API, or set its \
+         next_key_file and send it SIGHUP"
+    );
+    check_participation(&client.get_node_status().await?, node, allows_missing_history)?;
+    check_sessions(&pending, node, next_set)
 }
 
 /// Closed admission is no obstacle, because a deferred change causes it and another one ends it.
