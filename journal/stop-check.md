@@ -33,7 +33,17 @@ The design also judged peers without the query by the local view. That was left 
 current identity. It polls for 10 s first, because joining nodes restart themselves and redial. It uses the transport's
 sessions, which exist between joining nodes whether or not they probe each other.
 
+That was not enough. A tester of the runbook (a model) gave two unconnected joiners a third one with a wrong clock. Its
+session completed both quorums, it never became ready, and the chain halted. `accept` now also requires a session with each
+node that has accepted in the same file, which makes the accepting nodes a connected quorum by themselves. Requiring all
+nodes of the next set would forbid every change while one is down.
+
+**Open.** Acceptances on separate copies escape that rule
+(`known_issue_acceptances_on_separate_copies_need_no_sessions_with_each_other`). Each copy could record its node's missing
+sessions, for `submit` to run the stop check's removal on them.
+
 **Limits.** The check is no lock, and a faulty peer can claim sessions that it lacks. An acceptance describes one instant.
 
 **Tests.** `stop_check::tests`, `monitoring::the_stop_check_sees_peers_without_a_session_and_a_peer_that_has_just_stopped`,
-`recovery::joiners_without_a_session_with_each_other_cannot_accept`.
+`recovery::joiners_without_a_session_with_each_other_cannot_accept`,
+`recovery::a_joiner_cannot_accept_without_a_session_with_a_node_that_has_accepted`.

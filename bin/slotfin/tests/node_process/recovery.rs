@@ -231,43 +231,81 @@ fn an_observer_that_a_pending_change_names_answers_statements() {
     wait_for_statement(&joiner);
 }
 
-/// The joiners have copies of a member's configuration, which lists neither of them.
-#[test]
-fn joiners_without_a_session_with_each_other_cannot_accept() {
+/// Adds the joiner `peer` to the configuration of node `index`.
+fn add_peer(network: &TestNetwork, index: usize, peer: usize) {
+    let public = crate::support::read_json(network.get_path(&format!("{peer}.public.json")));
+    edit_config(network, index, |config| {
+        let entry = json!({ "identity": public["identity"], "address": public["address"] });
+        config["network"]["peers"].as_array_mut().unwrap().push(entry);
+    });
+}
+
+/// Node 0, and a joiner for each of `stakes`. Only the pairs of joiners in `sessions` connect.
+fn start_joiners(stakes: &[u64], sessions: &[[usize; 2]]) -> (Vec<NodeProcess>, TestNetwork) {
     let network = create_network(1);
-    let member = network.start_ready_nodes(1).remove(0);
-    let addresses = [allocate_address(), allocate_address()];
-    let mut config = read_config(&network, 1);
+    let mut nodes = network.start_ready_nodes(1);
+    let (mut config, mut flags) = (read_config(&network, 1), String::new());
     config.as_object_mut().unwrap().remove("fault_file");
-    for (index, address) in (1..).zip(&addresses) {
+    for (index, stake) in (1..).zip(stakes) {
+        let address = allocate_address();
         expect_success(&network, &format!("keygen node {index} --address {address}"));
         config["key_file"] = json!(format!("{index}.key.json"));
         config["data_dir"] = json!(format!("data-{index}"));
         config["network"]["listen"] = json!(address);
         network.write_file(&format!("{index}.toml"), toml::to_string(&config).unwrap());
+        flags += &format!(" --add {index}.public.json={stake}");
     }
-    submit_change(&network, &member, "--add 1.public.json=150 --add 2.public.json=150");
-    let joiners = [1, 2].map(|index| network.start_node(index));
-    for (index, joiner) in (1..).zip(&joiners) {
+    sessions.iter().for_each(|[index, peer]| add_peer(&network, *index, *peer));
+    submit_change(&network, &nodes[0], &flags);
+    nodes.extend((1..=stakes.len()).map(|index| network.start_node(index)));
+    for (index, node) in nodes.iter().enumerate() {
         wait_until(|| {
-            joiner.send_request("/v1/validators", None)["pending_change"]["next_node_index"]
-                == index
+            node.send_request("/v1/validators", None)["pending_change"]["next_node_index"] == index
         });
-        joiner.wait_until_ready();
+        node.wait_until_ready();
     }
-    let acceptance = format!(
-        "change accept change.json --genesis genesis.json --key 1.key.json --node {}",
-        joiners[0].api_address
-    );
-    expect_failure(&network, &acceptance, "no session with nodes 2 ");
+    (nodes, network)
+}
 
-    let identity = crate::support::read_json(network.get_path("2.public.json"))["identity"].take();
-    edit_config(&network, 1, |config| {
-        let peer = json!({ "identity": identity, "address": addresses[1] });
-        config["network"]["peers"].as_array_mut().unwrap().push(peer);
-    });
-    joiners[0].send_signal(rustix::process::Signal::HUP);
+fn format_change_acceptance(file: &str, nodes: &[NodeProcess], index: usize) -> String {
+    let key = if index == 0 { "0.key".into() } else { format!("{index}.key.json") };
+    let address = &nodes[index].api_address;
+    format!("change accept {file} --genesis genesis.json --key {key} --node {address}")
+}
+
+#[test]
+fn joiners_without_a_session_with_each_other_cannot_accept() {
+    let (nodes, network) = start_joiners(&[150, 150], &[]);
+    let acceptance = format_change_acceptance("change.json", &nodes, 1);
+    expect_failure(&network, &acceptance, "no session with nodes 2 ");
+    add_peer(&network, 1, 2);
+    nodes[1].send_signal(rustix::process::Signal::HUP);
     expect_success(&network, &acceptance);
+}
+
+/// Nodes 1 and 2 each reach a quorum only with node 3, which does not accept.
+#[test]
+fn a_joiner_cannot_accept_without_a_session_with_a_node_that_has_accepted() {
+    let (nodes, network) = start_joiners(&[100; 3], &[[1, 3], [2, 3]]);
+    expect_success(&network, &format_change_acceptance("change.json", &nodes, 1));
+    let acceptance = format_change_acceptance("change.json", &nodes, 2);
+    expect_failure(&network, &acceptance, "no session with node 1, which has accepted");
+}
+
+#[test]
+#[should_panic(expected = "the accepting nodes are no connected quorum")]
+fn known_issue_acceptances_on_separate_copies_need_no_sessions_with_each_other() {
+    let (nodes, network) = start_joiners(&[100; 3], &[[1, 3], [2, 3]]);
+    for index in 0..3 {
+        let file = format!("{index}.change");
+        fs::copy(network.get_path("change.json"), network.get_path(&file)).unwrap();
+        expect_success(&network, &format_change_acceptance(&file, &nodes, index));
+    }
+    let arguments =
+        format!("change submit 0.change 1.change 2.change --node {}", nodes[0].api_address);
+    let mut command = crate::support::create_command(&network.get_path(""), &arguments);
+    let (code, _) = crate::support::run_command(&mut command);
+    assert_ne!(code, Some(0), "the accepting nodes are no connected quorum");
 }
 
 #[test]

@@ -6,17 +6,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context as _, anyhow, ensure};
+use anyhow::{Context as _, anyhow, bail, ensure};
 use slotfin_client::Client;
 use slotfin_crypto::{IdentityKey, NodeSecrets};
 use slotfin_types::{
-    Change, ChangeSignature, Hash, Membership, NodeIndex, NodeSignature, ValidatorSet,
+    Change, ChangeSignature, Hash, Membership, NodeIndex, NodeSignature,
     api::{HealthError, StatusResponse},
     set_summary::PendingChange,
 };
 
 use super::{
-    file::{FileOptions, insert_signature, write_change},
+    file::{FileOptions, VerifiedChange, insert_signature, write_change},
     report::print_change,
 };
 use crate::commands::output::Output;
@@ -81,8 +81,7 @@ pub fn accept_change(args: &AcceptArgs, output: Output) -> anyhow::Result<ExitCo
         let node = verified.next_set.find_node(&identity).with_context(|| {
             format!("--key has the identity {identity}, which no node has after the change")
         })?;
-        wait_for_readiness(&client, id, node, &verified.next_set, args.allow_missing_history)
-            .await?;
+        wait_for_readiness(&client, id, node, &verified, args.allow_missing_history).await?;
         let digest = Change::compute_acceptance_digest(&id);
         insert_signature(&mut verified.signed.acceptances, sign_digest(&secrets, node, digest));
         write_change(&options.file, &verified.signed)?;
@@ -94,12 +93,12 @@ async fn wait_for_readiness(
     client: &Client,
     id: Hash,
     node: NodeIndex,
-    next_set: &ValidatorSet,
+    verified: &VerifiedChange,
     allows_missing_history: bool,
 ) -> anyhow::Result<()> {
     let deadline = Instant::now() + READINESS_TIMEOUT;
     loop {
-        let result = check_readiness(client, id, node, next_set, allows_missing_history).await;
+        let result = check_readiness(client, id, node, verified, allows_missing_history).await;
         if result.is_ok() || Instant::now() >= deadline {
             return result;
         }
@@ -112,7 +111,7 @@ async fn check_readiness(
     client: &Client,
     id: Hash,
     node: NodeIndex,
-    next_set: &ValidatorSet,
+    verified: &VerifiedChange,
     allows_missing_history: bool,
 ) -> anyhow::Result<()> {
     let pending = client.get_validators().await?.pending_change;
@@ -125,7 +124,7 @@ async fn check_readiness(
          next_key_file and send it SIGHUP"
     );
     check_participation(&client.get_node_status().await?, node, allows_missing_history)?;
-    check_sessions(&pending, node, next_set)
+    check_sessions(&pending, node, verified)
 }
 
 /// Closed admission is no obstacle, because a deferred change causes it and another one ends it.
@@ -153,8 +152,16 @@ fn check_participation(
 fn check_sessions(
     pending: &PendingChange,
     node: NodeIndex,
-    next_set: &ValidatorSet,
+    VerifiedChange { signed, next_set, .. }: &VerifiedChange,
 ) -> anyhow::Result<()> {
+    // A connected node may never become ready, so the accepting nodes must be a quorum by themselves.
+    let mut accepting_nodes = signed.acceptances.iter().map(|acceptance| acceptance.node);
+    if let Some(peer) = accepting_nodes.find(|peer| pending.unconnected_nodes.contains(peer)) {
+        bail!(
+            "node {node} has no session with node {peer}, which has accepted in this file; start \
+             that node, add it to network.peers of node {node}, and send SIGHUP"
+        );
+    }
     let (unconnected, connected): (Vec<_>, Vec<_>) =
         next_set.iter_members().partition(|(member, _)| pending.unconnected_nodes.contains(member));
     let membership = Membership::new(next_set);
