@@ -27,7 +27,19 @@ A node that the rate has delayed within 4 s also closes its window completely wh
 
 A wrong guess: a proposal's missing batches looked like consensus work that must not wait, but exempting them let the whole backlog through at the start of each slot, when the prover needs the core most.
 
-**Real processes.** `quick/overload.toml` with four nodes and the generator on two cores, in a development build on a busy machine, with both variants at the same time on separate cores. It finalized 22,293 tx/s without the rule, and 23,094 with it. The generator fell behind, so these rates are the finalized payments divided by the scenario's duration, and only their ratio counts.
+The final rule, with 5,243 a second and the closing window, passes seeds 1 to 6: a clock lag of 2 in five and of 3 in one, 252 to 372 acknowledged, and none overdue.
+
+| Without an overload, one run each | Finality p99, s: without the rate | With | Acknowledgement p99, ms: without | With |
+|---|--:|--:|--:|--:|
+| 9,000 tx/s on two cores | 5.69 | 5.69 | 44 | 44 |
+| 3,000 tx/s on one core | 7.38 | 7.38 | 48 | 48 |
+| 9,000 tx/s on one core | 10.82 | 7.52 | 81 | 2,352 |
+
+The last row is the cost: a node of one core answers late during the customer's burst, and finalizes earlier for it.
+
+The weighted run of 1,000 nodes through a cut keeps every promise since this rule, [adopted batches](retries-without-broadcast.md) and the leases. Their shares of that were not measured.
+
+**Real processes.** `quick/overload.toml` with four nodes and the generator on two cores, in a development build on a busy machine, with both variants at the same time on separate cores. Three such pairs finalized 22,293, 8,782 and 13,030 tx/s without the rule, and 23,094, 9,259 and 22,320 with it, as the machine's other load varied. The generator fell behind, so these rates are the finalized payments divided by the scenario's duration, and only their ratio counts.
 
 **Not done.** Decrypting and framing payment packets still runs at the normal priority, on the threads that carry votes. The windows bound it only indirectly.
 

@@ -13,7 +13,9 @@ The pool acknowledged only its own batches for a reason: a faulty origin can dem
 
 **Adoption.** The entry node runs its usual confirmation on the peer's batch, with the same quorum or sample. A holder that is asked by another node than the origin pins its grant: a later demotion or penalty no longer applies to that batch. Grants are bounded in each holder's view, so pins promise no more block space than grants do. A holder that already distrusts the origin denies instead, so a colluding member cannot pin a penalized origin's new batches.
 
-Pins do not cover an origin that signs two batches at one position, since half of the honest nodes may then be unable to propose the adopted one. So the entry node keeps the payments, and seals them itself if the batch is excluded or two blocks have omitted it. Only such an origin together with a failed entry node can delay the payment. Pins are not saved, like grants and penalties.
+Pins do not cover an origin that signs two batches at one position, since half of the honest nodes may then be unable to propose the adopted one. So the entry node keeps the payments, and seals them itself once two blocks have omitted the batch. Pins are not saved, like grants and penalties.
+
+**A hole in the first version.** That left the payment to the entry node alone, and a review (a model) pointed out that one such origin and one crash are within the fault bound. A quorum's grants for the digest do not help: a third of them can be lies, and the honest nodes with the rival batch never repair the position. Requiring the grants of all reachable nodes would close it, but makes each retry wait for the slowest node, which is the case that adoption is for. Instead, holders now propose a pinned batch whatever they learn of its origin, and each seals its payments once three blocks have omitted it, so the fourth can hold them. That is one copy for each holder, but a batch with a share `f` of the proposers misses three blocks only with probability `(1 - f)^3`, so the expected copies are at most a tenth of the nodes.
 
 **Bounds.** An adoption costs a query and an answer for each member asked, like an own batch, but single retries do not share them. A node therefore holds at most 160 adoptions, as many as it can seal batches in a slot, and copies beyond that as before.
 

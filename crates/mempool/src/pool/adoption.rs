@@ -3,7 +3,9 @@
 //!
 //! The entry node *adopts* that batch: it collects a quorum's grants as it would for its own. Each
 //! holder that it asks *pins* its grant, after which the origin can no longer move the batch behind
-//! others. If the batch still misses its blocks, the entry node seals the payments itself.
+//! others. An origin that signs two batches at one position can still keep it from most proposers. If
+//! it misses its blocks, the entry node therefore seals the payments itself, and a block later so does
+//! each holder with a pin, in case the entry node has failed.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +21,8 @@ use crate::wire::{BatchName, GrantAnswer, OBSERVER_ORIGIN, Position};
 
 /// The first block may have been built before the adoption, so only the second shows an omission.
 const RESEAL_BLOCK_COUNT: u64 = 2;
+/// The third block after its grant takes a batch first, even under a full backlog.
+const HOLDER_RESEAL_BLOCK_COUNT: u64 = 3;
 
 pub(super) struct AdoptedBatch {
     /// The finalized height at the adoption.
@@ -109,23 +113,46 @@ impl Pool {
         let overdue = self.adopted.iter().filter(|(name, adopted)| {
             !adopted.payments.is_empty()
                 && self.store.get_batch(**name).is_some_and(|batch| {
-                    batch.proposed_slot.is_none()
-                        && (batch.eligibility == Eligibility::Excluded
-                            || adopted.height + RESEAL_BLOCK_COUNT <= height)
+                    batch.proposed_slot.is_none() && adopted.height + RESEAL_BLOCK_COUNT <= height
                 })
         });
         for name in Vec::from_iter(overdue.map(|(name, _)| *name)) {
             if self.get_send_capacity() > 0
                 && let Some(adopted) = self.adopted.get_mut(&name)
             {
-                let mut payments = std::mem::take(&mut adopted.payments);
-                payments.retain(|id, _| !self.has_own_copy(*id));
-                let state = self.shared.state.lock_state();
-                payments.retain(|id, _| !state.is_terminal(id));
-                drop(state);
-                payments.into_values().for_each(|payment| _ = self.append_payment(payment));
+                let payments = std::mem::take(&mut adopted.payments);
+                self.copy_payments(payments.into_values().collect());
             }
         }
+        let overdue = self.store.iter_batches().zip(self.store.catalog().values()).filter(
+            |(batch, entry)| {
+                entry.grant.is_some_and(|grant| {
+                    grant.is_pinned && grant.height + HOLDER_RESEAL_BLOCK_COUNT <= height
+                }) && batch.proposed_slot.is_none()
+                    && !batch.status.is_resealed
+                    && !self.adopted.contains_key(&batch.get_name())
+            },
+        );
+        for contents in Vec::from_iter(overdue.map(|(batch, _)| batch.contents.clone())) {
+            // Congestion shrinks blocks, and a copy from each holder would worsen it.
+            if !self.is_congested()
+                && self.get_send_capacity() > 0
+                && self.has_memory_for(Owner::Node(self.node))
+                && let Some(status) = self.store.get_status_mut(contents.seal.get_name())
+            {
+                status.is_resealed = true;
+                self.copy_payments(contents.payments.clone());
+            }
+        }
+    }
+
+    /// Adds those of `payments` to the open batch that are pending, and in no batch of this node.
+    fn copy_payments(&mut self, mut payments: Vec<PreparedPayment>) {
+        payments.retain(|payment| !self.has_own_copy(payment.id));
+        let state = self.shared.state.lock_state();
+        payments.retain(|payment| !state.is_terminal(&payment.id));
+        drop(state);
+        payments.into_iter().for_each(|payment| _ = self.append_payment(payment));
     }
 
     fn has_own_copy(&self, id: PaymentId) -> bool {

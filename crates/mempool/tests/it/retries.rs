@@ -1,6 +1,7 @@
 //! A payment that node 1 has sent is submitted again at node 0.
 
 use slotfin_mempool::wire::{BatchMessage, BatchStream, ControlMessage};
+use slotfin_mempool::{ClientId, PoolInput};
 use slotfin_types::{NodeIndex, Outgoing, Packet, Payment, Slot, Topic};
 
 use crate::fixture::{BAD_SIGNATURE, SLOT_MS, create_payment};
@@ -112,4 +113,37 @@ fn the_entry_node_seals_a_retried_payment_that_two_blocks_omit() {
         assert_eq!(count_sealed_batches(&test), expected_count);
     }
     assert_eq!(test.network.run_slot(2).0.block.payments, [payment]);
+}
+
+/// Nodes 5 and 6 get another batch at the same position, so they never propose the adopted one.
+#[test]
+fn a_retried_payment_is_in_time_although_its_origin_equivocates_and_the_entry_node_fails() {
+    for proposers in [&[5, 2][..], &[5, 6, 1, 5]] {
+        let (mut test, payment) = (TestIntake::new(7, [1]), create_payment(0, 1, 5, 0));
+        let adopted = seal_batch(&test.network, 0, vec![payment]);
+        let rival = seal_batch(&test.network, 0, vec![create_payment(1, 1, 5, 0)]);
+        for (nodes, batch) in [(&[0, 2, 3, 4][..], &adopted), (&[5, 6], &rival)] {
+            for node in nodes {
+                test.network.nodes[*node].handle_packet(500, ORIGIN, &batch.to_packet(Slot(0)));
+            }
+        }
+        let network = &mut test.network;
+        network.advance_clock(520);
+        network.nodes[0].pass_input(520, PoolInput::Submit(0, ClientId(0), vec![payment]));
+        network.advance_clock(550);
+        let confirmation = ControlMessage::Confirmation(vec![adopted.seal.get_name()]);
+        network.nodes[0].handle_packet(550, ORIGIN, &confirmation.to_packet(Slot(0)));
+        let (_, answer) = network.nodes[0].machine.get_mut().poll_answer().unwrap();
+        assert!(answer.unwrap()[0].is_ok() && count_sealed_batches(&test) == 0);
+
+        test.network.isolated_nodes = [0, 1].into();
+        let is_included =
+            Vec::from_iter(proposers.iter().map(|proposer| {
+                test.network.run_slot(*proposer).0.block.payments.contains(&payment)
+            }));
+        assert_eq!(
+            is_included.iter().position(|is_included| *is_included),
+            Some(proposers.len() - 1)
+        );
+    }
 }
