@@ -75,6 +75,7 @@ An early idea for new networks was a command that creates unflagged directories 
 | The reports of one process are ordered, so keep the greatest. | In 2 of 400 random seeds, a peer claimed a lock 1,000 slots ahead and then stopped lying. Its true reports compared as lower and never counted again. | The lock and the slot are merged separately. |
 | The same for a recovery's pending answer. | Two nodes stayed `recovering` for 25 slots beside a finalizing quorum. | An answer that contradicts the pending one replaces it. |
 | A plausible clock may open slots. | A tester (a model) wiped a founder with two thirds of the genesis stake, and started it an hour fast. It was its own quorum until it fetched the handovers, saved slot 1,804, and could not sign for that hour. | A flagged process needs the clocks of intact peers with over a third of stake. A whole intact quorum was rejected: one wrong clock among the needed peers would block the recovery. An open slot for each epoch would also do, but costs an fsync at each handover. |
+| A peer is an observer if its index is beyond the set. | The same tester read that a new epoch can reach the replica before the end of an observer's session, whose index a joining node then has. In a unit test, the observer's lease kept counting with that node's stake. | What counts is the set when the session began. The lease still counts between those two inputs. |
 | A signer that hangs shows in its unanswered votes. | By reading: it now blocks the open slot, so no vote is ever requested. | The stall detector counts the open slot as a request. |
 | A node that neither votes nor locks has stalled. | In the intended halt, the intact nodes got no permit and blamed their own disks. | No vote is due without a live quorum. |
 
@@ -93,11 +94,11 @@ The first vote is in the slot after the recovery. At 85%, the recovery ended jus
 
 1,000 simulated nodes in five regions, with 4,096 validators, 4 cores each and no payments, take a median of 144 ms from the certificate to the confirm vote. The 631 ms above are from another run, so the two are no exact pair.
 
-500 fresh random seeds without changes and 500 with them all passed. Four nodes of 353a9c9 that were killed and started on this version were `ready` after 9.7 s.
+The joiners' scenario has no fork and no conflicting vote for any of 601 kill times from 16 to 19 s. 500 fresh random seeds without changes and 500 with them all passed. Four nodes of 353a9c9 that were killed and started on this version were `ready` after 9.7 s.
 
 **What got worse.**
 
-- An answer has 38 more bytes. On uplinks of 5 Mbit/s, where 353a9c9 already lags by up to 10 slots, certificates came 130 ms later by slot 4 and missed the slot's end. 6 of 20 seeds then did not become `ready` within 12 slots of genesis, against none. Leaving out a lease that the prober already holds would save 24 bytes.
+- An answer has 38 more bytes. On uplinks of 5 Mbit/s, where 353a9c9 already lags by up to 10 slots, certificates came 130 ms later by slot 4 and missed the slot's end. 6 of 20 seeds then did not become `ready` within 12 slots of genesis, against none. The bytes are the likely cause; we did not isolate it.
 - `skewed-healing.toml` no longer exceeds the lag limit in 60 seeds, and resumes in about 2.1 slots in 9 of 16 seeds, against about 3.2. But the other 7 take 4.05. The restarted node now proposes, late by its slow clock, after the other has pre-voted its head. Each block may have had a quorum with the absent third, so neither node yields for two slots. That tie is a gap of the pre-vote.
 
 ## What stays open

@@ -204,7 +204,7 @@ impl FaultGenerator {
         }
     }
 
-    /// One minority after another loses its disks, which only R6 makes safe.
+    /// One minority after another loses its disks, which only L2 to L4 make safe.
     fn draw_sequential_disk_losses(&mut self) -> Vec<Fault> {
         let faults = (0..4).filter_map(|index| {
             let minority = self.draw_minority(false);

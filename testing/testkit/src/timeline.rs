@@ -151,7 +151,7 @@ impl Timeline {
         Self::from_flagged_spans(clock, run_span, epochs, windows, &[])
     }
 
-    /// Counts the stake of a node with the `data_loss` flag as absent until it has recovered (R7). The
+    /// Counts the stake of a node with the `data_loss` flag as absent until it has recovered (L4). The
     /// node's own limits still apply. `statuses` must be in time order for each node.
     ///
     /// Its flag counts only after an injected disk loss or as it joins, and until it is first `ready`.
