@@ -76,4 +76,4 @@ The eighth was two slots later, 4.40 s after the node had caught up. That kill c
 
 - Power losses, so that positions are fsynced before they are reported rests on reading.
 - Liars beside flagged nodes, networks above 7 nodes, and upgrades from releases before 353a9c9.
-- One lead. A node that misses a pending change gives an observer's index to a joiner at the handover. The replica may handle the new epoch before that observer's disconnection, and `handle_disconnection` then keeps its answers. They would count with the joiner's stake until the joiner answers. This was not reproduced.
+- One lead. A node that misses a pending change gives an observer's index to a joiner at the handover. The replica may handle the new epoch before that observer's disconnection, and `handle_disconnection` then keeps its answers. They would count with the joiner's stake until the joiner answers. A unit test reproduced it, and it is [fixed](leases-with-floors.md#wrong-guesses) from the disconnection on.
