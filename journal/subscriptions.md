@@ -38,9 +38,20 @@ The simulator, 4,096 validators, four cores, 20 tx/s, and `faulty_prover` on `st
 
 Each cell is the worse seed. On 200 nodes the attack lasted 36 s before, and 26 s after.
 
-**Healthy rounds** send no subscription (`a_healthy_round_has_no_subscriptions`). With 200 nodes weighted as 1,000, the median slot is final after 2,254 ms, against 2,259.
+With the leases, and further seeds:
 
-**Certificates.** A node that lacks some pieces now gets them, or the root proof, from its nearest publishers, before it would pull a whole certificate. Under the attack on 200 nodes, the mean node's upload of certificates fell from 0.6 to 1.6 MB per slot to at most 0.01.
+| Nodes, sites | Seeds | Lag | p99 | Slowest finality |
+|---|--:|--:|--:|--:|
+| 40, 1 | 4 | 1 | 6.5 to 6.8 s | 2.9 s |
+| 40, 5 | 4 | 1 | 7.4 to 7.7 s | 3.4 s |
+| 200, 1 | 5 | 2 | 8.7 to 9.0 s | 4.7 s |
+| 200, 5 | 5 | 2 | 9.9 to 10.2 s | 6.0 s |
+
+Three of each five seeds on 200 nodes had the attack of 36 s. The random seeds 0 to 149 pass with and without subscriptions. Nothing ran on real processes.
+
+**Healthy rounds** send no subscription (`a_healthy_round_has_no_subscriptions`). The first 24 s of `customer.toml` have the same times and p99 as before. With 200 nodes weighted as 1,000, the median slot is final after 2,254 ms, against 2,259.
+
+**Certificates.** A node that lacks some pieces now gets them, or the root proof, from its nearest publishers, before it would pull a whole certificate. Under the attack on 200 nodes, the mean node's upload of certificates fell from 0.6 to 1.6 MB per slot to at most 0.1.
 
 **A cut** breaks relay trees in the same way as faulty relays do. In one run of `stall-200-nodes.toml`, shortened to 16 s, with four cores and `--node-weight 5`, the slowest slot was justified after 1,945 ms instead of 2,164, and final after 3,706 instead of 4,220. Its p99 was 8.5 s against 8.0, from about a hundred sampled payments. That one run shows no gain for wallets.
 
