@@ -20,8 +20,6 @@ const MIN_SMALL_SAMPLE_MS: u64 = 400;
 const MIN_GROWTH_COUNT: u32 = 3;
 /// The recipients of broadcasts count from this time before the first sampled marker.
 const RECIPIENT_WINDOW_MS: u64 = 1_000;
-/// Where broadcasts go to few of many peers, a majority of those suffices if it has this size.
-const MIN_RECIPIENT_MAJORITY: usize = 6;
 /// A sample near the estimate counts once the link has been busy for this time.
 const MIN_BUSY_MS: u64 = 1_000;
 /// The limit on `noise_delay_ms` after one detection, and after several within its lifetime.
@@ -76,6 +74,11 @@ pub(crate) struct CongestionDetector {
 impl CongestionDetector {
     pub fn record_broadcast(&mut self, now_ms: u64, peer: NodeIndex) {
         self.broadcast_times_ms.insert(peer, now_ms);
+    }
+
+    /// Ignores the markers that were released before `now_ms`, at an estimate that has been replaced.
+    pub fn discard_markers(&mut self, now_ms: u64) {
+        self.last_detection_ms = now_ms;
     }
 
     /// Returns the link's rate if `delivery` completes the evidence that the link is full.
@@ -134,6 +137,7 @@ impl CongestionDetector {
         // On an idle link, TCP spreads a burst over up to a round trip.
         if excess_delay_ms < MIN_EXCESS_DELAY_MS + MIN_GROWTH_MS.max(delivery.round_trip_ms)
             || delivery.may_be_stalled()
+            || delivery.is_in_slow_start
             || permit_time_ms < self.last_detection_ms
             || excess_delay_ms < self.get_noise_delay_ms(now_ms)
         {
@@ -179,19 +183,9 @@ impl CongestionDetector {
         first_permit_ms: u64,
         (sessions, stakes): (&Sessions, &Stakes),
     ) -> bool {
-        let peer_count = sessions.len();
-        if self.samples.len() >= (peer_count / 3 + 1).max(peer_count.min(2))
-            && stakes.exceeds_thirds(self.samples.keys(), 1, sessions.keys())
-        {
-            return true;
-        }
         let recipients = (self.broadcast_times_ms.iter())
             .filter(|(_, time_ms)| **time_ms + RECIPIENT_WINDOW_MS >= first_permit_ms)
             .map(|(peer, _)| peer);
-        let late_recipients = recipients.clone().filter(|peer| self.samples.contains_key(peer));
-        let late_count = late_recipients.clone().count();
-        late_count >= MIN_RECIPIENT_MAJORITY
-            && 3 * late_count >= 2 * recipients.clone().count()
-            && stakes.exceeds_thirds(late_recipients, 2, recipients)
+        stakes.is_representative(&self.samples.keys().copied().collect(), recipients, sessions)
     }
 }

@@ -11,7 +11,10 @@ use crate::{
 };
 
 /// A connection gets no permit while its socket has not accepted this many released bytes.
-const MAX_UNWRITTEN_BYTES: u64 = 256 << 10;
+const MAX_UNWRITTEN_BYTES: u64 = 16 << 10;
+/// The same at a limited rate. The pacer then bounds the backlog, and a connection that lost its
+/// turn would leave the link to lower priorities.
+const MAX_PACED_UNWRITTEN_BYTES: u64 = 256 << 10;
 /// An older frame no longer counts as in flight, because an acknowledgement can be lost.
 const MAX_FLIGHT_MS: u64 = 4_000;
 /// Beyond this, the oldest marker is forgotten.
@@ -26,6 +29,8 @@ pub(crate) struct Connection {
     /// The sequence at the end of its last turn.
     pub permit_sequence: u64,
     pub unwritten_bytes: u64,
+    /// Whether the rate was limited at its last permit.
+    pub is_rate_limited: bool,
     pub markers: MarkerLog,
 }
 
@@ -33,12 +38,22 @@ impl Connection {
     /// Connections take turns with answers. Other frames leave in the order of queueing, one copy
     /// at a time, so that the first recipients verify and relay while the others still receive.
     pub fn compute_turn(&self) -> Option<(Priority, u64)> {
-        let is_writable = self.is_open && self.unwritten_bytes < MAX_UNWRITTEN_BYTES;
+        let max_bytes =
+            if self.is_rate_limited { MAX_PACED_UNWRITTEN_BYTES } else { MAX_UNWRITTEN_BYTES };
+        let is_writable = self.is_open && self.unwritten_bytes < max_bytes;
         let (priority, sequence) = self.queue.get_next_turn().filter(|_| is_writable)?;
         // A started certificate blocks its connection's votes, so only one is started.
         let takes_turns = priority == Priority::Answers
             && self.queue.get_first_frame()?.packet.topic != slotfin_types::Topic::Certificates;
         Some((priority, if takes_turns { self.permit_sequence } else { sequence }))
+    }
+
+    /// Whether nothing is queued, unwritten or in flight.
+    pub fn is_idle(&self, now_ms: u64) -> bool {
+        let mut markers = self.markers.iter_pending_since(now_ms.saturating_sub(MAX_FLIGHT_MS));
+        self.is_open
+            && self.queue.cost_bytes() + self.unwritten_bytes == 0
+            && markers.next().is_none()
     }
 
     /// A connection loses nothing, so a request for a second copy has only crossed the first.
@@ -76,8 +91,8 @@ impl DelayGrowth {
 pub(crate) struct MarkerLog {
     pending: VecDeque<Marker>,
     pub last_marker_ms: Option<u64>,
-    /// The time of the last acknowledgement.
-    last_delivery_ms: u64,
+    /// All bytes that were released to this socket.
+    pub total_bytes: u64,
     pub unmarked_bytes: u64,
     /// Those of `unmarked_bytes` that were released at `last_permit_ms`.
     pub fresh_bytes: u64,
@@ -93,6 +108,7 @@ impl MarkerLog {
         }
         self.fresh_bytes += byte_count;
         self.unmarked_bytes += byte_count;
+        self.total_bytes += byte_count;
     }
 
     pub fn push_marker(&mut self, marker: Marker) {
@@ -121,7 +137,6 @@ impl MarkerLog {
             .ok()?;
         let marker =
             self.pending.drain(..=index).next_back().filter(|marker| marker.id == marker_id)?;
-        self.last_delivery_ms = now_ms;
         let mut delivery = path.time_delivery(now_ms, marker, receive_time_ms);
         delivery.growth_count = self.growth.add_delay(delivery.get_excess_delay_ms());
         let stall_ms = self.stalls.add_delivery(&mut delivery);
@@ -130,12 +145,6 @@ impl MarkerLog {
         }
         delivery.stall_ms = path.recent_stall.update_duration(now_ms, stall_ms);
         Some(delivery)
-    }
-
-    /// The pending markers, without the old ones of a connection whose acknowledgements were lost.
-    pub fn iter_in_flight(&self, now_ms: u64) -> impl Iterator<Item = &Marker> {
-        let start_ms = now_ms.saturating_sub(MAX_FLIGHT_MS);
-        self.iter_pending_since(if self.last_delivery_ms < start_ms { start_ms } else { 0 })
     }
 
     pub fn iter_pending_since(&self, time_ms: u64) -> impl Iterator<Item = &Marker> {

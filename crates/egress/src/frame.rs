@@ -10,6 +10,9 @@ pub const FRAME_HEADER_BYTES: usize = 25;
 pub(crate) const FRAME_OVERHEAD_BYTES: u64 = 256;
 /// A smaller duplicate costs less than its detection.
 const MIN_DIGESTED_BYTES: u64 = 2_048;
+/// A packet with `is_answer` is dropped unless it starts within this time. By then the requester
+/// has asked another peer, or needs something newer.
+const ANSWER_TIMEOUT_MS: u64 = 1_000;
 
 /// A packet with its size on the wire. The queues of all its recipients share it.
 #[derive(Debug)]
@@ -23,6 +26,8 @@ pub struct Frame {
     pub(crate) backlog_level: u64,
     /// The packet's slot, or the current one if a forwarded packet claims a later one.
     pub(crate) order_slot: Slot,
+    /// The frame is dropped unless it starts within this time.
+    pub(crate) timeout_ms: Option<u64>,
     /// Equal for duplicates.
     pub(crate) digest: Option<u64>,
 }
@@ -36,26 +41,38 @@ impl Frame {
                 let contents = (packet.topic, packet.epoch.0, &packet.body[..]);
                 ahash::RandomState::with_seeds(1, 2, 3, 4).hash_one(contents)
             });
-        Self { order_slot: packet.slot, packet, byte_count, priority, backlog_level: 0, digest }
+        let timeout_ms = packet.is_answer.then_some(ANSWER_TIMEOUT_MS);
+        Self {
+            order_slot: packet.slot,
+            timeout_ms,
+            packet,
+            byte_count,
+            priority,
+            backlog_level: 0,
+            digest,
+        }
     }
 
-    /// A frame of `byte_count` bytes that only loads the link. It is released at once.
-    pub(crate) fn from_padding(byte_count: u64) -> Self {
-        let packet = Packet::new(Topic::Sync, Slot(0), &[0u8; 0]);
+    /// A frame of `byte_count` bytes that only loads the link.
+    pub(crate) fn from_padding(topic: Topic, byte_count: u64, priority: Priority) -> Self {
+        let packet = Packet::new(topic, Slot(0), &[0u8; 0]);
         let packet = packet.pad_to(byte_count as usize - FRAME_HEADER_BYTES);
         Self {
             packet,
             byte_count,
-            priority: Priority::Control,
+            priority,
             backlog_level: 0,
             order_slot: Slot(0),
+            timeout_ms: None,
             digest: None,
         }
     }
 
     /// Whether `packet` only probed its sender's link. A transport does not deliver it.
     pub fn is_padding(packet: &Packet) -> bool {
-        packet.topic == Topic::Sync && packet.body.is_empty() && packet.padding_bytes > 0
+        matches!(packet.topic, Topic::Sync | Topic::Certificates)
+            && packet.body.is_empty()
+            && packet.padding_bytes > 0
     }
 
     /// The order within one connection: current blocks pass history.

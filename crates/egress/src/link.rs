@@ -1,5 +1,5 @@
-//! The estimate of the uplink's rate: [`LowerBound`] raises it, [`CongestionDetector`] lowers it,
-//! and the [`Pacer`] applies it.
+//! The estimate of the uplink's rate: [`LowerBound`] raises it, an [`UpperBound`] from blocked
+//! sockets or the [`CongestionDetector`] lowers it, and the [`Pacer`] applies it.
 
 use std::num::NonZeroU32;
 
@@ -7,6 +7,7 @@ use slotfin_types::NodeIndex;
 
 use crate::{
     Sessions,
+    back_pressure::UpperBound,
     class::Priority,
     congestion::CongestionDetector,
     lower_bound::LowerBound,
@@ -57,6 +58,17 @@ impl Link {
 
     pub fn get_mbit_s(&self) -> u32 {
         ((self.pacer.bytes_per_ms() + BYTES_PER_MS_PER_MBIT_S / 2) / BYTES_PER_MS_PER_MBIT_S) as u32
+    }
+
+    /// Lowers the rate to `bound`, unless that is within an eighth of it.
+    pub fn apply_upper_bound(&mut self, now_ms: u64, bound: UpperBound) {
+        if bound.bytes_per_ms < self.pacer.bytes_per_ms() / 8 * 7 {
+            self.pacer.advance_time(now_ms);
+            self.pacer.reset_rate(bound.bytes_per_ms.max(MIN_BYTES_PER_MS), Backlog::default());
+            self.lower_bound.discard_intervals(bound.start_ms);
+            self.detector.discard_markers(now_ms);
+            tracing::debug!(mbit_s = self.get_mbit_s(), "the sockets are blocked");
+        }
     }
 
     /// See [`crate::Egress::poll_rate_change`].

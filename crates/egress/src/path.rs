@@ -45,6 +45,10 @@ impl MarkerIds {
 pub(crate) struct Marker {
     pub id: u64,
     pub priority: Priority,
+    /// Whether it follows a small packet on an idle connection, which only the link can delay.
+    pub is_queue_probe: bool,
+    /// Whether its connection has carried so little that TCP may be in slow start.
+    pub is_early: bool,
     pub permit_time_ms: u64,
     /// The time that the link needs for everything up to the marker, at the estimated rate.
     pub expected_delay_ms: u64,
@@ -99,6 +103,8 @@ pub(crate) struct Delivery {
     pub pause_ms: u64,
     /// The longest recent stall on its path.
     pub stall_ms: u64,
+    /// Whether slow start explains its delay, which then grows as it would in a queue.
+    pub is_in_slow_start: bool,
 }
 
 impl Delivery {
@@ -131,6 +137,7 @@ impl Path {
             growth_count: 0,
             pause_ms: 0,
             stall_ms: 0,
+            is_in_slow_start: false,
         }
     }
 }

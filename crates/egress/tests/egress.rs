@@ -54,6 +54,10 @@ impl Driver {
     fn collect_permits(&mut self, duration_ms: u64) -> Vec<(u64, WritePermit)> {
         let (mut permits, end_ms) = (Vec::new(), self.now_ms + duration_ms);
         while self.now_ms < end_ms {
+            // Stalled sockets would start queue probes, which `back_pressure.rs` tests.
+            if self.stalled_peers.is_empty() {
+                self.egress.scan_sockets(self.now_ms);
+            }
             while let Some(permit) = self.egress.poll_permit(self.now_ms, self.slot) {
                 if !self.stalled_peers.contains(&permit.connection.peer.0) {
                     self.egress.record_write(permit.connection, permit.get_byte_count());

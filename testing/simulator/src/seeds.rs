@@ -2,7 +2,7 @@
 
 use slotfin_testkit::{check::Violation, report::Report, scenario::Scenario};
 
-use crate::{Options, Overrides, draw_scenario, simulate_scenario};
+use crate::{Options, Overrides, draw_scenario, simulate_scenario, simulation::StartupTimeout};
 
 /// The verdict on one seed, in ascending severity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,6 +19,10 @@ impl Verdict {
     /// Whether a promise was broken.
     pub fn is_failure(self) -> bool {
         self >= Self::LivenessViolation
+    }
+
+    fn from_error(error: &anyhow::Error) -> Self {
+        if error.is::<StartupTimeout>() { Self::LivenessViolation } else { Self::SafetyViolation }
     }
 
     pub(crate) fn from_violation(violation: &Violation) -> Self {
@@ -65,7 +69,22 @@ pub fn simulate_seed(seed: u64, overrides: &Overrides, options: &Options) -> See
         anyhow::Ok(judge_report(&scenario, &simulate_scenario(&scenario, options)?.summary))
     };
     run_scenario().unwrap_or_else(|error| SeedOutcome {
-        verdict: Verdict::SafetyViolation,
+        verdict: Verdict::from_error(&error),
         description: format!("{error:#}"),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use anyhow::anyhow;
+    use slotfin_types::NodeIndex;
+
+    use super::*;
+
+    #[test]
+    fn only_a_timeout_of_the_start_up_is_an_error_of_liveness() {
+        let errors = [anyhow!(StartupTimeout(NodeIndex(1))), anyhow!("node 1 exited")];
+        let expected = [Verdict::LivenessViolation, Verdict::SafetyViolation];
+        assert_eq!(errors.each_ref().map(Verdict::from_error), expected);
+    }
 }

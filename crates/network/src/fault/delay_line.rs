@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep_until};
 use super::Link;
 
 /// Linux's default limit on a socket's send buffer.
-pub const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
 /// The bytes of one write.
 pub(crate) struct Chunk {

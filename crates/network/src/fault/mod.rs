@@ -4,7 +4,6 @@ mod delay_line;
 mod link;
 mod upload_cap;
 
-pub use delay_line::SOCKET_BUFFER_BYTES;
 pub(crate) use delay_line::{Chunk, DelayLine};
 pub use link::sample_delay_ms;
 pub(crate) use link::{Link, TRANSPORT_HANDSHAKE_FLIGHTS};

@@ -194,3 +194,19 @@ fn a_burst_measures_a_capped_link_and_padding_finds_that_it_has_recovered() {
     wait_for_rate(20..u32::MAX);
     assert!(nodes.iter().all(|node| node.inboxes.sync.is_empty()), "padding was delivered");
 }
+
+#[test]
+fn the_padding_of_the_initial_probe_is_accepted_and_not_delivered() {
+    let nodes = start_mesh(2);
+    let get_statistics = || nodes[0].network.get_statistics();
+    let connection_count = get_statistics().connections_opened;
+    // The acknowledgements of these packets start the probe.
+    wait_until(|| {
+        nodes[0].send_packet(1, &make_packet(Topic::Control, 0, 1));
+        get_statistics().sent_bytes > 256 << 10
+    });
+    let packet = make_packet(Topic::Certificates, 0, 100);
+    nodes[0].send_packet(1, &packet);
+    assert_eq!(nodes[1].receive_packet(packet.topic), packet);
+    assert_eq!(get_statistics().connections_opened, connection_count);
+}

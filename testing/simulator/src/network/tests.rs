@@ -34,7 +34,7 @@ impl Bench {
             nodes,
             validators: nodes,
             wallets: 2,
-            sites: 3,
+            sites: nodes.min(3),
             site_rtt_ms,
             node_mbit_s,
             ..NetworkSettings::default()
@@ -140,12 +140,27 @@ impl Bench {
 fn sockets_share_a_link_equally_whatever_their_class() {
     // The scheduler has measured nothing yet, so it passes all three packets at once.
     let mut bench = Bench::new(4, 8, 0);
+    bench.network.shards[0].uplinks[0].egress.set_initial_probe(false);
     bench.send_packet(Topic::Payments, 150_000, 1..2);
     bench.send_packet(Topic::Sync, 100_000, 1..2);
     bench.send_packet(Topic::Partials, 100_000, 1..2);
     bench.run_traffic(390, |_| ());
     assert!((340..360).contains(&bench.get_max_delay_ms(Topic::Partials, 0)));
     assert!((50..60).contains(&bench.get_max_delay_ms(Topic::Control, 0)));
+}
+
+#[test]
+fn the_initial_probe_measures_a_slow_link_before_the_first_proof() {
+    for case @ (node_count, mbit_s, round_trip_ms) in
+        [(2, 20, 20), (4, 10, 0), (16, 25, 200), (16, 100, 30), (64, 50, 80)]
+    {
+        let mut bench = Bench::new(node_count, mbit_s, round_trip_ms);
+        bench.run_traffic(4_000, |_| ());
+        bench.assert_rate(mbit_s, case);
+    }
+    let mut bench = Bench::new(16, 1_000, 200);
+    bench.run_traffic(4_000, |_| ());
+    assert_eq!(bench.reports, []);
 }
 
 #[test]
