@@ -81,7 +81,39 @@ Commit 39a020f later let the block limit grow faster under a backlog. The cause 
 
 ## Runs on 5697350
 
-[Promises](../docs/promises.md#runs) has the results. Ten seeds were planned, and 865595963 was added once
+Commit 5697350 at full size, with the nodes on three machines of 8 cores. The client was up to 4.4 s late,
+which the latencies include. Lag and recovery are maxima, in slots.
+
+| Seed | No quorum, s | p50, s | p99, s | Lag | Recovery | Verdict |
+|--:|--:|--:|--:|--:|--:|---|
+| 84058702 | 0.0 | 5.4 | 12.6 | 1 | | pass |
+| 172066758 | 9.3 | 5.7 | 17.9 | 1 | 1.6 | pass |
+| 362151641 | 22.1 | 5.6 | 53.0 | 1 | 2.2 | **fails `inclusion`** |
+| 438025241 | 11.8 | 6.0 | 24.5 | 3 | 1.9 | **fails `waits`** |
+| 439199590 | 11.1 | 5.4 | 18.2 | 2 | 0.7 | **fails `staleness`** |
+| 550273653 | 0.0 | 5.2 | 9.0 | 2 | | pass |
+| 687550597 | 0.3 | 4.8 | 13.4 | 3 | 0.9 | pass |
+| 741083907 | 6.6 | 5.8 | 16.6 | 2 | 1.4 | pass |
+| 780901676 | 7.4 | 5.1 | 14.6 | 2 | 0.8 | pass |
+| 865595963 | 0.0 | 4.9 | 8.1 | 1 | | pass |
+| 889050452 | 19.5 | 5.8 | 28.6 | 2 | 0.8 | pass |
+
+Promises 1 to 8 held in every run, and no acknowledged payment was overdue. Three runs failed:
+
+- **362151641:** 259 valid payments were never accepted. They met uplinks of 50 Mbit/s beside other
+  faults, then a kill of all nodes, and then full blocks.
+- **438025241:** a node that was partitioned while it caught up with a handover ended its waits after
+  7.2 s. The limit is 6 s.
+- **439199590:** one host's clock was 73 ms behind the client's, beyond the checker's tolerance.
+
+| Other runs of that commit | Seed | Verdict |
+|---|--:|---|
+| Full size on six machines, with three real partitions and four power losses, two of them during changes | 251070385 | pass |
+| 36 nodes at 300 tx/s, with relays | 97588324 | pass |
+| 6 nodes at 50 tx/s, with a block limit of 500 | 614980945 | pass |
+| An upgrade from 6266c6c under load, with its history and its clients | | pass |
+
+Ten seeds were planned, and 865595963 was added once
 the clock had spoiled 439199590. The ten began before `staleness` had its tolerance. Without it, 889050452
 and 438025241 also failed that check, with three answers from the first 12 ms of a slot; their saved
 histories were checked again. Seed 938411263 passed on 6 nodes and 8 cores, in one run.
@@ -194,3 +226,17 @@ A separate checker, written by models that did not write the node, judged the cl
 At 56adabe, a record with up to 34 members showed three bugs of admission: [removed nodes](bug-removed-nodes-count-as-members.md), [observers](bug-observers-exceed-backlog.md) and [terminal blocks](bug-terminal-block-drops-payment.md). Its author changed the checker after two failed runs. Another model accepted one change, which ignores audit lines after a run's end. The other hid a [bug of fast clocks](bug-fast-clock-does-not-abstain.md), which a directed script now checks.
 
 At 4afeb30, seeds 7101 to 7105 and 7201 to 7205 passed, as did 6 members with 4,092 validators at 800 tx/s. 78 acknowledged payments expired, all in outages.
+
+## Runs on b78f6ef
+
+At commit b78f6ef on one busy machine, one run each, 362151641 passes at full size, and 938411263 on 6 nodes. The other two failed seeds of 5697350 have not run again.
+
+A separate checker, written by models that did not write the node, judged the clients' record of b78f6ef. It had no power losses, disk faults or slow uplinks, and does not check that a node 1 to 2 s from the median abstains.
+
+| Seed | Members, validators | tx/s | Faults | Verdict | Acknowledged payments that expired |
+|--:|---|--:|---|---|---|
+| 7301 | 4, 8 | 60 | mixed, with pruning and many changes | **a wiped node needed 11 slots**, a [known issue](../docs/known-issues.md#changes-of-the-validator-set) | 17 of 20,412, in outages |
+| 7302 | 5, 2,000 | 100 | mixed | pass | none |
+| 7303 | 6, 18 | 100 | mixed, with changes | pass | 14 of 18,191, in outages |
+| 7304 | 4, 8 | 300 | mixed, under overload | pass | none |
+| 7305 | 4, 8 | 300 | changes, under overload | pass | none |

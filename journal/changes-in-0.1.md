@@ -154,7 +154,7 @@ For operators:
 For merchants and wallets:
 
 - [Statements](../docs/api.md#statements): `GET /v1/accounts/{key}/payments` and `slotfin statement`.
-- `settle_payments`, `settlePayments` and the resumable [`slotfin pay --file`](../docs/clients.md#paying-a-file). Concurrent single calls share batches, through `POST /v1/payments/statuses`.
+- `settle_payments`, `settlePayments` and the resumable [`slotfin pay --file`](../docs/payrolls.md). Concurrent single calls share batches, through `POST /v1/payments/statuses`.
 - Checksummed [addresses](../docs/api.md#addresses), accepted wherever an account is.
 - Receipts of every epoch verify from genesis or from a [trusted checkpoint](../docs/operations.md#checkpoints), in the command line and both clients.
 - The TypeScript client verifies receipts without the `slotfin` binary, and runs in browsers. `api.cors_origins` allows their origins.

@@ -45,7 +45,7 @@ next attempt needs a load generator on several machines. 262,144 validators ran 
 
 ## Sweeps
 
-Before the sweeps in the [manual](../docs/simulator.md#results), f44edff and e7a23e4 ran 13,840 random
+Before the [sweeps of fe319eb](scenario-series.md#sweeps), f44edff and e7a23e4 ran 13,840 random
 seeds and 70,600 search runs. Thirty seeds failed, mostly on slow uplinks; none had conflicting blocks
 or signatures. The search found no violation: lag 2, and a p99 of 10.9 s at 300 ms RTT.
 

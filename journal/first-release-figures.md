@@ -56,7 +56,7 @@ Hardware C, with the files in `scenarios/fleet/` and the commands for [separate 
 | 16,384 | 64 in 5 regions | 5.52 | 7.49 | 1 | 296, 0.94 |
 | 65,536 | 256 | 7.84 | 10.33 | 2 | 353, 0.79 |
 
-With 21 machines cut off, 0.44% of the payments expire. At 65,536 validators the confirm round does not fit, and the next slot's vote finalizes each block. The [simulator](../docs/simulator.md#results) has up to 4,096 nodes.
+With 21 machines cut off, 0.44% of the payments expire. At 65,536 validators the confirm round does not fit, and the next slot's vote finalizes each block. The simulator ran up to 4,096 nodes.
 
 ## One hour
 

@@ -22,7 +22,7 @@ The review of the promises (a model) compared the manual of commit 51dd9d3 with 
 | 14 | Valid payments may be refused for state limits and allowances. | The requirements do not promise to admit every payment, and without fees only limits bound the memory. The [shared reserve](bug-dust-uses-account-reserve.md) is a known issue. |
 | 15 | Intervals are deadlines; the successor is a second checkpoint in the slot; certificates may be raw votes. | Within the requirements, which fix neither the successor's slot nor the form of a certificate, and allow shedding aggregation. |
 | 16 | The prover's cost is not enforced, and omits signing. | Within the requirements, which ask for a stand-in whose cost grows with votes and depth. |
-| 17 | The black-box checker omits some faults, and 3 of its 11 runs failed. | Scenarios and storage tests cover those faults. The causes found for the [refusals](bug-low-limit-throttles-links.md), the [wait](bug-wait-outlasts-quorum.md) and the [staleness](bug-checker-ignores-clock-offsets.md) are fixed; the manual lists the [runs](../docs/promises.md#runs). |
+| 17 | The black-box checker omits some faults, and 3 of its 11 runs failed. | Scenarios and storage tests cover those faults. The causes found for the [refusals](bug-low-limit-throttles-links.md), the [wait](bug-wait-outlasts-quorum.md) and the [staleness](bug-checker-ignores-clock-offsets.md) are fixed; the journal lists the [runs](black-box-runs.md#runs-on-5697350). |
 
 ## Contradictions
 

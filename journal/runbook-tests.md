@@ -50,7 +50,7 @@ With 2 s slots and 100 payments a second, these also lost nothing (one run each)
 | 3 | The next set is one member and three joining nodes. Two of those lack a session with each other, and the third is connected but has a wrong clock. The three ready nodes accept, and no block follows in 10 slots. | `change accept` counts the stake of every connected node, ready or not. | 3 of 3, one of them debug. With the session, 10 blocks in 10 slots. |
 
 db34396 fixes the second: on a debug build with it, 15 of 17 variants pay once. The other two are new payrolls by the
-[manual](../docs/clients.md#paying-a-file): another path, and a new `--repeat` name.
+[manual](../docs/payrolls.md): another path, and a new `--repeat` name.
 
 b0a652b fixes the first, and e858eb3 the third if the operators pass on one file; with separate copies it is still open. Each
 script passed once on a debug build with those fixes: `slotfin status` exits with 1, and the second joining node's `accept` refuses.

@@ -90,6 +90,18 @@ and 2 s slots. The Rust settlement, statement and follower benchmarks were not r
 
 ## Sweeps
 
+Commit fe319eb with the `reference` profile, on 8-core AMD EPYC virtual machines. No run reported a safety violation.
+
+| Command | Result | Core-seconds for a run |
+|---|---|--:|
+| `--random --seeds 100000..120000` | **34 seeds violate liveness**, one with a lag of 22. Slow uplinks are in 30 of them | 0.7 |
+| The same with `--changes` | **56 seeds violate liveness**, one with a lag of 20. Slow uplinks are in 47 of them | 1.0 |
+| `--search`, 299 seeds of 100000..100300 | No violation in 59,800 runs. Lag 2, and a p99 of up to 10.8 s. One seed timed out | 0.2 |
+| `scenarios/flood-resubmission.toml`, seeds 1 to 40 | All pass | |
+| `scenarios/byzantine-false-prevote.toml` | Lag 2; p99 7.9 s and p99.9 9.8 s over 20 minutes | |
+
+At commit 92339bf, 50 of 20,000 runs (`800000..810000`, with and without `--changes`) [violate liveness](bug-remaining-lag-failures.md), and none safety.
+
 Seeds 100000..120000 gave no safety violation. Without `--changes` they had [run once before](upload-scheduler.md#random-seeds),
 at 9400a1a, with 33 failures. The failing seeds are grouped by what their scenario contains; the causes were not traced.
 In parentheses is the first violation: the larger of its lag and clock lag, or its kind.
