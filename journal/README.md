@@ -32,6 +32,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [million-validators](million-validators.md): the planner's cost, and what limits 262,144 and 1,048,576 validators.
 - [raw-vote-preemption](raw-vote-preemption.md): why equivocators made a working tree look broken.
 - [aggregation-fallbacks](aggregation-fallbacks.md): four ways in which a fallback made a slot worse.
+- [subscriptions](subscriptions.md): how every counted piece reaches every honest node, whatever provers and relays do.
+- [redundant-jobs](redundant-jobs.md): two provers for each job, and why that is off by default.
 - [planning-by-bytes](planning-by-bytes.md): plans, relay trees and timeouts on slow uplinks.
 - [slot-critical-path](slot-critical-path.md): the time of a slot outside proving: signing, broadcasts and verification.
 - [load-failure-baselines](load-failure-baselines.md): reproducing the three load failures with flat aggregators.
@@ -70,6 +72,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [transport](transport.md): connections, stall detection, fault injection, and 999 peers at once.
 - [wide-area-transport](wide-area-transport.md): TCP with BBR against QUIC, under delay and loss.
 - [upload-scheduler](upload-scheduler.md): one send queue at a measured rate, its false detections, and catch-up over slow links.
+- [back-pressure](back-pressure.md): measuring the uplink from blocked sockets, false detections on shaped links, and the slowest possible link.
 - [node-start-up](node-start-up.md): start-up time with 65,536 validators, and with 20 million wallets.
 - [http-server](http-server.md): limits and the cost of a request.
 - [waits-and-proxies](waits-and-proxies.md): 50,000 waits behind a proxy, and abuse of the API.
@@ -117,6 +120,8 @@ One entry for each design decision: the problem, the options with their figures,
 - [first-working-commit](first-working-commit.md): the reference for later measurements.
 - [where-the-time-goes](where-the-time-goes.md): each phase of a slot on separate machines, against the hardware's limit.
 - [lease-model](lease-model.md): searching the shipped lease code for conflicting signatures.
+- [lease-tests](lease-tests.md): model-run tests of the leases on real processes: no fork, one halt and one wrong diagnosis.
+- [runbook-tests](runbook-tests.md): the runbook followed by a model on slow links: status failover, payroll paths, and acceptance beside an unready node.
 - [simulated-forks](simulated-forks.md): making the simulator find forks.
 - [simulator-speed](simulator-speed.md): parallel shards, weighted nodes, and a double charge.
 - [ci-time](ci-time.md): CI in two concurrent phases, and keeping real-time tests from starving.
