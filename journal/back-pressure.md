@@ -99,6 +99,9 @@ No file passes 20 seeds, so all remain known issues. **Most of the gain at 5 Mbi
 at the [floor](#the-slowest-possible-link), where a few more bytes or an estimate that is an eighth too high decide. Test the threshold of the bound and the subscriptions separately first.
 No fresh random seeds were run on the final version.
 
+24 nodes with 4,096 validators, Zipf stake (0.6) and placement (0.8), three sites 40 ms apart, 25 Mbit/s and 2,000 tx/s keep lag 1 on ten
+seeds, with a p99 of 7.0 to 7.1 s.
+
 The start-up of `--random --changes --seed 9920430` at 353a9c9 (45 nodes at 25 Mbit/s) never completed. With back-pressure it does, and the run then exceeds the lag limit
 beside its flood and its handovers. A sweep now counts a start-up that times out as a violation of liveness, not of safety.
 
