@@ -38,3 +38,23 @@ So about one seed in 60 finds the first fork. The second needs the kill between 
 A run whose flagged stake exceeds a third halts for good. Letting a simulated operator accept a checkpoint was rejected: that is an unmarked rollback beyond the fault model, so the run could then break safety legitimately. Such a run instead need not complete its payments and changes. Its answers are still compared with the chain, including the blocks whose every copy was wiped.
 
 **First find.** One of the first 96 such runs showed a fault in the new leases. A node that had reported a false lock, and was honest again, blocked every recovery that needed it. Its false answer had the higher lock and its true ones the later slot, so none replaced it.
+
+## The sweep after the leases
+
+Release builds. The first 1,000 seeds of each kind and the joiners' sweep ran at commit a5ad2f9, and the others at 4eaa175. The target was 10,000 seeds; a busy machine allowed 4,250.
+
+| Runs | Safety violations | Liveness violations |
+|---|--:|--:|
+| The joiners' scenario with 16 nodes, 601 kill times from 16 to 19 s | 0 | 0 |
+| `--random --seeds 2000000..2002250` | 0 | 3 |
+| `--random --changes --seeds 2000000..2002000` | 0 | 1 |
+
+No failure follows a restart.
+
+| Seed | Failure |
+|---|---|
+| 2001915, with and without `--changes` | Lag 4 at 4 s, with 3,584 validators on uplinks of 50 Mbit/s. Without `--changes` that is before the first fault, and 353a9c9 fails the same file. |
+| 2001191 | Lag 4 for one sample, on 25 nodes with a liar and packet loss. Not traced. |
+| 2001973 | One node has a clock lag of 7, 8 s after a flood, with slots of 2 s. 353a9c9 passes the same file. Not traced. |
+
+The joiners' sweep is weaker than its size suggests: its step of 5 ms is wider than the gap that remains in that file. The smaller scenario with delays is the better test.
