@@ -29,6 +29,18 @@ With one node down and one wiped, the chain halts, as intended. On c04dbe3, only
 
 On 25cbac9, which includes 6fc5d00, the diagnosis is `data_loss`, and names the flagged and the absent node. `signing_blocker` is still `stalled` there.
 
+### An observer counted with a joiner's stake
+
+This was found by reading, and reproduced only in unit tests. An observer has the first index beyond the set. On a node that missed the pending change, a joiner gets that index at the handover. The transport then ends the observer's session, but its events and `EpochStarted` reach the replica through two queues, in either order. The observer's answers and lease counted with the joiner's stake, so a permit could rest on less than a quorum.
+
+| Rule | Result |
+|---|---|
+| Discard a peer's answers at its disconnection, if its session began beyond the set (6d8ff5b) | They count from the new epoch until the disconnection. If the connection is also handled after the new epoch, they outlast the disconnection. |
+| Count a new index only from a session that begins after the new epoch | Not built. A healthy joiner keeps its session across the handover, so it would never count. The observer's connection can also be handled after the new epoch. |
+| The connection event carries the identity (chosen) | A packet is dropped if its index belongs to a member with another identity. A new epoch discards what such sessions have sent under the indexes that it adds. |
+
+The chosen rule depends on no order of events, and a joiner keeps the answers from before the handover, so it waits for nothing. A member that rotates its identity is the same node and keeps its lease, because a new floor could cost it a slot. The tests in `crates/replica/src/replica/tests/sessions.rs` run 7 orders with an observer and 5 with the joiner.
+
 ## Random faults
 
 A script drew bursts of 5 to 12 faults, up to 1.5 s apart, and healed the network after each. Half of the bursts began with the submission of a change. Flagged stake stayed within a third. One node with less than a third also returned to its earlier directories, with a new audit log that hid the rollback, and ran second processes.
@@ -76,4 +88,3 @@ The eighth was two slots later, 4.40 s after the node had caught up. That kill c
 
 - Power losses, so that positions are fsynced before they are reported rests on reading.
 - Liars beside flagged nodes, networks above 7 nodes, and upgrades from releases before 353a9c9.
-- One lead. A node that misses a pending change gives an observer's index to a joiner at the handover. The replica may handle the new epoch before that observer's disconnection, and `handle_disconnection` then keeps its answers. They would count with the joiner's stake until the joiner answers. A unit test reproduced it, and it is [fixed](leases-with-floors.md#wrong-guesses) from the disconnection on.

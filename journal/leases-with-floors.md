@@ -75,7 +75,7 @@ An early idea for new networks was a command that creates unflagged directories 
 | The reports of one process are ordered, so keep the greatest. | In 2 of 400 random seeds, a peer claimed a lock 1,000 slots ahead and then stopped lying. Its true reports compared as lower and never counted again. | The lock and the slot are merged separately. |
 | The same for a recovery's pending answer. | Two nodes stayed `recovering` for 25 slots beside a finalizing quorum. | An answer that contradicts the pending one replaces it. |
 | A plausible clock may open slots. | A tester (a model) wiped a founder with two thirds of the genesis stake, and started it an hour fast. It was its own quorum until it fetched the handovers, saved slot 1,804, and could not sign for that hour. | A flagged process needs the clocks of intact peers with over a third of stake. A whole intact quorum was rejected: one wrong clock among the needed peers would block the recovery. An open slot for each epoch would also do, but costs an fsync at each handover. |
-| A peer is an observer if its index is beyond the set. | The same tester read that a new epoch can reach the replica before the end of an observer's session, whose index a joining node then has. In a unit test, the observer's lease kept counting with that node's stake. | What counts is the set when the session began. The lease still counts between those two inputs. |
+| A peer is an observer if its index is beyond the set. | The same tester read that a new epoch can reach the replica before the end of an observer's session, whose index a joining node then has. In a unit test, the observer's lease kept counting with that node's stake. | The transport reports each session's identity, and a session counts only with the member's. See [An observer counted with a joiner's stake](lease-tests.md#an-observer-counted-with-a-joiners-stake). |
 | A signer that hangs shows in its unanswered votes. | By reading: it now blocks the open slot, so no vote is ever requested. | The stall detector counts the open slot as a request. |
 | A node that neither votes nor locks has stalled. | In the intended halt, the intact nodes got no permit and blamed their own disks. | No vote is due without a live quorum. |
 

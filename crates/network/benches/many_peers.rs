@@ -58,7 +58,7 @@ fn spawn_responder(peer: &TestNode) {
     spawn(move || {
         for event in events {
             let is_large = match event {
-                ControlEvent::Connected(_) => false,
+                ControlEvent::Connected(..) => false,
                 ControlEvent::Packet(delivery) if delivery.packet.topic == Topic::Control => {
                     send_packet(delivery.packet);
                     continue;

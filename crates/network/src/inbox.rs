@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
-use slotfin_types::{Handover, NodeIndex, Packet, Topic};
+use slotfin_types::{Handover, NodeIdentity, NodeIndex, Packet, Topic};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Charged for each packet, which bounds the number of small ones.
@@ -34,8 +34,8 @@ impl Delivery {
 /// `Disconnected`, which alternate.
 #[derive(Debug)]
 pub enum ControlEvent {
-    /// A session began. Packets of all classes can be sent from now on.
-    Connected(NodeIndex),
+    /// A session with this identity began. Packets of all classes can be sent from now on.
+    Connected(NodeIndex, NodeIdentity),
     /// The session ended, and its unsent packets were dropped.
     Disconnected(NodeIndex),
     /// The measured upload rate changed, in Mbit/s. `None` if the link limits nothing.

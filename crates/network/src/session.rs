@@ -65,7 +65,7 @@ impl SessionTask {
             last_session_id = control.info.purpose.session_id;
             tracing::info!(peer = %node, "peer connected");
             self.peer.set_connected(&self.state, true);
-            self.state.inboxes.deliver_event(ControlEvent::Connected(node));
+            self.state.inboxes.deliver_event(ControlEvent::Connected(node, peer.identity));
 
             let mut data_tasks = PerClass::default();
             let reason;

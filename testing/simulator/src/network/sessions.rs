@@ -248,7 +248,8 @@ impl Sessions {
     ) {
         let Some((_, transitions)) = self.transitions.pop_due_events(now) else { return };
         for Transition { nodes: [left, right], version } in transitions {
-            let is_admitted = self.get_admitted_identities([left, right]).is_some();
+            let identities = self.get_admitted_identities([left, right]);
+            let is_admitted = identities.is_some();
             let session = self.sessions[compute_pair_index(left, right)];
             if session.version != version {
                 continue;
@@ -273,8 +274,12 @@ impl Sessions {
                 if session.state != SessionState::Closed {
                     deliver_event(node, TransportEvent::Disconnected(self.machines.get_node(peer)));
                 }
-                if is_accepted {
-                    deliver_event(node, TransportEvent::Connected(self.machines.get_node(peer)));
+                if let Some(identities) = identities.filter(|_| is_accepted) {
+                    let identity = identities[usize::from(peer == right)];
+                    deliver_event(
+                        node,
+                        TransportEvent::Connected(self.machines.get_node(peer), identity),
+                    );
                 }
             }
             self.sessions[compute_pair_index(left, right)].state =

@@ -95,7 +95,9 @@ fn restarted_peers_do_not_count_for_the_confirm_vote_of_their_floors_slot() {
 fn an_answer_to_another_process_ends_a_lease() {
     let mut harness = Harness::new(1);
     let leases = [1, 1, 2, 1].map(|boot_id| {
-        harness.pass_input(ReplicaInput::PeerConnected(harness.ranking[0]));
+        let peer = harness.ranking[0];
+        let identity = harness.replica.context.spec().set.get_member(peer).unwrap().identity;
+        harness.pass_input(ReplicaInput::PeerConnected(peer, identity));
         harness.fetch_answer(boot_id).lease.unwrap()
     });
     assert_eq!(leases.map(|lease| lease == leases[0]), [true, true, false, false]);

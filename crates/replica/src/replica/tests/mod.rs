@@ -8,5 +8,6 @@ mod leases;
 mod proposals;
 mod pulls;
 mod relays;
+mod sessions;
 mod signing;
 mod stalls;
