@@ -42,7 +42,7 @@ have their own index.
 - [Copies filled the pool beside half-empty blocks](bug-copies-exhaust-pool-memory.md)
 - [A payroll in which every amount was corrected was paid again](bug-corrected-payroll-is-paid-twice.md)
 - [A corrupt copy of a rarely saved value failed `verify-data` after every restart](bug-corrupt-value-file-stays.md)
-- [Proofs sent to few nodes can suppress honest votes (partly open)](bug-counted-proofs-suppress-collected-votes.md)
+- [Proofs sent to few nodes can suppress honest votes](bug-counted-proofs-suppress-collected-votes.md)
 - [A late crossed dial ended both sessions, and all name look-ups started at once](bug-crossed-dials.md)
 - [After a clock step, a valid statement cursor counted as one of another chain](bug-cursor-refused-after-clock-step.md)
 - [A cut-off process and its replacement signed conflicting votes](bug-cut-off-copy-signs-twice.md)

@@ -33,6 +33,11 @@ The ablations falsify inputs, such as a floor or a generation, so the node has n
 
 Now 21 ablations fall within six campaigns, or 200,000 moves. The others take 22, 52 and 135.
 
+## Result
+
+At commit 6fd5d17, 200 campaigns on each of 12 sets of 2 to 7 nodes, with uneven stake, liars and handovers, made
+84 million moves and found no conflict. In 3.3 million of those states, two processes of one node had signed.
+
 ## Wrong guesses
 
 - I expected answers from another epoch to be unsafe on any sets. With the same four nodes in both

@@ -150,3 +150,23 @@ One 32-core machine, alternately. Every run passed, and nothing was refused or e
 
 Sorted by the last column, the six runs are also sorted by p99, so they neither show nor exclude a change in latency.
 The target of 5.45 s is not shown on the full file. CPU time is 5% higher in every pair.
+
+## The customer's file between releases
+
+`customer.toml` on one 32-core machine, three runs of each commit, alternately. The short form has 48 s and one burst of 10 s.
+
+| Form | Commit | p99 of each run, s | Acknowledgement p99, ms | Cores of a node |
+|---|---|---|--:|--:|
+| Short | 9400a1a | 5.46, 5.44, 5.40 | 60 to 62 | 0.87 to 0.89 |
+| | 6266c6c | 5.69, 5.58, 5.55 | 64 to 74 | 0.83 to 0.86 |
+| Full | fe319eb | 5.97, 5.57, 6.64 | 62 to 217 | 0.89 to 0.91 |
+| | 6266c6c | 5.87, 5.62, 5.75 | 67 to 88 | 0.85 |
+
+**The full runs show no gain.** Their host was contended, and their p99 [follows that contention](#the-full-customer-file-against-the-last-release).
+
+What the correctness fixes cost: the full `customer.toml` on one 32-core machine, three runs of each commit, alternately. No run had a refused or expired payment. The slowest had the most contended host: its cores waited 77 s in all, and the others' at most 9 s.
+
+| Commit | p99 of each run, s | Acknowledgement p99, ms | CPU time of all processes, s |
+|---|---|---|---|
+| 92339bf | 5.45, 5.43, 5.46 | 67, 65, 70 | 3,292, 3,257, 3,302 |
+| 51dd9d3 | 5.59, 5.42, 5.42 | 64, 61, 59 | 3,364, 3,226, 3,245 |
