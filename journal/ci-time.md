@@ -86,3 +86,10 @@ each of a directory, became 88 tests of one file each, with the same checks.
   processes. Reading them found one race, never observed: a devnet test probed four ports before it met
   the fifth that guarded them, and meanwhile held what the other test's devnet was about to take. The guard
   is now the first port.
+
+## On an idle machine
+
+At commit 58ab8a9, `.ci/run` passed from a fresh clone on 32 cores in 11 min 6 s, with 203 core-minutes, and with the
+crates and Debian packages already downloaded. The builds took 325 s and the 1,465 Rust tests 338 s. `soak.toml` and
+`a_fleet_at_50_mbit_s_takes_a_partition_a_change_and_a_burst` each ran for that whole time, while half of the cores
+were idle for the last minutes. They are the next to split.

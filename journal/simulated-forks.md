@@ -58,3 +58,21 @@ No failure follows a restart.
 | 2001973 | One node has a clock lag of 7, 8 s after a flood, with slots of 2 s. 353a9c9 passes the same file. Not traced. |
 
 The joiners' sweep is weaker than its size suggests: its step of 5 ms is wider than the gap that remains in that file. The smaller scenario with delays is the better test.
+
+## 10,000 seeds at 58ab8a9
+
+`--random --seeds 3000000..3005000`, with and without `--changes`, after back-pressure, subscriptions and the changes to
+admission: no safety violation, and 9 liveness violations. 353a9c9 had 25 in 10,000, but with the earlier generator, and
+with checkers that did not count flagged stake as absent. None is traced, so a restart is not excluded as a cause.
+
+| Seed | `--changes` | Slowest uplink, Mbit/s | Slot, s | Failure |
+|---|---|--:|--:|---|
+| 3002896 | no | 5 | 4 | The network has lag 7. |
+| 3003880 | no | 20 | 4 | One node has clock lag 5. A smaller failing form is one kill and a later flood. |
+| 3004550 | no | 10,000 | 2 | The network has lag 4 for 1 s, with loss, skew and a liar, and no restart. |
+| 3001161 | yes | 25 | 4 | The network has lag 4 for 0.2 s. |
+| 3002399 | yes | 1,000 | 2 | The network has lag 4 for 1.2 s, with skew, loss, liars and kills. |
+| 3002576 | yes | 20 | 4 | One node has clock lag 5. |
+| 3003891 | yes | 20 | 4 | One node has clock lag 5. |
+| 3004170 | yes | 50 | 4 | One node has clock lag 4. |
+| 3004778 | yes | 20 | 4 | The network has lag 4. A smaller failing form kills all nodes in a burst, between two changes, and two of them again. |
