@@ -131,3 +131,11 @@ enough. The encoding is unchanged. The gain was not timed by itself.
   instant. That changes the rule and needs a clique of a quorum, and was not built.
 - Simulating 262,144 validators on 1,000 nodes exhausted 32 GB after about ten slots.
 - The planner takes about three times as long as before, on the replica's thread, whenever the roster changes.
+
+## 1,000 nodes at 58ab8a9
+
+One unweighted simulation of `nodes-1000-validators-4096.toml`, with two cores and shortened to 96 s, keeps every promise:
+lag 2, and a p99 of 6.86 s before the cut and 8.46 s over the run. 353a9c9 had lag 7, 7.6 s and 26.6 s. There are no digests
+yet. The leases, retries without a broadcast, the budget of signature checks and subscriptions were not measured
+separately, and the simulator's charge for relayed batches was corrected in between. The run ends 7 s after the cut begins,
+and samples 216 payments, so its p99 is rough. No root proof met its deadline.
