@@ -141,6 +141,7 @@ export interface Validator {
 /** The content of `genesis.json`. */
 export interface Genesis {
   format_version: number;
+  protocol_version?: number;
   genesis_time_ms: number;
   slot_duration_ms?: number;
   prover_profile: string;

@@ -5,8 +5,8 @@ use std::{collections::HashMap, path::Path};
 use anyhow::{Context as _, anyhow, bail, ensure};
 use slotfin_crypto::{KeyError, ValidatorKeys};
 use slotfin_types::{
-    ChainSpec, Genesis, GenesisNode, GenesisValidator, Hash, NodeIndex, ProverProfile, UnixMs,
-    directories::create_directories,
+    ChainSpec, Genesis, GenesisNode, GenesisValidator, Hash, NodeIndex, ProtocolVersion,
+    ProverProfile, UnixMs, directories::create_directories,
 };
 
 use crate::{
@@ -33,6 +33,8 @@ pub struct NetworkSetup {
     pub nodes: Vec<StakedNode>,
     /// The accounts at height 0.
     pub balances: OpeningBalances,
+    /// The version of epoch 0.
+    pub protocol_version: ProtocolVersion,
     /// The start of slot 0.
     pub genesis_time_ms: UnixMs,
     /// The duration of a slot.
@@ -117,6 +119,7 @@ fn draft_genesis(setup: &NetworkSetup) -> anyhow::Result<Genesis> {
     }
     Ok(Genesis {
         format_version: Genesis::FORMAT_VERSION,
+        protocol_version: setup.protocol_version,
         genesis_time_ms: setup.genesis_time_ms,
         prover_profile: setup.prover_profile,
         max_block_payments: Genesis::DEFAULT_MAX_BLOCK_PAYMENTS,

@@ -7,8 +7,9 @@ use ssz_derive::{Decode, Encode};
 use utoipa::ToSchema;
 
 use crate::{
-    BlsPublicKey, BlsSignature, ChainSpec, Epoch, GenesisValidator, Hash, Member, Membership,
-    NodeIdentity, NodeIndex, OperatorKey, Slot, Stake, ValidatorSet, hash_parts, text::decimal,
+    BlsPublicKey, BlsSignature, ChainParameters, ChainSpec, Epoch, GenesisValidator, Hash, Member,
+    Membership, NodeIdentity, NodeIndex, OperatorKey, ProtocolVersion, Slot, Stake, ValidatorSet,
+    hash_parts, text::decimal,
 };
 
 define_bytes! {
@@ -178,6 +179,14 @@ impl Change {
         hash_parts(&[b"slotfin/change-acceptance/v1", &change_id.0])
     }
 
+    /// The version that this change activates, if any.
+    pub fn get_activated_version(&self) -> Option<ProtocolVersion> {
+        let is_version =
+            |update: &&ParameterUpdate| update.name.0 == ChainParameters::PROTOCOL_VERSION_NAME;
+        let value = self.parameters.iter().find(is_version)?.value;
+        Some(ProtocolVersion(value.try_into().unwrap_or(u32::MAX)))
+    }
+
     /// Checks that the change ends `epoch`, and has not expired in `slot`.
     pub fn check_current(&self, epoch: Epoch, slot: Slot) -> Result<(), ChangeError> {
         if self.epoch != epoch {
@@ -212,6 +221,11 @@ impl Change {
             if !is_ascending {
                 return Err(format!("{field} repeats an entry or is not in ascending order"));
             }
+        }
+        // A release that lacks the version must still be able to verify this change's handover.
+        let entry_count = self.removed_nodes.len() + self.nodes.len() + self.parameters.len();
+        if self.get_activated_version().is_some() && entry_count > 1 {
+            return Err("a change that sets protocol_version may change nothing else".into());
         }
         match self.nodes.iter().find(|update| update.name.0.len() > Name::MAX_BYTES) {
             Some(NodeUpdate { node, .. }) => {

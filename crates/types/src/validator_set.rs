@@ -7,7 +7,8 @@ use ssz::Encode as _;
 use utoipa::ToSchema;
 
 use crate::{
-    Genesis, GenesisValidator, Hash, MAX_EXPIRY_SLOTS, NodeIdentity, NodeIndex, hash_parts,
+    Genesis, GenesisValidator, Hash, MAX_EXPIRY_SLOTS, NodeIdentity, NodeIndex, ProtocolVersion,
+    hash_parts,
 };
 
 /// An account's index has 32 bits, and a limit may be exceeded slightly.
@@ -18,10 +19,14 @@ define_bytes! {
     OperatorKey(32)
 }
 
-/// The limits that a change can set. Only `max_block_payments` affects the validity of a block;
-/// the others are enforced before a payment is acknowledged.
+/// The values that a change can set. Only `protocol_version` and `max_block_payments` affect the
+/// validity of a block; the others are enforced before a payment is acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ChainParameters {
+    /// The version of the rules.
+    #[serde(default = "ProtocolVersion::get_base")]
+    #[schema(required)]
+    pub protocol_version: ProtocolVersion,
     /// The largest number of payments in a valid block.
     pub max_block_payments: u32,
     /// The largest number of accounts.
@@ -33,13 +38,16 @@ pub struct ChainParameters {
 }
 
 impl ChainParameters {
+    /// The name of `protocol_version` in a change.
+    pub const PROTOCOL_VERSION_NAME: &str = "protocol_version";
+
     /// The largest value of `max_block_payments`.
     pub const MAX_BLOCK_PAYMENTS: u32 = 1 << 20;
 
     /// The fewest payments in a slot for which an admitted set of parameters leaves room.
     const MIN_PAYMENTS_PER_SLOT: u64 = 100;
 
-    /// The name and value of each parameter, with the lowest value that a new genesis or a change may
+    /// The name and value of each limit, with the lowest value that a new genesis or a change may
     /// give it. A lower value is valid, but stops payments.
     pub fn list_with_minimums(&self, genesis: &Genesis) -> [(&'static str, u64, u64); 4] {
         let min_rate = Self::MIN_PAYMENTS_PER_SLOT;
@@ -57,6 +65,7 @@ impl ChainParameters {
         let default_accounts =
             genesis.account_count.saturating_mul(2).clamp(4_000_000, MAX_STATE_LIMIT);
         Self {
+            protocol_version: genesis.protocol_version,
             max_block_payments: genesis.max_block_payments,
             max_accounts: genesis.max_accounts.unwrap_or(default_accounts),
             max_new_accounts_per_slot: genesis.max_new_accounts_per_slot.unwrap_or(32_768),
@@ -73,6 +82,13 @@ impl ChainParameters {
     /// Sets the parameter `name`. The error names the allowed names or values.
     pub fn set_value(&mut self, name: &str, value: u64) -> Result<(), String> {
         match name {
+            Self::PROTOCOL_VERSION_NAME => {
+                let next = self.protocol_version + 1;
+                if value != u64::from(next.0) {
+                    return Err(format!("{name} is {value}, expected the next version, {next}"));
+                }
+                self.protocol_version = next;
+            }
             "max_block_payments" => {
                 check_count(name, value, Self::MAX_BLOCK_PAYMENTS.into())?;
                 self.max_block_payments = value as u32;
@@ -83,7 +99,7 @@ impl ChainParameters {
             _ => {
                 return Err(format!(
                     "parameter {name:?} is unknown, expected max_block_payments, max_accounts, \
-                     max_new_accounts_per_slot or max_unexpired_ids"
+                     max_new_accounts_per_slot, max_unexpired_ids or protocol_version"
                 ));
             }
         }

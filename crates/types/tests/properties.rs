@@ -127,8 +127,9 @@ fn hex_accepts_case_and_prefix_and_names_a_bad_value() {
 
 #[test]
 fn every_consensus_parameter_changes_the_chain_id() {
-    let edits: [fn(&mut Genesis); 11] = [
+    let edits: [fn(&mut Genesis); 12] = [
         |_| {},
+        |genesis| genesis.protocol_version = ProtocolVersion::TRANSACTIONS,
         |genesis| genesis.genesis_time_ms += 1,
         |genesis| genesis.prover_profile = ProverProfile::LeanVm,
         |genesis| genesis.max_block_payments += 1,
@@ -165,4 +166,50 @@ fn state_limits_are_hashed_validated_and_settable() {
     parameters.set_value("max_new_accounts_per_slot", 9).unwrap();
     assert_eq!((parameters.max_accounts, parameters.max_new_accounts_per_slot), (5_000, 9));
     assert!(parameters.set_value("max_unexpired_ids", 0).is_err());
+}
+
+/// The TypeScript client's tests expect the same chain id.
+#[test]
+fn a_genesis_has_version_5_unless_it_names_a_later_one() {
+    let text = include_str!("../../../bin/slotfin/tests/fixtures/version-1/genesis.json");
+    let spec = ChainSpec::from_json(text).unwrap();
+    assert_eq!(spec.get_protocol_version(), ProtocolVersion(5));
+    assert!(!serde_json::to_string(&spec.genesis).unwrap().contains("protocol_version"));
+    let parse_with_version = |version: u32| {
+        ChainSpec::from_json(&text.replacen('{', &format!("{{\"protocol_version\": {version},"), 1))
+    };
+    assert_eq!(parse_with_version(5).unwrap().chain_id, spec.chain_id);
+    let later = parse_with_version(6).unwrap();
+    assert!(later.get_protocol_version().has_transactions());
+    assert_eq!(
+        later.chain_id.to_string(),
+        "fe4d226a3c51e0907ced9f1cc813b4383f97328555731ef60983809f82224622"
+    );
+    assert!(parse_with_version(4).unwrap_err().to_string().contains("protocol_version is 4"));
+}
+
+#[test]
+fn a_change_raises_the_version_by_one_and_changes_nothing_else() {
+    let genesis = Genesis::without_keys(2, [(NodeIndex(0), 1), (NodeIndex(1), 1)]);
+    let spec = ChainSpec::new(genesis).unwrap();
+    let create_change = |parameters: &[(&str, u64)]| Change {
+        chain_id: spec.chain_id,
+        parameters: (parameters.iter())
+            .map(|&(name, value)| ParameterUpdate { name: Name(name.into()), value })
+            .collect(),
+        ..Change::default()
+    };
+    let activation = create_change(&[("protocol_version", 6)]);
+    let next_set = activation.compute_next_set(&spec).unwrap();
+    assert_eq!(next_set.parameters.protocol_version, ProtocolVersion(6));
+    for (change, expected) in [
+        (create_change(&[("protocol_version", 5)]), "expected the next version, 6"),
+        (create_change(&[("protocol_version", 7)]), "expected the next version, 6"),
+        (create_change(&[("protocol_version", (1 << 32) + 6)]), "expected the next version, 6"),
+        (create_change(&[("max_accounts", 9), ("protocol_version", 6)]), "nothing else"),
+        (Change { removed_nodes: vec![NodeIndex(1)], ..activation }, "nothing else"),
+    ] {
+        let error = change.compute_next_set(&spec).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
 }

@@ -8,7 +8,7 @@ use slotfin_testkit::{
     fleet::Distribution,
     scenario::{MAX_TPS, Scenario},
 };
-use slotfin_types::ProverProfile;
+use slotfin_types::{ProtocolVersion, ProverProfile};
 
 const SEPARATE_MACHINES: &str = "Separate machines";
 /// Beside one of these, `clap` does not enforce `requires = "prepare_only"`.
@@ -50,6 +50,9 @@ pub struct Args {
     /// Cost model of proofs: reference, leanvm or leanmultisig [default: reference]
     #[arg(long, value_name = "NAME")]
     profile: Option<ProverProfile>,
+    /// Version of the rules; 6 enables transactions [default: that of `slotfin genesis`]
+    #[arg(long, value_name = "N")]
+    protocol_version: Option<ProtocolVersion>,
     /// Take the sizes, stake, placement, profile and seed from this scenario file
     #[arg(long, value_name = "FILE")]
     scenario: Option<PathBuf>,
@@ -87,6 +90,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         stake: args.stake,
         placement: args.placement,
         profile: args.profile,
+        protocol_version: args.protocol_version,
         seed: args.seed,
         genesis_time_ms: args.genesis_time_ms,
         api_port: args.api_port,

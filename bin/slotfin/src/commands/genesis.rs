@@ -5,7 +5,7 @@ use std::{path::PathBuf, process::ExitCode};
 use serde_json::json;
 use slotfin_genesis::{NetworkSetup, OpeningBalances, PublicNode, StakedNode, create_network};
 use slotfin_node::Clock;
-use slotfin_types::{ChainSpec, ProverProfile, Stake, Timing};
+use slotfin_types::{ChainSpec, ProtocolVersion, ProverProfile, Stake, Timing};
 
 use super::accept_checkpoint::REPETITION_WARNING;
 use super::output::Output;
@@ -29,6 +29,9 @@ pub struct Args {
     /// Duration of a slot: 2000 to 12000
     #[arg(long, value_name = "MS", default_value_t = Timing::DEFAULT.slot_ms(), value_parser = clap::value_parser!(u64).range(Timing::SLOT_MS_RANGE))]
     slot_duration_ms: u64,
+    /// Version of the rules; 6 enables transactions
+    #[arg(long, value_name = "N", default_value_t = ProtocolVersion::NEW_CHAIN_DEFAULT)]
+    protocol_version: ProtocolVersion,
     /// Limit on accounts [default: twice those in --balances, at least 4000000]
     #[arg(long, value_name = "N")]
     max_accounts: Option<u64>,
@@ -67,6 +70,7 @@ fn write_network(args: &Args) -> anyhow::Result<ExitCode> {
     let setup = NetworkSetup {
         nodes: nodes.collect::<anyhow::Result<_>>()?,
         balances: OpeningBalances::read_file(&args.balances)?,
+        protocol_version: args.protocol_version,
         genesis_time_ms: args.genesis_time_ms.unwrap_or_else(|| Clock::default().read_ms()),
         slot_duration_ms: args.slot_duration_ms,
         max_accounts: args.max_accounts,
@@ -86,6 +90,7 @@ fn write_network(args: &Args) -> anyhow::Result<ExitCode> {
         &json!({
             "chain_id": chain_id, "genesis_time_ms": genesis.genesis_time_ms,
             "slot_duration_ms": genesis.slot_duration_ms,
+            "protocol_version": genesis.protocol_version,
             "node_count": node_count, "validator_count": validator_count,
             "total_stake": total_stake.to_string(), "account_count": account_count,
             "total_balance": total_balance.to_string(), "output_directory": directory,

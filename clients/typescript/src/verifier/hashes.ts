@@ -6,6 +6,7 @@ import { encodeInteger, normalizeKey, parseHex } from "../hex.js";
 import { encodeBody } from "../payment-format.js";
 import type { BlockHeader, Genesis, Hex, Payment, Receipt, Validator } from "../types.js";
 
+const BASE_PROTOCOL_VERSION = 5;
 const DEFAULT_SLOT_DURATION_MS = 4_000;
 const MAX_CLOCK_SKEW_MS = 1_000;
 const MAX_EXPIRY_SLOTS = 150;
@@ -51,6 +52,7 @@ export function computeChainId(genesis: Genesis): Hex {
   };
   const limitNames = ["max_accounts", "max_new_accounts_per_slot", "max_unexpired_ids"] as const;
   const hashedLimitNames = limitNames.some((name) => genesis[name]) ? limitNames : [];
+  const version = genesis.protocol_version ?? BASE_PROTOCOL_VERSION;
   return bytesToHex(
     hashParts([
       utf8ToBytes("slotfin/genesis/v1"),
@@ -59,6 +61,7 @@ export function computeChainId(genesis: Genesis): Hex {
       ...genesis.nodes.map((node) => parseHex("identity", node.identity, 32)),
       ...genesis.validators.flatMap(encodeValidator),
       ...hashedLimitNames.map((name) => encodeInteger(name, genesis[name] ?? 0, 8)),
+      ...(version === BASE_PROTOCOL_VERSION ? [] : [encodeInteger("protocol_version", version, 8)]),
     ]),
   );
 }

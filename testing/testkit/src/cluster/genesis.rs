@@ -54,9 +54,12 @@ impl ChainSettings {
             self.network;
         format!(
             "--nodes {nodes} --validators {validators} --wallets {wallets} --stake {stake} \
-             --placement {placement} --profile {profile} --seed {}, slot_duration_ms {}, \
-             max_block_payments {}",
-            self.seed, self.network.slot_duration_ms, self.network.max_block_payments
+             --placement {placement} --profile {profile} --seed {} --protocol-version {}, \
+             slot_duration_ms {}, max_block_payments {}",
+            self.seed,
+            self.network.protocol_version,
+            self.network.slot_duration_ms,
+            self.network.max_block_payments
         )
     }
 }
@@ -114,6 +117,7 @@ fn generate_genesis(
     });
     Ok(Genesis {
         format_version: Genesis::FORMAT_VERSION,
+        protocol_version: network.protocol_version,
         genesis_time_ms: genesis_time_ms.unwrap_or_else(read_clock_ms),
         prover_profile: network.profile,
         max_block_payments: network.max_block_payments,

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context as _, ensure};
 use serde_json::json;
-use slotfin_types::{ChainSpec, ProverProfile, UnixMs};
+use slotfin_types::{ChainSpec, ProtocolVersion, ProverProfile, UnixMs};
 
 use crate::{
     cluster::{ChainSettings, Cluster, Layout, Override, ProcessState, open_genesis},
@@ -52,6 +52,8 @@ pub struct DevnetOptions {
     pub placement: Option<Distribution>,
     /// The cost model of proofs.
     pub profile: Option<ProverProfile>,
+    /// The version of epoch 0.
+    pub protocol_version: Option<ProtocolVersion>,
     /// Seeds the stake ranks and the load.
     pub seed: Option<u64>,
     /// The start of slot 0.
@@ -80,7 +82,10 @@ impl DevnetOptions {
         let (seed, base) = match (&self.scenario, ChainSettings::read_existing(layout)?) {
             (Some(scenario), _) => (scenario.seed, scenario.network.clone()),
             (None, Some(existing)) => (existing.seed, existing.network),
-            (None, None) => (DEFAULT_SEED, defaults),
+            (None, None) => {
+                let protocol_version = ProtocolVersion::NEW_CHAIN_DEFAULT;
+                (DEFAULT_SEED, NetworkSettings { protocol_version, ..defaults })
+            }
         };
         let nodes =
             self.nodes.unwrap_or(base.nodes.min(self.validators.unwrap_or(usize::MAX).max(1)));
@@ -91,6 +96,7 @@ impl DevnetOptions {
             stake: self.stake.unwrap_or(base.stake),
             placement: self.placement.unwrap_or(base.placement),
             profile: self.profile.unwrap_or(base.profile),
+            protocol_version: self.protocol_version.unwrap_or(base.protocol_version),
             slot_duration_ms: base.slot_duration_ms,
             max_block_payments: base.max_block_payments,
             max_accounts: base.max_accounts,

@@ -7,7 +7,7 @@ mod target;
 use std::{fmt::Display, ops::RangeInclusive, path::Path};
 
 use serde::{Deserialize, Serialize};
-use slotfin_types::{Genesis, ProverProfile, Timing, text::decode_text};
+use slotfin_types::{Genesis, ProtocolVersion, ProverProfile, Timing, text::decode_text};
 
 use crate::fleet::Distribution;
 pub use change::{PlannedChange, ScenarioChange};
@@ -75,6 +75,9 @@ pub struct NetworkSettings {
     pub node_mbit_s: u64,
     /// The cost model of proofs.
     pub profile: ProverProfile,
+    /// The version of epoch 0.
+    #[serde(skip_serializing_if = "ProtocolVersion::is_base")]
+    pub protocol_version: ProtocolVersion,
     /// The duration of a slot.
     pub slot_duration_ms: u64,
     /// The largest number of payments in a block.
@@ -102,6 +105,7 @@ impl Default for NetworkSettings {
             site_rtt_ms: 0,
             node_mbit_s: 1_000,
             profile: ProverProfile::Reference,
+            protocol_version: ProtocolVersion::BASE,
             slot_duration_ms: Timing::DEFAULT.slot_ms(),
             max_block_payments: Genesis::DEFAULT_MAX_BLOCK_PAYMENTS,
             max_accounts: None,
@@ -211,6 +215,7 @@ impl NetworkSettings {
         check_range("network.site_rtt_ms", self.site_rtt_ms, 0..=10_000)?;
         check_range("network.node_mbit_s", self.node_mbit_s, 1..=1_000_000)?;
         check_range("network.slot_duration_ms", self.slot_duration_ms, Timing::SLOT_MS_RANGE)?;
+        check_range("network.protocol_version", self.protocol_version, ProtocolVersion::SUPPORTED)?;
         for (key, limit, min_limit) in [
             ("network.max_accounts", self.max_accounts, self.wallets),
             ("network.max_new_accounts_per_slot", self.max_new_accounts_per_slot, 1),
