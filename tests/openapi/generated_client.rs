@@ -25,8 +25,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     assert_eq!(payments_api::get_payments(node, vec![id.clone()], None)?, expected_items);
 
     let (account, end_ms) = (&payment.recipient, Some(time_ms));
+    let reference = Some(payment.reference.as_str());
     let get_page = |credits| {
-        chain_api::get_statement(node, account, None, None, None, end_ms, None, None, None, credits)
+        chain_api::get_statement(
+            node, account, None, None, None, end_ms, None, None, None, credits, reference,
+        )
     };
     assert_eq!(&get_page(None)?.payments[0].id, id);
     assert!(get_page(Some(false))?.payments.iter().all(|entry| &entry.id != id));

@@ -4,18 +4,11 @@
 // holds its price. Its release is the line in state.json that a fulfilment process would act on.
 // Releases and the cursor are committed together, so a crash neither repeats nor loses one.
 
-import {
-  closeSync,
-  existsSync,
-  fsyncSync,
-  openSync,
-  readFileSync,
-  renameSync,
-  writeFileSync,
-} from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type BlockPayment, Client, type Hex, NodeError } from "../src/index.js";
+import { commitState, loadState } from "./state-file.js";
 
 const RETRY_DELAY_MS = 1_000;
 
@@ -28,25 +21,6 @@ export interface ShopState {
   parentRoot?: Hex;
   /** The id of the payment for each released order, by reference. */
   releases: Record<Hex, Hex>;
-}
-
-function syncPath(path: string): void {
-  const descriptor = openSync(path, "r");
-  fsyncSync(descriptor);
-  closeSync(descriptor);
-}
-
-function loadState(directory: string): ShopState | undefined {
-  const path = join(directory, "state.json");
-  return existsSync(path) ? JSON.parse(readFileSync(path, "utf8")) : undefined;
-}
-
-function commitState(directory: string, state: ShopState): void {
-  const temporaryPath = join(directory, "state.json.tmp");
-  writeFileSync(temporaryPath, JSON.stringify(state, null, 2));
-  syncPath(temporaryPath);
-  renameSync(temporaryPath, join(directory, "state.json"));
-  syncPath(directory);
 }
 
 /** Why `payment` releases nothing; undefined if it pays an open order. */
@@ -183,7 +157,7 @@ async function runShop(directory: string, account: string, nodes: string[]): Pro
     for (const url of nodes) void backfillOrders(url, directory, account, state);
     return state;
   };
-  let savedState = loadState(directory);
+  let savedState = loadState<ShopState>(directory);
   if (savedState) startBackfills(savedState);
   for (; ; await sleep(RETRY_DELAY_MS)) {
     const isNew = !savedState;

@@ -50,6 +50,8 @@ export interface StatementOptions {
   beforeHeight?: number;
   fromTimeMs?: number;
   beforeTimeMs?: number;
+  /** Only the payments with this reference. */
+  reference?: Hex;
   /** Default: `asc`, oldest first. */
   order?: "asc" | "desc";
   signal?: AbortSignal;
@@ -271,6 +273,11 @@ export class Client {
     return followBlocks(this.#pool, normalizeAccount(recipient), cursor, signal);
   }
 
+  /** `followPayments` with all payments, for a custodian with many accounts or for an explorer. */
+  followBlocks({ signal, ...cursor }: FollowOptions): AsyncGenerator<Block, never> {
+    return followBlocks(this.#pool, undefined, cursor, signal);
+  }
+
   /**
    * Yields the debits and credits of `account`, and returns the height as of which they are complete.
    * If an upper bound has passed by this machine's clock, they are all that it includes. One of the
@@ -281,7 +288,8 @@ export class Client {
     options: StatementOptions = {},
   ): AsyncGenerator<StatementEntry, StatementEnd> {
     const { signal, ...bounds } = options;
-    const query = new URLSearchParams();
+    // A filter may leave pages empty, so it uses the largest.
+    const query = new URLSearchParams(bounds.reference ? { limit: "1000" } : {});
     for (const [name, value] of Object.entries(bounds)) {
       if (value !== undefined) query.set(name.replace(/[A-Z]/g, "_$&").toLowerCase(), `${value}`);
     }

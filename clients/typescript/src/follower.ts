@@ -1,4 +1,4 @@
-// Follows a recipient's payments block by block. Heights are the same on all nodes, so any node can
+// Follows a recipient's payments, or all, block by block. Heights are the same on all nodes, so any node can
 // continue where another one stopped, and each block must name the previous one as its parent.
 
 import { Deadline, runInScope, sleep, subscribeToAbort } from "./cancellation.js";
@@ -51,15 +51,15 @@ async function openStream(
   }
 }
 
-function formatEventsPath(recipient: Hex, fromHeight: number): string {
-  return `/v1/events?from_height=${fromHeight}&recipient=${recipient}`;
+function formatEventsPath(recipient: Hex | undefined, fromHeight: number): string {
+  return `/v1/events?from_height=${fromHeight}${recipient ? `&recipient=${recipient}` : ""}`;
 }
 
 /** Like a stream of `node`, but it holds a connection only while finalized blocks are arriving. */
 async function* pollBlocks(
   pool: NodePool,
   node: Node,
-  recipient: Hex,
+  recipient: Hex | undefined,
   fromHeight: number,
   signal: AbortSignal,
   reportProgress: () => void,
@@ -112,7 +112,7 @@ async function searchBlock(
 
 export async function* followBlocks(
   pool: NodePool,
-  recipient: Hex,
+  recipient: Hex | undefined,
   start: Cursor,
   signal?: AbortSignal,
 ): AsyncGenerator<Block, never> {

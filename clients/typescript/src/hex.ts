@@ -28,6 +28,14 @@ export function parseInteger(name: string, value: number | string | bigint): big
   return BigInt(value);
 }
 
+/** An amount of money, from 1 to 2^64 - 1. */
+export function parseAmount(name: string, value: string | bigint): bigint {
+  const amount = parseInteger(name, value);
+  if (amount < 1n || amount >= 2n ** 64n)
+    throw new RangeError(`${name} is ${value}, expected 1 to 2^64 - 1`);
+  return amount;
+}
+
 /** `value` in `byteCount` little-endian bytes. */
 export function encodeInteger(
   name: string,

@@ -10,6 +10,7 @@ export {
 export { ForkError, NodeError, NotAcceptedError, ReceiptError, UndecidedError } from "./errors.js";
 export { type Cursor, getCursorAfter } from "./follower.js";
 export type { ClientOptions } from "./node-pool.js";
+export { formatPaymentUri, type PaymentUri, parsePaymentUri } from "./payment-uri.js";
 export type * from "./types.js";
 export { ReceiptVerifier, type VerifiedPayment, verifyReceipt } from "./verifier/receipts.js";
 export { Wallet } from "./wallet.js";

@@ -49,7 +49,7 @@ export interface Block {
   parent_root: Hex;
   proposer: number;
   payment_count: number;
-  /** The payments to the followed recipient, `declined` ones included. */
+  /** All payments, or those to the followed recipient, `declined` ones included. */
   payments: BlockPayment[];
 }
 

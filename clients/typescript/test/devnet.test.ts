@@ -76,7 +76,11 @@ test(
     const statement: string[] = [];
     for await (const entry of client.listAccountPayments(payee.address, { fromTimeMs: 1 }))
       statement.push(`${entry.direction} ${entry.amount}`);
-    assert.deepEqual(statement, ["credit 1250"]);
+    for (const reference of [signed.payment.reference, "00".repeat(16)]) {
+      for await (const entry of client.listAccountPayments(payer.address, { reference }))
+        statement.push(`${entry.direction} ${entry.amount}`);
+    }
+    assert.deepEqual(statement, ["credit 1250", "debit 1250"]);
 
     const overdraft = await client.signPayment(payee, { recipient: payer.account, amount: 1251n });
     await assert.rejects(client.settlePayment(overdraft, signal), NotAcceptedError);

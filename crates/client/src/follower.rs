@@ -1,4 +1,4 @@
-//! Follows a recipient's payments block by block. Heights are the same on all nodes, so any node can
+//! Follows a recipient's payments, or all, block by block. Heights are the same on all nodes, so any node can
 //! continue where another one stopped, and each block must name the previous one as its parent.
 
 use bytes::Bytes;
@@ -45,10 +45,10 @@ struct EventStream {
 
 type Connection = BoxFuture<'static, Result<(usize, (EventStream, StatusResponse)), ClientError>>;
 
-/// Delivers every finalized block once and in order, with the payments to one recipient.
+/// Delivers every finalized block once and in order, with all payments or those to one recipient.
 pub struct PaymentFollower {
     client: Client,
-    recipient: AccountKey,
+    recipient: Option<AccountKey>,
     cursor: Cursor,
     /// A slot that is not before that of the cursor's parent block.
     max_parent_slot: Option<Slot>,
@@ -70,9 +70,14 @@ impl Client {
 
     /// Follows the payments to `recipient` from a stored [`PaymentFollower::get_cursor`].
     pub fn resume_payments(&self, recipient: AccountKey, cursor: Cursor) -> PaymentFollower {
+        PaymentFollower { recipient: Some(recipient), ..self.follow_blocks(cursor) }
+    }
+
+    /// Follows all payments from `cursor`, for a custodian with many accounts or for an explorer.
+    pub fn follow_blocks(&self, cursor: Cursor) -> PaymentFollower {
         PaymentFollower {
             client: self.clone(),
-            recipient,
+            recipient: None,
             cursor,
             max_parent_slot: None,
             next_node_index: self.get_preferred_index(),
@@ -128,7 +133,8 @@ impl PaymentFollower {
     fn start_connection(&self) -> Connection {
         let (client, from_height) = (self.client.clone(), self.cursor.from_height);
         let (start_time, first_index) = (self.next_connection_time, self.next_node_index);
-        let path = format!("/v1/events?from_height={from_height}&recipient={}", self.recipient);
+        let filter = self.recipient.map(|key| format!("&recipient={key}")).unwrap_or_default();
+        let path = format!("/v1/events?from_height={from_height}{filter}");
         Box::pin(async move {
             sleep_until(start_time).await;
             let (client, path, delay) = (&client, &path, client.get_hedge_delay());

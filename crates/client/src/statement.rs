@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use slotfin_types::{
-    AccountKey, Height, UnixMs,
+    AccountKey, Height, Reference, UnixMs,
     api::{ErrorCode, StatusResponse},
     statement::{Order, StatementResponse},
 };
@@ -21,6 +21,8 @@ pub struct StatementQuery {
     pub from_time_ms: Option<UnixMs>,
     /// The earliest time to exclude.
     pub before_time_ms: Option<UnixMs>,
+    /// Only the payments with this reference. Any page may then be empty.
+    pub reference: Option<Reference>,
     /// Default: oldest first.
     pub order: Order,
     /// The size of a page: 1 to 1,000. Default: 100.

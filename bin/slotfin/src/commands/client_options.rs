@@ -50,6 +50,13 @@ impl NodeOptions {
             .block_on(command(client))
     }
 
+    /// Uses only nodes of the chain `expected`.
+    pub fn require_chain(&mut self, expected: Hash) -> anyhow::Result<()> {
+        let actual = *self.chain_id.get_or_insert(expected);
+        anyhow::ensure!(actual == expected, "--chain-id is {actual}, expected {expected}");
+        Ok(())
+    }
+
     /// The options of each node by itself. A question about a node must not fail over to another.
     pub fn split_nodes(&self) -> Vec<Self> {
         self.urls.iter().map(|url| Self { urls: vec![url.clone()], ..*self }).collect()

@@ -13,7 +13,7 @@ use jiff::{
 };
 use slotfin_client::StatementQuery;
 use slotfin_types::{
-    Height, UnixMs,
+    Height, Reference, UnixMs,
     api::{BlockPayment, PaymentStatus},
     statement::{Direction, StatementEntry},
 };
@@ -41,6 +41,9 @@ pub struct Args {
     /// Stop before this height
     #[arg(long, value_name = "HEIGHT")]
     before_height: Option<u64>,
+    /// List only the payments with this reference
+    #[arg(long, value_name = "HEX")]
+    reference: Option<Reference>,
     #[command(flatten)]
     nodes: NodeOptions,
 }
@@ -67,6 +70,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         before_height: args.before_height.map(Height),
         from_time_ms: args.from_time_ms,
         before_time_ms: args.before_time_ms,
+        reference: args.reference,
         limit: Some(PAGE_PAYMENT_COUNT),
         ..StatementQuery::default()
     };

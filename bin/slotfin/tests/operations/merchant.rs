@@ -86,6 +86,22 @@ fn an_interrupted_payroll_pays_each_row_once() {
         assert_eq!(workspace.expect_exit_code(&mistyped_command, 3)["error"]["code"], "not_found");
     }
     check_statement(&workspace, &observer_flags);
+    check_payment_request(&workspace, &observer_flags);
+}
+
+fn check_payment_request(workspace: &Workspace, observer_flags: &str) {
+    let request_command = format!("request {} --amount 77", derive_address(1));
+    let request = workspace.expect_success(&request_command);
+    let [uri, reference] = ["uri", "reference"].map(|name| request[name].as_str().unwrap());
+    let command = format!("pay --key-file payer.wallet.json {observer_flags} --uri {uri}");
+    workspace.expect_error(&format!("{command} --amount 78"), "--uri has 77");
+    workspace.expect_error(&format!("{command}&chain_id={:064}", 1), "has chain_id");
+    let id = workspace.get_field(&command, "id");
+    let command = format!("statement --key-file payer.wallet.json --reference {reference}");
+    let output = workspace.run_command(&format!("{command} {observer_flags}"));
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert_eq!(text.lines().count(), 2, "{text}");
+    assert!(text.contains(",debit,finalized,77,-77,") && text.contains(&id), "{text}");
 }
 
 fn check_statement(workspace: &Workspace, observer_flags: &str) {

@@ -4,7 +4,7 @@ use std::{net::IpAddr, ops::Range, time::Duration};
 
 use axum::{Extension, Json, extract::State};
 use slotfin_types::{
-    AccountKey, BlockHeader, ChainSpec, Height, MAX_CLOCK_SKEW_MS, UnixMs,
+    AccountKey, BlockHeader, ChainSpec, Height, MAX_CLOCK_SKEW_MS, Reference, UnixMs,
     api::{BlockPayment, ErrorCode, ErrorResponse},
     statement::{
         Direction, IncludedPayment, Order, PageCursor, PageRequest, Position, StatementEntry,
@@ -44,6 +44,8 @@ const LAST_BLOCK_TIMEOUT: Duration = Duration::from_secs(4);
             description = "The `next_cursor` of the previous page."),
         ("credits" = Option<bool>, Query, description = "`false` omits the payments with direction \
             `credit`. They still count toward `limit`, so any page may be empty."),
+        ("reference" = Option<Reference>, Query, description = "Omits the payments with another \
+            reference. They too count toward `limit`."),
     ),
     responses(
         (status = 200, description = "The page.", body = StatementResponse),
@@ -60,6 +62,7 @@ pub(super) async fn get_statement(
 ) -> ApiResult<Json<StatementResponse>> {
     let order = query.parse_value("order")?.unwrap_or_default();
     let has_credits = query.parse_value("credits")?.unwrap_or(true);
+    let reference = query.parse_value::<Reference>("reference")?;
     let limit = query.parse_value("limit")?.unwrap_or(DEFAULT_LIMIT);
     if !(1..=MAX_LIMIT).contains(&limit) {
         return Err(ApiError::new(
@@ -95,6 +98,7 @@ pub(super) async fn get_statement(
             .payments
             .iter()
             .filter(|included| has_credits || included.payment.sender == account)
+            .filter(|included| reference.is_none_or(|value| included.payment.reference == value))
             .map(|included| describe_entry(backend.get_spec(), account, included));
         Ok(Json(StatementResponse {
             payments: payments.collect(),

@@ -55,6 +55,18 @@ async fn pages_cover_exactly_the_requested_heights_and_times() {
 }
 
 #[tokio::test]
+async fn a_reference_selects_its_payments_across_empty_pages() {
+    let (server, reference) = (start_server_with_chain(), slotfin_types::Reference([7; 16]));
+    let payments = [(61, 0), (62, 1), (63, 0)].map(|(amount, recipient_index)| {
+        slotfin_types::Payment { reference, ..create_payment(amount, recipient_index) }
+    });
+    server.node.finalize_block(payments.into());
+    assert_eq!(read_amounts(&server, &format!("reference={reference}")).await, [61, 63]);
+    let response = server.get(&format_path("reference=42")).await;
+    assert_error(response, 400, ErrorCode::Malformed, &["reference"]).await;
+}
+
+#[tokio::test]
 async fn a_page_that_could_be_wrong_is_refused() {
     let server = start_server_with_chain();
     server

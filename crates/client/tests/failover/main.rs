@@ -257,6 +257,17 @@ async fn a_payment_that_one_node_could_not_replicate_goes_to_the_next() {
 }
 
 #[tokio::test]
+async fn a_follower_without_a_filter_names_no_recipient() {
+    let router = Router::new().fallback(async |uri: Uri| match uri.query() {
+        Some("from_height=3") => Ok(format_event(3)),
+        _ => Err(StatusCode::BAD_REQUEST),
+    });
+    let cursor = Cursor { from_height: Height(3), parent_root: None };
+    let mut follower = start_nodes([router]).await.follow_blocks(cursor);
+    assert_eq!(follower.receive_block().await.unwrap().height, Height(3));
+}
+
+#[tokio::test]
 async fn a_follower_stops_at_a_fork_also_after_a_restart() {
     let format_forked_event = |height| format_event(height + 1).replace("1111", "2222");
     let client = start_nodes([mock_stream(format_forked_event, 0)]).await;
