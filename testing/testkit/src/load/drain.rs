@@ -34,6 +34,8 @@ const MAX_CONCURRENT_NODES: usize = 128;
 const STATUSES_PATH: &str = "/v1/payments/statuses";
 /// A node may have to read a block for each sampled id.
 const STATUSES_TIMEOUT: Duration = Duration::from_secs(10);
+/// A generator that completes no submission for this long has failed.
+const GENERATOR_STALL_TIMEOUT_MS: u64 = 60_000;
 /// The longest wait for one more payment list.
 const LISTING_TIMEOUT_MS: u64 = 100_000;
 
@@ -55,6 +57,9 @@ pub(super) async fn drain_payments(session: &Session) {
     let is_drained =
         || session.get_progress().is_finished && session.tracker.lock().count_undecided() == 0;
     wait_until(expiry_deadline_ms, is_drained).await;
+    // Every payment has expired, so the nodes gain no time. How long the generator needs for the rest
+    // of its schedule depends on the machine, and the report states how late it was.
+    session.queue.wait_until_empty(GENERATOR_STALL_TIMEOUT_MS).await;
     if !session.get_progress().is_finished {
         let message = "the load generator did not send and await all scheduled payments".to_owned();
         session.nodes.report_violation(Check::Run, message);
