@@ -53,9 +53,24 @@ pub(crate) struct Progress {
     pub(crate) bytes_since_request: usize,
     /// The unwritten chunks of HTTP/2 responses, oldest first, with their streams' reset signals.
     pub(crate) unsent_chunks: BTreeMap<u64, (Instant, Arc<Notify>)>,
+    /// An upper bound on the input that TLS holds, and the part of it from the latest read.
+    undecrypted_bytes: usize,
+    last_read_bytes: usize,
 }
 
 impl Progress {
+    /// Returns an upper bound on the input that TLS then holds.
+    pub(crate) fn add_encrypted_input(&mut self, byte_count: usize) -> usize {
+        self.last_read_bytes = byte_count;
+        self.undecrypted_bytes += byte_count;
+        self.undecrypted_bytes
+    }
+
+    /// TLS has completed a record, and reads only while it has no complete one.
+    pub(crate) fn record_decryption(&mut self) {
+        self.undecrypted_bytes = self.last_read_bytes;
+    }
+
     pub(crate) fn is_http2(&self) -> bool {
         self.preface_bytes == HTTP2_PREFACE.len()
     }
@@ -154,10 +169,13 @@ impl Activity {
     ///
     /// A client that closes only its sending side still expects its answer, and looks the same until
     /// it is sent data. So it gets the first byte of the next response early, to which a closed
-    /// socket replies with a reset.
-    pub(crate) async fn wait_for_disconnect(&self, socket: &TcpStream) {
+    /// socket replies with a reset. That byte would corrupt TLS, where any close is a disconnect.
+    pub(crate) async fn wait_for_disconnect(&self, socket: &TcpStream, has_tls: bool) {
         while socket.ready(Interest::READABLE).await.is_ok_and(|ready| !ready.is_read_closed()) {
             sleep(DISCONNECT_POLL_PERIOD).await;
+        }
+        if has_tls {
+            return;
         }
         {
             let mut progress = self.progress.lock();

@@ -112,7 +112,7 @@ pub(crate) struct ConnectionTable {
 impl ConnectionTable {
     /// One client gets at most three quarters of the memory for connections.
     pub(crate) fn new(config: &ApiConfig) -> Self {
-        let MemoryLimits { connection_count, .. } = MemoryLimits::new(config.memory_bytes);
+        let MemoryLimits { connection_count, .. } = MemoryLimits::new(config);
         let choose_limit = |key, count, budget_count| {
             Limit { count, key }.min(Limit {
                 count: budget_count,

@@ -1,12 +1,12 @@
 //! What bounds an HTTP/2 connection beyond the limits of `h2`: its memory, and the cancellation of
 //! one of its streams.
 
-use std::{io, net::IpAddr, sync::Arc};
+use std::sync::Arc;
 
 use futures_util::future::select;
 use tokio::sync::Notify;
 
-use crate::{limits::Http2Lease, memory::CONNECTION_BYTES, state::SharedState};
+use crate::memory::CONNECTION_BYTES;
 
 /// The buffers and tables of `h2` with all streams open and a full credit of minimal frames.
 const MAX_CONNECTION_BYTES: usize = 512 << 10;
@@ -22,6 +22,16 @@ pub(crate) struct ConnectionLoad {
     pub(crate) unprocessed_bytes: usize,
     pub(crate) bytes_since_request: usize,
     pub(crate) stream_count: usize,
+}
+
+impl ConnectionLoad {
+    /// What `h2` may allocate beyond [`CONNECTION_BYTES`].
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        (self.unprocessed_bytes * MEMORY_BYTES_PER_INPUT_BYTE
+            + self.bytes_since_request.min(MAX_PARTIAL_HEAD_BYTES)
+            + self.stream_count * STREAM_BYTES)
+            .min(MAX_CONNECTION_BYTES - CONNECTION_BYTES)
+    }
 }
 
 tokio::task_local! {
@@ -46,35 +56,5 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamE
         tokio::spawn(async move {
             select(stream, std::pin::pin!(signal.notified())).await;
         });
-    }
-}
-
-/// Charges a client for the tables of its connection. They never shrink, so neither does this.
-pub(crate) struct ConnectionMemory {
-    state: SharedState,
-    client: IpAddr,
-    leases: Vec<Http2Lease>,
-}
-
-impl ConnectionMemory {
-    pub(crate) fn new(state: SharedState, client: IpAddr) -> Self {
-        Self { state, client, leases: Vec::new() }
-    }
-
-    /// Leases what `h2` may allocate under `load`.
-    pub(crate) fn record_load(
-        &mut self,
-        load: ConnectionLoad,
-        eviction_signal: &Arc<Notify>,
-    ) -> io::Result<()> {
-        let required_bytes = (load.unprocessed_bytes * MEMORY_BYTES_PER_INPUT_BYTE
-            + load.bytes_since_request.min(MAX_PARTIAL_HEAD_BYTES)
-            + load.stream_count * STREAM_BYTES)
-            .min(MAX_CONNECTION_BYTES - CONNECTION_BYTES);
-        while self.leases.len() * CONNECTION_BYTES < required_bytes {
-            let lease = self.state.limits.lease_http2_memory(self.client, eviction_signal);
-            self.leases.push(lease.or(Err(io::ErrorKind::OutOfMemory))?);
-        }
-        Ok(())
     }
 }

@@ -28,11 +28,13 @@ const MAX_CHANGE_BODY_BYTES: usize = 16 << 20;
 pub(crate) const MAX_PAYMENT_BODY_BYTES: usize = 8 << 10;
 /// The rate of large bodies that uses up a client's request rate.
 const CLIENT_BODY_BYTES_PER_SECOND: u64 = 64 << 20;
+/// A TLS handshake counts toward the rate like a body of this size, which allows 2,048 a second.
+const HANDSHAKE_BODY_BYTES: usize = 32 << 10;
 /// The step in which the memory of a body without a declared length grows.
 const BODY_GROWTH_BYTES: usize = 64 << 10;
 
-/// [`CONNECTION_BYTES`] of an HTTP/2 connection's tables.
-pub(crate) struct Http2Lease {
+/// [`CONNECTION_BYTES`] of a connection's HTTP/2 tables or TLS buffers.
+pub(crate) struct BufferLease {
     _lease: Lease,
     _counter: Arc<()>,
 }
@@ -44,8 +46,8 @@ pub(crate) struct Limits {
     pub(crate) repetitions: RepetitionQueue,
     request_rates: DefaultKeyedRateLimiter<IpAddr>,
     requests: FairQuota,
-    /// Each [`Http2Lease`] in `requests` holds a clone.
-    http2_lease_counter: Arc<()>,
+    /// Each [`BufferLease`] in `requests` holds a clone.
+    buffer_lease_counter: Arc<()>,
     /// One unit for each HTTP/1.1 request from a proxy.
     proxied_connections: FairQuota,
     bodies: FairQuota,
@@ -58,7 +60,7 @@ pub(crate) struct Limits {
 impl Limits {
     pub(crate) fn new(config: &ApiConfig) -> Self {
         let quota = Quota::per_second(config.max_requests_per_second_per_client);
-        let memory = MemoryLimits::new(config.memory_bytes);
+        let memory = MemoryLimits::new(config);
         let connections = ConnectionTable::new(config);
         let [proxied_count, _] = connections.get_proxied_limits();
         Self {
@@ -68,7 +70,7 @@ impl Limits {
             repetitions: RepetitionQueue::new(proxied_count, to_duration(config.send_timeout_ms)),
             request_rates: DefaultKeyedRateLimiter::keyed(quota),
             requests: FairQuota::default(),
-            http2_lease_counter: Arc::default(),
+            buffer_lease_counter: Arc::default(),
             proxied_connections: FairQuota::default(),
             streams: FairQuota::default(),
             bodies: FairQuota::default(),
@@ -81,17 +83,17 @@ impl Limits {
     }
 
     pub(crate) fn get_request_bytes(&self) -> usize {
-        let table_bytes = (Arc::strong_count(&self.http2_lease_counter) - 1) * CONNECTION_BYTES;
+        let table_bytes = (Arc::strong_count(&self.buffer_lease_counter) - 1) * CONNECTION_BYTES;
         self.requests.get_used_bytes().saturating_sub(table_bytes)
     }
 
-    pub(crate) fn lease_http2_memory(
+    pub(crate) fn lease_connection_buffer(
         &self,
         client: IpAddr,
         eviction_signal: &Arc<Notify>,
-    ) -> ApiResult<Http2Lease> {
+    ) -> ApiResult<BufferLease> {
         let lease = self.lease_request_memory(client, CONNECTION_BYTES, true, eviction_signal)?;
-        Ok(Http2Lease { _lease: lease, _counter: self.http2_lease_counter.clone() })
+        Ok(BufferLease { _lease: lease, _counter: self.buffer_lease_counter.clone() })
     }
 
     /// Counts a proxy's HTTP/1.1 connection toward the `client` whose request occupies it.
@@ -120,7 +122,8 @@ impl Limits {
         may_use_reserve: bool,
         eviction_signal: &Arc<Notify>,
     ) -> ApiResult<Lease> {
-        let connection_bytes = self.connections.get_connection_count() as usize * CONNECTION_BYTES;
+        let connection_bytes =
+            self.connections.get_connection_count() as usize * self.memory.connection_bytes;
         let reserve_bytes = if may_use_reserve { self.memory.reserve_bytes } else { 0 };
         let capacity = Capacity::new(self.memory.request_bytes - connection_bytes + reserve_bytes);
         (self.requests.acquire_lease(client, byte_count, capacity, Some(eviction_signal)))
@@ -175,6 +178,10 @@ impl Limits {
              {CLIENT_BODY_BYTES_PER_SECOND} body bytes a second"
         );
         Err(ApiError::new(ErrorCode::Overloaded, message))
+    }
+
+    pub(crate) fn check_handshake_rate(&self, client: IpAddr) -> ApiResult<()> {
+        self.check_request_rate(client, HANDSHAKE_BODY_BYTES)
     }
 
     pub(crate) fn remove_idle_clients(&self) {

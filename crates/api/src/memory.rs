@@ -2,8 +2,12 @@
 
 use bytes::Bytes;
 
+use crate::ApiConfig;
+
 /// The buffers and tasks of one connection, with one small request body or response chunk.
 pub(crate) const CONNECTION_BYTES: usize = 32 << 10;
+/// The keys and buffers of TLS, while the client's records are small.
+const TLS_CONNECTION_BYTES: usize = 24 << 10;
 /// The size of a response chunk while the shared buffer is full. It is part of the connection's own
 /// memory, so stalled clients cannot stop another client's response.
 pub(crate) const SMALL_CHUNK_BYTES: usize = 8 << 10;
@@ -13,6 +17,8 @@ const MAX_BUFFER_BYTES: usize = 64 << 20;
 #[derive(Clone, Copy)]
 pub(crate) struct MemoryLimits {
     pub(crate) connection_count: u32,
+    /// What each connection is charged, on either listener.
+    pub(crate) connection_bytes: usize,
     /// For connections, the requests that share one, and awaited ids.
     pub(crate) request_bytes: usize,
     /// Beyond `request_bytes`, for responses and for monitoring.
@@ -26,11 +32,14 @@ pub(crate) struct MemoryLimits {
 }
 
 impl MemoryLimits {
-    pub(crate) fn new(memory_bytes: usize) -> Self {
-        let sixteenth_bytes = memory_bytes / 16;
-        let connection_count = 10 * sixteenth_bytes / CONNECTION_BYTES;
+    pub(crate) fn new(config: &ApiConfig) -> Self {
+        let sixteenth_bytes = config.memory_bytes / 16;
+        let connection_bytes =
+            CONNECTION_BYTES + config.tls.as_ref().map_or(0, |_| TLS_CONNECTION_BYTES);
+        let connection_count = 10 * sixteenth_bytes / connection_bytes;
         Self {
             connection_count: connection_count.try_into().unwrap_or(u32::MAX),
+            connection_bytes,
             request_bytes: 21 * sixteenth_bytes / 2,
             reserve_bytes: sixteenth_bytes / 2,
             body_bytes: (2 * sixteenth_bytes).min(MAX_BUFFER_BYTES),

@@ -82,7 +82,7 @@ impl ApiState {
         Ok(Self {
             status: backend.subscribe_status(),
             is_stopping: watch::Sender::new(false),
-            blocks: BlockCache::new(backend.clone(), MemoryLimits::new(config.memory_bytes)),
+            blocks: BlockCache::new(backend.clone(), MemoryLimits::new(&config)),
             receipts: FairQueue::new("receipts", MAX_CONCURRENT_RECEIPTS),
             uncached_receipts: FairQueue::new(
                 "receipts of old blocks",

@@ -141,7 +141,9 @@ impl NodeConfig {
             &mut self.audit_log,
             &mut self.fault_file,
         ];
-        for path in required.into_iter().chain(optional.into_iter().flatten()) {
+        let tls_files =
+            self.api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
+        for path in required.into_iter().chain(optional.into_iter().flatten()).chain(tls_files) {
             *path = base_directory.join(&path);
         }
     }

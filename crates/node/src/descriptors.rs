@@ -10,6 +10,8 @@ use crate::NodeConfig;
 
 /// For storage, the account index, the runtimes, and API connections that are being refused.
 const BASE_DESCRIPTOR_COUNT: usize = 432;
+/// The second listener, and the connections that it is refusing.
+const TLS_DESCRIPTOR_COUNT: usize = 129;
 
 /// Lowers the API's connection limits to what the open-file limit leaves for them.
 pub(crate) fn fit_connection_limits(
@@ -18,7 +20,8 @@ pub(crate) fn fit_connection_limits(
 ) -> anyhow::Result<()> {
     let limit = rlimit::Resource::NOFILE.get_soft()?.min(u32::MAX.into()) as u32;
     let peer_count = node_count + config.network.observers.len();
-    let reserved = (BASE_DESCRIPTOR_COUNT + count_max_sockets(peer_count)) as u32;
+    let tls_count = config.api.tls.as_ref().map_or(0, |_| TLS_DESCRIPTOR_COUNT);
+    let reserved = (BASE_DESCRIPTOR_COUNT + tls_count + count_max_sockets(peer_count)) as u32;
     let available = NonZeroU32::new(limit.saturating_sub(reserved)).with_context(|| {
         format!(
             "the open-file limit is {limit}, expected more than {reserved} for {peer_count} nodes: \

@@ -1,4 +1,5 @@
-//! SIGHUP: reopens the audit log, and reloads the peer addresses, the observers and the key files.
+//! SIGHUP: reopens the audit log, and reloads the peer addresses, the observers, the key files and
+//! the TLS certificate.
 
 use std::{
     path::{Path, PathBuf},
@@ -7,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context as _, anyhow};
+use slotfin_api::{ApiConfig, TlsCertificate, TlsConfig};
 use slotfin_crypto::NodeSecrets;
 use tokio::{
     signal::unix::Signal,
@@ -56,6 +58,7 @@ impl FileReader {
 pub(crate) struct Reloader {
     pub context: DriverContext,
     pub audit_log: Option<Arc<AuditLog>>,
+    pub certificate: Option<TlsCertificate>,
     /// As it was loaded, before the node derived its limits.
     pub initial_config: NodeConfig,
     pub load_config: ConfigLoader,
@@ -68,6 +71,7 @@ impl Reloader {
         let reloader = Arc::new(self);
         let [audit_reader, config_reader, key_reader, next_key_reader] =
             ["audit_log", "the configuration", "key_file", "next_key_file"].map(FileReader::new);
+        let certificate_reader = FileReader::new("the files of api.tls");
         while hangup.recv().await.is_some() {
             if let Some(log) = reloader.audit_log.clone()
                 && let Err(error) = audit_reader.run_read(move || log.reopen_file()).await
@@ -95,6 +99,11 @@ impl Reloader {
                     is_complete = false;
                 }
             }
+            if let Err(error) = reloader.load_certificate(&certificate_reader, config.api.tls).await
+            {
+                tracing::error!("kept the loaded TLS certificate: {error:#}");
+                is_complete = false;
+            }
             if is_complete {
                 tracing::info!("reloaded the configuration");
             }
@@ -108,22 +117,39 @@ impl Reloader {
         Ok(network.set_identity_seeds(seeds)?)
     }
 
+    async fn load_certificate(
+        &self,
+        reader: &FileReader,
+        config: Option<TlsConfig>,
+    ) -> anyhow::Result<()> {
+        if let Some((certificate, config)) = self.certificate.as_ref().zip(config) {
+            let read = move || Ok(TlsCertificate::read_files(&config)?);
+            certificate.replace_with(&reader.run_read(read).await?);
+        }
+        Ok(())
+    }
+
     /// Applies the peers and the observers of `config`, and returns it.
     fn apply_config(&self, config: NodeConfig) -> anyhow::Result<NodeConfig> {
         (self.context.network)
             .set_configured_peers(config.network.list_addresses(), config.network.observers.clone())
             .context("invalid [network] table")?;
         let initial = &self.initial_config;
+        let mut tls = config.api.tls.clone();
+        if let Some((tls, initial)) = tls.as_mut().zip(initial.api.tls.as_ref()) {
+            *tls = TlsConfig { listen: tls.listen, ..initial.clone() };
+        }
         let fixed_values = NodeConfig {
             key_file: initial.key_file.clone(),
             next_key_file: initial.next_key_file.clone(),
             network: NetworkConfig { listen: config.network.listen, ..initial.network.clone() },
+            api: ApiConfig { tls, ..config.api.clone() },
             ..config.clone()
         };
         if fixed_values != *initial {
             tracing::warn!(
-                "only key_file, next_key_file, network.peers and network.observers are reloaded; \
-                 the other changed values need a restart"
+                "only key_file, next_key_file, network.peers, network.observers and the files of \
+                 api.tls are reloaded; the other changed values need a restart"
             );
         }
         Ok(config)

@@ -16,3 +16,4 @@ mod restores;
 mod stopping;
 #[path = "../support/mod.rs"]
 mod support;
+mod tls;

@@ -8,7 +8,7 @@ use std::{
 
 use reqwest::{Body, Client, Method, RequestBuilder, Response};
 use serde_json::Value;
-use slotfin_api::{ApiConfig, ApiServer, ThreadHooks};
+use slotfin_api::{ApiConfig, ApiServer, Listeners, ThreadHooks};
 use slotfin_replica::SyncState;
 use slotfin_types::api::{ErrorCode, ErrorResponse};
 
@@ -30,11 +30,14 @@ impl TestServer {
     }
 
     pub fn with_config(config: ApiConfig) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let (address, node) = (listener.local_addr().unwrap(), Arc::new(FakeNode::new()));
+        Self::with_listeners(config, TcpListener::bind("127.0.0.1:0").unwrap().into())
+    }
+
+    pub fn with_listeners(config: ApiConfig, listeners: Listeners) -> Self {
+        let (address, node) = (listeners.plain.local_addr().unwrap(), Arc::new(FakeNode::new()));
         let client = Client::builder().no_proxy().pool_max_idle_per_host(0).timeout(TEST_TIMEOUT);
         let server =
-            ApiServer::start(config, listener, node.clone(), ThreadHooks::default()).unwrap();
+            ApiServer::start(config, listeners, node.clone(), ThreadHooks::default()).unwrap();
         Self { node, address, client: client.build().unwrap(), _server: server }
     }
 

@@ -20,4 +20,5 @@ mod slow_disk;
 mod staleness;
 mod statement;
 mod submission;
+mod tls;
 mod waits;
