@@ -15,15 +15,23 @@ start_devnet() {
   node_address=$(grep --only-matching '127.0.0.1:[0-9]*' "$directory/devnet.json" | sed --quiet 1p)
 }
 
+find_free_port() {
+  python3 -c 'import socket; print(socket.create_server(("127.0.0.1", 0)).getsockname()[1])'
+}
+
+# usage: run_proxy SITE CADDYFILE
+run_proxy() {
+  command -v caddy >/dev/null || scripts/install-tools caddy
+  SLOTFIN_SITE=$1 SLOTFIN_API=$node_address SLOTFIN_PROXY_IP=127.0.0.1 \
+    XDG_CONFIG_HOME=$directory XDG_DATA_HOME=$directory \
+    caddy run --config "$2" 2>>"$directory/caddy.log" &
+  pids+=("$!")
+}
+
 # Sets proxy_address, and waits until the node is ready.
 start_proxy() {
-  command -v caddy >/dev/null || scripts/install-tools caddy
-  proxy_address=127.0.0.1:$(python3 -c \
-    'import socket; print(socket.create_server(("127.0.0.1", 0)).getsockname()[1])')
-  SLOTFIN_SITE=http://$proxy_address SLOTFIN_API=$node_address SLOTFIN_PROXY_IP=127.0.0.1 \
-    XDG_CONFIG_HOME=$directory XDG_DATA_HOME=$directory \
-    caddy run --config deploy/Caddyfile 2>>"$directory/caddy.log" &
-  pids+=("$!")
+  proxy_address=127.0.0.1:$(find_free_port)
+  run_proxy "http://$proxy_address" deploy/Caddyfile
   wait_until_healthy "$proxy_address"
 }
 
