@@ -15,6 +15,10 @@ start_devnet() {
   node_address=$(grep --only-matching '127.0.0.1:[0-9]*' "$directory/devnet.json" | sed --quiet 1p)
 }
 
+list_node_pids() {
+  python3 -c 'import json, sys; [print(node["pid"]) for node in json.load(sys.stdin)["nodes"]]' <"$directory/devnet.json"
+}
+
 find_free_port() {
   python3 -c 'import socket; print(socket.create_server(("127.0.0.1", 0)).getsockname()[1])'
 }
