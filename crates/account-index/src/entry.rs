@@ -41,7 +41,7 @@ pub(crate) fn decode_position(key: &[u8]) -> Option<Position> {
 }
 
 pub(crate) fn encode_value(payment: &Payment, outcome: Outcome) -> EntryValue {
-    let mut value = [outcome as u8; 5];
+    let mut value = [outcome.to_byte(); 5];
     value[1..].copy_from_slice(&crc32fast::hash(&payment.as_ssz_bytes()).to_le_bytes());
     value
 }

@@ -138,9 +138,10 @@ impl BlockJson {
             json.extend([r#","reference":""#, short_hex.format(&payment.reference.0)]);
             json.push_str(match self.source.block.outcomes[index] {
                 Outcome::Paid => r#"","status":"finalized"}"#,
-                Outcome::InsufficientFunds => {
+                Outcome::InsufficientFunds | Outcome::OperationUnderfunded(_) => {
                     r#"","status":"declined","reason":"insufficient_funds"}"#
                 }
+                _ => r#"","status":"declined"}"#,
             });
         }
     }

@@ -185,7 +185,7 @@ impl ReceiptVerifier {
         }
         match receipt.outcome {
             Outcome::Paid => Ok(header),
-            Outcome::InsufficientFunds => Err(VerificationError::Declined(receipt.id)),
+            _ => Err(VerificationError::Declined(receipt.id)),
         }
     }
 }

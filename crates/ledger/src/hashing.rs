@@ -39,7 +39,10 @@ pub fn compute_ids(chain_id: &Hash, payments: &[Payment]) -> Vec<PaymentId> {
     let digests =
         hash_messages::<_, 192>(payments.len(), |index| payments[index].encode_message(chain_id));
     let pairs = digests.into_iter().zip(payments);
-    pairs.map(|(digest, payment)| PaymentId::new(payment.expiry_slot, &digest)).collect()
+    Vec::from_iter(pairs.map(|(digest, payment)| match payment.is_transaction_entry() {
+        true => payment.compute_id(chain_id),
+        false => PaymentId::new(payment.expiry_slot, &digest),
+    }))
 }
 
 /// The leaf of each of `payments`, with the outcome that `get_outcome` gives for its index.

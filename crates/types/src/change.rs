@@ -7,9 +7,9 @@ use ssz_derive::{Decode, Encode};
 use utoipa::ToSchema;
 
 use crate::{
-    BlsPublicKey, BlsSignature, ChainParameters, ChainSpec, Epoch, GenesisValidator, Hash, Member,
-    Membership, NodeIdentity, NodeIndex, OperatorKey, ProtocolVersion, Slot, Stake, ValidatorSet,
-    hash_parts, text::decimal,
+    AccountRole, BlsPublicKey, BlsSignature, ChainParameters, ChainSpec, Epoch, GenesisValidator,
+    Hash, Member, Membership, NodeIdentity, NodeIndex, OperatorKey, ProtocolVersion, Slot, Stake,
+    ValidatorSet, hash_parts, text::decimal,
 };
 
 define_bytes! {
@@ -87,7 +87,8 @@ pub struct NodeUpdate {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ParameterUpdate {
-    /// A field of `ChainParameters`.
+    /// A field of `ChainParameters`. `issuer_0` to `issuer_3` are the little-endian words of
+    /// `issuer`, zeros for none; likewise for `compliance`.
     pub name: Name,
     /// Its value from the next epoch on.
     #[serde(with = "decimal")]
@@ -222,6 +223,7 @@ impl Change {
                 return Err(format!("{field} repeats an entry or is not in ascending order"));
             }
         }
+        AccountRole::check_updates(&self.parameters)?;
         // A release that lacks the version must still be able to verify this change's handover.
         let entry_count = self.removed_nodes.len() + self.nodes.len() + self.parameters.len();
         if self.get_activated_version().is_some() && entry_count > 1 {

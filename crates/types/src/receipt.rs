@@ -6,13 +6,13 @@ use utoipa::ToSchema;
 
 use crate::{
     Block, BlockHeader, Certificate, CertificateError, ChainSpec, Handover, Hash, Outcome, Payment,
-    PaymentId, merkle,
+    PaymentId, merkle, outcome::OutcomeFields,
 };
 
 /// A payment with its outcome, its inclusion proof and a finality proof.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
-    /// The version of this format: 1.
+    /// The version of this format: 1 for a payment, 2 for an entry of a transaction.
     pub version: u32,
     /// The chain that finalized the payment.
     pub chain_id: Hash,
@@ -21,6 +21,8 @@ pub struct Receipt {
     /// The payment.
     pub payment: Payment,
     /// Only `paid` means that the money moved.
+    #[serde(flatten)]
+    #[schema(value_type = OutcomeFields)]
     pub outcome: Outcome,
     /// The payment's index in its block.
     pub payment_index: u32,
@@ -40,7 +42,7 @@ pub struct Receipt {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReceiptError {
     /// The receipt's version.
-    #[error("version is {0}, expected {expected}", expected = Receipt::VERSION)]
+    #[error("version is {0}, expected 1 for a payment or 2 for an entry of a transaction")]
     UnsupportedVersion(u32),
     /// The receipt's chain id and that of genesis.
     #[error("chain_id is {0}, but genesis has chain id {1}")]
@@ -69,8 +71,13 @@ pub enum ReceiptError {
 }
 
 impl Receipt {
-    /// The version of the JSON format.
+    /// The version of a payment's receipt.
     pub const VERSION: u32 = 1;
+
+    /// The version of the receipt of `payment`. Earlier verifiers refuse that of an entry.
+    pub fn select_version(payment: &Payment) -> u32 {
+        Self::VERSION + u32::from(payment.is_transaction_entry())
+    }
 
     /// The receipt of the payment at `payment_index` in `block`; `None` if there is no such index.
     pub fn from_block(
@@ -82,7 +89,7 @@ impl Receipt {
     ) -> Option<Self> {
         let payment = *block.payments.get(payment_index as usize)?;
         Some(Self {
-            version: Self::VERSION,
+            version: Self::select_version(&payment),
             chain_id,
             id: payment.compute_id(&chain_id),
             payment,
@@ -99,7 +106,7 @@ impl Receipt {
     /// payment's block. A receipt shows that money moved only if this passes, those signatures
     /// verify, and `outcome` is [`Outcome::Paid`]. `spec` is that of the proof's epoch.
     pub fn check_structure(&self, spec: &ChainSpec) -> Result<&BlockHeader, ReceiptError> {
-        if self.version != Self::VERSION {
+        if self.version != Self::select_version(&self.payment) {
             return Err(ReceiptError::UnsupportedVersion(self.version));
         }
         if self.chain_id != spec.chain_id {

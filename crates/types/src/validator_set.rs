@@ -7,8 +7,8 @@ use ssz::Encode as _;
 use utoipa::ToSchema;
 
 use crate::{
-    Genesis, GenesisValidator, Hash, MAX_EXPIRY_SLOTS, NodeIdentity, NodeIndex, ProtocolVersion,
-    hash_parts,
+    AccountKey, AccountRole, Genesis, GenesisValidator, Hash, MAX_EXPIRY_SLOTS, NodeIdentity,
+    NodeIndex, ProtocolVersion, hash_parts,
 };
 
 /// An account's index has 32 bits, and a limit may be exceeded slightly.
@@ -19,8 +19,8 @@ define_bytes! {
     OperatorKey(32)
 }
 
-/// The values that a change can set. Only `protocol_version` and `max_block_payments` affect the
-/// validity of a block; the others are enforced before a payment is acknowledged.
+/// The values that a change can set. The three limits of the state do not affect the validity of a
+/// block; they are enforced before a payment is acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ChainParameters {
     /// The version of the rules.
@@ -35,6 +35,14 @@ pub struct ChainParameters {
     pub max_new_accounts_per_slot: u64,
     /// The largest number of finalized payments whose `expiry_slot` has not passed.
     pub max_unexpired_ids: u64,
+    /// The account that mints, burns and seizes, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub issuer: Option<AccountKey>,
+    /// The account that freezes and unfreezes, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub compliance: Option<AccountKey>,
 }
 
 impl ChainParameters {
@@ -70,6 +78,8 @@ impl ChainParameters {
             max_accounts: genesis.max_accounts.unwrap_or(default_accounts),
             max_new_accounts_per_slot: genesis.max_new_accounts_per_slot.unwrap_or(32_768),
             max_unexpired_ids: genesis.max_unexpired_ids.unwrap_or(32 * u64::from(block_size)),
+            issuer: None,
+            compliance: None,
         }
     }
 
@@ -96,12 +106,25 @@ impl ChainParameters {
             "max_accounts" => self.max_accounts = value,
             "max_new_accounts_per_slot" => self.max_new_accounts_per_slot = value,
             "max_unexpired_ids" => self.max_unexpired_ids = value,
-            _ => {
-                return Err(format!(
-                    "parameter {name:?} is unknown, expected max_block_payments, max_accounts, \
-                     max_new_accounts_per_slot, max_unexpired_ids or protocol_version"
-                ));
-            }
+            _ => match AccountRole::parse_parameter_name(name) {
+                Some((role, word_index)) if self.protocol_version.has_transactions() => {
+                    role.set_word(self, word_index, value);
+                }
+                Some((role, _)) => {
+                    return Err(format!(
+                        "{} requires protocol_version {}, but the chain has {}",
+                        role.get_name(),
+                        ProtocolVersion::TRANSACTIONS,
+                        self.protocol_version
+                    ));
+                }
+                None => {
+                    return Err(format!(
+                        "parameter {name:?} is unknown, expected max_block_payments, max_accounts, \
+                         max_new_accounts_per_slot, max_unexpired_ids or protocol_version"
+                    ));
+                }
+            },
         }
         self.check_state_limits()
     }
@@ -187,6 +210,10 @@ impl ValidatorSet {
             ChainParameters::MAX_BLOCK_PAYMENTS.into(),
         )?;
         self.parameters.check_state_limits()?;
+        if self.parameters.issuer.is_some() && self.parameters.issuer == self.parameters.compliance
+        {
+            return Err("issuer and compliance must be different accounts".into());
+        }
         let (mut identities, mut operator_keys) = (HashSet::new(), HashSet::new());
         for (node, member) in self.iter_members() {
             if !identities.insert(member.identity) {

@@ -1,10 +1,13 @@
-//! Wallet keys, which sign payments.
+//! Wallet keys, which sign payments and transactions.
 
 use ed25519_dalek::{
     VerifyingKey,
     hazmat::{ExpandedSecretKey, raw_sign},
 };
-use slotfin_types::{AccountKey, Hash, Payment, PaymentSignature, Reference, hash_parts};
+use slotfin_types::{
+    AccountKey, Hash, Payment, PaymentSignature, Reference, SignedTransaction, Transaction,
+    hash_parts,
+};
 
 use super::{SignatureBackend, signing_key::SigningKey};
 
@@ -77,8 +80,26 @@ impl WalletKey {
         let signature = PaymentSignature::default();
         let mut payment =
             Payment { sender: self.account, recipient, amount, expiry_slot, reference, signature };
-        payment.signature = self.signing_key.sign_payment(chain_id, &payment);
+        payment.signature = self.signing_key.sign_message(&payment.encode_message(chain_id));
         payment
+    }
+
+    /// This key's signature of `transaction`, whose `signers` must already be complete.
+    pub fn sign_transaction(&self, chain_id: &Hash, transaction: &Transaction) -> PaymentSignature {
+        self.signing_key.sign_message(&transaction.encode_message(chain_id))
+    }
+
+    /// `transaction` with `keys` as its signers, signed by each of them.
+    pub fn sign_with_keys(
+        keys: &[&Self],
+        chain_id: &Hash,
+        mut transaction: Transaction,
+    ) -> SignedTransaction {
+        let mut keys = keys.to_vec();
+        keys.sort_by_key(|key| key.account);
+        transaction.signers = keys.iter().map(|key| key.account).collect();
+        let signatures = keys.iter().map(|key| key.sign_transaction(chain_id, &transaction));
+        SignedTransaction { signatures: signatures.collect(), transaction }
     }
 
     /// Another valid signature of this wallet's `payment`, different in each call. An id excludes the

@@ -1,13 +1,12 @@
 //! Verification with `ed25519-zebra`, whose curve library has AVX2 code.
 
 use ed25519_zebra::{VerificationKeyBytes, batch};
-use slotfin_types::{Hash, Payment};
 
+use super::SignedMessage;
 use crate::bisection::find_valid_items;
 
-fn create_item(chain_id: &Hash, payment: &Payment) -> batch::Item {
-    let key = VerificationKeyBytes::from(payment.sender.0);
-    (key, payment.signature.0.into(), &payment.encode_message(chain_id)).into()
+fn create_item(signed: &SignedMessage) -> batch::Item {
+    (VerificationKeyBytes::from(signed.key.0), signed.signature.0.into(), signed.message).into()
 }
 
 fn verify_all(items: &[batch::Item]) -> bool {
@@ -19,8 +18,8 @@ fn verify_all(items: &[batch::Item]) -> bool {
     verifier.verify(commonware_rand::rng()).is_ok()
 }
 
-/// Whether each of `payments` has a valid ZIP-215 signature.
-pub(super) fn verify_batch(chain_id: &Hash, payments: &[Payment]) -> Vec<bool> {
-    let items: Vec<_> = payments.iter().map(|payment| create_item(chain_id, payment)).collect();
+/// Whether each of `messages` has a valid ZIP-215 signature.
+pub(super) fn verify_batch(messages: &[SignedMessage]) -> Vec<bool> {
+    let items: Vec<_> = messages.iter().map(create_item).collect();
     find_valid_items(items.len(), usize::MAX, |range| verify_all(&items[range]))
 }

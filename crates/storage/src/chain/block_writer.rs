@@ -100,7 +100,7 @@ fn encode_body(
             bytes.clear();
         }
     }
-    bytes.extend(block.outcomes.iter().map(|outcome| *outcome as u8));
+    bytes.extend(block.outcomes.iter().map(|outcome| outcome.to_byte()));
     checksum.update(&bytes[record_start..]);
     bytes.extend(checksum.finalize().to_le_bytes());
     Ok(bytes)

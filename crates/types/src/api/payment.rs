@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::ErrorResponse;
-use crate::{Hash, Height, Outcome, PaymentId, Slot};
+use crate::{DeclineCode, Hash, Height, Outcome, PaymentId, Slot};
 
 /// The largest number of payments in one batch of submissions or of statuses.
 pub const MAX_BATCH_PAYMENTS: usize = 1_000;
@@ -51,16 +51,14 @@ impl Outcome {
     pub fn to_status(self) -> PaymentStatus {
         match self {
             Self::Paid => PaymentStatus::Finalized,
-            Self::InsufficientFunds => PaymentStatus::Declined,
+            _ => PaymentStatus::Declined,
         }
     }
 
     /// The `reason` that accompanies that status.
     pub fn to_decline_reason(self) -> Option<DeclineReason> {
-        match self {
-            Self::Paid => None,
-            Self::InsufficientFunds => Some(DeclineReason::InsufficientFunds),
-        }
+        (self.get_decline_code() == Some(DeclineCode::InsufficientFunds))
+            .then_some(DeclineReason::InsufficientFunds)
     }
 }
 

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fmt::Display, path::PathBuf, process::ExitCode,
 use anyhow::{bail, ensure};
 use slotfin_genesis::{PublicNode, divide_stake};
 use slotfin_types::{
-    ChainSpec, Change, Name, NodeIndex, NodeUpdate, ParameterUpdate, SignedChange, Slot,
-    ValidatorEntry,
+    AccountKey, AccountRole, ChainSpec, Change, Name, NodeIndex, NodeUpdate, ParameterUpdate,
+    SignedChange, Slot, ValidatorEntry,
 };
 
 use super::{
@@ -42,6 +42,12 @@ pub struct Args {
     /// Set a chain parameter, such as max_block_payments=100000
     #[arg(long = "set", value_name = "NAME=VALUE", value_parser = parse_pair::<u64>)]
     parameters: Vec<(String, u64)>,
+    /// Set the account that mints, burns and seizes, or remove it with `none`
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_role_account)]
+    issuer: Option<RoleAccount>,
+    /// Set the account that freezes and unfreezes, or remove it with `none`
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_role_account)]
+    compliance: Option<RoleAccount>,
     /// The time for approval and acceptance: 1 to 696 (29 days)
     #[arg(long, value_name = "HOURS", default_value_t = 72, value_parser = clap::value_parser!(u64).range(1..=696))]
     expires_in_hours: u64,
@@ -52,6 +58,19 @@ pub struct Args {
     trust: TrustOptions,
     #[command(flatten)]
     nodes: NodeOptions,
+}
+
+/// The new holder of a role, or none.
+#[derive(Clone, Copy)]
+struct RoleAccount(Option<AccountKey>);
+
+fn parse_role_account(text: &str) -> anyhow::Result<RoleAccount> {
+    if text.trim().eq_ignore_ascii_case("none") {
+        return Ok(RoleAccount(None));
+    }
+    let account = text.parse()?;
+    slotfin_crypto::check_account(&account)?;
+    Ok(RoleAccount(Some(account)))
 }
 
 fn parse_pair<T: FromStr<Err: Display>>(text: &str) -> Result<(String, T), String> {
@@ -146,13 +165,19 @@ impl Args {
         let current = list_entries(spec);
         let mut next = current.clone();
         self.apply_flags(&mut next, spec.set.nodes.len() as u32)?;
-        ensure!(
-            next != current || !self.parameters.is_empty(),
-            "the change is empty; pass --add, --remove, --rotate, --stake, --operator-key or --set"
-        );
         let mut parameters: Vec<_> = (self.parameters.iter())
             .map(|(name, value)| ParameterUpdate { name: Name(name.to_lowercase()), value: *value })
             .collect();
+        for (role, account) in
+            [(AccountRole::Issuer, self.issuer), (AccountRole::Compliance, self.compliance)]
+        {
+            parameters.extend(account.into_iter().flat_map(|account| role.list_updates(account.0)));
+        }
+        ensure!(
+            next != current || !parameters.is_empty(),
+            "the change is empty; pass --add, --remove, --rotate, --stake, --operator-key, --set, \
+             --issuer or --compliance"
+        );
         parameters.sort_by(|left, right| left.name.cmp(&right.name));
         Ok(Change {
             chain_id: spec.chain_id,

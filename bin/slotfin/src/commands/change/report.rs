@@ -4,7 +4,7 @@ use std::{collections::HashSet, process::ExitCode};
 
 use serde_json::json;
 use slotfin_types::{
-    BlsPublicKey, NodeIndex, NodeSignature, ValidatorSet,
+    AccountRole, BlsPublicKey, NodeIndex, NodeSignature, ValidatorSet,
     set_summary::{MemberSummary, SetSummary},
 };
 
@@ -67,8 +67,23 @@ fn list_differences(
         }
     }
     for update in &change.parameters {
-        let old_value = json!(current.parameters)[&update.name.0].to_string().replace('"', "");
-        lines.push(format!("set          {} {old_value} -> {}", update.name.0, update.value));
+        match AccountRole::parse_parameter_name(&update.name.0) {
+            Some((role, 0)) => {
+                let [old_address, address] = [&verified.spec.set, &verified.next_set].map(|set| {
+                    role.get_account(&set.parameters).map_or("none".into(), |key| key.to_address())
+                });
+                lines.push(format!("set          {} {old_address} -> {address}", role.get_name()));
+            }
+            Some(_) => {}
+            None => {
+                let old_value =
+                    json!(current.parameters)[&update.name.0].to_string().replace('"', "");
+                lines.push(format!(
+                    "set          {} {old_value} -> {}",
+                    update.name.0, update.value
+                ));
+            }
+        }
     }
     lines
 }
