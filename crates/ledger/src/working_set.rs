@@ -2,14 +2,16 @@
 //! among them, which a bitmap gives without hashing or sorting.
 
 use rayon::prelude::*;
-use slotfin_types::AccountKey;
+use slotfin_types::{AccountKey, EntryKind, Payment};
 
 use crate::compact_index::{KeyedHasher, KeyedMap};
-use crate::state::{AccountIndex, Accounts};
+use crate::state::{AccountIndex, StateVersion};
 use crate::threads::SplitIntoTasks as _;
 
 /// In place of an account that the state does not have.
 pub(crate) const NO_ACCOUNT: u32 = u32::MAX;
+/// In place of the side of an entry that has no account, such as the source of a mint.
+pub(crate) const NO_PARTY: u32 = u32::MAX - 1;
 /// With more accounts than this for each transfer, a sort is faster than a scan of the bitmap.
 const MAX_BITMAP_ACCOUNTS_PER_TRANSFER: usize = 256;
 const ITEMS_PER_TASK: usize = 8_192;
@@ -27,19 +29,31 @@ impl Transfer {
     pub const EXCLUDED: Self = Self { parties: [NO_ACCOUNT; 2], amount: 0 };
 }
 
+/// The accounts that `entry` debits and credits if it applies, which creates those that are absent.
+/// A header and a freeze name an account and move nothing.
+pub(crate) fn get_party_keys(entry: &Payment) -> [Option<&AccountKey>; 2] {
+    match entry.get_entry_info().map(|info| info.kind) {
+        Some(EntryKind::Header) => [Some(&entry.sender), None],
+        Some(EntryKind::SetFrozen) => [None, Some(&entry.recipient)],
+        _ => [entry.get_debited_account(), entry.get_credited_account()],
+    }
+}
+
 pub(crate) struct WorkingSet {
     /// Each account with its balance, ascending.
     pub balances: Vec<(AccountIndex, u64)>,
     /// The created accounts in order of creation. They are the last of `balances`.
     pub new_keys: Vec<AccountKey>,
+    /// The sum of all balances of the state, not only of these.
+    pub supply: u64,
     new_positions: KeyedMap<AccountKey, u32>,
     first_new_account: AccountIndex,
 }
 
 impl WorkingSet {
     /// Loads the accounts of `transfers`, and replaces their indexes in it with positions.
-    pub fn new(accounts: &Accounts, hasher: &KeyedHasher, transfers: &mut [Transfer]) -> Self {
-        let account_count = accounts.get_count();
+    pub fn new(state: &StateVersion, hasher: &KeyedHasher, transfers: &mut [Transfer]) -> Self {
+        let (accounts, account_count) = (&state.accounts, state.accounts.get_count());
         let used = match account_count / MAX_BITMAP_ACCOUNTS_PER_TRANSFER < transfers.len() {
             true => rank_by_bitmap(account_count, transfers),
             false => rank_by_sort(transfers),
@@ -48,6 +62,7 @@ impl WorkingSet {
         Self {
             balances: used.map(|account| (account, accounts.get_balance(account))).collect(),
             new_keys: Vec::new(),
+            supply: state.supply,
             new_positions: KeyedMap::with_hasher(hasher.clone()),
             first_new_account: account_count as AccountIndex,
         }
@@ -78,23 +93,34 @@ impl WorkingSet {
         })
     }
 
-    /// Moves `amount` between two positions. A funded payment never wraps, because genesis bounds
-    /// the sum of all balances.
+    /// Moves `amount` between two positions. A funded payment never wraps, because the supply
+    /// fits a `u64`.
     pub fn move_amount(&mut self, [sender, recipient]: [u32; 2], amount: u64) {
         for (position, change) in [(sender, amount.wrapping_neg()), (recipient, amount)] {
             let balance = &mut self.balances[position as usize].1;
             *balance = balance.wrapping_add(change);
         }
     }
+
+    /// Like [`Self::move_amount`], but an amount from [`NO_PARTY`] raises the supply, and one to it
+    /// lowers the supply.
+    pub fn move_or_issue(&mut self, [sender, recipient]: [u32; 2], amount: u64) {
+        for (position, change) in [(sender, amount.wrapping_neg()), (recipient, amount)] {
+            match self.balances.get_mut(position as usize) {
+                Some((_, balance)) => *balance = balance.wrapping_add(change),
+                None => self.supply = self.supply.wrapping_sub(change),
+            }
+        }
+    }
 }
 
 fn iter_accounts(transfers: &[Transfer]) -> impl Iterator<Item = AccountIndex> {
-    transfers.iter().flat_map(|transfer| transfer.parties).filter(|account| *account != NO_ACCOUNT)
+    transfers.iter().flat_map(|transfer| transfer.parties).filter(|account| *account < NO_PARTY)
 }
 
 fn replace_accounts(transfers: &mut [Transfer], get_rank: impl Fn(AccountIndex) -> u32 + Sync) {
     transfers.par_iter_mut().split_into_tasks(ITEMS_PER_TASK).for_each(|transfer| {
-        for party in transfer.parties.iter_mut().filter(|party| **party != NO_ACCOUNT) {
+        for party in transfer.parties.iter_mut().filter(|party| **party < NO_PARTY) {
             *party = get_rank(*party);
         }
     });

@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 
 use crate::{
     Block, BlockHeader, Certificate, CertificateError, ChainSpec, Handover, Hash, Outcome, Payment,
-    PaymentId, merkle, outcome::OutcomeFields,
+    PaymentId, SignedTransaction, Transaction, merkle, outcome::OutcomeFields,
 };
 
 /// A payment with its outcome, its inclusion proof and a finality proof.
@@ -20,6 +20,10 @@ pub struct Receipt {
     pub id: PaymentId,
     /// The payment.
     pub payment: Payment,
+    /// Present if `id` is that of a transaction, whose header `payment` then is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub transaction: Option<Transaction>,
     /// Only `paid` means that the money moved.
     #[serde(flatten)]
     #[schema(value_type = OutcomeFields)]
@@ -50,6 +54,11 @@ pub enum ReceiptError {
     /// The receipt's id and the computed one.
     #[error("id is {0}, but the payment has id {1}")]
     WrongId(PaymentId, PaymentId),
+    /// `transaction` is missing, unexpected or another one.
+    #[error(
+        "transaction must be present exactly for the id of a transaction, and must have that id"
+    )]
+    WrongTransaction,
     /// There is no header.
     #[error("headers is empty, expected at least the header of the payment's block")]
     NoHeaders,
@@ -93,6 +102,11 @@ impl Receipt {
             chain_id,
             id: payment.compute_id(&chain_id),
             payment,
+            transaction: SignedTransaction::decode_first(
+                &chain_id,
+                &block.payments[payment_index as usize..],
+            )
+            .map(|signed| signed.transaction),
             outcome: *block.outcomes.get(payment_index as usize)?,
             payment_index,
             merkle_branch: merkle::build_branch(block.compute_leaves(), payment_index as usize),
@@ -115,6 +129,12 @@ impl Receipt {
         let computed_id = self.payment.compute_id(&spec.chain_id);
         if self.id != computed_id {
             return Err(ReceiptError::WrongId(self.id, computed_id));
+        }
+        let transaction_id = (self.transaction.as_ref()).map(|transaction| {
+            transaction.check_structure().ok().map(|()| transaction.compute_id(&spec.chain_id))
+        });
+        if transaction_id != self.payment.is_transaction_header().then_some(Some(self.id)) {
+            return Err(ReceiptError::WrongTransaction);
         }
         let header = self.headers.first().ok_or(ReceiptError::NoHeaders)?;
         if !merkle::verify_branch(

@@ -150,6 +150,7 @@ impl BodyDownload {
                 1 => self.complete_download(
                     FetchedBlock::from_parts(&context.sets, self.header, &parts),
                     self.purpose,
+                    true,
                 ),
                 _ => context.start_task(Task::AssembleBody(self.header, parts)),
             }
@@ -157,9 +158,17 @@ impl BodyDownload {
     }
 
     /// `fetched` consists of parts that were checked for `purpose`.
-    pub fn complete_download(&mut self, fetched: FetchedBlock, purpose: BodyPurpose) {
+    pub fn complete_download(
+        &mut self,
+        fetched: FetchedBlock,
+        purpose: BodyPurpose,
+        has_valid_signatures: bool,
+    ) {
         if purpose == self.purpose {
-            self.status = BodyStatus::Valid(fetched);
+            self.status = match has_valid_signatures {
+                true => BodyStatus::Valid(fetched),
+                false => BodyStatus::InvalidSignature,
+            };
             self.verified_parts.clear();
         }
     }

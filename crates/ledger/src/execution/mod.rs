@@ -2,23 +2,31 @@
 //! skip the candidates that the block may not hold, and a full body is valid only if none is
 //! skipped.
 //!
-//! Only two steps depend on the order of the payments and run on one thread: the check for repeats
-//! within the block, and the update of two balances for each payment.
+//! Only these steps depend on the order and run on one thread: the check for repeats within the
+//! block, the update of two balances for each payment, and the application of transactions.
 
+mod finalized_checks;
 mod parent_state;
+mod rules;
+mod selection;
+mod transactions;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rayon::prelude::*;
 use slotfin_types::{Block, BlockHeader, Change, Outcome, SignedChange, Slot};
 
 pub(crate) use parent_state::ParentState;
+use selection::Selection;
+use transactions::{BlockState, decode_candidates};
 
 use crate::compact_index::KeyHash;
-use crate::flat_index::{FlatIndex, PREFETCH_COUNT};
+use crate::flat_index::PREFETCH_COUNT;
 use crate::hashing::PaymentsTree;
 use crate::prepared::PreparedPayment;
-use crate::state::BlockEffects;
+use crate::record_changes::RecordChanges;
+use crate::state::{BlockEffects, StateChanges};
 use crate::threads::{self, SplitIntoTasks as _};
 use crate::working_set::{NO_ACCOUNT, Transfer, WorkingSet};
 
@@ -61,7 +69,7 @@ impl Execution<'_> {
     }
 }
 
-/// Executes the first `max_count` candidates that a block of `slot` may hold.
+/// Executes the first candidates that a block of `slot` may hold, up to `max_count` entries.
 pub(crate) fn execute_candidates<'a>(
     parent: &ParentState,
     slot: Slot,
@@ -72,22 +80,47 @@ pub(crate) fn execute_candidates<'a>(
     let mut candidates = Vec::with_capacity(groups.iter().map(|group| group.len()).sum());
     groups.iter().for_each(|group| candidates.extend(*group));
     threads::run_work(candidates.len(), || {
-        let (mut transfers, hashes) = check_candidates(parent, slot, &candidates);
-        let is_includable = Vec::from_iter(transfers.iter().map(|transfer| transfer.amount > 0));
-        let (accounts, hasher) = (&parent.version.accounts, &parent.finalized.indexes.hasher);
-        let ((selected, id_index), mut accounts) = threads::join(
-            || select_first_copies(&candidates, &hashes, &is_includable, max_count),
-            || WorkingSet::new(accounts, hasher, &mut transfers),
+        let (mut transfers, hashes, has_entries) = check_candidates(parent, slot, &candidates);
+        let mut is_includable =
+            Vec::from_iter(transfers.iter().map(|transfer| transfer.amount > 0));
+        let mut transactions = Vec::new();
+        if has_entries {
+            transactions = decode_candidates(parent, groups, &is_includable);
+            // An entry is selected only as part of its transaction.
+            for (is_includable, prepared) in is_includable.iter_mut().zip(&candidates) {
+                *is_includable &= !prepared.payment.is_transaction_entry();
+            }
+        }
+        let declines = list_declines(parent, &candidates, &transfers);
+        let hasher = &parent.finalized.indexes.hasher;
+        let (Selection { indexes: selected, id_index, transactions }, accounts) = threads::join(
+            || Selection::new(&candidates, &hashes, &is_includable, transactions, max_count),
+            || WorkingSet::new(parent.version, hasher, &mut transfers),
         );
-        let decide_payment = |index: &u32| {
-            apply_payment(&mut accounts, candidates[*index as usize], transfers[*index as usize])
+        let records = RecordChanges::new(parent.version.records.get_count(), hasher);
+        let changes = StateChanges { accounts, records };
+        let mut state = BlockState { parent, changes, exempt_account_count: 0 };
+        let decide_outcomes = || {
+            let entry_count: usize =
+                transactions.iter().map(|candidate| candidate.indexes.len()).sum();
+            let mut outcomes = Vec::with_capacity(selected.len());
+            outcomes.extend(selected[..selected.len() - entry_count].iter().map(|index| {
+                let (index, accounts) = (*index as usize, &mut state.changes.accounts);
+                (declines.get(index).copied().flatten())
+                    .unwrap_or_else(|| apply_payment(accounts, candidates[index], transfers[index]))
+            }));
+            for candidate in &transactions {
+                let outcome = state.apply_transaction(candidate, &candidates, &transfers);
+                outcomes.extend(candidate.indexes.clone().map(|_| outcome));
+            }
+            outcomes
         };
         let get_payment =
             |index: &u32| (candidates[*index as usize], candidates[*index as usize].id);
-        let (outcomes, (payments, ids)): (Vec<_>, (Vec<&PreparedPayment>, Vec<_>)) = threads::join(
-            || selected.iter().map(decide_payment).collect(),
-            || selected.par_iter().split_into_tasks(PAYMENTS_PER_TASK).map(get_payment).unzip(),
-        );
+        let (outcomes, (payments, ids)): (Vec<_>, (Vec<&PreparedPayment>, Vec<_>)) =
+            threads::join(decide_outcomes, || {
+                selected.par_iter().split_into_tasks(PAYMENTS_PER_TASK).map(get_payment).unzip()
+            });
         let get_leaf = |index: usize| payments[index].get_leaf(outcomes[index]);
         let change_leaf =
             change.as_ref().map(|signed| Change::compute_leaf(&signed.change.compute_id()));
@@ -98,21 +131,33 @@ pub(crate) fn execute_candidates<'a>(
             payments,
             outcomes,
             change,
-            effects: BlockEffects { ids: Arc::new(ids), id_index, accounts },
-            used_groups: mark_used_groups(groups, &selected),
+            effects: BlockEffects {
+                ids: Arc::new(ids),
+                id_index,
+                controlled_accounts: state.list_controlled_accounts(),
+                exempt_account_count: state.exempt_account_count,
+                changes: state.changes,
+            },
+            used_groups: mark_used_groups(groups, selected),
         }
     })
 }
 
-/// The transfer and the id's hash of each candidate.
+/// The transfer and the id's hash of each candidate, and whether any is an entry of a transaction.
 fn check_candidates(
     parent: &ParentState,
     slot: Slot,
     candidates: &[&PreparedPayment],
-) -> (Vec<Transfer>, Vec<KeyHash>) {
+) -> (Vec<Transfer>, Vec<KeyHash>, bool) {
+    let has_entries = AtomicBool::new(false);
     let (mut transfers, hashes): (Vec<_>, Vec<_>) = (candidates.par_iter())
         .split_into_tasks(PAYMENTS_PER_TASK)
-        .map(|prepared| (parent.create_transfer(slot, prepared), parent.hash_id(&prepared.id)))
+        .map(|prepared| {
+            if prepared.payment.is_transaction_entry() && !has_entries.load(Relaxed) {
+                has_entries.store(true, Relaxed);
+            }
+            (parent.create_transfer(slot, prepared), parent.hash_id(&prepared.id))
+        })
         .unzip();
     (transfers.par_chunks_mut(PREFETCH_COUNT))
         .zip(candidates.par_chunks(PREFETCH_COUNT).zip(hashes.par_chunks(PREFETCH_COUNT)))
@@ -125,36 +170,23 @@ fn check_candidates(
                 }
             }
         });
-    (transfers, hashes)
+    (transfers, hashes, has_entries.into_inner())
 }
 
-/// The indexes of the first `max_count` includable candidates with distinct ids, and an index from
-/// each id to its position among them.
-fn select_first_copies(
+/// For each plain payment, the outcome that a signer set or a freeze of the parent state gives it.
+/// Empty if that state has neither.
+fn list_declines(
+    parent: &ParentState,
     candidates: &[&PreparedPayment],
-    hashes: &[KeyHash],
-    is_includable: &[bool],
-    max_count: usize,
-) -> (Vec<u32>, FlatIndex) {
-    let capacity = candidates.len().min(max_count);
-    let (mut selected, mut id_index) =
-        (Vec::<u32>::with_capacity(capacity), FlatIndex::with_capacity(capacity));
-    let mut indexes = 0..;
-    for chunk in hashes.chunks(PREFETCH_COUNT) {
-        id_index.prefetch_cells(chunk);
-        for (hash, index) in chunk.iter().zip(&mut indexes) {
-            let has_same_id = |position: u32| {
-                candidates[selected[position as usize] as usize].id == candidates[index].id
-            };
-            if is_includable[index]
-                && selected.len() < max_count
-                && id_index.insert_if_absent(*hash, selected.len() as u32, has_same_id)
-            {
-                selected.push(index as u32);
-            }
-        }
+    transfers: &[Transfer],
+) -> Vec<Option<Outcome>> {
+    if !parent.has_any_controls() {
+        return Vec::new();
     }
-    (selected, id_index)
+    let pairs = candidates.par_iter().zip(transfers).split_into_tasks(PAYMENTS_PER_TASK);
+    pairs
+        .map(|(prepared, transfer)| parent.find_decline(&prepared.payment, transfer.parties))
+        .collect()
 }
 
 /// `transfer` holds positions in `accounts`. Only a party without one needs `prepared`.
@@ -178,8 +210,9 @@ fn apply_payment(
     Outcome::Paid
 }
 
-/// For each of `groups`, whether one of its candidates is among the ascending indexes `selected`.
-fn mark_used_groups(groups: &[&[PreparedPayment]], selected: &[u32]) -> Vec<bool> {
+/// For each of `groups`, whether one of its candidates is among the indexes `selected`.
+fn mark_used_groups(groups: &[&[PreparedPayment]], mut selected: Vec<u32>) -> Vec<bool> {
+    selected.sort_unstable();
     let mut end = 0;
     Vec::from_iter(groups.iter().map(|group| {
         let first = selected.partition_point(|index| *index < end);

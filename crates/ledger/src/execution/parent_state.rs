@@ -1,28 +1,44 @@
 //! Look-ups in the state on which a block executes: the finalized state and the overlays above it.
 
-use slotfin_types::{AccountKey, Payment, PaymentId, Slot};
+use slotfin_types::{AccountKey, ChainSpec, Outcome, Payment, PaymentId, Slot};
 
+use super::rules::check_controls;
 use crate::compact_index::KeyHash;
 use crate::prepared::PreparedPayment;
-use crate::state::{AccountIndex, FinalizedState, Overlay, StateVersion};
-use crate::working_set::{NO_ACCOUNT, Transfer};
+use crate::state::{
+    AccountIndex, FinalizedState, Overlay, Record, RecordIndex, RecordKey, RecordSource,
+    StateVersion,
+};
+use crate::working_set::{NO_ACCOUNT, NO_PARTY, Transfer, get_party_keys};
 
 pub(crate) struct ParentState<'a> {
+    /// The epoch of the child block.
+    pub spec: &'a ChainSpec,
     pub version: &'a StateVersion,
     pub finalized: &'a FinalizedState,
-    /// The parent and its unfinalized ancestors.
+    /// The parent and its unfinalized ancestors, newest first.
     pub overlays: Vec<&'a Overlay>,
 }
 
-/// The rules that need no state.
-fn is_valid_at(slot: Slot, payment: &Payment) -> bool {
-    payment.amount >= 1 && payment.is_includable_at(slot)
+impl RecordSource for ParentState<'_> {
+    fn find_record(&self, key: &RecordKey) -> Option<Record> {
+        self.find_indexed_record(key).map(|(_, record)| record)
+    }
 }
 
 impl ParentState<'_> {
-    /// Whether a child block of `slot` may hold the payment.
+    /// The rules that need neither state nor another entry.
+    fn is_valid_at(&self, slot: Slot, payment: &Payment) -> bool {
+        payment.is_includable_at(slot)
+            && match payment.is_transaction_entry() {
+                true => self.spec.get_protocol_version().has_transactions(),
+                false => payment.amount >= 1,
+            }
+    }
+
+    /// Whether a child block of `slot` may hold the payment, or the entry with its whole transaction.
     pub fn is_includable(&self, slot: Slot, prepared: &PreparedPayment) -> bool {
-        is_valid_at(slot, &prepared.payment)
+        self.is_valid_at(slot, &prepared.payment)
             && !self.contains_id(self.hash_id(&prepared.id), &prepared.id)
     }
 
@@ -43,20 +59,56 @@ impl ParentState<'_> {
         self.finalized.indexes.ids.prefetch_cells(&expiry_slots, hashes);
     }
 
-    /// The transfer of a payment in a block of `slot`, whatever its id.
+    /// The transfer of a payment in a block of `slot`, whatever its id. That of an includable entry
+    /// has the amount 1.
     pub(super) fn create_transfer(&self, slot: Slot, prepared: &PreparedPayment) -> Transfer {
         let PreparedPayment { payment, sender, recipient, .. } = prepared;
-        if !is_valid_at(slot, payment) {
-            return Transfer::EXCLUDED;
+        let find_party = |known: &Option<AccountIndex>, key| {
+            known.or_else(|| self.find_account(key)).unwrap_or(NO_ACCOUNT)
+        };
+        if !self.is_valid_at(slot, payment) {
+            Transfer::EXCLUDED
+        } else if payment.is_transaction_entry() {
+            let [debited, credited] = get_party_keys(payment);
+            let parties = [(sender, debited), (recipient, credited)]
+                .map(|(known, key)| key.map_or(NO_PARTY, |key| find_party(known, key)));
+            Transfer { parties, amount: 1 }
+        } else {
+            let parties =
+                [find_party(sender, &payment.sender), find_party(recipient, &payment.recipient)];
+            Transfer { parties, amount: payment.amount }
         }
-        let parties = [(sender, &payment.sender), (recipient, &payment.recipient)]
-            .map(|(known, key)| known.or_else(|| self.find_account(key)).unwrap_or(NO_ACCOUNT));
-        Transfer { parties, amount: payment.amount }
     }
 
-    fn find_account(&self, key: &AccountKey) -> Option<AccountIndex> {
+    pub(super) fn find_account(&self, key: &AccountKey) -> Option<AccountIndex> {
         self.finalized.find_account(key).or_else(|| {
-            self.overlays.iter().find_map(|overlay| overlay.effects.accounts.find_new_account(key))
+            let mut changes = self.overlays.iter().map(|overlay| &overlay.effects.changes);
+            changes.find_map(|changes| changes.accounts.find_new_account(key))
         })
+    }
+
+    pub(super) fn find_indexed_record(&self, key: &RecordKey) -> Option<(RecordIndex, Record)> {
+        let mut changes = self.overlays.iter().map(|overlay| &overlay.effects.changes);
+        (changes.find_map(|changes| changes.records.find_record(key).copied()))
+            .or_else(|| self.finalized.find_indexed_record(key))
+    }
+
+    fn iter_controlled_accounts(&self) -> impl Iterator<Item = &Vec<AccountIndex>> {
+        self.overlays.iter().map(|overlay| &overlay.effects.controlled_accounts)
+    }
+
+    /// Whether any account has had a signer set or a freeze.
+    pub(super) fn has_any_controls(&self) -> bool {
+        self.finalized.indexes.records.has_any_controls()
+            || self.iter_controlled_accounts().any(|accounts| !accounts.is_empty())
+    }
+
+    /// The outcome of a plain `payment` between the accounts `parties`, if a record declines it.
+    pub(super) fn find_decline(&self, payment: &Payment, parties: [u32; 2]) -> Option<Outcome> {
+        let has_controls = |account: &AccountIndex| {
+            self.finalized.indexes.records.has_controls(*account)
+                || self.iter_controlled_accounts().any(|list| list.binary_search(account).is_ok())
+        };
+        parties.iter().any(has_controls).then(|| check_controls(self, payment).err())?
     }
 }

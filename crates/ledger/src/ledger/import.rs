@@ -105,7 +105,7 @@ impl Ledger {
         change: Option<Arc<SignedChange>>,
     ) -> Execution<'a> {
         let max_count = header.payment_count.saturating_sub(change.is_some().into());
-        self.with_parent_state(header, &parent.version, |state| {
+        self.with_parent_state(header, parent, |state| {
             execute_candidates(state, header.slot, groups, max_count as usize, change)
         })
     }
@@ -129,7 +129,13 @@ fn describe_violation(block: &Block, execution: &Execution) -> String {
     let executed = execution.assemble_block(block.header);
     let (index, slot) = (count_equal(&block.payments, &executed.payments), block.header.slot);
     match block.payments.get(index) {
-        Some(payment) if payment.amount == 0 => format!("payments[{index}].amount is 0"),
+        Some(entry) if entry.is_transaction_entry() && entry.is_includable_at(slot) => format!(
+            "payments[{index}] belongs to a transaction that is malformed, cut, repeated, out of \
+             order or not allowed by the epoch's protocol_version"
+        ),
+        Some(payment) if payment.is_row() && payment.amount == 0 => {
+            format!("payments[{index}].amount is 0")
+        }
         Some(payment) if !payment.is_includable_at(slot) => format!(
             "payments[{index}].expiry_slot is {}, expected {slot} to {}",
             payment.expiry_slot,

@@ -15,7 +15,7 @@ use crate::execution::{Execution, ParentState};
 use crate::snapshot::Snapshot;
 use crate::snapshot::StateDifference;
 use crate::state::{
-    AccountIndex, EpochCommitment, FinalizedState, Overlay, StateReader, StateVersion,
+    EpochCommitment, FinalizedState, Overlay, StateChanges, StateReader, StateVersion,
     UnfinalizedBlocks,
 };
 
@@ -108,9 +108,13 @@ impl Ledger {
         self.get_version(root).ok().map(|version| version.compute_root())
     }
 
-    /// The number of accounts that the imported block `root` creates.
+    /// By how much the imported block `root` raises [`crate::StateSize::count_charged_accounts`],
+    /// without the accounts that its freezes create.
     pub fn count_new_accounts(&self, root: &Hash) -> usize {
-        self.overlays.get(root).map_or(0, |overlay| overlay.effects.accounts.new_keys.len())
+        self.overlays.get(root).map_or(0, |Overlay { effects, .. }| {
+            let StateChanges { accounts, records } = &effects.changes;
+            accounts.new_keys.len() - effects.exempt_account_count + records.new_charge as usize
+        })
     }
 
     /// Drops an imported block, and its descendants if it has any.
@@ -124,30 +128,24 @@ impl Ledger {
     pub fn finalize_block(&mut self, root: &Hash) -> Result<(), BlockError> {
         let is_child = |overlay: &&Overlay| overlay.header.parent_root == self.finalized_root;
         let overlay = self.overlays.get(root).filter(is_child).ok_or(BlockError::UnknownParent)?;
-        let changed_accounts =
-            overlay.effects.accounts.balances.iter().map(|(account, _)| *account);
-        self.finalized.advance_to(overlay.get_version().clone(), Some(changed_accounts));
+        self.finalized.advance_to(overlay.get_version().clone(), Some(&overlay.effects.changes));
         self.finalized_root = *root;
         self.remove_block(root);
         Ok(())
     }
 
     /// Advances the finalized state by a `difference` from it or from an ancestor, and drops all
-    /// unfinalized blocks. It indexes only the new accounts and ids.
+    /// unfinalized blocks. It indexes only the new accounts, records and ids.
     pub fn apply_difference(&mut self, difference: &StateDifference) {
         // No hash shows which balances changed and changed back, so a peer's list is not recorded.
-        self.advance_state(difference.target.version.clone(), None::<std::iter::Empty<_>>);
+        self.advance_state(difference.target.version.clone(), None);
     }
 
     /// `descendant` is the verified state after a finalized descendant of the tip.
-    fn advance_state(
-        &mut self,
-        descendant: Arc<StateVersion>,
-        changed_accounts: Option<impl Iterator<Item = AccountIndex>>,
-    ) {
+    fn advance_state(&mut self, descendant: Arc<StateVersion>, changes: Option<&StateChanges>) {
         self.overlays.clear();
         self.finalized_root = descendant.header.compute_root();
-        self.finalized.advance_to(descendant, changed_accounts);
+        self.finalized.advance_to(descendant, changes);
         self.publish_overlays();
     }
 
@@ -188,13 +186,13 @@ impl Ledger {
     fn with_parent_state<T>(
         &self,
         header: &BlockHeader,
-        version: &StateVersion,
+        Parent { version, spec }: &Parent,
         action: impl FnOnce(&ParentState) -> T,
     ) -> T {
         // Only the ledger writes the state, so holding the read lock delays no other thread.
         let finalized = self.finalized.lock_state();
         let overlays = self.iter_nonempty_overlays(&header.parent_root).collect();
-        action(&ParentState { version, finalized: &finalized, overlays })
+        action(&ParentState { spec, version, finalized: &finalized, overlays })
     }
 
     fn insert_overlay(

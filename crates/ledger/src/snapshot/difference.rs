@@ -2,14 +2,14 @@
 //!
 //! Keys are only appended, so that peer holds a prefix of them. A page with such keys is encoded as
 //! a bitmap of the held accounts that may have changed, their balances, and the records of its other
-//! accounts. Any other chunk is sent as it is.
+//! accounts. A page of records may also be sent as its changes. Any other chunk is sent as it is.
 
 use std::ops::Range;
 
 use slotfin_types::Height;
 use ssz_derive::{Decode, Encode};
 
-use super::Snapshot;
+use super::{Snapshot, record_pages, summary::Chunk};
 use crate::{
     StateReader,
     state::{PAGE_ACCOUNTS, RECORD_BYTES},
@@ -85,15 +85,28 @@ impl DifferencePart {
         snapshot: &Snapshot,
         state: &StateReader,
     ) -> Option<Vec<Vec<u8>>> {
-        let accounts = &snapshot.version.accounts;
+        let (accounts, height) = (&snapshot.version.accounts, snapshot.get_header().height);
         let encode_chunk = |index: u32| {
+            if let Chunk::Records(page_index) = *snapshot.list_chunks().get(index as usize)? {
+                let offsets = state.lock_state().indexes.record_stamps.list_offsets(
+                    self.base_height,
+                    height,
+                    page_index,
+                );
+                let page = &snapshot.version.records.pages[page_index];
+                return Some(record_pages::encode_changes(page, offsets));
+            }
             let held_count = self.count_held_keys(index);
             if held_count == 0 {
                 return snapshot.encode_chunk(index);
             }
             let page_index = index as usize - 1;
             let new_keys = accounts.pages.get(page_index)?.get_keys().get(held_count..)?;
-            let mut offsets = self.list_changed_offsets(snapshot, state, page_index);
+            let mut offsets = state.lock_state().indexes.account_stamps.list_offsets(
+                self.base_height,
+                height,
+                page_index,
+            );
             offsets.retain(|offset| *offset < held_count);
             let get_balance =
                 |offset| accounts.get_balance((page_index * PAGE_ACCOUNTS + offset) as u32);
@@ -107,25 +120,12 @@ impl DifferencePart {
         };
         self.get_chunk_indexes()?.map(encode_chunk).collect()
     }
-
-    fn list_changed_offsets(
-        &self,
-        snapshot: &Snapshot,
-        state: &StateReader,
-        page_index: usize,
-    ) -> Vec<usize> {
-        let stamps = &state.lock_state().indexes.change_stamps;
-        match stamps.covers_heights(self.base_height, snapshot.get_header().height) {
-            true => stamps.list_changed_offsets(self.base_height, page_index),
-            false => (0..PAGE_ACCOUNTS).collect(),
-        }
-    }
 }
 
 impl StateReader {
     /// Whether this process knows which accounts changed above `base_height`, through `height`.
     pub fn tracks_changes(&self, base_height: Height, height: Height) -> bool {
-        self.lock_state().indexes.change_stamps.covers_heights(base_height, height)
+        self.lock_state().indexes.account_stamps.covers_heights(base_height, height)
     }
 }
 

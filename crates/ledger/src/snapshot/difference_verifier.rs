@@ -9,18 +9,21 @@ use ssz::Decode as _;
 use super::{
     DifferencePart, Snapshot,
     difference::MAX_PAGES_PER_PART,
+    record_pages,
     summary::{Chunk, StateSummary},
 };
 use crate::state::{
-    AccountIndex, AccountPage, Accounts, IdSegment, PAGE_ACCOUNTS, RECORD_BYTES, StateVersion,
+    AccountIndex, AccountPage, Accounts, IdSegment, PAGE_ACCOUNTS, RECORD_BYTES, RecordPage,
+    Records, StateVersion,
 };
 
 /// The verified content of one [`DifferencePart`].
 #[derive(Default)]
 pub struct VerifiedPart {
-    /// By page index.
-    pages: Vec<(usize, AccountPage)>,
+    /// By page index, each with the sum of its balances.
+    pages: Vec<(usize, (AccountPage, u64))>,
     segments: Vec<Arc<IdSegment>>,
+    record_page: Option<(usize, RecordPage)>,
 }
 
 impl std::fmt::Debug for VerifiedPart {
@@ -52,13 +55,14 @@ pub struct DifferenceVerifier {
 
 impl DifferenceVerifier {
     /// `None` unless `summary` is chunk 0 of the state with the trusted `state_root`, and that state
-    /// has the accounts and the unexpired ids of `base`.
+    /// has the accounts, the records and the unexpired ids of `base`.
     pub fn new(base: Snapshot, state_root: Hash, summary: &[u8]) -> Option<Self> {
         let summary = StateSummary::decode_verified(state_root, summary).ok()?;
         let segments = base.version.id_segments.iter();
         let retained = segments.clone().filter(|segment| segment.expiry_slot > summary.header.slot);
         let mut later_hashes = summary.segments.iter().map(|segment| segment.hash);
         if summary.account_count < base.version.accounts.get_count() as u64
+            || summary.record_count < base.version.records.get_count() as u64
             || !retained
                 .map(|segment| segment.compute_hash())
                 .all(|hash| later_hashes.next() == Some(hash))
@@ -73,6 +77,12 @@ impl DifferenceVerifier {
                 && summary.segments[range.clone()]
                     .iter()
                     .all(|segment| base_segments.contains_key(&segment.hash))
+            {
+                continue;
+            }
+            if let Chunk::Records(page_index) = *chunk
+                && base.version.records.pages.get(page_index).map(RecordPage::compute_hash)
+                    == Some(summary.record_page_hashes[page_index])
             {
                 continue;
             }
@@ -124,7 +134,14 @@ impl DifferenceVerifier {
             match self.chunks[index as usize].clone() {
                 Chunk::Summary => return None,
                 Chunk::Accounts(page_index) => {
-                    verified.pages.push((page_index, self.verify_page(page_index, bytes)?));
+                    let page = self.verify_page(page_index, bytes)?;
+                    let total_balance = page.sum_balances();
+                    verified.pages.push((page_index, (page, total_balance)));
+                }
+                Chunk::Records(page_index) => {
+                    let base = self.base.version.records.pages.get(page_index);
+                    let page = record_pages::decode_page(&self.summary, page_index, base, bytes)?;
+                    verified.record_page = Some((page_index, page));
                 }
                 Chunk::Ids(range) => {
                     verified.segments = self.summary.decode_segments(range, bytes)?
@@ -163,7 +180,10 @@ impl DifferenceVerifier {
     /// The later state; `None` if a part is missing.
     pub fn finish(&self, parts: impl IntoIterator<Item = VerifiedPart>) -> Option<StateDifference> {
         let (mut pages, mut segments) = (BTreeMap::new(), self.base_segments.clone());
+        let mut record_pages =
+            BTreeMap::from_iter((0..).zip(self.base.version.records.pages.clone()));
         for part in parts {
+            record_pages.extend(part.record_page);
             pages.extend(part.pages);
             for segment in part.segments {
                 segments.entry(segment.compute_hash()).or_insert(segment);
@@ -172,9 +192,14 @@ impl DifferenceVerifier {
         let StateSummary { header, commitment, .. } = self.summary;
         let segments = self.summary.segments.iter().map(|entry| segments.get(&entry.hash).cloned());
         let segments = segments.collect::<Option<_>>()?;
-        (pages.len() == self.summary.page_hashes.len()).then(|| {
-            let pages = pages.into_values().collect();
-            let version = StateVersion::new(header, commitment, Accounts { pages }, segments);
+        let records = Records { pages: record_pages.into_values().collect() };
+        let record_page_hashes = records.pages.iter().map(RecordPage::compute_hash);
+        let is_complete = pages.len() == self.summary.page_hashes.len()
+            && record_page_hashes.eq(self.summary.record_page_hashes.iter().copied());
+        is_complete.then(|| {
+            let (pages, totals): (_, Vec<_>) = pages.into_values().unzip();
+            let accounts = (Accounts { pages }, totals.into_iter().fold(0, u64::wrapping_add));
+            let version = StateVersion::new(header, commitment, accounts, records, segments);
             StateDifference { target: Snapshot::new(version) }
         })
     }

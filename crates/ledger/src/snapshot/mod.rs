@@ -3,6 +3,7 @@
 mod difference;
 mod difference_verifier;
 mod loader;
+mod record_pages;
 mod summary;
 
 use std::sync::{Arc, OnceLock};
@@ -40,7 +41,7 @@ impl Snapshot {
         self.version.compute_root()
     }
 
-    /// The numbers of accounts and ids.
+    /// The numbers of accounts, ids and records.
     pub fn compute_size(&self) -> crate::StateSize {
         self.version.compute_size()
     }
@@ -59,6 +60,7 @@ impl Snapshot {
                 let segments = self.version.id_segments[range.clone()].iter();
                 segments.map(|segment| segment.ids.as_flattened()).collect::<Vec<_>>().concat()
             }
+            Chunk::Records(page) => record_pages::encode_page(&self.version.records.pages[*page]),
         })
     }
 

@@ -1,16 +1,14 @@
-//! When each account last changed, so that a node can serve a state difference from a height whose
-//! state it no longer holds. No root commits to this, and it may report too many accounts.
+//! When each account or record last changed, so that a node can serve a state difference from a height whose
+//! state it no longer holds. No root commits to this, and it may report too many changes.
 
 use slotfin_types::Height;
 
-use super::{AccountIndex, PAGE_ACCOUNTS};
-
-/// A stamp is one more than a height modulo this. 0 marks an account without a recorded change.
+/// A stamp is one more than a height modulo this. 0 marks an element without a recorded change.
 const STAMP_PERIOD: u64 = u16::MAX as u64;
 
-/// Two bytes for each account of a page that has changed.
+/// Two bytes for each element of a page that has changed. A page has `PAGE_LENGTH` elements.
 #[derive(Default)]
-pub(crate) struct ChangeStamps {
+pub(crate) struct ChangeStamps<const PAGE_LENGTH: usize> {
     /// The changes of the blocks in `first_height + 1..=last_height` are recorded.
     first_height: Height,
     last_height: Height,
@@ -21,28 +19,28 @@ fn compute_stamp(height: Height) -> u16 {
     (height.0 % STAMP_PERIOD) as u16 + 1
 }
 
-impl ChangeStamps {
-    /// Records that the blocks above `base_height`, through `height`, changed at most `accounts`.
+impl<const PAGE_LENGTH: usize> ChangeStamps<PAGE_LENGTH> {
+    /// Records that the blocks above `base_height`, through `height`, changed at most `indexes`.
     pub fn record_changes(
         &mut self,
         base_height: Height,
         height: Height,
-        accounts: impl Iterator<Item = AccountIndex>,
+        indexes: impl Iterator<Item = u32>,
     ) {
         if std::mem::replace(&mut self.last_height, height) != base_height {
             self.first_height = base_height;
         }
         let stamp = compute_stamp(height);
-        accounts.for_each(|account| {
-            let page_index = account as usize / PAGE_ACCOUNTS;
+        indexes.for_each(|index| {
+            let page_index = index as usize / PAGE_LENGTH;
             if self.pages.len() <= page_index {
                 self.pages.resize_with(page_index + 1, Vec::new);
             }
             let page = &mut self.pages[page_index];
             if page.is_empty() {
-                *page = vec![0; PAGE_ACCOUNTS];
+                *page = vec![0; PAGE_LENGTH];
             }
-            page[account as usize % PAGE_ACCOUNTS] = stamp;
+            page[index as usize % PAGE_LENGTH] = stamp;
         });
     }
 
@@ -51,8 +49,20 @@ impl ChangeStamps {
         self.first_height <= base_height && base_height <= height && height <= self.last_height
     }
 
-    /// The offsets in a page of the accounts that may have changed above the covered `base_height`.
-    pub fn list_changed_offsets(&self, base_height: Height, page_index: usize) -> Vec<usize> {
+    /// The offsets in a page that may have changed above `base_height`, through `height`.
+    pub fn list_offsets(
+        &self,
+        base_height: Height,
+        height: Height,
+        page_index: usize,
+    ) -> Vec<usize> {
+        match self.covers_heights(base_height, height) {
+            true => self.list_changed_offsets(base_height, page_index),
+            false => (0..PAGE_LENGTH).collect(),
+        }
+    }
+
+    fn list_changed_offsets(&self, base_height: Height, page_index: usize) -> Vec<usize> {
         let block_count = (self.last_height - base_height.0).0.min(STAMP_PERIOD) as u16;
         let last_stamp = compute_stamp(self.last_height);
         let get_age = |stamp: u16| last_stamp.wrapping_sub(stamp) - u16::from(stamp > last_stamp);
@@ -68,7 +78,7 @@ mod tests {
 
     #[test]
     fn no_change_is_omitted_when_stamps_wrap_around() {
-        let (mut stamps, mut base_height) = (ChangeStamps::default(), Height(0));
+        let (mut stamps, mut base_height) = (ChangeStamps::<64>::default(), Height(0));
         let heights = [1, 65_533, 65_534, 65_535, 65_536, 65_537, 200_000].map(Height);
         for (index, height) in heights.into_iter().enumerate() {
             stamps.record_changes(base_height, height, std::iter::once(index as u32));

@@ -1,11 +1,12 @@
-//! Look-ups by account key and by payment id. They are local, and no root commits to them.
+//! Look-ups by account key, record key and payment id. They are local, and no root commits to them.
 
 use rayon::prelude::*;
 use slotfin_types::AccountKey;
 
 use super::change_stamps::ChangeStamps;
 use super::included_ids::IdSet;
-use super::{AccountIndex, Accounts, StateVersion};
+use super::record_lookup::RecordLookup;
+use super::{AccountIndex, Accounts, PAGE_ACCOUNTS, PAGE_RECORDS, StateVersion};
 use crate::Seed;
 use crate::compact_index::{KeyHash, KeyedHasher, create_hasher};
 use crate::flat_index::{FlatIndex, PREFETCH_COUNT};
@@ -17,7 +18,9 @@ pub(crate) struct Indexes {
     pub hasher: KeyedHasher,
     accounts: FlatIndex,
     pub ids: IdSet,
-    pub change_stamps: ChangeStamps,
+    pub records: RecordLookup,
+    pub account_stamps: ChangeStamps<PAGE_ACCOUNTS>,
+    pub record_stamps: ChangeStamps<PAGE_RECORDS>,
 }
 
 impl Indexes {
@@ -29,9 +32,12 @@ impl Indexes {
             hasher: create_hasher(seed),
             accounts,
             ids: IdSet::default(),
-            change_stamps: ChangeStamps::default(),
+            records: RecordLookup::default(),
+            account_stamps: ChangeStamps::default(),
+            record_stamps: ChangeStamps::default(),
         };
         let are_keys_distinct = indexes.insert_entries(version, 0, 0);
+        indexes.insert_records(version, 0);
         (indexes, are_keys_distinct)
     }
 
@@ -41,7 +47,18 @@ impl Indexes {
         let (slot, segments) = (version.header.slot, previous.id_segments.iter());
         let retained_count = segments.filter(|segment| segment.expiry_slot > slot).count();
         self.insert_entries(version, previous.accounts.get_count(), retained_count);
+        self.insert_records(version, previous.records.get_count());
         self.ids.take_expired(slot)
+    }
+
+    /// Adds the records of `version` from `first_index` on. Its accounts are indexed already.
+    fn insert_records(&mut self, version: &StateVersion, first_index: usize) {
+        let mut lookup = std::mem::take(&mut self.records);
+        threads::run_work(version.records.get_count() - first_index, || {
+            let find_account = |key: &AccountKey| self.find_account(&version.accounts, key);
+            lookup.insert_records(&self.hasher, &version.records, first_index, find_account);
+        });
+        self.records = lookup;
     }
 
     /// Adds the accounts and the id segments of `version` from the given indexes on. Returns

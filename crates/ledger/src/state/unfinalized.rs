@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use slotfin_types::{AccountKey, Slot};
 
-use super::{BlockEffects, FinalizedState, Overlay};
+use super::{BlockEffects, FinalizedState, Overlay, RecordKey};
 
 /// The effects of the unfinalized blocks of all forks. Another node may have finalized any of them.
 #[derive(Default)]
@@ -27,10 +27,17 @@ impl UnfinalizedBlocks {
         self.max_slot.max(state.get_header().slot)
     }
 
+    /// Whether one of these blocks writes the signer set or the freeze of `key`.
+    pub fn changes_controls(&self, key: &AccountKey) -> bool {
+        let keys = [RecordKey::for_signers(key, 0), RecordKey::for_freeze(key)];
+        let mut changes = self.effects.iter().map(|effects| &effects.changes.records);
+        changes.any(|records| keys.iter().any(|key| records.find_record(key).is_some()))
+    }
+
     /// The highest balance of `key` in `state` or after one of these blocks, or `None` if it has no
     /// account in any of them.
     pub fn find_max_balance(&self, state: &FinalizedState, key: &AccountKey) -> Option<u64> {
-        let sets = || self.effects.iter().map(|effects| &effects.accounts);
+        let sets = || self.effects.iter().map(|effects| &effects.changes.accounts);
         let Some(account) = state.find_account(key) else {
             // Forks give a new account different indexes, so this may also read another one's balance.
             let accounts = sets().filter_map(|set| set.find_new_account(key));

@@ -166,6 +166,7 @@ impl AdmissionControl {
         StateSize {
             account_count: size.account_count + (self.reservations.len() + account_count) as u64,
             id_count: size.id_count + (load.count_pending_ids() + id_count) as u64,
+            ..size
         }
     }
 }

@@ -44,7 +44,7 @@ impl AdmissionScan {
             Some((slot, *sum))
         }));
         if self.total_balance == 0 {
-            self.total_balance = state.sum_balances();
+            self.total_balance = state.get_supply();
         } else {
             let min_index = self.size.account_count.saturating_sub(MAX_UNCHARGED_ACCOUNTS);
             let new_accounts = state.iter_account_keys(old_account_count.max(min_index));

@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 
 use quick_cache::{Weighter, sync::Cache};
 use slotfin_types::{
-    Change, Hash, Height, Outcome, Payment, PaymentId,
+    Change, Hash, Height, Outcome, Payment, PaymentId, SignedTransaction, Transaction,
     merkle::{self, MerkleTree},
 };
 
@@ -81,6 +81,27 @@ impl InclusionProver {
                 self.trees.insert(height, Arc::new(tree));
             }
             Ok(())
+        })
+    }
+
+    /// The transaction whose first entry is `entry`, at `index` of the block at `height`; `None` for
+    /// any other entry, and for a payment.
+    pub fn read_transaction(
+        &self,
+        height: Height,
+        index: u32,
+        entry: &Payment,
+    ) -> Result<Option<Transaction>, HistoryError> {
+        let Some(info) = entry.get_entry_info().filter(|_| entry.is_transaction_header()) else {
+            return Ok(None);
+        };
+        self.reader.read_file(height, |file| {
+            let end = file.summary.get_payment_count().min(index + u32::from(info.entry_count));
+            let entries = file.read_payments(index..end)?;
+            // The id serves as the checksum of this partial read.
+            let signed =
+                SignedTransaction::decode_entries(&self.reader.directory.chain_id, &entries);
+            signed.map(|signed| Some(signed.transaction)).map_err(|_| create_mismatch_error(file))
         })
     }
 

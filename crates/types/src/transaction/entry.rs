@@ -86,6 +86,11 @@ impl Payment {
         self.signature.0.last_chunk() == Some(&MARKER)
     }
 
+    /// Whether this is the first entry of a transaction.
+    pub fn is_transaction_header(&self) -> bool {
+        self.has_kind(EntryKind::Header)
+    }
+
     fn get_transaction_id(&self) -> PaymentId {
         let digest = &self.signature.0[..DIGEST_BYTES];
         PaymentId(concatenate_parts(&[&self.expiry_slot.to_be_bytes(), digest]))
@@ -262,6 +267,11 @@ impl SignedTransaction {
             true => Ok(signed),
             false => Err(TransactionError::InvalidEncoding),
         }
+    }
+
+    /// The transaction with which `entries` start, if they start with a whole one.
+    pub fn decode_first(chain_id: &Hash, entries: &[Payment]) -> Option<Self> {
+        Self::decode_entries(chain_id, split_units(entries).next()?).ok()
     }
 
     /// Reads the fields, and leaves all checks to the comparison with their encoding.

@@ -1,0 +1,8 @@
+//! Transactions, lanes, signer sets and the issuer.
+
+mod network;
+mod property;
+mod records;
+mod reference;
+mod rules;
+mod selection;
