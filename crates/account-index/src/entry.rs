@@ -1,4 +1,4 @@
-//! The format of an entry. A payment has one for its sender and one for its recipient.
+//! The format of an entry. A payment or row has one for each account whose statement lists it.
 //!
 //! The key is `SHA-256(account)[..8] || height (u64 BE) || index (u32 BE)`, so a reader confirms the
 //! account against the payment. The value is `outcome || CRC-32 of the payment (u32 LE)`.

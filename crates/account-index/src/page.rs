@@ -155,7 +155,7 @@ impl<'a> PageReader<'a> {
     }
 
     fn add_if_matching(&mut self, included: IncludedPayment) {
-        if [included.payment.sender, included.payment.recipient].contains(&self.request.account) {
+        if included.find_direction(&self.request.account).is_some() {
             self.payments.push(included);
         }
     }

@@ -135,10 +135,8 @@ impl Store {
             (block.header.height, Vec::with_capacity(2 * block.payments.len()));
         for ((payment, outcome), index) in block.payments.iter().zip(&block.outcomes).zip(0..) {
             let (position, value) = (Position { height, index }, encode_value(payment, *outcome));
-            entries.extend(
-                [payment.sender, payment.recipient]
-                    .map(|account| (encode_key(&account, position), value)),
-            );
+            let parties = payment.list_parties(*outcome).into_iter().flatten();
+            entries.extend(parties.map(|account| (encode_key(account, position), value)));
         }
         // Sorted inserts have fewer cache misses. A payment to its own sender has one entry.
         entries.sort_unstable();

@@ -9,7 +9,7 @@ use rusty_fork::rusty_fork_test;
 use slotfin_account_index::{AccountIndex, IndexError};
 use slotfin_storage::HistoryError;
 use slotfin_types::{
-    Block, Height,
+    AccountKey, Block, Height, Operation, Outcome, SignedTransaction, Transaction,
     statement::{IncludedPayment, Order, PageRequest, Position},
 };
 use support::{TestChain, certify_block, create_account};
@@ -83,6 +83,47 @@ fn statements_are_complete_while_blocks_arrive_and_after_a_restart() {
     let index = chain.create_index();
     assert_eq!([(); 3].map(|()| index.index_next_block().unwrap()), [true, true, false]);
     check_statements(&index, &blocks).unwrap();
+}
+
+#[test]
+fn a_statement_has_the_same_rows_before_indexing_after_it_and_after_a_rebuild() {
+    let ([sender, account], reference) = ([1, 2].map(create_account), Default::default());
+    let operations = vec![
+        Operation::Mint { amount: 1, reference },
+        Operation::Transfer { recipient: account, amount: 2, reference },
+        Operation::SetFrozen { account, is_frozen: true },
+        Operation::Seize { account, amount: 3, reference },
+        Operation::Burn { amount: 4, reference },
+    ];
+    let transaction =
+        Transaction { sender, signers: vec![account], operations, ..Transaction::default() };
+    let signed = SignedTransaction { transaction, signatures: vec![Default::default()] };
+    let (mut chain, entries) = (TestChain::new(1, 1), signed.encode_entries(&Default::default()));
+    for outcome in [Outcome::OperationFrozen(1), Outcome::Unauthorized] {
+        let header = chain.create_block(entries.len() as u32).header;
+        let outcomes = vec![outcome; entries.len()];
+        let block = Arc::new(Block { header, payments: entries.clone(), outcomes, change: None });
+        chain.store.finalize(&certify_block(&block), &[block]).unwrap();
+    }
+    let check_rows = |index: &AccountIndex| {
+        for (account, expected) in
+            [(sender, &[1, 2, 3, 4][..]), (account, &[2, 3]), (AccountKey::default(), &[])]
+        {
+            let positions = Height(1).into()..Height(3).into();
+            let request = PageRequest { account, positions, order: Order::Ascending, limit: 100 };
+            let rows = index.read_page(&request).unwrap().payments;
+            assert_eq!(Vec::from_iter(rows.iter().map(|row| row.payment.amount)), expected);
+            assert!(rows.iter().all(|row| row.outcome == Outcome::OperationFrozen(1)));
+        }
+    };
+    for _ in 0..2 {
+        let index = chain.create_index();
+        check_rows(&index);
+        index_all_blocks(&index);
+        check_rows(&index);
+        drop(index);
+        fs::remove_dir_all(chain.get_index_directory()).unwrap();
+    }
 }
 
 #[test]

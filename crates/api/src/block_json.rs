@@ -6,13 +6,16 @@
 
 use std::{ops::Range, sync::Arc, time::Instant};
 
-use slotfin_types::{AccountKey, BlockHeader, Outcome, api::BlockResponse};
+use slotfin_types::{
+    AccountKey, BlockHeader, Outcome,
+    api::{BlockPayment, BlockResponse},
+};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit};
 
 use crate::{ApiResult, FinalizedBlock, blocking::run_blocking, memory::SMALL_CHUNK_BYTES};
 
-/// Exceeds the longest JSON of a payment, with the end of a block and of an event.
-const MAX_PAYMENT_JSON_BYTES: usize = 448;
+/// Exceeds the longest JSON of a payment or row, with the end of a block and of an event.
+const MAX_PAYMENT_JSON_BYTES: usize = 640;
 
 /// The response for `header`, without the list of payments. The header counts a change as a payment.
 pub(crate) fn describe_header(header: &BlockHeader, has_change: bool) -> BlockResponse {
@@ -34,6 +37,8 @@ pub(crate) type RecipientEntry = (u64, usize);
 pub(crate) struct BlockJson {
     payment_bytes: OnceCell<usize>,
     source: FinalizedBlock,
+    /// The index of the first entry that the block lists.
+    first_listed_index: usize,
     /// The JSON up to the first payment.
     pub(crate) prefix: String,
     /// Sorted by key prefix, recipient and index.
@@ -51,7 +56,11 @@ impl BlockJson {
             serde_json::to_string(&response).expect("a block response has only string keys");
         prefix.pop();
         prefix.push_str(r#","payments":["#);
+        let mut entries = source.block.payments.iter().zip(&source.block.outcomes);
         Self {
+            first_listed_index: entries
+                .position(|(entry, outcome)| entry.is_listed(*outcome))
+                .unwrap_or(0),
             payment_bytes: OnceCell::new(),
             prefix,
             source,
@@ -81,7 +90,7 @@ impl BlockJson {
         self.source.block.payments.len()
     }
 
-    /// The payments to `recipient`, by ascending index.
+    /// The payments and rows to `recipient`, by ascending index.
     pub(crate) async fn find_payments_to(
         &self,
         recipient: &AccountKey,
@@ -89,9 +98,13 @@ impl BlockJson {
         let build_index = || {
             let block = Arc::clone(&self.source.block);
             run_blocking(move || {
-                let prefixes =
-                    block.payments.iter().map(|payment| get_key_prefix(&payment.recipient));
-                let mut entries: Vec<RecipientEntry> = prefixes.zip(0..).collect();
+                let mut entries = Vec::with_capacity(block.payments.len());
+                for (index, (entry, outcome)) in
+                    block.payments.iter().zip(&block.outcomes).enumerate()
+                {
+                    let [_, credited] = entry.list_parties(*outcome);
+                    entries.extend(credited.map(|key| (get_key_prefix(key), index)));
+                }
                 entries.sort_unstable();
                 for run in entries.chunk_by_mut(|left, right| left.0 == right.0) {
                     run.sort_by_key(|entry| block.payments[entry.1].recipient);
@@ -111,8 +124,8 @@ impl BlockJson {
     /// Appends as many of the payments at `positions` as fit in `capacity_bytes`, and removes them
     /// from `positions`. A position refers to `selected_indexes`, or without them to the block.
     ///
-    /// Hex and digits need no escaping, which is where `serde_json` spends its time; a test keeps
-    /// the two outputs identical.
+    /// Hex and digits need no escaping, which is where `serde_json` spends its time. So a paid payment
+    /// is written here, and a test keeps the two outputs identical.
     pub(crate) fn render_payments(
         &self,
         json: &mut String,
@@ -120,29 +133,35 @@ impl BlockJson {
         positions: &mut Range<usize>,
         selected_indexes: Option<&[RecipientEntry]>,
     ) {
-        let count = positions.len().min((capacity_bytes - json.len()) / MAX_PAYMENT_JSON_BYTES);
-        json.reserve_exact(count * MAX_PAYMENT_JSON_BYTES);
+        let max_bytes = positions.len() * MAX_PAYMENT_JSON_BYTES;
+        json.reserve_exact(max_bytes.min(capacity_bytes - json.len()));
+        let first_position = selected_indexes.map_or(self.first_listed_index, |_| 0);
         let (mut long_hex, mut short_hex) = (hex::Buffer::<32>::new(), hex::Buffer::<16>::new());
         let mut digits = itoa::Buffer::new();
-        for position in positions.take(count) {
+        while json.len() + MAX_PAYMENT_JSON_BYTES <= capacity_bytes
+            && let Some(position) = positions.next()
+        {
             let index = selected_indexes.map_or(position, |entries| entries[position].1);
-            if position > 0 {
+            let (payment, outcome) =
+                (&self.source.block.payments[index], self.source.block.outcomes[index]);
+            if !payment.is_listed(outcome) {
+                continue;
+            }
+            if position > first_position {
                 json.push(',');
             }
-            let payment = &self.source.block.payments[index];
+            if outcome != Outcome::Paid || payment.is_transaction_entry() {
+                let row = BlockPayment::new(self.source.payment_ids[index], payment, outcome);
+                json.push_str(&serde_json::to_string(&row).expect("a row has only string keys"));
+                continue;
+            }
             json.extend([r#"{"id":""#, long_hex.format(&self.source.payment_ids[index].0)]);
             json.extend([r#"","sender":""#, long_hex.format(&payment.sender.0)]);
             json.extend([r#"","recipient":""#, long_hex.format(&payment.recipient.0)]);
             json.extend([r#"","amount":""#, digits.format(payment.amount)]);
             json.extend([r#"","expiry_slot":"#, digits.format(payment.expiry_slot)]);
             json.extend([r#","reference":""#, short_hex.format(&payment.reference.0)]);
-            json.push_str(match self.source.block.outcomes[index] {
-                Outcome::Paid => r#"","status":"finalized"}"#,
-                Outcome::InsufficientFunds | Outcome::OperationUnderfunded(_) => {
-                    r#"","status":"declined","reason":"insufficient_funds"}"#
-                }
-                _ => r#"","status":"declined"}"#,
-            });
+            json.push_str(r#"","status":"finalized"}"#);
         }
     }
 }

@@ -48,11 +48,14 @@ impl Index {
     ) -> Vec<Wakeup> {
         let (BlockHeader { slot, height, .. }, root) = (block.header, block.header.compute_root());
         let mut wakeups = Vec::new();
-        for (id, &outcome) in payment_ids.iter().zip(&block.outcomes) {
+        for (id, (entry, &outcome)) in
+            payment_ids.iter().zip(block.payments.iter().zip(&block.outcomes))
+        {
             for &(.., key) in self.entries.range(create_entry(id, 0)..=create_entry(id, usize::MAX))
             {
                 let waiter = &mut self.waiters[key as usize];
-                waiter.answers.push(PaymentResponse::with_block(*id, outcome, slot, height, root));
+                let answer = PaymentResponse::with_block(*id, outcome, slot, height, root);
+                waiter.answers.push(answer.with_entry(entry, outcome));
                 wakeups.extend(waiter.wakeup.take());
             }
         }

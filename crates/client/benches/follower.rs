@@ -21,6 +21,10 @@ fn create_block(payment_count: u32) -> anyhow::Result<BlockResponse> {
         reference: Reference(rand::random()),
         status: PaymentStatus::Finalized,
         reason: None,
+        decline_code: None,
+        operation_index: None,
+        kind: None,
+        transaction_id: None,
     };
     let root = Hash::default();
     let header = json!({

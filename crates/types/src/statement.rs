@@ -75,6 +75,27 @@ pub struct IncludedPayment {
     pub outcome: Outcome,
 }
 
+impl IncludedPayment {
+    /// `None` unless the statement of `account` lists this.
+    pub fn find_direction(&self, account: &AccountKey) -> Option<Direction> {
+        match self.payment.list_parties(self.outcome).map(|party| party == Some(account)) {
+            [true, true] => Some(Direction::Both),
+            [true, false] => Some(Direction::Debit),
+            [false, true] => Some(Direction::Credit),
+            [false, false] => None,
+        }
+    }
+}
+
+impl Payment {
+    /// The debited and the credited account, as far as their statements list this with `outcome`.
+    #[inline]
+    pub fn list_parties(&self, outcome: Outcome) -> [Option<&AccountKey>; 2] {
+        [self.get_debited_account(), self.get_credited_account()]
+            .map(|party| party.filter(|_| self.is_listed(outcome)))
+    }
+}
+
 /// The answer to a [`PageRequest`]. No payment before its last one is omitted.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Page {
@@ -147,7 +168,7 @@ pub struct StatementEntry {
     /// The start of that slot, in Unix milliseconds.
     #[schema(value_type = u64)]
     pub time_ms: UnixMs,
-    /// The signature in the block, which the id does not cover. Absent for a credit.
+    /// The signature in the block, which the id does not cover. Absent for a credit and for a row.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub signature: Option<PaymentSignature>,

@@ -36,7 +36,7 @@ const MAX_WAIT_MS: u64 = 120_000;
 const AWAITED_ID_BYTES: usize = 112;
 /// An id during its look-up: two copies, its share of the queued reads, and its status or error. It is
 /// leased at once, because a smaller first lease would evict the look-ups in progress.
-const LOOKUP_BYTES: usize = 400;
+const LOOKUP_BYTES: usize = 640;
 
 /// The schema of `wait_ms`. It has no `format`, because a value above `int64` is valid too.
 struct WaitMs;
@@ -124,7 +124,7 @@ async fn read_statuses(
     }
 }
 
-/// The status of a payment.
+/// The status of a payment, a transaction or a row.
 ///
 /// Any node answers for any id, whichever node the payment was submitted to.
 #[utoipa::path(get, path = "/v1/payments/{id}", tag = "payments",

@@ -97,9 +97,9 @@ pub(super) async fn get_statement(
         let payments = page
             .payments
             .iter()
-            .filter(|included| has_credits || included.payment.sender == account)
             .filter(|included| reference.is_none_or(|value| included.payment.reference == value))
-            .map(|included| describe_entry(backend.get_spec(), account, included));
+            .filter_map(|included| describe_entry(backend.get_spec(), account, included))
+            .filter(|entry| has_credits || entry.direction != Direction::Credit);
         Ok(Json(StatementResponse {
             payments: payments.collect(),
             next_cursor: next_cursor.map(|cursor| cursor.to_string()),
@@ -275,29 +275,18 @@ fn describe_entry(
     spec: &ChainSpec,
     account: AccountKey,
     included: &IncludedPayment,
-) -> StatementEntry {
+) -> Option<StatementEntry> {
     let IncludedPayment { header, payment, outcome, .. } = included;
-    StatementEntry {
-        payment: BlockPayment {
-            id: payment.compute_id(&spec.chain_id),
-            sender: payment.sender,
-            recipient: payment.recipient,
-            amount: payment.amount,
-            expiry_slot: payment.expiry_slot,
-            reference: payment.reference,
-            status: outcome.to_status(),
-            reason: outcome.to_decline_reason(),
-        },
-        direction: match (payment.sender == account, payment.recipient == account) {
-            (true, true) => Direction::Both,
-            (true, false) => Direction::Debit,
-            (false, _) => Direction::Credit,
-        },
+    let direction = included.find_direction(&account)?;
+    let has_signature = direction != Direction::Credit && !payment.is_transaction_entry();
+    Some(StatementEntry {
+        payment: BlockPayment::new(payment.compute_id(&spec.chain_id), payment, *outcome),
+        direction,
         height: header.height,
         slot: header.slot,
         time_ms: spec.clock.get_slot_start(header.slot),
-        signature: (payment.sender == account).then_some(payment.signature),
-    }
+        signature: has_signature.then_some(payment.signature),
+    })
 }
 
 #[cfg(test)]

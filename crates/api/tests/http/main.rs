@@ -16,6 +16,7 @@ mod memory;
 mod metrics;
 mod queries;
 mod receipts;
+mod rows;
 mod slow_disk;
 mod staleness;
 mod statement;

@@ -178,7 +178,7 @@ async fn known_issue_a_flood_from_ten_addresses_does_not_close_an_idle_connectio
     assert!(idle_socket.read_u8().await.is_ok(), "a flood has closed an idle connection");
 }
 
-/// The memory for requests holds the look-ups of 3 batches, beside the connections.
+/// The memory for requests holds the look-ups of 2 batches, beside the connections.
 #[tokio::test]
 async fn the_status_batches_of_all_clients_share_the_memory_during_their_look_ups() {
     const CLIENT_COUNT: u8 = 30;
@@ -191,7 +191,7 @@ async fn the_status_batches_of_all_clients_share_the_memory_during_their_look_up
     let (stall, mut sockets) = (LookupStall::new(&server.node, id), Vec::new());
     let mut first_socket = connect_from_host(&server, 2).await;
     first_socket.write_all(request.as_bytes()).await.unwrap();
-    server.wait_for_metric("slotfin_http_request_bytes", 400_000).await;
+    server.wait_for_metric("slotfin_http_request_bytes", 640_000).await;
     for host in 3..2 + CLIENT_COUNT {
         let mut socket = connect_from_host(&server, host).await;
         socket.write_all(request.as_bytes()).await.unwrap();

@@ -21,17 +21,9 @@ async fn renders_blocks_exactly_as_serde_does() {
             (0..payment_count).map(|index| create_payment(u64::MAX - index, index)).collect(),
         );
         let block = server.node.state.lock().blocks[height].block.clone();
-        let payments =
-            block.payments.iter().zip(&block.outcomes).map(|(payment, outcome)| BlockPayment {
-                id: server.node.compute_id(payment),
-                sender: payment.sender,
-                recipient: payment.recipient,
-                amount: payment.amount,
-                expiry_slot: payment.expiry_slot,
-                reference: payment.reference,
-                status: outcome.to_status(),
-                reason: outcome.to_decline_reason(),
-            });
+        let payments = block.payments.iter().zip(&block.outcomes).map(|(payment, outcome)| {
+            BlockPayment::new(server.node.compute_id(payment), payment, *outcome)
+        });
         let summary = server.get_json(&format!("/v1/blocks/{height}?payments=False")).await;
         assert_eq!(summary.get("payments"), None);
         assert_eq!(summary["root"], json!(block.header.compute_root()));
@@ -88,7 +80,7 @@ async fn answers_only_node_routes_while_not_ready() {
     let account_path = format!("/v1/accounts/{}", create_account(0));
     assert_eq!(
         server.get_json(&account_path).await,
-        json!({"balance": u64::MAX.to_string(), "height": 0})
+        json!({"balance": u64::MAX.to_string(), "height": 0, "is_frozen": false, "signers": null})
     );
     server.set_sync_state(SyncState::Recovering);
     let payment_path = format!("/v1/payments/{}", PaymentId::default());

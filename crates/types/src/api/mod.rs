@@ -9,10 +9,16 @@ mod payment;
 mod status;
 
 pub use allowance::{AllowanceRequest, AllowanceResponse};
-pub use chain::{AccountResponse, BlockPayment, BlockResponse, FINALIZED_BLOCK_EVENT};
+pub use chain::{
+    AccountResponse, BlockPayment, BlockResponse, FINALIZED_BLOCK_EVENT, LaneResponse,
+    SupplyResponse,
+};
 pub use error::{ErrorCode, ErrorDetail, ErrorResponse, UndecidedResponse};
 pub use health::HealthError;
-pub use payment::{BatchItem, DeclineReason, MAX_BATCH_PAYMENTS, PaymentResponse, PaymentStatus};
+pub use payment::{
+    BatchItem, DeclineReason, MAX_BATCH_PAYMENTS, MAX_REQUEST_ENTRIES, PaymentDetails,
+    PaymentResponse, PaymentStatus, RowKind,
+};
 pub use status::{
     Diagnosis, FinalizedStatus, HeadStatus, HeightRange, JustifiedStatus, READY_SYNC_STATE,
     Retirement, StatusResponse, SyncProgress, UplinkStatus,

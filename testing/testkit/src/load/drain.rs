@@ -186,7 +186,7 @@ async fn read_resource(nodes: &NodeSet, node: NodeIndex, resource: Resource) -> 
         Resource::Payment(id) => Some(query_payment(nodes, node, id, None).await?.height),
         Resource::Account(account) => {
             let path = format!("/v1/accounts/{account}");
-            let AccountResponse { balance, height } =
+            let AccountResponse { balance, height, .. } =
                 nodes.get_json(node, &path, REQUEST_TIMEOUT).await?;
             nodes.recorder.append_records([BalanceSample { account, node, height, balance }]);
             Some(height)
