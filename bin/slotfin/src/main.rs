@@ -27,7 +27,7 @@ const BROKEN_PIPE_EXIT_CODE: u8 = 141;
 
 /// A validator network that finalizes payments inside their own 4-second slot.
 #[derive(Parser)]
-#[command(name = "slotfin", version = env!("SLOTFIN_VERSION"))]
+#[command(name = "slotfin", version = slotfin_node::PROGRAM_VERSION)]
 struct CommandLine {
     #[command(subcommand)]
     command: commands::Command,

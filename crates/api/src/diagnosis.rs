@@ -69,6 +69,7 @@ pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
         total_stake: spec.membership.total_stake().0,
         clock_offset_ms: status.clock_offset_ms,
         uplink: status.uplink,
+        versions: backend.get_versions(),
     };
     let diagnosis = diagnose_status(state, &response, &status);
     StatusResponse { diagnosis, ..response }
@@ -105,6 +106,9 @@ fn diagnose_status(
         replica_status,
         &backend.get_peer_reports(),
     );
+    let lacks_quorum = !is_quorum_reachable || blocker == Some(SigningBlocker::NoQuorumConnected);
+    let incompatible_nodes =
+        Vec::from_iter(status.versions.incompatible_nodes.iter().map(|node| node.0));
     let (code, message) = if state.backend.is_loading() {
         ("loading", "the node is loading its keys and its state from data_dir".into())
     } else if clock_offset_ms.unsigned_abs() > MAX_CLOCK_SKEW_MS {
@@ -121,7 +125,13 @@ fn diagnose_status(
     } else if status.time_ms < status.genesis_time_ms {
         let remaining_s = (status.genesis_time_ms - status.time_ms).div_ceil(1_000);
         ("before_genesis", format!("genesis_time_ms is {remaining_s} s ahead of the clock"))
-    } else if !is_quorum_reachable || blocker == Some(SigningBlocker::NoQuorumConnected) {
+    } else if lacks_quorum && !incompatible_nodes.is_empty() {
+        let message = format!(
+            "less than two thirds of stake answers this node, and nodes {incompatible_nodes:?} run \
+             release 353a9c9 or an earlier one, with which it can have no session; upgrade them"
+        );
+        ("version_mismatch", message)
+    } else if lacks_quorum {
         ("no_quorum_connected", NO_QUORUM_MESSAGE.into())
     } else if let Err(refusal) = admission {
         ("admission_closed", refusal.0.message)

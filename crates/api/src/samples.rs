@@ -33,10 +33,26 @@ fn collect_node_samples(state: &ApiState, status: &StatusResponse) -> Vec<Sample
     let start_time = to_seconds(state.metrics.start_time_ms);
     let body_bytes = state.limits.get_buffered_body_bytes() as u64;
     let blocker = status.signing_blocker.as_deref();
+    let versions = &status.versions;
     vec![
         Sample::new("lean_node_info", "Node information", 1)
             .with_label("name", "slotfin")
-            .with_label("version", env!("CARGO_PKG_VERSION")),
+            .with_label("version", &versions.program_version),
+        Sample::new(
+            "slotfin_protocol_version",
+            "Version of the current epoch",
+            versions.protocol_version.0.into(),
+        ),
+        Sample::new(
+            "slotfin_pending_protocol_version",
+            "Version that the pending change activates, or 0",
+            versions.pending_protocol_version.unwrap_or_default().0.into(),
+        ),
+        Sample::new(
+            "slotfin_max_protocol_version",
+            "Highest supported version",
+            versions.max_protocol_version.0.into(),
+        ),
         Sample::from_float("lean_node_start_time_seconds", "Start time of the node", start_time),
         Sample::new("lean_validators_count", "Validators on this node", validators.len() as u64),
         Sample::new("lean_connected_peers", "Peers that answer probes", peer_count as u64)

@@ -3,6 +3,7 @@
 use std::num::{NonZeroU32, NonZeroU64};
 
 use serde::{Deserialize, Serialize};
+use slotfin_types::ProtocolVersion;
 
 /// Local settings of snapshots and history. Nodes of one network may differ in them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +23,10 @@ pub struct ChainConfig {
     /// key: only a simulator that samples payments sets it, to one value on all nodes.
     #[serde(skip)]
     pub payment_scale: NonZeroU32,
+    /// The highest version that the node supports. It is not a configuration key: only tests lower
+    /// it, to imitate an earlier release.
+    #[serde(skip)]
+    pub max_protocol_version: ProtocolVersion,
 }
 
 impl Default for ChainConfig {
@@ -31,6 +36,7 @@ impl Default for ChainConfig {
             snapshot_interval_payments: None,
             retained_blocks: None,
             payment_scale: NonZeroU32::MIN,
+            max_protocol_version: ProtocolVersion::LATEST,
         }
     }
 }

@@ -7,7 +7,7 @@ use slotfin_mempool::{BatchKeys, BlockEvent, PaymentVerifier, PoolConfig};
 use slotfin_storage::{CertifiedCheckpoint, DataDirectory, StorageError};
 use slotfin_types::{
     ChainCommand, ChainEvent, ChangeVerifier, Handover, Hash, Height, NodeIndex, Outgoing, Packet,
-    PeerSet, Prover, ValidatorSets,
+    PeerSet, ProtocolVersion, Prover, ValidatorSets,
 };
 
 use crate::{ChainConfig, Job, JobResult, session_query::SessionSender};
@@ -96,6 +96,17 @@ pub enum ChainError {
         local_height: Height,
         /// The proofs of `local_root` and of `root`, or of descendants; `None` if unreadable.
         proofs: Box<[Option<CertifiedCheckpoint>; 2]>,
+    },
+    /// The chain has verifiably activated a version that this release lacks.
+    #[error(
+        "the chain has protocol_version {version}, but this release supports at most \
+         {max_version}; install a later release"
+    )]
+    UnsupportedVersion {
+        /// The active version.
+        version: ProtocolVersion,
+        /// The highest supported one.
+        max_version: ProtocolVersion,
     },
     /// A quorum finalized a block that this node cannot execute.
     #[error("finalized block {root} is invalid on this node: {reason}")]

@@ -1,5 +1,6 @@
 //! An established connection: its reader, its writer and its stall detector, which end together.
 
+use slotfin_types::ProtocolVersion;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use crate::{
@@ -19,6 +20,8 @@ use crate::{
 pub(crate) struct ConnectionInfo {
     pub purpose: Purpose,
     pub peer_boot: Boot,
+    /// The highest protocol version that both sides support.
+    pub version: ProtocolVersion,
     pub is_dialer: bool,
     pub round_trip: Duration,
 }

@@ -56,8 +56,11 @@ pub(crate) enum ConnectionError {
     Removed,
     #[error("the peer's handshake message is malformed")]
     MalformedHandshake,
-    #[error("the peer's wire version is {found}, expected {expected}")]
-    WireVersion { found: u32, expected: u32 },
+    #[error(
+        "the peer negotiates no protocol version, so it runs release 353a9c9 or an earlier one; \
+         upgrade it"
+    )]
+    NoProtocolVersion,
     #[error("the peer's chain id is {found}, expected {expected}: the genesis files differ")]
     ChainId { found: Hash, expected: Hash },
     #[error("the peer knows a newer process with this node's identity")]

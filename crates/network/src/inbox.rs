@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
-use slotfin_types::{Handover, NodeIdentity, NodeIndex, Packet, Topic};
+use slotfin_types::{Handover, NodeIdentity, NodeIndex, Packet, ProtocolVersion, Topic};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Charged for each packet, which bounds the number of small ones.
@@ -34,8 +34,9 @@ impl Delivery {
 /// `Disconnected`, which alternate.
 #[derive(Debug)]
 pub enum ControlEvent {
-    /// A session with this identity began. Packets of all classes can be sent from now on.
-    Connected(NodeIndex, NodeIdentity),
+    /// A session with this identity and highest common version began. Packets of all classes can be
+    /// sent from now on.
+    Connected(NodeIndex, NodeIdentity, ProtocolVersion),
     /// The session ended, and its unsent packets were dropped.
     Disconnected(NodeIndex),
     /// The measured upload rate changed, in Mbit/s. `None` if the link limits nothing.

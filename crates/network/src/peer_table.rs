@@ -4,7 +4,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use aws_lc_rs::signature::Ed25519KeyPair;
-use slotfin_types::{Epoch, NodeIdentity, NodeIndex, PeerSet, ValidatorSets};
+use slotfin_types::{Epoch, NodeIdentity, NodeIndex, PeerSet, ProtocolVersion, ValidatorSets};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -25,6 +25,7 @@ pub(crate) struct PeerSettings {
     pub addresses: Vec<(NodeIdentity, String)>,
     pub observers: Vec<NodeIdentity>,
     pub faults: NetworkFaults,
+    pub max_version: ProtocolVersion,
 }
 
 /// A peer that needs a session task.
@@ -95,7 +96,11 @@ impl PeerTable {
         let mut table = Self {
             epoch: settings.peer_set.epoch,
             identity: derive_identity(seed)?,
-            tls: TlsEndpoint::new(seed, Some(known_indexes.keys().copied().collect()))?,
+            tls: TlsEndpoint::new(
+                seed,
+                Some(known_indexes.keys().copied().collect()),
+                settings.max_version,
+            )?,
             timeouts: Timeouts { node_count: indexes.len() as u32 },
             identity_key: Ed25519KeyPair::from_seed_unchecked(seed)?,
             peers: HashMap::new(),

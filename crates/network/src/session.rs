@@ -64,14 +64,15 @@ impl SessionTask {
             let start = Instant::now();
             last_session_id = control.info.purpose.session_id;
             tracing::info!(peer = %node, "peer connected");
-            self.peer.set_connected(&self.state, true);
-            self.state.inboxes.deliver_event(ControlEvent::Connected(node, peer.identity));
+            let version = control.info.version;
+            self.peer.set_session(&self.state, Some(version));
+            self.state.inboxes.deliver_event(ControlEvent::Connected(node, peer.identity, version));
 
             let mut data_tasks = PerClass::default();
             let reason;
             (reason, replacement) = self.run_session(control, &mut data_tasks).await;
 
-            self.peer.set_connected(&self.state, false);
+            self.peer.set_session(&self.state, None);
             for class in TrafficClass::ALL {
                 data_tasks[class].shutdown().await;
             }

@@ -11,7 +11,8 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use slotfin_types::{
-    Bitfield, ChainSpec, NodeIdentity, NodeIndex, Packet, Slot, UnixMs, ValidatorSets,
+    Bitfield, ChainSpec, NodeIdentity, NodeIndex, Packet, ProtocolVersion, Slot, UnixMs,
+    ValidatorSets,
 };
 use tokio::{
     sync::{mpsc, watch},
@@ -35,7 +36,7 @@ use crate::{
     received_markers::ReceivedMarkers,
     redial_requests::RedialRequests,
     relay_filter::RelayFilter,
-    statistics::{Counter, Counters},
+    statistics::{Counter, Counters, PeerRelease},
     uplink::Uplink,
 };
 
@@ -61,8 +62,7 @@ pub(crate) struct Peer {
     forwarded_bytes: PerClass<Mutex<(Slot, usize)>>,
     pub boots: Mutex<BootRegistry>,
     pub link: Link,
-    /// The program version in its last accepted hello.
-    pub version: Mutex<Option<String>>,
+    pub release: Mutex<Option<PeerRelease>>,
     pub connections_opened: Counter,
     /// Passes connections from the listener to the peer's session task.
     pub accepted_connections: mpsc::Sender<Connection>,
@@ -87,7 +87,7 @@ impl Peer {
             forwarded_bytes: PerClass::default(),
             boots: Mutex::default(),
             link: Link::default(),
-            version: Mutex::default(),
+            release: Mutex::default(),
             connections_opened: Counter::default(),
             accepted_connections,
             is_connected: AtomicBool::new(false),
@@ -110,13 +110,17 @@ impl Peer {
         self.is_connected.load(Ordering::Relaxed)
     }
 
-    pub fn set_connected(&self, state: &NetworkState, is_connected: bool) {
+    /// Starts a session that has negotiated `version`, or ends the session if it is `None`.
+    pub fn set_session(&self, state: &NetworkState, version: Option<ProtocolVersion>) {
         self.received_markers.take_markers();
-        state.update_egress(|egress, _| match is_connected {
-            true => egress.open_session(self.node),
-            false => egress.close_session(self.node),
+        state.update_egress(|egress, _| match version {
+            Some(version) => {
+                egress.open_session(self.node);
+                egress.set_session_version(self.node, version);
+            }
+            None => egress.close_session(self.node),
         });
-        self.is_connected.store(is_connected, Ordering::Relaxed);
+        self.is_connected.store(version.is_some(), Ordering::Relaxed);
     }
 
     /// Counts `packet`, whose origin is this peer. Returns whether its quota permits forwarding it.
@@ -160,6 +164,8 @@ pub(crate) struct NetworkState {
     pub sets: ValidatorSets,
     pub node: NodeIndex,
     pub boot: Boot,
+    pub program_version: &'static str,
+    pub max_version: ProtocolVersion,
     pub finalized_height: AtomicU64,
     /// Time 0 of the boot registries, the upload scheduler and the acknowledgements of markers.
     pub start: Instant,

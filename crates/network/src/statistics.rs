@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use slotfin_types::NodeIndex;
+use slotfin_types::{NodeIndex, ProtocolVersion};
 
 /// Totals since the start of the process, and current levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,13 +28,27 @@ pub struct NetworkStatistics {
     pub connections_opened: u64,
 }
 
+/// What a peer's last handshake showed of its program.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PeerRelease {
+    /// It negotiates no protocol version, and gets no session.
+    Incompatible,
+    /// The unverified claims of its hello.
+    Compatible {
+        /// The output of its `--version`.
+        program_version: String,
+        /// The highest protocol version that it supports.
+        max_version: ProtocolVersion,
+    },
+}
+
 /// The transport's state for one peer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PeerStatistics {
     /// The peer.
     pub node: NodeIndex,
-    /// The program version that it claimed in its last handshake, if there was one.
-    pub version: Option<String>,
+    /// `None` before its first handshake.
+    pub release: Option<PeerRelease>,
     /// Bytes now in its send queues.
     pub queued_bytes: u64,
     /// Completed handshakes.

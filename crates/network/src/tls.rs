@@ -21,7 +21,7 @@ use rustls::{
     sign::CertifiedKey,
     version::TLS13,
 };
-use slotfin_types::NodeIdentity;
+use slotfin_types::{NodeIdentity, ProtocolVersion};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -34,6 +34,9 @@ const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The DER bytes before the key in an Ed25519 SubjectPublicKeyInfo (RFC 8410, section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+
+/// An ALPN name is this, followed by a protocol version in decimal.
+const ALPN_PREFIX: &str = "slotfin/";
 
 fn load_key(seed: &[u8; 32]) -> Result<CertifiedKey, Error> {
     let key = aws_lc_rs::sign::any_eddsa_type(&[PRIVATE_KEY_PREFIX, seed].concat().into())?;
@@ -55,6 +58,19 @@ pub(crate) fn get_peer_identity(stream: &TlsStream) -> Option<NodeIdentity> {
     parse_identity(stream.get_ref().1.peer_certificates()?.first()?)
 }
 
+fn format_alpn_name(version: ProtocolVersion) -> Vec<u8> {
+    format!("{ALPN_PREFIX}{version}").into()
+}
+
+/// The highest protocol version that both sides of `stream` support; `None` if one has named none.
+pub(crate) fn get_negotiated_version(stream: &TlsStream) -> Option<ProtocolVersion> {
+    str::from_utf8(stream.get_ref().1.alpn_protocol()?)
+        .ok()?
+        .strip_prefix(ALPN_PREFIX)?
+        .parse()
+        .ok()
+}
+
 /// Both roles of the TLS handshake.
 #[derive(Clone)]
 pub(crate) struct TlsEndpoint {
@@ -68,6 +84,7 @@ impl TlsEndpoint {
     pub fn new(
         seed: &[u8; 32],
         allowed_identities: Option<HashSet<NodeIdentity>>,
+        max_version: ProtocolVersion,
     ) -> Result<Self, Error> {
         // With the default groups, a dialer also computes a P-384 key share that is never used.
         let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768];
@@ -86,6 +103,10 @@ impl TlsEndpoint {
             .with_custom_certificate_verifier(verifier)
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key)));
         client.resumption = Resumption::disabled();
+        // A server selects the first of its names that the client offers.
+        let versions = (ProtocolVersion::BASE.0..=max_version.0).rev().map(ProtocolVersion);
+        server.alpn_protocols = versions.map(format_alpn_name).collect();
+        client.alpn_protocols.clone_from(&server.alpn_protocols);
         Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
     }
 
@@ -204,8 +225,12 @@ mod tests {
         signing_seed: [u8; 32],
     ) -> Option<NodeIdentity> {
         let allow_seed = |seed| HashSet::from([derive_identity(seed).unwrap()]);
-        let server = TlsEndpoint::new(&SERVER_SEED, Some(allow_seed(&CLIENT_SEED))).unwrap();
-        let mut client = TlsEndpoint::new(&signing_seed, Some(allow_seed(&SERVER_SEED))).unwrap();
+        let server =
+            TlsEndpoint::new(&SERVER_SEED, Some(allow_seed(&CLIENT_SEED)), ProtocolVersion::BASE)
+                .unwrap();
+        let mut client =
+            TlsEndpoint::new(&signing_seed, Some(allow_seed(&SERVER_SEED)), ProtocolVersion::BASE)
+                .unwrap();
         let key = CertifiedKey::new(
             load_key(&claimed_seed).unwrap().cert,
             load_key(&signing_seed).unwrap().key,

@@ -2,16 +2,35 @@
 //! and never continues after a failed write.
 
 use anyhow::Context as _;
+use slotfin_chain::ChainError;
 use slotfin_core::FinalityConflict;
+use slotfin_storage::StorageError;
 
 use crate::LogQueue;
 
 /// Tells a supervisor not to restart the node.
 const CONFLICT_EXIT_CODE: u8 = 4;
+/// The same, until a later release is installed.
+const UNSUPPORTED_VERSION_EXIT_CODE: u8 = 5;
+
+fn needs_later_release(error: &anyhow::Error) -> bool {
+    let storage_error = match error.downcast_ref() {
+        Some(ChainError::UnsupportedVersion { .. }) => return true,
+        Some(ChainError::Storage(error)) => Some(error),
+        _ => error.downcast_ref(),
+    };
+    matches!(storage_error, Some(StorageError::UnsupportedVersion { .. }))
+}
 
 /// The exit code of a node that stops because of `error`.
 pub fn get_exit_code(error: &anyhow::Error) -> u8 {
-    if error.is::<FinalityConflict>() { CONFLICT_EXIT_CODE } else { 1 }
+    if error.is::<FinalityConflict>() {
+        CONFLICT_EXIT_CODE
+    } else if needs_later_release(error) {
+        UNSUPPORTED_VERSION_EXIT_CODE
+    } else {
+        1
+    }
 }
 
 /// Logs `error` as the last line, and ends the process. Of several failures, the first counts.

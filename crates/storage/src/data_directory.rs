@@ -10,7 +10,8 @@ use std::sync::{
 
 use parking_lot::Mutex;
 use slotfin_types::{
-    BlockHeader, ChainSpec, DataLoss, Hash, Height, NodeIdentity, NodeIndex, Slot, Watermarks,
+    BlockHeader, ChainSpec, DataLoss, Hash, Height, NodeIdentity, NodeIndex, ProtocolVersion, Slot,
+    Watermarks,
 };
 
 use crate::{
@@ -27,9 +28,8 @@ use crate::{
     watermarks::{StoredWatermarks, WATERMARKS_NAME},
 };
 
-/// The version of every file format in the directory. It rises whenever an older release would
-/// ignore or misread a file that this one writes. All lower versions are read.
-const FORMAT_VERSION: u32 = 4;
+/// The highest data format that this release reads. It reads all lower ones.
+const MAX_FORMAT_VERSION: u32 = get_format_version(ProtocolVersion::LATEST);
 /// The entries that show that a directory holds a chain's data.
 const DATA_NAMES: [&str; 5] = ["blocks", "intake", "snapshots", "tip.0", "watermarks.0"];
 /// The recorded owner of an observer's directory.
@@ -43,6 +43,7 @@ pub struct DataDirectory {
     pub(crate) chain_id: Hash,
     pub(crate) genesis_header: BlockHeader,
     genesis_node_count: usize,
+    genesis_version: ProtocolVersion,
     record: Arc<Mutex<NodeRecord>>,
     /// Until it is set, changes of `record` stay in memory.
     is_initialized: Arc<AtomicBool>,
@@ -51,8 +52,33 @@ pub struct DataDirectory {
     _lock: Arc<DiskLock>,
 }
 
-pub(crate) fn format_marker_name(chain_id: Hash) -> String {
-    format!("format-{FORMAT_VERSION}-chain-{chain_id}")
+/// The data format of a chain with `version`. It rises when an older release would ignore or misread
+/// a file, and only with the protocol version, so that a release can be rolled back until then.
+pub(crate) const fn get_format_version(version: ProtocolVersion) -> u32 {
+    if version.0 < ProtocolVersion::TRANSACTIONS.0 { 4 } else { 5 }
+}
+
+pub(crate) fn format_marker_name(format_version: u32, chain_id: Hash) -> String {
+    format!("format-{format_version}-chain-{chain_id}")
+}
+
+/// Durably raises the format of `disk` to that of `version`, which locks out the releases without
+/// that version. It precedes the first write of anything that activates or has `version`.
+pub(crate) fn raise_format(
+    disk: &dyn Disk,
+    chain_id: Hash,
+    version: ProtocolVersion,
+) -> Result<()> {
+    let format_version = get_format_version(version);
+    let is_lower = |(_, found): &(String, u32)| *found < format_version;
+    while let Some((name, _)) = list_markers(disk, chain_id)?.into_iter().find(is_lower) {
+        match disk.rename_file(&name, &format_marker_name(format_version, chain_id)) {
+            // Another thread has renamed it.
+            Err(error) if error.is_not_found() => {}
+            result => result?,
+        }
+    }
+    disk.sync_directory("")
 }
 
 fn parse_marker_name(name: &str) -> Option<(u32, Hash)> {
@@ -66,8 +92,8 @@ fn list_markers(disk: &dyn Disk, expected: Hash) -> Result<Vec<(String, u32)>> {
     let (path, mut markers) = (disk.resolve_path(""), Vec::new());
     for name in disk.list_directory("")? {
         match parse_marker_name(&name) {
-            Some((found, _)) if !(1..=FORMAT_VERSION).contains(&found) => {
-                let expected = FORMAT_VERSION;
+            Some((found, _)) if !(1..=MAX_FORMAT_VERSION).contains(&found) => {
+                let expected = MAX_FORMAT_VERSION;
                 return Err(StorageError::UnsupportedVersion { path, found, expected });
             }
             Some((_, found)) if found != expected => {
@@ -146,7 +172,10 @@ impl DataDirectory {
             let description = format!(
                 "it contains {name:?} but no marker file, so its chain is unknown; empty the \
                  directory or, if the data is of this chain, create an empty file {}",
-                format_marker_name(spec.chain_id)
+                format_marker_name(
+                    get_format_version(spec.genesis.protocol_version),
+                    spec.chain_id
+                )
             );
             return Err(StorageError::from_corruption(disk.resolve_path(""), description));
         }
@@ -158,16 +187,13 @@ impl DataDirectory {
     /// and removes the reserved space and the manifest of a copy.
     pub fn initialize_files(&self) -> Result<()> {
         let disk = &*self.disk;
-        let (markers, marker_name) =
-            (list_markers(disk, self.chain_id)?, format_marker_name(self.chain_id));
+        let markers = list_markers(disk, self.chain_id)?;
         disk.remove_file(RESERVE_NAME)?;
-        for (name, _) in markers.iter().filter(|(_, version)| *version < FORMAT_VERSION) {
-            disk.rename_file(name, &marker_name)?;
-        }
         if markers.is_empty() {
-            disk.open_file(&marker_name, OpenMode::Create)?;
+            let name = format_marker_name(get_format_version(self.genesis_version), self.chain_id);
+            disk.open_file(&name, OpenMode::Create)?;
         }
-        disk.sync_directory("")?;
+        raise_format(disk, self.chain_id, self.genesis_version)?;
         if self.get_data_loss().is_some() {
             require_verification(disk)?;
         }
@@ -192,9 +218,21 @@ impl DataDirectory {
             chain_id: spec.chain_id,
             genesis_header: spec.genesis_header,
             genesis_node_count: spec.genesis.nodes.len(),
+            genesis_version: spec.genesis.protocol_version,
             record: Arc::default(),
             is_initialized: Arc::default(),
             has_recorded_key: Arc::default(),
+        })
+    }
+
+    /// Fails if a release that supports no version above `max_version` would refuse the directory.
+    pub fn check_format(&self, max_version: ProtocolVersion) -> Result<()> {
+        let found = read_format_version(&*self.disk, self.chain_id)?;
+        let (path, expected) = (self.disk.resolve_path(""), get_format_version(max_version));
+        (found <= expected).then_some(()).ok_or(StorageError::UnsupportedVersion {
+            path,
+            found,
+            expected,
         })
     }
 

@@ -4,10 +4,11 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use anyhow::Context as _;
-use slotfin_chain::{ChangeRefusal, EpochRegistry};
+use slotfin_chain::{ChainError, ChangeRefusal, EpochRegistry};
 use slotfin_testkit::{
     check::{Check, Violation},
-    scenario::PlannedChange,
+    conditions::FaultWindow,
+    scenario::{FaultKind, PlannedChange},
     timeline::EpochSpan,
 };
 use slotfin_types::{
@@ -69,7 +70,7 @@ pub(crate) fn build_change(spec: &ChainSpec, planned: &PlannedChange, now: UnixM
         expiry_slot: spec.clock.get_slot(now) + CHANGE_LIFETIME_SLOTS,
         removed_nodes: planned.removed_nodes.clone(),
         nodes: rotated.chain(added).collect(),
-        parameters: Vec::new(),
+        parameters: planned.parameters.clone(),
     };
     let digest = Change::compute_approval_digest(&change.compute_id());
     let approvals = spec.set.iter_members().map(|(node, _)| sign_change(node, digest)).collect();
@@ -89,6 +90,25 @@ fn iter_ready_hosts(
     (cluster.hosts.iter())
         .filter_map(|host| Some((host, host.get_ready_process()?.view.get_epochs())))
         .filter(move |(_, epochs)| epochs.get_sets().get_latest().epoch == epoch)
+}
+
+/// A node that has exited because it lacks the active version is down until its next `switch_build`.
+fn record_unsupported_exits(cluster: &mut Cluster) {
+    let is_unsupported = |error: &mut anyhow::Error| {
+        matches!(error.downcast_ref(), Some(ChainError::UnsupportedVersion { .. }))
+    };
+    let (start_ms, window_count) = (cluster.now, cluster.fault_windows.len());
+    for host in &mut cluster.hosts {
+        if host.get_max_version() < cluster.spec.get_protocol_version()
+            && host.exit_error.take_if(is_unsupported).is_some()
+        {
+            let (nodes, kind) = (vec![host.node], FaultKind::Kill {});
+            cluster.fault_windows.push(FaultWindow { start_ms, end_ms: UnixMs::MAX, nodes, kind });
+        }
+    }
+    if cluster.fault_windows.len() > window_count {
+        cluster.apply_faults();
+    }
 }
 
 pub(crate) struct ChangeDriver {
@@ -135,6 +155,7 @@ impl ChangeDriver {
         }
         self.observe_epochs(cluster);
         self.stop_leaving_nodes(cluster);
+        record_unsupported_exits(cluster);
         let index = self.count_completed(cluster);
         let is_due = (self.planned_changes.get(index))
             .is_some_and(|change| cluster.now >= self.start_ms + change.at_ms);
@@ -148,10 +169,12 @@ impl ChangeDriver {
             Arc::new(build_change(&cluster.spec, planned, cluster.now))
         });
         // The conditions of `slotfin change accept`.
+        let version = signed.change.get_activated_version();
         let is_ready = |node: &NodeIndex| {
-            let process = cluster.hosts[node.to_usize()].get_ready_process();
-            process.is_some_and(|process| {
+            let host = &cluster.hosts[node.to_usize()];
+            host.get_ready_process().is_some_and(|process| {
                 slotfin_core::queries::get_sync_progress(&process.view).is_none()
+                    && version <= Some(host.get_max_version())
             })
         };
         if signed.acceptances.is_empty() && planned.added_nodes.iter().all(is_ready) {

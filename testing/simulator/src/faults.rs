@@ -158,6 +158,12 @@ impl<'a> FaultInjector<'a> {
             }
         }
         let [start_ms, end_ms] = [span.start, span.end].map(|offset_ms| self.start_ms + offset_ms);
+        if let FaultKind::SwitchBuild { .. } = kind {
+            // Only the exit of a node without the active version has no end.
+            (cluster.fault_windows.iter_mut())
+                .filter(|window| window.end_ms == UnixMs::MAX && nodes.contains(&window.nodes[0]))
+                .for_each(|window| window.end_ms = end_ms);
+        }
         cluster.fault_windows.push(FaultWindow { start_ms, end_ms, nodes, kind });
         Ok(true)
     }

@@ -7,7 +7,7 @@ use slotfin_simulator::{Options, simulate_scenario};
 use slotfin_testkit::{report::Report, scenario::Scenario};
 
 /// The scenarios with limits beyond the promises: the lag in slots, and the p99 in milliseconds.
-const SCENARIO_LIMITS: [(&str, u64, u64); 8] = [
+const SCENARIO_LIMITS: [(&str, u64, u64); 9] = [
     ("byzantine-equivocate", 2, 6_500),
     ("byzantine-false-prevote", 3, 10_000),
     ("equivocators-64", 2, 6_500),
@@ -16,6 +16,7 @@ const SCENARIO_LIMITS: [(&str, u64, u64); 8] = [
     ("proposer-cuts", 2, 6_500),
     ("proposer-cuts-masked", 2, 6_500),
     ("restart-wait", 2, 10_000),
+    ("rolling-upgrade", 3, 10_000),
 ];
 
 fn exceeds_limits(summary: &Report) -> bool {

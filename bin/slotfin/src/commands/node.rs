@@ -34,6 +34,10 @@ pub struct Args {
     /// Overrides api.listen
     #[arg(long, env = "SLOTFIN_API_LISTEN", value_name = "IP:PORT")]
     api_listen: Option<SocketAddr>,
+    /// For tests of upgrades: act as a release that supports no later protocol version
+    #[cfg(feature = "test-tools")]
+    #[arg(long, env = "SLOTFIN_MAX_PROTOCOL_VERSION", value_name = "N", hide = true)]
+    max_protocol_version: Option<slotfin_types::ProtocolVersion>,
 }
 
 fn load_config(args: Args) -> anyhow::Result<NodeConfig> {
@@ -45,6 +49,10 @@ fn load_config(args: Args) -> anyhow::Result<NodeConfig> {
     config.audit_log = args.audit_log.or(config.audit_log);
     config.network.listen = args.network_listen.unwrap_or(config.network.listen);
     config.api.listen = args.api_listen.unwrap_or(config.api.listen);
+    #[cfg(feature = "test-tools")]
+    if let Some(version) = args.max_protocol_version {
+        config.chain.max_protocol_version = version;
+    }
     Ok(config)
 }
 

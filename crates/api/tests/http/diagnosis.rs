@@ -32,6 +32,10 @@ async fn the_status_names_the_most_specific_cause() {
         node.status.send_modify(|status| status.signing_blocker = Some(blocker));
         assert_eq!(get_code().await, expected_code);
     }
+    node.state.lock().versions.incompatible_nodes = vec![slotfin_types::NodeIndex(1)];
+    let diagnosis = server.get_json("/v1/status").await["diagnosis"].take();
+    assert_eq!(diagnosis["code"], "version_mismatch");
+    assert!(diagnosis["message"].as_str().unwrap().contains("nodes [1] run release 353a9c9"));
     set_clock(1);
     assert_eq!(get_code().await, "clock_behind_chain");
     node.status.send_modify(|status| status.clock_offset_ms = -9_000);

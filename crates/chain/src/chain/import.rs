@@ -31,7 +31,16 @@ impl Chain {
         match step {
             None => return false,
             Some(ImportStep::Advanced) => {}
-            Some(ImportStep::Executed(executed)) => self.insert_block(executed),
+            Some(ImportStep::Executed(executed)) => {
+                match self.context.versions.check_block(&executed.block) {
+                    Ok(()) => self.insert_block(executed),
+                    // It is never imported, so it gets no vote and no lock, and is not stored.
+                    Err(_) => {
+                        self.importer.discard_executed(&executed.root);
+                        self.reject_block(executed.root, "it activates an unsupported version");
+                    }
+                }
+            }
             Some(ImportStep::Rejected(root, reason)) => self.reject_block(root, &reason),
         }
         true
@@ -44,6 +53,7 @@ impl Chain {
         // Nodes that are still recovering would have to recover again in the next epoch (L5).
         if self.last_finalized_slot.is_none_or(|finalized_slot| finalized_slot + 2 < slot)
             || self.would_change_lose_quorum()
+            || self.is_activation_deferred()
         {
             self.importer.defer_change(slot);
         }

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// `change` with the approvals of all nodes, and the acceptances of those that stay.
-fn sign_change(cluster: &Cluster, change: Change) -> Arc<SignedChange> {
+pub fn sign_change(cluster: &Cluster, change: Change) -> Arc<SignedChange> {
     let change = Change { chain_id: cluster.spec.chain_id, expiry_slot: Slot(100), ..change };
     let create_signature = |node| NodeSignature { node, signature: Default::default() };
     let approvals = Vec::from_iter(cluster.spec.membership.iter_nodes().map(create_signature));
@@ -24,7 +24,7 @@ fn sign_change(cluster: &Cluster, change: Change) -> Arc<SignedChange> {
 }
 
 /// Submits `change` to node 0, and returns its epoch after at most three slots.
-fn submit_change(cluster: &mut Cluster, change: Change) -> Epoch {
+pub fn submit_change(cluster: &mut Cluster, change: Change) -> Epoch {
     let (view, signed) = (cluster.nodes[0].get_view().clone(), sign_change(cluster, change));
     view.get_epochs().submit_change(signed, cluster.get_slot()).unwrap();
     let mut epochs = (0..3).map(|_| {

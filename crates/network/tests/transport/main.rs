@@ -12,3 +12,4 @@ mod handshake_flood;
 mod harness;
 mod relay_flood;
 mod sessions;
+mod versions;

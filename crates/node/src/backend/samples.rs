@@ -5,7 +5,7 @@ use std::path::Path;
 use slotfin_api::Sample;
 use slotfin_chain::ChainProgress;
 use slotfin_mempool::PoolStats;
-use slotfin_network::{NetworkStatistics, PeerStatistics};
+use slotfin_network::{NetworkStatistics, PeerRelease, PeerStatistics};
 
 fn create_samples(prefix: &str, rows: &[(&str, &str, u64)]) -> Vec<Sample> {
     rows.iter()
@@ -41,9 +41,19 @@ pub(super) fn describe_peer(peer: PeerStatistics) -> impl Iterator<Item = Sample
         ("queued_bytes", "Bytes in its send queues", peer.queued_bytes),
         ("connections_total", "Completed handshakes", peer.connections_opened),
     ];
-    let info = peer.version.map(|version| {
-        Sample::new("slotfin_peer_info", "Claimed version", 1).with_label("version", &version)
-    });
+    let create_version_sample = |version: u32| {
+        let help = "The highest protocol version that it supports; 0 if it is incompatible";
+        Sample::new("slotfin_peer_max_protocol_version", help, version.into())
+    };
+    let info = match peer.release {
+        None => Vec::new(),
+        Some(PeerRelease::Incompatible) => vec![create_version_sample(0)],
+        Some(PeerRelease::Compatible { program_version, max_version }) => vec![
+            Sample::new("slotfin_peer_info", "Claimed version", 1)
+                .with_label("version", &program_version),
+            create_version_sample(max_version.0),
+        ],
+    };
     let samples = create_samples("slotfin_peer", &rows).into_iter().chain(info);
     samples.map(move |sample| sample.with_label("peer", &peer.node.0.to_string()))
 }

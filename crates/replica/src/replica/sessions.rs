@@ -4,15 +4,20 @@
 //! The transport's events and `EpochStarted` reach the replica in either order, so only the identity
 //! shows whether a session may count with the stake of its index.
 
-use slotfin_types::{ChainCommand, NodeIdentity, NodeIndex};
+use slotfin_types::{ChainCommand, NodeIdentity, NodeIndex, ProtocolVersion};
 
 use super::Replica;
 
 impl Replica {
-    pub(super) fn handle_connection(&mut self, peer: NodeIndex, identity: NodeIdentity) {
+    pub(super) fn handle_connection(
+        &mut self,
+        peer: NodeIndex,
+        identity: NodeIdentity,
+        version: ProtocolVersion,
+    ) {
         self.session_identities.insert(peer, identity);
         self.certificate_server.record_connection(peer);
-        self.context.command_chain(ChainCommand::ResetPeer(peer));
+        self.context.command_chain(ChainCommand::ResetPeer(peer, version));
         if let Some(message) =
             self.pre_votes.create_own_message(&self.context, self.leases.get_report())
         {

@@ -37,9 +37,9 @@ fn foreign_directories_are_refused_and_left_unchanged() {
     assert_refused(&other_spec.unwrap(), &format!("belongs to chain {}", spec.chain_id));
 
     let [current, future] =
-        [4, 5].map(|version| format!("format-{version}-chain-{}", spec.chain_id));
+        [4, 6].map(|version| format!("format-{version}-chain-{}", spec.chain_id));
     disk.rename_file(&current, &future).unwrap();
-    assert_refused(&spec, "has format version 5");
+    assert_refused(&spec, "has format version 6");
     disk.remove_file(&future).unwrap();
     assert_refused(&spec, &format!("create an empty file {current}"));
 }

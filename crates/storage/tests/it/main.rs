@@ -1,6 +1,7 @@
 //! Tests of storage through its public interface.
 #![allow(clippy::unwrap_used)]
 
+mod activation;
 mod backup;
 mod chain;
 mod corruption;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Epoch, Hash, Height, NodeIndex, ProverProfile, Slot, text::decimal};
+use crate::{Epoch, Hash, Height, NodeIndex, ProtocolVersion, ProverProfile, Slot, text::decimal};
 
 /// The `sync_state` of a node that answers data requests.
 pub const READY_SYNC_STATE: &str = "ready";
@@ -82,9 +82,9 @@ impl SyncProgress {
 /// Why a node is not ready or not finalizing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Diagnosis {
-    /// `loading`, `clock_skew`, `clock_behind_chain`, `before_genesis`, `no_quorum_connected`,
-    /// `history_unavailable`, `catching_up`, `data_loss`, `recovering`, `no_live_quorum` or
-    /// `awaiting_finality`.
+    /// `loading`, `clock_skew`, `clock_behind_chain`, `before_genesis`, `version_mismatch`,
+    /// `no_quorum_connected`, `history_unavailable`, `catching_up`, `data_loss`, `recovering`,
+    /// `no_live_quorum` or `awaiting_finality`.
     pub code: String,
     /// The cause with its values, for an operator.
     pub message: String,
@@ -159,6 +159,29 @@ pub struct StatusResponse {
     #[serde(default)]
     #[schema(required)]
     pub uplink: UplinkStatus,
+    /// The versions of the chain, the node and its peers.
+    #[serde(default)]
+    #[schema(required)]
+    pub versions: VersionStatus,
+}
+
+/// The versions of a chain and of its nodes. All are 0 or empty in answers of releases up to 353a9c9.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VersionStatus {
+    /// The node's release, with its commit if the build knows it.
+    pub program_version: String,
+    /// The version of the current epoch.
+    pub protocol_version: ProtocolVersion,
+    /// The version that the pending change activates, if any.
+    pub pending_protocol_version: Option<ProtocolVersion>,
+    /// The highest version that the node supports.
+    pub max_protocol_version: ProtocolVersion,
+    /// The members and observers that supported a lower one in their last handshake.
+    pub older_nodes: Vec<NodeIndex>,
+    /// Those that supported a higher one.
+    pub newer_nodes: Vec<NodeIndex>,
+    /// Those that get no session, because they run release 353a9c9 or an earlier one.
+    pub incompatible_nodes: Vec<NodeIndex>,
 }
 
 /// A node's upload rate and that of its network.

@@ -7,7 +7,9 @@ use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_network::Verdict;
 use slotfin_testkit::conditions::Conditions;
-use slotfin_types::{Bitfield, Epoch, Height, NodeIdentity, NodeIndex, PeerSet, UnixMs};
+use slotfin_types::{
+    Bitfield, Epoch, Height, NodeIdentity, NodeIndex, PeerSet, ProtocolVersion, UnixMs,
+};
 
 use super::{MIN_DELAY_MS, TransportEvent, boots::Boots};
 use crate::{
@@ -56,6 +58,8 @@ pub(super) struct Sessions {
     boots: Boots,
     /// Whom each machine admits.
     peer_sets: Vec<Arc<PeerSet>>,
+    /// The highest version that the build of each machine supports.
+    max_versions: Vec<ProtocolVersion>,
 }
 
 fn compute_pair_index(left: NodeIndex, right: NodeIndex) -> usize {
@@ -69,6 +73,7 @@ impl Sessions {
         let peer_set = Arc::new(PeerSet::new(&context.spec.clone().into(), None, Height(0)));
         Self {
             peer_sets: vec![peer_set; machine_count],
+            max_versions: vec![context.scenario.get_build(0).get_max_version(); machine_count],
             machines,
             context,
             rng: ChaCha8Rng::seed_from_u64(seed),
@@ -106,6 +111,8 @@ impl Sessions {
         let states: Vec<_> = nodes.map(|node| (node, conditions.get_node(node))).collect();
         for (left, left_state) in &states {
             self.boots.apply_conditions(now, *left, left_state);
+            self.max_versions[left.to_usize()] =
+                self.context.scenario.get_build(left_state.build_index).get_max_version();
             for (right, right_state) in &states[..left.to_usize()] {
                 let is_down = left_state.is_down
                     || right_state.is_down
@@ -276,9 +283,11 @@ impl Sessions {
                 }
                 if let Some(identities) = identities.filter(|_| is_accepted) {
                     let identity = identities[usize::from(peer == right)];
+                    let version =
+                        self.max_versions[left.to_usize()].min(self.max_versions[right.to_usize()]);
                     deliver_event(
                         node,
-                        TransportEvent::Connected(self.machines.get_node(peer), identity),
+                        TransportEvent::Connected(self.machines.get_node(peer), identity, version),
                     );
                 }
             }

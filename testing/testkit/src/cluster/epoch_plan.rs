@@ -6,7 +6,7 @@ use anyhow::ensure;
 use slotfin_crypto::{IdentityKey, NodeSecrets};
 use slotfin_types::{
     ChainSpec, Change, ChangeSignature, Epoch, Genesis, Hash, Membership, Name, NodeIndex,
-    NodeSignature, NodeUpdate, OperatorKey, Slot, ValidatorEntry, ValidatorIndex,
+    NodeSignature, NodeUpdate, OperatorKey, ParameterUpdate, Slot, ValidatorEntry, ValidatorIndex,
 };
 
 use crate::{fleet::Fleet, scenario::Scenario};
@@ -62,8 +62,9 @@ type Members = BTreeMap<NodeIndex, MemberKeys>;
 pub(crate) struct EpochPlan {
     /// The members of epoch 0 through the epoch after the last change.
     epochs: Vec<Members>,
-    /// For each change, also a refused one: the epoch that it would end, and the members after it.
-    changes: Vec<(Epoch, Members)>,
+    /// For each change, also a refused one: the epoch that it would end, the members after it,
+    /// and the parameters that it sets.
+    changes: Vec<(Epoch, Members, Vec<ParameterUpdate>)>,
 }
 
 impl EpochPlan {
@@ -99,7 +100,7 @@ impl EpochPlan {
             if !change.expect_refused {
                 epochs.push(members.clone());
             }
-            changes.push((change.epoch, members));
+            changes.push((change.epoch, members, change.parameters));
         }
         ensure!(
             identity_count <= Genesis::MAX_NODES,
@@ -115,7 +116,7 @@ impl EpochPlan {
 
     /// The scenario's change with `index`. Each new validator takes about a millisecond of CPU time.
     pub(crate) fn build_change(&self, chain_id: Hash, index: usize, expiry_slot: Slot) -> Change {
-        let (epoch, next) = (self.changes[index].0, &self.changes[index].1);
+        let (epoch, ref next, ref parameters) = self.changes[index];
         let current = self.get_members(epoch);
         let changed = next.iter().filter(|(node, keys)| current.get(node) != Some(keys));
         Change {
@@ -128,7 +129,7 @@ impl EpochPlan {
                 .filter(|node| !next.contains_key(node))
                 .collect(),
             nodes: changed.map(|(node, keys)| keys.build_update(*node)).collect(),
-            parameters: Vec::new(),
+            parameters: parameters.clone(),
         }
     }
 

@@ -19,7 +19,7 @@ use super::{
     ports::{ReservedPort, reserve_ports},
     write_node_files,
 };
-use crate::files::read_text;
+use crate::{files::read_text, scenario::Build};
 
 /// A node that has not exited this long after SIGTERM gets SIGKILL.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -59,6 +59,8 @@ pub(crate) struct Cluster<'a> {
     addresses: Vec<NodeAddresses>,
     /// By node index.
     processes: BTreeMap<usize, NodeProcess>,
+    /// By node index. A node without an entry runs `executable`.
+    builds: BTreeMap<usize, Build>,
     exit_messages: Vec<String>,
     _ports: [Vec<ReservedPort>; 2],
 }
@@ -105,6 +107,7 @@ impl<'a> Cluster<'a> {
             executable: std::env::current_exe().context("cannot locate the slotfin executable")?,
             addresses,
             processes,
+            builds: BTreeMap::new(),
             exit_messages: Vec::new(),
             _ports: Default::default(),
         })
@@ -133,11 +136,20 @@ impl<'a> Cluster<'a> {
         [self.executable.clone(), "node".into(), "--config".into(), config_path]
     }
 
+    /// Selects the program for the next starts of node `index`.
+    pub(crate) fn set_build(&mut self, index: usize, build: Build) {
+        self.builds.insert(index, build);
+    }
+
     fn spawn_node(&self, index: usize) -> std::io::Result<Child> {
         let log_path = self.layout.resolve_path(Layout::get_log_file(index));
         let log_file = File::options().create(true).append(true).open(log_path)?;
         let [executable, arguments @ ..] = self.get_command(index);
-        let mut command = Command::new(executable);
+        let build = self.builds.get(&index).cloned().unwrap_or_default();
+        let mut command = Command::new(build.executable.unwrap_or(executable));
+        if let Some(version) = build.max_protocol_version {
+            command.env("SLOTFIN_MAX_PROTOCOL_VERSION", version.to_string());
+        }
         command.args(arguments).stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
         // A terminal's SIGINT must reach only the launcher, which then stops the nodes.
         command.process_group(0);

@@ -140,7 +140,9 @@ async fn wait_for_acceptances(
     let check_node = |node| async move {
         nodes.get_ready_height(node)?;
         let status: StatusResponse = nodes.get_json(node, "/v1/status", REQUEST_TIMEOUT).await?;
-        status.sync_progress.is_none().then_some(())?;
+        let is_supported =
+            change.get_activated_version() <= Some(status.versions.max_protocol_version);
+        (is_supported && status.sync_progress.is_none()).then_some(())?;
         let response: ValidatorsResponse =
             nodes.get_json(node, "/v1/validators", REQUEST_TIMEOUT).await?;
         response.pending_change.filter(|pending| pending.id == id)?.next_node_index

@@ -118,6 +118,8 @@ impl<'a> Injector<'a> {
         for &node in &self.local_nodes {
             let path = self.layout.resolve_path(Layout::get_fault_file(node.to_usize()));
             write_json(&path, &build_fault_settings(&conditions, self.scenario, node))?;
+            let build = self.scenario.get_build(conditions.get_node(node).build_index);
+            self.cluster.borrow_mut().set_build(node.to_usize(), build);
         }
         self.cluster.borrow_mut().set_states(|index| {
             let is_present = self.present_nodes.borrow().contains(&NodeIndex(index as u32));

@@ -1,7 +1,9 @@
 //! The `[[change]]` table, and the validator sets that a scenario's changes lead to.
 
 use serde::{Deserialize, Serialize};
-use slotfin_types::{Epoch, Genesis, NodeIndex};
+use slotfin_types::{
+    ChainParameters, Epoch, Genesis, Name, NodeIndex, ParameterUpdate, ProtocolVersion,
+};
 
 use super::{Scenario, ScenarioError, Target, check_range, convert_to_ms};
 use crate::fleet::Fleet;
@@ -24,6 +26,8 @@ pub struct ScenarioChange {
     pub remove: Option<Target>,
     /// The staying nodes that replace all of their keys.
     pub rotate_keys: Option<Target>,
+    /// The version that the change activates. It can then change nothing else.
+    pub protocol_version: Option<ProtocolVersion>,
     /// Whether the nodes must refuse the change. It then starts no node and ends no epoch.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub expect_refused: bool,
@@ -50,6 +54,8 @@ pub struct PlannedChange {
     pub removed_nodes: Vec<NodeIndex>,
     /// The nodes that replace their keys.
     pub rotated_nodes: Vec<NodeIndex>,
+    /// The changed chain parameters.
+    pub parameters: Vec<ParameterUpdate>,
     /// The stake of each of the scenario's nodes after the change.
     pub node_stakes: Vec<u64>,
 }
@@ -95,7 +101,7 @@ impl Scenario {
         let mut validator_counts = vec![0; total_count];
         validators.iter().for_each(|(node, _)| validator_counts[node.to_usize()] += 1);
         let (mut next_index, mut previous_s) = (self.network.nodes, 0.0);
-        let mut epoch = Epoch(0);
+        let (mut epoch, mut version) = (Epoch(0), self.network.protocol_version);
         let mut plan_change = |index: usize, change: &ScenarioChange| {
             let previous_state = (node_stakes.clone(), validator_counts.clone(), next_index);
             check_range(
@@ -136,7 +142,17 @@ impl Scenario {
                 validator_counts.iter().sum(),
                 1..=Genesis::MAX_VALIDATORS,
             )?;
+            let mut parameters = Vec::new();
+            if let Some(next_version) = change.protocol_version {
+                check_range("protocol_version", next_version, version + 1..=version + 1)?;
+                if change.add_nodes + removed_nodes.len() + rotated_nodes.len() > 0 {
+                    return Err(ScenarioError("protocol_version excludes other changes".into()));
+                }
+                let name = Name(ChainParameters::PROTOCOL_VERSION_NAME.into());
+                parameters.push(ParameterUpdate { name, value: next_version.0.into() });
+            }
             let planned = PlannedChange {
+                parameters,
                 index,
                 epoch,
                 at_ms: convert_to_ms(change.at_s),
@@ -151,7 +167,7 @@ impl Scenario {
             if change.expect_refused {
                 (node_stakes, validator_counts, next_index) = previous_state;
             } else {
-                epoch = epoch + 1;
+                (epoch, version) = (epoch + 1, change.protocol_version.unwrap_or(version));
             }
             Ok(planned)
         };

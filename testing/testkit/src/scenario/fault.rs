@@ -35,6 +35,11 @@ fn get_default_rollback_s() -> f64 {
 pub enum FaultKind {
     /// SIGKILL, then a restart.
     Kill {},
+    /// A kill, and a restart as another program, which the node runs from then on.
+    SwitchBuild {
+        /// An index of the scenario's `[[build]]` entries.
+        build: usize,
+    },
     /// SIGSTOP, then SIGCONT.
     Pause {},
     /// A kill, and a restart with an empty data directory.
@@ -121,6 +126,7 @@ impl FaultKind {
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::Kill {} => "kill",
+            Self::SwitchBuild { .. } => "switch_build",
             Self::Pause {} => "pause",
             Self::Wipe {} => "wipe",
             Self::Rollback { .. } => "rollback",
@@ -137,7 +143,7 @@ impl FaultKind {
 
     /// Whether the process is killed, and started again at the end.
     pub fn is_restart(&self) -> bool {
-        matches!(self, Self::Kill {}) || self.is_disk_loss()
+        matches!(self, Self::Kill {} | Self::SwitchBuild { .. }) || self.is_disk_loss()
     }
 
     /// Whether the process is killed or paused.
@@ -160,9 +166,12 @@ impl FaultKind {
         matches!(self, Self::Wipe {} | Self::Rollback { detected: true, .. })
     }
 
-    fn validate(&self) -> Result<(), ScenarioError> {
+    fn validate(&self, scenario: &Scenario) -> Result<(), ScenarioError> {
         const MAX_SKEW_MS: i64 = 86_400_000;
         match *self {
+            Self::SwitchBuild { build } => {
+                check_range("build", build, 0..=scenario.builds.len().saturating_sub(1))
+            }
             Self::Rollback { rollback_s, .. } => {
                 check_range("rollback_s", rollback_s, 0.0..=MAX_DURATION_S)
             }
@@ -195,6 +204,6 @@ impl Fault {
         check_range("at_s", self.at_s, 0.0..=scenario.duration_s)?;
         check_range("duration_s", self.duration_s, 0.0..=MAX_DURATION_S)?;
         self.target.validate(scenario)?;
-        self.kind.validate()
+        self.kind.validate(scenario)
     }
 }

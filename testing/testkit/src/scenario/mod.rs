@@ -1,5 +1,6 @@
 //! The scenario file: a network, its load and its faults. Real and simulated runs share it.
 
+mod build;
 mod change;
 mod fault;
 mod target;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use slotfin_types::{Genesis, ProtocolVersion, ProverProfile, Timing, text::decode_text};
 
 use crate::fleet::Distribution;
+pub use build::Build;
 pub use change::{PlannedChange, ScenarioChange};
 pub use fault::{Fault, FaultKind, Impairment, SecondDisk};
 pub use target::{Duty, Selection, Target};
@@ -51,6 +53,9 @@ pub struct Scenario {
     /// The changes of the validator set, in ascending `at_s`.
     #[serde(default, rename = "change", skip_serializing_if = "Vec::is_empty")]
     pub changes: Vec<ScenarioChange>,
+    /// The programs of `switch_build` faults. All nodes start as the first.
+    #[serde(default, rename = "build", skip_serializing_if = "Vec::is_empty")]
+    pub builds: Vec<Build>,
 }
 
 /// The `[network]` table. Its default is the customer's size.
@@ -272,6 +277,7 @@ impl Scenario {
         check_range("duration_s", self.duration_s, 1.0..=MAX_DURATION_S)?;
         self.network.validate()?;
         self.traffic.validate()?;
+        self.validate_builds()?;
         self.plan_changes()?;
         let mut previous_s = 0.0;
         for (index, step) in self.load_steps.iter().enumerate() {

@@ -81,12 +81,29 @@ pub fn accept_change(args: &AcceptArgs, output: Output) -> anyhow::Result<ExitCo
         let node = verified.next_set.find_node(&identity).with_context(|| {
             format!("--key has the identity {identity}, which no node has after the change")
         })?;
+        check_version(&client.get_node_status().await?, node, &verified)?;
         wait_for_readiness(&client, id, node, &verified, args.allow_missing_history).await?;
         let digest = Change::compute_acceptance_digest(&id);
         insert_signature(&mut verified.signed.acceptances, sign_digest(&secrets, node, digest));
         write_change(&options.file, &verified.signed)?;
         print_change(&verified, output)
     })
+}
+
+/// A node without the next epoch's version exits at the handover.
+fn check_version(
+    status: &StatusResponse,
+    node: NodeIndex,
+    verified: &VerifiedChange,
+) -> anyhow::Result<()> {
+    let max_version = status.versions.max_protocol_version;
+    match verified.signed.change.get_activated_version() {
+        Some(version) if version > max_version => bail!(
+            "the change activates protocol_version {version}, but node {node} supports at most \
+             {max_version}; upgrade it first"
+        ),
+        _ => Ok(()),
+    }
 }
 
 async fn wait_for_readiness(

@@ -13,6 +13,8 @@ use crate::commands::{client_options::NodeOptions, output::Output};
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// An accepted change normally takes effect within 3 slots.
 const WAIT_TIMEOUT_SLOTS: u32 = 60;
+const ACTIVATION_CONDITION: &str = ". It waits while live nodes without its protocol_version hold over \
+    a sixth of stake, or those with it at most two thirds; `slotfin status` lists the older nodes";
 
 /// Submitting a change again is harmless.
 #[derive(clap::Args)]
@@ -67,18 +69,22 @@ pub fn submit_change(args: &Args, output: Output) -> anyhow::Result<ExitCode> {
     args.nodes.run_with_client(async |client| {
         let is_in_effect = has_taken_effect(&client, change).await?;
         let is_accepted = is_in_effect || client.submit_change(&signed).await?.is_accepted;
+        let condition = match change.get_activated_version().filter(|_| !is_in_effect) {
+            Some(_) => ACTIVATION_CONDITION,
+            None => "",
+        };
         if args.wait {
             ensure!(is_accepted, "change {id} is pending, but has too few acceptances for --wait");
             let timeout = client.get_slot_duration() * WAIT_TIMEOUT_SLOTS;
             let result = tokio::time::timeout(timeout, wait_for_next_epoch(&client, change)).await;
             result.ok().with_context(|| {
-                format!("the next epoch has no finality after {timeout:?}; change {id} stays valid")
+                format!("the next epoch has no finality after {timeout:?}; change {id} stays valid{condition}")
             })??;
         }
         let (status, explanation) = match (is_in_effect || args.wait, is_accepted) {
-            (true, _) => ("finalized", "it is in effect"),
-            (false, true) => ("accepted", "it takes effect with the next finalized block"),
-            (false, false) => ("approved", "start the joining nodes, accept, and submit again"),
+            (true, _) => ("finalized", "it is in effect".into()),
+            (false, true) => ("accepted", format!("it takes effect with the next finalized block{condition}")),
+            (false, false) => ("approved", "start the joining nodes, accept, and submit again".into()),
         };
         output.print_result(
             &json!({ "id": id, "status": status, "next_epoch": change.epoch + 1 }),

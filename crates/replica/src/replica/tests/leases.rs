@@ -1,7 +1,7 @@
 //! The replica feeds the lease protocol, opens slots, and probes the peers that a permit waits for.
 
 use slotfin_consensus::{BootId, Challenge, Generation, Lease, Nonce, Position};
-use slotfin_types::*;
+use slotfin_types::{ProtocolVersion, *};
 use ssz::Decode as _;
 
 use super::harness::{Harness, NODE_COUNT, SLOT, SLOT_MS, SLOT_START_MS};
@@ -97,7 +97,7 @@ fn an_answer_to_another_process_ends_a_lease() {
     let leases = [1, 1, 2, 1].map(|boot_id| {
         let peer = harness.ranking[0];
         let identity = harness.replica.context.spec().set.get_member(peer).unwrap().identity;
-        harness.pass_input(ReplicaInput::PeerConnected(peer, identity));
+        harness.pass_input(ReplicaInput::PeerConnected(peer, identity, ProtocolVersion::LATEST));
         harness.fetch_answer(boot_id).lease.unwrap()
     });
     assert_eq!(leases.map(|lease| lease == leases[0]), [true, true, false, false]);

@@ -1,6 +1,6 @@
 //! A session counts with the stake of its index only if it has that member's identity.
 
-use slotfin_types::*;
+use slotfin_types::{ProtocolVersion, *};
 
 use super::harness::{Harness, SLOT_START_MS};
 use crate::{ReplicaInput, SigningBlocker, message::ControlMessage};
@@ -28,7 +28,9 @@ fn run_steps(steps: &[Step]) -> (bool, bool) {
     harness.peer_status = None;
     for step in steps {
         let input = match *step {
-            Connect(identity) => ReplicaInput::PeerConnected(JOINER, identity),
+            Connect(identity) => {
+                ReplicaInput::PeerConnected(JOINER, identity, ProtocolVersion::LATEST)
+            }
             Disconnect => ReplicaInput::PeerDisconnected(JOINER),
             Answer => {
                 let probe = harness.create_probe();

@@ -13,7 +13,7 @@ fn run_rev_parse(arguments: &[&str]) -> Option<String> {
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
     let mut version = env!("CARGO_PKG_VERSION").to_owned();
-    // In other profiles, each commit would rebuild this package's test binaries.
+    // In other profiles, each commit would rebuild the node and its test binaries.
     if env::var("PROFILE").is_ok_and(|profile| profile == "release")
         && let Some(commit) = run_rev_parse(&["--short=7", "HEAD"])
         && let Some(reflog_path) = run_rev_parse(&["--git-path", "logs/HEAD"])

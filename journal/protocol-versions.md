@@ -1,0 +1,52 @@
+# Protocol versions and rolling upgrades
+
+## Problem
+
+Every release so far changed `WIRE_VERSION`, and the handshake refused any other value. A trial of the runbook on 353a9c9 showed the cost: with one operator 70 s late, finality halted for 76 s. The first start of a release also raised the data format, so there was no way back. Transactions add new block contents, so they could not be introduced at all without another halt.
+
+Reading the code showed three more obstacles:
+
+- A node penalizes the sender of a message that it cannot decode. A new message type would split a mixed network even if the handshake let it connect.
+- The Rust receipt verifier applied every parameter of a handover, and failed on an unknown name. The first change with a new parameter would have invalidated all later receipts for it. The TypeScript verifier already ignored names.
+- The program version in the hello was `CARGO_PKG_VERSION`, which is the same for all releases.
+
+## Design
+
+One number, the chain parameter `protocol_version`, governs the rules, the wire and the data format. The [reference](../docs/epochs.md#protocol-versions) has the rules. These were the choices.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| When do new rules start? | At a handover. It already has approvals, acceptances, a proof that light clients follow, and one block at which all agree. | A slot fixed in the release: it halts the chain if operators are late, and a verifier cannot check it. |
+| May the change do anything else? | No. An old release can then always verify that handover, and so can tell a real activation from a forged one. | A combined change, which could name a parameter that the old release refuses. That node would stay stale for ever instead of exiting. |
+| How do peers agree? | ALPN, which rustls implements. The hello also carries the sender's highest version, because ALPN reveals only the lower of the two, and an old node should be able to say that its peers are newer. | Keeping a wire version beside the protocol version. |
+| Where are optional messages filtered? | In `Egress::push_frame`, which the node and the simulator share, under the lock that opens and closes sessions. | In the state machines. They learn of a new session later, so a message for the upgraded process could reach its rolled-back successor. |
+| When does the format rise? | When the activating block or its handover is first written. | At the first start, which forbids a rollback. Or only with the handover: a rolled-back node could then hold a lock on a block that it must not import. |
+| What does a node without support do with the proposal? | It executes the block, which has the old version, and then rejects it. | Refusing the change where downloaded parts are checked. That path treats the sender as a forger, and would penalize honest peers. |
+
+The hello's first field is the highest version, where 353a9c9 reads its wire version. That release therefore logs `the peer's wire version is 6, expected 5` with no code kept for it.
+
+### The thresholds
+
+Activation ends every process without support. More than two thirds of stake must be live and support the version, or the next epoch could not finalize. That alone would allow a network with no margin at all, so live nodes without support may hold a sixth at most: half of what the network tolerates. Stake that is down counts for neither side. Otherwise one dead machine could block an upgrade that costs the network nothing more.
+
+The thresholds are a policy of proposers and of the pre-vote, not a validity rule, because nodes differ in whom they reach. A faulty proposer's early block is the last resort in its slot, like one that omits payments. If it is finalized anyway, two thirds of stake have voted for it, and only supporters vote for it.
+
+### A wrong first idea
+
+The importer writes the first block of each slot ahead of its lock. With the format rising at that write, one early proposer would have ended every node's chance to roll back, with a block that nobody voted for. An activating block is therefore written only when the node votes for it or locks it.
+
+### The model check
+
+`HandoverModel` is unchanged, because R21 only removes behaviors that it already explores. Any node there may fail to vote for the terminal block, never save its lock, never receive the handover, or stop taking steps. A rollback before the format rises keeps the lock and the watermarks, so it is a restart. After it, the old release does not start. What R21 adds is timing and storage order, which the simulator and the power-loss test cover. This is an argument, not a mechanical check.
+
+## Evidence
+
+RESULTS
+
+## Not covered
+
+- No optional message exists yet, and relays cannot filter one, so it must be sent directly.
+- A claim of support is unverified. A member that claims it falsely counts against the usual third.
+- Live members with over a sixth of stake can defer an activation for ever. A change can remove them first.
+- Verifiers of 353a9c9 refuse every receipt after an activation, because its handover names `protocol_version`.
+- Nothing checks mechanically that a release keeps the encodings of version 5, apart from the hello's fixed bytes. `scenarios/rolling-upgrade.toml` with the previous release as an `executable` is the test to run before a release.
