@@ -67,7 +67,7 @@ impl ReceiptVerifier {
     /// A verifier for the chain of `spec`.
     pub fn new(spec: ChainSpec) -> Result<Self, KeyError> {
         let (keys, valid_proofs) = (ValidatorKeys::new(&spec)?, Cache::new(MAX_CACHED_PROOFS));
-        let keys = EpochKeys::new(Arc::new(spec).into(), keys);
+        let keys = EpochKeys::new(Arc::new(spec.ignore_unknown_parameters()).into(), keys);
         Ok(Self {
             keys,
             trusted_epoch: AtomicU32::new(0),

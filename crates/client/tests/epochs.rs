@@ -113,7 +113,13 @@ impl Network {
     }
 
     fn hand_over(&self) -> (Handover, Self) {
-        let (change, secrets) = self.sign_rotation(|_| ());
+        self.hand_over_with(self.sign_rotation(|_| ()))
+    }
+
+    fn hand_over_with(
+        &self,
+        (change, secrets): (SignedChange, Vec<NodeSecrets>),
+    ) -> (Handover, Self) {
         let block = self.build_block(Some(change.clone()));
         let merkle_branch = merkle::build_branch(block.compute_leaves(), 1);
         let handover = Handover {
@@ -350,4 +356,22 @@ fn retired_keys_cannot_continue_an_epoch_whose_handover_the_verifier_has_checked
         verifier.verify_paid(&forged_receipt),
         Err(VerificationError::AfterHandover(Epoch(0), Slot(2)))
     );
+}
+
+#[test]
+fn a_verifier_ignores_the_parameters_of_a_later_release_and_a_node_does_not() {
+    let genesis = Network::new();
+    let spec = Arc::new((*genesis.spec).clone().ignore_unknown_parameters());
+    let add_parameter = |change: &mut Change| {
+        change.parameters.push(ParameterUpdate { name: Name("max_fees".into()), value: 1 });
+    };
+    let (mut network, mut handovers) = (Network { spec, ..genesis.clone() }, Vec::new());
+    for _ in 0..2 {
+        let (handover, next) = network.hand_over_with(network.sign_rotation(add_parameter));
+        handovers.push(handover);
+        network = next;
+    }
+    genesis.create_verifier().verify_paid(&network.issue_receipt(None, &handovers)).unwrap();
+    let error = verify_change(&genesis.create_keys(), handovers[0].change.clone()).unwrap_err();
+    assert!(error.contains("\"max_fees\" is unknown"), "{error}");
 }

@@ -205,7 +205,7 @@ impl Change {
             return Err(ChangeError::WrongChain(self.chain_id, spec.chain_id));
         }
         self.check_current(spec.epoch, Slot(0))?;
-        self.check_form().and_then(|()| self.apply_to(&spec.set)).map_err(ChangeError::Invalid)
+        self.check_form().and_then(|()| self.apply_to(spec)).map_err(ChangeError::Invalid)
     }
 
     fn check_form(&self) -> Result<(), String> {
@@ -237,7 +237,8 @@ impl Change {
         }
     }
 
-    fn apply_to(&self, current: &ValidatorSet) -> Result<ValidatorSet, String> {
+    fn apply_to(&self, spec: &ChainSpec) -> Result<ValidatorSet, String> {
+        let current = &spec.set;
         let mut set = current.clone();
         for node in &self.removed_nodes {
             (set.nodes.get_mut(node.to_usize()).and_then(Option::take))
@@ -274,7 +275,11 @@ impl Change {
         }
         set.validators.sort_by_key(|validator| validator.node);
         for ParameterUpdate { name, value } in &self.parameters {
-            set.parameters.set_value(&name.0, *value)?;
+            let mut parameters = set.parameters;
+            match parameters.set_value(&name.0, *value) {
+                Err(_) if spec.ignores_unknown_parameters => {}
+                result => result.map(|()| set.parameters = parameters)?,
+            }
         }
         set.validate()?;
         Ok(set)

@@ -25,7 +25,7 @@ pub struct ShrinkArgs {
 }
 
 fn shrink_proofs(spec: &ChainSpec, receipt: &mut Receipt) -> anyhow::Result<()> {
-    let sets = ValidatorSets::from(Arc::new(spec.clone()));
+    let sets = ValidatorSets::from(Arc::new(spec.clone().ignore_unknown_parameters()));
     let keys = Arc::new(EpochKeys::new(sets.clone(), ValidatorKeys::new(spec)?));
     let prover = StandInProver::new(keys.clone(), spec.genesis.prover_profile);
     let shrink_proof = |proof: &mut Certificate| {
