@@ -8,6 +8,7 @@ use std::{
 use anyhow::Context as _;
 use serde::de::DeserializeOwned;
 use slotfin_client::{ReceiptVerifier, VerificationError};
+use slotfin_crypto::{EpochKeys, ValidatorKeys};
 use slotfin_node::{read_checkpoint, read_genesis};
 use slotfin_types::{
     BlockHeader, Handover, Hash, Receipt, ValidatorSets,
@@ -43,6 +44,13 @@ impl TrustOptions {
         let spec = Arc::new(read_genesis(&self.genesis)?);
         let Some(path) = &self.checkpoint else { return Ok(spec.into()) };
         read_checkpoint(spec, path).with_context(|| describe_failure(path))
+    }
+
+    /// The keys of the trusted epochs.
+    pub fn load_keys(&self) -> anyhow::Result<EpochKeys> {
+        let sets = self.load_sets()?;
+        let keys = ValidatorKeys::from_trusted_genesis(&sets.get_latest())?;
+        Ok(EpochKeys::new(sets, keys))
     }
 
     /// Verifies `receipt` with no key that was retired before the checkpoint, or before the one that

@@ -8,7 +8,7 @@ use std::{
 use anyhow::Context as _;
 use slotfin_aggregation::check_viability;
 use slotfin_client::Client;
-use slotfin_crypto::{EpochKeys, ValidatorKeys};
+use slotfin_crypto::EpochKeys;
 use slotfin_types::{
     ChainSpec, ChangeError, ChangeVerifier as _, NodeSignature, Parallelism, SignedChange,
     ValidatorSet,
@@ -60,7 +60,7 @@ impl VerifiedChange {
 impl FileOptions {
     /// Asks `client` only if the trusted files do not reach the change's epoch.
     pub async fn load_change(&self, client: &Client) -> anyhow::Result<VerifiedChange> {
-        let (signed, keys) = (read_change(&self.file)?, load_keys(&self.trust)?);
+        let (signed, keys) = (read_change(&self.file)?, self.trust.load_keys()?);
         let epoch = signed.change.epoch;
         if keys.get_sets().get_latest().epoch < epoch {
             follow_handovers(&keys, client).await.with_context(|| {
@@ -70,13 +70,6 @@ impl FileOptions {
         VerifiedChange::new(signed, &keys)
             .with_context(|| format!("{} is invalid", self.file.display()))
     }
-}
-
-/// The keys of the trusted epochs.
-pub fn load_keys(trust: &TrustOptions) -> anyhow::Result<EpochKeys> {
-    let sets = trust.load_sets()?;
-    let keys = ValidatorKeys::from_trusted_genesis(&sets.get_latest())?;
-    Ok(EpochKeys::new(sets, keys))
 }
 
 /// Extends the sets of `keys` by a node's later handovers, which it verifies.

@@ -10,7 +10,7 @@ use slotfin_types::{
 };
 
 use super::{
-    file::{VerifiedChange, follow_handovers, load_keys, write_change},
+    file::{VerifiedChange, follow_handovers, write_change},
     operator_file::PublicOperator,
     report::print_change,
 };
@@ -199,7 +199,7 @@ impl Args {
 }
 
 pub fn propose_change(args: &Args, output: Output) -> anyhow::Result<ExitCode> {
-    let (path, keys) = (&args.output_file, load_keys(&args.trust)?);
+    let (path, keys) = (&args.output_file, args.trust.load_keys()?);
     ensure!(
         !path.exists(),
         "{} exists and may hold signatures; choose another --out",
