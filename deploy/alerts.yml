@@ -138,6 +138,13 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of max_unexpired_ids."
           runbook: docs/runbook.md#a-state-limit-is-near
 
+      - alert: SlotfinUpgradeRequired
+        expr: slotfin_pending_protocol_version > slotfin_max_protocol_version
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will exit when protocol version {{ $value }} is activated."
+          runbook: docs/runbook.md#rolling-upgrade
+
       - alert: SlotfinStateLimitRefusals
         expr: rate(slotfin_state_refused_payments_total[1m]) + rate(slotfin_state_refused_batches_total[1m]) > 0
         for: 2m
