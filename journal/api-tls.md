@@ -21,3 +21,15 @@
 - **One list of public paths.** A test compares the node's with the Caddyfile's.
 
 A client that closes only its sending side looks like one that has gone. Plain HTTP tells them apart by sending one byte of the response early, which would corrupt TLS. There, any close ends the request.
+
+## Measured
+
+`scripts/bench-tls` at 2,000 payments a second, three alternating runs on a 32-core AMD EPYC virtual machine without IFMA. No request failed.
+
+| | 353a9c9 behind Caddy | fddf912 alone |
+|---|--:|--:|
+| API and proxy, µs a payment | 2,383, 1,988, 1,905 | 536, 539, 437 |
+| Peak memory, MiB | 1,346, 1,303, 1,345 | 535, 534, 540 |
+| From finality to the answer, p99, ms | 280, 113, 114 | 92, 81, 93 |
+
+The host was contended during the first run. The target of 450 µs was set on a faster machine, where the proxy took 1,320: the ratio is 3.7 against the target's 2.9, and the absolute figure is missed in two runs of three.

@@ -1,0 +1,17 @@
+# The CPU time of a batched payment
+
+**Problem.** A node spends 15 µs on a payment with AVX-512 IFMA, against a computed roofline of 2.8. The target is 10.
+
+`scripts/bench-batches` sends four nodes presigned batches of 250 payments, and leaves out the provers and the verifiers of votes. These runs offered 100,000 a second, of which the default block limit admitted 72%. They alternated on a 32-core AMD EPYC virtual machine **without IFMA**, where a signature costs three times as much.
+
+| µs a payment on a node | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| 353a9c9 | 37.7, contended | 33.3 | 34.8 |
+| fddf912 | 31.6 | 32.0 | 33.1 |
+| fddf912 with fat LTO and one code generation unit | 31.5 | 32.2 | 32.4 |
+
+In the second run of fddf912, signatures took 25.7 µs, the pool 1.8, the network 1.4, HTTP 1.2, execution 0.9 and the intake log 0.6.
+
+## Rejected
+
+- **Fat LTO.** It saves about 0.2 µs in the pool and in HTTP, and nothing in the curve arithmetic. The build takes 379 s instead of 93 on 32 cores, most of it on one.
