@@ -88,11 +88,8 @@ impl DifferencePart {
         let (accounts, height) = (&snapshot.version.accounts, snapshot.get_header().height);
         let encode_chunk = |index: u32| {
             if let Chunk::Records(page_index) = *snapshot.list_chunks().get(index as usize)? {
-                let offsets = state.lock_state().indexes.record_stamps.list_offsets(
-                    self.base_height,
-                    height,
-                    page_index,
-                );
+                let offsets =
+                    state.lock_stamps().records.list_offsets(self.base_height, height, page_index);
                 let page = &snapshot.version.records.pages[page_index];
                 return Some(record_pages::encode_changes(page, offsets));
             }
@@ -102,11 +99,8 @@ impl DifferencePart {
             }
             let page_index = index as usize - 1;
             let new_keys = accounts.pages.get(page_index)?.get_keys().get(held_count..)?;
-            let mut offsets = state.lock_state().indexes.account_stamps.list_offsets(
-                self.base_height,
-                height,
-                page_index,
-            );
+            let mut offsets =
+                state.lock_stamps().accounts.list_offsets(self.base_height, height, page_index);
             offsets.retain(|offset| *offset < held_count);
             let get_balance =
                 |offset| accounts.get_balance((page_index * PAGE_ACCOUNTS + offset) as u32);
@@ -125,7 +119,7 @@ impl DifferencePart {
 impl StateReader {
     /// Whether this process knows which accounts changed above `base_height`, through `height`.
     pub fn tracks_changes(&self, base_height: Height, height: Height) -> bool {
-        self.lock_state().indexes.account_stamps.covers_heights(base_height, height)
+        self.lock_stamps().accounts.covers_heights(base_height, height)
     }
 }
 

@@ -3,8 +3,26 @@
 
 use slotfin_types::Height;
 
+use super::{PAGE_ACCOUNTS, PAGE_RECORDS, StateChanges};
+
 /// A stamp is one more than a height modulo this. 0 marks an element without a recorded change.
 const STAMP_PERIOD: u64 = u16::MAX as u64;
+
+#[derive(Default)]
+pub(crate) struct StateStamps {
+    pub accounts: ChangeStamps<PAGE_ACCOUNTS>,
+    pub records: ChangeStamps<PAGE_RECORDS>,
+}
+
+impl StateStamps {
+    /// Records the `changes` of the blocks above `base_height`, through `height`.
+    pub fn record_changes(&mut self, base_height: Height, height: Height, changes: &StateChanges) {
+        let accounts = changes.accounts.balances.iter().map(|(account, _)| *account);
+        self.accounts.record_changes(base_height, height, accounts);
+        let records = changes.records.get_records().iter().map(|(index, _)| *index);
+        self.records.record_changes(base_height, height, records);
+    }
+}
 
 /// Two bytes for each element of a page that has changed. A page has `PAGE_LENGTH` elements.
 #[derive(Default)]
@@ -21,7 +39,7 @@ fn compute_stamp(height: Height) -> u16 {
 
 impl<const PAGE_LENGTH: usize> ChangeStamps<PAGE_LENGTH> {
     /// Records that the blocks above `base_height`, through `height`, changed at most `indexes`.
-    pub fn record_changes(
+    fn record_changes(
         &mut self,
         base_height: Height,
         height: Height,

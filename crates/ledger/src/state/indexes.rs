@@ -1,43 +1,32 @@
 //! Look-ups by account key, record key and payment id. They are local, and no root commits to them.
 
-use rayon::prelude::*;
 use slotfin_types::AccountKey;
 
-use super::change_stamps::ChangeStamps;
 use super::included_ids::IdSet;
 use super::record_lookup::RecordLookup;
-use super::{AccountIndex, Accounts, PAGE_ACCOUNTS, PAGE_RECORDS, StateVersion};
-use crate::Seed;
+use super::{AccountIndex, Accounts, StateVersion};
 use crate::compact_index::{KeyHash, KeyedHasher, create_hasher};
-use crate::flat_index::{FlatIndex, PREFETCH_COUNT};
-use crate::threads::{self, SplitIntoTasks as _};
-
-const ACCOUNTS_PER_TASK: usize = 8_192;
+use crate::flat_index::PREFETCH_COUNT;
+use crate::sharded_index::ShardedIndex;
+use crate::{Seed, threads};
 
 pub(crate) struct Indexes {
     pub hasher: KeyedHasher,
-    accounts: FlatIndex,
+    accounts: ShardedIndex,
     pub ids: IdSet,
     pub records: RecordLookup,
-    pub account_stamps: ChangeStamps<PAGE_ACCOUNTS>,
-    pub record_stamps: ChangeStamps<PAGE_RECORDS>,
 }
 
 impl Indexes {
     /// Indexes `version`, and also returns whether its account keys are distinct.
     pub fn new(seed: &Seed, version: &StateVersion) -> (Self, bool) {
-        let account_count = version.accounts.get_count();
-        let accounts = threads::run_work(account_count, || FlatIndex::with_capacity(account_count));
         let mut indexes = Self {
             hasher: create_hasher(seed),
-            accounts,
+            accounts: ShardedIndex::default(),
             ids: IdSet::default(),
             records: RecordLookup::default(),
-            account_stamps: ChangeStamps::default(),
-            record_stamps: ChangeStamps::default(),
         };
-        let are_keys_distinct = indexes.insert_entries(version, 0, 0);
-        indexes.insert_records(version, 0);
+        let are_keys_distinct = indexes.insert_entries(version, [0; 3]);
         (indexes, are_keys_distinct)
     }
 
@@ -46,57 +35,35 @@ impl Indexes {
     pub fn advance_to(&mut self, previous: &StateVersion, version: &StateVersion) -> IdSet {
         let (slot, segments) = (version.header.slot, previous.id_segments.iter());
         let retained_count = segments.filter(|segment| segment.expiry_slot > slot).count();
-        self.insert_entries(version, previous.accounts.get_count(), retained_count);
-        self.insert_records(version, previous.records.get_count());
+        let (account_count, record_count) =
+            (previous.accounts.get_count(), previous.records.get_count());
+        self.insert_entries(version, [account_count, record_count, retained_count]);
         self.ids.take_expired(slot)
     }
 
-    /// Adds the records of `version` from `first_index` on. Its accounts are indexed already.
-    fn insert_records(&mut self, version: &StateVersion, first_index: usize) {
-        let mut lookup = std::mem::take(&mut self.records);
-        threads::run_work(version.records.get_count() - first_index, || {
-            let find_account = |key: &AccountKey| self.find_account(&version.accounts, key);
-            lookup.insert_records(&self.hasher, &version.records, first_index, find_account);
-        });
-        self.records = lookup;
-    }
-
-    /// Adds the accounts and the id segments of `version` from the given indexes on. Returns
-    /// whether the keys are distinct.
+    /// Adds the accounts, the records and the id segments of `version` from the given indexes on.
+    /// Returns whether the account keys are distinct.
     fn insert_entries(
         &mut self,
         version: &StateVersion,
-        first_account: usize,
-        first_segment: usize,
+        [first_account, first_record, first_segment]: [usize; 3],
     ) -> bool {
         let (accounts, segments) = (&version.accounts, &version.id_segments[first_segment..]);
-        let id_count: usize = segments.iter().map(|segment| segment.ids.len()).sum();
-        let account_count = accounts.get_count();
-        threads::run_work(account_count - first_account + id_count, || {
-            self.ids.insert_segments(&self.hasher, segments);
-            self.accounts.reserve_total(account_count);
-            let insert_accounts = |start: usize| {
-                let range = start as AccountIndex
-                    ..account_count.min(start + ACCOUNTS_PER_TASK) as AccountIndex;
-                let hashes =
-                    range.map(|account| KeyHash::new(&self.hasher, accounts.get_key(account)));
-                self.accounts.insert_run(
-                    start as AccountIndex,
-                    &Vec::from_iter(hashes),
-                    |left, right| accounts.get_key(left) == accounts.get_key(right),
-                )
-            };
-            let starts = (first_account..account_count).into_par_iter().step_by(ACCOUNTS_PER_TASK);
-            starts
-                .split_into_tasks(1)
-                .map(insert_accounts)
-                .reduce(|| true, |left, right| left && right)
-        })
+        let id_count = segments.iter().map(|segment| segment.ids.len()).sum();
+        threads::run_work(id_count, || self.ids.insert_segments(&self.hasher, segments));
+        let are_keys_distinct = self.accounts.append_positions(
+            first_account..accounts.get_count(),
+            |account| KeyHash::new(&self.hasher, accounts.get_key(account)),
+            |left, right| accounts.get_key(left) == accounts.get_key(right),
+        );
+        let find_account =
+            |key: &AccountKey| search_account(&self.hasher, &self.accounts, accounts, key);
+        self.records.insert_records(&self.hasher, &version.records, first_record, find_account);
+        are_keys_distinct
     }
 
     pub fn find_account(&self, accounts: &Accounts, key: &AccountKey) -> Option<AccountIndex> {
-        let hash = KeyHash::new(&self.hasher, &key.0);
-        self.accounts.find_position(hash, |account| *accounts.get_key(account) == key.0)
+        search_account(&self.hasher, &self.accounts, accounts, key)
     }
 
     /// Looks up many keys. Each stage is its own loop, so that their cache misses overlap.
@@ -123,4 +90,13 @@ impl Indexes {
         }
         found
     }
+}
+
+fn search_account(
+    hasher: &KeyedHasher,
+    index: &ShardedIndex,
+    accounts: &Accounts,
+    key: &AccountKey,
+) -> Option<AccountIndex> {
+    index.find_position(KeyHash::new(hasher, &key.0), |account| *accounts.get_key(account) == key.0)
 }

@@ -5,12 +5,12 @@ use slotfin_types::AccountKey;
 
 use super::{AccountIndex, PAGE_RECORDS, Record, RecordIndex, RecordKey, Records};
 use crate::compact_index::{KeyHash, KeyedHasher};
-use crate::flat_index::FlatIndex;
-use crate::threads::SplitIntoTasks as _;
+use crate::sharded_index::ShardedIndex;
+use crate::threads::{self, SplitIntoTasks as _};
 
 #[derive(Default)]
 pub(crate) struct RecordLookup {
-    positions: FlatIndex,
+    positions: ShardedIndex,
     /// One bit for each account, set once it has a signer set or a freeze. It ends at the last set bit.
     control_bits: Vec<u64>,
 }
@@ -24,20 +24,20 @@ impl RecordLookup {
         first_index: usize,
         find_account: impl Fn(&AccountKey) -> Option<AccountIndex> + Sync,
     ) {
-        let record_count = records.get_count();
-        self.positions.reserve_total(record_count);
-        let insert_run = |start: usize| {
-            let indexes =
-                start as RecordIndex..record_count.min(start + PAGE_RECORDS) as RecordIndex;
-            let keys = Vec::from_iter(indexes.map(|index| records.get_record(index).get_key()));
-            let hashes = Vec::from_iter(keys.iter().map(|key| KeyHash::new(hasher, &key.0)));
-            self.positions.insert_run(start as RecordIndex, &hashes, |_, _| false);
-            Vec::from_iter(
-                keys.iter().filter_map(|key| find_account(&key.get_controlled_account()?)),
-            )
-        };
-        let starts = (first_index..record_count).into_par_iter().step_by(PAGE_RECORDS);
-        for account in starts.split_into_tasks(1).map(insert_run).collect::<Vec<_>>().concat() {
+        let indexes = first_index..records.get_count();
+        let get_key = |index: RecordIndex| records.get_record(index).get_key();
+        let hash_key = |index| KeyHash::new(hasher, &get_key(index).0);
+        self.positions.append_positions(indexes.clone(), hash_key, |_, _| false);
+        let find_controlled =
+            |index| find_account(&get_key(index as RecordIndex).get_controlled_account()?);
+        let accounts: Vec<_> = threads::run_work(indexes.len(), || {
+            indexes
+                .into_par_iter()
+                .split_into_tasks(PAGE_RECORDS)
+                .filter_map(find_controlled)
+                .collect()
+        });
+        for account in accounts {
             let word_index = account as usize / 64;
             self.control_bits.resize(self.control_bits.len().max(word_index + 1), 0);
             self.control_bits[word_index] |= 1 << (account % 64);
