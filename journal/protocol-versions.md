@@ -41,7 +41,17 @@ The importer writes the first block of each slot ahead of its lock. With the for
 
 ## Evidence
 
-RESULTS
+All runs were on one busy machine, so the latencies are indications only.
+
+| Run | Result |
+|---|---|
+| Simulator, `scenarios/rolling-upgrade.toml`: 16 nodes, 3,000 tx/s, 32 restarts, then the activation | All promises hold, with a lag of at most 3 |
+| Simulator, `tests/upgrades.rs`: 4 nodes in turn, and a network with relays in groups of a quarter | Lag at most 3, and every payment finalized |
+| The same: a sixth down, a live sixth without support, a live quarter without it, wiped and restored nodes, 12 kills of all nodes around the activation | The quarter defers it until it is upgraded. In the others it takes effect, and every node ends ready. |
+| 4 processes, 200 tx/s, 2 s slots, profile `test`: two upgraded, both rolled back, all upgraded, activation | Lag 1, p99 2,356 ms, 17,600 of 17,600 payments finalized, 44 of 44 slots finalized in their slot |
+| A node of 353a9c9 beside a new one | No session. Both log the cause, and the new one has the diagnosis `version_mismatch`. |
+
+The earlier build in these runs is the same program with `max_protocol_version = 5`, because no two commits with ALPN existed yet.
 
 ## Not covered
 
