@@ -147,7 +147,7 @@ impl<'a> PageReader<'a> {
         let (header, payment) = self.reader.read_unverified_payment(height, index)?;
         let Some(outcome) = decode_outcome(value, &payment) else {
             // The checksum of the whole block shows which of the two is corrupt.
-            self.reader.read_block_bytes(height)?;
+            self.reader.verify_body(height)?;
             return Err(self.report_error(IndexError::Mismatch(height)));
         };
         self.add_if_matching(IncludedPayment { header, index, payment, outcome });

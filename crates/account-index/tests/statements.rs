@@ -178,8 +178,9 @@ fn a_corrupt_payment_is_never_served_and_its_block_is_reported() {
     index_all_blocks(&index);
     let path = chain.directory.path().join("blocks/00000000/000000000001.block");
     let mut bytes = fs::read(&path).unwrap();
-    let amount = blocks[0].payments[3].amount.to_le_bytes();
-    let offset = bytes.windows(8).position(|window| window == amount).unwrap();
+    // A node without an account source stores whole keys.
+    let sender = blocks[0].payments[0].sender.0;
+    let offset = bytes.windows(32).position(|window| window == sender).unwrap();
     bytes[offset] ^= 1;
     fs::write(path, bytes).unwrap();
     assert_eq!(check_statements(&index, &blocks), Err(HistoryError::Missing));

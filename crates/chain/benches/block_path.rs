@@ -113,6 +113,8 @@ fn main() {
     let (mut proposer, mut validator) = (print_duration("genesis", load_genesis), load_genesis());
     let directory = tempfile::tempdir().unwrap();
     let data = DataDirectory::open(Arc::new(RealDisk::new(directory.path())), &spec).unwrap();
+    data.set_account_source(Arc::new(slotfin_chain::StateAccounts(validator.get_reader())));
+    print_duration("key tables", || data.update_account_keys().unwrap());
     let (mut store, mut digest) = (ChainStore::open(&data).unwrap().0, Hash::default());
     let mut samples = STAGES.map(|_| Vec::new());
     for slot in 1..=block_count {

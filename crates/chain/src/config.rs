@@ -13,7 +13,7 @@ pub struct ChainConfig {
     /// grows with the state, so that snapshots write no more bytes than blocks do.
     pub snapshot_interval_blocks: Option<NonZeroU64>,
     /// A snapshot is also written after this many finalized payments. The default is at least
-    /// 1,000,000, and grows likewise.
+    /// 1,000,000, and grows with the state, so that snapshots write 40 bytes for each payment.
     pub snapshot_interval_payments: Option<NonZeroU64>,
     /// Deletes finalized blocks that are more than this many below the tip, which bounds disk use.
     /// It is off because the node can then serve neither their receipts and statuses nor a peer's

@@ -74,7 +74,7 @@ mod tests {
         let finality = CertifiedCheckpoint { checkpoint, certificate: Arc::default() };
         ChainStore::open(&directory).unwrap().0.finalize(&finality, &blocks).unwrap();
         let file = disk.open_file("blocks/00000000/000000000003.block", OpenMode::Update).unwrap();
-        file.write_at(200, &[0xff; 4]).unwrap();
+        file.write_at(170, &[0xff; 4]).unwrap();
 
         for mut height in (0..12).map(Height) {
             let reader = ChainStore::open(&directory).unwrap().0.get_reader();

@@ -17,6 +17,7 @@ use slotfin_types::{
 use crate::{
     CertifiedCheckpoint, ChainReader, ChainStore, Disk, DiskLock, OpenMode, Result, SnapshotStore,
     StorageError, WatermarkFile,
+    account_keys::AccountKeys,
     chain::{
         LOCK_NAME, TIP_NAME, history::History, recovery::rebuild_commit_record,
         unverified_blocks::require_verification,
@@ -44,6 +45,8 @@ pub struct DataDirectory {
     pub(crate) genesis_header: BlockHeader,
     genesis_node_count: usize,
     genesis_version: ProtocolVersion,
+    pub(crate) genesis_account_count: u32,
+    pub(crate) account_keys: Arc<AccountKeys>,
     record: Arc<Mutex<NodeRecord>>,
     /// Until it is set, changes of `record` stay in memory.
     is_initialized: Arc<AtomicBool>,
@@ -219,6 +222,8 @@ impl DataDirectory {
             genesis_header: spec.genesis_header,
             genesis_node_count: spec.genesis.nodes.len(),
             genesis_version: spec.genesis.protocol_version,
+            genesis_account_count: spec.genesis.account_count as u32,
+            account_keys: Arc::default(),
             record: Arc::default(),
             is_initialized: Arc::default(),
             has_recorded_key: Arc::default(),
@@ -308,7 +313,7 @@ impl DataDirectory {
             *height <= tip_height && snapshot.and_then(|snapshot| snapshot.verify_chunks()).is_ok()
         });
         let mut heights = (snapshot_height.unwrap_or_default().0 + 1..=tip_height.0).map(Height);
-        let Some(height) = heights.find(|height| reader.read_block_bytes(*height).is_err()) else {
+        let Some(height) = heights.find(|height| reader.verify_body(*height).is_err()) else {
             return Ok(());
         };
         let reason = format!(

@@ -61,6 +61,12 @@ pub enum StorageError {
     /// A block cannot be identified until the header at this height is repaired. Not fatal.
     #[error("the header at height {0} is lost or of another chain, so no lower block is served")]
     Unlinked(Height),
+    /// A file cannot be decoded until the state has the accounts that it names. Not fatal.
+    #[error(
+        "cannot decode {0}: account-keys/ lacks keys that it names by index; a running node restores \
+         them from its state"
+    )]
+    UnknownAccounts(PathBuf),
     /// The caller violated a precondition.
     #[error("invalid storage request: {0}")]
     InvalidRequest(String),

@@ -1,12 +1,25 @@
 //! The write-ahead log of payment batches, which returns them to the pool after a restart.
 //!
-//! A segment is a sequence of records, one for each group commit, and then any number of zeros.
-//! A process appends only to segments that it created, so nothing is ever written after a torn tail.
+//! A segment is a sequence of records, one for each group commit, and then an end marker. A process
+//! appends only to segments that it created, so nothing is ever written after a torn tail.
+//!
+//! The file of a dropped segment becomes that of a later one. Overwriting it changes no file system
+//! metadata, so each fsync writes only the record. What follows the end marker is stale, and so is a
+//! record with the number of another segment.
+
+use std::ops::Range;
 
 use slotfin_types::{Payment, Slot};
 use ssz::Encode as _;
 
-use crate::{DataDirectory, DiskFile, OpenMode, Result, error::tolerate_data_loss, record};
+use crate::{
+    DataDirectory, DiskFile, OpenMode, Result, StorageError,
+    disk::parse_numbered_name,
+    entry_codec::{self, ParsedRun},
+    error::tolerate_data_loss,
+    legacy::intake_record::{self, BATCHES_SUFFIX, PAYMENTS_SUFFIX},
+    record,
+};
 
 pub(crate) const INTAKE_DIRECTORY: &str = "intake";
 /// A segment is closed once it has this size.
@@ -14,13 +27,17 @@ const SEGMENT_BYTES: u64 = 16 << 20;
 /// A record that extends the file is followed by as many zeros as the segment had bytes, up to this
 /// limit. The next records overwrite them, so their fsyncs have no file system metadata to commit.
 const MAX_PREWRITE_BYTES: u64 = 1 << 20;
-/// Such a record indicates a heavy load, at which writing each byte twice would cost more.
+const PAGE_BYTES: usize = 4_096;
+/// A record of this size indicates a heavy load, at which writing each byte twice would cost more.
 const LARGE_RECORD_BYTES: u64 = 32 << 10;
+/// What a node drops after one block of 262,144 payments, with a margin.
+const MAX_SPARE_FILES: usize = 4;
+/// No record starts with it: the checksum of an empty one is not zero.
+const END_MARKER: [u8; 8] = [0; 8];
 
-/// The records of such a segment are SSZ pairs of payments and seals.
-const BATCHES_SUFFIX: &str = ".batches";
-/// The first release wrote such segments, whose records are lists of payments.
-const PAYMENTS_SUFFIX: &str = ".log";
+/// A record of such a segment is its number (u64), a payment count (u32), their run and the seals.
+const SEGMENT_SUFFIX: &str = ".commits";
+const SPARE_SUFFIX: &str = ".spare";
 
 /// One group commit.
 pub struct IntakeRecord {
@@ -32,9 +49,15 @@ pub struct IntakeRecord {
     pub seals: Vec<u8>,
 }
 
-struct Segment {
-    path: String,
+/// The number and the format of a segment.
+#[derive(Clone, Copy)]
+pub(crate) struct SegmentName {
     number: u64,
+    suffix: &'static str,
+}
+
+struct Segment {
+    name: SegmentName,
     max_expiry_slot: Slot,
 }
 
@@ -50,8 +73,19 @@ struct ActiveSegment {
 pub struct IntakeLog {
     directory: DataDirectory,
     closed_segments: Vec<Segment>,
+    spare_paths: Vec<String>,
     active: Option<ActiveSegment>,
     next_number: u64,
+}
+
+/// Writes single pages. Linux caches a larger write as one folio, all of which each record then dirties.
+fn write_zeros(file: &dyn DiskFile, mut offsets: Range<u64>) -> Result<()> {
+    while !offsets.is_empty() {
+        let end = offsets.end.min((offsets.start + 1).next_multiple_of(PAGE_BYTES as u64));
+        file.write_at(offsets.start, &[0; PAGE_BYTES][..(end - offsets.start) as usize])?;
+        offsets.start = end;
+    }
+    Ok(())
 }
 
 fn get_expiry_slot(payment: &Payment) -> Slot {
@@ -65,44 +99,75 @@ impl Segment {
     }
 }
 
-/// Whether `file` has only zeros from `offset` to its `length`.
-pub(crate) fn is_prewritten_tail(file: &dyn DiskFile, offset: u64, length: u64) -> Result<bool> {
-    let tail_bytes = length - offset;
-    Ok(tail_bytes <= MAX_PREWRITE_BYTES
-        && file.read_at(offset, tail_bytes as usize)?.iter().all(|byte| *byte == 0))
+impl SegmentName {
+    pub(crate) fn parse(name: &str) -> Option<Self> {
+        [SEGMENT_SUFFIX, BATCHES_SUFFIX, PAYMENTS_SUFFIX]
+            .into_iter()
+            .find_map(|suffix| Some(Self { number: parse_numbered_name(name, suffix)?, suffix }))
+    }
+
+    fn format_path(self) -> String {
+        format!("{INTAKE_DIRECTORY}/{:012}{}", self.number, self.suffix)
+    }
+
+    /// Passes the offset and payload of each record in `file` to `handle_payload`. Returns the end of
+    /// the last accepted record, and the error that followed it unless the segment ends there.
+    pub(crate) fn read_payloads(
+        self,
+        file: &dyn DiskFile,
+        mut handle_payload: impl FnMut(u64, &[u8]) -> Result<()>,
+    ) -> (u64, Result<()>) {
+        let mut offset = 0;
+        let mut read_all = || loop {
+            let marker_bytes =
+                END_MARKER.len().min(file.get_length()?.saturating_sub(offset) as usize);
+            if END_MARKER.starts_with(&file.read_at(offset, marker_bytes)?) {
+                return Ok(());
+            }
+            let payload = record::read_payload(file, offset)?;
+            if self.suffix == SEGMENT_SUFFIX && !payload.starts_with(&self.number.to_le_bytes()) {
+                return Ok(());
+            }
+            handle_payload(offset, &payload)?;
+            offset += record::get_record_bytes(payload.len());
+        };
+        let result = read_all();
+        (offset, result)
+    }
+
+    /// Like [`SegmentName::read_payloads`], with the payments and seals of each record.
+    pub(crate) fn read_records(
+        self,
+        directory: &DataDirectory,
+        file: &dyn DiskFile,
+        mut handle_record: impl FnMut(Vec<Payment>, Vec<u8>),
+    ) -> (u64, Result<()>) {
+        self.read_payloads(file, |offset, payload| {
+            let (payments, seals) = match self.suffix {
+                SEGMENT_SUFFIX => decode_record(directory, file, offset, payload)?,
+                suffix => intake_record::decode_record(suffix, file, offset, payload)?,
+            };
+            handle_record(payments, seals);
+            Ok(())
+        })
+    }
 }
 
-/// Passes each group commit in the segment `name` to `handle_record`. Fails at an invalid one.
-pub(crate) fn read_segment(
-    name: &str,
+fn decode_record(
+    directory: &DataDirectory,
     file: &dyn DiskFile,
-    mut handle_record: impl FnMut(Vec<Payment>, Vec<u8>),
-) -> Result<()> {
-    let (mut offset, length) = (0, file.get_length()?);
-    while offset < length {
-        let payload = match record::read_payload(file, offset) {
-            Err(_) if is_prewritten_tail(file, offset, length)? => break,
-            result => result?,
-        };
-        let (payments, seals) = match name.ends_with(PAYMENTS_SUFFIX) {
-            true => (record::decode_payload(file, offset, &payload)?, Vec::new()),
-            false => record::decode_payload(file, offset, &payload)?,
-        };
-        handle_record(payments, seals);
-        offset += record::get_record_bytes(payload.len());
-    }
-    Ok(())
-}
-
-/// The length of the intact records at the start of the segment `file`.
-pub(crate) fn measure_valid_bytes(file: &dyn DiskFile) -> Result<u64> {
-    let mut offset = 0;
-    loop {
-        match record::read_payload(file, offset) {
-            Err(error) if error.is_data_loss() => return Ok(offset),
-            payload => offset += record::get_record_bytes(payload?.len()),
-        }
-    }
+    offset: u64,
+    payload: &[u8],
+) -> Result<(Vec<Payment>, Vec<u8>)> {
+    let parse_payload = || {
+        let (count, mut rest) = payload.get(size_of::<u64>()..)?.split_first_chunk()?;
+        Some((ParsedRun::take_from(&mut rest, u32::from_le_bytes(*count) as usize)?, rest))
+    };
+    let (run, seals) = parse_payload()
+        .ok_or_else(|| record::make_corruption_error(file, offset, "is malformed"))?;
+    let keys = (directory.find_keys(&run.indexes, run.key_checksum)?)
+        .ok_or_else(|| StorageError::UnknownAccounts(file.get_path().into()))?;
+    Ok((run.complete_entries(keys), seals.to_vec()))
 }
 
 impl IntakeLog {
@@ -116,38 +181,46 @@ impl IntakeLog {
         let disk = &directory.disk;
         disk.create_directory(INTAKE_DIRECTORY)?;
         let is_unexpired = |payment: &Payment| get_expiry_slot(payment) > finalized_slot;
-        let mut closed_segments = Vec::new();
+        let (mut closed_segments, mut next_number) = (Vec::new(), 0);
         for name in disk.list_directory(INTAKE_DIRECTORY)? {
-            let parse_name = |suffix| crate::disk::parse_numbered_name(&name, suffix);
-            let Some(number) = parse_name(BATCHES_SUFFIX).or(parse_name(PAYMENTS_SUFFIX)) else {
-                continue;
-            };
-            let path = format!("{INTAKE_DIRECTORY}/{name}");
-            let file = disk.open_file(&path, OpenMode::Update)?;
-            let mut segment = Segment { path, number, max_expiry_slot: Slot(0) };
-            let result = read_segment(&name, &*file, |mut payments, seals| {
+            // Spare files are not reused, since the numbers of their stale records may be.
+            if parse_numbered_name(&name, SPARE_SUFFIX).is_some() {
+                disk.remove_file(&format!("{INTAKE_DIRECTORY}/{name}"))?;
+            }
+            let Some(name) = SegmentName::parse(&name) else { continue };
+            let file = disk.open_file(&name.format_path(), OpenMode::Update)?;
+            let mut segment = Segment { name, max_expiry_slot: Slot(0) };
+            let (length, result) = name.read_records(directory, &*file, |mut payments, seals| {
                 segment.raise_expiry(&payments);
                 // A seal covers the expired payments of its batch too.
                 payments.retain(|payment| !seals.is_empty() || is_unexpired(payment));
                 if payments.iter().any(is_unexpired) {
-                    replay_record(IntakeRecord { segment_number: number, payments, seals });
+                    replay_record(IntakeRecord { segment_number: name.number, payments, seals });
                 }
             });
-            if tolerate_data_loss(result)?.is_none() {
-                file.set_length(measure_valid_bytes(&*file)?)?;
+            match result {
+                Err(error @ StorageError::UnknownAccounts(_)) => {
+                    tracing::warn!(%error, "skipping the rest of an intake segment");
+                }
+                result => {
+                    if tolerate_data_loss(result)?.is_none() {
+                        file.set_length(length)?;
+                    }
+                }
             }
             // A killed process may not have synced its last record, which this one will confirm.
             file.sync_data()?;
             closed_segments.push(segment);
+            next_number = name.number + 1;
         }
-        let next_number = closed_segments.last().map_or(0, |segment| segment.number + 1);
-        let mut log =
-            Self { directory: directory.clone(), closed_segments, active: None, next_number };
-        log.drop_expired(finalized_slot)?;
+        let (directory, spare_paths) = (directory.clone(), Vec::new());
+        let mut log = Self { directory, closed_segments, spare_paths, active: None, next_number };
+        // The free space may be needed to prune.
+        log.drop_segments(0, |segment| segment.max_expiry_slot <= finalized_slot)?;
         Ok(log)
     }
 
-    /// Makes one record durable with one write and one fsync. Returns the number of its segment.
+    /// Makes one record durable with one fsync. Returns the number of its segment.
     pub fn append(&mut self, payments: &[Payment], seals: &[u8]) -> Result<u64> {
         if payments.is_empty() {
             return Ok(self.next_number);
@@ -156,25 +229,29 @@ impl IntakeLog {
             Some(active) => active,
             None => self.create_segment()?,
         };
-        // An SSZ pair of lists starts with their offsets.
-        let offsets = [8, 8 + payments.len() * Payment::ENCODED_BYTES];
-        let record_bytes = record::get_record_bytes(offsets[1] + seals.len());
-        let mut bytes = Vec::with_capacity(record_bytes as usize);
+        let segment_number = active.segment.name.number;
+        let parties = self.directory.account_keys.index_payments(payments);
+        let mut bytes = Vec::with_capacity(size_of_val(payments) + seals.len());
         record::append_record(&mut bytes, |output| {
-            offsets.iter().for_each(|offset| (*offset as u32).ssz_append(output));
-            payments.iter().for_each(|payment| payment.ssz_append(output));
+            (segment_number, payments.len() as u32).ssz_append(output);
+            let entries =
+                payments.iter().zip(parties).map(|(payment, indexes)| (payment, indexes, 0));
+            entry_codec::append_run(output, entries);
             output.extend(seals);
         });
-        if active.length + record_bytes > active.file_length && record_bytes < LARGE_RECORD_BYTES {
-            let zero_count = active.length.min(MAX_PREWRITE_BYTES);
-            bytes.resize((record_bytes + zero_count) as usize, 0);
-            active.file_length = active.length + bytes.len() as u64;
-        }
+        let record_bytes = bytes.len() as u64;
+        bytes.extend(END_MARKER);
+        let end = active.length + bytes.len() as u64;
         active.file.write_at(active.length, &bytes)?;
+        if end > active.file_length {
+            let is_small = record_bytes < LARGE_RECORD_BYTES;
+            active.file_length =
+                end + if is_small { active.length.min(MAX_PREWRITE_BYTES) } else { 0 };
+            write_zeros(&*active.file, end..active.file_length)?;
+        }
         active.file.sync_data()?;
         active.length += record_bytes;
         active.segment.raise_expiry(payments);
-        let segment_number = active.segment.number;
         if active.length < SEGMENT_BYTES {
             self.active = Some(active);
         } else {
@@ -183,34 +260,57 @@ impl IntakeLog {
         Ok(segment_number)
     }
 
-    /// Removes the closed segments of batches for whose number `is_needed` does not hold.
+    /// Drops the closed segments of batches for whose number `is_needed` does not hold.
     pub fn drop_unneeded(&mut self, is_needed: impl Fn(u64) -> bool) -> Result<()> {
-        let is_unneeded = |segment: &mut Segment| {
-            segment.path.ends_with(BATCHES_SUFFIX) && !is_needed(segment.number)
-        };
-        (self.closed_segments.extract_if(.., is_unneeded))
-            .try_for_each(|segment| self.directory.disk.remove_file(&segment.path))
+        self.drop_segments(MAX_SPARE_FILES, |Segment { name, .. }| {
+            name.suffix != PAYMENTS_SUFFIX && !is_needed(name.number)
+        })
     }
 
-    /// Removes the segments whose payments all expire at or before `finalized_slot`, the slot of
+    /// Drops the segments whose payments all expire at or before `finalized_slot`, the slot of
     /// the finalized tip.
     pub fn drop_expired(&mut self, finalized_slot: Slot) -> Result<()> {
-        let is_expired = |segment: &mut Segment| segment.max_expiry_slot <= finalized_slot;
-        let expired_active = self.active.take_if(|active| is_expired(&mut active.segment));
+        let is_expired = |segment: &Segment| segment.max_expiry_slot <= finalized_slot;
+        let expired_active = self.active.take_if(|active| is_expired(&active.segment));
         self.closed_segments.extend(expired_active.map(|active| active.segment));
-        for segment in self.closed_segments.extract_if(.., is_expired) {
-            self.directory.disk.remove_file(&segment.path)?;
+        self.drop_segments(MAX_SPARE_FILES, is_expired)
+    }
+
+    fn drop_segments(
+        &mut self,
+        max_spare_count: usize,
+        is_dropped: impl Fn(&Segment) -> bool,
+    ) -> Result<()> {
+        let disk = &self.directory.disk;
+        for Segment { name, .. } in
+            self.closed_segments.extract_if(.., |segment| is_dropped(segment))
+        {
+            if name.suffix == SEGMENT_SUFFIX && self.spare_paths.len() < max_spare_count {
+                let path = SegmentName { suffix: SPARE_SUFFIX, ..name }.format_path();
+                match disk.rename_file(&name.format_path(), &path) {
+                    Err(error) if error.is_not_found() => {}
+                    result => self.spare_paths.push(result.map(|()| path)?),
+                }
+            } else {
+                disk.remove_file(&name.format_path())?;
+            }
         }
         Ok(())
     }
 
     fn create_segment(&mut self) -> Result<ActiveSegment> {
-        let path = format!("{INTAKE_DIRECTORY}/{:012}{BATCHES_SUFFIX}", self.next_number);
-        let segment = Segment { path, number: self.next_number, max_expiry_slot: Slot(0) };
+        let name = SegmentName { number: self.next_number, suffix: SEGMENT_SUFFIX };
+        let (disk, path) = (&self.directory.disk, name.format_path());
         self.next_number += 1;
-        let disk = &self.directory.disk;
-        let file = disk.open_file(&segment.path, OpenMode::Create)?;
+        let mode =
+            match self.spare_paths.pop().map(|spare_path| disk.rename_file(&spare_path, &path)) {
+                Some(Ok(())) => OpenMode::Update,
+                Some(Err(error)) if !error.is_not_found() => return Err(error),
+                _ => OpenMode::Create,
+            };
+        let file = disk.open_file(&path, mode)?;
         disk.sync_directory(INTAKE_DIRECTORY)?;
-        Ok(ActiveSegment { segment, file, length: 0, file_length: 0 })
+        let segment = Segment { name, max_expiry_slot: Slot(0) };
+        Ok(ActiveSegment { segment, length: 0, file_length: file.get_length()?, file })
     }
 }

@@ -3,6 +3,7 @@
 
 use crate::{
     DataDirectory, Disk, OpenMode, Result, StorageError,
+    account_keys::table::KEYS_DIRECTORY,
     chain::{block_file::STAGED_DIRECTORY, pruned_headers::HEADERS_DIRECTORY},
     epochs::EPOCHS_DIRECTORY,
     intake::INTAKE_DIRECTORY,
@@ -48,6 +49,7 @@ impl DataDirectory {
         let resolve_name = |name| if names.iter().any(|entry| entry == name) { name } else { "" };
         for name in [
             STAGED_DIRECTORY,
+            KEYS_DIRECTORY,
             EPOCHS_DIRECTORY,
             HEADERS_DIRECTORY,
             INTAKE_DIRECTORY,

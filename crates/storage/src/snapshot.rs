@@ -1,23 +1,51 @@
-//! State snapshots as files of opaque chunks; the ledger defines their content.
+//! State snapshots as files of chunks; the ledger defines their content.
 //!
 //! A file has one record for each chunk, then the table of contents, then the table's offset.
+//! A chunk of accounts is stored without the keys, which never change: the key tables have them.
 //! It gets its name by a rename after its fsync, so a partial snapshot is never visible.
 
-use slotfin_types::Height;
+use slotfin_types::{AccountKey, Height};
 use ssz_derive::{Decode, Encode};
 
-use crate::{DataDirectory, Disk, DiskFile, OpenMode, Result, disk::parse_numbered_name, record};
+use crate::{
+    DataDirectory, Disk, DiskFile, OpenMode, Result, StorageError, account_keys::compute_checksum,
+    disk::parse_numbered_name, record,
+};
 
 pub(crate) const SNAPSHOT_DIRECTORY: &str = "snapshots";
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
 /// Bounds the dirty pages of a snapshot, for which a consensus fsync might have to wait.
 const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
 
+const KEY_BYTES: usize = size_of::<AccountKey>();
+const BALANCE_BYTES: usize = size_of::<u64>();
+const ACCOUNT_BYTES: usize = KEY_BYTES + BALANCE_BYTES;
+
+/// The keys that a chunk of accounts is stored without.
+#[derive(Encode, Decode)]
+struct OmittedKeys {
+    chunk_index: u32,
+    first_account: u32,
+    checksum: u32,
+}
+
 #[derive(Encode, Decode)]
 struct TableOfContents {
     height: Height,
     chunk_offsets: Vec<u64>,
     metadata: Vec<u8>,
+    /// By ascending chunk. Data format 3 lacks this field.
+    omitted_keys: Vec<OmittedKeys>,
+}
+
+impl TableOfContents {
+    fn read_record(file: &dyn DiskFile, offset: u64) -> Result<Self> {
+        record::read_value(file, offset).or_else(|error| {
+            let (height, chunk_offsets, metadata) =
+                record::read_value(file, offset).map_err(|_| error)?;
+            Ok(Self { height, chunk_offsets, metadata, omitted_keys: Vec::new() })
+        })
+    }
 }
 
 /// The snapshots of a data directory. It keeps the two highest.
@@ -78,7 +106,12 @@ impl SnapshotStore {
     /// Starts the snapshot of the state at `height`.
     pub fn create_snapshot(&self, height: Height) -> Result<SnapshotWriter> {
         let file = self.directory.disk.open_file(&format_partial_path(height), OpenMode::Create)?;
-        let table = TableOfContents { height, chunk_offsets: Vec::new(), metadata: Vec::new() };
+        let table = TableOfContents {
+            height,
+            chunk_offsets: Vec::new(),
+            metadata: Vec::new(),
+            omitted_keys: Vec::new(),
+        };
         Ok(SnapshotWriter { store: self.clone(), file, table, length: 0, synced_length: 0 })
     }
 
@@ -96,7 +129,7 @@ impl SnapshotStore {
         let file = self.directory.disk.open_file(&format_snapshot_path(height), OpenMode::Read)?;
         let footer_offset = file.get_length()?.saturating_sub(record::get_record_bytes(8));
         let table_offset = record::read_value(&*file, footer_offset)?;
-        let table: TableOfContents = record::read_value(&*file, table_offset)?;
+        let table = TableOfContents::read_record(&*file, table_offset)?;
         if table.height != height {
             let defect = format!("has height {}, expected {height}", table.height);
             return Err(record::make_corruption_error(&*file, table_offset, &defect));
@@ -127,6 +160,28 @@ impl SnapshotStore {
 }
 
 impl SnapshotWriter {
+    /// Appends the next chunk, which has the key and the balance (u64) of each account from
+    /// `first_account` on, and returns the next account. Call [`DataDirectory::update_account_keys`]
+    /// first, or the chunk is stored whole.
+    pub fn append_accounts(&mut self, first_account: u32, chunk: &[u8]) -> Result<u32> {
+        let (accounts, remainder) = chunk.as_chunks::<ACCOUNT_BYTES>();
+        let durable_count = self.store.directory.account_keys.get_durable_count();
+        let next_account = first_account + accounts.len() as u32;
+        if !remainder.is_empty() || next_account > durable_count {
+            return self.append_chunk(chunk).map(|()| next_account);
+        }
+        let keys = accounts
+            .iter()
+            .map(|account| AccountKey(std::array::from_fn(|offset| account[offset])));
+        let (chunk_index, checksum) =
+            (self.table.chunk_offsets.len() as u32, compute_checksum(&Vec::from_iter(keys)));
+        self.table.omitted_keys.push(OmittedKeys { chunk_index, first_account, checksum });
+        self.append_chunk(
+            &Vec::from_iter(accounts.iter().map(|account| &account[KEY_BYTES..])).concat(),
+        )?;
+        Ok(next_account)
+    }
+
     /// Appends the next chunk.
     pub fn append_chunk(&mut self, chunk: &[u8]) -> Result<()> {
         let mut bytes = Vec::with_capacity(record::get_record_bytes(chunk.len()) as usize);
@@ -172,14 +227,35 @@ impl Snapshot {
         self.table.chunk_offsets.len()
     }
 
-    /// The chunk at `index`; `None` if it is out of range, or corrupt, which removes the snapshot.
+    /// The chunk at `index`; `None` if it is out of range, lacks its keys, or is corrupt, which removes
+    /// the snapshot.
     pub fn read_chunk(&self, index: usize) -> Option<Vec<u8>> {
-        let result = record::read_payload(&*self.file, *self.table.chunk_offsets.get(index)?);
+        let result = (index < self.get_chunk_count()).then(|| self.try_read_chunk(index))?;
         self.store.remove_if_corrupt(self.table.height, result)
     }
 
+    fn try_read_chunk(&self, index: usize) -> Result<Vec<u8>> {
+        let TableOfContents { chunk_offsets, omitted_keys, .. } = &self.table;
+        let payload = record::read_payload(&*self.file, chunk_offsets[index])?;
+        let Ok(position) =
+            omitted_keys.binary_search_by_key(&index, |keys| keys.chunk_index as usize)
+        else {
+            return Ok(payload);
+        };
+        let OmittedKeys { first_account, checksum, .. } = omitted_keys[position];
+        let balances = payload.as_chunks::<BALANCE_BYTES>().0;
+        let indexes = first_account..first_account.saturating_add(balances.len() as u32);
+        let keys = (self.store.directory.find_key_range(indexes, checksum)?)
+            .ok_or_else(|| StorageError::UnknownAccounts(self.file.get_path().into()))?;
+        let mut chunk = Vec::with_capacity(ACCOUNT_BYTES * keys.len());
+        for (key, balance) in keys.iter().zip(balances) {
+            chunk.extend_from_slice(&key.0);
+            chunk.extend_from_slice(balance);
+        }
+        Ok(chunk)
+    }
+
     pub(crate) fn verify_chunks(&self) -> Result<()> {
-        let mut offsets = self.table.chunk_offsets.iter();
-        offsets.try_for_each(|offset| record::read_payload(&*self.file, *offset).map(drop))
+        (0..self.get_chunk_count()).try_for_each(|index| self.try_read_chunk(index).map(drop))
     }
 }

@@ -7,10 +7,11 @@ use ssz::Decode;
 use crate::{
     CertifiedCheckpoint, DataDirectory, MissingRange, OpenMode, Result, SnapshotStore,
     StorageError,
+    account_keys::table::{KEYS_DIRECTORY, KeyTable, TABLE_PATHS},
     chain::{
         LOCK_NAME, TIP_NAME,
         block_file::{self, BlockFile, STAGED_DIRECTORY},
-        block_writer::BlockContents,
+        block_summary::ExpiryBits,
         history::{History, check_commit_record},
         linkage::{GAP_PARENTS_NAME, GapParents},
         pruned_headers,
@@ -19,7 +20,7 @@ use crate::{
     disk::{list_data_files, open_if_present},
     double_buffer,
     epochs::EPOCHS_DIRECTORY,
-    intake::{self, INTAKE_DIRECTORY},
+    intake::{INTAKE_DIRECTORY, SegmentName},
     manifest::check_manifest,
     node_record::{NODE_RECORD_NAME, NodeRecord, TRACKED_NAMES},
     record,
@@ -102,6 +103,7 @@ pub fn verify_directory(
         verifier.record_data_loss(check_commit_record(disk, Some(&history)))?;
         lock.iter().for_each(|lock| verifier.verify_lock_chain(lock, &history));
     }
+    verifier.verify_key_tables()?;
     verifier.verify_history(&history, report_progress)?;
     verifier.verify_staged_blocks()?;
     verifier.verify_snapshots()?;
@@ -138,8 +140,32 @@ impl Verifier<'_> {
                 self.add_defect(format!("{}: {cause}", path.display()));
                 Ok(None)
             }
+            Err(StorageError::UnknownAccounts(path)) => {
+                self.add_defect(format!(
+                    "{}: account-keys/ lacks keys that it names",
+                    path.display()
+                ));
+                Ok(None)
+            }
             result => result.map(Some),
         }
+    }
+
+    /// Both tables are written before any file needs them, so one with other keys is damaged.
+    fn verify_key_tables(&mut self) -> Result<()> {
+        let mut intact_tables = Vec::new();
+        for path in TABLE_PATHS {
+            let table = KeyTable::open(&*self.directory.disk, path)?;
+            let result = table.as_ref().map_or(Ok(()), |table| table.verify_entries(None));
+            intact_tables.extend(self.record_data_loss(result)?.map(|()| table));
+        }
+        if let [first, second] = &intact_tables[..]
+            && let Some(index) = KeyTable::find_difference([first, second].map(Option::as_ref))?
+        {
+            let defect = format!("its two tables differ from index {index} on");
+            self.add_defect_at(&format!("{KEYS_DIRECTORY}/"), &defect);
+        }
+        Ok(())
     }
 
     /// The newest intact value of the double buffer `name`.
@@ -225,7 +251,7 @@ impl Verifier<'_> {
     fn verify_block_file(&mut self, path: &str) -> Result<Option<BlockHeader>> {
         let file = BlockFile::open(&*self.directory.disk, path, OpenMode::Read);
         let Some(file) = self.record_data_loss(file)? else { return Ok(None) };
-        if let Some(block) = self.record_data_loss(file.read_block())? {
+        if let Some(block) = self.record_data_loss(file.read_block(self.directory))? {
             self.verify_block(path, &file, &block)?;
         }
         if let Some(proof) = self.record_data_loss(file.read_proof())?.flatten() {
@@ -241,13 +267,13 @@ impl Verifier<'_> {
         }
         self.report.block_count += 1;
         self.report.payment_count += block.payments.len() as u64;
-        let mut expected = Vec::new();
-        BlockContents::from(block).encode_file(&self.directory.chain_id, |bytes| {
-            expected.extend_from_slice(bytes);
-            Ok(())
-        })?;
-        let stored = self.record_data_loss(file.file.read_at(0, expected.len()))?;
-        if stored.is_some_and(|stored| stored != expected) {
+        let expected = file.encode_index(block, &self.directory.chain_id);
+        let offset = file.summary.get_index_offsets().start;
+        let stored = self.record_data_loss(file.file.read_at(offset, expected.len()))?;
+        if stored.is_some_and(|stored| stored != expected)
+            || (file.summary.header, file.summary.expiry_bits)
+                != (block.header, ExpiryBits::from_block(block))
+        {
             self.add_defect_at(path, "the payment index does not match the payments");
         }
         Ok(())
@@ -315,10 +341,12 @@ impl Verifier<'_> {
     fn verify_intake_log(&mut self) -> Result<()> {
         let disk = &self.directory.disk;
         for name in list_data_files(&**disk, INTAKE_DIRECTORY)? {
+            let Some(segment) = SegmentName::parse(&name) else { continue };
             let file = disk.open_file(&format!("{INTAKE_DIRECTORY}/{name}"), OpenMode::Read)?;
             let count = &mut self.report.intake_payment_count;
-            let result =
-                intake::read_segment(&name, &*file, |payments, _| *count += payments.len() as u64);
+            let (_, result) = segment.read_records(self.directory, &*file, |payments, _| {
+                *count += payments.len() as u64
+            });
             self.record_data_loss(result)?;
         }
         Ok(())

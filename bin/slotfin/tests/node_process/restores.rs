@@ -237,11 +237,11 @@ fn a_node_on_a_damaged_copy_holds_its_history_once_it_shows_no_sync() {
     assert_command(&network, 0, "backup backup", 0, "wrote and verified");
     run_shell(
         &network,
-        "rm -r data-0; mv backup data-0; truncate -s 200 data-0/blocks/*/000000000001.block",
+        "rm -r data-0; mv backup data-0; truncate -s 170 data-0/blocks/*/000000000001.block",
     );
     let node = network.start_node(0);
     node.wait_until_ready();
     wait_until(|| get_status(&node)["sync_progress"].is_null());
     let block_path = network.get_path("data-0/blocks/00000000/000000000001.block");
-    assert!(fs::metadata(block_path).unwrap().len() > 200, "the block is still truncated");
+    assert!(fs::metadata(block_path).unwrap().len() > 170, "the block is still truncated");
 }

@@ -6,7 +6,7 @@ use slotfin_types::{ChainEvent, Checkpoint, Height};
 
 use crate::{
     harness::{Cluster, SLOT_MS, SNAPSHOT_INTERVAL_BLOCKS},
-    node::{VALID_SIGNATURE, derive_account},
+    node::{ACCOUNT_COUNT, VALID_SIGNATURE, derive_account},
 };
 
 #[test]
@@ -54,15 +54,18 @@ fn staggers_snapshots_across_nodes() {
 #[test]
 fn repairs_damaged_files_without_lowering_the_tip() {
     // Node 1 has snapshots at heights 40 and 56, and its tip at 60.
-    let cases: [&[&str]; 6] = [
+    let cases: [&[&str]; 9] = [
         &["56.snapshot"],
         &[".snapshot"],
         &["58.block"],
         &["60.block"],
         &["07.block", "56.snapshot", "41.block"],
         &[".block", ".snapshot"],
+        &["0.keys"],
+        &[".keys"],
+        &[".keys", "07.block", ".snapshot"],
     ];
-    for (seed, suffixes) in (0..12).zip(cases.iter().flat_map(|case| [case, case])) {
+    for (seed, suffixes) in (0..18).zip(cases.iter().flat_map(|case| [case, case])) {
         let mut cluster = Cluster::new(seed, 3);
         cluster.finalize_slots(60, 10);
         let node = &cluster.nodes[1];
@@ -120,4 +123,46 @@ fn replays_a_long_chain_from_its_own_disk_if_no_peer_answers() {
     cluster.remove_files(1, ".snapshot");
     cluster.run_for(SLOT_MS);
     cluster.assert_same_history(1, 0);
+}
+
+#[test]
+fn genesis_and_the_blocks_alone_restore_a_node_that_synced_its_state_and_backfilled() {
+    let mut cluster = Cluster::new(5, 2);
+    cluster.nodes[1].partition = 1;
+    cluster.finalize_slots(520, 2);
+    cluster.nodes[1].partition = 0;
+    cluster.finalize_slots(2 * SNAPSHOT_INTERVAL_BLOCKS, 5);
+    cluster.assert_same_history(1, 0);
+    let count_bytes = |path: &String| {
+        let file = cluster.nodes[1].disk.open_file(path, slotfin_storage::OpenMode::Read);
+        file.unwrap().get_length().unwrap()
+    };
+    assert!(count_bytes(&cluster.nodes[1].list_files("0.keys")[0]) > 36 * ACCOUNT_COUNT);
+
+    cluster.nodes[1].partition = 1;
+    let node = &cluster.nodes[1];
+    let paths = [".keys", ".snapshot"].map(|suffix| node.list_files(suffix)).concat();
+    paths.iter().for_each(|path| node.disk.remove_file(path).unwrap());
+    cluster.restart_node(1);
+    cluster.run_for(2 * SLOT_MS);
+    cluster.assert_same_history(1, 0);
+    assert_eq!(cluster.nodes[1].list_files(".keys").len(), 2);
+}
+
+#[test]
+fn a_lock_survives_the_loss_of_both_key_tables() {
+    let mut cluster = Cluster::new(6, 1);
+    let tip = cluster.finalize_slots(SNAPSHOT_INTERVAL_BLOCKS + 5, 10);
+    cluster.submit_payments(0, 20, VALID_SIGNATURE);
+    cluster.run_for(SLOT_MS);
+    let (header, _) = cluster.build_block(0, cluster.get_slot(), tip.root);
+    cluster.send_lock(
+        0,
+        Checkpoint { round: header.slot.to_vote_round(), root: header.compute_root() },
+    );
+    cluster.run_for(50);
+    cluster.remove_files(0, ".keys");
+    let restored = &cluster.nodes[0].process.as_ref().unwrap().restored;
+    assert_eq!((header.payment_count, &restored.unfinalized_headers[..]), (20, &[header][..]));
+    assert!(restored.lock.is_some());
 }

@@ -12,10 +12,13 @@ use slotfin_types::{
     merkle::{self, MerkleTree},
 };
 
-use super::{ChainReader, HistoryError, block_file::BlockFile};
-use crate::{Result, StorageError};
+use super::{
+    ChainReader, HistoryError,
+    block_file::{BlockFile, IndexDirectory},
+    chunked_body::CHUNK_PAYMENT_COUNT,
+};
+use crate::{DataDirectory, Result, StorageError};
 
-const CHUNK_PAYMENT_COUNT: u32 = 1 << merkle::CHUNK_DEPTH;
 /// A larger block is hashed on several threads, so that its first receipt waits no longer.
 const MAX_CHUNKS_PER_THREAD: u32 = 1_024;
 /// Three hours of blocks at 3,000 payments a second.
@@ -40,8 +43,7 @@ struct BlockTree {
     /// Its leaves are the roots of the chunks.
     upper_tree: MerkleTree,
     chunk_count: u32,
-    /// The first key of each page of the payment index.
-    page_keys: Vec<u64>,
+    index_directory: IndexDirectory,
 }
 
 #[derive(Clone)]
@@ -50,7 +52,7 @@ struct MemoryWeighter;
 impl Weighter<Height, Arc<BlockTree>> for MemoryWeighter {
     fn weight(&self, _: &Height, tree: &Arc<BlockTree>) -> u64 {
         let tree_bytes = 2 * size_of::<Hash>() * tree.chunk_count as usize;
-        ENTRY_OVERHEAD_BYTES + (tree_bytes + size_of_val(&*tree.page_keys)) as u64
+        ENTRY_OVERHEAD_BYTES + (tree_bytes + size_of_val(&*tree.index_directory.values)) as u64
     }
 }
 
@@ -96,8 +98,8 @@ impl InclusionProver {
             return Ok(None);
         };
         self.reader.read_file(height, |file| {
-            let end = file.summary.get_payment_count().min(index + u32::from(info.entry_count));
-            let entries = file.read_payments(index..end)?;
+            let indexes = index..index + u32::from(info.entry_count);
+            let (entries, _) = file.read_part(&self.reader.directory, indexes)?;
             // The id serves as the checksum of this partial read.
             let signed =
                 SignedTransaction::decode_entries(&self.reader.directory.chain_id, &entries);
@@ -111,10 +113,15 @@ impl InclusionProver {
         id: &PaymentId,
         height: Height,
     ) -> Result<Option<InclusionProof>, HistoryError> {
+        let directory = &self.reader.directory;
         self.reader.read_file(height, |file| {
-            let tree = self.trees.get_or_insert_with(&height, || build_tree(file).map(Arc::new))?;
-            let entry = file.find_payment(id, &tree.page_keys, &self.reader.directory.chain_id)?;
-            entry.map(|(payment_index, _)| build_proof(file, &tree, payment_index)).transpose()
+            let tree = self
+                .trees
+                .get_or_insert_with(&height, || build_tree(directory, file).map(Arc::new))?;
+            let entry = file.find_payment(directory, &tree.index_directory, id)?;
+            entry
+                .map(|(payment_index, _)| build_proof(directory, file, &tree, payment_index))
+                .transpose()
         })
     }
 }
@@ -125,12 +132,12 @@ struct Chunk {
     leaves: Vec<Hash>,
 }
 
-fn read_chunk(file: &BlockFile, chunk_index: u32) -> Result<Chunk> {
+fn read_chunk(directory: &DataDirectory, file: &BlockFile, chunk_index: u32) -> Result<Chunk> {
     let start = chunk_index * CHUNK_PAYMENT_COUNT;
     let indexes = start..file.summary.get_payment_count().min(start + CHUNK_PAYMENT_COUNT);
     let is_last_chunk = indexes.len() < CHUNK_PAYMENT_COUNT as usize;
     let change = if is_last_chunk { file.read_change()? } else { None };
-    let (payments, outcomes) = (file.read_payments(indexes.clone())?, file.read_outcomes(indexes)?);
+    let (payments, outcomes) = file.read_part(directory, indexes)?;
     let leaves = payments
         .iter()
         .zip(&outcomes)
@@ -140,10 +147,12 @@ fn read_chunk(file: &BlockFile, chunk_index: u32) -> Result<Chunk> {
     Ok(Chunk { payments, outcomes, leaves })
 }
 
-fn build_tree(file: &BlockFile) -> Result<BlockTree> {
+fn build_tree(directory: &DataDirectory, file: &BlockFile) -> Result<BlockTree> {
     let chunk_count = file.summary.header.payment_count.div_ceil(CHUNK_PAYMENT_COUNT);
     let hash_chunks = |indexes: Range<u32>| -> Result<Vec<Hash>> {
-        indexes.map(|index| Ok(merkle::compute_root(read_chunk(file, index)?.leaves))).collect()
+        indexes
+            .map(|index| Ok(merkle::compute_root(read_chunk(directory, file, index)?.leaves)))
+            .collect()
     };
     // Unlike a shared pool, these threads inherit the caller's low priority. The caller hashes the
     // first part, and each part for which no thread can be created.
@@ -173,14 +182,19 @@ fn assemble_tree(file: &BlockFile, chunk_roots: Vec<Hash>) -> Result<Option<Bloc
     if upper_tree.get_root() != file.summary.header.payments_root {
         return Ok(None);
     }
-    let page_keys = file.summary.get_run_layout().read_page_keys(&*file.file)?;
-    Ok(Some(BlockTree { upper_tree, chunk_count, page_keys }))
+    let index_directory = file.read_index_directory()?;
+    Ok(Some(BlockTree { upper_tree, chunk_count, index_directory }))
 }
 
-fn build_proof(file: &BlockFile, tree: &BlockTree, payment_index: u32) -> Result<InclusionProof> {
+fn build_proof(
+    directory: &DataDirectory,
+    file: &BlockFile,
+    tree: &BlockTree,
+    payment_index: u32,
+) -> Result<InclusionProof> {
     let (chunk_index, offset) =
         (payment_index / CHUNK_PAYMENT_COUNT, (payment_index % CHUNK_PAYMENT_COUNT) as usize);
-    let Chunk { payments, outcomes, leaves } = read_chunk(file, chunk_index)?;
+    let Chunk { payments, outcomes, leaves } = read_chunk(directory, file, chunk_index)?;
     let (header, leaf) = (&file.summary.header, leaves[offset]);
     let mut merkle_branch = merkle::build_branch(leaves, offset);
     merkle_branch.extend(tree.upper_tree.get_branch(chunk_index as usize));

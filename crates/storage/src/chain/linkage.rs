@@ -111,7 +111,7 @@ impl ChainReader {
             for height in block_file::list_file_heights(disk, first..=last)? {
                 if height == last {
                     let file = BlockFile::open_finalized(disk, height, OpenMode::Read);
-                    if tolerate_data_loss(file.and_then(|file| file.read_block()))?.is_none() {
+                    if tolerate_data_loss(file.and_then(|file| file.verify_body()))?.is_none() {
                         continue;
                     }
                 }

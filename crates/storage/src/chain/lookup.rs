@@ -11,10 +11,8 @@ use std::{
 use slotfin_types::{Hash, Height, MAX_EXPIRY_SLOTS, Outcome, PaymentId, Slot};
 
 use super::{
-    ChainReader, HistoryError,
-    block_file::{BlockFile, BlockSummary},
-    payment_index::{self, BloomFilter},
-    reader::View,
+    ChainReader, HistoryError, block_file::IndexDirectory, block_summary::BlockSummary,
+    bloom_filter::BloomFilter, reader::View,
 };
 use crate::{OpenMode, Result};
 
@@ -48,8 +46,9 @@ pub enum PaymentLookup {
 #[derive(Default)]
 pub(super) struct IndexCache {
     summary: OnceLock<BlockSummary>,
-    filter: OnceLock<BloomFilter>,
-    page_keys: OnceLock<Vec<u64>>,
+    /// With the summary of the file that it is from, which a repair may replace.
+    filter: OnceLock<(BlockSummary, BloomFilter)>,
+    directory: OnceLock<IndexDirectory>,
 }
 
 fn get_or_load<T, E>(cell: &OnceLock<T>, load: impl FnOnce() -> Result<T, E>) -> Result<&T, E> {
@@ -182,7 +181,7 @@ impl PaymentSearch<'_> {
         &self,
         summary: &BlockSummary,
     ) -> Result<Option<PaymentLocation>, HistoryError> {
-        if !summary.may_contain_expiry(self.id.get_expiry_slot()) {
+        if !summary.expiry_bits.may_contain(self.id.get_expiry_slot()) {
             return Ok(None);
         }
         let (height, slot) = (summary.header.height, summary.header.slot);
@@ -201,17 +200,18 @@ impl PaymentSearch<'_> {
 
     fn search_index(&self, summary: &BlockSummary) -> Result<Option<(u32, Outcome)>> {
         let (directory, height) = (&self.reader.directory, summary.header.height);
-        let open_file = || self.reader.open_file(height, OpenMode::Read).map(|opened| opened.file);
-        let (cache, layout) = (self.get_cache(height.0), summary.get_run_layout());
+        let open_file = || self.reader.open_file(height, OpenMode::Read);
+        let cache = self.get_cache(height.0);
         if let Some(cache) = cache {
-            let filter = get_or_load(&cache.filter, || layout.read_filter(&*open_file()?))?;
-            if !filter.may_contain(payment_index::get_key(self.id)) {
+            let load_filter =
+                || open_file().and_then(|file| Ok((file.summary, file.read_filter()?)));
+            let (summary, filter) = get_or_load(&cache.filter, load_filter)?;
+            if !filter.may_contain(summary.compute_filter_key(self.id)) {
                 return Ok(None);
             }
         }
         let (file, uncached) = (open_file()?, OnceLock::new());
-        let cell = cache.map_or(&uncached, |cache| &cache.page_keys);
-        let page_keys = get_or_load(cell, || layout.read_page_keys(&*file))?;
-        BlockFile { file, summary: *summary }.find_payment(self.id, page_keys, &directory.chain_id)
+        let cell = cache.map_or(&uncached, |cache| &cache.directory);
+        file.find_payment(directory, get_or_load(cell, || file.read_index_directory())?, self.id)
     }
 }

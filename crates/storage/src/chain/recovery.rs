@@ -16,12 +16,16 @@ use crate::{
     error::tolerate_data_loss,
 };
 
+/// The header of an intact staged file, and its block unless that names unknown accounts.
+pub(super) type StagedBlock = (BlockHeader, Option<Arc<Block>>);
+
 /// Completes interrupted finalizations, removes torn files and dead forks, and returns the staged
-/// descendants of `tip`, parents first.
+/// descendants of `tip`, parents first. Those that name unknown accounts are kept only as long as the
+/// directory has no account source.
 pub(super) fn recover_staged_blocks(
     directory: &DataDirectory,
     tip: &BlockHeader,
-) -> Result<Vec<Arc<Block>>> {
+) -> Result<Vec<StagedBlock>> {
     let disk = &*directory.disk;
     let mut headers = read_staged_headers(disk)?;
     headers.sort_by_key(|header| header.height);
@@ -42,9 +46,10 @@ pub(super) fn recover_staged_blocks(
         let root = header.compute_root();
         if linked_roots.contains(&header.parent_root)
             && let Some(block) = load_block(directory, &root)?
+            && (block.is_some() || directory.account_keys.get_state_height().is_none())
         {
             linked_roots.insert(root);
-            blocks.push(Arc::new(block));
+            blocks.push((*header, block.map(Arc::new)));
         } else {
             disk.remove_file(&format_staged_path(&root))?;
         }
@@ -84,19 +89,20 @@ fn find_finalized_root(
 }
 
 /// Reads a staged block and makes its file complete and durable, because the process may have
-/// ended before the file's fsync.
-fn load_block(directory: &DataDirectory, root: &Hash) -> Result<Option<Block>> {
+/// ended before the file's fsync. Returns `None` if it is torn, and `Some(None)` if it names unknown accounts.
+fn load_block(directory: &DataDirectory, root: &Hash) -> Result<Option<Option<Block>>> {
     let file = BlockFile::open(&*directory.disk, &format_staged_path(root), OpenMode::Update);
     tolerate_data_loss(file.and_then(|file| {
         file.file.rewrite_and_sync()?;
         let is_incomplete = file.file.get_length()? < file.summary.get_proof_offset();
-        file.rebuild_index(&directory.chain_id).map_err(|error| {
+        match file.rebuild_index(directory) {
+            Err(StorageError::UnknownAccounts(_)) => file.verify_body().map(|()| None),
             // A start must reach the pruning without free space.
-            match is_incomplete && error.is_storage_full() {
-                true => StorageError::from_corruption(file.file.get_path(), error.to_string()),
-                false => error,
+            Err(error) if is_incomplete && error.is_storage_full() => {
+                Err(StorageError::from_corruption(file.file.get_path(), error.to_string()))
             }
-        })
+            result => result.map(Some),
+        }
     }))
 }
 

@@ -106,7 +106,7 @@ fn a_lost_index_is_rebuilt_without_peers() {
     let blocks = [make_child(&mut make_random(1), &stored.finalized_header, 1, 300)];
     finalize_each(&mut store, &blocks);
     let file = disk.open_file("blocks/00000000/000000000001.block", OpenMode::Update).unwrap();
-    file.set_length(file.get_length().unwrap() - 300 * 12).unwrap();
+    file.set_length(file.get_length().unwrap() - 300 * 4).unwrap();
     let (id, _) = list_expected_lookups(&blocks[0])[0];
     assert_eq!(store.get_reader().find_payment(&id), Err(HistoryError::Missing));
     store.rebuild_indexes().unwrap();
@@ -169,11 +169,13 @@ fn intake_segments_are_intact_with_and_without_prewritten_zeros() {
     assert_eq!(sizes.len(), 7);
     drop(log);
 
-    let file = disk.open_file("intake/000000000000.batches", OpenMode::Update).unwrap();
-    let records_end = 100 * (Payment::ENCODED_BYTES as u64 + 16);
-    flip_bit(&*file, records_end + 50);
+    let file = disk.open_file("intake/000000000000.commits", OpenMode::Update).unwrap();
+    let read_length =
+        |offset| u32::from_le_bytes(file.read_at(offset, 4).unwrap().try_into().unwrap());
+    let records_end = (0..100).fold(0, |offset, _| offset + u64::from(read_length(offset)) + 8);
+    flip_bit(&*file, records_end + 7);
     assert_eq!(verify_disk(&disk).defect_count, 1);
-    flip_bit(&*file, records_end + 50);
+    flip_bit(&*file, records_end + 7);
     for length in [file.get_length().unwrap(), records_end + 3, records_end] {
         file.set_length(length).unwrap();
         assert_eq!(verify_disk(&disk).defect_count, 0);
@@ -187,8 +189,8 @@ fn intake_segments_are_intact_with_and_without_prewritten_zeros() {
 fn only_closed_intake_segments_without_pending_batches_are_dropped() {
     let (disk, payment) = (MemoryDisk::default(), make_payment(&mut make_random(0), 99));
     let mut log = IntakeLog::open(&open_directory(&disk).unwrap(), Slot(0), drop).unwrap();
-    let numbers =
-        [110_000, 110_000, 1].map(|count| log.append(&vec![payment; count], b"seals").unwrap());
+    let seals = [vec![1; 16 << 20], vec![2; 16 << 20], vec![3]];
+    let numbers = seals.each_ref().map(|seals| log.append(&[payment], seals).unwrap());
     assert_eq!(numbers, [0, 1, 2]);
     log.drop_unneeded(|number| number == 1).unwrap();
     drop(log);
@@ -197,5 +199,5 @@ fn only_closed_intake_segments_without_pending_batches_are_dropped() {
         records.push((record.segment_number, record.seals))
     })
     .unwrap();
-    assert_eq!(records, [1, 2].map(|number| (number, b"seals".to_vec())));
+    assert!(records == [1, 2].map(|number| (number, seals[number as usize].clone())));
 }

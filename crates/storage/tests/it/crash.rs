@@ -303,3 +303,37 @@ fn acknowledged_payments_are_replayed_until_they_expire() {
         },
     );
 }
+
+/// Equal records put an intact stale one at each position where the next would start.
+#[test]
+fn a_reused_segment_file_keeps_its_acknowledged_records_and_shows_no_stale_one() {
+    let payment = make_payment(&mut make_random(3), 0);
+    let make_group = |expiry_slot| [Payment { expiry_slot, ..payment }; 2];
+    crash_at_every_operation(
+        20,
+        |directory, acknowledged: &mut (u32, usize)| {
+            let mut log = IntakeLog::open(directory, Slot(0), drop)?;
+            for (expiry_slot, record_count) in [(10, 5), (11, 3), (12, 6)] {
+                *acknowledged = (expiry_slot, 0);
+                log.drop_expired(Slot(u64::from(expiry_slot) - 1))?;
+                for _ in 0..record_count {
+                    log.append(&make_group(expiry_slot), &[])?;
+                    acknowledged.1 += 1;
+                }
+            }
+            Ok(())
+        },
+        |disk, &(expiry_slot, record_count)| {
+            if record_count == 6 {
+                assert_eq!(disk.list_directory("intake").unwrap(), ["000000000002.commits"]);
+            }
+            let (directory, mut records) = (open_directory(disk).unwrap(), Vec::new());
+            IntakeLog::open(&directory, Slot(0), |record| records.push(record)).unwrap();
+            for IntakeRecord { segment_number, payments, .. } in &records {
+                assert_eq!(*payments, make_group(10 + *segment_number as u32));
+            }
+            records.retain(|record| record.payments[0].expiry_slot == expiry_slot);
+            assert!((record_count..=record_count + 1).contains(&records.len()));
+        },
+    );
+}

@@ -15,8 +15,59 @@ pub fn make_spec() -> ChainSpec {
     ChainSpec::new(Genesis::without_keys(1, [(NodeIndex(0), 1)])).unwrap()
 }
 
+/// Payments also name a few keys above this index, which have no account.
+pub const ACCOUNT_COUNT: u32 = 200;
+
+pub fn derive_account(index: u32) -> AccountKey {
+    AccountKey(std::array::from_fn(|offset| (!index).to_le_bytes()[offset % 4]))
+}
+
+/// A state whose account `index` has the key `derive_account(first_key + index)`.
+pub struct TestAccounts {
+    pub height: Height,
+    pub count: u32,
+    pub first_key: u32,
+}
+
+impl Default for TestAccounts {
+    fn default() -> Self {
+        Self { height: Height(0), count: ACCOUNT_COUNT, first_key: 0 }
+    }
+}
+
+impl AccountSource for TestAccounts {
+    fn get_extent(&self) -> (Height, u32) {
+        (self.height, self.count)
+    }
+
+    fn find_indexes(&self, keys: &[&AccountKey]) -> Vec<Option<u32>> {
+        let find_index = |key: &&AccountKey| {
+            let number = !u32::from_le_bytes(key.0.as_chunks().0[0]);
+            let index = number.checked_sub(self.first_key)?;
+            (index < self.count && derive_account(number) == **key).then_some(index)
+        };
+        keys.iter().map(find_index).collect()
+    }
+
+    fn find_keys(&self, indexes: &[u32]) -> Vec<Option<AccountKey>> {
+        let find_key =
+            |index: &u32| (*index < self.count).then(|| derive_account(self.first_key + index));
+        indexes.iter().map(find_key).collect()
+    }
+}
+
+/// Opens the directory as a running node has it, so that its files name accounts by index.
 pub fn open_directory(disk: &MemoryDisk) -> Result<DataDirectory> {
-    DataDirectory::open(Arc::new(disk.clone()), &make_spec())
+    let directory = DataDirectory::open(Arc::new(disk.clone()), &make_spec())?;
+    directory.set_account_source(Arc::new(TestAccounts::default()));
+    directory.update_account_keys()?;
+    Ok(directory)
+}
+
+pub fn copy_file(source: &MemoryDisk, destination: &MemoryDisk, path: &str) {
+    let file = source.open_file(path, OpenMode::Read).unwrap();
+    let bytes = file.read_at(0, file.get_length().unwrap() as usize).unwrap();
+    destination.open_file(path, OpenMode::Create).unwrap().write_at(0, &bytes).unwrap();
 }
 
 pub fn open_store(disk: &MemoryDisk) -> (ChainStore, StoredChain) {
@@ -24,8 +75,10 @@ pub fn open_store(disk: &MemoryDisk) -> (ChainStore, StoredChain) {
 }
 
 pub fn make_payment(random: &mut ChaCha8Rng, expiry_slot: u64) -> Payment {
-    let reference = Reference(random.random());
-    Payment { amount: 1, expiry_slot: expiry_slot as u32, reference, ..Payment::default() }
+    let [sender, recipient] =
+        [(); 2].map(|()| derive_account(random.random_range(0..ACCOUNT_COUNT + 20)));
+    let (reference, signature) = (Reference(random.random()), PaymentSignature(random.random()));
+    Payment { sender, recipient, amount: 1, expiry_slot: expiry_slot as u32, reference, signature }
 }
 
 pub fn make_child(

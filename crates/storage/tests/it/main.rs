@@ -1,6 +1,7 @@
 //! Tests of storage through its public interface.
 #![allow(clippy::unwrap_used)]
 
+mod account_keys;
 mod activation;
 mod backup;
 mod chain;
@@ -13,5 +14,6 @@ mod fixtures;
 mod handovers;
 mod inclusion;
 mod interchange;
+mod legacy_files;
 mod lookup;
 mod repair;

@@ -17,12 +17,6 @@ fn create_disk(chain: &[Arc<Block>]) -> MemoryDisk {
     disk
 }
 
-fn copy_file(source: &MemoryDisk, destination: &MemoryDisk, path: &str) {
-    let file = source.open_file(path, OpenMode::Read).unwrap();
-    let bytes = file.read_at(0, file.get_length().unwrap() as usize).unwrap();
-    destination.open_file(path, OpenMode::Create).unwrap().write_at(0, &bytes).unwrap();
-}
-
 fn assert_no_wrong_answer(reader: &ChainReader, blocks: &[Arc<Block>]) {
     for block in blocks {
         let allowed = [Ok(Block::clone(block)), Err(HistoryError::Missing)];

@@ -1,0 +1,6 @@
+//! The file formats that only earlier releases wrote. They are read in place, and never converted.
+//! The fixtures of `bin/slotfin/tests` hold each of them.
+
+pub(crate) mod intake_record;
+pub(crate) mod sorted_index;
+pub(crate) mod ssz_body;

@@ -1,0 +1,288 @@
+//! Files that name accounts by index, with damaged, lost and foreign tables of keys.
+
+use std::sync::Arc;
+
+use rand::Rng as _;
+use slotfin_storage::*;
+use slotfin_types::*;
+
+use crate::fixtures::*;
+
+const TABLE_PATHS: [&str; 2] = ["account-keys/0.keys", "account-keys/1.keys"];
+const ENTRY_BYTES: u64 = 36;
+const BLOCK_PATH: &str = "blocks/00000000/000000000001.block";
+
+/// The directory as offline commands and the first steps of a start see it.
+fn open_without_source(disk: &MemoryDisk) -> DataDirectory {
+    DataDirectory::open(Arc::new(disk.clone()), &make_spec()).unwrap()
+}
+
+fn open_with_source(disk: &MemoryDisk, source: TestAccounts) -> DataDirectory {
+    let directory = open_without_source(disk);
+    directory.set_account_source(Arc::new(source));
+    directory
+}
+
+fn encode_accounts(indexes: std::ops::Range<u32>) -> Vec<u8> {
+    let encode_account =
+        |index| [&derive_account(index).0[..], &u64::from(index).to_le_bytes()].concat();
+    indexes.flat_map(encode_account).collect()
+}
+
+/// A disk with blocks, a locked block, a snapshot and an intake record, all of which name accounts.
+struct PopulatedDisk {
+    disk: MemoryDisk,
+    chain: Vec<Arc<Block>>,
+}
+
+impl PopulatedDisk {
+    fn new() -> Self {
+        let (disk, mut chain) = (MemoryDisk::default(), make_chain(1, 0, 1));
+        for seed in 0..4 {
+            chain.push(make_child(&mut make_random(seed), &chain[seed as usize].header, 1, 70));
+        }
+        let directory = open_directory(&disk).unwrap();
+        directory.set_data_loss(None).unwrap();
+        let mut store = ChainStore::open(&directory).unwrap().0;
+        finalize_each(&mut store, &chain[1..4]);
+        store.save_lock(&certify_block(&chain[4], 1), &chain[4..]).unwrap();
+        let mut writer =
+            SnapshotStore::open(&directory).unwrap().create_snapshot(Height(3)).unwrap();
+        assert_eq!(
+            writer.append_accounts(0, &encode_accounts(0..ACCOUNT_COUNT)).unwrap(),
+            ACCOUNT_COUNT
+        );
+        writer.commit(&[]).unwrap();
+        IntakeLog::open(&directory, Slot(0), drop)
+            .unwrap()
+            .append(&chain[4].payments, b"seals")
+            .unwrap();
+        Self { disk, chain }
+    }
+
+    fn assert_all_readable(&self, directory: &DataDirectory) {
+        let (store, stored) = ChainStore::open(directory).unwrap();
+        assert_blocks_served(&store.get_reader(), &self.chain[..4]);
+        assert_eq!(stored.unfinalized_blocks, self.chain[4..]);
+        let snapshot = SnapshotStore::open(directory).unwrap().open_snapshot(Height(3)).unwrap();
+        assert_eq!(snapshot.read_chunk(0), Some(encode_accounts(0..ACCOUNT_COUNT)));
+        let mut replayed = Vec::new();
+        IntakeLog::open(directory, Slot(0), |record| replayed.extend(record.payments)).unwrap();
+        assert_eq!(replayed, self.chain[4].payments);
+        assert_eq!(directory.get_data_loss(), None);
+    }
+}
+
+fn corrupt_entries(disk: &MemoryDisk, path: &str, indexes: impl Iterator<Item = u32>) {
+    let file = disk.open_file(path, OpenMode::Update).unwrap();
+    indexes.for_each(|index| file.write_at(u64::from(index) * ENTRY_BYTES + 7, b"xx").unwrap());
+}
+
+/// Replaces the table at `path` by an intact one with other keys.
+fn install_foreign_table(disk: &MemoryDisk, path: &str) {
+    let foreign_disk = MemoryDisk::default();
+    let source = TestAccounts { first_key: 1, ..TestAccounts::default() };
+    open_with_source(&foreign_disk, source).update_account_keys().unwrap();
+    copy_file(&foreign_disk, disk, path);
+}
+
+fn get_length(disk: &MemoryDisk, path: &str) -> u64 {
+    disk.open_file(path, OpenMode::Read).unwrap().get_length().unwrap()
+}
+
+#[test]
+fn a_payment_takes_95_bytes_in_a_block_and_an_account_8_in_a_snapshot() {
+    let (disk, mut random) = (MemoryDisk::default(), make_random(1));
+    let source = TestAccounts { count: 100_000, ..TestAccounts::default() };
+    let directory = open_with_source(&disk, source);
+    directory.update_account_keys().unwrap();
+    let mut block = Block::clone(&make_child(&mut random, &make_spec().genesis_header, 1, 12_000));
+    for (index, payment) in block.payments.iter_mut().enumerate() {
+        [payment.sender, payment.recipient] =
+            [(); 2].map(|()| derive_account(random.random_range(0..100_000)));
+        (payment.amount, payment.expiry_slot) =
+            (random.random_range(1..10_000), 15 + index as u32 / 50 % 2);
+    }
+    block.outcomes.fill(Outcome::Paid);
+    block.header.payments_root = merkle::compute_root(block.compute_leaves());
+    let (mut store, blocks) = (ChainStore::open(&directory).unwrap().0, [Arc::new(block)]);
+    finalize_each(&mut store, &blocks);
+    assert_blocks_served(&store.get_reader(), &blocks);
+    assert!(get_length(&disk, BLOCK_PATH) <= 95 * 12_000, "{}", get_length(&disk, BLOCK_PATH));
+
+    IntakeLog::open(&directory, Slot(0), drop).unwrap().append(&blocks[0].payments, &[]).unwrap();
+    assert!(get_length(&disk, "intake/000000000000.commits") <= 90 * 12_000);
+
+    let mut writer = SnapshotStore::open(&directory).unwrap().create_snapshot(Height(1)).unwrap();
+    writer.append_accounts(60_000, &encode_accounts(60_000..70_000)).unwrap();
+    // The tables lack the last of these keys.
+    writer.append_accounts(99_999, &encode_accounts(99_999..100_001)).unwrap();
+    writer.commit(&[]).unwrap();
+    assert!(get_length(&disk, "snapshots/000000000001.snapshot") <= 8 * 10_000 + 200);
+    let snapshot = SnapshotStore::open(&directory).unwrap().open_snapshot(Height(1)).unwrap();
+    let expected = [60_000..70_000, 99_999..100_001].map(|indexes| Some(encode_accounts(indexes)));
+    assert!([0, 1].map(|index| snapshot.read_chunk(index)) == expected);
+}
+
+#[test]
+fn one_intact_entry_of_each_key_suffices_and_the_state_repairs_the_other() {
+    let populated = PopulatedDisk::new();
+    let damages: [fn(&MemoryDisk, [&str; 2]); 5] = [
+        |disk, [path, _]| disk.remove_file(path).unwrap(),
+        |disk, [path, _]| disk.open_file(path, OpenMode::Update).unwrap().set_length(100).unwrap(),
+        |disk, [path, _]| {
+            disk.open_file(path, OpenMode::Update).unwrap().write_at(50_000, b"tail").unwrap()
+        },
+        |disk, [path, _]| install_foreign_table(disk, path),
+        |disk, [path, other_path]| {
+            corrupt_entries(disk, path, (0..ACCOUNT_COUNT).step_by(2));
+            corrupt_entries(disk, other_path, (1..ACCOUNT_COUNT).step_by(2));
+        },
+    ];
+    for (damage, paths) in damages
+        .iter()
+        .flat_map(|damage| [(damage, TABLE_PATHS), (damage, [TABLE_PATHS[1], TABLE_PATHS[0]])])
+    {
+        let disk = populated.disk.copy_deep();
+        damage(&disk, paths);
+        populated.assert_all_readable(&open_without_source(&disk));
+        assert!(verify_disk(&disk).defects.concat().contains("account-keys/"));
+        drop(open_directory(&disk).unwrap());
+        assert_eq!(verify_disk(&disk).defects, [""; 0]);
+    }
+}
+
+#[test]
+fn without_a_right_table_nothing_is_served_or_discarded_until_the_state_is_loaded() {
+    let populated = PopulatedDisk::new();
+    for is_foreign in [false, true] {
+        let disk = populated.disk.copy_deep();
+        for path in TABLE_PATHS {
+            if is_foreign {
+                install_foreign_table(&disk, path)
+            } else {
+                disk.remove_file(path).unwrap()
+            }
+        }
+        assert!(verify_disk(&disk).defects.concat().contains(BLOCK_PATH));
+        let directory = open_without_source(&disk);
+        let (mut store, mut stored) = ChainStore::open(&directory).unwrap();
+        let (reader, (id, _)) = (store.get_reader(), list_expected_lookups(&populated.chain[2])[0]);
+        assert_eq!(reader.read_block(Height(2)), Err(HistoryError::Missing));
+        assert_eq!(reader.find_payment(&id), Err(HistoryError::Missing));
+        assert_eq!(
+            InclusionProver::new(reader.clone()).prove_inclusion(&id, Height(2)),
+            Err(HistoryError::Missing)
+        );
+        let snapshot = SnapshotStore::open(&directory).unwrap().open_snapshot(Height(3)).unwrap();
+        assert_eq!((snapshot.read_chunk(0), reader.get_missing_ranges()), (None, vec![]));
+
+        directory.set_account_source(Arc::new(TestAccounts::default()));
+        store.reload_staged_blocks(&mut stored).unwrap();
+        assert_eq!(stored.unfinalized_blocks, populated.chain[4..]);
+        assert_eq!(stored.lock, Some(certify_block(&populated.chain[4], 1)));
+        populated.assert_all_readable(&directory);
+    }
+}
+
+#[test]
+fn a_locked_block_whose_keys_nothing_supplies_is_lost_data() {
+    let disk = PopulatedDisk::new().disk;
+    TABLE_PATHS.iter().for_each(|path| disk.remove_file(path).unwrap());
+    let directory = open_without_source(&disk);
+    let (mut store, mut stored) = ChainStore::open(&directory).unwrap();
+    directory.set_account_source(Arc::new(TestAccounts { count: 1, ..TestAccounts::default() }));
+    store.reload_staged_blocks(&mut stored).unwrap();
+    assert_eq!((stored.lock, directory.get_data_loss()), (None, Some(DataLoss::Corrupt)));
+}
+
+#[test]
+fn a_running_node_restores_tables_that_are_damaged_under_it() {
+    let disk = MemoryDisk::default();
+    let directory =
+        open_with_source(&disk, TestAccounts { count: 70_000, ..TestAccounts::default() });
+    directory.update_account_keys().unwrap();
+    corrupt_entries(&disk, TABLE_PATHS[0], [5, 69_999].into_iter());
+    (0..2).for_each(|_| directory.update_account_keys().unwrap());
+    assert_eq!(verify_disk(&disk).defects, [""; 0]);
+    TABLE_PATHS.iter().for_each(|path| disk.remove_file(path).unwrap());
+    directory.update_account_keys().unwrap();
+    assert_eq!(TABLE_PATHS.map(|path| get_length(&disk, path)), [70_000 * ENTRY_BYTES; 2]);
+}
+
+#[test]
+fn an_older_state_keeps_the_later_keys_of_the_tables() {
+    let populated = PopulatedDisk::new();
+    corrupt_entries(&populated.disk, TABLE_PATHS[0], [10].into_iter());
+    let directory =
+        open_with_source(&populated.disk, TestAccounts { count: 10, ..TestAccounts::default() });
+    directory.update_account_keys().unwrap();
+    assert_eq!(get_length(&populated.disk, TABLE_PATHS[0]), u64::from(ACCOUNT_COUNT) * ENTRY_BYTES);
+    populated.assert_all_readable(&directory);
+}
+
+/// The block creates accounts 150 to 152, and declines a payment to account 199.
+#[test]
+fn a_backfilled_block_needs_only_the_accounts_of_its_parent() {
+    let mut chain = make_chain(1, 0, 1);
+    let mut block = Block::clone(&make_child(&mut make_random(1), &chain[0].header, 1, 5));
+    let parties = [[3, 150], [4, 151], [150, 152], [5, 199], [6, 7]];
+    for (payment, indexes) in block.payments.iter_mut().zip(parties) {
+        [payment.sender, payment.recipient] = indexes.map(derive_account);
+    }
+    block.outcomes.fill(Outcome::Paid);
+    block.outcomes[3] = Outcome::InsufficientFunds;
+    block.header.payments_root = merkle::compute_root(block.compute_leaves());
+    chain.extend([Arc::new(block.clone()), make_child(&mut make_random(2), &block.header, 1, 0)]);
+    let disk = MemoryDisk::default();
+    let directory =
+        open_with_source(&disk, TestAccounts { height: Height(2), ..TestAccounts::default() });
+    directory.update_account_keys().unwrap();
+    let mut store = ChainStore::open(&directory).unwrap().0;
+    store.finalize_after_gap(&certify_block(&chain[2], 1), &chain[2..]).unwrap();
+    backfill_all(&mut store, &chain).unwrap();
+    drop((store, directory));
+    TABLE_PATHS.iter().for_each(|path| disk.remove_file(path).unwrap());
+    for (count, expected) in [(7, Err(HistoryError::Missing)), (150, Ok(block))] {
+        let directory = open_with_source(&disk, TestAccounts { count, ..TestAccounts::default() });
+        assert_eq!(
+            ChainStore::open(&directory).unwrap().0.get_reader().read_block(Height(1)),
+            expected
+        );
+    }
+}
+
+/// Each process has more accounts than the last, and its first writeback may fail.
+#[test]
+fn acknowledged_records_are_readable_from_either_table_after_kills_and_power_losses() {
+    for seed in 0..200 {
+        let (disk, mut random, mut acknowledged) =
+            (MemoryDisk::default(), make_random(seed), Vec::new());
+        drop(open_without_source(&disk));
+        for count in (20..=ACCOUNT_COUNT).step_by(20) {
+            let directory =
+                open_with_source(&disk, TestAccounts { count, ..TestAccounts::default() });
+            let mut log = IntakeLog::open(&directory, Slot(0), drop).unwrap();
+            disk.fail_after(random.random_range(0..16));
+            directory.update_account_keys().unwrap();
+            if random.random_ratio(1, 4) {
+                disk.fail_writeback();
+            }
+            disk.fail_after(u64::MAX);
+            let payments = Vec::from_iter((0..20).map(|_| make_payment(&mut random, 99)));
+            log.append(&payments, &[]).unwrap();
+            acknowledged.extend(payments);
+            if random.random() {
+                disk.lose_power(random.random());
+            }
+        }
+        disk.lose_power(seed);
+        disk.remove_file(TABLE_PATHS[seed as usize % 2]).unwrap();
+        let mut replayed = Vec::new();
+        IntakeLog::open(&open_without_source(&disk), Slot(0), |record| {
+            replayed.extend(record.payments)
+        })
+        .unwrap();
+        assert!(replayed == acknowledged, "seed {seed}");
+    }
+}

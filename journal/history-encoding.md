@@ -1,0 +1,78 @@
+# Account indexes in history, and writing a payment fewer times
+
+## Problem
+
+At 3,000 payments a second, a year of history took 16 TB on each unpruned node: 171 bytes a payment, of which 64
+were account keys and 14 the payment index. A node also wrote each payment about four times its size. A profile at
+40,000 payments a second gave 665 bytes: 338 for the intake log, 170 for the block and 157 for snapshots.
+
+A signature (64 bytes) and a random reference (16) cannot be compressed, so the floor is about 88 bytes plus an index.
+
+`scripts/bench-history` measures this on a devnet with Zipf traffic over 2 million wallets, for any release from
+353a9c9 on. It reads `write_bytes` of each thread. That counter omits the file system's journal, so the script also
+reports the sectors of the whole device, which mean something only on an idle machine.
+
+## Where the keys come from
+
+An index is useless without the table that resolves it, and one table serves years of blocks. The requirement was that
+no block decodes to a wrong key, and that no damage which left history readable before makes it unreadable now.
+
+| Option | Verdict |
+|---|---|
+| The ledger's state alone | A pruned node that lost its snapshots could read no block. `verify-data` and backups would have to load and replay a state. |
+| A dictionary in each block | Self-contained, but about two thirds of the parties of 12,000 Zipf payments are distinct (estimated), so it saves only a third of the keys. |
+| A dictionary for each 10,000 blocks | It needs a hash table of its own, as large as the state's, and files stop being exchangeable between nodes. |
+| One table on disk, and whole snapshots | Safe, but snapshots keep rewriting the keys. |
+| **Two tables on disk, the state as a third source, snapshots without keys** | Chosen. It takes 88 bytes an account against 80 before. |
+
+Four rules make it safe, and each has a test in `crates/storage/tests/it/account_keys.rs`.
+
+1. **A chunk has a checksum of the keys that it names.** A checksum in the table is not enough: the intact table of
+   another chain, or of a fork that operators abandoned, passes it.
+2. **A process names only entries that it has itself compared with its state and fsynced**, in both tables. No
+   durable count has to be stored or trusted. The price is whole keys for the first moments after a start.
+3. **A block names only accounts of its parent's state.** The first design let a backfilled block use any index of
+   the newer state. That block then held no copy of the keys that it created, so a replay from genesis needed the tables.
+   Worse, the recipient of a declined payment could get its index later, on a fork that was then reversed. The account count
+   at an old height is unknown without execution, but it has a bound: each entry creates at most one account, so with a
+   highest paid index `m` and `n` entries, all indexes below `m + 1 - n` are older. So are those of genesis.
+4. **Missing keys are not corruption.** They discard no block, lock or snapshot. The staged blocks are decoded again once the
+   state is loaded. Without that, losing the tables would have cost the lock and set the `data_loss` flag.
+
+## The block file
+
+The prototype reached 92.9 bytes for plain payments, but packed the outcome into one bit and assumed an expiry near the slot.
+Transactions made entries arbitrary, so the codec became a general one: a flag byte says which fields are zero or repeat
+those of the previous entry, down to 4-byte words of the signature. That costs a plain payment nothing, since the flags replace
+the byte of the expiry. References are not compared with their predecessors: the load generator's share 8 bytes, which
+would have improved the benchmark and nothing else.
+
+The payment index fell from 14 bytes to 4.1. An entry keeps the position and 14 to 18 bits of the id, and a match is
+confirmed against the payment, as before. The Bloom filters of recent blocks are no longer stored, but built from the index.
+
+Files of earlier releases are not converted. A repair can thus replace a file by one of the other format while a cache
+still describes the old one. The first version would then have searched the new index with the old page keys, and answered
+`expired` for a paid payment. Cached directories now carry their format.
+
+## The intake log
+
+Zero-filling was the suspected cause, and it was about half: each segment was written twice, so that fsyncs would change no
+file size. Removing the zeros would have looked as good in `write_bytes`, but each fsync would then commit the journal, which that
+counter omits. Instead the file of a decided segment is renamed and overwritten. An end marker follows each record, and a
+record holds its segment's number, so that a stale record is never replayed, even if a power loss keeps a record but not its marker.
+
+The log also uses the codec of the blocks. Letting a block refer to its intake records, which would really write a payment once,
+was rejected: blocks would depend on files in arrival order that also hold payments which were never included, and a second
+copy would be needed later anyway to free them.
+
+What remains above the record is the page that each fsync writes again. It dominates at low rates.
+
+## Snapshots
+
+Chains of differences were rejected. The two snapshots are independent so that one may be corrupt, and differences
+against a common base would lose both with it. Keys are the part that never changes, so a snapshot omits them, and
+has 8 bytes for an account and 32 for an unexpired id.
+
+The default interval used to let snapshots write as much as blocks. It now allows 40 bytes a payment. With a state of mostly
+accounts, the interval is about as long as before: 0.2 payments for each account, against 0.26. With one of mostly ids it is up
+to four times as long, 2.2 million payments instead of 1 million at 40,000 a second.
