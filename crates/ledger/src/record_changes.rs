@@ -8,6 +8,8 @@ pub(crate) struct RecordChanges {
     records: Vec<(RecordIndex, Record)>,
     positions: KeyedMap<RecordKey, u32>,
     next_index: RecordIndex,
+    /// Whether `records` has a signer set or a freeze. Most look-ups are for those, and find none.
+    has_controls: bool,
     /// The sum of the charges of the created records.
     pub new_charge: u64,
 }
@@ -19,11 +21,21 @@ impl RecordChanges {
             records: Vec::new(),
             positions: KeyedMap::with_hasher(hasher.clone()),
             next_index: record_count as RecordIndex,
+            has_controls: false,
             new_charge: 0,
         }
     }
 
+    /// Allocates for `record_count` more records.
+    pub fn reserve(&mut self, record_count: usize) {
+        self.records.reserve(record_count);
+        self.positions.reserve(record_count);
+    }
+
     pub fn find_record(&self, key: &RecordKey) -> Option<&(RecordIndex, Record)> {
+        if !self.has_controls && key.get_controlled_account().is_some() {
+            return None;
+        }
         self.positions.get(key).map(|position| &self.records[*position as usize])
     }
 
@@ -39,6 +51,7 @@ impl RecordChanges {
                 self.next_index += 1;
                 self.next_index - 1
             });
+            self.has_controls |= key.get_controlled_account().is_some();
             self.records.push((index, record));
             self.records.len() as u32 - 1
         });

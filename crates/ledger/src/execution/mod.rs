@@ -85,7 +85,7 @@ pub(crate) fn execute_candidates<'a>(
             Vec::from_iter(transfers.iter().map(|transfer| transfer.amount > 0));
         let mut transactions = Vec::new();
         if has_entries {
-            transactions = decode_candidates(parent, groups, &is_includable);
+            transactions = decode_candidates(parent, groups, &transfers);
             // An entry is selected only as part of its transaction.
             for (is_includable, prepared) in is_includable.iter_mut().zip(&candidates) {
                 *is_includable &= !prepared.payment.is_transaction_entry();
@@ -97,7 +97,8 @@ pub(crate) fn execute_candidates<'a>(
             || Selection::new(&candidates, &hashes, &is_includable, transactions, max_count),
             || WorkingSet::new(parent.version, hasher, &mut transfers),
         );
-        let records = RecordChanges::new(parent.version.records.get_count(), hasher);
+        let mut records = RecordChanges::new(parent.version.records.get_count(), hasher);
+        records.reserve(transactions.iter().map(|candidate| candidate.records.len()).sum());
         let changes = StateChanges { accounts, records };
         let mut state = BlockState { parent, changes, exempt_account_count: 0 };
         let decide_outcomes = || {

@@ -103,12 +103,15 @@ impl ParentState<'_> {
             || self.iter_controlled_accounts().any(|accounts| !accounts.is_empty())
     }
 
+    /// Whether `account` has had a signer set or a freeze.
+    pub(super) fn has_controls(&self, account: AccountIndex) -> bool {
+        self.finalized.indexes.records.has_controls(account)
+            || self.iter_controlled_accounts().any(|list| list.binary_search(&account).is_ok())
+    }
+
     /// The outcome of a plain `payment` between the accounts `parties`, if a record declines it.
     pub(super) fn find_decline(&self, payment: &Payment, parties: [u32; 2]) -> Option<Outcome> {
-        let has_controls = |account: &AccountIndex| {
-            self.finalized.indexes.records.has_controls(*account)
-                || self.iter_controlled_accounts().any(|list| list.binary_search(account).is_ok())
-        };
-        parties.iter().any(has_controls).then(|| check_controls(self, payment).err())?
+        let has_controls = parties.iter().any(|account| self.has_controls(*account));
+        has_controls.then(|| check_controls(self, payment).err())?
     }
 }
