@@ -1,10 +1,10 @@
 //! Stores blocks of new payments back to back, and checks 200,000 look-ups and 36,000 receipts
 //! after each.
 //!
-//! `cargo bench -p slotfin-storage --bench chain_store -- [PAYMENTS [BLOCKS [LIFETIME_SLOTS]]]`
+//! `cargo bench -p slotfin-storage --bench chain_store -- [PAYMENTS [BLOCKS [LIFETIME_SLOTS [PERIOD]]]]`
 //!
-//! Nine in ten payments expire `LIFETIME_SLOTS` after their block or one slot earlier, and the
-//! rest at any allowed slot. Half of the look-ups are for absent ids; recent blocks get the most.
+//! One payment in `PERIOD` (10) expires at any allowed slot, and the rest `LIFETIME_SLOTS` after
+//! their block or one slot earlier. Half of the look-ups are for absent ids; recent blocks get the most.
 
 use std::{
     collections::BTreeMap,
@@ -31,6 +31,7 @@ struct Workload {
     payment_count: u32,
     block_count: u32,
     lifetime_slots: u32,
+    spread_period: u32,
 }
 
 /// An id, and its height and index if a block holds it.
@@ -38,20 +39,20 @@ type Query = (PaymentId, Option<(Height, u32)>);
 
 impl Workload {
     fn from_arguments() -> BenchResult<Self> {
-        let mut values = [260_000, 100, 15];
+        let mut values = [260_000, 100, 15, 10];
         let arguments = std::env::args().skip(1).filter(|argument| argument != "--bench");
         for (value, argument) in values.iter_mut().zip(arguments) {
             *value = argument.parse::<std::num::NonZeroU32>()?.get();
         }
-        let [payment_count, block_count, lifetime_slots] = values;
+        let [payment_count, block_count, lifetime_slots, spread_period] = values;
         let spec = ChainSpec::new(Genesis::without_keys(1, [(NodeIndex(0), 1)]))?;
-        Ok(Self { spec, payment_count, block_count, lifetime_slots })
+        Ok(Self { spec, payment_count, block_count, lifetime_slots, spread_period })
     }
 
     /// The payment is in the block at `height` if `index` is below `payment_count`.
     fn make_payment(&self, height: u32, index: u32) -> Payment {
-        let lifetime = match index % 10 {
-            0 => index / 10 % (MAX_EXPIRY_SLOTS as u32 + 1),
+        let lifetime = match index % self.spread_period {
+            0 => index / self.spread_period % (MAX_EXPIRY_SLOTS as u32 + 1),
             _ => self.lifetime_slots - index % 2,
         };
         let amount = u64::from(height) << 32 | u64::from(index);
@@ -207,6 +208,17 @@ fn run_workload(workload: &Workload, directory: &DataDirectory) -> BenchResult<T
     }
     let queries = make_queries(1_000, workload.block_count.div_ceil(2));
     timings.measure_call("1,000 old ids", || check_queries(&reader, &queries))?;
+    // From 410 blocks on, all blocks that may hold such an id are below the 256 cached ones.
+    let old_heights = 140..workload.block_count.saturating_sub(270);
+    if !old_heights.is_empty() {
+        let make_absent_query = |index: u32| {
+            let height = old_heights.start + index * 7_919 % old_heights.len() as u32;
+            let payment = Payment { amount: index.into(), ..workload.make_payment(height, 1) };
+            (payment.compute_id(&workload.spec.chain_id), None)
+        };
+        let queries = Vec::from_iter((0..1_000).map(make_absent_query));
+        timings.measure_call("1,000 old absent", || check_queries(&reader, &queries))?;
+    }
     drop(store);
     timings.measure_call("open", || Ok(ChainStore::open(directory)?))?;
     Ok(timings)

@@ -29,6 +29,15 @@ pub(crate) fn encode_value(value: &impl Encode) -> Vec<u8> {
     record
 }
 
+/// The payload of `bytes`; `None` unless they are exactly one intact record.
+pub(crate) fn verify_record(bytes: &[u8]) -> Option<&[u8]> {
+    let (content, checksum) = bytes.split_last_chunk()?;
+    let (length, payload) = content.split_first_chunk()?;
+    (u32::from_le_bytes(*length) as usize == payload.len()
+        && crc32fast::hash(content).to_le_bytes() == *checksum)
+        .then_some(payload)
+}
+
 /// Reads, in one call, the payload of the record at `offset`, which has `length` bytes.
 pub(crate) fn read_sized_payload(
     file: &dyn DiskFile,
@@ -36,10 +45,7 @@ pub(crate) fn read_sized_payload(
     length: usize,
 ) -> Result<Vec<u8>> {
     let mut bytes = file.read_at(offset, length + 8)?;
-    let (content, checksum) = bytes.split_at(length + 4);
-    if !content.starts_with(&(length as u32).to_le_bytes())
-        || crc32fast::hash(content).to_le_bytes() != checksum
-    {
+    if verify_record(&bytes).is_none() {
         return Err(make_corruption_error(file, offset, "has a wrong checksum"));
     }
     bytes.truncate(length + 4);

@@ -120,7 +120,7 @@ impl InclusionProver {
                 .get_or_insert_with(&height, || build_tree(directory, file).map(Arc::new))?;
             let entry = file.find_payment(directory, &tree.index_directory, id)?;
             entry
-                .map(|(payment_index, _)| build_proof(directory, file, &tree, payment_index))
+                .map(|(payment_index, ..)| build_proof(directory, file, &tree, payment_index))
                 .transpose()
         })
     }

@@ -8,11 +8,16 @@ use std::{
     sync::OnceLock,
 };
 
-use slotfin_types::{Hash, Height, MAX_EXPIRY_SLOTS, Outcome, PaymentId, Slot};
+use slotfin_types::{Hash, Height, MAX_EXPIRY_SLOTS, Outcome, Payment, PaymentId, Slot};
 
 use super::{
-    ChainReader, HistoryError, block_file::IndexDirectory, block_summary::BlockSummary,
-    bloom_filter::BloomFilter, reader::View,
+    ChainReader, HistoryError,
+    block_file::{BlockFile, IndexDirectory},
+    block_summary::BlockSummary,
+    bloom_filter::BloomFilter,
+    expiry_cache::BlockOutline,
+    pruned_headers,
+    reader::View,
 };
 use crate::{OpenMode, Result};
 
@@ -45,8 +50,8 @@ pub enum PaymentLookup {
 /// The lazily loaded parts of a recent block's file.
 #[derive(Default)]
 pub(super) struct IndexCache {
-    summary: OnceLock<BlockSummary>,
-    /// With the summary of the file that it is from, which a repair may replace.
+    outline: OnceLock<BlockOutline>,
+    /// With the outline of the file that it is from, which a repair may replace.
     filter: OnceLock<(BlockSummary, BloomFilter)>,
     directory: OnceLock<IndexDirectory>,
 }
@@ -56,6 +61,19 @@ fn get_or_load<T, E>(cell: &OnceLock<T>, load: impl FnOnce() -> Result<T, E>) ->
         Some(value) => Ok(value),
         None => load().map(|value| cell.get_or_init(|| value)),
     }
+}
+
+/// The first of `heights` for which `is_later` holds, or their end. It holds for all higher ones too.
+fn search_heights(
+    heights: Range<u64>,
+    is_later: impl Fn(u64) -> Result<bool, HistoryError>,
+) -> Result<u64, HistoryError> {
+    let Range { start: mut low, end: mut high } = heights;
+    while low < high {
+        let middle = low.midpoint(high);
+        if is_later(middle)? { high = middle } else { low = middle + 1 }
+    }
+    Ok(low)
 }
 
 impl ChainReader {
@@ -116,9 +134,17 @@ impl PaymentSearch<'_> {
         if range.contains(&later_height) {
             self.narrow_candidates(0..later_height);
         }
+        let mut old_outlines = Vec::new().into_iter();
         for height in (*range.start()..later_height).rev() {
-            let summary = self.get_summary(height)?;
-            let slot = summary.header.slot;
+            if old_outlines.len() == 0 && self.get_cache(height).is_none() {
+                let first_height = height.saturating_sub(MAX_EXPIRY_SLOTS + 1).max(*range.start());
+                let mut outlines = self.reader.read_outlines(first_height..=height);
+                outlines.resize((height - first_height + 1) as usize, None);
+                old_outlines = outlines.into_iter();
+            }
+            let outline =
+                old_outlines.next().flatten().map_or_else(|| self.get_outline(height), Ok)?;
+            let slot = outline.header.slot;
             if slot < first_slot {
                 self.narrow_candidates(height + 1..u64::MAX);
             }
@@ -127,7 +153,7 @@ impl PaymentSearch<'_> {
             if !self.candidates.contains(&height) {
                 break;
             }
-            match self.search_block(&summary) {
+            match self.search_block(&outline) {
                 Ok(None) => self.searched_count += 1,
                 // Another block may hold the payment, and one look-up queues every corrupt index.
                 Err(error) => self.index_error = Some(error),
@@ -149,19 +175,28 @@ impl PaymentSearch<'_> {
         slot: Slot,
     ) -> Result<u64, HistoryError> {
         let tip = &self.view.history.tip;
-        let mut high = range.end() + 1;
+        let high = range.end() + 1;
         // The block `n` heights below the tip is at least `n` slots older.
         let lower_bound = (tip.height + 1 - (tip.slot - slot.0).0).0;
-        let mut low = lower_bound.clamp(*range.start(), high);
-        while low < high {
-            let middle = low.midpoint(high);
-            if self.get_summary(middle)?.header.slot > slot {
-                high = middle;
-            } else {
-                low = middle + 1;
+        let low = lower_bound.clamp(*range.start(), high);
+        // Unverified header records guide the search, and the two blocks at its result confirm it.
+        let disk = &*self.reader.directory.disk;
+        let guess = search_heights(low..high, |height| match self.get_cache(height) {
+            Some(_) => self.get_outline(height).map(|outline| outline.header.slot > slot),
+            None => pruned_headers::read_header(disk, Height(height))
+                .map(|header| header.slot > slot)
+                .ok_or(HistoryError::Missing),
+        });
+        let is_later = |height| self.get_outline(height).map(|outline| outline.header.slot > slot);
+        match guess {
+            Ok(guess)
+                if (guess == high || is_later(guess)?)
+                    && (guess == low || !is_later(guess - 1)?) =>
+            {
+                Ok(guess)
             }
+            _ => search_heights(low..high, is_later),
         }
-        Ok(low)
     }
 
     fn get_cache(&self, height: u64) -> Option<&IndexCache> {
@@ -169,25 +204,33 @@ impl PaymentSearch<'_> {
         self.view.index_caches.get(depth as usize).map(|cache| &**cache)
     }
 
-    fn get_summary(&self, height: u64) -> Result<BlockSummary, HistoryError> {
-        let read_summary = || self.reader.read_file(Height(height), |file| Ok(file.summary));
-        match self.get_cache(height) {
-            Some(cache) => get_or_load(&cache.summary, read_summary).copied(),
-            None => read_summary(),
+    /// Takes it from memory, the expiry cache or the block's file.
+    fn get_outline(&self, height: u64) -> Result<BlockOutline, HistoryError> {
+        let read_file =
+            || self.reader.read_file(Height(height), |file| Ok(BlockOutline::from(file.summary)));
+        if let Some(cache) = self.get_cache(height) {
+            return get_or_load(&cache.outline, read_file).copied();
+        }
+        match self.reader.read_outlines(height..=height).pop() {
+            Some(Some(outline)) => Ok(outline),
+            Some(None) => {
+                read_file().inspect(|outline| outline.save_record(&*self.reader.directory.disk))
+            }
+            None => read_file(),
         }
     }
 
     fn search_block(
         &self,
-        summary: &BlockSummary,
+        outline: &BlockOutline,
     ) -> Result<Option<PaymentLocation>, HistoryError> {
-        if !summary.expiry_bits.may_contain(self.id.get_expiry_slot()) {
+        if !outline.expiry_bits.may_contain(self.id.get_expiry_slot()) {
             return Ok(None);
         }
-        let (height, slot) = (summary.header.height, summary.header.slot);
-        match self.search_index(summary) {
-            Ok(entry) => Ok(entry.map(|(index, outcome)| {
-                let block_root = summary.header.compute_root();
+        let (height, slot) = (outline.header.height, outline.header.slot);
+        match self.search_index(outline) {
+            Ok(entry) => Ok(entry.map(|(index, _, outcome)| {
+                let block_root = outline.root;
                 PaymentLocation { height, slot, block_root, index, outcome }
             })),
             Err(error) => {
@@ -198,9 +241,12 @@ impl PaymentSearch<'_> {
         }
     }
 
-    fn search_index(&self, summary: &BlockSummary) -> Result<Option<(u32, Outcome)>> {
-        let (directory, height) = (&self.reader.directory, summary.header.height);
-        let open_file = || self.reader.open_file(height, OpenMode::Read);
+    fn search_index(&self, outline: &BlockOutline) -> Result<Option<(u32, Payment, Outcome)>> {
+        let (directory, height) = (&self.reader.directory, outline.header.height);
+        let open_file = || {
+            BlockFile::open_finalized(&*directory.disk, height, OpenMode::Read)?
+                .check_root(outline.root)
+        };
         let cache = self.get_cache(height.0);
         if let Some(cache) = cache {
             let load_filter =

@@ -209,7 +209,10 @@ fn a_copy_of_a_used_directory_fails_or_names_each_record_that_it_omits() {
     let source = create_full_disk();
     let format_report = |report| serde_json::to_string(&report).unwrap();
     let intact_report = format_report(copy_disk(&source, &MemoryDisk::default()).unwrap());
-    for (path, bytes) in read_files(&source) {
+    // A copy omits the cache.
+    for (path, bytes) in
+        read_files(&source).into_iter().filter(|file| !file.0.starts_with("expiry-cache/"))
+    {
         assert!(!intact_report.contains(&path), "{intact_report}");
         let damaged = copy_with_content(&source, &path, Some(&flip_bit(&bytes, 5)));
         if let Ok(report) = copy_disk(&damaged, &MemoryDisk::default()) {

@@ -105,3 +105,74 @@ fn a_reader_that_races_finalization_never_sees_expired() {
         }
     });
 }
+
+const EXPIRY_CACHE_PATH: &str = "expiry-cache/00000000.bits";
+
+/// Each block's payments expire 15 slots after it, so one block can hold a given id.
+fn create_uniform_chain(seed: u64) -> (MemoryDisk, Vec<Arc<Block>>) {
+    let (disk, mut chain, mut random) =
+        (MemoryDisk::default(), make_chain(1, 0, 1), make_random(seed));
+    for parent_height in 0..500 {
+        let mut block = Block::clone(&make_child(&mut random, &chain[parent_height].header, 1, 1));
+        block.payments[0].expiry_slot = (block.header.slot.0 + 15 + seed) as u32;
+        block.header.payments_root = merkle::compute_root(block.compute_leaves());
+        chain.push(Arc::new(block));
+    }
+    finalize_each(&mut open_store(&disk).0, &chain[1..]);
+    (disk, chain)
+}
+
+#[test]
+fn the_look_up_of_an_old_id_opens_only_the_blocks_with_its_expiry_slot() {
+    let (intact_disk, _) = create_uniform_chain(0);
+    let id = make_payment(&mut make_random(1), 200).compute_id(&make_spec().chain_id);
+    for is_cache_lost in [false, true] {
+        let disk = intact_disk.copy_deep();
+        let reader = open_store(&disk).0.get_reader();
+        if is_cache_lost {
+            disk.remove_file(EXPIRY_CACHE_PATH).unwrap();
+            assert_eq!(reader.find_payment(&id), Ok(PaymentLookup::Expired));
+        }
+        let remove_block =
+            |height: u64| disk.remove_file(&format!("blocks/00000000/{height:012}.block")).unwrap();
+        (1..240).filter(|height| *height != 185).for_each(remove_block);
+        assert_eq!(reader.find_payment(&id), Ok(PaymentLookup::Expired));
+        remove_block(185);
+        assert_eq!(reader.find_payment(&id), Err(HistoryError::Missing));
+    }
+}
+
+#[test]
+fn damaged_or_foreign_expiry_and_header_records_change_no_answer() {
+    let ((intact_disk, chain), (foreign_disk, _)) =
+        (create_uniform_chain(0), create_uniform_chain(1));
+    let headers_path = "headers/00000000.headers";
+    let stretched_disk = MemoryDisk::default();
+    finalize_each(&mut open_store(&stretched_disk).0, &make_chain(1, 500, 3)[1..]);
+    let overwrite_bytes = |disk: &MemoryDisk, path| {
+        let file = disk.open_file(path, OpenMode::Update).unwrap();
+        (0..file.get_length().unwrap())
+            .step_by(301)
+            .for_each(|offset| file.write_at(offset, &[0; 36]).unwrap());
+    };
+    let damages: [&dyn Fn(&MemoryDisk); 5] = [
+        &|disk| copy_file(&foreign_disk, disk, EXPIRY_CACHE_PATH),
+        &|disk| {
+            [EXPIRY_CACHE_PATH, headers_path]
+                .iter()
+                .for_each(|path| copy_file(&foreign_disk, disk, path))
+        },
+        &|disk| copy_file(&stretched_disk, disk, headers_path),
+        &|disk| overwrite_bytes(disk, EXPIRY_CACHE_PATH),
+        &|disk| overwrite_bytes(disk, headers_path),
+    ];
+    for damage in damages {
+        let disk = intact_disk.copy_deep();
+        damage(&disk);
+        let reader = open_store(&disk).0.get_reader();
+        for (id, expected) in chain.iter().step_by(7).flat_map(|block| list_expected_lookups(block))
+        {
+            assert_eq!(reader.find_payment(&id), Ok(expected));
+        }
+    }
+}
