@@ -9,6 +9,7 @@ use slotfin_testkit::{
 use slotfin_types::{Slot, SlotClock, UnixMs};
 
 use crate::{
+    accounting::{Account, Accounting},
     cluster::Cluster,
     host::Host,
     process::Process,
@@ -26,6 +27,7 @@ pub(crate) struct Observer {
     pub slot_usage: Vec<SlotUsage>,
     /// What all nodes had sent at the start of the current slot.
     sampled_traffic: Traffic,
+    accounting: Accounting,
 }
 
 impl Observer {
@@ -43,6 +45,7 @@ impl Observer {
             slots: Vec::new(),
             slot_usage: Vec::new(),
             sampled_traffic: Traffic::default(),
+            accounting: Accounting::default(),
         }
     }
 
@@ -122,6 +125,9 @@ impl Observer {
         };
         tracing::info!(?usage, "slot {} ended", self.clock.get_slot(cluster.now) - 1);
         self.slot_usage.push(usage);
+        if Account::is_enabled() {
+            self.accounting.log_slot(cluster, self.clock.get_slot(cluster.now));
+        }
     }
 
     /// Checks agreement, durability and signatures, that no process exited by itself, and that
