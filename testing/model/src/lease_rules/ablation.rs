@@ -24,6 +24,8 @@ pub enum LeaseRuleAblation {
     NoOwnReport,
     /// L2: a report counts for the lease of another process of its node.
     NoBootIdInReports,
+    /// L2: a collector can change the position of a report that it passes on.
+    UnsignedDigests,
     /// L2: a restart loses the open slot.
     VolatileOpenSlot,
     /// L3: an answer counts for every later nonce.
@@ -60,7 +62,7 @@ pub enum LeaseRuleAblation {
 
 impl LeaseRuleAblation {
     /// Each ablation, with sets on which it has a counterexample, and the seed at which to start.
-    pub const CASES: [(Self, &str, u64); 24] = [
+    pub const CASES: [(Self, &str, u64); 25] = [
         (Self::SharedLeases, "1111+0", 1),
         (Self::NoSlotFloor, "1111+0", 2),
         (Self::NoLockFloor, "1111+0", 2),
@@ -69,6 +71,7 @@ impl LeaseRuleAblation {
         (Self::NoLockReport, "1111+0", 2),
         (Self::NoOwnReport, "1111+0", 2),
         (Self::NoBootIdInReports, "1111+0", 51),
+        (Self::UnsignedDigests, "111+1", 0),
         (Self::VolatileOpenSlot, "1111+0", 5),
         (Self::NoCommonNonce, "1111+0", 2),
         (Self::NoGenerations, "1111+0", 5),

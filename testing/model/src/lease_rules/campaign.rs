@@ -23,6 +23,7 @@ enum Move {
     Sign,
     RunSlot,
     DelayMessage,
+    Digest,
     RaisePosition,
     Finalize,
     EnterEpoch,
@@ -33,7 +34,7 @@ enum Move {
 }
 
 /// Each move with its weight, and the probability that a campaign has it.
-const MOVES: [(Move, usize, f64); 14] = [
+const MOVES: [(Move, usize, f64); 15] = [
     (Move::Challenge, 3, 1.0),
     (Move::Report, 2, 0.8),
     (Move::CoverTarget, 3, 1.0),
@@ -48,6 +49,7 @@ const MOVES: [(Move, usize, f64); 14] = [
     (Move::Wipe, 2, 0.5),
     (Move::RollBack, 3, 0.6),
     (Move::Duplicate, 2, 0.3),
+    (Move::Digest, 3, 0.4),
 ];
 
 pub(super) struct Campaign<'a> {
@@ -252,6 +254,13 @@ impl<'a> Campaign<'a> {
                 1 => (id, Action::SendReport { recipient: signer_id, is_prompt: false }),
                 _ => (frequent_id, Action::Receive { message_age: self.rng.random_range(0..4) }),
             }],
+            Move::Digest if self.rng.random() => vec![(id, Action::PublishReport)],
+            Move::Digest => {
+                vec![(
+                    frequent_id,
+                    Action::ReceiveDigest { report_age: self.rng.random_range(0..8) },
+                )]
+            }
             Move::RaisePosition => {
                 let slot = self.draw_slot();
                 vec![(

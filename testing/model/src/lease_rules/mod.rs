@@ -1,7 +1,8 @@
 //! L1 to L6 on the [`LeaseProtocol`](slotfin_consensus::LeaseProtocol) that the node runs: no two
 //! processes of a node get permits for conflicting signatures.
 //!
-//! Messages are delayed, repeated and reordered. Processes restart, lose their disks and run twice,
+//! Messages are delayed, repeated and reordered, and digests bring any signed report to any process
+//! at any later time. Processes restart, lose their disks and run twice,
 //! as often as the fault model allows. These abstractions only add executions:
 //!
 //! - There are no clocks, so a process may open any slot.

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use slotfin_consensus::{
-    BootId, Challenge, ChallengeAnswer, DiskCondition, Report, SigningIntent, StoredState,
+    BootId, Challenge, ChallengeAnswer, DiskCondition, Position, Report, SigningIntent, StoredState,
 };
 use slotfin_types::{Epoch, NodeIndex, Round, Slot};
 
@@ -58,6 +58,12 @@ pub(super) enum Action {
         recipient: ProcessId,
         is_prompt: bool,
     },
+    /// Signs its report, which any node can then pass on to any process, at any time.
+    PublishReport,
+    /// Receives a published report of another node in a digest. The newest has age 0.
+    ReceiveDigest {
+        report_age: usize,
+    },
     /// Receives a delayed message for its node, which can arrive again. The newest has age 0.
     Receive {
         message_age: usize,
@@ -94,6 +100,8 @@ pub(super) struct Network<'a> {
     pub nodes: Vec<Node>,
     /// Each with its sender and its recipient, the oldest first.
     delayed_messages: Rc<Vec<(usize, usize, Message)>>,
+    /// Each with its signer, the oldest first.
+    published_reports: Rc<Vec<(usize, Report)>>,
     next_boot_id: BootId,
     pub conflict: Option<String>,
 }
@@ -105,6 +113,7 @@ impl<'a> Network<'a> {
             model,
             nodes: vec![Node::default(); model.honest_count],
             delayed_messages: Rc::default(),
+            published_reports: Rc::default(),
             next_boot_id: BootId(0),
             conflict: None,
         };
@@ -237,6 +246,16 @@ impl<'a> Network<'a> {
         }
     }
 
+    fn receive_digest(&mut self, id: ProcessId, report_age: usize) {
+        let reports = self.published_reports.iter().rev().filter(|entry| entry.0 != id.0);
+        let Some(&(signer, mut report)) = reports.cycle().nth(report_age) else { return };
+        if self.model.has_ablation(Ablation::UnsignedDigests) {
+            let lock_round = report.position.get_epoch().get_vote_round(LAST_SLOT);
+            report.position = Position { lock_round, open_slot: LAST_SLOT };
+        }
+        self.deliver_message(signer, id, Message::Report(report));
+    }
+
     fn record_signatures(&mut self, id: ProcessId) {
         let (process, node) = (self.get_process(id), &self.nodes[id.0]);
         let boot_id = process.boot_id;
@@ -347,6 +366,11 @@ impl<'a> Network<'a> {
                     false => self.delay_message(id.0, recipient.0, message),
                 }
             }
+            Action::PublishReport => {
+                let report = self.get_process(id).protocol().get_report();
+                Rc::make_mut(&mut self.published_reports).push((id.0, report));
+            }
+            Action::ReceiveDigest { report_age } => self.receive_digest(id, report_age),
             Action::Receive { message_age } => self.receive_delayed_message(id, message_age),
             Action::OpenSlot(slot) => {
                 self.get_process_mut(id).update(|protocol| protocol.open_slot(slot))
