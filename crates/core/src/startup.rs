@@ -15,7 +15,7 @@ use slotfin_types::{ChainSpec, DataLoss, Round};
 
 use crate::{
     AuditSink, BatchLog, EvidenceFile, EvidenceStore, FinalityConflict, Interceptor,
-    ProposalVerifier, ReplicaCore, Signer, SigningKeys, Workers,
+    ProposalVerifier, ReplicaCore, Signer, SigningKeys, Workers, cryptography::IdentityReportKeys,
 };
 
 /// Holds the last vote round that revealed a rollback, which thus sets the flag only once.
@@ -138,6 +138,8 @@ impl InitializedDirectory {
         let Self { directory, evidence, evidence_file } = self;
         let (sets, node, prover) =
             (setup.chain.sets.clone(), setup.chain.node, setup.chain.prover.clone());
+        let keys = setup.chain.batch_keys.clone();
+        let report_keys = Arc::new(IdentityReportKeys { keys, sets: sets.clone(), node });
         let signer = Signer::open(&directory, setup.signing_keys, setup.audit_sink)?;
         let OpenedChain { chain, executor, view, mut pool, restored } =
             match open_chain(setup.chain, load_genesis_state) {
@@ -159,6 +161,7 @@ impl InitializedDirectory {
             core_count: setup.core_count,
             watermarks: signer.get_watermarks(),
             restored,
+            report_keys,
         };
         let (interceptor, now) = (setup.interceptor.as_deref(), read_time().clock_ms);
         let replica = ReplicaCore::new(replica_setup, &sets, evidence, interceptor, now);

@@ -14,6 +14,7 @@ mod devnet;
 mod equivocate;
 mod false_prevote;
 mod false_status;
+mod faulty_collector;
 mod faulty_prover;
 mod faulty_relay;
 mod flood;

@@ -36,6 +36,9 @@ pub enum Misbehavior {
     /// Releases no own vote, sends the proofs and lists that it builds to only a few nodes, relays
     /// nothing, pulls every partial, and offers partials without serving them.
     FaultyProver,
+    /// Grants no lease, and sends no vote or pre-vote. It drops, delays or splits the digests that it
+    /// builds, or floods all peers with statements and requests.
+    FaultyCollector,
 }
 
 impl Misbehavior {
@@ -52,6 +55,7 @@ impl Misbehavior {
             }
             Self::FaultyRelay => Box::new(crate::faulty_relay::FaultyRelay::default()),
             Self::FaultyProver => Box::new(crate::faulty_prover::FaultyProver::default()),
+            Self::FaultyCollector => Box::new(crate::faulty_collector::FaultyCollector::default()),
             Self::Censor => Box::new(crate::censor::Censor::default()),
             Self::PoisonProofs => Box::new(crate::altered_proofs::PoisonProofs),
             Self::InflateProofs => Box::new(crate::altered_proofs::InflateProofs),

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use slotfin_adversary::create_devnet_factory;
 use slotfin_aggregation::message::Message;
+use slotfin_consensus::PreVoteList;
 use slotfin_core::{Effect, Interceptor, Work};
 use slotfin_crypto::NodeSecrets;
 use slotfin_replica::{
     ReplicaInput, SignRequest,
-    message::{ControlMessage, Status},
+    message::{ControlMessage, Digest, DigestSection, SignedReport, Status},
 };
 use slotfin_types::{
     BlockHeader, BlsSignature, ChainSpec, Checkpoint, Epoch, Genesis, Hash, NodeIndex, Outgoing,
@@ -148,6 +149,38 @@ fn a_faulty_prover_sends_the_votes_of_others_to_few_nodes_and_its_own_to_none() 
     assert_eq!(list_recipients(0), []);
     assert_eq!(list_recipients(5), [NodeIndex(5)]);
     assert!(!adversary.is_relaying());
+}
+
+#[test]
+fn a_faulty_collector_drops_delays_splits_and_floods_in_turn() {
+    let adversary = create_adversary(Some("faulty_collector"));
+    let count_reports = |slot: u64, signers: &[u32]| {
+        let sign_report = |signer: &u32| SignedReport {
+            signer: NodeIndex(*signer),
+            report: Default::default(),
+            signature: [0; 64],
+        };
+        let list = PreVoteList { roots: vec![Hash([1; 32])], is_final: false };
+        let sections =
+            vec![DigestSection { list, reports: signers.iter().map(sign_report).collect() }];
+        let message = ControlMessage::Digest(Digest { round: Round(2 * slot), sections });
+        let sent = list_sent_packets(&*adversary, create_broadcast(Topic::Control, 8, &message));
+        Vec::from_iter(sent.iter().map(|Outgoing { recipients, packet }| {
+            let report_count = match ControlMessage::from_ssz_bytes(&packet.body).unwrap() {
+                ControlMessage::Digest(digest) => {
+                    digest.sections.iter().map(|it| it.reports.len()).sum()
+                }
+                _ => 0,
+            };
+            (recipients.len(), report_count)
+        }))
+    };
+    assert_eq!(count_reports(0, &[0, 1, 2, 3]), []);
+    assert_eq!(count_reports(1, &[0, 1, 2, 3]), []);
+    assert_eq!(count_reports(2, &[0, 1, 2, 3]), [(4, 1), (4, 2)]);
+    assert_eq!(count_reports(3, &[0]), [(8, 12), (8, 0), (8, 0)]);
+    let delayed = adversary.rewrite_effect(1_000, create_signed_votes());
+    assert!(matches!(&delayed[..], [Effect::Send(outgoing)] if outgoing.recipients.len() == 8));
 }
 
 #[test]

@@ -45,7 +45,7 @@ impl Observer {
             slots: Vec::new(),
             slot_usage: Vec::new(),
             sampled_traffic: Traffic::default(),
-            accounting: Accounting::default(),
+            accounting: Accounting::new(cluster),
         }
     }
 

@@ -3,16 +3,21 @@
 //!
 //! The other parts create messages, and name at most the peers that a request is for.
 
+pub(crate) mod digests;
 pub(crate) mod proposal_routes;
 
-use slotfin_types::{NodeIndex, Outgoing, Packet, SignedProposal, Slot, Topic};
+use std::sync::Arc;
+
+use slotfin_consensus::{PreVoteList, Report};
+use slotfin_types::{NodeIndex, Outgoing, Packet, Round, SignedProposal, Slot, Topic};
 use ssz::{Decode as _, DecodeError};
 
+use self::digests::Digests;
 use crate::{
-    ReplicaOutput,
+    ReplicaOutput, ReportKeys,
     context::Context,
     failure_detector::FailureDetector,
-    message::{Answer, ControlMessage, PreVoteMessage, Probe, PullRequest, Status},
+    message::{Answer, ControlMessage, DigestPull, PreVoteMessage, Probe, PullRequest, Status},
     pacer::Pacer,
 };
 
@@ -30,8 +35,8 @@ pub(crate) enum Urgency {
     Awaited,
 }
 
-#[derive(Default)]
 pub(crate) struct ControlPlane {
+    pub digests: Digests,
     announced_status: Status,
     /// Awaited messages are redundant before this slot.
     redundancy_end_slot: Slot,
@@ -39,6 +44,11 @@ pub(crate) struct ControlPlane {
 
 /// Announcements, which are for every peer.
 impl ControlPlane {
+    pub fn new(keys: Arc<dyn ReportKeys>) -> Self {
+        let digests = Digests::new(keys);
+        Self { digests, announced_status: Status::default(), redundancy_end_slot: Slot(0) }
+    }
+
     pub fn announced_status(&self) -> Status {
         self.announced_status
     }
@@ -46,6 +56,7 @@ impl ControlPlane {
     /// Makes the next status a change, because peers count statuses for each epoch.
     pub fn enter_epoch(&mut self) {
         self.announced_status = Status::default();
+        self.digests.enter_epoch();
     }
 
     /// Announces `status` if it changed. A new finalized round alone goes to a few peers, which is
@@ -60,42 +71,78 @@ impl ControlPlane {
         let Status { generation, open_slot, upload_mbit_s, .. } = status;
         self.announced_status =
             Status { generation, open_slot, upload_mbit_s, ..self.announced_status };
-        let mut previous = std::mem::replace(&mut self.announced_status, status);
+        let previous = std::mem::replace(&mut self.announced_status, status);
         if status == previous {
             return;
         }
-        previous.progress.finalized_round = status.progress.finalized_round;
-        let message = ControlMessage::Status(status);
-        if status != previous {
-            return self.broadcast_message(context, detector, &message);
+        let (progress, node_count) = (status.progress, context.membership().node_count());
+        let mut recipients = Vec::new();
+        if progress.lock_round != previous.progress.lock_round {
+            let (round, list) = (progress.lock_round + 1, PreVoteList::default());
+            recipients =
+                self.publish_statement(context, detector, round, &list, status.get_report());
         }
-        // Observers get no partials, so they are always told.
-        let (node, node_count) = (context.node().to_usize(), context.membership().node_count());
-        let recipients = detector.iter_peer_indexes().filter(|peer| {
-            let distance = (peer.to_usize() + node_count - node % node_count) % node_count;
-            distance <= FINALITY_RECIPIENT_COUNT || peer.to_usize() >= node_count
-        });
-        self.send_message(context, recipients.collect(), &message, Urgency::Awaited);
+        if status != (Status { progress, ..previous }) {
+            recipients = detector.iter_peer_indexes().collect();
+        } else if progress.finalized_round != previous.progress.finalized_round {
+            // Observers get no partials, so they are always told.
+            let node = context.node().to_usize();
+            recipients.extend(detector.iter_peer_indexes().filter(|peer| {
+                let distance = (peer.to_usize() + node_count - node % node_count) % node_count;
+                distance <= FINALITY_RECIPIENT_COUNT || peer.to_usize() >= node_count
+            }));
+            recipients.sort_unstable();
+            recipients.dedup();
+        }
+        self.send_message(context, recipients, &ControlMessage::Status(status), Urgency::Awaited);
     }
 
     pub fn announce_pre_votes(
-        &self,
+        &mut self,
         context: &mut Context,
         detector: &FailureDetector,
         message: PreVoteMessage,
     ) {
-        tracing::debug!(roots = ?message.list.roots, is_final = message.list.is_final, "sending pre-votes");
-        self.broadcast_message(context, detector, &ControlMessage::PreVote(message));
+        let PreVoteMessage { round, ref list, report } = message;
+        tracing::debug!(roots = ?list.roots, is_final = list.is_final, "sending pre-votes");
+        let recipients = self.publish_statement(context, detector, round, list, report);
+        self.send_message(context, recipients, &ControlMessage::PreVote(message), Urgency::Awaited);
     }
 
-    /// Repeats the announcement of `message` for `peer`, whose session has just begun.
-    pub fn repeat_pre_votes(
+    /// Sends this node's statement for `round` through digests. Returns the peers that need a direct
+    /// message instead, which in a small network are all.
+    fn publish_statement(
+        &mut self,
+        context: &mut Context,
+        detector: &FailureDetector,
+        round: Round,
+        list: &PreVoteList,
+        report: Report,
+    ) -> Vec<NodeIndex> {
+        let peers = detector.iter_peer_indexes();
+        let Some((row, digest)) =
+            self.digests.publish_statement(context, detector, round, list, report)
+        else {
+            return peers.collect();
+        };
+        self.send_message(context, row, &digest, Urgency::Awaited);
+        peers.filter(|peer| self.digests.is_direct_peer(round, *peer)).collect()
+    }
+
+    /// Repeats an announcement for `peer`, which has asked for it or whose session has just begun.
+    pub fn repeat_announcement(
         &self,
         context: &mut Context,
         peer: NodeIndex,
-        message: PreVoteMessage,
+        message: &ControlMessage,
     ) {
-        self.send_message(context, vec![peer], &ControlMessage::PreVote(message), Urgency::Awaited);
+        self.send_message(context, vec![peer], message, Urgency::Awaited);
+    }
+
+    pub fn send_due_digests(&mut self, context: &mut Context, detector: &FailureDetector) {
+        for (recipients, message) in self.digests.poll_messages(context, detector) {
+            self.send_message(context, recipients, &message, Urgency::Awaited);
+        }
     }
 
     /// Sends this node's own proposal to every node.
@@ -125,17 +172,6 @@ impl ControlPlane {
             proposal_routes::list_echo_recipients(ranking, reachable_peers, node, proposer);
         self.send_message(context, recipients, &ControlMessage::Proposal(signed), Urgency::Routine);
     }
-
-    /// The route of statuses and pre-votes: one packet for each peer, observers included.
-    fn broadcast_message(
-        &self,
-        context: &mut Context,
-        detector: &FailureDetector,
-        message: &ControlMessage,
-    ) {
-        let recipients = detector.iter_peer_indexes().collect();
-        self.send_message(context, recipients, message, Urgency::Awaited);
-    }
 }
 
 /// Requests and answers, which travel on the session with their peer.
@@ -152,6 +188,17 @@ impl ControlPlane {
 
     pub fn send_answer(&self, context: &mut Context, peer: NodeIndex, answer: Answer) {
         self.send_message(context, vec![peer], &ControlMessage::Answer(answer), Urgency::Awaited);
+    }
+
+    pub fn serve_digest_pull(&mut self, context: &mut Context, peer: NodeIndex, pull: &DigestPull) {
+        if let Some(digest) = self.digests.serve_pull(peer, pull) {
+            self.send_message(
+                context,
+                vec![peer],
+                &ControlMessage::Digest(digest),
+                Urgency::Awaited,
+            );
+        }
     }
 
     pub fn send_pull(&self, context: &mut Context, peer: NodeIndex, request: PullRequest) {

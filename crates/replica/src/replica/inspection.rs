@@ -30,6 +30,11 @@ impl Replica {
         }
     }
 
+    /// The number of signed reports that this process has verified.
+    pub fn count_verified_reports(&self) -> u64 {
+        self.control_plane.digests.verified_count()
+    }
+
     fn find_signing_blocker(&self) -> Option<SigningBlocker> {
         let is_stalled = self.stall_detector.is_stalled(self.context.now(), self.context.timing());
         (self.readiness.get_blocker())

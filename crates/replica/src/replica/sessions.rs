@@ -7,6 +7,7 @@
 use slotfin_types::{ChainCommand, NodeIdentity, NodeIndex, ProtocolVersion};
 
 use super::Replica;
+use crate::message::ControlMessage;
 
 impl Replica {
     pub(super) fn handle_connection(
@@ -21,7 +22,8 @@ impl Replica {
         if let Some(message) =
             self.pre_votes.create_own_message(&self.context, self.leases.get_report())
         {
-            self.control_plane.repeat_pre_votes(&mut self.context, peer, message);
+            let message = ControlMessage::PreVote(message);
+            self.control_plane.repeat_announcement(&mut self.context, peer, &message);
         }
         self.detector.record_connection(&mut self.context, peer);
     }

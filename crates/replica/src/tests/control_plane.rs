@@ -19,7 +19,8 @@ fn is_probe_redundant(plane: &ControlPlane, context: &mut Context, urgency: Urge
 
 #[test]
 fn only_awaited_messages_on_long_hops_are_redundant_for_8_slots_after_a_late_round() {
-    let (mut context, mut plane) = (create_context(), ControlPlane::default());
+    let (mut context, mut plane) =
+        (create_context(), ControlPlane::new(std::sync::Arc::new(TestKeys)));
     plane.record_late_round(&context, create_pacer(24));
     assert!(!is_probe_redundant(&plane, &mut context, Urgency::Awaited));
     plane.record_late_round(&context, create_pacer(25));

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use slotfin_types::*;
 
 use crate::{
-    ReplicaOutput, context::Context, lock_tracker::LockTracker, message::Progress, pacer::Pacer,
+    ReplicaOutput, ReportKeys, context::Context, lock_tracker::LockTracker, message::Progress,
+    pacer::Pacer,
 };
 
 pub const SLOT: Slot = Slot(10);
@@ -86,4 +87,23 @@ pub fn create_proposal(context: &Context, proposer: NodeIndex) -> SignedProposal
         manifest: Vec::new(),
     };
     SignedProposal { proposal, signature: BlsSignature::default() }
+}
+
+/// Stands for a signature. Only the tests can compute it for a peer.
+pub fn compute_test_signature(identity: &NodeIdentity, signing_root: &Hash) -> [u8; 64] {
+    [identity.0, signing_root.0].as_flattened().try_into().unwrap()
+}
+
+#[derive(Debug)]
+pub struct TestKeys;
+
+impl ReportKeys for TestKeys {
+    fn sign_root(&self, identity: &NodeIdentity, signing_root: &Hash) -> Option<[u8; 64]> {
+        Some(compute_test_signature(identity, signing_root))
+    }
+
+    fn verify_roots(&self, entries: &[(NodeIdentity, Hash, [u8; 64])]) -> bool {
+        (entries.iter())
+            .all(|(identity, root, signature)| *signature == compute_test_signature(identity, root))
+    }
 }

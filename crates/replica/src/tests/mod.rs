@@ -5,7 +5,7 @@ mod certificate_sync;
 mod control_plane;
 mod evidence;
 mod failure_detector;
-mod fixtures;
+pub(crate) mod fixtures;
 mod lock_tracker;
 mod pre_vote_exchange;
 mod proposal_store;

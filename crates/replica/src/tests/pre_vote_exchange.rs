@@ -15,8 +15,9 @@ fn create_exchange(slot: Slot) -> (Context, PreVoteExchange) {
     let list = PreVoteList { roots: vec![ROOT], is_final: false };
     let message =
         PreVoteMessage { round: context.get_vote_round(slot), list, report: Default::default() };
-    (1..NODE_COUNT as u32)
-        .for_each(|peer| exchange.record_message(&context, NodeIndex(peer), &message));
+    (1..NODE_COUNT as u32).for_each(|peer| {
+        exchange.record_list(&context, NodeIndex(peer), message.round, &message.list)
+    });
     (context, exchange)
 }
 

@@ -5,6 +5,7 @@ mod catch_up;
 mod clocks;
 mod harness;
 mod known_issues;
+mod large_networks;
 mod late_rounds;
 mod outages;
 mod random_variants;

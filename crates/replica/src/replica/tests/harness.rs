@@ -3,13 +3,16 @@
 
 use std::sync::Arc;
 
-use slotfin_consensus::{Generation, Lease, Position, rank_proposers};
+use slotfin_consensus::{Generation, Lease, Position, PreVoteList, Report, rank_proposers};
 use slotfin_types::*;
 use ssz::Decode as _;
 
 use crate::{
     Replica, ReplicaInput, ReplicaOutput, ReplicaSetup,
-    message::{Answer, ControlMessage, PreVoteMessage, Probe, Status},
+    message::{
+        Answer, ControlMessage, Digest, DigestSection, PreVoteMessage, Probe, SignedReport, Status,
+    },
+    tests::fixtures::{TestKeys, compute_test_signature},
 };
 
 /// The slot that a test examines. The replica has recovered before it.
@@ -76,6 +79,7 @@ impl Harness {
             node: ranking[rank],
             boot_id: 1,
             watermarks,
+            report_keys: Arc::new(TestKeys),
         };
         let replica = Replica::new(setup, SLOT_START_MS - SLOT_MS);
         Self {
@@ -128,6 +132,25 @@ impl Harness {
         }
     }
 
+    /// The statements of `signers` for `round`, each with `list` and `report`.
+    pub fn sign_digest(
+        &self,
+        round: Round,
+        list: PreVoteList,
+        signers: &[NodeIndex],
+        report: Report,
+    ) -> Digest {
+        let spec = self.replica.context.spec();
+        let sign_report = |signer: &NodeIndex| {
+            let signed = SignedReport { signer: *signer, report, signature: [0; 64] };
+            let root = signed.compute_signing_root(&spec.chain_id, round, &list);
+            let identity = spec.set.get_member(*signer).unwrap().identity;
+            SignedReport { signature: compute_test_signature(&identity, &root), ..signed }
+        };
+        let reports = signers.iter().map(sign_report).collect();
+        Digest { round, sections: vec![DigestSection { list, reports }] }
+    }
+
     fn create_reply(&self, packet: &Packet) -> Option<Packet> {
         let status = self.get_peer_status()?;
         let reply = match ControlMessage::from_ssz_bytes(&packet.body).ok()? {
@@ -136,6 +159,13 @@ impl Harness {
             }
             ControlMessage::PreVote(message) if self.are_peers_pre_voting => {
                 ControlMessage::PreVote(PreVoteMessage { report: status.get_report(), ..message })
+            }
+            ControlMessage::Digest(Digest { round, sections })
+                if self.are_peers_pre_voting && !round.is_confirm() =>
+            {
+                let hosts = Vec::from_iter(self.replica.context.membership().iter_nodes());
+                let list = sections[0].list.clone();
+                ControlMessage::Digest(self.sign_digest(round, list, &hosts, status.get_report()))
             }
             _ => return None,
         };

@@ -1,10 +1,15 @@
 //! Which messages of a large network go to only a few peers.
 
-use slotfin_types::{NodeIndex, Outgoing};
+use std::collections::BTreeSet;
+
+use slotfin_types::{NodeIndex, Outgoing, Timing};
 use ssz::Decode as _;
 
 use super::harness::{Harness, SLOT_START_MS};
-use crate::{ReplicaOutput, message::ControlMessage};
+use crate::{
+    ReplicaOutput,
+    message::{ControlMessage, Status},
+};
 
 const NODE_COUNT: usize = 500;
 
@@ -57,18 +62,39 @@ fn evidence_goes_to_a_logarithmic_number_of_peers() {
 }
 
 #[test]
-fn a_new_lock_goes_to_all_peers_and_a_new_finalized_round_to_a_few() {
-    for (is_lock_new, expected_count) in [(true, NODE_COUNT - 1), (false, 24)] {
+fn a_new_lock_goes_to_the_row_a_new_finalized_round_to_a_few_peers_and_a_new_speed_to_all() {
+    let cases: [(fn(&mut Status), _); 3] = [
+        (|status| status.progress.lock_round.0 += 2, [0, 34]),
+        (|status| status.progress.finalized_round.0 += 2, [24, 0]),
+        (|status| status.job_time_percent += 50, [NODE_COUNT - 1, 0]),
+    ];
+    for (change_status, expected_counts) in cases {
         let mut harness = create_harness(200);
         let crate::Replica { control_plane, context, detector, .. } = &mut harness.replica;
         let mut status = control_plane.announced_status();
-        status.progress.finalized_round.0 += 2;
-        status.progress.lock_round.0 += 2 * u64::from(is_lock_new);
+        change_status(&mut status);
         control_plane.announce_status(context, detector, status);
-        while context.pop_output().is_some() {}
-        harness.run_until(SLOT_START_MS + 10);
-        let recipients =
-            list_recipients(&harness, |message| matches!(message, ControlMessage::Status(_)));
-        assert_eq!(recipients.len(), expected_count);
+        harness.outputs.extend(std::iter::from_fn(|| context.pop_output()));
+        let counts = [
+            list_recipients(&harness, |message| matches!(message, ControlMessage::Status(_))),
+            list_recipients(&harness, |message| matches!(message, ControlMessage::Digest(_))),
+        ];
+        assert_eq!(counts.map(|recipients| recipients.len()), expected_counts);
     }
+}
+
+#[test]
+fn periodic_probes_reach_every_peer_and_are_spread_over_their_period() {
+    let mut harness = create_harness(200);
+    let (period_ms, mut probed_peers) =
+        (Timing::DEFAULT.slow_probe_period_ms(NODE_COUNT), BTreeSet::new());
+    for _ in 0..period_ms / Timing::PEER_SCAN_PERIOD_MS + 1 {
+        harness.run_until(harness.replica.context.now() + Timing::PEER_SCAN_PERIOD_MS);
+        let probed =
+            list_recipients(&harness, |message| matches!(message, ControlMessage::Probe(_)));
+        assert!(probed.len() <= 20, "{} probes in one scan", probed.len());
+        probed_peers.extend(probed);
+        harness.outputs.clear();
+    }
+    assert_eq!(probed_peers.len(), NODE_COUNT - 1);
 }

@@ -1,6 +1,7 @@
 //! One replica among scripted peers. Whole networks are tested in the simulator.
 
 mod bans;
+mod digests;
 mod fuzz;
 mod harness;
 mod large_networks;

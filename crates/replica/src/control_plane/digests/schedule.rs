@@ -1,0 +1,77 @@
+//! When a collector sends a digest, and when a node repairs what no digest has brought.
+
+use slotfin_types::{Bitfield, UnixMs};
+
+/// How long a statement waits for further ones of its row.
+const FLUSH_DELAY_MS: u64 = 50;
+/// How long repair waits for half of the row. Until then, the other rows are probably late too.
+const MAX_ROW_WAIT_MS: u64 = 600;
+const PULL_PERIOD_MS: u64 = 60;
+const PULL_COUNT: u32 = 8;
+/// How long after its vote a node still expects the statements of live hosts: a flush and a pull.
+pub(super) const SURVEY_DELAY_MS: u64 = FLUSH_DELAY_MS + PULL_PERIOD_MS;
+
+/// The statements of the row that this node has yet to pass on.
+#[derive(Default)]
+pub(super) struct Outbox {
+    signers: Bitfield,
+    due_time: Option<UnixMs>,
+}
+
+impl Outbox {
+    /// `is_milestone` if the statement completes the row, or the share of it that a quorum needs.
+    pub fn add_signer(&mut self, now: UnixMs, signer: usize, is_milestone: bool) {
+        self.signers.insert(signer);
+        let delay_ms = if is_milestone { 0 } else { FLUSH_DELAY_MS };
+        self.due_time = self.due_time.into_iter().chain([now + delay_ms]).min();
+    }
+
+    pub fn due_time(&self) -> Option<UnixMs> {
+        self.due_time
+    }
+
+    pub fn take_signers(&mut self) -> Bitfield {
+        std::mem::take(self).signers
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RepairStep {
+    /// Asks a few hosts of the row, each of which has other collectors.
+    Pull { attempt_index: u32 },
+    /// Asks the missing hosts themselves, which no third node can prevent.
+    RequestDirectly,
+}
+
+/// The steps after a statement of this node.
+#[derive(Clone, Copy)]
+pub(super) struct RepairSchedule {
+    /// When the other rows have probably made their statements.
+    start_time: UnixMs,
+    attempt_index: u32,
+}
+
+impl RepairSchedule {
+    pub fn new(now: UnixMs) -> Self {
+        Self { start_time: now + MAX_ROW_WAIT_MS, attempt_index: 0 }
+    }
+
+    pub fn record_half_of_row(&mut self, now: UnixMs) {
+        self.start_time = self.start_time.min(now);
+    }
+
+    /// `None` after the last step.
+    pub fn get_due_time(self, hop_ms: u64) -> Option<UnixMs> {
+        let delay_ms = hop_ms + PULL_PERIOD_MS * u64::from(self.attempt_index + 1);
+        (self.attempt_index <= PULL_COUNT).then_some(self.start_time + delay_ms)
+    }
+
+    pub fn take_step(&mut self) -> RepairStep {
+        let attempt_index = self.attempt_index;
+        self.attempt_index += 1;
+        match attempt_index {
+            ..PULL_COUNT => RepairStep::Pull { attempt_index },
+            _ => RepairStep::RequestDirectly,
+        }
+    }
+}
