@@ -1,8 +1,11 @@
 //! Clocks that are skewed or step.
 
+use slotfin_simulator::Options;
+use slotfin_testkit::scenario::Scenario;
+
 use crate::harness::{
-    build_scenario, check_faults, check_halt_after_clock_step, create_options, format_fault,
-    format_lasting_fault,
+    build_scenario, check_faults, check_halt_after_clock_step, check_seeds, create_options,
+    format_fault, format_lasting_fault,
 };
 
 const HOUR_MS: i64 = 3_600_000;
@@ -105,4 +108,32 @@ fn known_issue_a_needed_node_with_a_fast_clock_votes_beside_a_withholder() {
         2 * count_blocks(1_900) > control_count,
         "the needed node with a fast clock has halted the chain"
     );
+}
+
+/// The two nodes pre-vote different blocks, each of which may have had a quorum with the absent third.
+/// One lacks the other's block, and must fetch it although only a third of stake names it.
+#[test]
+fn a_bare_quorum_with_opposite_skews_heals_in_time() {
+    let text = "\
+        name = 'skewed-healing'
+        seed = 2
+        duration_s = 60
+        fault = [
+            { at_s = 4, duration_s = 100, target = 'nodes:2', kind = 'kill' },
+            { at_s = 4, duration_s = 100, target = 'nodes:0', kind = 'clock_skew', skew_ms = 900 },
+            { at_s = 4, duration_s = 100, target = 'nodes:1', kind = 'clock_skew', skew_ms = -900 },
+            { at_s = 22, duration_s = 12.4, target = 'nodes:0', kind = 'partition' },
+            { at_s = 24, duration_s = 1, target = 'nodes:1', kind = 'kill' },
+        ]
+
+        [network]
+        nodes = 3
+        validators = 12
+        wallets = 256
+        stake = 'equal'
+        placement = 'equal'
+        profile = 'leanvm'
+        sites = 3
+        site_rtt_ms = 400";
+    check_seeds(&Scenario::from_toml(text).unwrap(), &Options::default(), 32);
 }

@@ -5,7 +5,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use slotfin_simulator::{Options, simulate_scenario};
 use slotfin_testkit::scenario::{FaultKind, Scenario};
 
-use crate::harness::{NETWORK, NODE, check_seeds, check_trigger, read_scenario};
+use crate::harness::{NETWORK, NODE, check_trigger, read_scenario};
 
 fn check_file(
     name: &str,
@@ -32,13 +32,6 @@ fn remove_uplink_limits(scenario: &mut Scenario, _: &mut Options) {
 
 fn remove_byzantine_faults(scenario: &mut Scenario, _: &mut Options) {
     scenario.faults.retain(|fault| !matches!(fault.kind, FaultKind::Byzantine { .. }));
-}
-
-/// The two nodes pre-vote different blocks, and each may have had a quorum with the absent third.
-#[test]
-#[should_panic(expected = "finalized no later checkpoint")]
-fn known_issue_a_bare_quorum_with_opposite_skews_heals_in_time() {
-    check_seeds(&read_scenario("known-issues/skewed-healing"), &Options::default(), 32);
 }
 
 #[test]
