@@ -1,0 +1,67 @@
+# Digests
+
+**[W]** is the weighted fleet: 200 simulated nodes that stand for 1,000 (`--node-weight 5`), with 4,096 validators in five regions 120 ms apart. Each figure is one run. Times are those of the median node, in ms after the slot's start.
+
+## Problem
+
+With [leases](leases-with-floors.md), 1,000 simulated nodes of two cores had a p99 of 6.86 s, and 8.46 s with a cut of 30% of stake at 9,000 tx/s. The targets are 6.7 and 8.0 s, and 6.1 and 7.0 s on four cores. A run samples about 200 payments, so its p99 cannot resolve 100 ms. We therefore compared each slot's time of finality: p99 is about 4.2 s more than the typical slot's, and about 3.5 s more than that of one late slot in a burst.
+
+`--trace=slotfin_simulator::accounting=info` was built first. [W], two cores, what a node sends and spends in a slot:
+
+| | Healthy, 9,000 tx/s | Slot of the cut | Next slot |
+|---|--:|--:|--:|
+| Pre-votes and statuses: packets / KiB | 2,110 / 149 | 2,039 / 144 | 2,399 / 166 |
+| Probes and answers | 204 / 15, or 2,000 in two slots of three | 3,627 / 258 | 1,507 / 87 |
+| Announcements and subscriptions | 157 / 8 | 610 / 55 | 377 / 59 |
+| Proofs | 33 / 7,189 | 55 / 12,171 | 28 / 6,115 |
+| CPU ms: control packets and replica | 696 | 1,627 | 973 |
+| CPU ms: verification and transport of proofs | 723 | 776 | 791 |
+| CPU ms: payments | 1,748 | 1,741 | 1,780 |
+| Block validated, voted | 138, 355 | 153, 372 | 256, 921 |
+| Justified, confirm votes | 1,688, 1,896 | 2,637, 3,074 | 2,441, 2,693 |
+| Final | 2,719 | 4,412 | 3,513 |
+| Final on four cores | 2,052 | 3,692 | 2,190 |
+
+That showed two separate things. In a healthy slot, the two exchanges among all nodes take about 210 ms each, against a hop of 61. But the slot of a cut is not limited by CPU time: four cores lose as much as two. Both of its rounds wait for dead provers and relays, because a node needs a timeout, then a sweep of probes, then a second timeout to know all the dead: about 1.8 s.
+
+## Options
+
+| | Packets for a node in an exchange | A dead or faulty node in the middle |
+|---|--:|---|
+| Direct messages | 1,000 | has no effect |
+| Two collectors in each region, and relay trees (a prototype, by a model) | about 30, and 200 at a collector | With 30% dead, a tree of three relay levels reaches a third of its nodes. Both collectors can suppress a region. |
+| **Rows of collectors** | about 100 | withholds one row from one node in 50. Every other node of that row holds the same statements. |
+
+The rows were built. A statement reaches its signer's whole row directly, so no third node can suppress it, and only receivers need to repair. They need no relay tree and no roster, and have no busiest node. The price is three times the packets, about 20 ms of CPU time.
+
+- **Rows agree only among themselves.** Each collector takes the recipients for which it has the highest hash among the row's live nodes. A division by rank would leave about a third of the recipients unserved after any disagreement about one collector.
+- **The fallback is a request.** The prototype broadcast its own report if it lacked a quorum itself. That does not help a node from which a collector has withheld statements while their signers have their quorum. So the node that lacks them asks: first its row, then the signers.
+- **Signatures are checked on the replica's thread**, in batches of at most 64: about 25 ms for an exchange, less than the 30 µs that each direct packet took there. The simulator assumes 25 µs for each, and 50 µs for a single one. That was not measured.
+- **Safety.** A report was already true however late it arrives, and counts only for the lease of its boot id. The signature covers all its fields, the chain, the round and the pre-votes. The model check now replays any published report to any process. It finds no conflict, and a double vote if a collector can raise a position.
+
+## Silent hosts
+
+An exchange is also a survey. When a node signs, a quorum has just spoken, and after a cut that is nearly everybody who is left. So 110 ms later, the node treats the silent hosts as dead: it fails over to other provers, waits for no input of theirs, and builds its relay trees without them. Any later statement or answer ends that.
+
+The first idea was to probe them at once. We dropped it before building it: a node that is merely slow would get 1,000 probes when it has the least time. For the same reason, nothing happens unless the silent hosts hold over an eighth of the live stake. A sweep now leaves out the peers that were heard after the failure, and periodic probes have a phase for each peer: all 1,000 at once had delayed one slot in three by 300 ms on two cores.
+
+## Each change's gain
+
+[W] at 9,000 tx/s. The later time of finality of the cut's slot and the next one, for a cut at each offset into the slot:
+
+| Cut at, ms | 100 | 500 | 1,100 | 1,600 | 3,000 | Healthy, 3,000 tx/s |
+|---|--:|--:|--:|--:|--:|--:|
+| **Four cores**, before | 4,316 | 4,311 | 3,655 | 3,039 | 3,302 | 1,996 |
+| Digests | 4,396 | 4,276 | 3,806 | 2,897 | 3,165 | 1,843 |
+| And silent hosts, and spread probes | 2,938 | 3,339 | 2,919 | 2,721 | 2,756 | |
+| **Two cores**, before | 5,530 | 5,007 | 4,675 | 4,059 | 4,774 | 2,466 |
+| Digests | 5,038 | 4,829 | 4,507 | 3,883 | 4,206 | 2,267 |
+| And silent hosts, and spread probes | 3,623 | 3,866 | 4,020 | 3,478 | 3,659 | |
+
+Digests alone gain 150 to 200 ms in a healthy slot, and **nothing in a cut** on four cores. We had expected more there. The lock exchange takes 79 to 91 ms, of which 61 are the hop. Control packets of a slot without periodic probes cost 179 ms of CPU time instead of 624.
+
+With a third of stake as `faulty_collector`, which also withholds its votes and leases, 200 unweighted nodes finalize each slot by 2,736 ms, against 1,810 without the fault. The median node votes 60 ms later, and confirms up to 90 ms later.
+
+## Not done: acknowledgements
+
+Above 128 nodes, an origin samples the holders of its batch, so fewer than a quorum may hold it. Digests could carry each node's signed cursors for the ten batch relays. But an acknowledgement within 200 ms needs 20 exchanges in a slot, at about 60 ms of CPU time each: 1.2 s of the 6.8 s of two cores, and a change of the pool's positions from origins to relays. That is an estimate; it was not built.
