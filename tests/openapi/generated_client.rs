@@ -18,8 +18,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let payment = *payments_api::get_receipt(node, id, Some(1_000), None)?.payment;
     assert_eq!(payment.amount, "5");
-    let response = payments_api::submit_payment(node, payment.clone())?;
+    let mut response = payments_api::submit_payment(node, payment.clone())?;
     assert_eq!(response.status, PaymentStatus::Finalized);
+    assert_eq!(response.payment.take().flatten().ok_or("no payment")?.amount, "5");
     let expected_items = [BatchItem::PaymentResponse(response.into())];
     assert_eq!(payments_api::submit_batch(node, vec![payment.clone()])?, expected_items);
     assert_eq!(payments_api::get_payments(node, vec![id.clone()], None)?, expected_items);

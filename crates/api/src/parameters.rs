@@ -18,10 +18,12 @@ pub(crate) fn parse_parameter<T: FromStr<Err: Display>>(name: &str, text: &str) 
     })
 }
 
-/// The only variable segment of a route's path.
-pub(crate) struct PathSegment<T>(pub(crate) T);
+/// The variable segment at `INDEX` of a route's path.
+pub(crate) struct PathSegment<T, const INDEX: usize = 0>(pub(crate) T);
 
-impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for PathSegment<T> {
+impl<S: Send + Sync, T: FromStr<Err: Display>, const INDEX: usize> FromRequestParts<S>
+    for PathSegment<T, INDEX>
+{
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
@@ -29,7 +31,7 @@ impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for PathSegme
             let message = format!("path {:?} is invalid: {}", parts.uri.path(), cause.body_text());
             ApiError::new(ErrorCode::Malformed, message)
         })?;
-        let (name, text) = segments.iter().next().unwrap_or_default();
+        let (name, text) = segments.iter().nth(INDEX).unwrap_or_default();
         parse_parameter(name, text).map(Self)
     }
 }

@@ -9,7 +9,9 @@ use crate::{ApiError, ApiResult};
 const PUBLIC_PATHS: &[&str] = &[
     "/v1/payments",
     "/v1/payments/*",
+    "/v1/transactions",
     "/v1/accounts/*",
+    "/v1/supply",
     "/v1/blocks/*",
     "/v1/events",
     "/v1/status",

@@ -43,6 +43,8 @@ const MAX_CONCURRENT_UNCACHED_RECEIPTS: usize = 2;
 const MAX_CONCURRENT_STATEMENTS: usize = 4;
 /// For each client.
 const MAX_CONCURRENT_STATUS_BATCHES: usize = 2;
+/// Below the clients' request timeout of 5 s.
+const TIP_TIMEOUT: Duration = Duration::from_secs(4);
 const STALENESS_POLL_PERIOD: Duration = Duration::from_millis(100);
 
 pub(crate) type SharedState = Arc<ApiState>;
@@ -182,6 +184,22 @@ impl ApiState {
 
     pub(crate) fn get_tip(&self) -> BlockHeader {
         *self.backend.subscribe_tip().borrow()
+    }
+
+    /// Waits until `describe_missing_block` returns `None` for the tip, or refuses with 503.
+    pub(crate) async fn wait_for_tip(
+        &self,
+        describe_missing_block: impl Fn(BlockHeader) -> Option<String>,
+    ) -> ApiResult<()> {
+        let (deadline, mut changes) = (Instant::now() + TIP_TIMEOUT, self.subscribe_changes());
+        while let Some(block) = describe_missing_block(self.get_tip()) {
+            self.check_current()?;
+            if tokio::time::timeout_at(deadline.into(), changes.changed()).await.is_err() {
+                let message = format!("{block} is not finalized yet at this node");
+                return Err(ApiError::new(ErrorCode::Syncing, message));
+            }
+        }
+        Ok(())
     }
 
     /// Fires when the tip or the result of a `check_*` method changes. Subscribe before the check.

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::RwLock;
 use serde::Serialize;
-use slotfin_ledger::{ExecutedBlock, StateReader};
+use slotfin_ledger::{ExecutedBlock, FinalizedState, StateReader};
 use slotfin_storage::{ChainReader, HistoryError, PaymentLocation, PaymentLookup, ProofPath};
 use slotfin_types::{AccountKey, Block, BlockHeader, Hash, Height, PaymentId};
 use tokio::sync::watch;
@@ -165,11 +165,19 @@ impl ChainView {
 
     /// The balance of `key` at the finalized tip, with the tip's height.
     pub fn get_balance(&self, key: &AccountKey) -> Result<(u64, Height), HistoryError> {
+        self.read_state(|state| (state.get_balance(key), state.get_header().height))
+    }
+
+    /// Calls `read` with the state at the finalized tip. It must not block.
+    pub fn read_state<T>(
+        &self,
+        read: impl FnOnce(&FinalizedState) -> T,
+    ) -> Result<T, HistoryError> {
         // The core changes the state only under this lock, or while `is_state_at_tip` is false.
         let published = self.0.published.read();
         published
             .is_state_at_tip
-            .then(|| self.0.state.get_account(key))
+            .then(|| read(&self.0.state.lock_state()))
             .ok_or(HistoryError::Missing)
     }
 

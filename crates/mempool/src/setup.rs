@@ -6,7 +6,8 @@ use std::sync::Arc;
 use slotfin_ledger::{Seed, StateReader};
 use slotfin_types::{Hash, NodeIdentity, NodeIndex, Payment, ValidatorSets};
 
-/// Returns, for each payment, whether its signature is valid on this chain.
+/// Returns, for each payment and for each entry of a whole transaction, whether the signatures are
+/// valid on this chain.
 pub type PaymentVerifier = Arc<dyn Fn(&[Payment]) -> Vec<bool> + Send + Sync>;
 
 /// An identity, a signing root, and what is claimed to be its signature.

@@ -1,4 +1,4 @@
-//! Accounts and finalized blocks.
+//! Accounts, lanes, the supply and finalized blocks.
 
 use std::net::IpAddr;
 
@@ -12,8 +12,8 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use slotfin_types::{
-    AccountKey, Height,
-    api::{AccountResponse, BlockResponse, ErrorResponse},
+    AccountKey, Height, LaneId,
+    api::{AccountResponse, BlockResponse, ErrorResponse, LaneResponse, SupplyResponse},
 };
 
 use super::errors::DataRouteErrors;
@@ -26,7 +26,7 @@ use crate::{
     streaming::spawn_body,
 };
 
-/// The balance of an account at the finalized tip.
+/// The balance, the signers and the freeze of an account at the finalized tip.
 #[utoipa::path(get, path = "/v1/accounts/{key}", tag = "chain",
     params(("key" = AccountKey, Path)),
     responses((status = 200, description = "The account.", body = AccountResponse), DataRouteErrors)
@@ -37,6 +37,43 @@ pub(super) async fn get_account(
 ) -> ApiResult<Json<AccountResponse>> {
     state.check_current()?;
     state.backend.get_account(&key).map(Json)
+}
+
+/// A lane of an account at the finalized tip.
+///
+/// Only the lane says whether an operation has applied: another transaction may have applied it.
+#[utoipa::path(get, path = "/v1/accounts/{key}/lanes/{lane}", tag = "chain",
+    params(
+        ("key" = AccountKey, Path),
+        ("lane" = LaneId, Path),
+        ("min_height" = Option<u64>, Query,
+            description = "A node below this height waits for up to 4 s, or gives 503."),
+    ),
+    responses((status = 200, description = "The lane.", body = LaneResponse), DataRouteErrors)
+)]
+pub(super) async fn get_lane(
+    State(state): State<SharedState>,
+    PathSegment(sender): PathSegment<AccountKey>,
+    PathSegment(lane): PathSegment<LaneId, 1>,
+    query: QueryParameters,
+) -> ApiResult<Json<LaneResponse>> {
+    let min_height = Height(query.parse_value("min_height")?.unwrap_or(0));
+    state
+        .wait_for_tip(|tip| (tip.height < min_height).then(|| format!("min_height {min_height}")))
+        .await?;
+    state.check_current()?;
+    state.backend.get_lane(&sender, &lane).map(Json)
+}
+
+/// The sum of all balances at the finalized tip, the issuer and the compliance account.
+#[utoipa::path(get, path = "/v1/supply", tag = "chain",
+    responses((status = 200, description = "The supply.", body = SupplyResponse), DataRouteErrors)
+)]
+pub(super) async fn get_supply(
+    State(state): State<SharedState>,
+) -> ApiResult<Json<SupplyResponse>> {
+    state.check_current()?;
+    state.backend.get_supply().map(Json)
 }
 
 /// A finalized block.

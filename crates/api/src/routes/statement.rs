@@ -1,6 +1,6 @@
 //! An account's debits and credits.
 
-use std::{net::IpAddr, ops::Range, time::Duration};
+use std::{net::IpAddr, ops::Range};
 
 use axum::{Extension, Json, extract::State};
 use slotfin_types::{
@@ -23,8 +23,6 @@ const DEFAULT_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 1_000;
 /// A node whose clock has stepped back reports a lost quorum long before it lags by this much.
 const MAX_UNDETECTED_LAG_BLOCKS: u64 = 8;
-/// Below the clients' request timeout of 5 s.
-const LAST_BLOCK_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A page of the payments from and to an account.
 ///
@@ -154,7 +152,7 @@ async fn wait_for_required_blocks(
     bounds: &Bounds,
     cursor: Option<PageCursor>,
 ) -> ApiResult<()> {
-    let (spec, mut changes) = (state.backend.get_spec(), state.subscribe_changes());
+    let spec = state.backend.get_spec();
     let clock_lag_ms =
         state.backend.subscribe_status().borrow().clock_offset_ms.min(0).unsigned_abs();
     let latest_time_ms =
@@ -190,15 +188,7 @@ async fn wait_for_required_blocks(
         }
         _ => None,
     };
-    let deadline = tokio::time::Instant::now() + LAST_BLOCK_TIMEOUT;
-    while let Some(block) = describe_missing_block(state.get_tip()) {
-        state.check_current()?;
-        if tokio::time::timeout_at(deadline, changes.changed()).await.is_err() {
-            let message = format!("{block} is not finalized yet at this node");
-            return Err(ApiError::new(ErrorCode::Syncing, message));
-        }
-    }
-    Ok(())
+    state.wait_for_tip(describe_missing_block).await
 }
 
 /// The positions that `bounds` and `cursor` allow. They may end above the tip.

@@ -22,4 +22,5 @@ mod staleness;
 mod statement;
 mod submission;
 mod tls;
+mod transactions;
 mod waits;

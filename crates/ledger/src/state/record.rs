@@ -15,7 +15,9 @@ use super::value_tree::Value;
 
 const KEY_BYTES: usize = 49;
 /// A signer set takes one record for each this many keys.
-const KEYS_PER_RECORD: usize = 2;
+pub const KEYS_PER_RECORD: usize = 2;
+/// The number of accounts as which a record of a lane or of a signer set counts.
+pub const RECORD_CHARGE: u32 = 2;
 
 /// The subkey is the lane, and the value is `count (u64 LE) || digest || last_transaction_id`.
 const LANE_KIND: u8 = 1;
@@ -49,7 +51,7 @@ impl RecordKey {
 
     /// The number of accounts that the record counts as toward the limits of the state.
     pub fn get_charge(&self) -> u64 {
-        if self.0[0] == FREEZE_KIND { 0 } else { 2 }
+        if self.0[0] == FREEZE_KIND { 0 } else { RECORD_CHARGE.into() }
     }
 }
 

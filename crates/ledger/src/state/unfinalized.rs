@@ -34,6 +34,14 @@ impl UnfinalizedBlocks {
         changes.any(|records| keys.iter().any(|key| records.find_record(key).is_some()))
     }
 
+    /// Whether one of these blocks writes the balance of the account that `key` has in `state`.
+    pub fn changes_balance(&self, state: &FinalizedState, key: &AccountKey) -> bool {
+        state.find_account(key).is_some_and(|account| {
+            (self.effects.iter())
+                .any(|effects| effects.changes.accounts.find_balance(account).is_some())
+        })
+    }
+
     /// The highest balance of `key` in `state` or after one of these blocks, or `None` if it has no
     /// account in any of them.
     pub fn find_max_balance(&self, state: &FinalizedState, key: &AccountKey) -> Option<u64> {

@@ -11,7 +11,7 @@ use slotfin_mempool::{
 };
 use slotfin_types::{
     AccountKey, ChainSpec, Genesis, Hash, NodeIdentity, NodeIndex, Outgoing, Packet, Payment,
-    Reference, Slot, UnixMs, ValidatorSets, hash_parts,
+    Reference, SignedTransaction, Slot, UnixMs, ValidatorSets, hash_parts, split_units,
 };
 
 pub const SLOT_MS: u64 = slotfin_types::Timing::DEFAULT.slot_ms();
@@ -41,6 +41,15 @@ pub fn create_payment(sender: u64, recipient: u64, amount: u64, reference: u64) 
         reference: Reference(u128::from(reference).to_le_bytes()),
         ..Payment::default()
     }
+}
+
+fn has_valid_signatures(chain_id: &Hash, unit: &[Payment]) -> bool {
+    if !unit[0].is_transaction_entry() {
+        return unit[0].signature.0[0] != BAD_SIGNATURE;
+    }
+    SignedTransaction::decode_entries(chain_id, unit).is_ok_and(|signed| {
+        signed.signatures.iter().all(|signature| signature.0[0] != BAD_SIGNATURE)
+    })
 }
 
 /// A batch's signature is the signer's identity followed by the signing root.
@@ -98,8 +107,11 @@ impl TestChain {
         let seed = hash_parts(&[&index.to_le_bytes(), &[boot_count]]).0;
         let state = FinalizedState::from_genesis(&spec, &self.accounts_file[..], seed).unwrap();
         let ledger = Ledger::new(spec.clone(), state);
-        let verifier = Arc::new(|payments: &[Payment]| {
-            payments.iter().map(|payment| payment.signature.0[0] != BAD_SIGNATURE).collect()
+        let chain_id = spec.chain_id;
+        let verifier = Arc::new(move |entries: &[Payment]| {
+            let results = split_units(entries)
+                .map(|unit| vec![has_valid_signatures(&chain_id, unit); unit.len()]);
+            results.flatten().collect()
         });
         let (config, keys) = (Default::default(), Arc::new(self.get_keys(index)));
         let sets = ValidatorSets::from(spec);

@@ -9,7 +9,7 @@
 use std::collections::HashSet;
 
 use slotfin_ledger::{ExecutedBlock, KeyedHasher, KeyedMap, StateReader};
-use slotfin_types::{AccountKey, ChainParameters, Outcome, Slot};
+use slotfin_types::{AccountKey, ChainParameters, Outcome, Payment, Slot};
 use ssz_derive::{Decode, Encode};
 
 use super::fairness::compute_level;
@@ -39,6 +39,24 @@ const SAVED_SENDERS_PER_SLOT: u64 = 4_096;
 
 fn compute_decay_factor(slot_count: u64) -> f64 {
     (-(slot_count as f64) / DECAY_SLOTS).exp()
+}
+
+/// The payments and rows of `blocks` that moved money.
+fn iter_paid_rows(blocks: &[ExecutedBlock]) -> impl Iterator<Item = &Payment> {
+    (blocks
+        .iter()
+        .flat_map(|executed| executed.block.payments.iter().zip(&executed.block.outcomes)))
+    .filter(|(entry, outcome)| **outcome == Outcome::Paid && entry.is_row())
+    .map(|(row, _)| row)
+}
+
+/// The money by which allowances are shared.
+#[derive(Clone, Copy)]
+pub(crate) struct Money {
+    /// All except the issuer's.
+    pub total_balance: u64,
+    /// It has no usage.
+    pub issuer: Option<AccountKey>,
 }
 
 /// The sizes of the allowances in one state.
@@ -130,28 +148,30 @@ impl AllowanceUsage {
         })
     }
 
-    /// Whether `sender`, with `money_share` of all money, may create one more account.
+    /// Whether `sender`, with `money_share` of all money, may create `count` more accounts.
     pub fn admits_creation(
         &self,
         allowances: Allowances,
         sender: AccountKey,
         money_share: f64,
+        count: u32,
     ) -> bool {
-        self.admits_after_decay(allowances, self.get_usage(sender), money_share, 1.0)
+        self.admits_after_decay(allowances, (self.get_usage(sender), count), money_share, 1.0)
     }
 
-    /// The slot whose block lets `sender` create an account, if nobody else uses the reserves
-    /// meanwhile. `None` if it may create one now.
+    /// The slot whose block lets `sender` create `count` accounts, if nobody else uses the reserves
+    /// meanwhile. `None` if it may create them now.
     pub fn find_next_creation(
         &self,
         allowances: Allowances,
         sender: AccountKey,
         money_share: f64,
+        count: u32,
     ) -> Option<Slot> {
         let usage = self.get_usage(sender);
         let period_count = find_first(MAX_DECAY_PERIODS, |period_count| {
             let factor = compute_decay_factor(period_count * DECAY_PERIOD_SLOTS);
-            self.admits_after_decay(allowances, usage, money_share, factor)
+            self.admits_after_decay(allowances, (usage, count), money_share, factor)
         });
         (period_count > 0).then(|| self.decay_slot + period_count * DECAY_PERIOD_SLOTS)
     }
@@ -170,24 +190,31 @@ impl AllowanceUsage {
             !allowances.has_ranked_reserve(self.reserve_usage + count as f64, new_usage, allowance)
         });
         (own_count + reserve_count)
-            .max(self.admits_creation(allowances, sender, money_share).into())
+            .max(self.admits_creation(allowances, sender, money_share, 1).into())
     }
 
     fn get_usage(&self, sender: AccountKey) -> f64 {
         self.senders.get(&sender).copied().unwrap_or(0.0)
     }
 
-    /// Whether a sender with `usage` may create an account once all usage has fallen by `factor`.
+    /// Whether a sender with `usage` may create `count` accounts once all usage has fallen by
+    /// `factor`. All of them must fit: a reserve records no usage beyond its size.
     fn admits_after_decay(
         &self,
         allowances: Allowances,
-        usage: f64,
+        (usage, count): (f64, u32),
         money_share: f64,
         factor: f64,
     ) -> bool {
-        let (usage, allowance) = (usage * factor + 1.0, allowances.total * money_share);
+        let (usage, allowance) =
+            (usage * factor + f64::from(count), allowances.total * money_share);
+        let excess_count = (usage - allowance).ceil().min(count.into());
         usage <= allowance
-            || allowances.has_ranked_reserve(self.reserve_usage * factor, usage, allowance)
+            || allowances.has_ranked_reserve(
+                self.reserve_usage * factor + excess_count - 1.0,
+                usage,
+                allowance,
+            )
             || (usage < MAX_FIRST_ACCOUNT_USAGE
                 && self.first_account_usage * factor < allowances.reserve)
     }
@@ -228,32 +255,31 @@ impl AllowanceUsage {
     pub fn charge_blocks(
         &mut self,
         allowances: Allowances,
-        total_balance: u64,
+        money: Money,
         blocks: &[ExecutedBlock],
         state: &StateReader,
     ) {
-        let payments = blocks
-            .iter()
-            .flat_map(|executed| executed.block.payments.iter().zip(&executed.block.outcomes));
-        for (payment, outcome) in payments {
+        for row in iter_paid_rows(blocks) {
             if self.uncharged_accounts.is_empty() {
                 break;
             }
-            if *outcome == Outcome::Paid && self.uncharged_accounts.remove(&payment.recipient) {
-                let balance = state.get_account(&payment.sender).0.saturating_add(payment.amount);
-                let money_share = balance as f64 / total_balance as f64;
-                self.record_creation(allowances, payment.sender, money_share);
+            if row.get_credited_account().is_some_and(|key| self.uncharged_accounts.remove(key))
+                && ![row.sender, row.recipient].map(Some).contains(&money.issuer)
+            {
+                let balance = state.get_account(&row.sender).0.saturating_add(row.amount);
+                let money_share = balance as f64 / money.total_balance as f64;
+                self.record_creation(allowances, row.sender, money_share);
             }
         }
         self.uncharged_accounts.clear();
         self.uncharged_accounts.shrink_to_fit();
     }
 
-    /// Moves usage along the payments of `blocks`, which end in `state`.
+    /// Moves usage along the payments and rows of `blocks`, which end in `state`. It ends at the issuer.
     pub fn follow_payments(
         &mut self,
         allowances: Allowances,
-        total_balance: u64,
+        money: Money,
         blocks: &[ExecutedBlock],
         state: &StateReader,
     ) {
@@ -261,15 +287,13 @@ impl AllowanceUsage {
             return;
         }
         let (hasher, unit_allowance) =
-            (self.senders.hasher().clone(), allowances.total / total_balance as f64);
-        let payments = blocks
-            .iter()
-            .flat_map(|executed| executed.block.payments.iter().zip(&executed.block.outcomes));
-        let transfers = payments
-            .filter(|(_, outcome)| **outcome == Outcome::Paid)
-            .map(|(payment, _)| (payment, [payment.sender, payment.recipient]));
+            (self.senders.hasher().clone(), allowances.total / money.total_balance as f64);
+        // A mint or a burn changes only the issuer's balance.
+        let transfers = iter_paid_rows(blocks).filter_map(|row| {
+            Some((row.amount, *row.get_debited_account()?, *row.get_credited_account()?))
+        });
         let transfers = Vec::from_iter(
-            transfers.skip_while(|(_, [sender, _])| !self.senders.contains_key(sender)),
+            transfers.skip_while(|(_, sender, _)| !self.senders.contains_key(sender)),
         );
         // What each account gains, modulo 2^64, by the transfers that are still to come.
         let mut gains = KeyedMap::<AccountKey, u64>::with_hasher(hasher);
@@ -278,21 +302,27 @@ impl AllowanceUsage {
             *gain = gain.wrapping_add(amount);
             *gain
         };
-        for (payment, [sender, recipient]) in &transfers {
-            add_gain(*recipient, payment.amount);
-            add_gain(*sender, payment.amount.wrapping_neg());
+        for &(amount, sender, recipient) in &transfers {
+            add_gain(recipient, amount);
+            add_gain(sender, amount.wrapping_neg());
         }
-        for (payment, [sender, recipient]) in transfers {
-            add_gain(recipient, payment.amount.wrapping_neg());
-            let later_gain = add_gain(sender, payment.amount);
-            let Some(usage) = self.senders.get_mut(&sender) else { continue };
-            let balance = state.get_account(&payment.sender).0.wrapping_sub(later_gain);
-            let moved = (*usage - unit_allowance * balance as f64)
-                .min(unit_allowance * payment.amount as f64);
+        for (amount, sender, recipient) in transfers {
+            add_gain(recipient, amount.wrapping_neg());
+            let later_gain = add_gain(sender, amount);
+            let Some(usage) =
+                self.senders.get_mut(&sender).filter(|_| money.issuer != Some(sender))
+            else {
+                continue;
+            };
+            let balance = state.get_account(&sender).0.wrapping_sub(later_gain);
+            let moved =
+                (*usage - unit_allowance * balance as f64).min(unit_allowance * amount as f64);
             if moved > 0.0 {
                 *usage -= moved;
                 self.has_unsaved_changes = true;
-                *self.senders.entry(recipient).or_default() += moved;
+                if money.issuer != Some(recipient) {
+                    *self.senders.entry(recipient).or_default() += moved;
+                }
             }
         }
     }

@@ -29,9 +29,9 @@ impl AdmissionControl {
         }
         let parameters = &self.spec.set.parameters;
         let limits = StateLimits { parameters, tolerance: BATCH_TOLERANCE };
-        let recipients = batch.creations.iter().map(|creation| &creation.recipient);
-        let new_count =
-            BTreeSet::from_iter(recipients.filter(|key| !self.has_reservation(key))).len();
+        let items = batch.creations.iter().map(|creation| &creation.item);
+        let new_items = BTreeSet::from_iter(items.filter(|item| !self.has_reservation(item)));
+        let new_count: usize = new_items.iter().map(|item| item.count_accounts() as usize).sum();
         let size = self.project_size(load, new_count, new_ids.len().min(batch.pending_count));
         let usage = self.usage.get_origin_usage(owner);
         let id_share =
@@ -52,7 +52,7 @@ impl AdmissionControl {
         }
         self.usage.add_usage(owner, batch.charges.drain(..));
         for creation in batch.creations.drain(..) {
-            self.reserve_account(load.finalized_height, owner, creation);
+            self.reserve_item(load.finalized_height, owner, creation);
         }
         Some(self.usage.get_origin_usage(owner) - usage)
     }

@@ -32,6 +32,9 @@ const RESERVE_BLOCKS: u64 = 16;
 pub(crate) struct SenderHash(u64);
 
 impl SenderHash {
+    /// Takes the charges of the units whose signers do not act for their senders.
+    pub const UNAUTHORIZED: Self = Self(0);
+
     pub fn new(hasher: &KeyedHasher, key: &AccountKey) -> Self {
         Self(hasher.hash_one(key))
     }
@@ -132,6 +135,8 @@ pub(crate) struct UsageTable {
     origins: BTreeMap<Owner, Usage>,
     total: Usage,
     reserve_users: HashSet<SenderHash, KeyedHasher>,
+    /// The entries that `reserve_users` have sent through the reserve.
+    reserve_entry_count: usize,
     period_count: u64,
 }
 
@@ -142,6 +147,7 @@ impl UsageTable {
             origins: BTreeMap::new(),
             total: Usage::default(),
             reserve_users: HashSet::with_hasher(hasher.clone()),
+            reserve_entry_count: 0,
             period_count: 0,
         }
     }
@@ -171,15 +177,16 @@ impl UsageTable {
         }
     }
 
-    /// Whether `sender` may use a reserve for `max_user_count` wallets.
-    pub fn has_reserve_for(&self, sender: SenderHash, max_user_count: usize) -> bool {
-        self.reserve_users.len() < max_user_count
+    /// Whether `sender` may use a reserve of `max_entry_count` entries.
+    pub fn has_reserve_for(&self, sender: SenderHash, max_entry_count: usize) -> bool {
+        self.reserve_entry_count < max_entry_count
             && !self.reserve_users.contains(&sender)
             && !self.senders.contains_key(&sender)
     }
 
-    pub fn use_reserve(&mut self, sender: SenderHash) {
+    pub fn use_reserve(&mut self, sender: SenderHash, entry_count: usize) {
         self.reserve_users.insert(sender);
+        self.reserve_entry_count += entry_count;
     }
 
     /// Follows a finalized block.
@@ -191,6 +198,7 @@ impl UsageTable {
         self.period_count += 1;
         if self.period_count.is_multiple_of(RESERVE_BLOCKS) {
             self.reserve_users.clear();
+            self.reserve_entry_count = 0;
         }
     }
 }

@@ -124,7 +124,7 @@ impl AdmissionControl {
             id_count: compute_capacity(limits.get_max_ids(0), size.id_count, payment_count),
             account_count: compute_capacity(
                 limits.get_max_accounts(),
-                size.account_count,
+                size.count_charged_accounts(),
                 account_count,
             ),
             refused_creation: None,

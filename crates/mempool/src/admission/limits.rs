@@ -55,7 +55,7 @@ impl StateLimits<'_> {
         creates_accounts: bool,
         lifetime_slots: u32,
     ) -> bool {
-        (!creates_accounts || size.account_count as f64 <= self.get_max_accounts())
+        (!creates_accounts || size.count_charged_accounts() as f64 <= self.get_max_accounts())
             && self.admits_ids(size.id_count, lifetime_slots)
     }
 }

@@ -36,7 +36,8 @@ pub(crate) use scan::AdmissionScan;
 pub(crate) use submissions::is_near_expiry;
 
 use crate::memory::Owner;
-use crate::task::Creation;
+use crate::task::EpochParameters;
+use crate::units::{Creation, StateItem, iter_role_keys};
 use allowance::{AllowanceUsage, Allowances};
 use fairness::UsageTable;
 
@@ -59,10 +60,13 @@ pub(crate) struct AdmissionControl {
     state_size: StateSize,
     /// For each expiry slot of the state's ids, the number of ids that have expired by it.
     expired_counts: Vec<(Slot, u64)>,
+    /// The supply less the issuer's balance, and at least 1; 0 before the first scan.
     total_balance: u64,
     usage: UsageTable,
-    /// The recipients of pending payments that have no account, with the height of the reservation.
-    reservations: KeyedMap<AccountKey, Height>,
+    /// What pending units add to the state, with the height of the reservation.
+    reservations: KeyedMap<StateItem, Height>,
+    /// The number of accounts as which `reservations` count.
+    reserved_count: u64,
     /// `None` while a scan has it. Then, and before the first scan, creations wait in
     /// `uncharged_creations`.
     allowance_usage: Option<AllowanceUsage>,
@@ -86,6 +90,7 @@ impl AdmissionControl {
             total_balance: 0,
             usage: UsageTable::new(hasher),
             reservations: KeyedMap::with_hasher(hasher.clone()),
+            reserved_count: 0,
             allowance_usage: Some(AllowanceUsage::new(hasher.clone(), finalized_slot)),
             uncharged_creations: Vec::new(),
         }
@@ -107,6 +112,10 @@ impl AdmissionControl {
         self.state_size
     }
 
+    pub fn get_parameters(&self) -> EpochParameters {
+        EpochParameters { current: self.spec.set.parameters, next: self.next_parameters }
+    }
+
     pub fn has_pending_change(&self) -> bool {
         self.next_parameters.is_some()
     }
@@ -117,9 +126,9 @@ impl AdmissionControl {
         self.spec.set.parameters.max_block_payments.min(next_size.unwrap_or(u32::MAX)) as usize
     }
 
-    /// Whether a pending payment creates the account of `key`.
-    pub fn has_reservation(&self, key: &AccountKey) -> bool {
-        self.reservations.contains_key(key)
+    /// Whether a pending unit creates `item`.
+    pub fn has_reservation(&self, item: &StateItem) -> bool {
+        self.reservations.contains_key(item)
     }
 
     /// Whether another origin than `owner` has reserved an account since the last finalized block.
@@ -127,32 +136,50 @@ impl AdmissionControl {
         self.usage.total().accounts > self.usage.get_origin_usage(owner).accounts
     }
 
-    /// Counts the account of `creation` as part of the state, and charges it once to its sender and
-    /// to `owner`. `height` is the finalized height.
-    pub fn reserve_account(&mut self, height: Height, owner: Owner, creation: Creation) {
-        if self.reservations.insert(creation.recipient, height).is_none() {
-            let charge = Usage { accounts: 1, ..Usage::default() };
-            self.usage
-                .add_usage(owner, [(SenderHash::new(&self.hasher, &creation.sender), charge)]);
+    /// Counts the item of `creation` as part of the state, and charges it once to its payer and to
+    /// `owner`. `height` is the finalized height.
+    pub fn reserve_item(&mut self, height: Height, owner: Owner, creation: Creation) {
+        if self.reservations.insert(creation.item, height).is_none() {
+            let charge = Usage { accounts: creation.item.count_accounts(), ..Usage::default() };
+            let sender = (creation.payer.as_ref())
+                .map_or(SenderHash::UNAUTHORIZED, |(key, _)| SenderHash::new(&self.hasher, key));
+            self.reserved_count += u64::from(charge.accounts);
+            self.usage.add_usage(owner, [(sender, charge)]);
             self.charge_allowance(creation);
         }
     }
 
     fn charge_allowance(&mut self, creation: Creation) {
-        let (allowances, money_share) =
-            (self.get_allowances(), self.get_money_share(creation.balance));
+        let Some((sender, balance)) = creation.payer.filter(|(key, _)| !self.is_issuer(key)) else {
+            return;
+        };
+        let (allowances, money_share) = (self.get_allowances(), self.get_money_share(balance));
         match self.allowance_usage.as_mut().filter(|_| self.total_balance > 0) {
-            Some(usage) => usage.record_creation(allowances, creation.sender, money_share),
+            Some(usage) => (0..creation.item.count_accounts())
+                .for_each(|_| usage.record_creation(allowances, sender, money_share)),
             None => self.uncharged_creations.push(creation),
         }
     }
 
     fn get_allowances(&self) -> Allowances {
-        Allowances::new(&self.spec.set.parameters, self.state_size.account_count)
+        Allowances::new(&self.spec.set.parameters, self.state_size.count_charged_accounts())
+    }
+
+    /// The issuer onboards wallets, so no allowance limits it.
+    fn is_issuer(&self, key: &AccountKey) -> bool {
+        self.spec.set.parameters.issuer.as_ref() == Some(key)
     }
 
     fn get_money_share(&self, balance: u64) -> f64 {
         balance as f64 / self.total_balance.max(balance).max(1) as f64
+    }
+
+    /// The share by which `sender` is ranked. No flood may delay a mint or a freeze.
+    fn get_rank_share(&self, sender: &AccountKey, balance: u64) -> f64 {
+        match iter_role_keys(&self.spec.set.parameters).any(|key| key == *sender) {
+            true => 1.0,
+            false => self.get_money_share(balance),
+        }
     }
 
     /// If no confirm round finalizes a terminal block, the next slot's vote does, and that slot has no block.
@@ -164,7 +191,7 @@ impl AdmissionControl {
     fn project_size(&self, load: &PoolLoad, account_count: usize, id_count: usize) -> StateSize {
         let size = self.state_size;
         StateSize {
-            account_count: size.account_count + (self.reservations.len() + account_count) as u64,
+            account_count: size.account_count + self.reserved_count + account_count as u64,
             id_count: size.id_count + (load.count_pending_ids() + id_count) as u64,
             ..size
         }

@@ -1,14 +1,15 @@
-//! Whether a client's payment enters a batch of this node.
+//! Whether a client's payment or transaction enters a batch of this node.
 
-use slotfin_types::{AccountKey, ChainParameters, Payment, Slot};
+use slotfin_types::{AccountKey, ChainParameters, Slot};
 
 use super::fairness::{Access, MIN_LEVEL, Resource};
 use super::limits::{BATCH_TOLERANCE, StateLimits};
 use super::{AdmissionControl, BACKLOG_BLOCKS, PoolLoad, Usage, find_first, get_lifetime_slots};
-use crate::Overload;
 use crate::memory::Owner;
-use crate::task::{Creation, Submission};
+use crate::task::Submission;
+use crate::units::{Creation, StateItem};
 use crate::validity::compute_min_expiry_slot;
+use crate::{Overload, Refusal};
 
 /// Unused block space is lost, so nobody is refused for its rank below a backlog of this many blocks.
 const UNRANKED_BLOCKS: f64 = 15.0 / 16.0;
@@ -32,11 +33,36 @@ pub(crate) struct Permit {
 }
 
 impl AdmissionControl {
-    pub fn creates_account(&self, submission: &Submission) -> bool {
-        !submission.has_recipient && !self.has_reservation(&submission.prepared.payment.recipient)
+    /// The number of accounts that `submission` would reserve.
+    pub fn count_new_accounts(&self, submission: &Submission) -> u32 {
+        let items = submission.new_items.iter().filter(|item| !self.has_reservation(item));
+        items.map(StateItem::count_accounts).sum()
     }
 
-    /// Checks a valid payment against `load`. With `is_copy`, a peer's batch holds it already: it
+    /// Refuses a transaction that no block could hold, or that peers would not store.
+    pub fn check_size(&self, submission: &Submission) -> Result<(), Refusal> {
+        let check_count = |name, count: usize, limit, limit_value: usize| match count <= limit_value
+        {
+            true => Ok(()),
+            false => Err(Refusal::TooLarge {
+                name,
+                count: count as u8,
+                limit,
+                limit_value: limit_value as u8,
+            }),
+        };
+        let rate = self.spec.set.parameters.max_new_accounts_per_slot as usize;
+        let account_count = self.count_new_accounts(submission) as usize;
+        check_count(
+            "entries",
+            submission.get_entries().len(),
+            "max_block_payments",
+            self.get_max_block_size(),
+        )?;
+        check_count("new accounts", account_count, "max_new_accounts_per_slot", rate)
+    }
+
+    /// Checks a valid unit against `load`. With `is_copy`, a peer's batch holds it already: it
     /// then adds no id to the state, and has the tolerance of a batch.
     pub fn check_submission(
         &self,
@@ -47,15 +73,18 @@ impl AdmissionControl {
         let (owner, sender, id) =
             (Owner::Node(self.node), submission.sender, submission.prepared.id);
         let origin_share = owner.get_share(&self.spec.membership);
-        let money_share = self.get_money_share(submission.balance);
+        let money_share =
+            self.get_rank_share(&submission.prepared.payment.sender, submission.balance);
         let lifetime_slots = get_lifetime_slots(load.slot, &id);
-        // A copy that is stored only for a proposal has reserved no account.
-        let creates_account = self.creates_account(submission);
+        let entry_count = submission.get_entries().len() as u32;
+        let id_slots = entry_count * lifetime_slots;
         let usage = Usage {
-            payments: 1,
-            id_slots: if is_copy { 0 } else { lifetime_slots },
-            accounts: creates_account.into(),
+            payments: entry_count,
+            id_slots: if is_copy { 0 } else { id_slots },
+            // A copy that is stored only for a proposal has reserved no account.
+            accounts: self.count_new_accounts(submission),
         };
+        let creates_account = usage.accounts > 0;
         let (earlier_usage, mut access) = (self.usage.get_sender_usage(sender), Access::ByBalance);
         let mut check_share = |resource: Resource, sender_usage, outranked, full| match resource
             .grant_access(sender_usage, money_share)
@@ -104,8 +133,9 @@ impl AdmissionControl {
             max_unexpired_ids,
             ..
         } = *parameters;
-        if creates_account && size.account_count > max_accounts {
-            return Err(match self.state_size.account_count >= max_accounts {
+        if creates_account && size.count_charged_accounts() > max_accounts {
+            let min_count = self.state_size.count_charged_accounts() + u64::from(usage.accounts);
+            return Err(match min_count > max_accounts {
                 true => Overload::ExhaustedAccounts(max_accounts),
                 false => Overload::Accounts(max_accounts),
             });
@@ -128,7 +158,7 @@ impl AdmissionControl {
         };
         check_share(
             ids,
-            (earlier_usage.id_slots, lifetime_slots),
+            (earlier_usage.id_slots, id_slots),
             Overload::SenderIds(max_unexpired_ids),
             Overload::Ids { max_count: max_unexpired_ids, retry_after_s: None },
         )?;
@@ -146,19 +176,36 @@ impl AdmissionControl {
                 Overload::AccountRate(rate),
                 Overload::AccountRate(rate),
             )?;
-            self.check_allowance(load, submission)?;
+            self.check_allowance(load, submission, usage.accounts)?;
         }
         Ok(Permit { usage, access })
     }
 
-    fn check_allowance(&self, load: &PoolLoad, submission: &Submission) -> Result<(), Overload> {
+    fn check_allowance(
+        &self,
+        load: &PoolLoad,
+        submission: &Submission,
+        count: u32,
+    ) -> Result<(), Overload> {
         let (allowances, sender) = (self.get_allowances(), submission.prepared.payment.sender);
-        let Some(usage) = &self.allowance_usage else { return Ok(()) };
-        if usage.admits_creation(allowances, sender, self.get_money_share(submission.balance)) {
+        let Some(usage) = self.allowance_usage.as_ref().filter(|_| !self.is_issuer(&sender)) else {
+            return Ok(());
+        };
+        if usage.admits_creation(
+            allowances,
+            sender,
+            self.get_money_share(submission.balance),
+            count,
+        ) {
             return Ok(());
         }
         let retry_after_s = usage
-            .find_next_creation(allowances, sender, self.get_money_share(submission.max_balance))
+            .find_next_creation(
+                allowances,
+                sender,
+                self.get_money_share(submission.max_balance),
+                count,
+            )
             .and_then(|slot| self.compute_retry_after_s(load, slot));
         let (limit, limit_value) = allowances.limit();
         Err(Overload::SenderAccounts { limit, limit_value, retry_after_s })
@@ -179,12 +226,13 @@ impl AdmissionControl {
 
     /// How many more accounts `sender` may create with `balance`. `None` while a scan runs.
     pub fn count_available_accounts(&self, sender: AccountKey, balance: u64) -> Option<u64> {
-        let used_count = self.state_size.account_count + self.reservations.len() as u64;
+        let used_count = self.state_size.count_charged_accounts() + self.reserved_count;
         let count = (self.allowance_usage.as_ref()?).count_creations(
             self.get_allowances(),
             sender,
             self.get_money_share(balance),
         );
+        let count = if self.is_issuer(&sender) { u64::MAX } else { count };
         Some(count.min(self.spec.set.parameters.max_accounts.saturating_sub(used_count)))
     }
 
@@ -197,13 +245,13 @@ impl AdmissionControl {
     pub fn charge_submission(&mut self, load: &PoolLoad, submission: &Submission, permit: Permit) {
         let (&Submission { sender, balance, .. }, owner) = (submission, Owner::Node(self.node));
         if permit.access == Access::ByReserve {
-            self.usage.use_reserve(sender);
+            self.usage.use_reserve(sender, permit.usage.payments as usize);
         }
         self.usage.add_usage(owner, [(sender, Usage { accounts: 0, ..permit.usage })]);
-        if !submission.has_recipient {
-            let Payment { sender, recipient, .. } = submission.prepared.payment;
-            let creation = Creation { recipient, sender, balance };
-            self.reserve_account(load.finalized_height, owner, creation);
+        for &item in &submission.new_items {
+            let creation =
+                Creation { item, payer: Some((submission.prepared.payment.sender, balance)) };
+            self.reserve_item(load.finalized_height, owner, creation);
         }
     }
 

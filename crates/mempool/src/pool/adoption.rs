@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use slotfin_ledger::PreparedPayment;
-use slotfin_types::{Height, NodeIndex, PaymentId};
+use slotfin_types::{Height, NodeIndex, PaymentId, split_units};
 
 use super::Pool;
 use crate::admission::is_near_expiry;
@@ -28,18 +28,19 @@ pub(super) struct AdoptedBatch {
     /// The finalized height at the adoption.
     height: Height,
     /// Those that clients have submitted to this node.
-    payments: BTreeMap<PaymentId, PreparedPayment>,
+    units: BTreeMap<PaymentId, Vec<PreparedPayment>>,
 }
 
 impl Pool {
-    /// Adopts a peer's batch that holds `payment`, and returns its position.
-    pub(super) fn adopt_batch(&mut self, payment: PreparedPayment) -> Option<Position> {
+    /// Adopts a peer's batch that holds `unit`, and returns its position.
+    pub(super) fn adopt_batch(&mut self, unit: &[PreparedPayment]) -> Option<Position> {
+        let id = unit[0].id;
         // Such a payment would expire before it is sealed again.
-        if is_near_expiry(self.slot, payment.id.get_expiry_slot()) {
+        if is_near_expiry(self.slot, id.get_expiry_slot()) {
             return None;
         }
         let index = self.shared.index.read();
-        let name = (index.iter_copies(payment.id))
+        let name = (index.iter_copies(id))
             .filter_map(|(batch, _)| self.store.get_batch(batch.seal.get_name()))
             .filter(|batch| self.is_adoptable(batch))
             .map(Batch::get_name)
@@ -49,14 +50,14 @@ impl Pool {
             self.repeat_query(name.position);
         } else if self.adopted.len() < self.get_max_adopted_count() {
             let height = self.finality.header().height;
-            self.adopted.insert(name, AdoptedBatch { height, payments: BTreeMap::new() });
+            self.adopted.insert(name, AdoptedBatch { height, units: BTreeMap::new() });
             self.store.pin_grant(name);
             self.counters.adopted_batches += 1;
             self.mark_unconfirmed(name);
             self.evaluate_holders(name);
             self.query_holders(name.position);
         }
-        self.adopted.get_mut(&name)?.payments.insert(payment.id, payment);
+        self.adopted.get_mut(&name)?.units.insert(id, unit.to_vec());
         Some(name.position)
     }
 
@@ -111,7 +112,7 @@ impl Pool {
         let Some(height) = self.finality.get_scanned_height() else { return };
         self.adopted.retain(|name, _| self.store.get_batch(*name).is_some());
         let overdue = self.adopted.iter().filter(|(name, adopted)| {
-            !adopted.payments.is_empty()
+            !adopted.units.is_empty()
                 && self.store.get_batch(**name).is_some_and(|batch| {
                     batch.proposed_slot.is_none() && adopted.height + RESEAL_BLOCK_COUNT <= height
                 })
@@ -120,8 +121,8 @@ impl Pool {
             if self.get_send_capacity() > 0
                 && let Some(adopted) = self.adopted.get_mut(&name)
             {
-                let payments = std::mem::take(&mut adopted.payments);
-                self.copy_payments(payments.into_values().collect());
+                let units = std::mem::take(&mut adopted.units);
+                self.copy_units(units.values().map(Vec::as_slice).collect());
             }
         }
         let overdue = self.store.iter_batches().zip(self.store.catalog().values()).filter(
@@ -141,18 +142,18 @@ impl Pool {
                 && let Some(status) = self.store.get_status_mut(contents.seal.get_name())
             {
                 status.is_resealed = true;
-                self.copy_payments(contents.payments.clone());
+                self.copy_units(split_units(&contents.payments).collect());
             }
         }
     }
 
-    /// Adds those of `payments` to the open batch that are pending, and in no batch of this node.
-    fn copy_payments(&mut self, mut payments: Vec<PreparedPayment>) {
-        payments.retain(|payment| !self.has_own_copy(payment.id));
+    /// Adds those of `units` to the open batch that are pending, and in no batch of this node.
+    fn copy_units(&mut self, mut units: Vec<&[PreparedPayment]>) {
+        units.retain(|unit| !self.has_own_copy(unit[0].id));
         let state = self.shared.state.lock_state();
-        payments.retain(|payment| !state.is_terminal(&payment.id));
+        units.retain(|unit| !state.is_terminal(&unit[0].id));
         drop(state);
-        payments.into_iter().for_each(|payment| _ = self.append_payment(payment));
+        units.into_iter().for_each(|unit| _ = self.append_unit(unit, 0));
     }
 
     fn has_own_copy(&self, id: PaymentId) -> bool {

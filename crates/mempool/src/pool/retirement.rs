@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use slotfin_types::api::Retirement;
+use slotfin_types::{api::Retirement, split_units};
 
 use super::Pool;
 use crate::store::Batch;
@@ -73,15 +73,15 @@ impl Pool {
     /// Moves the duty for a peer's batch to new batches of this node.
     fn reseal_payments(&mut self, name: BatchName) {
         let Some(batch) = self.store.get_batch(name) else { return };
-        let index = self.shared.index.read();
-        let payments = Vec::from_iter(batch.contents.payments.iter().copied().filter(|copy| {
-            let names = index.iter_copies(copy.id).map(|(other, _)| other.seal.get_name());
+        let (contents, index) = (batch.contents.clone(), self.shared.index.read());
+        let units = Vec::from_iter(split_units(&contents.payments).filter(|unit| {
+            let names = index.iter_copies(unit[0].id).map(|(other, _)| other.seal.get_name());
             let mut batches = names.filter_map(|name| self.store.get_batch(name));
             !batches.any(|other| self.is_handed_over(other))
         }));
         drop(index);
         let positions =
-            BTreeSet::from_iter(payments.into_iter().map(|payment| self.append_payment(payment)));
+            BTreeSet::from_iter(units.into_iter().map(|unit| self.append_unit(unit, 0)));
         self.seal_batch();
         let own = positions.into_iter().flat_map(|position| self.store.iter_at(position));
         for other in Vec::from_iter(own.map(Batch::get_name).chain([name])) {

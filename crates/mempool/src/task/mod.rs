@@ -2,6 +2,7 @@
 //! reports facts, and the pool decides.
 
 mod batches;
+mod declines;
 mod state_scan;
 mod submissions;
 
@@ -10,9 +11,9 @@ use std::sync::Arc;
 
 use slotfin_types::{ChainSpec, NodeIndex, Outgoing, Slot};
 
-pub(crate) use batches::{BatchGroup, CheckedBatch, Creation, Delivery, Verdict};
+pub(crate) use batches::{BatchGroup, CheckedBatch, Delivery, Verdict};
 pub(crate) use state_scan::{ScannedBatch, StateScan};
-pub(crate) use submissions::{Request, Submission};
+pub(crate) use submissions::{EpochParameters, Request, Submission};
 
 use crate::store::SealedBatch;
 use crate::view::SharedState;
@@ -56,9 +57,9 @@ pub struct TaskSize {
 
 pub(crate) enum TaskKind {
     /// Hashes the payments, and reads their accounts.
-    Prepare(Vec<Request>),
+    Prepare(Box<EpochParameters>, Vec<Request>),
     /// Verifies the undecided payments, and reads their accounts again.
-    Verify(Vec<Request>),
+    Verify(Box<EpochParameters>, Vec<Request>),
     Receive(BatchGroup),
     Serve(NodeIndex, Slot, Vec<Arc<SealedBatch>>),
     StateScan(Box<StateScan>),
@@ -85,7 +86,7 @@ impl PoolTask {
     /// The queue in which the task waits.
     pub fn get_class(&self) -> TaskClass {
         match self.kind {
-            TaskKind::Prepare(_) | TaskKind::Verify(_) => TaskClass::Submissions,
+            TaskKind::Prepare(..) | TaskKind::Verify(..) => TaskClass::Submissions,
             TaskKind::Receive(BatchGroup { is_excess: true, .. }) => TaskClass::ExcessBatches,
             TaskKind::Receive(_) => TaskClass::Batches,
             TaskKind::Serve(..) | TaskKind::StateScan(_) => TaskClass::Upkeep,
@@ -96,10 +97,10 @@ impl PoolTask {
     pub fn compute_size(&self) -> TaskSize {
         let mut size = TaskSize::default();
         match &self.kind {
-            TaskKind::Prepare(requests) => {
-                size.prepared_count = requests.iter().map(Request::payment_count).sum();
+            TaskKind::Prepare(_, requests) => {
+                size.prepared_count = requests.iter().map(|request| request.entry_count).sum();
             }
-            TaskKind::Verify(requests) => {
+            TaskKind::Verify(_, requests) => {
                 size.signature_count = requests.iter().map(Request::count_undecided).sum();
             }
             TaskKind::Receive(group) => size = group.compute_size(),
@@ -117,12 +118,12 @@ impl PoolTask {
     pub fn run(self) -> TaskResult {
         let shared = &*self.shared;
         TaskResult(match self.kind {
-            TaskKind::Prepare(mut requests) => {
-                submissions::prepare_requests(shared, &mut requests);
+            TaskKind::Prepare(parameters, mut requests) => {
+                submissions::prepare_requests(shared, &parameters, &mut requests);
                 ResultKind::Prepared(requests)
             }
-            TaskKind::Verify(mut requests) => {
-                submissions::verify_requests(shared, &mut requests);
+            TaskKind::Verify(parameters, mut requests) => {
+                submissions::verify_requests(shared, &parameters, &mut requests);
                 ResultKind::Verified(requests)
             }
             TaskKind::Receive(group) => ResultKind::Received {

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use slotfin_ledger::ExecutedBlock;
-use slotfin_types::{BlockHeader, Height, Slot};
+use slotfin_types::{BlockHeader, Height, Slot, split_units};
 
 use crate::admission::AdmissionScan;
 use crate::store::SealedBatch;
+use crate::units::SenderRules;
 use crate::view::SharedState;
 
 pub(crate) struct ScannedBatch {
@@ -28,6 +29,7 @@ pub(crate) struct StateScan {
     /// The finalized blocks that `admission` has not applied yet.
     pub blocks: Vec<ExecutedBlock>,
     pub admission: AdmissionScan,
+    pub rules: SenderRules,
 }
 
 impl StateScan {
@@ -36,7 +38,7 @@ impl StateScan {
         self.read_height = self.admission.read_state(&shared.state, &mut self.blocks);
     }
 
-    /// A block lists the payments of its batches in their order, so most of them are found by one
+    /// A block lists the plain payments of its batches in their order, so most of them are found by one
     /// sequential comparison. The state decides the rest.
     fn count_pending(&mut self, shared: &SharedState) {
         let blocks = self.blocks.iter();
@@ -51,8 +53,8 @@ impl StateScan {
                     && !state.is_terminal(&copy.id)
             });
             batch.pending_count = pending.count();
-            batch.has_unknown_sender =
-                batch.has_unknown_sender && !payments.iter().all(|copy| state.has_sender(copy));
+            batch.has_unknown_sender = batch.has_unknown_sender
+                && !split_units(payments).all(|unit| self.rules.has_known_sender(&state, unit));
         }
     }
 }

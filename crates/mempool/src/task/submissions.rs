@@ -1,39 +1,94 @@
 //! A client's request on its way through the tasks.
 
 use slotfin_ledger::{PreparedPayment, prepare_payments};
-use slotfin_types::{Height, Payment, Slot};
+use slotfin_types::{
+    AccountKey, ChainParameters, Height, LaneId, Payment, SignedTransaction, Slot, Transaction,
+    split_units,
+};
 
+use super::declines::DeclineCheck;
 use crate::admission::SenderHash;
+use crate::units::{StateItem, list_new_items};
 use crate::view::SharedState;
 use crate::{ClientId, Refusal};
 
-/// A client's payment, with what the finalized state says about it.
+/// A client's payment or transaction, with what the finalized state says about it.
 pub(crate) struct Submission {
+    /// The payment, or the header of the transaction. Either has the id, the sender and the expiry.
     pub prepared: PreparedPayment,
+    /// With all of its entries.
+    transaction: Option<Box<(Transaction, Vec<PreparedPayment>)>>,
     pub sender: SenderHash,
     pub balance: u64,
     /// The highest balance that another node may have finalized: `u64::MAX` if this node lacks a
-    /// block. It is `balance` if that covers the amount and the recipient has an account.
+    /// block. It is `balance` if that covers the amount and `new_items` is empty.
     pub max_balance: u64,
-    pub has_recipient: bool,
+    pub new_items: Vec<StateItem>,
     pub is_included: bool,
-    /// Why the payment enters no new batch. A known id is still not refused for load.
+    /// Whether the finalized state allows it.
+    pub state_check: Result<(), Refusal>,
+    /// Why it enters no new batch. A known id is still not refused for load.
     pub refusal: Option<Refusal>,
 }
 
+impl Submission {
+    fn new(shared: &SharedState, unit: &[PreparedPayment]) -> Self {
+        let prepared = unit[0];
+        let decoded = (prepared.payment.is_transaction_entry())
+            .then(|| SignedTransaction::decode_entries(&shared.chain_id, unit));
+        Self {
+            prepared,
+            refusal: matches!(decoded, Some(Err(_))).then_some(Refusal::BadSignature),
+            transaction: (decoded.and_then(Result::ok))
+                .map(|signed| Box::new((signed.transaction, unit.to_vec()))),
+            sender: SenderHash::new(&shared.hasher, &prepared.payment.sender),
+            balance: 0,
+            max_balance: 0,
+            new_items: Vec::new(),
+            is_included: false,
+            state_check: Ok(()),
+        }
+    }
+
+    /// The unit that a batch would hold.
+    pub fn get_entries(&self) -> &[PreparedPayment] {
+        self.transaction.as_ref().map_or(std::slice::from_ref(&self.prepared), |pair| &pair.1)
+    }
+
+    pub fn get_transaction(&self) -> Option<&Transaction> {
+        self.transaction.as_ref().map(|pair| &pair.0)
+    }
+
+    /// The lane with its sender, and the transaction's `lane_count`.
+    pub fn get_lane_position(&self) -> Option<((AccountKey, LaneId), u64)> {
+        let &Transaction { sender, lane, lane_count, .. } = self.get_transaction()?;
+        (lane != LaneId::NONE).then_some(((sender, lane), lane_count))
+    }
+}
+
+/// What the pool knew of the chain when it started a task for clients' requests.
+#[derive(Clone, Copy)]
+pub(crate) struct EpochParameters {
+    pub current: ChainParameters,
+    /// Those of an accepted change.
+    pub next: Option<ChainParameters>,
+}
+
+#[derive(Default)]
 pub(crate) struct Request {
     /// Orders requests by arrival.
     pub number: u64,
     pub client: ClientId,
     /// The latest slot whose block the client may have seen finalized.
     finalizable_slot: Slot,
-    /// The payments, until they become `submissions`.
-    pub payments: Vec<Payment>,
+    pub entry_count: usize,
+    /// The entries, until they become `submissions`.
+    payments: Vec<Payment>,
     pub submissions: Vec<Submission>,
     /// The finalized block whose state `submissions` describe.
     pub tip_height: Height,
     pub tip_slot: Slot,
-    /// The number of payments that were undecided when the signatures were verified.
+    /// The number of entries that were undecided when the signatures were verified.
     pub verified_count: Option<usize>,
 }
 
@@ -44,85 +99,83 @@ impl Request {
         finalizable_slot: Slot,
         payments: Vec<Payment>,
     ) -> Self {
-        let (submissions, tip_height, tip_slot, verified_count) = Default::default();
-        Self {
-            number,
-            client,
-            finalizable_slot,
-            payments,
-            submissions,
-            tip_height,
-            tip_slot,
-            verified_count,
-        }
+        let entry_count = payments.len();
+        Self { number, client, finalizable_slot, entry_count, payments, ..Self::default() }
     }
 
-    pub fn payment_count(&self) -> usize {
-        self.payments.len() + self.submissions.len()
-    }
-
+    /// The number of entries without a refusal.
     pub fn count_undecided(&self) -> usize {
-        self.submissions.iter().filter(|submission| submission.refusal.is_none()).count()
+        let undecided = self.submissions.iter().filter(|submission| submission.refusal.is_none());
+        undecided.map(|submission| submission.get_entries().len()).sum()
     }
 
     pub fn iter_undecided(&mut self) -> impl Iterator<Item = &mut Submission> {
         self.submissions.iter_mut().filter(|submission| submission.refusal.is_none())
     }
 
-    fn read_state(&mut self, shared: &SharedState) {
+    fn read_state(&mut self, shared: &SharedState, parameters: &EpochParameters) {
         let state = shared.state.lock_state();
         (self.tip_height, self.tip_slot) = (state.get_header().height, state.get_header().slot);
         // Each stage is its own loop, so that its cache misses overlap.
         for submission in &mut self.submissions {
             submission.balance = state.get_sender_balance(&submission.prepared);
-            submission.has_recipient = state.has_recipient(&submission.prepared);
+            submission.new_items = list_new_items(&state, submission.get_entries());
         }
         let unfinalized = shared.state.get_unfinalized_blocks();
-        let lacks_block = unfinalized.get_head_slot(&state) < self.finalizable_slot;
+        let check = DeclineCheck {
+            state: &state,
+            unfinalized: &unfinalized,
+            lacks_block: unfinalized.get_head_slot(&state) < self.finalizable_slot,
+            parameters: &parameters.current,
+            next_parameters: parameters.next.as_ref(),
+        };
         for submission in &mut self.submissions {
             let Payment { sender, amount, .. } = &submission.prepared.payment;
             submission.is_included = state.is_included(&submission.prepared.id);
             submission.max_balance = match submission.balance {
-                balance if balance >= *amount && submission.has_recipient => balance,
-                _ if lacks_block => u64::MAX,
-                _ => unfinalized.find_max_balance(&state, sender).unwrap_or(0),
+                balance if balance >= *amount && submission.new_items.is_empty() => balance,
+                _ => check.find_max_balance(sender),
             };
+            submission.state_check = check.check_submission(submission);
         }
     }
 }
 
-pub(super) fn prepare_requests(shared: &SharedState, requests: &mut [Request]) {
+pub(super) fn prepare_requests(
+    shared: &SharedState,
+    parameters: &EpochParameters,
+    requests: &mut [Request],
+) {
     let payments = Vec::from_iter(requests.iter().flat_map(|request| &request.payments).copied());
-    let mut prepared = prepare_payments(&shared.chain_id, &shared.state, &payments).into_iter();
+    let prepared = prepare_payments(&shared.chain_id, &shared.state, &payments);
+    let mut remaining = &prepared[..];
     for request in requests {
-        let payment_count = std::mem::take(&mut request.payments).len();
-        request.submissions.extend(prepared.by_ref().take(payment_count).map(|prepared| {
-            Submission {
-                sender: SenderHash::new(&shared.hasher, &prepared.payment.sender),
-                prepared,
-                balance: 0,
-                max_balance: 0,
-                has_recipient: false,
-                is_included: false,
-                refusal: None,
-            }
-        }));
-        request.read_state(shared);
+        let entry_count = std::mem::take(&mut request.payments).len();
+        let units = split_units(remaining.split_off(..entry_count).unwrap_or_default());
+        request.submissions.reserve_exact(entry_count);
+        request.submissions.extend(units.map(|unit| Submission::new(shared, unit)));
+        request.submissions.shrink_to_fit();
+        request.read_state(shared, parameters);
     }
 }
 
-pub(super) fn verify_requests(shared: &SharedState, requests: &mut [Request]) {
+pub(super) fn verify_requests(
+    shared: &SharedState,
+    parameters: &EpochParameters,
+    requests: &mut [Request],
+) {
     for request in requests.iter_mut() {
         request.verified_count = Some(request.count_undecided());
     }
     let undecided = Vec::from_iter(requests.iter_mut().flat_map(Request::iter_undecided));
-    let entries = undecided.iter().map(|entry| (entry.prepared.id, &entry.prepared.payment));
-    let checks = shared.verify_signatures(&Vec::from_iter(entries));
+    let units =
+        undecided.iter().map(|submission| (submission.prepared.id, submission.get_entries()));
+    let checks = shared.verify_signatures(&Vec::from_iter(units));
     for (submission, check) in undecided.into_iter().zip(checks) {
         submission.refusal = (!check.is_valid).then_some(Refusal::BadSignature);
     }
     let tip_height = shared.state.get_finalized_header().height;
     for request in requests.iter_mut().filter(|request| request.tip_height != tip_height) {
-        request.read_state(shared);
+        request.read_state(shared, parameters);
     }
 }

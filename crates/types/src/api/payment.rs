@@ -148,7 +148,7 @@ pub struct PaymentResponse {
     /// The root of that block.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub block_root: Option<Hash>,
-    /// Present in the look-up of a single payment or row that a finalized block lists.
+    /// Present for a payment or row that a finalized block lists, except in the items of a batch.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payment: Option<PaymentDetails>,
 }

@@ -151,6 +151,11 @@ impl Payment {
         &self.signature.0[DIGEST_BYTES..KIND_OFFSET]
     }
 
+    /// For an entry of [`EntryKind::SetSigners`], the number of keys in the new set.
+    pub fn get_key_count(&self) -> usize {
+        self.get_entry_data()[1].into()
+    }
+
     /// Whether this is the entry that follows `previous` in one transaction.
     #[inline]
     pub fn continues_transaction(&self, previous: &Self) -> bool {
