@@ -136,7 +136,7 @@ fn main() {
         });
         assert_eq!(executed.block.payments, payments);
         measure_stage(storing, || {
-            store.stage_executed_block(&executed.block, &executed.ids).unwrap()
+            store.stage_executed_blocks([(&*executed.block, &executed.ids[..])]).unwrap()
         });
         let state_root =
             measure_stage(hashing, || validator.compute_state_root(&built.root).unwrap());

@@ -5,7 +5,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, Ordering},
+    atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
 use parking_lot::Mutex;
@@ -52,6 +52,8 @@ pub struct DataDirectory {
     is_initialized: Arc<AtomicBool>,
     /// Whether [`DataDirectory::bind_to_identities`] has judged the keys of this process.
     has_recorded_key: Arc<AtomicBool>,
+    /// The round of the lock that this process has last fsynced, for [`WatermarkFile`].
+    pub(crate) saved_lock_round: Arc<AtomicU64>,
     _lock: Arc<DiskLock>,
 }
 
@@ -227,6 +229,7 @@ impl DataDirectory {
             record: Arc::default(),
             is_initialized: Arc::default(),
             has_recorded_key: Arc::default(),
+            saved_lock_round: Arc::default(),
         })
     }
 

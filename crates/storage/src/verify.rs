@@ -25,7 +25,7 @@ use crate::{
     node_record::{NODE_RECORD_NAME, NodeRecord, TRACKED_NAMES},
     record,
     snapshot::SNAPSHOT_DIRECTORY,
-    watermarks::{StoredWatermarks, WATERMARKS_NAME},
+    watermarks::{StoredWatermarks, WATERMARKS_NAME, apply_lock},
 };
 
 /// Further defects are only counted.
@@ -88,9 +88,10 @@ pub fn verify_directory(
             verifier.add_defect_at(&path, "it has lost its content");
         }
     }
-    StoredWatermarks(verifier.report.watermarks) =
-        verifier.verify_buffer(WATERMARKS_NAME)?.unwrap_or_default();
+    let StoredWatermarks(watermarks) = verifier.verify_buffer(WATERMARKS_NAME)?.unwrap_or_default();
     let lock = verifier.verify_buffer::<CertifiedCheckpoint>(LOCK_NAME)?;
+    let lock_round = lock.as_ref().map(|lock| lock.checkpoint.round).unwrap_or_default();
+    verifier.report.watermarks = apply_lock(watermarks, lock_round);
     let history = verifier.verify_buffer(TIP_NAME)?;
     for name in double_buffer::list_buffer_names(disk)? {
         if !TRACKED_NAMES.contains(&name.as_str()) {
