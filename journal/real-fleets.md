@@ -5,3 +5,31 @@
 At 512 nodes with a cut, real processes had a p99 of 10.84 s where the simulator had 8.08, and no real run of 1,000 nodes has given a latency. What do real nodes spend that the simulator does not charge, and does a real network of 1,000 survive a cut at peak load?
 
 One machine of 32 cores cannot answer this. A node of such a network keeps about one core busy, and what is in question is how its threads compete for two. 256 nodes are the smallest network in which digests, relay trees and merged proofs all carry their full load. They come first; 1,000 follow only if that run passes.
+
+## Method
+
+`nodes-1000-validators-4096.toml` with 128 s of load, the burst at 52 s and the cut at 57.1 s, once for each size. Four nodes share a virtual machine of eight AMD EPYC cores with IFMA. Each node and its `scenario host` are confined to two of them. Tunnels that use the same cores carry the traffic, and the nodes' own fault injection adds the regions' delays. The hosts took a median of 4% of the machines' time, and up to 48%. Threads' times are from `/proc/PID/task/*/schedstat`.
+
+## 256 nodes
+
+A development build of the digests passed with lag 2, and finalized all 480,000 payments. The p99 was **6.68 s before the cut and 7.90 s over the run**.
+
+| Median ms after the slot's start | Validated | Voted | Justified | Final |
+|---|--:|--:|--:|--:|
+| No payments | 75 | 155 | 1,380 | 2,200 |
+| 3,000 tx/s | 125 | 210 | 1,580 | 2,540 |
+| The slot of the cut, at 9,000 tx/s | 203 | 308 | 2,362 | 3,590 |
+| The next slot | 528 | 1,501 | 2,867 | 4,187 |
+| The one after | 284 | 485 | 2,041 | 3,072 |
+
+| CPU ms of a node in a slot | Verifiers | Pool | Network | Peers' batches | Replica |
+|---|--:|--:|--:|--:|--:|
+| No payments | 554 | 5 | 216 | 0 | 84 |
+| 3,000 tx/s | 547 | **543** | 456 | 462 | 84 |
+| 9,000 tx/s | 550 | **714** | 501 | 787 | 85 |
+
+The nodes used 30% of their cores, yet their threads waited for a core about as long as they ran, because a slot's work comes at once.
+
+**The pool's thread is the surprise.** It takes 45 µs a payment, against 1.8 on four nodes, and at the priority of consensus. Its cost is for each batch, and with many origins a batch holds one or two payments. The simulator samples payments, so it hardly has batches. A profile of 200 simulated nodes with every payment put a third of that thread in the pass over all batches that runs 32 times a slot, and a sixth in inserting into the catalog.
+
+No root proof met its deadline. Finality does not wait for it.
