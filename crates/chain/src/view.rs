@@ -34,6 +34,7 @@ pub struct FinalizedBlock {
 
 /// What the chain knows about a payment id (R14).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "a result that is not stored")]
 pub enum PaymentStatus {
     /// A finalized block holds the payment.
     Included(PaymentLocation),

@@ -17,8 +17,16 @@ pub fn read_payment(
     // A payment leaves the pool after the chain shows it, so this order cannot miss it in both.
     let is_in_pool = pool.contains_payment(id);
     let status = match chain.find_payment(id)? {
-        ChainStatus::Included(PaymentLocation { outcome, slot, height, block_root, .. }) => {
-            return Ok(PaymentResponse::with_block(*id, outcome, slot, height, block_root));
+        ChainStatus::Included(PaymentLocation {
+            payment,
+            outcome,
+            slot,
+            height,
+            block_root,
+            ..
+        }) => {
+            let response = PaymentResponse::with_block(*id, outcome, slot, height, block_root);
+            return Ok(response.with_entry(&payment, outcome));
         }
         ChainStatus::Expired => PaymentStatus::Expired,
         ChainStatus::Undecided if !is_in_pool => PaymentStatus::Unknown,

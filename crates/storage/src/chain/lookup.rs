@@ -32,12 +32,15 @@ pub struct PaymentLocation {
     pub block_root: Hash,
     /// The payment's index in the block.
     pub index: u32,
+    /// The payment itself.
+    pub payment: Payment,
     /// The payment's effect.
     pub outcome: Outcome,
 }
 
 /// What the finalized chain says about a payment id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "a result that is not stored")]
 pub enum PaymentLookup {
     /// A finalized block holds the payment.
     Included(PaymentLocation),
@@ -229,9 +232,9 @@ impl PaymentSearch<'_> {
         }
         let (height, slot) = (outline.header.height, outline.header.slot);
         match self.search_index(outline) {
-            Ok(entry) => Ok(entry.map(|(index, _, outcome)| {
+            Ok(entry) => Ok(entry.map(|(index, payment, outcome)| {
                 let block_root = outline.root;
-                PaymentLocation { height, slot, block_root, index, outcome }
+                PaymentLocation { height, slot, block_root, index, payment, outcome }
             })),
             Err(error) => {
                 self.reader.get_view().history.check_stored(height)?;

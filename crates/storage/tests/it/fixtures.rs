@@ -159,7 +159,8 @@ pub fn list_expected_lookups(block: &Block) -> Vec<(PaymentId, PaymentLookup)> {
     let BlockHeader { height, slot, .. } = block.header;
     (block.payments.iter().zip(&block.outcomes).zip(0..))
         .map(|((payment, &outcome), index)| {
-            let location = PaymentLocation { height, slot, block_root, index, outcome };
+            let location =
+                PaymentLocation { height, slot, block_root, index, payment: *payment, outcome };
             (payment.compute_id(&chain_id), PaymentLookup::Included(location))
         })
         .collect()
