@@ -10,8 +10,8 @@ use slotfin_ledger::{FinalizedState, Seed};
 use slotfin_storage::{DataDirectory, Disk as _, EpochStore, MemoryDisk, OpenMode};
 use slotfin_types::{
     AccountKey, BlsSignature, Certificate, ChainEvent, ChainSpec, Checkpoint, Genesis, Hash,
-    NodeIndex, PartialCertificate, Payment, PaymentSignature, Proof, Signatures, UnixMs,
-    ValidatorSets, Vote, hash_parts,
+    NodeIndex, PartialCertificate, Payment, PaymentSignature, Proof, Signatures, SignedTransaction,
+    UnixMs, ValidatorSets, Vote, hash_parts, split_units,
 };
 
 pub const ACCOUNT_COUNT: u64 = 200;
@@ -91,7 +91,7 @@ impl Node {
         let (verified_count, skips_verification) =
             (self.verified_count.clone(), self.skips_verification);
         // `VALID_SIGNATURES` stands for the aggregate signature of all validators.
-        let validator_count = spec.membership.validator_count();
+        let (validator_count, chain_id) = (spec.membership.validator_count(), spec.chain_id);
         let directory = DataDirectory::open(Arc::new(self.disk.clone()), spec).unwrap();
         let sets = ValidatorSets::from(spec.clone());
         self.trusted_specs.iter().for_each(|spec| assert!(sets.append_spec(spec.clone())));
@@ -106,9 +106,12 @@ impl Node {
             batch_keys: Arc::new(crate::batch_keys::UncheckedBatchKeys),
             verify_payments: Arc::new(move |payments| {
                 verified_count.fetch_add(payments.len(), Ordering::Relaxed);
-                let is_valid =
-                    |payment: &Payment| skips_verification || payment.signature == VALID_SIGNATURE;
-                payments.iter().map(is_valid).collect()
+                let is_valid = |unit: &[Payment]| {
+                    let signed = SignedTransaction::decode_entries(&chain_id, unit);
+                    let signature = signed.map_or(unit[0].signature, |signed| signed.signatures[0]);
+                    skips_verification || signature == VALID_SIGNATURE
+                };
+                split_units(payments).flat_map(|unit| vec![is_valid(unit); unit.len()]).collect()
             }),
             prover: Arc::new(crate::verifier::RefusingProver),
             verifier: Arc::new(crate::verifier::PredicateVerifier(move |proof: &Certificate| {

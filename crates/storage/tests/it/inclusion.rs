@@ -101,3 +101,53 @@ fn branches_are_built_when_no_thread_can_be_created() {
     let text = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success() && text.contains("1 passed"), "{text}");
 }
+
+#[test]
+fn every_entry_of_a_transaction_is_found_with_its_outcome_and_has_a_receipt() {
+    let (disk, spec) = (MemoryDisk::default(), make_spec());
+    let (mut store, _) = open_store(&disk);
+    let mut block = Block::clone(&make_child(&mut make_random(1), &spec.genesis_header, 1, 20));
+    let outcomes = [Outcome::Paid, Outcome::LaneConflict, Outcome::OperationFrozen(29)];
+    let transactions = [1, 2, 3].map(|amount| Transaction {
+        expiry_slot: 9,
+        signers: vec![AccountKey([1; 32])],
+        operations: vec![Operation::Burn { amount, reference: Reference::default() }; 30],
+        ..Transaction::default()
+    });
+    for (transaction, outcome) in transactions.iter().cloned().zip(outcomes) {
+        let signed = SignedTransaction { transaction, signatures: vec![PaymentSignature([7; 64])] };
+        block.payments.extend(signed.encode_entries(&spec.chain_id));
+        block.outcomes.resize(block.payments.len(), outcome);
+    }
+    block.header.payment_count = block.payments.len() as u32;
+    block.header.payments_root = merkle::compute_root(block.compute_leaves());
+    let blocks = [block.clone().into()];
+    finalize_each(&mut store, &blocks);
+    assert_blocks_served(&store.get_reader(), &blocks);
+    assert_eq!(verify_disk(&disk).defects, [""; 0]);
+
+    let (prover, mut found) = (InclusionProver::new(store.get_reader()), Vec::new());
+    let proof = Certificate::clone(&certify_block(&block, 1).certificate);
+    for (index, entry) in (0..).zip(&block.payments) {
+        let receipt =
+            Receipt::from_block(spec.chain_id, &block, index, vec![block.header], proof.clone());
+        let receipt = receipt.unwrap();
+        assert_eq!(
+            (receipt.version, receipt.check_structure(&spec)),
+            (1 + u32::from(index >= 20), Ok(&block.header))
+        );
+        let inclusion = prover.prove_inclusion(&receipt.id, Height(1)).unwrap().unwrap();
+        assert_eq!(
+            (inclusion.outcome, &inclusion.merkle_branch),
+            (receipt.outcome, &receipt.merkle_branch)
+        );
+        assert_eq!(prover.read_transaction(Height(1), index, entry).unwrap(), receipt.transaction);
+        found.extend(receipt.transaction.clone());
+        for transaction in transactions.iter().cloned().map(Some).chain([None]) {
+            let is_same = transaction == receipt.transaction;
+            let error = Receipt { transaction, ..receipt.clone() }.check_structure(&spec).err();
+            assert_eq!(error, (!is_same).then_some(ReceiptError::WrongTransaction));
+        }
+    }
+    assert_eq!(found, transactions);
+}
