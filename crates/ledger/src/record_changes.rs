@@ -1,6 +1,6 @@
 //! The records that a run of transactions writes.
 
-use crate::compact_index::{KeyedHasher, KeyedMap};
+use crate::key_hash::{KeyedHasher, KeyedMap};
 use crate::state::{Record, RecordIndex, RecordKey};
 
 pub(crate) struct RecordChanges {

@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 
-use crate::compact_index::KeyHash;
 use crate::flat_index::{FlatIndex, PREFETCH_COUNT};
+use crate::key_hash::KeyHash;
 use crate::threads::{self, SplitIntoTasks as _};
 
 const SHARD_COUNT: usize = 256;
@@ -123,7 +123,7 @@ impl ShardedIndex {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::compact_index::create_hasher;
+    use crate::key_hash::create_hasher;
 
     #[test]
     fn growth_by_a_hundredth_rebuilds_few_shards_and_loses_no_position() {

@@ -4,7 +4,7 @@
 use rayon::prelude::*;
 use slotfin_types::{AccountKey, EntryKind, Payment};
 
-use crate::compact_index::{KeyedHasher, KeyedMap};
+use crate::key_hash::{KeyedHasher, KeyedMap};
 use crate::state::{AccountIndex, StateVersion};
 use crate::threads::SplitIntoTasks as _;
 

@@ -21,9 +21,9 @@ pub(crate) use parent_state::ParentState;
 use selection::Selection;
 use transactions::{BlockState, decode_candidates};
 
-use crate::compact_index::KeyHash;
 use crate::flat_index::PREFETCH_COUNT;
 use crate::hashing::PaymentsTree;
+use crate::key_hash::KeyHash;
 use crate::prepared::PreparedPayment;
 use crate::record_changes::RecordChanges;
 use crate::state::{BlockEffects, StateChanges};

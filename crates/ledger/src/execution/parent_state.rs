@@ -3,7 +3,7 @@
 use slotfin_types::{AccountKey, ChainSpec, Outcome, Payment, PaymentId, Slot};
 
 use super::rules::check_controls;
-use crate::compact_index::KeyHash;
+use crate::key_hash::KeyHash;
 use crate::prepared::PreparedPayment;
 use crate::state::{
     AccountIndex, FinalizedState, Overlay, Record, RecordIndex, RecordKey, RecordSource,

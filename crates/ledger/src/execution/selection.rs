@@ -3,8 +3,8 @@
 use slotfin_types::PaymentId;
 
 use super::transactions::Candidate;
-use crate::compact_index::KeyHash;
 use crate::flat_index::{FlatIndex, PREFETCH_COUNT};
+use crate::key_hash::KeyHash;
 use crate::prepared::PreparedPayment;
 
 pub(super) struct Selection {

@@ -5,8 +5,8 @@ use slotfin_types::AccountKey;
 use super::included_ids::IdSet;
 use super::record_lookup::RecordLookup;
 use super::{AccountIndex, Accounts, StateVersion};
-use crate::compact_index::{KeyHash, KeyedHasher, create_hasher};
 use crate::flat_index::PREFETCH_COUNT;
+use crate::key_hash::{KeyHash, KeyedHasher, create_hasher};
 use crate::sharded_index::ShardedIndex;
 use crate::{Seed, threads};
 

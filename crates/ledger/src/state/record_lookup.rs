@@ -4,7 +4,7 @@ use rayon::prelude::*;
 use slotfin_types::AccountKey;
 
 use super::{AccountIndex, PAGE_RECORDS, Record, RecordIndex, RecordKey, Records};
-use crate::compact_index::{KeyHash, KeyedHasher};
+use crate::key_hash::{KeyHash, KeyedHasher};
 use crate::sharded_index::ShardedIndex;
 use crate::threads::{self, SplitIntoTasks as _};
 

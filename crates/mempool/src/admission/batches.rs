@@ -50,6 +50,7 @@ impl AdmissionControl {
         {
             return None;
         }
+        self.usage.prefetch_senders(batch.charges.iter().map(|charge| charge.0));
         self.usage.add_usage(owner, batch.charges.drain(..));
         for creation in batch.creations.drain(..) {
             self.reserve_item(load.finalized_height, owner, creation);

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use slotfin_ledger::{KeyedHasher, KeyedMap};
+use slotfin_ledger::{FlatIndex, KeyHash, KeyedHasher};
 use slotfin_types::AccountKey;
 
 use crate::memory::Owner;
@@ -131,7 +131,9 @@ impl Resource {
 
 /// The use by each sender and each origin since the last finalized block, at all entry nodes.
 pub(crate) struct UsageTable {
-    senders: KeyedMap<SenderHash, Usage>,
+    senders: Vec<(SenderHash, Usage)>,
+    /// The positions in `senders`.
+    sender_index: FlatIndex,
     origins: BTreeMap<Owner, Usage>,
     total: Usage,
     reserve_users: HashSet<SenderHash, KeyedHasher>,
@@ -143,7 +145,8 @@ pub(crate) struct UsageTable {
 impl UsageTable {
     pub fn new(hasher: &KeyedHasher) -> Self {
         Self {
-            senders: KeyedMap::with_hasher(hasher.clone()),
+            senders: Vec::new(),
+            sender_index: FlatIndex::default(),
             origins: BTreeMap::new(),
             total: Usage::default(),
             reserve_users: HashSet::with_hasher(hasher.clone()),
@@ -156,8 +159,29 @@ impl UsageTable {
         self.total
     }
 
+    /// Loads the index cells of `senders`, so that their cache misses overlap.
+    pub fn prefetch_senders(&self, senders: impl Iterator<Item = SenderHash>) {
+        let hashes = senders.map(|sender| KeyHash::from_keyed_hash(sender.0));
+        self.sender_index.prefetch_cells(&Vec::from_iter(hashes));
+    }
+
+    fn find_sender(&self, sender: SenderHash) -> Option<usize> {
+        let is_match = |position| self.senders[position as usize].0 == sender;
+        let position =
+            self.sender_index.find_position(KeyHash::from_keyed_hash(sender.0), is_match);
+        position.map(|position| position as usize)
+    }
+
+    fn insert_sender(&mut self, sender: SenderHash) -> usize {
+        let (hash, position) = (KeyHash::from_keyed_hash(sender.0), self.senders.len());
+        self.sender_index.reserve_total(position + 1);
+        self.sender_index.insert_if_absent(hash, position as u32, |_| false);
+        self.senders.push((sender, Usage::default()));
+        position
+    }
+
     pub fn get_sender_usage(&self, sender: SenderHash) -> Usage {
-        self.senders.get(&sender).copied().unwrap_or_default()
+        self.find_sender(sender).map(|position| self.senders[position].1).unwrap_or_default()
     }
 
     pub fn get_origin_usage(&self, origin: Owner) -> Usage {
@@ -169,11 +193,15 @@ impl UsageTable {
         origin: Owner,
         charges: impl IntoIterator<Item = (SenderHash, Usage)>,
     ) {
-        let origin_usage = self.origins.entry(origin).or_default();
+        let mut sum = Usage::default();
         for (sender, charge) in charges {
-            for usage in [self.senders.entry(sender).or_default(), origin_usage, &mut self.total] {
+            let position = self.find_sender(sender).unwrap_or_else(|| self.insert_sender(sender));
+            for usage in [&mut self.senders[position].1, &mut sum] {
                 *usage = *usage + charge;
             }
+        }
+        for usage in [self.origins.entry(origin).or_default(), &mut self.total] {
+            *usage = *usage + sum;
         }
     }
 
@@ -181,7 +209,7 @@ impl UsageTable {
     pub fn has_reserve_for(&self, sender: SenderHash, max_entry_count: usize) -> bool {
         self.reserve_entry_count < max_entry_count
             && !self.reserve_users.contains(&sender)
-            && !self.senders.contains_key(&sender)
+            && self.find_sender(sender).is_none()
     }
 
     pub fn use_reserve(&mut self, sender: SenderHash, entry_count: usize) {
@@ -194,6 +222,7 @@ impl UsageTable {
         let sender_count = self.senders.len();
         self.senders.clear();
         self.senders.shrink_to(2 * sender_count);
+        self.sender_index = FlatIndex::with_capacity(sender_count);
         (self.origins, self.total) = Default::default();
         self.period_count += 1;
         if self.period_count.is_multiple_of(RESERVE_BLOCKS) {

@@ -62,6 +62,11 @@ impl AdmissionControl {
         check_count("new accounts", account_count, "max_new_accounts_per_slot", rate)
     }
 
+    /// Loads what the checks of `submissions` read of their senders.
+    pub fn prefetch_usage(&self, submissions: &[Submission]) {
+        self.usage.prefetch_senders(submissions.iter().map(|submission| submission.sender));
+    }
+
     /// Checks a valid unit against `load`. With `is_copy`, a peer's batch holds it already: it
     /// then adds no id to the state, and has the tolerance of a batch.
     pub fn check_submission(
