@@ -39,15 +39,11 @@ Payments test one bit for each party, and a state without signer sets or freezes
 
 Mint, burn and seize also got a reference, since a row has the field and an issuer must reconcile them.
 
-## Speed
-
-SPEED
-
 ## Allowances stay outside the ledger
 
 A [faulty member is bound by no allowance](bug-faulty-member-exhausts-accounts.md) of new accounts. Version 6 removes one obstacle to a rule in the ledger, since it has new outcomes and records. So a program could enforce one. It was not built, for these reasons, all by argument:
 
-- Usage must follow the money, or a sender moves its balance to a fresh account and starts again. Each payment of a sender with usage would then read and write records in order. That is the cost of a transaction, above, on the path of plain payments, and an attacker chooses how many take it.
+- Usage must follow the money, or a sender moves its balance to a fresh account and starts again. Each payment of a sender with usage would then read and write records in order. That puts the cost of a transaction on the path of plain payments, and an attacker chooses how many take it.
 - A record of usage has 128 bytes, and the account whose creation it limits has 40. Usage that follows money creates further records, none of which can be removed.
 - Wallets beyond their allowance share a reserve, without which a small wallet could pay no new recipient. In the ledger, a faulty proposer would take it first, and honest payments that were acknowledged would then be declined. Today they are refused before that.
 - A rule without history needs no records, but only slows the exhaustion down.
@@ -56,4 +52,4 @@ The harm stays bounded by `max_accounts` and the rate, and a change can remove t
 
 ## Tests
 
-`every_path_to_a_state_agrees_with_the_reference_ledger` builds random blocks on random forks from shuffled, repeated and cut candidates. It compares selection, outcomes and state with a naive ledger that tries each transaction on a copy. Building, both imports, replay, snapshots and differences must give one root. MUTATIONS
+`every_path_to_a_state_agrees_with_the_reference_ledger` builds random blocks on random forks from shuffled, repeated and cut candidates. It compares selection, outcomes and state with a naive ledger that tries each transaction on a copy. Building, both imports, replay, snapshots and differences must give one root. It fails if the freezes of unfinalized parents are ignored.
