@@ -83,6 +83,7 @@ def main(api_url):
         schema["/v1/payments/{id}"]["GET"], 200, query={"wait_ms": 90_000}, **by_id
     )
     assert result["status"] == "finalized", result
+    assert result.pop("payment").items() <= payment.items(), result
     assert call_operation(schema["/v1/payments/batch"]["POST"], 200, body=[payment]) == [result]
     receipt = call_operation(schema["/v1/payments/{id}/receipt"]["GET"], 200, **by_id)
     assert (receipt["payment"], receipt["outcome"]) == (payment, "paid"), receipt
