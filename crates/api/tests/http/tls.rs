@@ -144,6 +144,19 @@ async fn only_the_public_routes_are_served() {
 }
 
 #[tokio::test]
+async fn a_response_to_head_has_no_body() {
+    let server = TlsServer::start(ApiConfig::default());
+    let status_path = format!("/v1/payments/{}", "0".repeat(64));
+    for (client, _) in server.create_clients() {
+        for (path, expected_status) in [("/metrics", 404), (&status_path, 200)] {
+            let response = client.head(server.get_url(path)).send().await.unwrap();
+            assert_eq!(response.status(), expected_status, "{path}");
+            assert_eq!(response.bytes().await.unwrap(), "", "{path}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn large_bodies_are_whole_in_both_directions_although_the_client_pauses() {
     let server = TlsServer::start(ApiConfig::default());
     server.plain.node.finalize_block(create_payments(20_000));
