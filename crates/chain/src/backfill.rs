@@ -1,6 +1,7 @@
 //! Fetches the finalized blocks that storage lacks, after state sync or corruption. It works
 //! from the newest down: those decide payment statuses, and each block names its parent's root.
 //! Blocks that no peer serves are skipped by their headers, and tried again in the next pass.
+//! Only the first pass crosses them without pauses, so a permanent gap causes few requests.
 
 use std::collections::BTreeMap;
 
@@ -40,6 +41,8 @@ pub(crate) struct Backfill {
     skipped_height: Option<Height>,
     /// By the first height of a range: its part below the blocks that this pass has skipped.
     remainders: BTreeMap<Height, MissingRange>,
+    /// By the first height of a range: the lowest height that any pass has skipped.
+    lowest_skipped_heights: BTreeMap<Height, Height>,
 }
 
 impl Backfill {
@@ -62,6 +65,15 @@ impl Backfill {
         self.stall_start_time.take_if(|time| context.has_elapsed(*time, timeout_ms)).is_some()
     }
 
+    /// Whether the next block is unavailable too, and directly below all that any pass has skipped.
+    fn is_gap_continued(&self, bodies: &BodyDownloads) -> bool {
+        let next_header = self.chain.as_ref().and_then(|chain| chain.headers.back());
+        next_header.is_some_and(|(root, header)| {
+            self.lowest_skipped_heights.get(&self.first_height) == Some(&(header.height + 1))
+                && bodies.is_stalled(root)
+        })
+    }
+
     /// Skips the next blocks while `is_skipped` holds. If there is none, the pass starts over.
     fn skip_blocks(
         &mut self,
@@ -78,6 +90,8 @@ impl Backfill {
                 first,
                 MissingRange { first, last: lowest.height - 1, last_root: lowest.parent_root },
             );
+            let skipped_height = self.lowest_skipped_heights.entry(first).or_insert(lowest.height);
+            *skipped_height = lowest.height.min(*skipped_height);
             self.is_writing = true;
             context.start_task(Task::SkipBackfill(headers));
         }
@@ -89,6 +103,8 @@ impl Backfill {
             (ranges.binary_search_by_key(first, |range| range.first))
                 .is_ok_and(|index| (*first..ranges[index].last).contains(&remainder.last))
         });
+        self.lowest_skipped_heights
+            .retain(|first, _| ranges.binary_search_by_key(first, |range| range.first).is_ok());
         self.skipped_height.take_if(|height| ranges.iter().all(|range| range.last >= *height));
         let range = ranges
             .iter()
@@ -115,8 +131,11 @@ impl Backfill {
                     MAX_SPLIT_RANGE_COUNT
                 }
         };
-        if self.poll_stall_timeout(context, bodies) {
-            self.skipped_height = Some(self.first_height);
+        let has_timed_out = self.poll_stall_timeout(context, bodies);
+        if has_timed_out || self.is_gap_continued(bodies) {
+            self.skipped_height =
+                has_timed_out.then_some(self.first_height).or(self.skipped_height);
+            self.stall_start_time = None;
             self.skip_blocks(context, |root, header| bodies.is_stalled(root) || !may_split(header));
             if self.is_writing {
                 return true;

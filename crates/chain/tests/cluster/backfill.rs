@@ -81,8 +81,7 @@ fn a_new_node_fills_both_sides_of_unavailable_blocks_and_later_those_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "the block below the gap is still missing")]
-fn known_issue_backfill_crosses_a_long_unavailable_gap_slowly() {
+fn backfill_crosses_a_long_unavailable_gap_quickly_and_then_retries_it_slowly() {
     let mut cluster = Cluster::new(3, 2);
     cluster.nodes[1].partition = 1;
     cluster.finalize_slots(1_100, 1);
@@ -95,6 +94,12 @@ fn known_issue_backfill_crosses_a_long_unavailable_gap_slowly() {
     let view = cluster.nodes[1].get_view();
     assert!(view.read_block(Height(1_020)).is_ok());
     assert!(view.read_block(Height(19)).is_ok(), "the block below the gap is still missing");
+    cluster.finalize_slots(4, 1);
+    let packet_count = cluster.nodes[1].sent_packet_count;
+    cluster.run_for(10_000);
+    // One window of 16 bodies a second, each requested about ten times.
+    let packet_count = cluster.nodes[1].sent_packet_count - packet_count;
+    assert!((16..=2_000).contains(&packet_count), "{packet_count} packets in 10 s");
 }
 
 /// Both nodes lose block 7, and node 1 also the block at `height`.
