@@ -36,8 +36,14 @@ Four rules make it safe, and each has a test in `crates/storage/tests/it/account
    Worse, the recipient of a declined payment could get its index later, on a fork that was then reversed. The account count
    at an old height is unknown without execution, but it has a bound: each entry creates at most one account, so with a
    highest paid index `m` and `n` entries, all indexes below `m + 1 - n` are older. So are those of genesis.
-4. **Missing keys are not corruption.** They discard no block, lock or snapshot. The staged blocks are decoded again once the
-   state is loaded. Without that, losing the tables would have cost the lock and set the `data_loss` flag.
+4. **Missing keys are not corruption.** They discard no block or snapshot. The staged blocks are decoded again once the
+   start has replayed the state, so the lock survives too. Only if the start leaves that replay for later, or cannot do it,
+   the lock is dropped and the `data_loss` flag is set, which is safe.
+
+The first version broke rule 4 outside storage. The start removed every snapshot that it could not load, whatever the reason,
+and before this change an unreadable snapshot was nearly always a corrupt one. A tester (a model) started a pruned sole node once
+without `account-keys/`, and its state was gone for good although the tables came back. A start now removes only a snapshot that
+is proven wrong, and prunes nothing above the state that it has reached. An error on one table also falls through to the other.
 
 ## The block file
 

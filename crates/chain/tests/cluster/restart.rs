@@ -166,3 +166,26 @@ fn a_lock_survives_the_loss_of_both_key_tables() {
     assert_eq!((header.payment_count, &restored.unfinalized_headers[..]), (20, &[header][..]));
     assert!(restored.lock.is_some());
 }
+
+#[test]
+fn a_pruned_node_keeps_its_snapshots_through_a_start_without_its_key_tables() {
+    let mut cluster = Cluster::new(7, 1);
+    cluster.enable_pruning(0);
+    cluster.finalize_slots(200, 2);
+    assert_eq!(cluster.nodes[0].get_view().read_block(Height(1)).err(), Some(HistoryError::Pruned));
+    let get_balance =
+        |cluster: &Cluster| cluster.nodes[0].get_view().get_balance(&derive_account(0));
+    let (expected, intact_disk) = (get_balance(&cluster), cluster.nodes[0].disk.copy_deep());
+    cluster.remove_files(0, ".keys");
+    cluster.run_for(SLOT_MS);
+    assert_eq!(get_balance(&cluster), Err(HistoryError::Missing));
+
+    for path in cluster.nodes[0].list_files(".keys") {
+        let file = intact_disk.open_file(&path, slotfin_storage::OpenMode::Read).unwrap();
+        let copy =
+            cluster.nodes[0].disk.open_file(&path, slotfin_storage::OpenMode::Create).unwrap();
+        copy.write_at(0, &file.read_at(0, file.get_length().unwrap() as usize).unwrap()).unwrap();
+    }
+    cluster.restart_node(0);
+    assert!(expected.is_ok() && get_balance(&cluster) == expected);
+}

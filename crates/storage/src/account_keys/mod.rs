@@ -165,25 +165,39 @@ impl DataDirectory {
             Some(source) => source.find_keys(indexes),
             None => vec![None; indexes.len()],
         };
+        let mut last_error = None;
         // Either table may be an intact one of another chain.
         for [first_path, second_path] in [TABLE_PATHS, [TABLE_PATHS[1], TABLE_PATHS[0]]] {
             let mut keys = known_keys.clone();
             for path in [first_path, second_path] {
-                if keys.contains(&None)
-                    && let Some(table) = KeyTable::open(&*self.disk, path)?
-                {
-                    for (key, index) in keys.iter_mut().zip(indexes).filter(|pair| pair.0.is_none())
-                    {
-                        *key = table.read_key(*index)?;
-                    }
-                }
+                last_error = self.fill_keys(path, indexes, &mut keys).err().or(last_error);
             }
             let keys = keys.into_iter().collect::<Option<Vec<_>>>();
-            if keys.as_ref().is_none_or(|keys| compute_checksum(keys) == checksum) {
-                return Ok(keys);
+            match keys {
+                Some(keys) if compute_checksum(&keys) == checksum => return Ok(Some(keys)),
+                Some(_) => {}
+                None => break,
             }
         }
-        Ok(None)
+        // The loss of a table must not pass for damage to the caller's file.
+        last_error.filter(|error| !error.is_data_loss()).map_or(Ok(None), Err)
+    }
+
+    /// Takes those of `keys` that are `None` from the table at `path`, as far as it has them.
+    fn fill_keys(
+        &self,
+        path: &str,
+        indexes: &[u32],
+        keys: &mut [Option<AccountKey>],
+    ) -> Result<()> {
+        if keys.contains(&None)
+            && let Some(table) = KeyTable::open(&*self.disk, path)?
+        {
+            for (key, index) in keys.iter_mut().zip(indexes).filter(|pair| pair.0.is_none()) {
+                *key = table.read_key(*index)?;
+            }
+        }
+        Ok(())
     }
 
     /// Like [`DataDirectory::find_keys`], with one read unless the first table is damaged.
@@ -193,8 +207,8 @@ impl DataDirectory {
         checksum: u32,
     ) -> Result<Option<Vec<AccountKey>>> {
         for path in TABLE_PATHS {
-            if let Some(table) = KeyTable::open(&*self.disk, path)?
-                && let Some(keys) = table.read_unverified_keys(indexes.clone())?
+            if let Ok(Some(table)) = KeyTable::open(&*self.disk, path)
+                && let Ok(Some(keys)) = table.read_unverified_keys(indexes.clone())
                 && compute_checksum(&keys) == checksum
             {
                 return Ok(Some(keys));

@@ -286,3 +286,16 @@ fn acknowledged_records_are_readable_from_either_table_after_kills_and_power_los
         assert!(replayed == acknowledged, "seed {seed}");
     }
 }
+
+#[test]
+fn a_table_that_cannot_be_read_costs_nothing_beside_an_intact_one() {
+    let (populated, root) = (PopulatedDisk::new(), tempfile::tempdir().unwrap());
+    let disk = Arc::new(RealDisk::new(root.path()));
+    copy_directory(&populated.disk, disk.clone(), &make_spec(), None, &|_| true, &mut drop)
+        .unwrap();
+    disk.remove_file(TABLE_PATHS[0]).unwrap();
+    std::os::unix::fs::symlink("0.keys", root.path().join(TABLE_PATHS[0])).unwrap();
+    let directory = DataDirectory::open(disk, &make_spec()).unwrap();
+    directory.set_data_loss(None).unwrap();
+    populated.assert_all_readable(&directory);
+}
