@@ -17,11 +17,16 @@ use super::{
     reader::View,
 };
 use crate::{
-    Disk, OpenMode, Result, StorageError, double_buffer::DoubleBuffer, error::tolerate_data_loss,
+    Disk, OpenMode, Result, StorageError,
+    double_buffer::{DoubleBuffer, read_newest_value},
+    error::tolerate_data_loss,
 };
 
 /// The name of the double buffer that holds the [`GapParents`].
 pub(crate) const GAP_PARENTS_NAME: &str = "gap-parents";
+/// The name of the double buffer with those of the [`GapParents`] whose blocks this node has served
+/// since their gap arose. It exists only if there has been one.
+const SERVED_PARENTS_NAME: &str = "served-parents";
 /// The derived root of each multiple of this height stays in memory: 2 MB for a year of blocks.
 const ANCHOR_INTERVAL: u64 = 250;
 const MAX_CACHED_ROOTS: usize = 1_024;
@@ -61,14 +66,20 @@ pub(super) fn load_gap_parents(disk: &dyn Disk, history: &mut History) -> Result
         }
     }
     if saved_parents.is_none() {
-        save_gap_parents(disk, &parents)?;
+        save_parents(disk, GAP_PARENTS_NAME, &parents)?;
     }
     Ok(parents)
 }
 
+/// The gap parents that belong to the chain although no header links them to the tip. The others may
+/// precede a sync without headers, so their blocks may have been reversed.
+pub(super) fn read_served_parents(disk: &dyn Disk) -> Result<GapParents> {
+    Ok(read_newest_value(disk, SERVED_PARENTS_NAME)?.unwrap_or_default())
+}
+
 /// Writes both copies, because the older value would not replace a corrupt newer one.
-fn save_gap_parents(disk: &dyn Disk, parents: &GapParents) -> Result<()> {
-    let mut buffer = DoubleBuffer::open(disk, GAP_PARENTS_NAME)?.0;
+fn save_parents(disk: &dyn Disk, name: &str, parents: &GapParents) -> Result<()> {
+    let mut buffer = DoubleBuffer::open(disk, name)?.0;
     (0..2).try_for_each(|_| buffer.save_value(parents))
 }
 
@@ -91,9 +102,40 @@ impl ChainReader {
         let mut parents = self.gap_parents.lock().clone();
         parents.retain(|(height, _)| history.find_missing_range(*height + 1).is_some());
         parents.push((history.tip.height, history.tip.compute_root()));
-        save_gap_parents(&*self.directory.disk, &parents)?;
+        save_parents(&*self.directory.disk, GAP_PARENTS_NAME, &parents)?;
         *self.gap_parents.lock() = parents;
         Ok(())
+    }
+
+    /// Durably adds the gap parents that are stored to the served ones, so that their files are adopted
+    /// again if a read misses them.
+    pub(super) fn record_served_parents(&self) -> Result<()> {
+        let served_parents = self.served_parents.lock().clone();
+        let mut parents = self.gap_parents.lock().clone();
+        parents.retain(|parent @ (height, root)| {
+            *height > Height(0)
+                && self.find_gap_parent(*height) == Some(*root)
+                && (served_parents.contains(parent) || self.is_stored(*height))
+        });
+        self.replace_served_parents(parents)
+    }
+
+    pub(super) fn replace_served_parents(&self, parents: GapParents) -> Result<()> {
+        if *self.served_parents.lock() != parents {
+            save_parents(&*self.directory.disk, SERVED_PARENTS_NAME, &parents)?;
+            *self.served_parents.lock() = parents;
+        }
+        Ok(())
+    }
+
+    /// The missing ranges, and the part of each that ends at a served gap parent.
+    pub(super) fn list_adoptable_ranges(&self) -> Vec<MissingRange> {
+        let (history, parents) = (&self.get_view().history, self.served_parents.lock().clone());
+        let lower_parts = parents.into_iter().filter_map(|(last, last_root)| {
+            let range = history.find_missing_range(last).filter(|range| last < range.last)?;
+            Some(MissingRange { last, last_root, ..*range })
+        });
+        history.missing_ranges.iter().copied().chain(lower_parts).collect()
     }
 
     /// The root of the former tip at `height`, while the gap above it is open.

@@ -404,9 +404,21 @@ fn files_that_return_below_a_gap_are_served_if_no_read_missed_them() {
 }
 
 #[test]
-#[should_panic(expected = "the returned file is not adopted")]
-fn known_issue_the_file_below_a_gap_is_not_adopted_after_a_read_missed_it() {
-    check_returned_files_below_gap(6);
+fn files_that_return_below_a_gap_are_served_after_a_read_missed_them() {
+    [6, 1].into_iter().for_each(check_returned_files_below_gap);
+}
+
+#[test]
+fn a_sync_without_headers_ends_the_service_of_the_blocks_below_an_earlier_gap() {
+    let (chain, other_chain) = (make_chain(1, 20, 2), make_chain(2, 40, 2));
+    let disk = create_disk_with_gap(&chain);
+    let mut store = open_store(&disk).0;
+    let finality = certify_block(&other_chain[40], 2);
+    store.finalize_after_unlinked_gap(&finality, &other_chain[40..], false).unwrap();
+    store.rebuild_indexes().unwrap();
+    assert!(!store.get_reader().is_stored(Height(6)));
+    drop(store);
+    assert!(!open_store(&disk).0.get_reader().is_stored(Height(6)));
 }
 
 #[test]
