@@ -68,3 +68,11 @@ fn main() -> ExitCode {
         ExitCode::FAILURE
     })
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_rules_between_arguments_name_existing_ones() {
+        <super::CommandLine as clap::CommandFactory>::command().debug_assert();
+    }
+}

@@ -25,13 +25,19 @@ struct Batch<T, R> {
 /// Collects items of type `T` for requests whose response is `R`.
 pub(crate) struct Batcher<T, R> {
     min_interval: Duration,
+    max_item_count: usize,
     last_batch: Mutex<Option<Batch<T, R>>>,
 }
 
 impl<T: Send + 'static, R: Send + Sync + 'static> Batcher<T, R> {
     /// Batches that are not full are sent at least `min_interval` apart.
     pub(crate) fn new(min_interval: Duration) -> Self {
-        Self { min_interval, last_batch: Mutex::default() }
+        Self { min_interval, max_item_count: MAX_BATCH_PAYMENTS, last_batch: Mutex::default() }
+    }
+
+    /// A batch is full at `max_item_count`.
+    pub(crate) fn with_limit(self, max_item_count: usize) -> Self {
+        Self { max_item_count, ..self }
     }
 
     /// Returns the response to the batch of `item`, and the index of `item` in that batch.
@@ -54,7 +60,7 @@ impl<T: Send + 'static, R: Send + Sync + 'static> Batcher<T, R> {
         let mut send_time = now;
         if let Some(batch) = &*last_batch {
             let mut items = batch.items.lock();
-            if (1..MAX_BATCH_PAYMENTS).contains(&items.len())
+            if (1..self.max_item_count).contains(&items.len())
                 && let Some(response) = batch.response.as_ref().and_then(WeakShared::upgrade)
             {
                 items.push(item);

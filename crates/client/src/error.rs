@@ -4,7 +4,7 @@ use std::error::Error;
 
 use slotfin_crypto::InvalidAccount;
 use slotfin_types::{
-    Hash, Height, PaymentId,
+    Hash, Height, PaymentId, TransactionError,
     api::{ErrorCode, ErrorDetail},
 };
 
@@ -27,6 +27,8 @@ pub enum ClientError {
     Refused { node: String, detail: ErrorDetail },
     #[error("the recipient is invalid: {0}")]
     InvalidRecipient(InvalidAccount),
+    #[error("the transaction is invalid: {0}")]
+    InvalidTransaction(#[from] TransactionError),
     #[error(
         "the finalized chain has forked: {node} has another block at height {height} than the \
          delivered {expected}; release nothing until the books are reconciled"
@@ -89,7 +91,8 @@ impl ClientError {
 
     /// Whether a node refuses a submission in this way only if its chain lacks the payment.
     pub(crate) fn follows_lookup(&self) -> bool {
-        matches!(self.get_code(), Some(ErrorCode::InsufficientFunds | ErrorCode::ExpiryTooFar))
+        use ErrorCode::{ExpiryTooFar, InsufficientFunds, WouldDecline};
+        matches!(self.get_code(), Some(InsufficientFunds | WouldDecline | ExpiryTooFar))
             || self.is_exhausted_limit()
     }
 }

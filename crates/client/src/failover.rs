@@ -62,15 +62,10 @@ impl Client {
     ) -> Result<(usize, T), ClientError> {
         let start = Instant::now();
         loop {
-            let mut errors = match self.run_pass(first_index, hedge_delay, &send_request).await {
+            let errors = match self.run_pass(first_index, hedge_delay, &send_request).await {
                 Ok(answer) => return Ok(answer),
                 Err(errors) => errors,
             };
-            let is_lasting_refusal =
-                |error: &ClientError| error.get_code().is_some() && !error.is_transient();
-            if self.skips_failed_nodes && errors.iter().any(is_lasting_refusal) {
-                errors.retain(is_lasting_refusal);
-            }
             let error = (errors.into_iter())
                 .max_by_key(|error| (error.is_conclusive(), error.is_transient(), error.get_code()))
                 .expect("a client has at least one node");

@@ -1,6 +1,6 @@
 //! The client for wallets and merchants. [`Client`] pays and queries through any of several nodes,
-//! [`PaymentFollower`] delivers a recipient's payments, and [`ReceiptVerifier`] checks a payment
-//! offline, without trust in a node.
+//! [`LaneWriter`] pays a payroll or a refund exactly once, [`PaymentFollower`] delivers a recipient's
+//! payments, and [`ReceiptVerifier`] checks a payment offline, without trust in a node.
 //!
 //! ```no_run
 //! use slotfin_client::{Client, ClientOptions, ReceiptVerifier, WalletKey, types};
@@ -30,12 +30,15 @@ mod failover;
 mod follower;
 mod hedge_budget;
 mod hedging;
+mod lanes;
 mod node;
 mod payment_uri;
 mod payments;
 mod receipts;
 mod statement;
+mod submission;
 mod submission_window;
+mod transactions;
 mod url;
 mod validators;
 
@@ -43,10 +46,15 @@ pub use client::{Client, ClientOptions};
 pub use error::{ClientError, SubmitError};
 pub use events::EventParser;
 pub use follower::{Cursor, PaymentFollower};
+pub use lanes::{
+    Draft, DraftError, DraftTerms, LaneError, LaneOptions, LanePosition, LaneProgress, LaneSigner,
+    LaneWriter, Rejection,
+};
 pub use payment_uri::{PaymentUri, PaymentUriError};
 pub use payments::{MAX_CONCURRENT_SETTLEMENTS, SignedPayment};
 pub use receipts::{ReceiptVerifier, VerificationError};
 pub use slotfin_crypto::{InvalidAccount, WalletKey, check_account};
 pub use slotfin_types as types;
 pub use statement::StatementQuery;
+pub use transactions::{TransactionSigner, TransactionWithId, check_accounts};
 pub use url::{normalize_url, redact_url};

@@ -12,7 +12,7 @@ use slotfin_types::{
 };
 use tokio::{sync::Notify, time::sleep};
 
-use crate::{Client, ClientError, SubmitError};
+use crate::{Client, ClientError, SubmitError, submission::Submission};
 
 /// The time after which a lost payment is known to be `expired`.
 const EXPIRY_SLOT_COUNT: u64 = 15;
@@ -67,15 +67,15 @@ impl Client {
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        self.submit_to_nodes(signed, None, &|_| {}).await
+        self.submit_to_nodes(Submission::Payment(signed), None, &|| {}).await
     }
 
     /// With `min_slot`, a node gets the payment only once it has finalized that slot.
-    async fn submit_to_nodes(
+    pub(crate) async fn submit_to_nodes(
         &self,
-        signed: &SignedPayment,
+        signed: Submission<'_>,
         min_slot: Option<Slot>,
-        report_refusal: &impl Fn(&ClientError),
+        report_refusal: &impl Fn(),
     ) -> Result<PaymentResponse, SubmitError> {
         let is_undecided = &AtomicBool::new(false);
         let submission = self.try_nodes(|node| async move {
@@ -87,13 +87,13 @@ impl Client {
                     .endpoint
                     .create_refusal(ErrorDetail::new(ErrorCode::Syncing, message)));
             }
-            let result = node.submit_payment(&signed.payment, is_undecided.load(Relaxed)).await;
+            let result = node.send_submission(signed, is_undecided.load(Relaxed)).await;
             if result.as_ref().is_err_and(ClientError::is_conclusive) {
                 self.fetch_checked_status(node).await?;
             }
             result.inspect_err(|error| {
                 if error.get_code() == Some(ErrorCode::Overloaded) {
-                    report_refusal(error);
+                    report_refusal();
                 }
                 // The request may have had an effect, or a pruned block may hold the payment.
                 if matches!(error, ClientError::NoResponse { .. })
@@ -109,15 +109,15 @@ impl Client {
         };
         // The refusal `expired` excludes only future blocks. The status covers all of them.
         if error.get_code() == Some(ErrorCode::Expired) {
-            return match self.get_payment_status(signed.id).await {
+            return match self.get_payment_status(signed.get_id()).await {
                 Ok(response) if response.status != PaymentStatus::Unknown => {
-                    self.check_payment_chain(signed).map(|()| response)
+                    self.check_chain(signed).map(|()| response)
                 }
-                _ => Err(SubmitError::Undecided(signed.id, error)),
+                _ => Err(SubmitError::Undecided(signed.get_id(), error)),
             };
         }
         Err(if is_undecided.load(Relaxed) {
-            SubmitError::Undecided(signed.id, error)
+            SubmitError::Undecided(signed.get_id(), error)
         } else {
             SubmitError::NotAccepted(error)
         })
@@ -130,29 +130,29 @@ impl Client {
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        self.resubmit_to_nodes(signed, &|_| {}).await
+        self.resubmit_to_nodes(Submission::Payment(signed), &|| {}).await
     }
 
     async fn resubmit_to_nodes(
         &self,
-        signed: &SignedPayment,
-        report_refusal: &impl Fn(&ClientError),
+        signed: Submission<'_>,
+        report_refusal: &impl Fn(),
     ) -> Result<PaymentResponse, SubmitError> {
         let mut submission = self.submit_to_nodes(signed, None, report_refusal).await;
         if matches!(&submission, Err(SubmitError::NotAccepted(cause)) if cause.is_conclusive()) {
             // A node that lags by a few blocks refuses a payment that they have funded and finalized.
             let slot = (self.read_current_slot().await)
-                .map_err(|error| SubmitError::Undecided(signed.id, error))?;
+                .map_err(|error| SubmitError::Undecided(signed.get_id(), error))?;
             submission = self.submit_to_nodes(signed, Some(slot), report_refusal).await;
         }
         let refusal = match submission {
             Err(SubmitError::NotAccepted(cause)) if cause.is_conclusive() => cause,
-            result => return result.map_err(|error| error.cover_earlier_calls(signed.id)),
+            result => return result.map_err(|error| error.cover_earlier_calls(signed.get_id())),
         };
-        self.check_payment_chain(signed)?;
+        self.check_chain(signed)?;
         if !refusal.follows_lookup() {
-            let Ok(response) = self.get_payment_status(signed.id).await else {
-                return Err(SubmitError::Undecided(signed.id, refusal));
+            let Ok(response) = self.get_payment_status(signed.get_id()).await else {
+                return Err(SubmitError::Undecided(signed.get_id(), refusal));
             };
             if !matches!(response.status, PaymentStatus::Unknown | PaymentStatus::Expired) {
                 return Ok(response);
@@ -168,26 +168,20 @@ impl Client {
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        self.settle_with_refusal_callback(signed, |_| {}).await
+        self.settle_submission(Submission::Payment(signed)).await
     }
 
-    /// Like [`Client::settle_payment`]. Calls `report_refusal` with each refusal `overloaded` of the
-    /// first submission, which may explain why the payment expires.
-    pub async fn settle_with_refusal_callback(
+    pub(crate) async fn settle_submission(
         &self,
-        signed: &SignedPayment,
-        report_refusal: impl Fn(&ClientError),
+        signed: Submission<'_>,
     ) -> Result<PaymentResponse, SubmitError> {
         let (hedge_delay, refusal) = (self.get_hedge_delay().unwrap_or_default(), Notify::new());
-        let report_refusal = |error: &ClientError| {
-            refusal.notify_one();
-            report_refusal(error);
-        };
+        let report_refusal = || refusal.notify_one();
         let submission = Box::pin(self.resubmit_to_nodes(signed, &report_refusal));
         match self.submission_window.run_submission(hedge_delay, &refusal, submission).await {
             Ok(response) if response.status.is_terminal() => Ok(response),
             Err(error @ SubmitError::NotAccepted(_)) => Err(error),
-            _ => self.wait_for_submitted(signed).await,
+            _ => self.wait_for_submission(signed).await,
         }
     }
 
@@ -209,10 +203,17 @@ impl Client {
         &self,
         signed: &SignedPayment,
     ) -> Result<PaymentResponse, SubmitError> {
-        let response = (self.poll_status(signed.id, Some(signed)).await)
-            .map_err(|error| SubmitError::Undecided(signed.id, error))?;
+        self.wait_for_submission(Submission::Payment(signed)).await
+    }
+
+    pub(crate) async fn wait_for_submission(
+        &self,
+        signed: Submission<'_>,
+    ) -> Result<PaymentResponse, SubmitError> {
+        let response = (self.poll_status(signed.get_id(), Some(signed)).await)
+            .map_err(|error| SubmitError::Undecided(signed.get_id(), error))?;
         if response.status == PaymentStatus::Expired {
-            self.check_payment_chain(signed)?;
+            self.check_chain(signed)?;
         }
         Ok(response)
     }
@@ -226,7 +227,7 @@ impl Client {
     async fn poll_status(
         &self,
         id: PaymentId,
-        signed: Option<&SignedPayment>,
+        signed: Option<Submission<'_>>,
     ) -> Result<PaymentResponse, ClientError> {
         let polled_index = &AtomicUsize::new(self.get_preferred_index());
         let hedged_polls = async {
@@ -255,7 +256,7 @@ impl Client {
         &self,
         polled_index: &AtomicUsize,
         id: PaymentId,
-        signed: Option<&SignedPayment>,
+        signed: Option<Submission<'_>>,
     ) -> Result<PaymentResponse, ClientError> {
         let mut first_index = polled_index.load(Relaxed);
         loop {
@@ -277,7 +278,7 @@ impl Client {
             }
             if let (PaymentStatus::Unknown, Some(signed)) = (response.status, signed) {
                 // A refusal says nothing about the first submission; the status decides.
-                let _ = self.submit_payment(signed).await;
+                let _ = self.submit_to_nodes(signed, None, &|| {}).await;
             }
             min_interval.await;
             // The next node shows whether the payment has left this one.

@@ -9,7 +9,7 @@ use quick_cache::sync::Cache;
 use slotfin_crypto::{EpochKeys, KeyError, ValidatorKeys};
 use slotfin_types::{
     BlockHeader, Certificate, ChainSpec, ChangeVerifier, Epoch, Handover, HandoverError, Hash,
-    Outcome, PaymentId, Receipt, ReceiptError, Slot, hash_parts,
+    Outcome, PaymentId, Receipt, ReceiptError, Slot, Transaction, hash_parts,
 };
 use ssz::Encode as _;
 
@@ -43,8 +43,14 @@ pub enum VerificationError {
     #[error("the checkpoint contradicts the verified handover that ends epoch {0}")]
     ContradictoryCheckpoint(Epoch),
     /// The receipt is authentic, and proves that the payment with this id had no effect.
-    #[error("payment {0} was declined for insufficient funds, so no money moved")]
+    #[error("payment {0} was declined, so no money moved")]
     Declined(PaymentId),
+    /// The receipt is authentic, but the entry of a transaction with this id moves no money.
+    #[error("entry {0} of a transaction moves no money")]
+    NoPayment(PaymentId),
+    /// The receipt with this id is not that of a whole transaction.
+    #[error("the receipt of {0} holds no whole transaction")]
+    NoTransaction(PaymentId),
 }
 
 /// Verifies the receipts of one chain. Reuse it: its construction checks every validator's key,
@@ -164,6 +170,22 @@ impl ReceiptVerifier {
     /// Succeeds only if `receipt.payment` moved money in the finalized chain, and returns the
     /// header of its block. The caller must compare recipient, amount and reference with its order.
     pub fn verify_paid<'a>(
+        &self,
+        receipt: &'a Receipt,
+    ) -> Result<&'a BlockHeader, VerificationError> {
+        let header = self.verify_applied(receipt)?;
+        // The fields of any other entry are no recipient and no reference.
+        receipt.payment.is_row().then_some(header).ok_or(VerificationError::NoPayment(receipt.id))
+    }
+
+    /// Succeeds only if `receipt` is that of a transaction's id, and all of its operations applied in
+    /// the finalized chain.
+    pub fn verify_transaction(&self, receipt: &Receipt) -> Result<Transaction, VerificationError> {
+        self.verify_applied(receipt)?;
+        receipt.transaction.clone().ok_or(VerificationError::NoTransaction(receipt.id))
+    }
+
+    fn verify_applied<'a>(
         &self,
         receipt: &'a Receipt,
     ) -> Result<&'a BlockHeader, VerificationError> {

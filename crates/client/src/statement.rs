@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use slotfin_types::{
     AccountKey, Height, Reference, UnixMs,
-    api::{ErrorCode, StatusResponse},
+    api::StatusResponse,
     statement::{Order, StatementResponse},
 };
 
@@ -58,38 +58,11 @@ impl Client {
         account: AccountKey,
         query: &StatementQuery,
     ) -> Result<StatementResponse, ClientError> {
-        self.fetch_statement_page(account, query, "").await
-    }
-
-    /// Like [`Client::list_account_payments`], without the credits. Any page may be empty.
-    pub async fn list_account_debits(
-        &self,
-        account: AccountKey,
-        query: &StatementQuery,
-    ) -> Result<StatementResponse, ClientError> {
-        let mut page = self.fetch_statement_page(account, query, "&credits=false").await?;
-        page.payments.retain(|entry| entry.payment.sender == account);
-        Ok(page)
-    }
-
-    /// `filter` is appended to the query, except at a node of an earlier release, which refuses it.
-    async fn fetch_statement_page(
-        &self,
-        account: AccountKey,
-        query: &StatementQuery,
-        filter: &str,
-    ) -> Result<StatementResponse, ClientError> {
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as UnixMs;
         let parameters = serde_urlencoded::to_string(query).expect("each field is a scalar");
         let path = &format!("/v1/accounts/{account}/payments?{parameters}");
         self.try_nodes(|node| async move {
-            let page: StatementResponse =
-                match node.endpoint.get_json(&format!("{path}{filter}"), Duration::ZERO).await {
-                    Err(error) if !filter.is_empty() && error.get_code() == Some(ErrorCode::Malformed) => {
-                        node.endpoint.get_json(path, Duration::ZERO).await?
-                    }
-                    result => result?,
-                };
+            let page: StatementResponse = node.endpoint.get_json(path, Duration::ZERO).await?;
             let status = self.fetch_checked_status(node).await?;
             match query.describe_passed_bound(&status, time_ms).filter(|_| page.is_open_ended) {
                 None => Ok(page),

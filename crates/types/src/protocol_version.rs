@@ -16,7 +16,7 @@ impl ProtocolVersion {
     /// The highest version that this release supports. It supports all from [`Self::BASE`] on.
     pub const LATEST: Self = Self::TRANSACTIONS;
     /// The version that `slotfin genesis` and `slotfin devnet` give a new chain.
-    pub const NEW_CHAIN_DEFAULT: Self = Self::BASE;
+    pub const NEW_CHAIN_DEFAULT: Self = Self::TRANSACTIONS;
     /// The versions that this release supports.
     pub const SUPPORTED: RangeInclusive<Self> = Self::BASE..=Self::LATEST;
 

@@ -63,28 +63,27 @@ impl NodeOptions {
     }
 }
 
-/// Whether to wait for a terminal status, and for how long.
+/// How long to wait for a terminal status.
 #[derive(clap::Args)]
-#[command(group(clap::ArgGroup::new("waiting").multiple(true)))]
-pub struct WaitOptions {
-    /// Wait until the payment is finalized (exit code 0), declined or expired (1)
-    #[arg(long, group = "waiting")]
-    pub wait: bool,
-    /// Stop waiting after this many seconds, with exit code 3 [default: 30 slots]
-    #[arg(long, value_name = "S", requires = "waiting")]
+pub struct TimeoutOption {
+    /// Stop waiting after this many seconds without a finalized payment, with exit code 3 [default: 30 slots]
+    #[arg(long, value_name = "S")]
     timeout_s: Option<u32>,
 }
 
-impl WaitOptions {
+impl TimeoutOption {
+    /// `None` for the default.
+    pub fn get_timeout(&self) -> Option<Duration> {
+        self.timeout_s.map(|seconds| Duration::from_secs(seconds.into()))
+    }
+
     /// Sleeps for the timeout, and returns the message that reports it.
-    pub async fn wait_for_timeout(&self, client: &Client) -> String {
+    async fn wait_for_timeout(&self, client: &Client) -> String {
         let start = tokio::time::Instant::now();
         loop {
             // The client learns the slot duration with its first answer.
             let default_timeout = client.get_slot_duration() * DEFAULT_TIMEOUT_SLOTS;
-            let timeout = self
-                .timeout_s
-                .map_or(default_timeout, |seconds| Duration::from_secs(seconds.into()));
+            let timeout = self.get_timeout().unwrap_or(default_timeout);
             match timeout.checked_sub(start.elapsed()) {
                 Some(remaining) => {
                     tokio::time::sleep(remaining.min(client.get_slot_duration())).await

@@ -4,11 +4,16 @@ use std::{io::Write as _, process::ExitCode};
 
 use serde::Serialize;
 use serde_json::json;
-use slotfin_client::{ClientError, SubmitError, VerificationError};
-use slotfin_types::api::{PaymentResponse, PaymentStatus};
+use slotfin_client::{ClientError, LaneError, SubmitError, VerificationError};
+use slotfin_types::{
+    DeclineCode,
+    api::{PaymentResponse, PaymentStatus},
+};
 
 /// The payment may still be finalized, so a script must not pay again.
 pub const UNDECIDED_EXIT_CODE: u8 = 3;
+/// The error code for a `--name` that has applied other operations.
+pub const LANE_MISMATCH_CODE: &str = "lane_mismatch";
 
 /// Selects text or JSON.
 #[derive(Clone, Copy, clap::Args)]
@@ -36,8 +41,14 @@ impl Output {
         if let (Some(height), Some(slot)) = (response.height, response.slot) {
             text += &format!(" at height {height}, slot {slot}");
         }
-        if response.reason.is_some() {
-            text += ": insufficient funds";
+        // A node of an earlier release gives only `reason`.
+        if let Some(code) =
+            response.decline_code.or(response.reason.map(|_| DeclineCode::InsufficientFunds))
+        {
+            text += &format!(": {}", code.to_string().replace('_', " "));
+        }
+        if let Some(index) = response.operation_index {
+            text += &format!(" at row {}", u32::from(index) + 1);
         }
         let exit_code = match response.status {
             PaymentStatus::Declined | PaymentStatus::Expired => ExitCode::FAILURE,
@@ -102,9 +113,15 @@ fn get_error_code(error: &anyhow::Error) -> String {
         (Some(ClientError::Unreachable { .. } | ClientError::NoResponse { .. }), _) => {
             "unavailable".into()
         }
-        (Some(ClientError::InvalidRecipient(_)), _) => "malformed".into(),
+        (Some(ClientError::InvalidRecipient(_) | ClientError::InvalidTransaction(_)), _) => {
+            "malformed".into()
+        }
         (_, Some(VerificationError::Declined(_))) => "declined".into(),
         (_, Some(_)) => "invalid_receipt".into(),
-        _ => "failed".into(),
+        _ => match error.downcast_ref() {
+            Some(LaneError::Mismatch(_)) => LANE_MISMATCH_CODE.into(),
+            Some(LaneError::Undecided(_)) => "unavailable".into(),
+            _ => "failed".into(),
+        },
     }
 }

@@ -5,13 +5,16 @@ use std::{fmt::Display, path::PathBuf, process::ExitCode};
 use anyhow::{Context as _, bail};
 use serde_json::json;
 use slotfin_client::VerificationError;
-use slotfin_types::{AccountKey, Payment, PaymentId, Receipt, Reference};
+use slotfin_types::{
+    AccountKey, Payment, PaymentId, Receipt, Reference, SignedTransaction, Transaction,
+};
 
 use super::{
     client_options::NodeOptions,
     output::Output,
     output_file::write_output_file,
     receipt_shrinking::{ShrinkArgs, shrink_receipt},
+    transaction::describe_operation,
     trust_options::{KeptCheckpoint, TrustOptions, read_json},
 };
 
@@ -28,7 +31,8 @@ pub struct Args {
 enum Action {
     /// Download the receipt of a finalized or declined payment, without verifying it
     Fetch(FetchArgs),
-    /// Check offline that a receipt proves a payment; exit code 0 means that the money moved
+    /// Check offline that a receipt proves a payment; exit code 0 means that the money moved, or that
+    /// the whole transaction applied
     Verify(VerifyArgs),
     /// Rewrite a valid receipt that is refused for the size of a proof; needs no node
     Shrink(ShrinkArgs),
@@ -36,7 +40,7 @@ enum Action {
 
 #[derive(clap::Args)]
 struct FetchArgs {
-    /// The payment's id
+    /// The id of a payment, a transaction or one of its rows
     id: PaymentId,
     /// Write the receipt to this new file [default: standard output]
     #[arg(long = "out", value_name = "FILE")]
@@ -104,19 +108,79 @@ fn verify_receipt(args: &VerifyArgs, output: Output) -> anyhow::Result<ExitCode>
     let file = args.file.display();
     let receipt: Receipt =
         read_json(&args.file).with_context(|| format!("cannot load the receipt {file}"))?;
-    let header = match args.trust.verify_paid(&receipt, &args.kept_checkpoint)? {
+    let verification = args.trust.run_verifier(&args.kept_checkpoint, |verifier| {
+        match receipt.transaction.is_none() {
+            true => verifier.verify_paid(&receipt).map(|_| None),
+            false => verifier.verify_transaction(&receipt).map(Some),
+        }
+    });
+    let transaction = match verification? {
         Err(error @ VerificationError::BeforeCheckpoint(..)) => bail!(
             "{file} is no proof of payment: {error}; for an old receipt from a source that you trust, \
              pass --allow-retired-keys and no later --checkpoint"
         ),
         result => result.with_context(|| format!("{file} is no proof of payment"))?,
     };
-    let Payment { sender, recipient, amount, reference, .. } = receipt.payment;
-    check_field("recipient", recipient, args.recipient)?;
-    check_field("amount", amount, args.amount)?;
-    check_field("reference", reference, args.reference)?;
+    match transaction {
+        None => args
+            .check_order(&receipt.payment)
+            .and_then(|()| print_payment(&receipt, &receipt.payment, output)),
+        Some(transaction) if args.reference.is_none() => {
+            print_transaction(&receipt, &transaction, output)
+        }
+        Some(transaction) => {
+            // Rows do not depend on the signatures.
+            let signatures = vec![Default::default(); transaction.signers.len()];
+            let entries =
+                SignedTransaction { transaction, signatures }.encode_entries(&receipt.chain_id);
+            let mut rows = entries.iter().filter(|entry| entry.is_row());
+            let row = rows.find(|row| args.check_order(row).is_ok()).context(
+                "the receipt is of another payment: no row of its transaction has these --to, --amount and --reference",
+            )?;
+            print_payment(&receipt, row, output)
+        }
+    }
+}
+
+impl VerifyArgs {
+    fn check_order(&self, payment: &Payment) -> anyhow::Result<()> {
+        check_field("recipient", payment.recipient, self.recipient)?;
+        check_field("amount", payment.amount, self.amount)?;
+        check_field("reference", payment.reference, self.reference)
+    }
+}
+
+/// `receipt` is verified.
+fn print_transaction(
+    receipt: &Receipt,
+    transaction: &Transaction,
+    output: Output,
+) -> anyhow::Result<ExitCode> {
+    let (Transaction { sender, operations, lane, lane_count, .. }, header) =
+        (transaction, &receipt.headers[0]);
+    let (id, height, sender_address) = (receipt.id, header.height, sender.to_address());
+    let lines = operations
+        .iter()
+        .map(|operation| format!("applied    {}\n", describe_operation(operation)));
+    output.print_result(
+        &json!({
+            "applied": true, "id": id, "chain_id": receipt.chain_id, "sender": sender,
+            "sender_address": sender_address, "operations": operations, "lane": lane,
+            "lane_count": lane_count, "height": height, "slot": header.slot,
+        }),
+        &format!(
+            "{}sender     {sender}  {sender_address}\nid         {id}\nheight     {height}",
+            String::from_iter(lines)
+        ),
+    )
+}
+
+/// `receipt` is verified, and has `payment`.
+fn print_payment(receipt: &Receipt, payment: &Payment, output: Output) -> anyhow::Result<ExitCode> {
+    let (Payment { sender, recipient, amount, reference, .. }, header) =
+        (*payment, &receipt.headers[0]);
     let [sender_address, recipient_address] = [sender, recipient].map(|key| key.to_address());
-    let (id, height) = (receipt.id, header.height);
+    let (id, height) = (payment.compute_id(&receipt.chain_id), header.height);
     output.print_result(
         &json!({
             "paid": true, "id": id, "chain_id": receipt.chain_id, "sender": sender,

@@ -40,7 +40,7 @@ fn shrink_proofs(spec: &ChainSpec, receipt: &mut Receipt) -> anyhow::Result<()> 
     }
     shrink_proof(&mut receipt.finality_proof);
     match ReceiptVerifier::new(spec.clone())?.verify_paid(receipt) {
-        Ok(_) | Err(VerificationError::Declined(_)) => Ok(()),
+        Ok(_) | Err(VerificationError::Declined(_) | VerificationError::NoPayment(_)) => Ok(()),
         Err(error) => Err(error.into()),
     }
 }

@@ -20,7 +20,7 @@ use slotfin_types::{
 
 use super::{balance::Owner, client_options::NodeOptions};
 
-const HEADER: &str = "time,height,direction,status,amount,balance_change,counterparty,counterparty_address,reference,id";
+const HEADER: &str = "time,height,direction,status,amount,balance_change,counterparty,counterparty_address,reference,id,kind,transaction_id";
 const PAGE_PAYMENT_COUNT: usize = 1_000;
 
 /// The arguments of `slotfin statement`.
@@ -105,10 +105,12 @@ fn write_row(output: &mut impl Write, entry: &StatementEntry) -> anyhow::Result<
     };
     let change = if status == PaymentStatus::Finalized { sign * i128::from(amount) } else { 0 };
     let (time, height) = (Timestamp::from_millisecond(entry.time_ms.try_into()?)?, entry.height);
+    let kind = entry.payment.kind.map_or("payment".into(), |kind| kind.to_string());
+    let transaction_id = entry.payment.transaction_id.map(|id| id.to_string()).unwrap_or_default();
     let address = counterparty.to_address();
     Ok(writeln!(
         output,
-        "{time:.3},{height},{direction},{status},{amount},{change},{counterparty},{address},{reference},{id}"
+        "{time:.3},{height},{direction},{status},{amount},{change},{counterparty},{address},{reference},{id},{kind},{transaction_id}"
     )?)
 }
 

@@ -7,11 +7,11 @@ use std::{
 
 use anyhow::Context as _;
 use serde::de::DeserializeOwned;
-use slotfin_client::{ReceiptVerifier, VerificationError};
+use slotfin_client::ReceiptVerifier;
 use slotfin_crypto::{EpochKeys, ValidatorKeys};
 use slotfin_node::{read_checkpoint, read_genesis};
 use slotfin_types::{
-    BlockHeader, Handover, Hash, Receipt, ValidatorSets,
+    Handover, Hash, ValidatorSets,
     directories::create_directories_with_mode,
     text::{MAX_JSON_FILE_BYTES, read_text_file},
 };
@@ -23,10 +23,10 @@ use super::{output_file::write_output_file, state_directory::StateDirectory};
 pub struct TrustOptions {
     /// The chain's genesis.json, from a source that you trust
     #[arg(long, value_name = "FILE")]
-    genesis: PathBuf,
+    pub genesis: PathBuf,
     /// A trusted checkpoint: a copy of /v1/handovers from a node that you trust
     #[arg(long, value_name = "FILE")]
-    checkpoint: Option<PathBuf>,
+    pub checkpoint: Option<PathBuf>,
 }
 
 /// Parses the JSON file at `path`.
@@ -53,13 +53,13 @@ impl TrustOptions {
         Ok(EpochKeys::new(sets, keys))
     }
 
-    /// Verifies `receipt` with no key that was retired before the checkpoint, or before the one that
-    /// `kept` has. Returns the header of its block.
-    pub fn verify_paid<'a>(
+    /// Calls `verify_receipt` with a verifier that trusts no key that was retired before the
+    /// checkpoint, or before the one that `kept` has.
+    pub fn run_verifier<T>(
         &self,
-        receipt: &'a Receipt,
         kept: &KeptCheckpoint,
-    ) -> anyhow::Result<Result<&'a BlockHeader, VerificationError>> {
+        verify_receipt: impl FnOnce(&ReceiptVerifier) -> T,
+    ) -> anyhow::Result<T> {
         let spec = read_genesis(&self.genesis)?;
         let kept_path = kept.find_path(spec.chain_id);
         let mut verifier = ReceiptVerifier::new(spec).context("invalid genesis")?;
@@ -69,7 +69,7 @@ impl TrustOptions {
                 .with_context(|| describe_failure(path))?;
         }
         let trusted_epoch = verifier.get_trusted_epoch();
-        let result = verifier.verify_paid(receipt);
+        let result = verify_receipt(&verifier);
         // The verdict holds without the file, and an exit code of 1 would deny the payment.
         if let Some(path) = kept_path.filter(|_| verifier.get_trusted_epoch() > trusted_epoch)
             && let Err(error) = save_checkpoint(&path, &verifier.export_checkpoint())
@@ -92,6 +92,11 @@ pub struct KeptCheckpoint {
 }
 
 impl KeptCheckpoint {
+    /// The checkpoint in `state`, without retired keys.
+    pub fn new(state: StateDirectory) -> Self {
+        Self { state, allow_retired_keys: false }
+    }
+
     fn find_path(&self, chain_id: Hash) -> Option<PathBuf> {
         let directory = self.state.get_path().ok().filter(|_| !self.allow_retired_keys)?;
         std::path::absolute(directory.join(format!("checkpoint-{chain_id}.json"))).ok()

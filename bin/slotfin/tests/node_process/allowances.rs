@@ -9,6 +9,7 @@ use crate::{harness::TestNetwork, support::create_command};
 fn an_exhausted_allowance_is_reported_at_once_with_its_limit_and_time() {
     let mut network = TestNetwork::create_files(1);
     network.genesis.max_new_accounts_per_slot = Some(8);
+    network.genesis.protocol_version = slotfin_types::ProtocolVersion::TRANSACTIONS;
     network.write_genesis();
     let node = network.start_ready_nodes(1).remove(0);
     let run_pay = |arguments: &str| {
@@ -21,11 +22,12 @@ fn an_exhausted_allowance_is_reported_at_once_with_its_limit_and_time() {
     node.wait_until_finalized(&node.submit_payment(5));
     let rows = (0..3).map(|index| format!("{},1\n", get_account([0, 10, 11][index])));
     network.write_file("payroll.csv", format!("recipient,amount\n{}", String::from_iter(rows)));
-    for flag in ["--dry-run", "--trust-state-dir"] {
-        let (exit_code, text) = run_pay(&format!("--devnet-wallet 1 --file payroll.csv {flag}"));
+    for flag in ["--dry-run", ""] {
+        let (exit_code, text) =
+            run_pay(&format!("--devnet-wallet 1 --file payroll.csv --name may {flag}"));
         assert_eq!(exit_code, Some(1), "{text}");
-        let expected = "2 recipients have no account, but the payer's balance allows it to create 1 more \
-                        under max_new_accounts_per_slot (8)";
+        let expected = "2 recipients have no account, and the lane of --name counts as 2 more, but \
+                        the payer's balance allows it to create 1 under max_new_accounts_per_slot (8)";
         assert!(text.contains("nothing was sent") && text.contains(expected), "{text}");
     }
 

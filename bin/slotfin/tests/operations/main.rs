@@ -10,8 +10,10 @@ mod payrolls;
 mod proxy;
 mod runbook;
 mod setup;
+mod single_node;
 #[path = "../support/mod.rs"]
 mod support;
 mod tls;
+mod transactions;
 mod verdicts;
 mod workspace;

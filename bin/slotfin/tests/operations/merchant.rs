@@ -6,11 +6,12 @@ use slotfin_client::WalletKey;
 
 use crate::{
     network::{OBSERVER_INDEX, RETRY_FLAG, start_network},
+    proxy::{Proxy, Request},
     support::{ChildGuard, wait_until},
     workspace::Workspace,
 };
 
-const PAY_COMMAND: &str = "pay --key-file payer.wallet.json --file payroll.csv";
+const PAY_COMMAND: &str = "pay --key-file payer.wallet.json --file payroll.csv --name may";
 const ROW_COUNT: u64 = 1_200;
 
 fn derive_address(wallet_index: u64) -> String {
@@ -48,28 +49,31 @@ fn an_interrupted_payroll_pays_each_row_once() {
     workspace.write_file("payroll.csv", &format!("Name;Recipient;Amount\r\n{rows}"));
     let total = workspace.get_field(&format!("{PAY_COMMAND} --dry-run {observer_flags}"), "total");
     assert_eq!(total, "720600");
-    let state_entry = std::fs::read_dir(workspace.resolve_path("state")).unwrap().next().unwrap();
-    let state_file = &state_entry.unwrap().path().display().to_string();
 
     let command = format!("{PAY_COMMAND} {observer_flags}");
-    let child = ChildGuard::spawn(workspace.build_command(&command).stderr(Stdio::null()));
-    // The kill comes once a node has the first payment.
-    wait_until(|| {
-        let state = workspace.read_file(state_file);
-        let id = state.split_once("\"id\":\"").and_then(|(_, suffix)| suffix.get(..64));
-        id.is_some_and(|id| {
-            workspace.get_field(&format!("status {id} {observer_flags}"), "status") != "unknown"
-        })
-    });
+    // The kill comes once a node has answered the first request, with 16 of 20 transactions.
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let proxy =
+        Proxy::start(&workspace.get_api_address(OBSERVER_INDEX), async move |request: Request| {
+            let is_submission = request.is_submission();
+            let answer = request.forward_to_node().await;
+            if is_submission {
+                let _ = sender.send(());
+                std::future::pending::<()>().await;
+            }
+            answer
+        });
+    let mut first_command =
+        workspace.build_command(&format!("{PAY_COMMAND} {} {RETRY_FLAG}", proxy.node_flag));
+    let child = ChildGuard::spawn(first_command.stderr(Stdio::null()));
+    wait_until(|| receiver.try_recv().is_ok());
     drop(child);
-    let torn_state = workspace.read_file(state_file) + "{\"payment\":";
-    workspace.write_file(state_file, &torn_state);
     assert_eq!(workspace.expect_success(&command)["finalized_count"], ROW_COUNT);
     assert_eq!(workspace.expect_success(&command)["previously_finalized_count"], ROW_COUNT);
 
     workspace.write_file("payroll.csv", &format!("to,amount\n{},999999\n", derive_address(0)));
-    workspace.expect_error(&command, "1200 of that file's paid rows are changed or missing");
-    let command = format!("{command} --skip-paid");
+    workspace.expect_error(&command, "the lane has applied 1200 operations that differ");
+    let command = command.replace("--name may", "--name june");
     workspace.expect_error(&command, "total 999999, but the payer's balance is 279400");
 
     let stored_payment = format!(
@@ -118,6 +122,8 @@ fn check_statement(workspace: &Workspace, observer_flags: &str) {
         let mut fields = text.lines().map(|line| line.split(',').nth(5).unwrap());
         assert_eq!(fields.next(), Some("balance_change"));
         let mut changes: Vec<i64> = fields.map(|field| field.parse().unwrap()).collect();
+        // A row that both commands have sent is also listed as declined.
+        changes.retain(|change| *change != 0);
         changes.sort_unstable();
         assert_eq!(changes, Vec::from_iter(-(row_count as i64)..0));
     }

@@ -20,7 +20,7 @@ pub struct Request {
 impl Request {
     pub fn is_submission(&self) -> bool {
         self.method == Method::POST
-            && matches!(self.uri.path(), "/v1/payments" | "/v1/payments/batch")
+            && matches!(self.uri.path(), "/v1/payments" | "/v1/payments/batch" | "/v1/transactions")
     }
 
     pub async fn forward_to_node(self) -> Answer {

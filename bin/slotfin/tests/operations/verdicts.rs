@@ -193,3 +193,15 @@ fn a_refusal_does_not_decide_a_payment_that_an_earlier_command_has_recorded() {
         network.expect_output(&command, expected_code, "insufficient_funds");
     }
 }
+
+#[test]
+fn a_torn_record_does_not_hide_the_next_payment() {
+    let (_node, network, command) = start_network();
+    std::fs::create_dir(network.get_directory().join("state")).unwrap();
+    network.write_file("state/payments.jsonl", &"{\"id\":\"00");
+    let id = network.expect_success(&command)["id"].take();
+    let records =
+        std::fs::read_to_string(network.get_directory().join("state/payments.jsonl")).unwrap();
+    let record = records.lines().last().unwrap().parse::<serde_json::Value>();
+    assert_eq!(record.expect("the last record is unreadable")["id"], id);
+}

@@ -1,0 +1,94 @@
+//! Refuses the payrolls of earlier releases. No lane knows their payments, so it would pay them again.
+
+use std::{fs, io::Read as _, path::Path, process::ExitCode};
+
+use anyhow::{Context as _, bail, ensure};
+use serde::Deserialize;
+use slotfin_types::AccountKey;
+
+use crate::commands::{output::Output, state_directory::StateDirectory, transaction::LaneName};
+
+const USAGE_EXIT_CODE: u8 = 2;
+/// The first line of a marker or a state file is shorter.
+const MAX_HEADER_BYTES: u64 = 1 << 16;
+const UPGRADE_STEP: &str = "First finish each started payroll with the earlier release, and delete its \
+    .paid and .state files. Never pay such a file with --name: the chain would pay all of its rows again";
+
+/// They give the upgrade step instead of the error for an unknown flag.
+#[derive(clap::Args)]
+pub struct RemovedFlags {
+    #[arg(long, hide = true)]
+    repeat: Option<String>,
+    #[arg(long, hide = true, overrides_with = "skip_paid")]
+    #[arg(aliases = ["allow-missing-history", "assume-no-rollback", "trust-state-dir"])]
+    skip_paid: bool,
+}
+
+impl RemovedFlags {
+    pub fn is_any_present(&self) -> bool {
+        self.repeat.is_some() || self.skip_paid
+    }
+}
+
+/// Reports a command line of an earlier release.
+pub fn refuse_command(output: Output) -> anyhow::Result<ExitCode> {
+    let message = format!(
+        "nothing was sent. `pay --file` now needs --name NAME, such as --name 2027-02, and pays each row \
+         once for that name. --repeat, --skip-paid, --allow-missing-history, --assume-no-rollback and \
+         --trust-state-dir are removed. {UPGRADE_STEP}"
+    );
+    eprintln!("error: {message}");
+    output.print_json_error("malformed", &message)?;
+    Ok(USAGE_EXIT_CODE.into())
+}
+
+#[derive(Deserialize)]
+struct SidecarHeader {
+    payer: AccountKey,
+}
+
+fn read_payer(path: &Path) -> Option<AccountKey> {
+    let reader = std::io::BufReader::new(fs::File::open(path).ok()?.take(MAX_HEADER_BYTES));
+    let header: SidecarHeader =
+        serde_json::Deserializer::from_reader(reader).into_iter().next()?.ok()?;
+    Some(header.payer)
+}
+
+/// Fails if an earlier release has paid this payroll, or another of `payer` in its directory. That
+/// one may have been renamed or copied since.
+pub fn check_sidecar_files(payroll_path: &Path, payer: AccountKey) -> anyhow::Result<()> {
+    let payroll_path = &std::path::absolute(payroll_path)?;
+    let directory = payroll_path.parent().unwrap_or(payroll_path);
+    for entry in
+        fs::read_dir(directory).with_context(|| format!("cannot list {}", directory.display()))?
+    {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == "paid" || extension == "state")
+            && path.is_file()
+            && (path.with_extension("") == *payroll_path || read_payer(&path) == Some(payer))
+        {
+            bail!(
+                "nothing was sent: {} shows that an earlier release has paid from this directory. {UPGRADE_STEP}",
+                path.display()
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Fails if the log of an earlier release has a payroll of `payer` with `--repeat NAME`. Replacing that
+/// flag by `--name` would pay it again.
+pub fn check_repeat_name(
+    directory: &StateDirectory,
+    payer: AccountKey,
+    name: &LaneName,
+) -> anyhow::Result<()> {
+    let lines = directory.iter_lines(&format!("payrolls-{payer}-"), "\"repeat_name\":".into());
+    let mut old_names =
+        lines.filter_map(|line| line["run"]["repeat_name"].as_str()?.parse::<LaneName>().ok());
+    ensure!(
+        old_names.all(|old_name| old_name != *name),
+        "nothing was sent: --state-dir shows that an earlier release has paid this name with --repeat. {UPGRADE_STEP}"
+    );
+    Ok(())
+}

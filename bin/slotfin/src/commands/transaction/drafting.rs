@@ -1,0 +1,74 @@
+//! `--draft`: writes operations to a file that their signers sign offline.
+
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::ensure;
+use slotfin_client::{Client, Draft, DraftTerms, TransactionSigner};
+use slotfin_types::AccountKey;
+
+use super::LaneRun;
+use crate::commands::{
+    draft::{print_draft, write_draft},
+    output::Output,
+};
+
+const DEFAULT_VALID_HOURS: u32 = 24;
+
+#[derive(clap::Args)]
+pub struct DraftOptions {
+    /// Send nothing; write this new file for `slotfin draft sign`, with the signatures of any given keys
+    #[arg(long, value_name = "FILE", requires = "name")]
+    pub draft: Option<PathBuf>,
+    /// For how long the draft can be signed and submitted [default: 24]
+    #[arg(long, value_name = "HOURS", requires = "draft", value_parser = clap::value_parser!(u32).range(1..))]
+    valid_hours: Option<u32>,
+    /// Let only these keys sign the draft [default: each of the sender's signers]
+    #[arg(long = "signer", value_name = "ACCOUNT", requires = "draft")]
+    candidates: Vec<AccountKey>,
+}
+
+impl DraftOptions {
+    pub async fn create_draft(
+        &self,
+        client: &Client,
+        signer: &TransactionSigner,
+        run: &LaneRun<'_>,
+        path: &Path,
+        output: Output,
+    ) -> anyhow::Result<ExitCode> {
+        let (sender, operations) = (signer.get_account(), run.get_remaining().to_vec());
+        let signer_set = client.get_signer_set(sender).await?;
+        let signer_subsets =
+            DraftTerms::list_signer_subsets(&signer_set, &operations, &self.candidates);
+        ensure!(
+            !signer_subsets.is_empty(),
+            "the keys of --signer do not meet the threshold of the sender ({}), or that of its new signers",
+            signer_set.threshold
+        );
+        let (chain_id, first_expiry_slot) = client.choose_expiry_slot().await?;
+        let status = client.get_node_status().await?;
+        let valid_ms = u64::from(self.valid_hours.unwrap_or(DEFAULT_VALID_HOURS)) * 3_600_000;
+        let valid_slots = valid_ms.div_ceil(status.slot_duration_ms.max(1));
+        let mut draft = Draft::new(DraftTerms {
+            chain_id,
+            sender,
+            position: run.get_position(),
+            operations,
+            first_expiry_slot,
+            last_expiry_slot: first_expiry_slot
+                .saturating_add(valid_slots.try_into().unwrap_or(u32::MAX)),
+            signer_subsets,
+        })?;
+        ensure!(
+            !run.is_atomic || draft.count_transactions() == 1,
+            "the operations need {} transactions, so they cannot be atomic",
+            draft.count_transactions()
+        );
+        signer.get_keys().iter().try_for_each(|key| draft.add_signatures(key))?;
+        write_draft(path, &draft)?;
+        print_draft(&draft, status.genesis_time_ms, status.slot_duration_ms, output)
+    }
+}

@@ -1,0 +1,135 @@
+//! Follows the pages on splits, shared control and issuing.
+
+use std::fs;
+
+use slotfin_crypto::DEVNET_WALLET_BALANCE;
+
+use crate::single_node::{SUPPLY, SingleNode, get_address};
+
+#[test]
+fn a_split_is_paid_whole_or_not_at_all_and_has_a_receipt() {
+    let network = &SingleNode::start("");
+    let reference = format!("--reference {:032}", 42);
+    let command = format!("pay --devnet-wallet 0 @node {reference} --split @20=900 --split");
+    network.expect_output(&format!("{command} @21={DEVNET_WALLET_BALANCE}"), 1, "would_decline");
+    network.expect_output(&format!("{command} @21=0"), 2, "the amount is no integer from 1");
+    let too_many = format!("{command} @21=1 {}", "--split @21=1 ".repeat(61));
+    network.expect_output(&too_many, 1, "the transaction has 65 entries");
+    assert_eq!(network.get_balance(20), 0);
+
+    let id = network.expect_success(&format!("{command} @21=100"))["id"].take();
+    let id = id.as_str().unwrap();
+    assert_eq!([20, 21].map(|index| network.get_balance(index)), [900, 100]);
+    assert_eq!(network.expect_success(&format!("status {id} @node"))["status"], "finalized");
+    let statement = network.fetch_route(&format!("/v1/accounts/{}/payments", get_address(21)));
+    for (id, file) in
+        [(id, "whole.json"), (statement["payments"][0]["id"].as_str().unwrap(), "row.json")]
+    {
+        network.expect_success(&format!("receipt fetch {id} --out {file} @node"));
+        let verify = format!("receipt verify {file} --genesis genesis.json {reference}");
+        assert_eq!(
+            network.expect_success(&format!("{verify} --to @21 --amount 100"))["amount"],
+            "100"
+        );
+        network.expect_output(&format!("{verify} --to @21 --amount 900"), 1, "of another payment");
+        let receipt = fs::read_to_string(network.resolve_path(file)).unwrap();
+        network.write_file(file, &receipt.replace("\"amount\": \"100\"", "\"amount\": \"101\""));
+        network.expect_output(&verify, 1, "is no proof of payment");
+    }
+}
+
+#[test]
+fn a_treasury_is_shared_pays_once_and_rotates_a_key_with_offline_signatures() {
+    let network = &SingleNode::start("");
+    let sign_copy = |source: &str, wallet_index: u64| {
+        let file = format!("{wallet_index}-{source}");
+        fs::copy(network.resolve_path(source), network.resolve_path(&file)).unwrap();
+        network.expect_success(&format!(
+            "draft sign {file} --genesis genesis.json --devnet-wallet {wallet_index}"
+        ));
+    };
+    let share =
+        "set-signers @21 @22 @23 --threshold 2 --from @0 --name share @node --devnet-wallet 0";
+    network.expect_output(share, 1, "new signer set");
+    network.expect_success(&format!("{share} --devnet-wallet 21 --devnet-wallet 22"));
+    assert_eq!(network.expect_success("account @0 @node")["signers"]["threshold"], 2);
+    network.expect_output("pay --devnet-wallet 0 --to @20 --amount 1 @node", 1, "not accepted");
+    let unnamed = "pay --from @0 --devnet-wallet 21 --devnet-wallet 22 --to @20 --amount 1 @node";
+    network.expect_output(unnamed, 1, "--name is required");
+
+    let pay = "pay --from @0 --to @20 --amount 500 --name invoice-1 --draft pay.json @node";
+    assert_eq!(network.expect_success(pay)["is_complete"], false);
+    network.expect_output("draft show pay.json --genesis genesis.json", 0, "pay 500 to @20");
+    network.expect_output(
+        "draft sign pay.json --genesis genesis.json --devnet-wallet 0",
+        1,
+        "is no signer",
+    );
+    (21..=23).for_each(|wallet_index| sign_copy("pay.json", wallet_index));
+    network.expect_output("draft submit 21-pay.json @node", 1, "needs more signatures");
+    network.expect_output(
+        "draft merge 21-pay.json pay.json --out 23-pay.json",
+        1,
+        "not overwritten",
+    );
+    network.expect_success("draft merge 21-pay.json 22-pay.json --out pay.json");
+    let signed_text = fs::read_to_string(network.resolve_path("pay.json")).unwrap();
+    network.write_file("edited.json", &signed_text.replace("\"500\"", "\"900\""));
+    network.expect_output("draft submit edited.json @node", 1, "not for this draft's terms");
+    std::thread::scope(|scope| {
+        for files in ["pay.json --genesis genesis.json", "22-pay.json 23-pay.json"] {
+            scope.spawn(move || network.expect_success(&format!("draft submit {files} @node")));
+        }
+    });
+    assert_eq!(network.get_balance(20), 500);
+
+    // The key of wallet 23 is lost.
+    network.expect_success(
+        "set-signers @21 @22 @24 --threshold 2 --from @0 --name rotate --draft keys.json @node",
+    );
+    (21..=22).for_each(|wallet_index| sign_copy("keys.json", wallet_index));
+    network.expect_success("draft submit 21-keys.json 22-keys.json @node");
+    let pay = "pay --from @0 --to @20 --amount 7 --name invoice-2 @node --devnet-wallet 21 --devnet-wallet";
+    network.expect_output(&format!("{pay} 23 --json"), 1, "unauthorized");
+    network.expect_success(&format!("{pay} 24"));
+    assert_eq!(network.get_balance(20), 507);
+}
+
+#[test]
+fn the_issuer_mints_recovers_a_frozen_wallet_and_burns() {
+    let network = &SingleNode::start("");
+    let (issuer, compliance) = ("--devnet-wallet 30 @node", "--devnet-wallet 31 @node");
+    let get_supply =
+        || network.expect_success("issuer supply @node")["supply"].as_str().unwrap().parse();
+    let mint = format!("issuer mint --amount 1000 --name deposit-1 {issuer}");
+    network.expect_output(&format!("{mint} --json"), 1, "unauthorized");
+    network.apply_change("--issuer @30 --compliance @31");
+    for _ in 0..2 {
+        network.expect_success(&mint);
+        assert_eq!(get_supply(), Ok(SUPPLY + 1_000));
+    }
+
+    let id = network.expect_success(&format!("issuer freeze @1 {compliance}"))["id"].take();
+    network
+        .expect_success(&format!("receipt fetch {} --out freeze.json @node", id.as_str().unwrap()));
+    network.expect_output("receipt verify freeze.json --genesis genesis.json", 0, "freeze @1");
+    assert_eq!(network.expect_success("account @1 @node")["is_frozen"], true);
+    network.expect_output("pay --devnet-wallet 1 --to @2 --amount 1 @node", 1, "frozen");
+    let [frozen_row, other_row] = [1, 20].map(|index| format!("{},5\n", get_address(index)));
+    let payroll = "pay --devnet-wallet 0 --file payroll.csv --name may @node";
+    network.write_file("payroll.csv", &format!("to,amount\n{other_row}{frozen_row}"));
+    network.expect_output(payroll, 1, "row 2 (pay 5 to @1");
+    network.write_file("payroll.csv", &format!("to,amount\n{other_row}"));
+    network.expect_success(payroll);
+
+    network.expect_success(&format!("issuer seize @1 --amount 600 --name theft-1 {issuer}"));
+    network.expect_success(&format!("issuer unfreeze @1 {compliance}"));
+    network.expect_success(&format!("issuer burn --amount 100 --name redemption-1 {issuer}"));
+    assert_eq!(network.expect_success("account @1 @node")["is_frozen"], false);
+    assert_eq!(
+        [1, 20, 30].map(|index| network.get_balance(index)),
+        [DEVNET_WALLET_BALANCE - 600, 5, 1_500]
+    );
+    assert_eq!(get_supply(), Ok(SUPPLY + 900));
+    network.expect_output("statement @30 @node", 0, ",mint,");
+}
