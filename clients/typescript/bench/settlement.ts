@@ -81,7 +81,7 @@ const payrollDurations: string[] = [];
 for (const quarter of [0, 1, 2, 3]) {
   await waitForSlotQuarter(quarter);
   const args = ["pay", "--devnet-wallet=2", `--file=${file}`, `--node=${url}`];
-  args.push(`--state-dir=${join(directory, "state")}`, `--repeat=${quarter}`);
+  args.push(`--state-dir=${join(directory, "state")}`, `--name=${quarter}`);
   payrollDurations.push(await measureSeconds(() => promisify(execFile)(binary, args)));
 }
 console.log(`slotfin pay --file, ${PAYMENT_COUNT} rows: ${payrollDurations.join(", ")}`);

@@ -24,6 +24,7 @@ export class Batcher<Item, Result> {
     private readonly minIntervalMs: number,
     private readonly sendBatch: (items: Item[], signal: AbortSignal) => Promise<Result>,
     private readonly waitUntilReady?: () => Promise<unknown>,
+    private readonly maxItemCount = MAX_BATCH_ITEMS,
   ) {}
 
   /** Resolves to the response to the batch of `item`, and the index of `item` in that batch. */
@@ -41,7 +42,7 @@ export class Batcher<Item, Result> {
 
   #getOpenBatch(): Batch<Item, Result> {
     const batch = this.#openBatch;
-    if (batch && batch.items.length < MAX_BATCH_ITEMS && !batch.controller.signal.aborted)
+    if (batch && batch.items.length < this.maxItemCount && !batch.controller.signal.aborted)
       return batch;
     this.#nextFlush ??= this.#waitForFlush();
     const items: Item[] = [];

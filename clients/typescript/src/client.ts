@@ -1,44 +1,53 @@
-// Queries, submission and waiting. A retry always sends the same signed payment, whose id moves
-// money at most once; nothing here signs a replacement.
+// The client: queries, signing, and the entry points of settlement, lanes and followers.
 
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { normalizeAccount } from "./account.js";
-import { runInScope } from "./cancellation.js";
 import { NodeError, NotAcceptedError, UndecidedError } from "./errors.js";
 import { type Cursor, followBlocks } from "./follower.js";
-import { pollOtherNodes, waitUntilOverdue } from "./hedging.js";
-import { normalizeKey } from "./hex.js";
-import { isTerminal, type Node } from "./node.js";
-import {
-  type ClientOptions,
-  computeCurrentSlot,
-  convertError,
-  isConclusive,
-  isExhaustedLimit,
-  NodePool,
-} from "./node-pool.js";
-import { computeId, encodeMessage } from "./payment-format.js";
+import { normalizeKey, parseHex } from "./hex.js";
+import { Draft, listSignerSubsets } from "./lanes/draft.js";
+import { type LaneNetwork, type LaneOptions, LaneWriter } from "./lanes/writer.js";
+import type { Node } from "./node.js";
+import { type ClientOptions, computeCurrentSlot, NodePool } from "./node-pool.js";
+import { EXPIRY_SLOT_COUNT, Settler } from "./settlement.js";
 import { SigningQueue } from "./signing-queue.js";
-import { MAX_CONCURRENT_SETTLEMENTS, SubmissionWindow } from "./submission-window.js";
+import { MAX_CONCURRENT_SETTLEMENTS } from "./submission-window.js";
+import { checkOperations } from "./transaction-format.js";
+import { type LaneSigner, TransactionSigner } from "./transaction-signer.js";
 import type {
   Account,
+  AccountState,
   Block,
+  Decimal,
   Hex,
+  LanePosition,
+  LaneProgress,
+  LaneRecord,
   NodeStatus,
+  OperationInput,
   PaymentStatus,
   Receipt,
   SignedPayment,
+  SignedTransaction,
+  SignerSet,
   StatementEnd,
   StatementEntry,
   StatementPage,
+  Supply,
   TerminalStatus,
   Transfer,
 } from "./types.js";
 import type { Wallet } from "./wallet.js";
 
-/** The time after which a lost payment is known to be `expired`. */
-const EXPIRY_SLOT_COUNT = 15;
-/** A node refuses a submission with one of these only if its chain lacks the payment. */
-const LOOKUP_REFUSAL_CODES = ["insufficient_funds", "expiry_too_far"];
+const DEFAULT_DRAFT_VALIDITY_MS = 24 * 3_600_000;
+
+export interface DraftOptions {
+  /** For how long the draft can be signed and submitted. Default: a day. */
+  validityMs?: number;
+  /** Only these keys may sign. Default: each of the sender's signers. */
+  signers?: Account[];
+  signal?: AbortSignal;
+}
 
 export interface FollowOptions extends Cursor {
   signal?: AbortSignal;
@@ -59,6 +68,10 @@ export interface StatementOptions {
 
 export type SettlementResult = TerminalStatus | NotAcceptedError | UndecidedError;
 
+function convertWallet<Signer extends LaneSigner>(signer: Wallet | Signer) {
+  return "signPrefix" in signer ? signer : TransactionSigner.from(signer);
+}
+
 /** An upper bound whose last block another node may have finalized by `timeMs`. */
 function describePassedBound(
   { beforeHeight = Infinity, beforeTimeMs = Infinity }: StatementOptions,
@@ -75,10 +88,11 @@ function describePassedBound(
 export class Client {
   readonly #pool: NodePool;
   readonly #signingQueue = new SigningQueue();
-  readonly #submissionWindow = new SubmissionWindow();
+  readonly #settler: Settler;
 
   constructor(urls: string[], options: ClientOptions = {}) {
     this.#pool = new NodePool(urls, options);
+    this.#settler = new Settler(this.#pool);
   }
 
   /** The status of the first node that answers, ready or not. */
@@ -99,12 +113,50 @@ export class Client {
     return { balance: BigInt(balance), height };
   }
 
-  async getPaymentStatus(id: Hex, signal?: AbortSignal): Promise<PaymentStatus> {
-    const normalizedId = normalizeKey("id", id);
-    return this.#pool.tryNodes(
-      (node, signal) => this.#fetchPaymentStatus(node, normalizedId, 0, signal),
+  /** The balance, the signers and the freeze at the finalized tip. */
+  async getAccount(account: Account, signal?: AbortSignal): Promise<AccountState> {
+    const key = normalizeAccount(account);
+    const {
+      balance,
+      is_frozen = false,
+      signers,
+      height,
+    } = await this.#getJson<{
+      balance: Decimal;
+      is_frozen?: boolean;
+      signers?: SignerSet | null;
+      height: number;
+    }>(`/v1/accounts/${key}`, signal);
+    return {
+      balance: BigInt(balance),
+      is_frozen,
+      signers: signers ?? { keys: [key], threshold: 1 },
+      height,
+    };
+  }
+
+  /** The finalized record of a lane, from a node that has reached `minHeight`. */
+  async getLane(
+    sender: Account,
+    lane: Hex,
+    minHeight = 0,
+    signal?: AbortSignal,
+  ): Promise<LaneRecord> {
+    const path = `/v1/accounts/${normalizeAccount(sender)}/lanes/${bytesToHex(parseHex("lane", lane, 16))}`;
+    return this.#getJson(`${path}?min_height=${minHeight}`, signal);
+  }
+
+  /** The sum of all balances, and the issuer's keys. */
+  async getSupply(signal?: AbortSignal): Promise<Supply> {
+    const response = await this.#getJson<Omit<Supply, "supply"> & { supply: Decimal }>(
+      "/v1/supply",
       signal,
     );
+    return { ...response, supply: BigInt(response.supply) };
+  }
+
+  getPaymentStatus(id: Hex, signal?: AbortSignal): Promise<PaymentStatus> {
+    return this.#settler.getPaymentStatus(id, signal);
   }
 
   /**
@@ -171,46 +223,7 @@ export class Client {
    * @throws {NotAcceptedError | UndecidedError}
    */
   submitPayment(signed: SignedPayment, signal?: AbortSignal): Promise<PaymentStatus> {
-    return this.#submitToNodes(signed, undefined, signal);
-  }
-
-  /** With `minSlot`, a node gets the payment only once it has finalized that slot. */
-  async #submitToNodes(
-    signed: SignedPayment,
-    minSlot?: number,
-    signal?: AbortSignal,
-    reportRefusal?: () => void,
-  ): Promise<PaymentStatus> {
-    let isUndecided = false;
-    const submitToNode = (node: Node, signal?: AbortSignal) =>
-      node.submitPayment(signed.payment, isUndecided, signal).catch(async (error) => {
-        if (isConclusive(convertError(node.url, error)))
-          await this.#pool.fetchCheckedStatus(node, signal);
-        if (convertError(node.url, error).code === "overloaded") reportRefusal?.();
-        // The request may have had an effect, or a pruned block may hold the payment.
-        isUndecided ||= ["no_response", "pruned"].includes(convertError(node.url, error).code);
-        throw error;
-      });
-    try {
-      return await this.#pool.tryNodes(async (node, signal) => {
-        if (
-          minSlot !== undefined &&
-          (await this.#pool.fetchCheckedStatus(node, signal)).finalized.checkpoint_slot < minSlot
-        )
-          throw new NodeError(node.url, "syncing", `slot ${minSlot} is not finalized yet`);
-        return submitToNode(node, signal);
-      }, signal);
-    } catch (error) {
-      if (!(error instanceof NodeError)) throw error;
-      // The refusal `expired` excludes only future blocks. The status covers all of them.
-      if (error.code === "expired") {
-        const response = await this.getPaymentStatus(signed.id, signal).catch(() => undefined);
-        this.#checkPaymentChain(signed);
-        if (response && response.status !== "unknown") return response;
-        isUndecided = true;
-      }
-      throw isUndecided ? new UndecidedError(signed.id, error) : new NotAcceptedError(error);
-    }
+    return this.#settler.submitToNodes(signed, undefined, signal);
   }
 
   /**
@@ -218,24 +231,8 @@ export class Client {
    * again if the nodes have lost it. Safe to repeat. Concurrent calls share their requests.
    * @throws {NotAcceptedError | UndecidedError}
    */
-  async settlePayment(signed: SignedPayment, signal?: AbortSignal): Promise<TerminalStatus> {
-    try {
-      const response = await this.#submissionWindow.runSubmission(
-        this.#pool.hedgeDelayMs,
-        (recordAnswer) => this.#resubmitPayment(signed, recordAnswer, signal),
-        signal,
-      );
-      if (isTerminal(response)) return response;
-    } catch (error) {
-      // An earlier call may have submitted the payment.
-      if (error instanceof NotAcceptedError) await this.#confirmRefusal(signed, error, signal);
-      else if (!(error instanceof UndecidedError)) throw error;
-    }
-    const response = await this.#pollStatus(signed.id, signed, signal).catch((error) => {
-      throw error instanceof NodeError ? new UndecidedError(signed.id, error) : error;
-    });
-    if (response.status === "expired") this.#checkPaymentChain(signed);
-    return response;
+  settlePayment(signed: SignedPayment, signal?: AbortSignal): Promise<TerminalStatus> {
+    return this.#settler.settleSubmission(signed, signal);
   }
 
   /** `settlePayment` for each of `payments`, in batches. Gives each one's status or error, in order. */
@@ -258,9 +255,91 @@ export class Client {
     return results;
   }
 
+  /**
+   * Signs a transaction without a lane, whose operations all apply or none does. The rules of
+   * `signPayment` apply.
+   */
+  async signTransaction(
+    signer: Wallet | TransactionSigner,
+    operations: readonly OperationInput[],
+    signal?: AbortSignal,
+  ): Promise<SignedTransaction> {
+    const [chainId, expirySlot] = await this.#chooseExpirySlot(signal);
+    return convertWallet(signer).signOperations(chainId, expirySlot, operations);
+  }
+
+  /** `submitPayment` for a transaction. */
+  submitTransaction(signed: SignedTransaction, signal?: AbortSignal): Promise<PaymentStatus> {
+    return this.#settler.submitToNodes(signed, undefined, signal);
+  }
+
+  /** `settlePayment` for a transaction. */
+  settleTransaction(signed: SignedTransaction, signal?: AbortSignal): Promise<TerminalStatus> {
+    return this.#settler.settleSubmission(signed, signal);
+  }
+
+  /**
+   * Makes a lane apply `operations` from `start`, each once, and resolves when all are finalized. It
+   * keeps no state outside the chain: after a crash, repeat the call on any machine. The list may have
+   * grown, and operations that have not applied may have changed.
+   * @throws {LaneError}
+   */
+  async writeLane(
+    signer: Wallet | LaneSigner,
+    start: LanePosition,
+    operations: readonly OperationInput[],
+    options: LaneOptions = {},
+  ): Promise<LaneProgress> {
+    const network: LaneNetwork = {
+      getSlotDurationMs: () => this.#pool.slotDurationMs,
+      chooseExpirySlot: (signal) => this.#chooseExpirySlot(signal),
+      getLane: (...args) => this.getLane(...args),
+      submitTransaction: (...args) => this.submitTransaction(...args),
+      waitForTransaction: (...args) => this.#settler.waitForSubmission(...args),
+    };
+    const checked = checkOperations(operations);
+    return new LaneWriter(
+      network,
+      convertWallet(signer),
+      start,
+      checked,
+      options,
+    ).writeOperations();
+  }
+
+  /** An unsigned draft of `inputs` at `position`, for the current signers of `sender`. */
+  async createDraft(
+    sender: Account,
+    position: LanePosition,
+    inputs: readonly OperationInput[],
+    { validityMs = DEFAULT_DRAFT_VALIDITY_MS, signers, signal }: DraftOptions = {},
+  ): Promise<Draft> {
+    const [operations, account] = [checkOperations(inputs), await this.getAccount(sender, signal)];
+    const [chain_id, first_expiry_slot] = await this.#chooseExpirySlot(signal);
+    const terms = {
+      chain_id,
+      sender,
+      position,
+      operations,
+      first_expiry_slot,
+      last_expiry_slot: first_expiry_slot + Math.ceil(validityMs / this.#pool.slotDurationMs),
+      signer_subsets: listSignerSubsets(
+        account.signers,
+        operations,
+        signers?.map(normalizeAccount),
+      ),
+    };
+    return new Draft({ version: 1, terms, signatures: {} });
+  }
+
+  /** `writeLane` with the signatures of `draft`. @throws {LaneError} */
+  submitDraft(draft: Draft, options?: LaneOptions): Promise<LaneProgress> {
+    return this.writeLane(draft, draft.terms.position, draft.terms.operations, options);
+  }
+
   /** This lasts as long as finality is stalled; bound it with `AbortSignal.timeout`. */
   waitForPayment(id: Hex, signal?: AbortSignal): Promise<TerminalStatus> {
-    return this.#pollStatus(id, undefined, signal);
+    return this.#settler.pollStatus(id, undefined, signal);
   }
 
   /**
@@ -322,128 +401,5 @@ export class Client {
       await this.#pool.fetchCheckedStatus(node, signal);
       return answer;
     }, signal);
-  }
-
-  /** The status of `id` at `node` once it is terminal, or after `durationMs`, which may be 0. */
-  async #fetchPaymentStatus(node: Node, id: Hex, durationMs: number, signal?: AbortSignal) {
-    const response = await node.waitForStatus(id, durationMs, signal);
-    if (response.status === "expired") await this.#pool.fetchCheckedStatus(node, signal);
-    return response;
-  }
-
-  /** Throws unless `signed` is a payment of this client's chain, whose nodes know no other. */
-  #checkPaymentChain(signed: SignedPayment): void {
-    const chainId = this.#pool.lastStatus?.status.chain_id;
-    try {
-      if (
-        !chainId ||
-        computeId(encodeMessage(chainId, signed.payment)) === normalizeKey("id", signed.id)
-      )
-        return;
-    } catch {
-      // A malformed payment has no id on any chain, and the node's refusal names its defect.
-      return;
-    }
-    const detail = `chain_id is ${chainId}, on which the payment has another id`;
-    throw new UndecidedError(
-      signed.id,
-      new NodeError(this.#pool.preferredNode.url, "wrong_chain", detail),
-    );
-  }
-
-  /** A node that lags by a few blocks refuses a payment that they have funded and finalized. */
-  async #resubmitPayment(
-    signed: SignedPayment,
-    reportRefusal: () => void,
-    signal?: AbortSignal,
-  ): Promise<PaymentStatus> {
-    try {
-      return await this.#submitToNodes(signed, undefined, signal, reportRefusal);
-    } catch (error) {
-      if (!(error instanceof NotAcceptedError && isConclusive(error.cause))) throw error;
-    }
-    const status = await this.#pool.fetchClockStatus(signal).catch((error) => {
-      throw error instanceof NodeError ? new UndecidedError(signed.id, error) : error;
-    });
-    return this.#submitToNodes(signed, computeCurrentSlot(status), signal, reportRefusal);
-  }
-
-  /** Throws `error` only if a node of the payment's chain has also looked up its id in vain. */
-  async #confirmRefusal(signed: SignedPayment, error: NotAcceptedError, signal?: AbortSignal) {
-    const undecided = new UndecidedError(signed.id, error.cause);
-    if (!isConclusive(error.cause)) throw undecided;
-    this.#checkPaymentChain(signed);
-    if (LOOKUP_REFUSAL_CODES.includes(error.cause.code) || isExhaustedLimit(error.cause))
-      throw error;
-    const { status } = await this.getPaymentStatus(signed.id, signal).catch((cause) => {
-      throw cause instanceof NodeError ? undecided : cause;
-    });
-    if (status === "unknown" || status === "expired") throw error;
-  }
-
-  async #pollStatus(
-    id: Hex,
-    signed?: SignedPayment,
-    signal?: AbortSignal,
-  ): Promise<TerminalStatus> {
-    const normalizedId = normalizeKey("id", id);
-    const longPoll = { node: this.#pool.preferredNode };
-    if (this.#pool.nodes.length === 1)
-      return this.#pollNodesInTurn(normalizedId, longPoll, signed, signal);
-    return runInScope(signal, (signal) =>
-      Promise.race([
-        this.#pollNodesInTurn(normalizedId, longPoll, signed, signal),
-        this.#sendHedgedPolls(normalizedId, longPoll, signal),
-      ]),
-    );
-  }
-
-  async #sendHedgedPolls(
-    id: Hex,
-    longPoll: { node: Node },
-    signal: AbortSignal,
-  ): Promise<TerminalStatus> {
-    // With the default expiry, this is the first slot after the signature.
-    const slot = Number.parseInt(id.slice(0, 8), 16) + 1 - EXPIRY_SLOT_COUNT;
-    await waitUntilOverdue(this.#pool, slot, signal);
-    const pollNode = async (node: Node, intervalMs: number) => {
-      const response = await this.#fetchPaymentStatus(node, id, intervalMs, signal);
-      return isTerminal(response) ? response : undefined;
-    };
-    const [node, response] = await pollOtherNodes(
-      this.#pool,
-      () => longPoll.node,
-      pollNode,
-      signal,
-    );
-    this.#pool.preferredNode = node;
-    return response;
-  }
-
-  async #pollNodesInTurn(
-    id: Hex,
-    longPoll: { node: Node },
-    signed?: SignedPayment,
-    signal?: AbortSignal,
-  ): Promise<TerminalStatus> {
-    // Each poll goes to the next node, which shows whether the payment has left the previous one.
-    let previousNode: Node | undefined;
-    const pollNode = (node: Node) => {
-      previousNode = longPoll.node = node;
-      return this.#fetchPaymentStatus(node, id, this.#pool.stallTimeoutMs, signal);
-    };
-    for (;;) {
-      const startMs = performance.now();
-      const options = { previousNode, isLongPoll: true };
-      const response = await this.#pool.tryNodes(pollNode, signal, options).catch((error) => {
-        // Every node is stale while finality is stalled.
-        if (!(error instanceof NodeError && error.code === "no_finality")) throw error;
-      });
-      if (response && isTerminal(response)) return response;
-      // A refusal says nothing about the first submission; the status decides.
-      if (response?.status === "unknown" && signed)
-        await this.submitPayment(signed, signal).catch(() => {});
-      await this.#pool.delayRetry(startMs, signal);
-    }
   }
 }

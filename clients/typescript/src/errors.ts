@@ -1,7 +1,7 @@
 // The client's errors. Only the status `expired` or `declined` proves that a payment will never
 // move money; no error does.
 
-import type { Hex } from "./types.js";
+import type { Decline, DeclineCode, Hex, LaneProgress } from "./types.js";
 
 /** A request failed, after all retries. */
 export class NodeError extends Error {
@@ -9,13 +9,15 @@ export class NodeError extends Error {
 
   /**
    * `code` is an error code of the API, `unreachable`, `no_response` or `wrong_chain`. `retryAfterS` is
-   * the time for which a state limit refuses the payment, if that outlasts the next block.
+   * the time for which a state limit refuses the payment, if that outlasts the next block. `decline`
+   * says why the ledger would decline it.
    */
   constructor(
     readonly node: string,
     readonly code: string,
     detail: string,
     readonly retryAfterS?: number,
+    readonly decline?: Partial<Decline>,
   ) {
     super(`${node}: ${code}: ${detail}`);
   }
@@ -41,6 +43,27 @@ export class UndecidedError extends Error {
     super(
       `payment ${id} may still be finalized, or already is, so do not sign a replacement: ${cause.message}`,
     );
+  }
+}
+
+/** A lane writer has stopped. After any code, it is safe to write the same lane again. */
+export class LaneError extends Error {
+  override readonly name = "LaneError";
+
+  /**
+   * - `mismatch`: the lane has applied operations that are no prefix of the writer's.
+   * - `rejected`: those after `progress` have not applied, and nothing that was sent can still apply.
+   *   `operationIndex` is the writer's operation that is the cause, if a single one is.
+   * - `undecided`: more than `progress` may have applied, or may still.
+   */
+  constructor(
+    readonly code: "mismatch" | "rejected" | "undecided",
+    message: string,
+    readonly progress: LaneProgress,
+    readonly declineCode?: DeclineCode,
+    readonly operationIndex?: number,
+  ) {
+    super(message);
   }
 }
 

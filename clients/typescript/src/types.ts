@@ -32,15 +32,115 @@ export interface SignedPayment {
   payment: Payment;
 }
 
-type Outcome = { status: "finalized" } | { status: "declined"; reason: "insufficient_funds" };
-type Inclusion = { slot: number; height: number; block_root: Hex };
+/** Any `threshold` of `keys` act for an account. */
+export interface SignerSet {
+  keys: Hex[];
+  threshold: number;
+}
+
+type OperationWith<Amount> =
+  | { type: "transfer"; recipient: Account; amount: Amount; reference: Hex }
+  | ({ type: "set_signers" } & SignerSet)
+  | { type: "mint" | "burn"; amount: Amount; reference: Hex }
+  | { type: "set_frozen"; account: Account; is_frozen: boolean }
+  | { type: "seize"; account: Account; amount: Amount; reference: Hex };
+
+/** One step of a transaction, in its JSON form. */
+export type Operation = OperationWith<Decimal>;
+/** An operation whose accounts may be addresses. */
+export type OperationInput = OperationWith<bigint | Decimal>;
+
+export interface TransactionBody {
+  sender: Hex;
+  expiry_slot: number;
+  lane: Hex;
+  lane_count: number;
+  lane_digest: Hex;
+  operations: Operation[];
+}
+
+export interface UnsignedTransaction extends TransactionBody {
+  signers: Hex[];
+}
+
+export interface Transaction extends TransactionBody {
+  signatures: { key: Hex; signature: Hex }[];
+}
+
+/** Store it before the first submission, unless it has a lane. */
+export interface SignedTransaction {
+  id: Hex;
+  transaction: Transaction;
+}
+
+/** A lane after `count` operations. An outbox stores it with its last confirmed row. */
+export interface LanePosition {
+  lane: Hex;
+  count: number;
+  digest: Hex;
+}
+
+export interface LaneRecord {
+  count: number;
+  digest: Hex;
+  last_transaction_id: Hex | null;
+  height: number;
+}
+
+/** As of `height`, the first `appliedCount` operations have applied, whoever sent them. */
+export interface LaneProgress {
+  appliedCount: number;
+  /** The transaction that applied the last of them. Its receipt proves all of them. */
+  lastTransactionId: Hex | null;
+  height: number;
+}
+
+export interface AccountState {
+  balance: bigint;
+  is_frozen: boolean;
+  /** By default, the account's own key. */
+  signers: SignerSet;
+  height: number;
+}
+
+export interface Supply {
+  supply: bigint;
+  issuer: Hex | null;
+  compliance: Hex | null;
+  height: number;
+}
+
+export type DeclineCode =
+  "insufficient_funds" | "frozen" | "unauthorized" | "lane_conflict" | "supply_overflow";
+
+export interface Decline {
+  decline_code: DeclineCode;
+  /** The operation of a transaction that is the cause, if a single one is. */
+  operation_index?: number;
+}
+
+/** A row of a transaction has both, and a plain payment has neither. */
+export interface RowOrigin {
+  kind?: "transfer" | "mint" | "burn" | "seize";
+  transaction_id?: Hex;
+}
+
+type Outcome =
+  { status: "finalized" } | ({ status: "declined"; reason?: "insufficient_funds" } & Decline);
+type Inclusion = {
+  slot: number;
+  height: number;
+  block_root: Hex;
+  /** Absent for the id of a transaction. */
+  payment?: Omit<PaymentBody, "expiry_slot"> & RowOrigin;
+};
 type PaymentKey = { id: Hex; expiry_slot: number };
 
 /** Only `finalized` means that the money moved. */
 export type TerminalStatus = PaymentKey & ((Outcome & Inclusion) | { status: "expired" });
 export type PaymentStatus =
   TerminalStatus | (PaymentKey & ({ status: "pending" } | { status: "unknown" }));
-export type BlockPayment = PaymentBody & { id: Hex } & Outcome;
+export type BlockPayment = PaymentBody & { id: Hex } & RowOrigin & Outcome;
 
 export interface Block {
   height: number;
@@ -188,7 +288,10 @@ export interface Handover {
 export interface Receipt extends SignedPayment {
   version: number;
   chain_id: Hex;
-  outcome: "paid" | "insufficient_funds";
+  outcome: "paid" | DeclineCode;
+  operation_index?: number;
+  /** In the receipt of a transaction's id. */
+  transaction?: UnsignedTransaction;
   payment_index: number;
   merkle_branch: Hex[];
   headers: BlockHeader[];

@@ -13,7 +13,8 @@ import { formatAddress, parseAccount } from "./account.js";
 import { encodeInteger, parseHex } from "./hex.js";
 import { computeId, encodeMessage } from "./payment-format.js";
 import type { SigningKey } from "./platform/portable.js";
-import type { Hex, PaymentBody, SignedPayment, Transfer } from "./types.js";
+import { encodeTransaction } from "./transaction-format.js";
+import type { Hex, PaymentBody, SignedPayment, Transfer, UnsignedTransaction } from "./types.js";
 
 interface UnsignedPayment {
   body: PaymentBody;
@@ -79,6 +80,11 @@ export class Wallet {
     // Other threads sign meanwhile.
     checkRecipients(payments);
     return signing;
+  }
+
+  /** This key's signature alone. A `TransactionSigner` or a `Draft` builds whole transactions. */
+  signTransaction(chainId: Hex, transaction: UnsignedTransaction): Hex {
+    return bytesToHex(this.#key.signMessage(encodeTransaction(chainId, transaction)));
   }
 
   #preparePayment(chainId: Hex, transfer: Transfer, expirySlot: number): UnsignedPayment {

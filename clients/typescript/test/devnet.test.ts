@@ -11,7 +11,17 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import type { ShopState } from "../examples/checkout.js";
-import { Client, NotAcceptedError, verifyReceipt, Wallet } from "../src/index.js";
+import {
+  advanceLane,
+  Client,
+  Draft,
+  deriveEntryId,
+  getLaneStart,
+  NotAcceptedError,
+  ReceiptVerifier,
+  verifyReceipt,
+  Wallet,
+} from "../src/index.js";
 import { openClientPage } from "./browser.js";
 import { reservePorts } from "./ports.js";
 
@@ -90,6 +100,87 @@ test(
     assert.equal((await verifyReceipt(receipt, genesisFile, BINARY)).amount, "1250");
     receipt.payment.amount = "1251";
     await assert.rejects(verifyReceipt(receipt, genesisFile, BINARY), /no proof of payment/);
+  },
+);
+
+test("a split has receipts for the whole and for each part", TIMEOUT, async ({ signal }) => {
+  const [payer, reference] = [Wallet.deriveDevnet(70), "42".repeat(16)];
+  const recipients = ["21", "22"].map((byte) => new Wallet(byte.repeat(32)).account);
+  const createParts = (amount: bigint) =>
+    recipients.map((recipient) => ({ type: "transfer", recipient, amount, reference }) as const);
+  const overdraft = await client.signTransaction(payer, createParts(DEVNET_BALANCE));
+  await assert.rejects(client.submitTransaction(overdraft, signal), (error: NotAcceptedError) => {
+    assert.deepEqual(error.cause.decline, {
+      decline_code: "insufficient_funds",
+      operation_index: 1,
+    });
+    return true;
+  });
+  const signed = await client.signTransaction(payer, createParts(9n));
+  assert.equal((await client.settleTransaction(signed, signal)).status, "finalized");
+  assert.equal((await client.getSupply()).supply, 100n * DEVNET_BALANCE);
+
+  const verifier = new ReceiptVerifier(
+    JSON.parse(readFileSync(join(directory, "genesis.json"), "utf8")),
+  );
+  const part = await verifier.verifyPaid(await client.fetchReceipt(deriveEntryId(signed.id, 2)));
+  assert.deepEqual(
+    [part.recipient, part.amount, part.transaction_id],
+    [recipients[1], "9", signed.id],
+  );
+  const receipt = await client.fetchReceipt(signed.id);
+  assert.deepEqual(
+    (await verifier.verifyTransaction(receipt)).operations,
+    signed.transaction.operations,
+  );
+  await assert.rejects(verifier.verifyPaid(receipt), /moves no money/);
+  Object.assign(receipt.transaction?.operations[0] ?? {}, { amount: "10" });
+  await assert.rejects(verifier.verifyTransaction(receipt), { code: "invalid_receipt" });
+});
+
+test(
+  "a payroll is paid once, and a draft is signed by both clients",
+  TIMEOUT,
+  async ({ signal }) => {
+    const [treasury, ...signers] = [71, 72, 73, 74].map(Wallet.deriveDevnet) as [
+      Wallet,
+      Wallet,
+      Wallet,
+      Wallet,
+    ];
+    const [recipient, start] = [new Wallet("23".repeat(32)).account, getLaneStart("may")];
+    const row = { type: "transfer", recipient, amount: 1n, reference: "00".repeat(16) } as const;
+    const rows = Array.from({ length: 1_500 }, () => row);
+    await Promise.all(
+      urls.map((url) => new Client([url], options).writeLane(treasury, start, rows, { signal })),
+    );
+    const position = advanceLane(start, rows);
+
+    const keys = signers.map(({ account }) => account);
+    const operations = [row, { type: "set_signers", keys, threshold: 2 } as const];
+    const draft = await client.createDraft(treasury.address, position, operations, {
+      validityMs: 3_600_000,
+    });
+    for (const wallet of [treasury, signers[0]]) draft.addSignatures(wallet);
+    const file = join(directory, "draft.json");
+    writeFileSync(file, JSON.stringify(draft));
+    execFileSync(BINARY, [
+      "draft",
+      "sign",
+      file,
+      "--devnet-wallet=74",
+      `--genesis=${directory}/genesis.json`,
+    ]);
+    const { height } = await client.submitDraft(new Draft(JSON.parse(readFileSync(file, "utf8"))), {
+      signal,
+    });
+    assert.equal((await client.getLane(treasury.account, start.lane, height)).count, 1_502);
+    let account = await client.getAccount(treasury.account);
+    while (account.height < height) account = await client.getAccount(treasury.account, signal);
+    assert.deepEqual(
+      [account.balance, account.signers],
+      [DEVNET_BALANCE - 1_501n, { keys: keys.sort(), threshold: 2 }],
+    );
   },
 );
 

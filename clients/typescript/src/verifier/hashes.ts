@@ -4,7 +4,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { encodeInteger, normalizeKey, parseHex } from "../hex.js";
 import { encodeBody } from "../payment-format.js";
-import type { BlockHeader, Genesis, Hex, Payment, Receipt, Validator } from "../types.js";
+import type { BlockHeader, Genesis, Hex, Receipt, Validator } from "../types.js";
 
 const BASE_PROTOCOL_VERSION = 5;
 const DEFAULT_SLOT_DURATION_MS = 4_000;
@@ -12,7 +12,10 @@ const MAX_CLOCK_SKEW_MS = 1_000;
 const MAX_EXPIRY_SLOTS = 150;
 /** In the order of their numbers. */
 const PROVER_PROFILES = ["reference", "leanvm", "leanmultisig", "test"];
-const OUTCOMES = ["paid", "insufficient_funds"];
+/** By their byte. */
+const OUTCOMES = ["paid", "insufficient_funds", "frozen", "unauthorized", "lane_conflict"];
+/** The upper two bits of the byte of an outcome with an operation's index, from 1. */
+const OPERATION_OUTCOMES = ["insufficient_funds", "frozen", "supply_overflow"];
 
 export function hashParts(parts: Uint8Array[]): Uint8Array {
   return parts.reduce((hasher, part) => hasher.update(part), sha256.create()).digest();
@@ -81,12 +84,18 @@ export function computeBlockRoot(header: BlockHeader): Hex {
   );
 }
 
-export function computePaymentLeaf(payment: Payment, outcome: Receipt["outcome"]): Uint8Array {
+export function encodeOutcome({ outcome, operation_index: index }: Receipt): number {
+  if (index === undefined) return getVariantIndex("outcome", outcome, OUTCOMES);
+  if ((index & 63) !== index) throw new RangeError(`operation_index is ${index}, expected 0 to 63`);
+  return ((getVariantIndex("outcome", outcome, OPERATION_OUTCOMES) + 1) << 6) | index;
+}
+
+export function computePaymentLeaf(receipt: Receipt, isEntry: boolean): Uint8Array {
   return hashParts([
-    Uint8Array.of(0),
-    encodeBody(payment),
-    parseHex("signature", payment.signature, 64),
-    Uint8Array.of(getVariantIndex("outcome", outcome, OUTCOMES)),
+    Uint8Array.of(isEntry ? 3 : 0),
+    encodeBody(receipt.payment),
+    parseHex("signature", receipt.payment.signature, 64),
+    Uint8Array.of(encodeOutcome(receipt)),
   ]);
 }
 

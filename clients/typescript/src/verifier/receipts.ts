@@ -6,6 +6,7 @@ import { normalizeAccount } from "../account.js";
 import { ReceiptError } from "../errors.js";
 import { normalizeKey, parseHex } from "../hex.js";
 import { computeId, encodeMessage } from "../payment-format.js";
+import { advanceLane, computeTransactionId, normalizeUnsigned } from "../transaction-format.js";
 import type {
   BlockHeader,
   Certificate,
@@ -13,9 +14,13 @@ import type {
   Genesis,
   Handover,
   Hex,
+  LanePosition,
   PaymentBody,
   Receipt,
+  RowOrigin,
+  UnsignedTransaction,
 } from "../types.js";
+import { parseEntry } from "./entries.js";
 import { getRoundEpoch, verifyFinalityProof } from "./finality-proof.js";
 import { createGenesisSet, type EpochSet, verifyHandover } from "./handovers.js";
 import {
@@ -41,12 +46,24 @@ export interface VerifierOptions {
   retirementDelayMs?: number;
 }
 
-export interface VerifiedPayment extends Omit<PaymentBody, "expiry_slot"> {
+export interface VerifiedPayment extends Omit<PaymentBody, "expiry_slot">, RowOrigin {
   paid: true;
   id: Hex;
   chain_id: Hex;
   height: number;
   slot: number;
+}
+
+export interface VerifiedTransaction extends UnsignedTransaction {
+  id: Hex;
+  /** Its lane's position after it. Every operation before that position has applied. */
+  lane_end: LanePosition;
+  height: number;
+  slot: number;
+}
+
+function throwInvalid(error: Error): never {
+  throw new ReceiptError("invalid_receipt", error.message);
 }
 
 /**
@@ -116,17 +133,14 @@ export class ReceiptVerifier {
   async verifyPaid(receipt: Receipt): Promise<VerifiedPayment> {
     // A copy, so that the checked values cannot change while the proof is checked.
     const copy = structuredClone(receipt);
-    const { height, slot } = await this.#checkReceipt(copy).catch((error) => {
-      throw new ReceiptError("invalid_receipt", error.message);
-    });
-    const [id, { sender, recipient, amount, reference }] = [
-      normalizeKey("id", copy.id),
+    const { id, height, slot } = await this.#checkApplied(copy);
+    const [{ sender, recipient, amount, reference }, entry] = [
       copy.payment,
+      parseEntry(copy.payment),
     ];
-    if (copy.outcome !== "paid")
-      throw new ReceiptError(
-        "declined",
-        `payment ${id} was declined for insufficient funds, so no money moved`,
+    if (entry && BigInt(amount) === 0n)
+      throwInvalid(
+        new Error(`entry ${id} moves no money; for a transaction, call verifyTransaction`),
       );
     return {
       paid: true,
@@ -136,20 +150,64 @@ export class ReceiptVerifier {
       recipient: normalizeAccount(recipient),
       amount: `${BigInt(amount)}`,
       reference: bytesToHex(parseHex("reference", reference, 16)),
-      height: Number(height),
-      slot: Number(slot),
+      height,
+      slot,
+      ...(entry && { kind: entry.kind as RowOrigin["kind"], transaction_id: entry.transactionId }),
     };
+  }
+
+  /**
+   * Resolves only if `receipt`, which is that of a transaction's id, proves that all of its
+   * operations applied.
+   * @throws {ReceiptError}
+   */
+  async verifyTransaction(receipt: Receipt): Promise<VerifiedTransaction> {
+    const copy = structuredClone(receipt);
+    const inclusion = await this.#checkApplied(copy);
+    try {
+      if (!copy.transaction) throw new Error("it holds no whole transaction");
+      const transaction = normalizeUnsigned(copy.transaction);
+      const { lane, lane_count: count, lane_digest: digest, operations } = transaction;
+      checkHash(
+        "the id of transaction",
+        computeTransactionId(this.chainId, transaction),
+        inclusion.id,
+      );
+      return {
+        ...transaction,
+        ...inclusion,
+        lane_end: advanceLane({ lane, count, digest }, operations),
+      };
+    } catch (error) {
+      throwInvalid(error as Error);
+    }
+  }
+
+  async #checkApplied(receipt: Receipt) {
+    const { height, slot } = await this.#checkReceipt(receipt).catch(throwInvalid);
+    const id = normalizeKey("id", receipt.id);
+    if (receipt.outcome === "paid") return { id, height: Number(height), slot: Number(slot) };
+    const cause = receipt.outcome.replace("_", " ");
+    throw new ReceiptError("declined", `payment ${id} was declined (${cause}), so no money moved`);
   }
 
   /** Returns the header of the payment's block. */
   async #checkReceipt(receipt: Receipt): Promise<BlockHeader> {
-    if (receipt.version !== 1) throw new Error(`version is ${receipt.version}, expected 1`);
+    const entry = parseEntry(receipt.payment);
+    if (receipt.version !== (entry ? 2 : 1))
+      throw new Error(
+        `version is ${receipt.version}, expected 1 for a payment or 2 for an entry of a transaction`,
+      );
     checkHash("chain_id", receipt.chain_id, this.chainId);
-    checkHash("id", receipt.id, computeId(encodeMessage(this.chainId, receipt.payment)));
+    checkHash(
+      "id",
+      receipt.id,
+      entry?.id ?? computeId(encodeMessage(this.chainId, receipt.payment)),
+    );
     const [header, ...descendants] = receipt.headers;
     if (!header) throw new Error("headers is empty");
     let lastRoot = computeBlockRoot(header);
-    const leaf = computePaymentLeaf(receipt.payment, receipt.outcome);
+    const leaf = computePaymentLeaf(receipt, entry !== undefined);
     if (!verifyBranch(leaf, receipt.payment_index, receipt.merkle_branch, header))
       throw new Error(
         "merkle_branch does not place payment and outcome under headers[0].payments_root",

@@ -1,0 +1,171 @@
+// The lane writer and drafts, against the model.
+
+import assert from "node:assert/strict";
+import { setMaxListeners } from "node:events";
+import { type TestContext, test } from "node:test";
+import { isDeepStrictEqual } from "node:util";
+import {
+  Draft,
+  getLaneStart,
+  LaneError,
+  type LaneSigner,
+  type Operation,
+  TransactionSigner,
+  Wallet,
+} from "../src/index.js";
+import { listSignerSubsets } from "../src/lanes/draft.js";
+import { type LaneOptions, LaneWriter } from "../src/lanes/writer.js";
+import { ModelChain } from "./lane-model.js";
+import { CHAIN_ID, wallet } from "./mock-node.js";
+
+const TIMEOUT = { timeout: 240_000 };
+const SEED_COUNT = 25;
+const START = getLaneStart("may");
+setMaxListeners(0);
+
+const formatRecipient = (index: number) => `${index}`.padStart(64, "0");
+
+function createRows(rowCount: number, getRecipient = formatRecipient): Operation[] {
+  const row = { type: "transfer", amount: "10", reference: "00".repeat(16) } as const;
+  return Array.from({ length: rowCount }, (_, index) => ({
+    ...row,
+    recipient: getRecipient(index),
+  }));
+}
+
+function startChain(context: TestContext, seed = 0): ModelChain {
+  const chain = new ModelChain(START, seed);
+  context.after(() => chain.stopChain());
+  return chain;
+}
+
+function writeRows(
+  chain: ModelChain,
+  rows: Operation[],
+  options: LaneOptions = {},
+  signer: LaneSigner = TransactionSigner.from(wallet),
+) {
+  const timedOptions = { timeoutMs: TIMEOUT.timeout, ...options };
+  return new LaneWriter(
+    chain.createNetwork(rows),
+    signer,
+    START,
+    rows,
+    timedOptions,
+  ).writeOperations();
+}
+
+/** Pays an edited copy of the payroll, may be killed, and checks its verdict. */
+async function runCommand(chain: ModelChain, rowCount: number): Promise<void> {
+  const [rows, controller] = [
+    createRows(rowCount + 20 * chain.drawInteger(2)),
+    new AbortController(),
+  ];
+  if (chain.drawInteger(3) === 0) rows.splice(chain.drawInteger(rowCount), 1);
+  await chain.waitForSlots(chain.drawInteger(4));
+  if (chain.drawInteger(3) === 0)
+    chain.waitForSlots(chain.drawInteger(3)).then(() => controller.abort());
+  const isPrefix = (prefix: Operation[], list: Operation[]) =>
+    isDeepStrictEqual(prefix, list.slice(0, prefix.length));
+  try {
+    await writeRows(chain, rows, { signal: controller.signal });
+    assert(isPrefix(rows, chain.applied), "a command succeeded with unpaid rows");
+  } catch (error) {
+    if (error === controller.signal.reason) return;
+    if (!(error instanceof LaneError) || error.code === "undecided") throw error;
+    if (error.code === "mismatch") assert(!isPrefix(chain.applied, rows));
+    else assert(!chain.pool.some(({ command }) => command === rows), "rejected rows are in flight");
+  }
+}
+
+test("edited, concurrent and killed payrolls pay no row twice", TIMEOUT, async (context) => {
+  for (let seed = 0; seed < SEED_COUNT; seed++) {
+    const chain = startChain(context, seed);
+    const rowCount = 2 + chain.drawInteger(200);
+    [chain.faultProbability, chain.frozenAccount] = [
+      0.1 * chain.drawInteger(3),
+      formatRecipient(chain.drawInteger(400)),
+    ];
+    await Promise.all([0, 1, 2].map(() => runCommand(chain, rowCount)));
+    await chain.waitForSlots(40);
+    [chain.faultProbability, chain.frozenAccount] = [0, ""];
+    const paid = new Set(chain.applied.map((row) => JSON.stringify(row)));
+    assert.equal(paid.size, chain.applied.length, `seed ${seed}`);
+    const rows = [
+      ...chain.applied,
+      ...createRows(rowCount).filter((row) => !paid.has(JSON.stringify(row))),
+    ];
+    await writeRows(chain, rows);
+    assert.deepEqual(chain.applied, rows, `seed ${seed}`);
+    chain.stopChain();
+  }
+});
+
+test("a frozen recipient is named and can be removed", TIMEOUT, async (context) => {
+  const [chain, rows] = [startChain(context), createRows(200)];
+  chain.frozenAccount = formatRecipient(100);
+  await assert.rejects(writeRows(chain, rows), {
+    code: "rejected",
+    declineCode: "frozen",
+    operationIndex: 100,
+  });
+  assert.equal((await writeRows(chain, rows.toSpliced(100, 1))).appliedCount, 199);
+  await assert.rejects(writeRows(chain, rows), { code: "mismatch" });
+});
+
+test(
+  "transactions shrink to the chain's limit unless they are atomic",
+  TIMEOUT,
+  async (context) => {
+    const [chain, rows] = [startChain(context), createRows(100)];
+    chain.maxOperationCount = 8;
+    for (const part of [rows, rows.slice(0, 20)])
+      await assert.rejects(writeRows(chain, part, { isAtomic: true }), { code: "rejected" });
+    await writeRows(chain, rows);
+    assert.deepEqual(chain.applied, rows);
+  },
+);
+
+test("a lane that cannot be read is undecided", TIMEOUT, async (context) => {
+  const chain = startChain(context);
+  chain.faultProbability = 1;
+  await assert.rejects(writeRows(chain, createRows(1), { timeoutMs: 50 }), { code: "undecided" });
+});
+
+test("two signer subsets pay a draft once", TIMEOUT, async (context) => {
+  const [chain, wallets] = [startChain(context), [1, 2, 3].map(Wallet.deriveDevnet)];
+  const operations = createRows(70, () => wallet.account);
+  const signer_subsets = listSignerSubsets(
+    { keys: wallets.map(({ account }) => account), threshold: 2 },
+    operations,
+  );
+  const slots = { first_expiry_slot: 15, last_expiry_slot: 3_015 };
+  const terms = {
+    chain_id: CHAIN_ID,
+    sender: wallet.account,
+    position: START,
+    operations,
+    signer_subsets,
+    ...slots,
+  };
+  const texts = wallets.map((signer) => {
+    const copy = new Draft({ version: 1, terms, signatures: {} });
+    copy.addSignatures(signer);
+    assert.equal(copy.completeSubset, undefined);
+    assert.throws(() => copy.addSignatures(wallet), /is no signer/);
+    return JSON.stringify(copy);
+  });
+  const parseCopy = (index: number) => new Draft(JSON.parse(`${texts[index]}`));
+  assert.throws(
+    () => new Draft(JSON.parse(`${texts[0]}`.replace('"10"', '"11"'))),
+    /not for this draft's terms/,
+  );
+  await chain.waitForSlots(200);
+  const submissions = [1, 2].map((index) => {
+    const draft = parseCopy(0);
+    draft.mergeSignatures(parseCopy(index));
+    return writeRows(chain, operations, {}, draft);
+  });
+  await Promise.all(submissions);
+  assert.deepEqual(chain.applied, operations);
+});
