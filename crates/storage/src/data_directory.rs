@@ -18,6 +18,7 @@ use crate::{
     CertifiedCheckpoint, ChainReader, ChainStore, Disk, DiskLock, OpenMode, Result, SnapshotStore,
     StorageError, WatermarkFile,
     account_keys::AccountKeys,
+    backup::update_disk::{apply_update, discard_update},
     chain::{
         LOCK_NAME, TIP_NAME, history::History, recovery::rebuild_commit_record,
         unverified_blocks::require_verification,
@@ -110,6 +111,19 @@ fn list_markers(disk: &dyn Disk, expected: Hash) -> Result<Vec<(String, u32)>> {
     Ok(markers)
 }
 
+/// Leaves only the marker with the highest version.
+pub(crate) fn remove_lower_markers(disk: &dyn Disk) -> Result<()> {
+    let mut markers = disk.list_directory("")?;
+    markers.retain(|name| parse_marker_name(name).is_some());
+    markers.sort_by_key(|name| parse_marker_name(name));
+    markers.iter().rev().skip(1).try_for_each(|name| disk.remove_file(name))
+}
+
+/// Whether `disk` has the marker of a data directory or a backup, of any chain and version.
+pub fn has_marker(disk: &dyn Disk) -> Result<bool> {
+    Ok(disk.list_directory("")?.iter().any(|name| parse_marker_name(name).is_some()))
+}
+
 /// The lowest version among the markers. Like [`list_markers`], but also fails without a marker.
 pub(crate) fn read_format_version(disk: &dyn Disk, chain_id: Hash) -> Result<u32> {
     if let Some(version) = list_markers(disk, chain_id)?.iter().map(|marker| marker.1).min() {
@@ -184,6 +198,7 @@ impl DataDirectory {
             );
             return Err(StorageError::from_corruption(disk.resolve_path(""), description));
         }
+        apply_update(&*disk)?;
         *directory.record.lock() = NodeRecord::inspect_disk(&*disk)?;
         Ok(directory)
     }
@@ -194,6 +209,7 @@ impl DataDirectory {
         let disk = &*self.disk;
         let markers = list_markers(disk, self.chain_id)?;
         disk.remove_file(RESERVE_NAME)?;
+        discard_update(disk)?;
         if markers.is_empty() {
             let name = format_marker_name(get_format_version(self.genesis_version), self.chain_id);
             disk.open_file(&name, OpenMode::Create)?;
@@ -212,6 +228,7 @@ impl DataDirectory {
     pub fn open_existing(disk: Arc<dyn Disk>, spec: &ChainSpec) -> Result<Self> {
         let directory = Self::acquire_lock(disk.clone(), spec)?;
         read_format_version(&*disk, spec.chain_id)?;
+        apply_update(&*disk)?;
         *directory.record.lock() = NodeRecord::inspect_disk(&*disk)?;
         Ok(directory)
     }
@@ -242,6 +259,11 @@ impl DataDirectory {
             found,
             expected,
         })
+    }
+
+    /// This directory, with its lock, as another view of its files shows it.
+    pub(crate) fn with_disk(&self, disk: Arc<dyn Disk>) -> Self {
+        Self { disk, ..self.clone() }
     }
 
     /// Fails if the directory belongs to another node than `node`, which is `None` for an observer.

@@ -1,5 +1,7 @@
 //! The read-only, offline check of a whole data directory.
 
+use std::ops::RangeInclusive;
+
 use serde::Serialize;
 use slotfin_types::{Block, BlockHeader, DataLoss, Hash, Height, Watermarks};
 use ssz::Decode;
@@ -12,7 +14,7 @@ use crate::{
         LOCK_NAME, TIP_NAME,
         block_file::{self, BlockFile, STAGED_DIRECTORY},
         block_summary::ExpiryBits,
-        history::{History, check_commit_record},
+        history::{History, check_commit_record, subtract_ranges},
         linkage::{GAP_PARENTS_NAME, GapParents},
         pruned_headers,
     },
@@ -21,7 +23,7 @@ use crate::{
     double_buffer,
     epochs::EPOCHS_DIRECTORY,
     intake::{INTAKE_DIRECTORY, SegmentName},
-    manifest::check_manifest,
+    manifest::{check_manifest, read_key_count},
     node_record::{NODE_RECORD_NAME, NodeRecord, TRACKED_NAMES},
     record,
     snapshot::SNAPSHOT_DIRECTORY,
@@ -48,6 +50,9 @@ pub struct VerificationReport {
     pub block_count: u64,
     /// The number of payments in them.
     pub payment_count: u64,
+    /// The blocks of an earlier backup that its update did not read. The other counts omit them.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub kept_block_count: u64,
     /// The number of valid finality proofs.
     pub proof_count: u64,
     /// The heights of the intact snapshots.
@@ -65,6 +70,10 @@ pub struct VerificationReport {
     pub omitted_records: Vec<String>,
 }
 
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
+
 /// Checks every checksum, the links and payment roots of the finalized blocks, their payment
 /// indexes and, with `is_proof_valid`, their finality proofs. `report_progress` gets each height,
 /// from the tip down.
@@ -73,7 +82,19 @@ pub fn verify_directory(
     is_proof_valid: &dyn Fn(&CertifiedCheckpoint) -> bool,
     report_progress: &mut dyn FnMut(Height),
 ) -> Result<VerificationReport> {
-    let mut verifier = Verifier { directory, is_proof_valid, report: Default::default() };
+    verify_new_files(directory, &[], is_proof_valid, report_progress)
+}
+
+/// Like [`verify_directory`], but of the blocks in each of `verified_ranges` it reads only the first and
+/// the last, which link the range to the others.
+pub(crate) fn verify_new_files(
+    directory: &DataDirectory,
+    verified_ranges: &[RangeInclusive<u64>],
+    is_proof_valid: &dyn Fn(&CertifiedCheckpoint) -> bool,
+    report_progress: &mut dyn FnMut(Height),
+) -> Result<VerificationReport> {
+    let mut verifier =
+        Verifier { directory: directory.clone(), is_proof_valid, report: Default::default() };
     verifier.report.finalized_root = directory.genesis_header.compute_root();
     verifier.report.data_loss = directory.get_data_loss();
     let disk = &*directory.disk;
@@ -105,7 +126,7 @@ pub fn verify_directory(
         lock.iter().for_each(|lock| verifier.verify_lock_chain(lock, &history));
     }
     verifier.verify_key_tables()?;
-    verifier.verify_history(&history, report_progress)?;
+    verifier.verify_history(&history, verified_ranges, report_progress)?;
     verifier.verify_staged_blocks()?;
     verifier.verify_snapshots()?;
     verifier.verify_intake_log()?;
@@ -115,7 +136,7 @@ pub fn verify_directory(
 }
 
 struct Verifier<'a> {
-    directory: &'a DataDirectory,
+    directory: DataDirectory,
     is_proof_valid: &'a dyn Fn(&CertifiedCheckpoint) -> bool,
     report: VerificationReport,
 }
@@ -154,17 +175,20 @@ impl Verifier<'_> {
 
     /// Both tables are written before any file needs them, so one with other keys is damaged.
     fn verify_key_tables(&mut self) -> Result<()> {
-        let mut intact_tables = Vec::new();
+        let (mut intact_tables, key_count) = (Vec::new(), read_key_count(&*self.directory.disk)?);
         for path in TABLE_PATHS {
             let table = KeyTable::open(&*self.directory.disk, path)?;
-            let result = table.as_ref().map_or(Ok(()), |table| table.verify_entries(None));
+            let result = table.as_ref().map_or(Ok(()), |table| table.verify_entries(key_count));
             intact_tables.extend(self.record_data_loss(result)?.map(|()| table));
         }
         if let [first, second] = &intact_tables[..]
-            && let Some(index) = KeyTable::find_difference([first, second].map(Option::as_ref))?
+            && let Some(index) =
+                KeyTable::find_difference([first, second].map(Option::as_ref), key_count)?
         {
             let defect = format!("its two tables differ from index {index} on");
             self.add_defect_at(&format!("{KEYS_DIRECTORY}/"), &defect);
+        } else if let [Some(table), _] = &intact_tables[..] {
+            self.directory = self.directory.with_loaded_keys(table)?;
         }
         Ok(())
     }
@@ -187,6 +211,7 @@ impl Verifier<'_> {
     fn verify_history(
         &mut self,
         history: &History,
+        verified_ranges: &[RangeInclusive<u64>],
         report_progress: &mut dyn FnMut(Height),
     ) -> Result<()> {
         self.report.finalized_height = history.tip.height;
@@ -200,7 +225,11 @@ impl Verifier<'_> {
             double_buffer::read_newest_value(&*self.directory.disk, GAP_PARENTS_NAME)?
                 .unwrap_or_default();
         known_roots.push((history.tip.height, history.tip.compute_root()));
-        for range in history.list_stored_ranges().into_iter().rev() {
+        let skipped =
+            Vec::from_iter(verified_ranges.iter().map(|range| range.start() + 1..=range.end() - 1));
+        self.report.kept_block_count =
+            skipped.iter().map(|range| range.clone().count() as u64).sum();
+        for range in subtract_ranges(history.list_stored_ranges(), &skipped).into_iter().rev() {
             let mut expected_root = known_roots
                 .iter()
                 .rfind(|(height, _)| height.0 == *range.end())
@@ -252,7 +281,7 @@ impl Verifier<'_> {
     fn verify_block_file(&mut self, path: &str) -> Result<Option<BlockHeader>> {
         let file = BlockFile::open(&*self.directory.disk, path, OpenMode::Read);
         let Some(file) = self.record_data_loss(file)? else { return Ok(None) };
-        if let Some(block) = self.record_data_loss(file.read_block(self.directory))? {
+        if let Some(block) = self.record_data_loss(file.read_block(&self.directory))? {
             self.verify_block(path, &file, &block)?;
         }
         if let Some(proof) = self.record_data_loss(file.read_proof())?.flatten() {
@@ -320,7 +349,7 @@ impl Verifier<'_> {
     }
 
     fn verify_epoch_files(&mut self) -> Result<()> {
-        let disk = &self.directory.disk;
+        let disk = &self.directory.disk.clone();
         for name in list_data_files(&**disk, EPOCHS_DIRECTORY)? {
             let file = disk.open_file(&format!("{EPOCHS_DIRECTORY}/{name}"), OpenMode::Read)?;
             self.record_data_loss(record::read_value::<Vec<u8>>(&*file, 0))?;
@@ -329,7 +358,7 @@ impl Verifier<'_> {
     }
 
     fn verify_headers(&mut self) -> Result<()> {
-        let disk = &*self.directory.disk;
+        let disk = &*self.directory.disk.clone();
         for path in pruned_headers::list_segment_paths(disk)? {
             let result = pruned_headers::read_segment(&*disk.open_file(&path, OpenMode::Read)?);
             for error in self.record_data_loss(result)?.into_iter().flat_map(|(_, errors)| errors) {
@@ -340,12 +369,12 @@ impl Verifier<'_> {
     }
 
     fn verify_intake_log(&mut self) -> Result<()> {
-        let disk = &self.directory.disk;
+        let disk = &self.directory.disk.clone();
         for name in list_data_files(&**disk, INTAKE_DIRECTORY)? {
             let Some(segment) = SegmentName::parse(&name) else { continue };
             let file = disk.open_file(&format!("{INTAKE_DIRECTORY}/{name}"), OpenMode::Read)?;
             let count = &mut self.report.intake_payment_count;
-            let (_, result) = segment.read_records(self.directory, &*file, |payments, _| {
+            let (_, result) = segment.read_records(&self.directory, &*file, |payments, _| {
                 *count += payments.len() as u64
             });
             self.record_data_loss(result)?;

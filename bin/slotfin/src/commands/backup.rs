@@ -7,7 +7,7 @@ use std::{
 };
 
 use slotfin_node::NodeConfig;
-use slotfin_storage::{DataDirectory, RealDisk, copy_directory};
+use slotfin_storage::{DataDirectory, RealDisk, copy_directory, has_marker, update_backup};
 use slotfin_types::ChainSpec;
 
 use super::{
@@ -19,7 +19,7 @@ use super::{
 /// The arguments of `slotfin backup`.
 #[derive(clap::Args)]
 pub struct BackupArgs {
-    /// An empty or absent directory, which receives the backup
+    /// An empty or absent directory, or an earlier backup of this node, to which only what is new is added
     directory: PathBuf,
     #[command(flatten)]
     data: DataOptions,
@@ -67,9 +67,12 @@ fn copy_and_report(
     if destination == config.data_dir && find_node_index(config, &sets)?.is_none() {
         owner = owner.and(Some(DataDirectory::UNKNOWN_OWNER));
     }
-    let report = copy_directory(
+    let destination_disk = Arc::new(RealDisk::new(destination));
+    let is_update = destination != config.data_dir && has_marker(&*destination_disk)?;
+    let write_copy = if is_update { update_backup } else { copy_directory };
+    let report = write_copy(
         &RealDisk::new(source),
-        Arc::new(RealDisk::new(destination)),
+        destination_disk,
         spec,
         owner,
         &create_proof_verifier(sets, source)?,
@@ -78,14 +81,19 @@ fn copy_and_report(
     for description in &report.omitted_records {
         eprintln!("warning: the copy omits a torn or corrupt record: {description}");
     }
+    let pruned_cause = if is_update { ", or has pruned since the earlier backup" } else { "" };
     for range in &report.missing_ranges {
         let (first, last) = (range.first, range.last);
         eprintln!(
-            "warning: the copy lacks blocks {first} to {last}, which its node had not yet fetched"
+            "warning: the copy lacks blocks {first} to {last}, which its node had not yet fetched{pruned_cause}"
         );
     }
+    let kept_blocks = match report.kept_block_count {
+        0 => String::new(),
+        count => format!(", beside {count} blocks of the earlier backup"),
+    };
     let text = format!(
-        "wrote and verified {}: {} blocks with {} payments\ncheckpoint {} at height {}",
+        "wrote and verified {}: {} blocks with {} payments{kept_blocks}\ncheckpoint {} at height {}",
         destination.display(),
         report.block_count,
         report.payment_count,

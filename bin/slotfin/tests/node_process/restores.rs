@@ -245,3 +245,22 @@ fn a_node_on_a_damaged_copy_holds_its_history_once_it_shows_no_sync() {
     let block_path = network.get_path("data-0/blocks/00000000/000000000001.block");
     assert!(fs::metadata(block_path).unwrap().len() > 170, "the block is still truncated");
 }
+
+#[test]
+fn a_second_backup_adds_to_the_first_and_restores_the_later_payment() {
+    let network = TestNetwork::create_files(1);
+    let node = network.start_ready_nodes(1).remove(0);
+    let finalize_payment = |amount| {
+        let payment_id = node.submit_payment(amount);
+        node.wait_until_finalized(&payment_id);
+    };
+    finalize_payment(7);
+    wait_until(|| get_status(&node)["finalized"]["height"].as_u64() > Some(3));
+    assert_command(&network, 0, "backup backup", 0, "with 1 payments");
+    finalize_payment(8);
+    assert_command(&network, 0, "backup backup", 0, "blocks of the earlier backup");
+    drop(node);
+    run_shell(&network, "test ! -e backup/backup-update; mv data-0 used");
+    assert_command(&network, 0, "restore backup", 0, "with 2 payments");
+    assert_command(&network, 0, "backup used", 1, "a node has run on it");
+}

@@ -24,6 +24,9 @@ use table::{KeyTable, TABLE_PATHS};
 /// The keys of one write and fsync of a table: 2.3 MB.
 const SLICE_KEY_COUNT: u32 = 1 << 16;
 
+/// 128 MiB. Each further key costs a system call.
+const MAX_LOADED_KEY_COUNT: u32 = 1 << 22;
+
 /// The indexes of a payment's sender and recipient; `None` for a key that is stored in full.
 pub(crate) type PartyIndexes = [Option<u32>; 2];
 
@@ -35,6 +38,23 @@ pub trait AccountSource: Send + Sync {
     fn find_indexes(&self, keys: &[&AccountKey]) -> Vec<Option<u32>>;
     /// The key at each of `indexes`.
     fn find_keys(&self, indexes: &[u32]) -> Vec<Option<AccountKey>>;
+}
+
+/// The leading keys of a table, for a command that reads many blocks and has no state.
+struct LoadedKeys(Vec<AccountKey>);
+
+impl AccountSource for LoadedKeys {
+    fn get_extent(&self) -> (Height, u32) {
+        (Height(0), self.0.len() as u32)
+    }
+
+    fn find_indexes(&self, keys: &[&AccountKey]) -> Vec<Option<u32>> {
+        vec![None; keys.len()]
+    }
+
+    fn find_keys(&self, indexes: &[u32]) -> Vec<Option<AccountKey>> {
+        indexes.iter().map(|index| self.0.get(*index as usize).copied()).collect()
+    }
 }
 
 /// What the clones of a [`DataDirectory`] share.
@@ -96,6 +116,19 @@ impl DataDirectory {
     /// records hold whole keys.
     pub fn set_account_source(&self, source: Arc<dyn AccountSource>) {
         *self.account_keys.source.write() = Some(source);
+    }
+
+    /// A read-only view of this directory with the leading keys of `table`, which is intact, in memory.
+    pub(crate) fn with_loaded_keys(&self, table: &KeyTable) -> Result<Self> {
+        let mut keys = Vec::new();
+        for indexes in table::split_indexes(0..table.count_entries()?.min(MAX_LOADED_KEY_COUNT)) {
+            let Some(slice) = table.read_unverified_keys(indexes)? else { break };
+            keys.extend(slice);
+        }
+        let mut directory = self.clone();
+        directory.account_keys = Arc::default();
+        directory.set_account_source(Arc::new(LoadedKeys(keys)));
+        Ok(directory)
     }
 
     /// Makes the keys of all accounts of the source durable, so that new records can name them by

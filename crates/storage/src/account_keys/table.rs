@@ -13,7 +13,7 @@ use crate::{
 pub(crate) const KEYS_DIRECTORY: &str = "account-keys";
 pub(crate) const TABLE_PATHS: [&str; 2] = ["account-keys/0.keys", "account-keys/1.keys"];
 const KEY_BYTES: usize = size_of::<AccountKey>();
-const ENTRY_BYTES: usize = KEY_BYTES + size_of::<u32>();
+pub(crate) const ENTRY_BYTES: usize = KEY_BYTES + size_of::<u32>();
 const READ_ENTRY_COUNT: u32 = 1 << 16;
 
 type Entry = [u8; ENTRY_BYTES];
@@ -62,6 +62,10 @@ impl KeyTable {
             disk.sync_directory(KEYS_DIRECTORY)?;
         }
         Ok(Self(file))
+    }
+
+    pub(crate) fn get_path(&self) -> &std::path::Path {
+        self.0.get_path()
     }
 
     /// The number of whole entries, intact or not.
@@ -128,11 +132,15 @@ impl KeyTable {
         Ok(())
     }
 
-    /// The first index at which `tables` differ. An absent table has no entries.
-    pub(crate) fn find_difference(tables: [Option<&Self>; 2]) -> Result<Option<u32>> {
+    /// The first index below `max_count` at which `tables` differ. An absent table has no entries.
+    pub(crate) fn find_difference(
+        tables: [Option<&Self>; 2],
+        max_count: Option<u32>,
+    ) -> Result<Option<u32>> {
         let [first_count, second_count] =
             tables.map(|table| table.map_or(Ok(0), Self::count_entries));
-        let (first_count, second_count) = (first_count?, second_count?);
+        let [first_count, second_count] =
+            [first_count?, second_count?].map(|count| count.min(max_count.unwrap_or(count)));
         let common_count = first_count.min(second_count);
         if let [Some(first), Some(second)] = tables {
             for indexes in split_indexes(0..common_count) {

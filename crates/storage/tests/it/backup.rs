@@ -10,9 +10,9 @@ use slotfin_types::*;
 use crate::fixtures::*;
 
 /// A read-only view of `disk` that calls `run_node_step` before it opens or lists anything.
-struct ChangingDisk<F> {
-    disk: MemoryDisk,
-    run_node_step: Mutex<F>,
+pub struct ChangingDisk<F> {
+    pub disk: MemoryDisk,
+    pub run_node_step: Mutex<F>,
 }
 
 impl<F: FnMut() + Send> Disk for ChangingDisk<F> {
@@ -52,7 +52,7 @@ impl<F: FnMut() + Send> Disk for ChangingDisk<F> {
     }
 }
 
-fn copy_disk(source: &dyn Disk, destination: &MemoryDisk) -> Result<VerificationReport> {
+pub fn copy_disk(source: &dyn Disk, destination: &MemoryDisk) -> Result<VerificationReport> {
     let destination = Arc::new(destination.clone());
     copy_directory(source, destination, &make_spec(), Some(NodeIndex(0)), &|_| true, &mut drop)
 }
@@ -151,7 +151,7 @@ fn copy_with_content(disk: &MemoryDisk, path: &str, content: Option<&[u8]>) -> M
 }
 
 /// Each non-empty file of `disk` with its content.
-fn read_files(disk: &MemoryDisk) -> Vec<(String, Vec<u8>)> {
+pub fn read_files(disk: &MemoryDisk) -> Vec<(String, Vec<u8>)> {
     let files = disk.list_paths().into_iter().map(|path| {
         let file = disk.open_file(&path, OpenMode::Read).unwrap();
         (path, file.read_at(0, file.get_length().unwrap() as usize).unwrap())

@@ -4,6 +4,7 @@
 mod account_keys;
 mod activation;
 mod backup;
+mod backup_updates;
 mod chain;
 mod corruption;
 mod crash;

@@ -6,19 +6,23 @@
 //!
 //! A copy omits only what an interrupted write can explain, and reports it. Other damage fails it.
 
+mod key_tables;
+mod update;
+pub(crate) mod update_disk;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use slotfin_types::{ChainSpec, DataLoss, Hash, Height, NodeIndex};
-use ssz::Encode;
+use ssz::{Decode as _, Encode as _};
 
 use crate::{
     CertifiedCheckpoint, DataDirectory, Disk, DiskFile, OpenMode, Result, StorageError,
     VerificationReport,
-    account_keys::table::{self, KeyTable, TABLE_PATHS},
     chain::{
         LOCK_NAME, TIP_NAME,
         block_file::{self, BlockFile, STAGED_DIRECTORY},
-        history::{History, check_commit_record},
+        history::{History, check_commit_record, subtract_ranges},
+        linkage::{GAP_PARENTS_NAME, GapParents},
         pruned_headers::{self, HEADERS_DIRECTORY},
     },
     conflict::CONFLICT_NAME,
@@ -30,13 +34,20 @@ use crate::{
     epochs::EPOCHS_DIRECTORY,
     error::tolerate_data_loss,
     intake::{INTAKE_DIRECTORY, SegmentName},
-    manifest::{check_manifest, write_manifest},
+    manifest::{check_manifest, read_key_count, write_manifest},
     node_record::{NODE_RECORD_NAME, NodeRecord, TRACKED_NAMES, is_buffer_corrupt},
     record,
     snapshot::SNAPSHOT_DIRECTORY,
     verify_directory,
     watermarks::WATERMARKS_NAME,
 };
+pub use update::update_backup;
+use {key_tables::copy_key_tables, update::EarlierBackup};
+
+/// Tells whether a finality proof has valid signatures.
+type ProofCheck<'a> = &'a dyn Fn(&CertifiedCheckpoint) -> bool;
+/// Gets each height twice, from the tip down.
+type CopyProgress<'a> = &'a mut dyn FnMut(Height);
 
 /// A node saves a lock and a commit record in each slot, and an attempt takes milliseconds.
 const MAX_CAPTURE_ATTEMPTS: usize = 1_000;
@@ -147,16 +158,18 @@ fn copy_file(
 }
 
 /// Leaves out a proof that is being replaced, because a descendant's proof also proves the block.
+fn read_proof(block: &BlockFile, omissions: &mut Omissions) -> Result<Option<CertifiedCheckpoint>> {
+    Ok(omissions.omit_if_torn(block.read_proof())?.flatten())
+}
+
 fn copy_block(
     block: &BlockFile,
+    proof: Option<CertifiedCheckpoint>,
     destination: &dyn Disk,
     path: &str,
-    omissions: &mut Omissions,
 ) -> Result<()> {
-    let proof = omissions.omit_if_torn(block.read_proof())?.flatten();
     let proof_record = proof.as_ref().map(record::encode_value).unwrap_or_default();
-    let length = block.summary.get_proof_offset();
-    copy_file(&*block.file, length, &proof_record, destination, path)
+    copy_file(&*block.file, block.summary.get_proof_offset(), &proof_record, destination, path)
 }
 
 /// Fails unless `file` has its full length.
@@ -203,13 +216,15 @@ fn copy_finalized_blocks(
     source: &dyn Disk,
     destination: &dyn Disk,
     history: &mut History,
+    earlier: &EarlierBackup,
     staged_blocks: &BTreeMap<Hash, BlockFile>,
     omissions: &mut Omissions,
-    report_progress: &mut dyn FnMut(Height),
+    report_progress: CopyProgress,
 ) -> Result<()> {
     let mut root = history.tip.compute_root();
     let snapshot_height = crate::snapshot::list_heights(destination)?.first().copied();
-    for height in history.list_stored_ranges().into_iter().flatten().rev().map(Height) {
+    let ranges = subtract_ranges(history.list_stored_ranges(), &earlier.kept_ranges);
+    for height in ranges.into_iter().flatten().rev().map(Height) {
         report_progress(height);
         let opened = BlockFile::open_finalized(source, height, OpenMode::Read);
         // The node renames a block only after it has saved the commit record.
@@ -226,7 +241,8 @@ fn copy_finalized_blocks(
                 None => &opened?,
             };
         destination.create_directory(&block_file::format_segment_path(height))?;
-        copy_block(block, destination, &block_file::format_finalized_path(height), omissions)?;
+        let path = block_file::format_finalized_path(height);
+        copy_block(block, read_proof(block, omissions)?, destination, &path)?;
         root = block.summary.header.parent_root;
     }
     Ok(())
@@ -243,7 +259,9 @@ fn copy_unlinked_files(
     for height in history.missing_ranges.iter().flat_map(|range| range.first.0..=range.last.0) {
         let path = block_file::format_finalized_path(Height(height));
         let read_bytes = |file: Box<dyn DiskFile>| file.read_at(0, file.get_length()? as usize);
-        if let Some(file) = open_if_present(source, &path).transpose()
+        if open_if_present(destination, &path)?.is_some() {
+            paths.push(path);
+        } else if let Some(file) = open_if_present(source, &path).transpose()
             && let Some(bytes) = tolerate_data_loss(file.and_then(read_bytes))?
         {
             destination.create_directory(&block_file::format_segment_path(Height(height)))?;
@@ -268,11 +286,24 @@ fn copy_pruned_headers(
     omissions: &mut Omissions,
 ) -> Result<()> {
     for path in pruned_headers::list_segment_paths(source)? {
-        let (bytes, errors) =
-            pruned_headers::read_segment(&*source.open_file(&path, OpenMode::Read)?)?;
+        let read_bytes = |file: &dyn DiskFile| file.read_at(0, file.get_length()? as usize);
+        let (file, earlier_file) =
+            (source.open_file(&path, OpenMode::Read)?, open_if_present(destination, &path)?);
+        if let Some(earlier_file) = &earlier_file
+            && read_bytes(&**earlier_file)? == read_bytes(&*file)?
+        {
+            continue;
+        }
+        let (mut bytes, errors) = pruned_headers::read_segment(&*file)?;
         errors
             .into_iter()
             .try_for_each(|error| omissions.omit_if_torn::<()>(Err(error)).map(drop))?;
+        if let Some(earlier_file) = earlier_file {
+            pruned_headers::fill_absent_records(
+                &mut bytes,
+                &pruned_headers::read_segment(&*earlier_file)?.0,
+            );
+        }
         destination.create_directory(HEADERS_DIRECTORY)?;
         let copy = destination.open_file(&path, OpenMode::Create)?;
         copy.write_at(0, &bytes)?;
@@ -282,52 +313,21 @@ fn copy_pruned_headers(
     Ok(())
 }
 
-/// Writes both tables from the intact entries of either. It follows the copy of all files that name
-/// accounts by index, so it includes their keys.
-fn copy_key_tables(
-    source: &dyn Disk,
-    destination: &dyn Disk,
-    omissions: &mut Omissions,
-) -> Result<()> {
-    let (mut tables, mut entry_count) = (Vec::new(), 0);
-    for path in TABLE_PATHS {
-        if let Some(table) = KeyTable::open(source, path)? {
-            entry_count = entry_count.max(table.count_entries()?);
-            omissions.omit_if_torn(table.verify_entries(Some(table.count_entries()?)))?;
-            tables.push(table);
-        }
-    }
-    for indexes in table::split_indexes(0..entry_count) {
-        let mut keys = vec![None; indexes.len()];
-        for table in &tables {
-            if keys.contains(&None) {
-                let pairs = keys.iter_mut().zip(table.read_keys(indexes.clone())?);
-                pairs.for_each(|(key, stored)| *key = key.or(stored));
-            }
-        }
-        let bytes = table::encode_entries(indexes.start, keys.iter().map_while(Option::as_ref));
-        for path in TABLE_PATHS {
-            KeyTable::open_for_update(destination, path)?.save_entries(
-                indexes.start,
-                &bytes,
-                true,
-            )?;
-        }
-        if keys.contains(&None) {
-            break;
-        }
-    }
-    Ok(())
-}
-
+/// Writes all but the marker to `destination`, which shows the kept files of `earlier` already.
 fn copy_contents(
     source: &dyn Disk,
     destination: &dyn Disk,
-    Capture { mut values, history, files, mut omissions }: Capture,
-    report_progress: &mut dyn FnMut(Height),
+    owner: NodeIndex,
+    Capture { mut values, history, mut files, mut omissions }: Capture,
+    earlier: &EarlierBackup,
+    report_progress: CopyProgress,
 ) -> Result<Omissions> {
+    NodeRecord::for_copy(Some(owner)).write_file(destination)?;
+    // With this file and no marker, the directory is refused instead of initialized.
+    DoubleBuffer::<Vec<u8>>::open(destination, WATERMARKS_NAME)?;
     let subdirectories = [STAGED_DIRECTORY, SNAPSHOT_DIRECTORY, INTAKE_DIRECTORY];
     subdirectories.iter().try_for_each(|path| destination.create_directory(path))?;
+    files.retain(|path, _| !earlier.kept_paths.contains(path));
     let mut staged_blocks = copy_open_files(files, destination, &mut omissions)?;
     let mut unlinked_paths = Vec::new();
     if let Some(mut history) = history {
@@ -335,10 +335,15 @@ fn copy_contents(
             source,
             destination,
             &mut history,
+            earlier,
             &staged_blocks,
             &mut omissions,
             report_progress,
         )?;
+        let decode_parents = |bytes: &Vec<u8>| GapParents::from_ssz_bytes(bytes).ok();
+        let mut gap_parents = values.get(GAP_PARENTS_NAME).and_then(decode_parents);
+        earlier.merge_history(destination, &mut history, &mut gap_parents)?;
+        values.extend(gap_parents.map(|parents| (GAP_PARENTS_NAME.into(), parents.as_ssz_bytes())));
         unlinked_paths = copy_unlinked_files(source, destination, &history)?;
         for name in destination.list_directory("blocks")? {
             destination.sync_directory(&format!("blocks/{name}"))?;
@@ -351,9 +356,10 @@ fn copy_contents(
         copy_file(&*file, file.get_length()?, &[], destination, CONFLICT_NAME)?;
     }
     for (root, block) in &staged_blocks {
-        copy_block(block, destination, &block_file::format_staged_path(root), &mut omissions)?;
+        let path = block_file::format_staged_path(root);
+        copy_block(block, read_proof(block, &mut omissions)?, destination, &path)?;
     }
-    copy_key_tables(source, destination, &mut omissions)?;
+    let key_count = copy_key_tables(source, read_key_count(source)?, destination, &mut omissions)?;
     for (name, value) in &values {
         let (mut buffer, _) = DoubleBuffer::open(destination, name)?;
         // The commit record has the only proof of the tip, so both files get it.
@@ -361,23 +367,21 @@ fn copy_contents(
         (0..copy_count).try_for_each(|_| buffer.save_value(value))?;
     }
     subdirectories.iter().try_for_each(|path| destination.sync_directory(path))?;
-    write_manifest(destination, unlinked_paths)?;
+    write_manifest(destination, unlinked_paths, key_count)?;
     Ok(omissions)
 }
 
-/// Copies the data directory `source` of `node` (`None` for an observer) to the empty or absent
-/// `destination`, and verifies the copy as [`verify_directory`] does. `source` may be in use.
-///
-/// The copy has the `data_loss` flag. It gets its marker file last, so no node starts on an
-/// interrupted or defective one. `report_progress` gets each height twice, from the tip down.
-pub fn copy_directory(
+/// Checks `source`, and returns the owner to record for `node` with the changing parts.
+fn capture_source(
     source: &dyn Disk,
-    destination: Arc<dyn Disk>,
     spec: &ChainSpec,
     node: Option<NodeIndex>,
-    is_proof_valid: &dyn Fn(&CertifiedCheckpoint) -> bool,
-    report_progress: &mut dyn FnMut(Height),
-) -> Result<VerificationReport> {
+) -> Result<(NodeIndex, Capture)> {
+    read_format_version(source, spec.chain_id)?;
+    if update_disk::has_committed_update(source)? {
+        let _lock = source.acquire_lock()?;
+        update_disk::apply_update(source)?;
+    }
     check_manifest(source, read_format_version(source, spec.chain_id)?)?;
     let record = open_if_present(source, NODE_RECORD_NAME)?;
     let record: NodeRecord =
@@ -385,29 +389,56 @@ pub fn copy_directory(
     let owner = check_owner(source, spec.genesis.nodes.len(), record.owner, node)?;
     let omissions =
         Omissions { may_have_torn_writes: !record.is_unused_copy(), descriptions: Vec::new() };
-    let capture = capture_directory(source, &omissions)?;
-    destination.create_directory("")?;
-    let copy = DataDirectory::acquire_lock(destination.clone(), spec)?;
-    let refuse = |reason| Err(StorageError::Refused { path: destination.resolve_path(""), reason });
-    if let Some(name) = destination.list_directory("")?.iter().find(|name| *name != "lost+found") {
-        return refuse(format!("it contains {name:?}, and a copy never overwrites anything"));
-    }
-    NodeRecord::for_copy(Some(owner)).write_file(&*destination)?;
-    // With this file and no marker, the directory is refused instead of initialized.
-    DoubleBuffer::<Vec<u8>>::open(&*destination, WATERMARKS_NAME)?;
-    let omissions = copy_contents(source, &*destination, capture, report_progress)?;
-    let report = verify_directory(&copy, is_proof_valid, report_progress)?;
+    Ok((owner, capture_directory(source, &omissions)?))
+}
+
+/// Fails if `report`, which is that of the copy in `destination`, has a defect.
+fn complete_report(
+    destination: &dyn Disk,
+    report: VerificationReport,
+    omissions: Omissions,
+) -> Result<VerificationReport> {
     if let Some(defect) = report.defects.first() {
         let count = report.defect_count;
-        return refuse(format!(
-            "the copy has {count} defects and is unusable; the first is {defect}"
-        ));
+        let reason = format!("the copy has {count} defects and is unusable; the first is {defect}");
+        return Err(StorageError::Refused { path: destination.resolve_path(""), reason });
     }
+    let (data_loss, omitted_records) = (Some(DataLoss::Restored), omissions.descriptions);
+    Ok(VerificationReport { data_loss, omitted_records, ..report })
+}
+
+fn create_marker(source: &dyn Disk, destination: &dyn Disk, spec: &ChainSpec) -> Result<()> {
     // The format is read again, because the node may have raised it during the copy.
     let format_version = read_format_version(source, spec.chain_id)?
         .max(get_format_version(spec.genesis.protocol_version));
     destination.open_file(&format_marker_name(format_version, spec.chain_id), OpenMode::Create)?;
-    destination.sync_directory("")?;
-    let (data_loss, omitted_records) = (Some(DataLoss::Restored), omissions.descriptions);
-    Ok(VerificationReport { data_loss, omitted_records, ..report })
+    destination.sync_directory("")
+}
+
+/// Copies the data directory `source` of `node` (`None` for an observer) to the empty or absent
+/// `destination`, and verifies the copy as [`verify_directory`] does. `source` may be in use.
+///
+/// The copy has the `data_loss` flag. It gets its marker file last, so no node starts on an
+/// interrupted or defective one.
+pub fn copy_directory(
+    source: &dyn Disk,
+    destination: Arc<dyn Disk>,
+    spec: &ChainSpec,
+    node: Option<NodeIndex>,
+    is_proof_valid: ProofCheck,
+    report_progress: CopyProgress,
+) -> Result<VerificationReport> {
+    let (owner, capture) = capture_source(source, spec, node)?;
+    destination.create_directory("")?;
+    let copy = DataDirectory::acquire_lock(destination.clone(), spec)?;
+    if let Some(name) = destination.list_directory("")?.iter().find(|name| *name != "lost+found") {
+        let reason = format!("it contains {name:?}, and a copy never overwrites anything");
+        return Err(StorageError::Refused { path: destination.resolve_path(""), reason });
+    }
+    let earlier = EarlierBackup::default();
+    let omissions =
+        copy_contents(source, &*destination, owner, capture, &earlier, report_progress)?;
+    let report = verify_directory(&copy, is_proof_valid, report_progress)?;
+    let report = complete_report(&*destination, report, omissions)?;
+    create_marker(source, &*destination, spec).map(|()| report)
 }
