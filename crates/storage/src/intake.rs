@@ -201,6 +201,8 @@ impl IntakeLog {
             match result {
                 Err(error @ StorageError::UnknownAccounts(_)) => {
                     tracing::warn!(%error, "skipping the rest of an intake segment");
+                    // A later start may have the keys.
+                    segment.max_expiry_slot = Slot(u64::MAX);
                 }
                 result => {
                     if tolerate_data_loss(result)?.is_none() {

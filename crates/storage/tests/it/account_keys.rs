@@ -125,6 +125,43 @@ fn a_payment_takes_95_bytes_in_a_block_and_an_account_8_in_a_snapshot() {
 }
 
 #[test]
+fn a_row_of_a_payroll_takes_40_bytes() {
+    let (disk, mut random, spec) = (MemoryDisk::default(), make_random(1), make_spec());
+    let directory =
+        open_with_source(&disk, TestAccounts { count: 100_000, ..TestAccounts::default() });
+    directory.update_account_keys().unwrap();
+    let mut block = Block::clone(&make_child(&mut random, &spec.genesis_header, 1, 0));
+    for lane_count in (0..6_200).step_by(62) {
+        let operations = Vec::from_iter((0..62).map(|_| Operation::Transfer {
+            recipient: derive_account(random.random_range(0..100_000)),
+            amount: random.random_range(1..1_000_000),
+            reference: Reference(random.random()),
+        }));
+        let (sender, lane_digest) = (derive_account(1), Hash(random.random()));
+        let (lane, signers) = (LaneId([1; 16]), vec![sender]);
+        let transaction = Transaction {
+            sender,
+            expiry_slot: 15,
+            lane,
+            lane_count,
+            lane_digest,
+            signers,
+            operations,
+        };
+        let signed =
+            SignedTransaction { transaction, signatures: vec![PaymentSignature(random.random())] };
+        block.payments.extend(signed.encode_entries(&spec.chain_id));
+    }
+    block.outcomes.resize(block.payments.len(), Outcome::Paid);
+    block.header.payment_count = block.payments.len() as u32;
+    block.header.payments_root = merkle::compute_root(block.compute_leaves());
+    let (mut store, blocks) = (ChainStore::open(&directory).unwrap().0, [Arc::new(block)]);
+    finalize_each(&mut store, &blocks);
+    assert_blocks_served(&store.get_reader(), &blocks);
+    assert!(get_length(&disk, BLOCK_PATH) <= 40 * 6_200, "{}", get_length(&disk, BLOCK_PATH));
+}
+
+#[test]
 fn one_intact_entry_of_each_key_suffices_and_the_state_repairs_the_other() {
     let populated = PopulatedDisk::new();
     let damages: [fn(&MemoryDisk, [&str; 2]); 5] = [
@@ -176,6 +213,8 @@ fn without_a_right_table_nothing_is_served_or_discarded_until_the_state_is_loade
         );
         let snapshot = SnapshotStore::open(&directory).unwrap().open_snapshot(Height(3)).unwrap();
         assert_eq!((snapshot.read_chunk(0), reader.get_missing_ranges()), (None, vec![]));
+        IntakeLog::open(&directory, Slot(0), |_| panic!("a record is decoded without its keys"))
+            .unwrap();
 
         directory.set_account_source(Arc::new(TestAccounts::default()));
         store.reload_staged_blocks(&mut stored).unwrap();
