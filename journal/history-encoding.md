@@ -82,3 +82,32 @@ has 8 bytes for an account and 32 for an unexpired id.
 The default interval used to let snapshots write as much as blocks. It now allows 40 bytes a payment. With a state of mostly
 accounts, the interval is about as long as before: 0.2 payments for each account, against 0.26. With one of mostly ids it is up
 to four times as long, 2.2 million payments instead of 1 million at 40,000 a second.
+
+## Results
+
+`scripts/bench-history --nodes 2 --duration-s 120`, one run each, on 4 cores of a machine that was heavily loaded. Of the
+offered 40,000 payments a second, 353a9c9 finalized about 27,000 and the new version, under more load, 18,000. A lower rate makes
+the rewritten pages weigh more. Each row is the gain of one change, since each has a thread of its own.
+
+| Bytes for each payment | 353a9c9 | New |
+|---|--:|--:|
+| Retained | 170.7 | **93.5** |
+| Written: blocks (the codec and the index) | 214.2 | 108.4 |
+| Written: intake log (reused files and the codec) | 284.1 | 118.8 |
+| Written: snapshots (no keys, and the interval) | 93.8 | 39.2 |
+| **Written** | 592.3 | **266.7** |
+
+Of the log's gain, the codec gives 67 bytes, from the size of a record, and the reuse of files the other 98. Blocks write more than
+they retain because the later proof dirties the file's last folio again, and because of orphaned blocks (not separated).
+
+At 3,000 payments a second, `write_bytes` showed 6,858 bytes a payment for the old log, while the whole device wrote less than a quarter
+of that. Linux cached each megabyte of zeros as one folio, and charged all of it to each record that dirtied it. The zeros of a new
+file are now written in single pages.
+
+Offline commands have no state, and at first read each key with a system call. `verify-data` and backups now load the first 4 million keys.
+
+## Code for earlier releases
+
+The readers of the old block body, payment index and intake records are in `legacy/`, and their writers are deleted, except that of the
+index, which a repair needs. An offline conversion would remove them too, but would rewrite years of history at an upgrade. The other
+branches in storage each decode one older form of a current record in a few lines, and stay beside it. All of them serve stored data, and none an old program.

@@ -29,8 +29,12 @@ at every disk operation, and then restores it, starts a node on it and updates i
   into that block's file. The first version lost that block when the node pruned it during the update, which the test with a changing node found.
 - **Another history.** The chain id and the owner are not enough, because operators can restart a chain from older backups, and a node can be
   restored to an earlier height. The node's headers must link the backup's tip to its own.
+- **The state.** The first version replaced the snapshots whatever the node had. A tester (a model) deleted the snapshots of a node
+  with a gap and ran the nightly update: it succeeded, and the backup could no longer rebuild the state. An update is now refused if the
+  earlier backup has a snapshot above its highest absent block and the result would not.
 
 ## Limits
 
 Old blocks are not read again, so only a restore or `verify-data` finds later damage. An update still lists all block files, and reads all headers
-(1 GB a year), the key tables and both snapshots. An interrupted update starts over.
+(1 GB a year), the key tables and both snapshots. An interrupted update starts over. After operators have reversed blocks that created accounts, the
+keys can differ, and the next backup then needs a new directory.

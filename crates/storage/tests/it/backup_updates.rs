@@ -251,3 +251,29 @@ fn a_corrupt_new_block_fails_the_update_and_leaves_the_earlier_backup() {
     assert_eq!(verify_disk(&backup).defects, [""; 0]);
     assert_blocks_served(&restore_backup(&backup).0, &chain[..=5]);
 }
+
+#[test]
+fn an_update_never_replaces_a_backup_that_has_the_state_by_one_that_lacks_it() {
+    let chain = make_chain(1, 261, 1);
+    let [disk, backup] = create_disks(&chain, [20, 250]);
+    advance_node(&disk, &chain, 251);
+    open_store(&disk).0.prune_below(Height(100)).unwrap();
+    update_disk(&disk, &backup).unwrap();
+    let assert_refused = |disk: &MemoryDisk| {
+        let message = update_disk(disk, &backup).unwrap_err().to_string();
+        assert!(message.contains("no snapshot"), "{message}");
+        assert_eq!(verify_disk(&backup).snapshot_heights, [Height(251), Height(250)]);
+    };
+    let damaged_disk = disk.copy_deep();
+    damaged_disk.remove_directory("snapshots").unwrap();
+    assert_refused(&damaged_disk);
+
+    // After a state sync, the node has no snapshot above the gap yet.
+    let mut store = open_store(&disk).0;
+    store.finalize_after_gap(&certify_block(&chain[255], 2), &chain[255..=255]).unwrap();
+    store.skip_missing_blocks(&[254, 253, 252].map(|height| chain[height].header)).unwrap();
+    drop(store);
+    assert_refused(&disk);
+    advance_node(&disk, &chain, 256);
+    assert_eq!(update_disk(&disk, &backup).unwrap().missing_ranges.len(), 2);
+}
