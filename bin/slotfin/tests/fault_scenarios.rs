@@ -71,6 +71,11 @@ fn promises_hold_through_changes_of_the_validator_set() {
     run_scenario("changes", check_report).unwrap();
 }
 
+#[test]
+fn promises_hold_for_transactions_from_their_activation_on() {
+    run_scenario("transactions", check_inclusion).unwrap();
+}
+
 /// A payment may be refused until its expiry, but each acknowledged one must be included.
 #[cfg(target_os = "linux")]
 #[test]

@@ -12,11 +12,11 @@ use slotfin_adversary::Misbehavior;
 use slotfin_testkit::{
     fleet::Distribution,
     scenario::{
-        Duty, Fault, FaultKind, Impairment, LoadStep, NetworkSettings, Scenario, Selection, Target,
-        TrafficSettings,
+        Duty, Fault, FaultKind, Impairment, LoadStep, NetworkSettings, Scenario, ScenarioChange,
+        Selection, Target, TrafficSettings,
     },
 };
-use slotfin_types::{MAX_CLOCK_SKEW_MS, NodeIndex};
+use slotfin_types::{MAX_CLOCK_SKEW_MS, NodeIndex, ProtocolVersion};
 
 use crate::{Overrides, random_changes::draw_changes, random_losses::add_losses};
 
@@ -297,6 +297,25 @@ fn is_crash_fault(kind: FaultKind) -> bool {
     kind.is_restart() || matches!(kind, FaultKind::Pause {} | FaultKind::Partition { .. })
 }
 
+/// Adds transactions, with a change that names the issuer. In a third of the seeds, an earlier change
+/// activates them. Payments then have scale 1, so bursts and blocks are small.
+fn add_transactions(scenario: &mut Scenario) {
+    let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+    rng.set_stream(u64::MAX - 64);
+    scenario.traffic.transaction_jobs_per_s = choose_item(&mut rng, &[1, 3]);
+    scenario.network.max_block_payments = choose_item(&mut rng, &[100, 300, 1_000]);
+    scenario.load_steps.iter_mut().for_each(|step| step.tps = step.tps.min(20));
+    scenario.changes.insert(0, ScenarioChange { set_roles: true, ..ScenarioChange::default() });
+    let version = ProtocolVersion::TRANSACTIONS;
+    match rng.random_ratio(1, 3) {
+        true => scenario.changes.insert(
+            0,
+            ScenarioChange { protocol_version: Some(version), ..ScenarioChange::default() },
+        ),
+        false => scenario.network.protocol_version = version,
+    }
+}
+
 /// The scenario of `seed`. Its faults are drawn for the fleet after `overrides`.
 pub fn draw_scenario(
     seed: u64,
@@ -346,6 +365,9 @@ pub fn draw_scenario(
         ..scenario
     };
     add_losses(&mut scenario, overrides);
+    if overrides.has_transactions {
+        add_transactions(&mut scenario);
+    }
     scenario.faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
     overrides.apply_to_scenario(scenario)
 }

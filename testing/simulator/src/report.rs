@@ -72,6 +72,9 @@ pub struct SimulationReport {
     pub summary: Report,
     /// The number of scenario payments that each of `summary.payments` stands for.
     pub payment_scale: u32,
+    /// The number of finalized transactions that are `paid`, and with each decline code.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub transactions: BTreeMap<String, u64>,
     /// When each stage of a slot ended.
     pub stages_ms: StageTimings,
     /// For each node and topic, what the node sent after time 0.
@@ -122,6 +125,9 @@ impl fmt::Display for SimulationReport {
             })?;
         }
         self.write_traffic_row(formatter, "total", |node| node.values().copied().sum())?;
+        if !self.transactions.is_empty() {
+            writeln!(formatter, "finalized transactions: {:?}", self.transactions)?;
+        }
         writeln!(formatter, "one simulated payment stands for {}", self.payment_scale)?;
         self.summary.fmt(formatter)
     }

@@ -5,12 +5,13 @@ use slotfin_adversary::AdversaryKeys;
 use slotfin_core::SigningKeys;
 use slotfin_crypto::WalletKey;
 use slotfin_mempool::BatchKeys;
-use slotfin_testkit::history::PaymentKind;
+use slotfin_testkit::{history::PaymentKind, load::Unit};
 use slotfin_types::{
-    Bitfield, BlsSignature, Certificate, ChainSpec, Change, ChangeError, ChangeSignature,
-    ChangeVerifier, Epoch, Hash, JobShape, NodeIdentity, NodeIndex, NodeSignature, Parallelism,
-    PartialCertificate, Payment, PaymentSignature, Proof, Proposal, Prover, Signatures,
-    SignedChange, SignedProposal, ValidatorSet, ValidatorSets, Verified, Vote,
+    AccountKey, Bitfield, BlsSignature, Certificate, ChainSpec, Change, ChangeError,
+    ChangeSignature, ChangeVerifier, Epoch, Hash, JobShape, NodeIdentity, NodeIndex, NodeSignature,
+    Parallelism, PartialCertificate, Payment, PaymentSignature, Proof, Proposal, Prover,
+    Signatures, SignedChange, SignedProposal, SignedTransaction, Transaction, ValidatorSet,
+    ValidatorSets, Verified, Vote, split_units,
 };
 
 /// Part of every payment signature.
@@ -259,8 +260,36 @@ pub(crate) fn count_payments(bytes: &[u8]) -> usize {
     bytes.array_windows().filter(|window| *window == PAYMENT_MARKER).count()
 }
 
-pub(crate) fn verify_payments(payments: &[Payment]) -> Vec<bool> {
-    payments.iter().map(|item| item.signature == compute_payment_signature(item)).collect()
+fn compute_transaction_signatures(
+    chain_id: &Hash,
+    transaction: &Transaction,
+) -> Vec<PaymentSignature> {
+    let id = transaction.compute_id(chain_id);
+    let sign = |key: &AccountKey| pad_checksum(compute_checksum([id.0, key.0].as_flattened()));
+    transaction.signers.iter().map(sign).map(PaymentSignature).collect()
+}
+
+/// The entries of `unit`, with its Ed25519 signatures replaced.
+pub(crate) fn encode_unit(chain_id: &Hash, unit: Unit) -> Vec<Payment> {
+    match unit {
+        Unit::Payment(payment) => vec![replace_payment_signature(payment, PaymentKind::Valid)],
+        Unit::Transaction(SignedTransaction { transaction, .. }) => {
+            let signatures = compute_transaction_signatures(chain_id, &transaction);
+            SignedTransaction { transaction, signatures }.encode_entries(chain_id)
+        }
+    }
+}
+
+pub(crate) fn verify_entries(chain_id: &Hash, entries: &[Payment]) -> Vec<bool> {
+    let verify_unit = |unit: &[Payment]| match unit[0].is_transaction_entry() {
+        false => unit[0].signature == compute_payment_signature(&unit[0]),
+        true => SignedTransaction::decode_entries(chain_id, unit).is_ok_and(|signed| {
+            signed.signatures == compute_transaction_signatures(chain_id, &signed.transaction)
+        }),
+    };
+    split_units(entries)
+        .flat_map(|unit| std::iter::repeat_n(verify_unit(unit), unit.len()))
+        .collect()
 }
 
 #[cfg(test)]

@@ -3,8 +3,8 @@
 
 use serde::{Deserialize, Serialize};
 use slotfin_types::{
-    AccountKey, Epoch, Hash, Height, NodeIndex, PaymentId, Reference, Round, Slot, UnixMs,
-    ValidatorIndex,
+    AccountKey, Epoch, Hash, Height, NodeIndex, Outcome, PaymentId, Reference, Round, Slot,
+    Transaction, UnixMs, ValidatorIndex, api::SupplyResponse,
 };
 use ssz_derive::{Decode, Encode};
 
@@ -142,6 +142,8 @@ pub enum PaymentKind {
     Expired,
     /// A [`Self::DoubleSpend`] that a node rejected after an attempt without an answer.
     RejectedDoubleSpend,
+    /// A transaction, or a payment that transactions may decline. It may get any refusal or outcome.
+    Contended,
 }
 
 /// How a client's attempts ended, in ascending order of what the network may do with the payment.
@@ -193,6 +195,24 @@ pub struct ChainPayment {
     pub reference: Reference,
     /// Whether its status is `finalized`, rather than `declined`.
     pub is_paid: bool,
+}
+
+/// A transaction in a finalized block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainTransaction {
+    /// What its signers signed.
+    pub transaction: Transaction,
+    /// Its outcome in that block.
+    pub outcome: Outcome,
+}
+
+/// One answer of `GET /v1/supply`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SupplySample {
+    /// The node that answered.
+    pub node: NodeIndex,
+    /// The answer.
+    pub response: SupplyResponse,
 }
 
 /// The status of a payment.

@@ -77,6 +77,7 @@ fn check_history(history: History) -> (Vec<PaymentState>, Vec<Violation>) {
         checker.add_block(
             &BlockSample { height: Height(height), slot, root, ..Default::default() },
             payments,
+            &[],
         );
     }
     history.answers.iter().for_each(|answer| checker.check_answer(answer));

@@ -142,6 +142,8 @@ fn is_invalid(PaymentResult { submission, height, .. }: &PaymentResult) -> bool 
         PaymentKind::DoubleSpend => submission.outcome == SubmissionOutcome::Rejected,
         // Its unanswered attempt may have taken effect.
         PaymentKind::RejectedDoubleSpend => *height == Height(0),
+        // The checks cover these, but the figures are those of plain payments.
+        PaymentKind::Contended => true,
         PaymentKind::BadSignature | PaymentKind::Unfunded | PaymentKind::Expired => true,
     }
 }

@@ -12,7 +12,7 @@ use crate::{
     check::{
         Check, MAX_LISTED_VIOLATIONS, PaymentChecker, PaymentResult, Violation, ViolationList,
     },
-    history::ChainPayment,
+    history::{ChainPayment, ChainTransaction},
     records::{FilteredEvent, iter_records, read_records},
     report::PaymentCounts,
 };
@@ -44,6 +44,10 @@ pub(super) fn check_payments(history: &History) -> anyhow::Result<CheckedPayment
     let balance_count = balances.len();
     let mut checker =
         PaymentChecker::new(run.chain_id, submissions, balances, &get_opening_balance);
+    checker.set_supplies(
+        opening_balance * run.scenario.network.wallets,
+        observations.supplies.clone(),
+    );
 
     let mut events = BTreeMap::<_, Vec<_>>::new();
     for event in &observations.filtered_events {
@@ -58,9 +62,11 @@ pub(super) fn check_payments(history: &History) -> anyhow::Result<CheckedPayment
             "the records of block {} are truncated",
             block.height
         );
-        checker.add_block(block, &payments);
+        let transactions =
+            observations.transactions.get(&block.height).map_or(&[][..], Vec::as_slice);
+        checker.add_block(block, &payments, transactions);
         for event in events.remove(&block.height).unwrap_or_default() {
-            check_filtered_event(event, &payments, &mut event_violations);
+            check_filtered_event(event, &payments, transactions, &mut event_violations);
         }
     }
     let mut answer_count = 0;
@@ -76,10 +82,17 @@ pub(super) fn check_payments(history: &History) -> anyhow::Result<CheckedPayment
 fn check_filtered_event(
     event: &FilteredEvent,
     payments: &[ChainPayment],
+    transactions: &[ChainTransaction],
     violations: &mut ViolationList,
 ) {
     let FilteredEvent { block, recipient, payment_count } = event;
-    let expected = payments.iter().filter(|payment| payment.recipient == *recipient).count();
+    let listed =
+        transactions.iter().filter(|item| item.outcome != slotfin_types::Outcome::Unauthorized);
+    let rows = listed.flat_map(|item| &item.transaction.operations).filter(|operation| {
+        matches!(operation, slotfin_types::Operation::Transfer { recipient: payee, .. } if payee == recipient)
+    });
+    let expected =
+        payments.iter().filter(|payment| payment.recipient == *recipient).count() + rows.count();
     if *payment_count != expected {
         violations.push(format!(
             "node {} streamed {payment_count} payments to {recipient} at height {}, expected {expected}",
@@ -104,6 +117,10 @@ pub(super) fn check_completeness(
         ("finalized block", observations.listed_blocks.is_empty()),
         ("balance", checked.balances == 0),
         ("finalized payment", has_load && payments.finalized == 0),
+        (
+            "transaction",
+            run.scenario.traffic.transaction_jobs_per_s > 0 && observations.transactions.is_empty(),
+        ),
         ("status of a payment", has_load && checked.payment_answers == 0),
     ] {
         if is_missing {

@@ -8,6 +8,7 @@ mod liveness;
 mod payments;
 mod replay;
 mod signatures;
+mod transactions;
 
 use std::collections::BTreeMap;
 

@@ -3,12 +3,12 @@
 
 use std::cmp::Reverse;
 
-use slotfin_types::{AccountKey, Hash, Height, NodeIndex, PaymentId, UnixMs};
+use slotfin_types::{AccountKey, Hash, Height, NodeIndex, Outcome, PaymentId, UnixMs};
 
 use super::{Check, Violation, ViolationKind, ViolationList, replay::Replay};
 use crate::history::{
-    BalanceSample, BlockSample, ChainPayment, PaymentAnswer, PaymentKind, PaymentState, Submission,
-    SubmissionOutcome,
+    BalanceSample, BlockSample, ChainPayment, ChainTransaction, PaymentAnswer, PaymentKind,
+    PaymentState, Submission, SubmissionOutcome, SupplySample,
 };
 use crate::timeline::Timeline;
 
@@ -46,6 +46,7 @@ pub struct PaymentChecker<'a> {
     results: Vec<PaymentResult>,
     /// Not yet compared, in descending height.
     balances: Vec<BalanceSample>,
+    supplies: Vec<SupplySample>,
     /// By height. The entry of genesis has no root.
     chain: Vec<BlockSample>,
     replay: Replay<'a>,
@@ -78,12 +79,38 @@ impl<'a> PaymentChecker<'a> {
         let mut checker = Self {
             results: results.collect(),
             balances,
+            supplies: Vec::new(),
             chain: Vec::new(),
             replay: Replay::new(chain_id, get_opening_balance),
             violations: ViolationList::new(Check::Payments),
         };
-        checker.add_block(&BlockSample::default(), &[]);
+        checker.add_block(&BlockSample::default(), &[], &[]);
         checker
+    }
+
+    /// Before the first block: the sum of the opening balances, and what nodes reported of the supply.
+    /// The latest report names the issuer and compliance, which must not have been replaced.
+    pub fn set_supplies(&mut self, opening_supply: u64, mut supplies: Vec<SupplySample>) {
+        supplies.sort_by_key(|sample| Reverse(sample.response.height));
+        let (latest, records) =
+            (supplies.first().map(|sample| sample.response), &mut self.replay.records);
+        (records.issuer, records.compliance) =
+            latest.map_or((None, None), |latest| (latest.issuer, latest.compliance));
+        (records.supply, self.supplies) = (opening_supply.into(), supplies);
+        self.compare_supplies(Height(0));
+    }
+
+    fn compare_supplies(&mut self, height: Height) {
+        while let Some(SupplySample { node, response }) =
+            self.supplies.pop_if(|sample| sample.response.height <= height)
+        {
+            let (supply, expected) = (response.supply, self.replay.records.supply);
+            if i128::from(supply) != expected {
+                self.violations.push(format!(
+                    "node {node} reports supply {supply} at height {height}, but the balances add up to {expected}"
+                ));
+            }
+        }
     }
 
     fn find_result(&self, id: &PaymentId) -> Option<usize> {
@@ -91,7 +118,12 @@ impl<'a> PaymentChecker<'a> {
     }
 
     /// Executes the next block, and compares the balances that were reported at its height.
-    pub fn add_block(&mut self, block: &BlockSample, payments: &[ChainPayment]) {
+    pub fn add_block(
+        &mut self,
+        block: &BlockSample,
+        payments: &[ChainPayment],
+        transactions: &[ChainTransaction],
+    ) {
         let height = block.height;
         if height.0 != self.chain.len() as u64 {
             self.violations
@@ -101,10 +133,22 @@ impl<'a> PaymentChecker<'a> {
         self.replay.prune_ids(block.slot);
         for payment in payments {
             let execution = self.replay.apply_payment(block.slot, payment);
-            if let Err(reason) = execution.and(self.record_inclusion(payment, height)) {
+            if let Err(reason) =
+                execution.and(self.record_inclusion(&payment.id, payment.is_paid, height))
+            {
                 self.violations.push(format!("payment {} at height {height} {reason}", payment.id));
             }
         }
+        for included in transactions {
+            let id = included.transaction.compute_id(&self.replay.chain_id);
+            let execution = self.replay.apply_transaction(block.slot, id, included);
+            if let Err(reason) =
+                execution.and(self.record_inclusion(&id, included.outcome == Outcome::Paid, height))
+            {
+                self.violations.push(format!("transaction {id} at height {height} {reason}"));
+            }
+        }
+        self.compare_supplies(height);
         while let Some(sample) = self.balances.pop_if(|sample| sample.height <= height) {
             let expected = *self.replay.get_balance(sample.account);
             if i128::from(sample.balance) != expected {
@@ -116,12 +160,16 @@ impl<'a> PaymentChecker<'a> {
         }
     }
 
-    fn record_inclusion(&mut self, payment: &ChainPayment, height: Height) -> Result<(), String> {
-        let Some(index) = self.find_result(&payment.id) else { return Ok(()) };
+    fn record_inclusion(
+        &mut self,
+        id: &PaymentId,
+        is_paid: bool,
+        height: Height,
+    ) -> Result<(), String> {
+        let Some(index) = self.find_result(id) else { return Ok(()) };
         let result = &mut self.results[index];
         result.height = height;
-        result.state =
-            if payment.is_paid { PaymentState::Finalized } else { PaymentState::Declined };
+        result.state = if is_paid { PaymentState::Finalized } else { PaymentState::Declined };
         if result.submission.kind == PaymentKind::BadSignature {
             Err("has an invalid signature".to_owned())
         } else if result.submission.outcome <= SubmissionOutcome::Refused {

@@ -7,7 +7,7 @@ use futures_util::{StreamExt as _, stream};
 use slotfin_crypto::WalletKey;
 use slotfin_types::{
     AccountKey, Height, NodeIndex, PaymentId, UnixMs,
-    api::{AccountResponse, BatchItem, BlockResponse},
+    api::{AccountResponse, BatchItem, BlockResponse, SupplyResponse},
 };
 
 use super::{
@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     check::{Check, MAX_RESTART_SLOTS},
-    history::BalanceSample,
+    history::{BalanceSample, SupplySample},
     records::Observation,
     runtime::{compute_timeout, read_clock_ms, sleep_until, wait_until},
     timeline::MAX_RECOVERY_SLOTS,
@@ -88,6 +88,7 @@ pub(super) async fn read_final_state(session: &Session) {
     let shared_accounts: Vec<_> = (0..SHARED_ACCOUNT_COUNT)
         .map(|rank| session.workload.get_account(rank))
         .chain(untouched_accounts.iter().map(WalletKey::get_account))
+        .chain(super::list_job_accounts())
         .collect();
     let ready_nodes = nodes.list_ready_nodes();
     let reads = ready_nodes.iter().enumerate().map(|(index, &node)| {
@@ -116,6 +117,7 @@ enum Resource {
     Block(u64),
     Payment(PaymentId),
     Account(AccountKey),
+    Supply,
 }
 
 /// Records the statuses of all `ids` with one request, and returns the heights that they name.
@@ -162,10 +164,14 @@ async fn read_node(
     let statuses =
         if ids.is_empty() { Ok(Vec::new()) } else { read_statuses(nodes, node, ids).await };
     let statuses = statuses.inspect_err(|error| nodes.report_error(node, STATUSES_PATH, error));
+    let has_supply = nodes
+        .get_status(node)
+        .is_some_and(|status| status.versions.protocol_version.has_transactions());
     let resources = (0..=nodes.get_ready_height(node).unwrap_or_default().0)
         .map(Resource::Block)
         .chain(single_ids.into_iter().map(Resource::Payment))
         .chain(accounts.into_iter().map(Resource::Account))
+        .chain(has_supply.then_some(Resource::Supply))
         .take_while(|_| nodes.get_ready_height(node).is_some());
     let reads = stream::iter(resources).map(|resource| read_resource(nodes, node, resource));
     let heights: Vec<_> = reads.buffer_unordered(REQUESTS_PER_NODE).collect().await;
@@ -184,6 +190,12 @@ async fn read_resource(nodes: &NodeSet, node: NodeIndex, resource: Resource) -> 
             Some(block.height)
         }
         Resource::Payment(id) => Some(query_payment(nodes, node, id, None).await?.height),
+        Resource::Supply => {
+            let response: SupplyResponse =
+                nodes.get_json(node, "/v1/supply", REQUEST_TIMEOUT).await?;
+            nodes.recorder.append_observation(Observation::Supply(SupplySample { node, response }));
+            Some(response.height)
+        }
         Resource::Account(account) => {
             let path = format!("/v1/accounts/{account}");
             let AccountResponse { balance, height, .. } =

@@ -4,21 +4,23 @@ mod attempt;
 mod changes;
 mod diagnostics;
 mod drain;
+mod jobs;
 mod merchants;
 mod nodes;
 mod queries;
 mod sender;
 mod streams;
 mod tracker;
+mod transactions;
 mod workload;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use anyhow::{Context as _, ensure};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom as _;
 use slotfin_crypto::WalletKey;
-use slotfin_types::{NodeIndex, UnixMs, api::AccountResponse};
+use slotfin_types::{NodeIndex, PaymentId, UnixMs, api::AccountResponse};
 
 pub use crate::records::RunDescription;
 use crate::{
@@ -33,6 +35,7 @@ use crate::{
 };
 pub use attempt::{Attempt, AttemptResult};
 pub(crate) use diagnostics::{SlotsResponse, start_diagnostics};
+pub use jobs::{Unit, derive_role_key, list_job_accounts};
 pub(crate) use nodes::{NodeSet, REQUEST_TIMEOUT, Sampling, create_client};
 pub use sender::LoadShare;
 pub(crate) use sender::SendProgress;
@@ -106,6 +109,8 @@ pub(crate) struct Session {
     remote_progress: Option<Mutex<SendProgress>>,
     merchants: Option<Arc<merchants::Merchants>>,
     tracker: Mutex<tracker::Tracker>,
+    /// The transactions of this run that a later block may hold.
+    open_transactions: Mutex<BTreeSet<PaymentId>>,
     query_targets: Mutex<queries::QueryTargets>,
     /// The changes that have ended; `None` for a refused one.
     changes: Mutex<Vec<Option<ChangeTimes>>>,
@@ -133,6 +138,7 @@ impl Session {
             tracker: share
                 .map_or_else(tracker::Tracker::for_generators, |_| Default::default())
                 .into(),
+            open_transactions: Mutex::default(),
             query_targets: Mutex::default(),
             changes: Mutex::default(),
         });
@@ -283,6 +289,7 @@ pub(crate) async fn observe_run(
         EventFollower::start(&nodes, node, Some(session.workload.get_account(rank)));
     }
     tokio::spawn(streams::list_blocks(session.clone()));
+    tokio::spawn(transactions::send_jobs(session.clone()));
     tokio::spawn(queries::send_queries(session.clone()));
     tokio::spawn(print_progress(session.clone()));
 

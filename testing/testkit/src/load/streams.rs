@@ -7,7 +7,7 @@ use futures_util::{StreamExt as _, stream};
 use rand::seq::IteratorRandom as _;
 use slotfin_client::EventParser;
 use slotfin_types::{
-    AccountKey, Height, NodeIndex,
+    AccountKey, Height, NodeIndex, Outcome,
     api::{BlockPayment, BlockResponse, PaymentStatus},
 };
 use tokio::time::{Instant, timeout_at};
@@ -15,10 +15,11 @@ use tokio::time::{Instant, timeout_at};
 use super::{
     NodeSet, Session,
     nodes::{RequestError, create_block_sample, send_request},
+    transactions::fetch_transactions,
 };
 use crate::{
     check::Check,
-    history::ChainPayment,
+    history::{ChainPayment, ChainTransaction},
     records::{FilteredEvent, Observation},
 };
 
@@ -113,7 +114,8 @@ pub(super) async fn list_blocks(session: Arc<Session>) {
     let reads = (1..).map(|height| tokio::spawn(fetch_list(session.nodes.clone(), Height(height))));
     let mut lists = stream::iter(reads).buffered(CONCURRENT_BLOCK_READS);
     while let Some(Ok((node, block))) = lists.next().await {
-        tokio::task::block_in_place(|| record_list(&session, node, block));
+        let transactions = fetch_transactions(&session, &block).await;
+        tokio::task::block_in_place(|| record_list(&session, node, block, transactions));
     }
 }
 
@@ -134,19 +136,36 @@ async fn fetch_list(nodes: Arc<NodeSet>, height: Height) -> (NodeIndex, BlockRes
     }
 }
 
-fn record_list(session: &Session, node: NodeIndex, response: BlockResponse) {
+fn record_list(
+    session: &Session,
+    node: NodeIndex,
+    response: BlockResponse,
+    transactions: Vec<ChainTransaction>,
+) {
     let block = create_block_sample(node, &response);
-    let payments = response.payments.into_iter().flatten().map(|payment| {
-        let BlockPayment { id, sender, recipient, amount, reference, status, .. } = payment;
-        let is_paid = status == PaymentStatus::Finalized;
-        ChainPayment { id, sender, recipient, amount, reference, is_paid }
-    });
+    let payments =
+        response.payments.into_iter().flatten().filter(|row| row.kind.is_none()).map(|payment| {
+            let BlockPayment { id, sender, recipient, amount, reference, status, .. } = payment;
+            let is_paid = status == PaymentStatus::Finalized;
+            ChainPayment { id, sender, recipient, amount, reference, is_paid }
+        });
     let payments: Vec<_> = payments.collect();
     let recorder = &session.nodes.recorder;
     recorder.append_records(payments.iter().copied());
     recorder.append_observation(Observation::ListedBlock { block, payment_count: payments.len() });
     for chunk in payments.chunks(PAYMENTS_PER_LOCK) {
         session.tracker.lock().include_payments(chunk);
+    }
+    if !transactions.is_empty() {
+        let headers =
+            transactions.iter().map(|ChainTransaction { transaction, outcome }| ChainPayment {
+                id: transaction.compute_id(&session.run.chain_id),
+                sender: transaction.sender,
+                is_paid: *outcome == Outcome::Paid,
+                ..ChainPayment::default()
+            });
+        session.tracker.lock().include_payments(&Vec::from_iter(headers));
+        recorder.append_observation(Observation::Transactions(block.height, transactions));
     }
     session.tracker.lock().complete_block(&block);
 }

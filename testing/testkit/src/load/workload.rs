@@ -27,10 +27,10 @@ pub(super) type ScheduledPayment = (Payment, Submission);
 
 /// The generator of a run's payments.
 pub struct Workload {
-    run: RunDescription,
-    sender_ranks: Zipf<f64>,
-    recipient_ranks: Zipf<f64>,
-    entry_ranks: Zipf<f64>,
+    pub(super) run: RunDescription,
+    pub(super) sender_ranks: Zipf<f64>,
+    pub(super) recipient_ranks: Zipf<f64>,
+    pub(super) entry_ranks: Zipf<f64>,
     /// They take part in nothing but double spends, so their balances are known.
     double_spend_wallets: Range<u64>,
     key_cache: Vec<OnceLock<Box<WalletKey>>>,
@@ -45,7 +45,7 @@ struct Draft {
     entry_node: NodeIndex,
 }
 
-fn draw_rank(ranks: &Zipf<f64>, rng: &mut ChaCha8Rng) -> u64 {
+pub(super) fn draw_rank(ranks: &Zipf<f64>, rng: &mut ChaCha8Rng) -> u64 {
     ranks.sample(rng) as u64 - 1
 }
 
@@ -68,7 +68,7 @@ impl Workload {
     }
 
     /// Rank 0, the busiest, is the last wallet.
-    fn with_key<T>(&self, rank: u64, use_key: impl FnOnce(&WalletKey) -> T) -> T {
+    pub(super) fn with_key<T>(&self, rank: u64, use_key: impl FnOnce(&WalletKey) -> T) -> T {
         let wallet_index = (self.run.scenario.network.wallets - 1).saturating_sub(rank);
         let derive_key = || WalletKey::derive_devnet(wallet_index);
         match self.key_cache.get(rank as usize) {

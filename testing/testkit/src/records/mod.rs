@@ -18,8 +18,8 @@ use crate::{
     conditions::FaultWindow,
     files::{read_json, write_json},
     history::{
-        BalanceSample, BlockSample, ChainPayment, PaymentAnswer, SlotSample, StatusSample,
-        Submission,
+        BalanceSample, BlockSample, ChainPayment, ChainTransaction, PaymentAnswer, SlotSample,
+        StatusSample, Submission, SupplySample,
     },
     scenario::Scenario,
     timeline::{EpochSpan, Timeline},
@@ -87,6 +87,9 @@ pub(crate) enum Observation {
         block: BlockSample,
         payment_count: usize,
     },
+    /// Those of the listed block at this height.
+    Transactions(Height, Vec<ChainTransaction>),
+    Supply(SupplySample),
     FilteredEvent(FilteredEvent),
     LongPoll(LongPoll),
     Slot(SlotSample),

@@ -1,6 +1,7 @@
 //! Reads the record files.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io::{BufRead as _, BufReader, Read as _},
     path::Path,
@@ -15,7 +16,7 @@ use super::{
 use crate::{
     check::Violation,
     files::read_text,
-    history::{BlockSample, SlotSample},
+    history::{BlockSample, ChainTransaction, SlotSample, SupplySample},
 };
 
 fn read_next<T: Record>(
@@ -60,6 +61,8 @@ pub(crate) struct Observations {
     pub(crate) blocks: Vec<BlockSample>,
     /// With the number of payments of each. They are in `blocks` too.
     pub(crate) listed_blocks: Vec<(BlockSample, usize)>,
+    pub(crate) transactions: BTreeMap<slotfin_types::Height, Vec<ChainTransaction>>,
+    pub(crate) supplies: Vec<SupplySample>,
     pub(crate) filtered_events: Vec<FilteredEvent>,
     pub(crate) long_polls: Vec<LongPoll>,
     pub(crate) slots: Vec<SlotSample>,
@@ -83,6 +86,10 @@ impl Observations {
                     all.blocks.push(block);
                     all.listed_blocks.push((block, payment_count));
                 }
+                Observation::Transactions(height, list) => {
+                    _ = all.transactions.insert(height, list)
+                }
+                Observation::Supply(sample) => all.supplies.push(sample),
                 Observation::FilteredEvent(event) => all.filtered_events.push(event),
                 Observation::LongPoll(poll) => all.long_polls.push(poll),
                 Observation::Slot(sample) => all.slots.push(sample),

@@ -28,6 +28,9 @@ pub struct ScenarioChange {
     pub rotate_keys: Option<Target>,
     /// The version that the change activates. It can then change nothing else.
     pub protocol_version: Option<ProtocolVersion>,
+    /// Whether the change names the load's issuer and compliance account.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub set_roles: bool,
     /// Whether the nodes must refuse the change. It then starts no node and ends no epoch.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub expect_refused: bool,
@@ -143,6 +146,18 @@ impl Scenario {
                 1..=Genesis::MAX_VALIDATORS,
             )?;
             let mut parameters = Vec::new();
+            if change.set_roles {
+                if !version.has_transactions() {
+                    return Err(ScenarioError(
+                        "set_roles needs an earlier protocol_version of 6".into(),
+                    ));
+                }
+                for role in slotfin_types::AccountRole::ALL {
+                    parameters.extend(
+                        role.list_updates(Some(crate::load::derive_role_key(role).get_account())),
+                    );
+                }
+            }
             if let Some(next_version) = change.protocol_version {
                 check_range("protocol_version", next_version, version + 1..=version + 1)?;
                 if change.add_nodes + removed_nodes.len() + rotated_nodes.len() > 0 {

@@ -136,11 +136,18 @@ pub struct TrafficSettings {
     pub double_spend_fraction: f64,
     /// The share that is badly signed, unfunded or expired.
     pub invalid_fraction: f64,
+    /// The rate of jobs with transactions, beside the load.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub transaction_jobs_per_s: u32,
     /// The rate of payment status queries, over all nodes.
     pub status_queries_per_s: u32,
     /// How the clients of real processes send and wait.
     #[serde(skip_serializing_if = "ClientKind::is_default")]
     pub clients: ClientKind,
+}
+
+fn is_zero(value: &u32) -> bool {
+    *value == 0
 }
 
 /// The value of `traffic.clients`.
@@ -178,6 +185,7 @@ impl Default for TrafficSettings {
             duplicate_fraction: 0.0,
             double_spend_fraction: 0.0,
             invalid_fraction: 0.0,
+            transaction_jobs_per_s: 0,
             status_queries_per_s: 0,
             clients: ClientKind::Batches,
         }
@@ -252,6 +260,7 @@ impl TrafficSettings {
         ] {
             check_range(key, value, 0.0..=max_value)?;
         }
+        check_range("traffic.transaction_jobs_per_s", self.transaction_jobs_per_s, 0..=1_000)?;
         check_range("traffic.status_queries_per_s", self.status_queries_per_s, 0..=MAX_TPS)
     }
 }
