@@ -152,8 +152,8 @@ describe("dashboard", () => {
 
   test("shows balance 0 for the recipient of a payment who has spent it", async () => {
     const [{ id }] = (await waitForNonEmptyBlock()).payments;
-    await editResponses(`/v1/payments/${id}/receipt`, (receipt) => {
-      receipt.payment.recipient = "ab".repeat(32);
+    await editResponses(`/v1/payments/${id}`, (status) => {
+      status.payment.recipient = "ab".repeat(32);
     });
     await submitQuery(id);
     await page.getByRole("link", { name: UNUSED_ADDRESS }).click();
@@ -171,6 +171,59 @@ describe("dashboard", () => {
     );
     await page.locator(`#statement a[href$="${id}"]`).click();
     await waitForText("#lookup-result", "finalized: the money moved");
+  });
+
+  test("shows the supply, and links to the issuer", async () => {
+    await waitForText("#supply", "1,000,000,000,000,000 · no issuer · no compliance");
+    await editResponses("/v1/supply", (supply) => {
+      supply.issuer = "ab".repeat(32);
+    });
+    // Each refresh replaces the link.
+    await page.locator(`#supply a[href$="${UNUSED_ADDRESS}"]`).waitFor();
+  });
+
+  test("shows an account's freeze, signers and kinds of rows", async () => {
+    const [key, zeroKey] = ["ab", "00"].map((byte) => byte.repeat(32));
+    await editResponses(`/v1/accounts/${UNUSED_ADDRESS}`, (account) => {
+      Object.assign(account, { is_frozen: true, signers: { keys: [zeroKey, key], threshold: 1 } });
+    });
+    const row = { id: key, amount: "7", status: "finalized", time_ms: 0, recipient: key };
+    const payments = [
+      { ...row, kind: "mint", direction: "credit", sender: zeroKey },
+      { ...row, kind: "seize", direction: "debit", sender: key },
+    ];
+    await page.route(/payments\?order=desc/, (route) => route.fulfill({ json: { payments } }));
+    await submitQuery(UNUSED_ADDRESS);
+    await waitForText("#lookup-result", /^Frozen account.*signers1 of 2slotfin1/);
+    await waitForText("#statement", /UTCmint\+7finalized.*UTCseize to slotfin1\w+…−7finalized/);
+  });
+
+  test("shows a declined transaction's operations, and links to its lane", async () => {
+    const [{ id, sender }] = (await waitForNonEmptyBlock()).payments;
+    const [account, lane] = ["ab".repeat(32), "07".repeat(16)];
+    await editResponses(`/v1/payments/${id}`, (status) => {
+      Object.assign(status, {
+        status: "declined",
+        decline_code: "frozen",
+        operation_index: 1,
+        payment: undefined,
+      });
+    });
+    const operations = [
+      { type: "set_frozen", account, is_frozen: true },
+      { type: "transfer", recipient: account, amount: "1250" },
+    ];
+    await editResponses(`/v1/payments/${id}/receipt`, (receipt) => {
+      receipt.transaction = { sender, lane, lane_count: 3, operations };
+    });
+    await submitQuery(id);
+    await waitForText("#lookup-result", "reasonfrozendeclined operation1");
+    await waitForText(
+      "#lookup-result ol",
+      `freeze ${UNUSED_ADDRESS}transfer 1,250 ${UNUSED_ADDRESS}`,
+    );
+    await page.getByRole("link", { name: `${lane} at 3` }).click();
+    await waitForText("#lookup-result", "Unused laneapplied operations0");
   });
 
   test("keeps a look-up across a reload and Back, and links to it", async () => {

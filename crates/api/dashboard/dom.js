@@ -37,3 +37,8 @@ export function formatStakeShare(status, stake) {
 export function formatIdentifier(identifier) {
   return identifier.replaceAll("_", " ");
 }
+
+/** @param {string} amount A decimal integer, which may exceed 2^53. */
+export function formatAmount(amount) {
+  return BigInt(amount).toLocaleString("en-US");
+}

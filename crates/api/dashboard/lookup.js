@@ -1,7 +1,8 @@
-// Resolves a look-up: a payment by id, an account by key or address, or a block by height.
+// Resolves a look-up: a payment or transaction by id, an account by key or address, a lane by
+// `ADDRESS/LANE`, or a block by height.
 
 import { formatAddress } from "./address.js";
-import { createHtml, formatCount, formatIdentifier } from "./dom.js";
+import { createHtml, formatAmount, formatCount, formatIdentifier } from "./dom.js";
 
 /** @typedef {{elements: Element[], isFinal: boolean}} LookupResult */
 
@@ -49,6 +50,16 @@ function createAccountField(key) {
   return createHtml("span", {}, createQueryLink(formatAddress(key)), createNote(key));
 }
 
+/** @param {SignerSet} set */
+function createSignerField({ keys, threshold }) {
+  return createHtml(
+    "span",
+    {},
+    `${threshold} of ${keys.length}`,
+    ...keys.map(formatAddress).map(createNote),
+  );
+}
+
 /** @param {Record<string, Element | string | number | undefined>} fields */
 function createFieldList(fields) {
   const rows = Object.entries(fields).flatMap(([field, value]) => {
@@ -70,11 +81,6 @@ async function fetchSlotTime(slot) {
   return formatTime(status.genesis_time_ms + slot * status.slot_duration_ms);
 }
 
-/** @param {string} amount A decimal integer, which may exceed 2^53. */
-function formatAmount(amount) {
-  return BigInt(amount).toLocaleString("en-US");
-}
-
 /** @param {string} height @returns {Promise<LookupResult>} */
 async function describeBlock(height) {
   const path = `v1/blocks/${height}`;
@@ -91,13 +97,15 @@ async function describeBlock(height) {
 }
 
 /** @param {StatementEntry} entry */
-function createStatementRow({ id, direction, sender, recipient, amount, status, time_ms }) {
+function createStatementRow(entry) {
+  const { id, direction, sender, recipient, amount, status, time_ms, kind } = entry;
   const isCredit = direction === "credit";
   const address = formatAddress(isCredit ? sender : recipient);
   const sign = status === "finalized" ? { credit: "+", debit: "−", both: "" }[direction] : "";
+  const party = [isCredit ? "from " : "to ", createQueryLink(address, `${address.slice(0, 16)}…`)];
   const cells = [
     [createQueryLink(id, formatTime(time_ms))],
-    [isCredit ? "from " : "to ", createQueryLink(address, `${address.slice(0, 16)}…`)],
+    kind === "mint" || kind === "burn" ? [kind] : [kind === "seize" ? "seize " : "", ...party],
     [sign + formatAmount(amount)],
     [status],
   ];
@@ -130,28 +138,96 @@ async function fetchAccount(address) {
 }
 
 /** @param {Account} account @param {Severity} severity @returns {LookupResult} */
-function describeAccount({ address, balance, height, payments }, severity = "healthy") {
-  const fields = { balance: formatAmount(balance), address, height: createQueryLink(height) };
-  const headline = createHeadline(severity, "Account");
+function describeAccount(account, severity = "healthy") {
+  const { address, balance, height, is_frozen, signers, payments } = account;
+  const fields = {
+    balance: formatAmount(balance),
+    address,
+    signers: signers ? createSignerField(signers) : undefined,
+    height: createQueryLink(height),
+  };
+  const headline = is_frozen
+    ? createHeadline("critical", "Frozen account: it neither sends nor receives")
+    : createHeadline(severity, "Account");
   const elements = [headline, createFieldList(fields), describeStatement(payments)];
   return { elements, isFinal: false };
 }
 
-/** @param {Required<PaymentStatus>} status Of a payment in a finalized block. @returns {Promise<LookupResult>} */
-async function describeIncludedPayment({ id, status, reason, slot, height, block_root }) {
+/** @param {string} address @param {string} lane @returns {Promise<LookupResult>} */
+async function describeLane(address, lane) {
+  const path = `v1/accounts/${encodeURIComponent(address)}/lanes/${encodeURIComponent(lane)}`;
+  const { count, digest, last_transaction_id: id, height } = await fetchJson(path);
+  const fields = {
+    applied_operations: formatCount(count),
+    account: createQueryLink(address),
+    digest,
+    last_transaction: id ? createQueryLink(id) : undefined,
+    height: createQueryLink(height),
+  };
+  const headline = id
+    ? createHeadline("healthy", "Lane")
+    : createHeadline("inactive", "Unused lane");
+  return { elements: [headline, createFieldList(fields)], isFinal: false };
+}
+
+/** @param {Operation} operation */
+function createOperationItem({ type, amount, recipient, account, is_frozen, keys, threshold }) {
+  const [name, key] = [
+    type === "set_frozen" ? (is_frozen ? "freeze" : "unfreeze") : type,
+    recipient ?? account,
+  ];
+  return createHtml(
+    "li",
+    {},
+    `${formatIdentifier(name)} ${amount ? `${formatAmount(amount)} ` : ""}`,
+    key ? createQueryLink(formatAddress(key)) : "",
+    keys && threshold ? createSignerField({ keys, threshold }) : "",
+  );
+}
+
+/** @param {Transaction} transaction */
+function listTransactionFields({ sender, lane, lane_count, operations }) {
+  const laneLink = createQueryLink(`${formatAddress(sender)}/${lane}`, `${lane} at ${lane_count}`);
+  return {
+    sender: createAccountField(sender),
+    lane: /^0+$/.test(lane) ? undefined : laneLink,
+    operations: createHtml("ol", { start: "0" }, ...operations.map(createOperationItem)),
+  };
+}
+
+/** @param {PaymentDetails} payment */
+function listPaymentFields({ kind, transaction_id, sender, recipient, amount, reference }) {
+  return {
+    kind,
+    transaction: transaction_id && createQueryLink(transaction_id),
+    sender: kind === "mint" ? undefined : createAccountField(sender),
+    recipient: kind === "burn" ? undefined : createAccountField(recipient),
+    amount: formatAmount(amount),
+    reference,
+  };
+}
+
+/** @param {PaymentStatus & {slot: number, height: number}} answer Of an id in a finalized block. @returns {Promise<LookupResult>} */
+async function describeIncludedPayment(answer) {
+  const { id, status, decline_code, operation_index, slot, height, block_root, payment } = answer;
   const path = `v1/payments/${id}/receipt`;
-  const [{ payment }, time] = await Promise.all([fetchJson(path), fetchSlotTime(slot)]);
+  const [{ transaction }, time] = await Promise.all([
+    payment ? { transaction: undefined } : fetchJson(path),
+    fetchSlotTime(slot),
+  ]);
   const elements = [
     status === "finalized"
-      ? createHeadline("healthy", "finalized: the money moved")
+      ? createHeadline(
+          "healthy",
+          `finalized: ${payment ? "the money moved" : "every operation applied"}`,
+        )
       : createHeadline("critical", "declined: finalized without effect"),
     createFieldList({
-      reason,
+      reason: decline_code,
+      declined_operation: operation_index,
       time,
-      sender: createAccountField(payment.sender),
-      recipient: createAccountField(payment.recipient),
-      amount: formatAmount(payment.amount),
-      reference: payment.reference,
+      ...(payment && listPaymentFields(payment)),
+      ...(transaction && listTransactionFields(transaction)),
       slot,
       height: createQueryLink(height),
       block_root,
@@ -223,7 +299,8 @@ async function describeHex(query) {
   }
   const account = await fetchAccount(formatAddress(hex));
   const hasPayments = Array.isArray(account.payments) && account.payments.length > 0;
-  if (account.balance !== "0" || hasPayments) return describeAccount(account);
+  if (account.balance !== "0" || account.is_frozen || account.signers || hasPayments)
+    return describeAccount(account);
   return (await isPossibleId(hex)) ? describeMissingPayment(payment) : describeUnknownHex(account);
 }
 
@@ -242,6 +319,8 @@ function describeError(error) {
 export async function resolveQuery(query) {
   try {
     if (/^\d[\d,]{0,25}$/.test(query)) return await describeBlock(query.replaceAll(",", ""));
+    const [, address, lane] = query.match(/^(\w+)\/(\w+)$/) ?? [];
+    if (lane) return await describeLane(address, lane);
     if (/^slotfin1/i.test(query)) return describeAccount(await fetchAccount(query.toLowerCase()));
     return await describeHex(query);
   } catch (error) {

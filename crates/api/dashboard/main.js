@@ -7,6 +7,7 @@ import { attachLookupForm } from "./lookup-form.js";
 import { MetricsWindow } from "./metrics.js";
 import { renderPeers } from "./peers.js";
 import { normalizeRecords } from "./slots.js";
+import { renderSupply } from "./supply.js";
 import { renderTiles } from "./tiles.js";
 import { attachTimelineControls, renderTimeline } from "./timeline.js";
 import { pollValidators } from "./validators.js";
@@ -63,7 +64,9 @@ async function fetchSnapshot() {
   metrics.addScrape(metricsText, performance.now());
   const [status, { slots }, { peers }, aggregation] = bodies.map((body) => JSON.parse(body));
   const blocks = await fetchRecentBlocks(status);
-  return { status, slots: normalizeRecords(status, slots), peers, aggregation, blocks };
+  const isCurrent = status.sync_state === "ready" && !status.is_stale;
+  const supply = isCurrent ? await fetchText("v1/supply").then(JSON.parse, () => null) : null;
+  return { status, slots: normalizeRecords(status, slots), peers, aggregation, blocks, supply };
 }
 
 /** @param {Diagnosis} diagnosis */
@@ -96,6 +99,7 @@ async function refreshPage() {
   renderBanner(diagnoseFinality(snapshot));
   renderIdentity(snapshot.status);
   renderTiles(snapshot, metrics);
+  renderSupply(snapshot);
   renderTimeline(snapshot);
   renderHistory(snapshot);
   renderPeers(snapshot);

@@ -92,18 +92,46 @@ interface PaymentStatus {
   id: string;
   status: string;
   expiry_slot: number;
-  reason?: string;
+  decline_code?: string;
+  operation_index?: number;
+  payment?: PaymentDetails;
   slot?: number;
   height?: number;
   block_root?: string;
 }
 
-interface StatementEntry {
-  id: string;
-  direction: "debit" | "credit" | "both";
+interface PaymentDetails {
   sender: string;
   recipient: string;
   amount: string;
+  reference: string;
+  kind?: "transfer" | "mint" | "burn" | "seize";
+  transaction_id?: string;
+}
+
+interface SignerSet {
+  keys: string[];
+  threshold: number;
+}
+
+interface Operation extends Partial<SignerSet> {
+  type: string;
+  amount?: string;
+  recipient?: string;
+  account?: string;
+  is_frozen?: boolean;
+}
+
+interface Transaction {
+  sender: string;
+  lane: string;
+  lane_count: number;
+  operations: Operation[];
+}
+
+interface StatementEntry extends PaymentDetails {
+  id: string;
+  direction: "debit" | "credit" | "both";
   status: string;
   time_ms: number;
 }
@@ -111,6 +139,8 @@ interface StatementEntry {
 interface Account {
   address: string;
   balance: string;
+  is_frozen: boolean;
+  signers: SignerSet | null;
   height: number;
   /** Its recent payments, or why the node does not serve them. */
   payments: StatementEntry[] | Error;
@@ -129,7 +159,7 @@ interface SetSummary {
   epoch: number;
   validator_count: number;
   total_stake: string;
-  parameters: Record<string, number>;
+  parameters: Record<string, number | string>;
   nodes: Member[];
 }
 
@@ -160,6 +190,8 @@ interface Snapshot {
   aggregation: AggregationReport;
   /** The last finalized blocks, newest first. Empty while the node does not serve them. */
   blocks: BlockHeader[];
+  /** Null while the node does not serve it. */
+  supply: { supply: string; issuer: string | null; compliance: string | null } | null;
 }
 
 interface Diagnosis {

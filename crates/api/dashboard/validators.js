@@ -1,5 +1,6 @@
 // The current validator set, and what the last and the pending change do to each node.
 
+import { formatAddress } from "./address.js";
 import { createHtml, findElement, formatCount } from "./dom.js";
 
 /** A set of 1,000 nodes is 250 KB, and changes rarely. */
@@ -42,7 +43,10 @@ function selectVerb(member, next, [leave, join, rotate, reweight, stay]) {
 function listNewParameters(set, nextSet) {
   return Object.entries(nextSet.parameters)
     .filter(([name, value]) => set.parameters[name] !== value)
-    .map(([name, value]) => `, ${name} ${formatCount(value)}`)
+    .map(
+      ([name, value]) =>
+        `, ${name} ${typeof value === "string" ? formatAddress(value) : formatCount(value)}`,
+    )
     .join("");
 }
 

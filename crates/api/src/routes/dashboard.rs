@@ -21,6 +21,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     ("/dashboard/metrics.js", SCRIPT, include_str!("../../dashboard/metrics.js")),
     ("/dashboard/peers.js", SCRIPT, include_str!("../../dashboard/peers.js")),
     ("/dashboard/slots.js", SCRIPT, include_str!("../../dashboard/slots.js")),
+    ("/dashboard/supply.js", SCRIPT, include_str!("../../dashboard/supply.js")),
     ("/dashboard/tiles.js", SCRIPT, include_str!("../../dashboard/tiles.js")),
     ("/dashboard/timeline.js", SCRIPT, include_str!("../../dashboard/timeline.js")),
     ("/dashboard/validators.js", SCRIPT, include_str!("../../dashboard/validators.js")),
