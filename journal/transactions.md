@@ -39,6 +39,29 @@ Payments test one bit for each party, and a state without signer sets or freezes
 
 Mint, burn and seize also got a reference, since a row has the field and an issuer must reconcile them.
 
+## Speed
+
+All runs alternated on a quiet 32-core AMD EPYC.
+
+**Plain payments.** `block_path` on four cores, six runs each, as the sum of its six stages in nanoseconds for a payment. The digest of all roots and files was the same.
+
+| | Wall time: median, range | CPU time: median, range |
+|---|--:|--:|
+| Before (fddf912) | 1,039; 1,019 to 1,186 | 1,821; 1,782 to 1,991 |
+| With transactions and the [sharded index](account-index-growth.md) | 1,059; 982 to 1,120 | 1,823; 1,676 to 1,979 |
+
+The 2% are within the noise. That state has no signer set or freeze, so the test of the bits was not timed.
+
+**Transactions.** `large_state -- 2000000 2000000` fills blocks of 262,144 entries, on four cores. At first, the serial loop looked up each record and balance by key. A profile put a fifth of all CPU time there, mostly in cache misses. The lane's record and the parties' bits of the parent state are now read while the transactions are decoded, on all threads. Medians of three runs, in ms:
+
+| A full block of | Build, at first | Build, now | State root |
+|---|--:|--:|--:|
+| 87,381 single transfers in new lanes | 247 to 259 | 196 to 222 | 14 to 15 |
+| The same in lanes that are spread over every page of 2 million | 350 to 475 | 236 to 258 | 63 to 67 |
+| 4,096 transactions of 62 transfers | 154 to 162 | 82 to 98 | 12 to 14 |
+
+A full block of plain payments takes about 48 ms. So the worst block of transactions costs five times as much, which is close to the 300 ms after which a backup proposes. The pool's block limit follows measured execution times, but no run has shown that it suffices here. The next gain would be to decode a transaction once, on arrival; the pool and each execution now do it.
+
 ## Allowances stay outside the ledger
 
 A [faulty member is bound by no allowance](bug-faulty-member-exhausts-accounts.md) of new accounts. Version 6 removes one obstacle to a rule in the ledger, since it has new outcomes and records. So a program could enforce one. It was not built, for these reasons, all by argument:
