@@ -28,6 +28,8 @@ const MAX_DRAIN_MS: u64 = 1_000;
 const MAX_ROUND_TRIP_MS: u64 = 300;
 /// A detection has few acknowledgements, and the lower bound refines its rate within this time.
 const SETTLING_MS: u64 = 500;
+/// A bound from blocked sockets includes their buffers, and so exceeds the rate by up to a quarter.
+const UPPER_BOUND_PERCENT: u64 = 80;
 const MIN_REPORT_INTERVAL_MS: u64 = 1_000;
 
 pub(crate) struct Link {
@@ -60,15 +62,25 @@ impl Link {
         ((self.pacer.bytes_per_ms() + BYTES_PER_MS_PER_MBIT_S / 2) / BYTES_PER_MS_PER_MBIT_S) as u32
     }
 
-    /// Lowers the rate to `bound`, unless that is within an eighth of it.
+    /// Lowers the rate to below `bound`, from where the lower bound raises it to the link's own.
+    ///
+    /// A rate that stays a tenth too high lets the copies of a broadcast share the link, and blocks too
+    /// few sockets to be corrected. See `journal/back-pressure.md`.
     pub fn apply_upper_bound(&mut self, now_ms: u64, bound: UpperBound) {
-        if bound.bytes_per_ms < self.pacer.bytes_per_ms() / 8 * 7 {
-            self.pacer.advance_time(now_ms);
-            self.pacer.reset_rate(bound.bytes_per_ms.max(MIN_BYTES_PER_MS), Backlog::default());
-            self.lower_bound.discard_intervals(bound.start_ms);
-            self.detector.discard_markers(now_ms);
-            tracing::debug!(mbit_s = self.get_mbit_s(), "the sockets are blocked");
+        let estimate = self.pacer.bytes_per_ms();
+        let bytes_per_ms = (bound.bytes_per_ms * UPPER_BOUND_PERCENT / 100).max(MIN_BYTES_PER_MS);
+        if bytes_per_ms >= estimate {
+            return;
         }
+        self.pacer.advance_time(now_ms);
+        self.lower_bound.discard_intervals(bound.start_ms);
+        if bound.bytes_per_ms < estimate / 8 * 7 {
+            self.pacer.reset_rate(bytes_per_ms, Backlog::default());
+            self.detector.discard_markers(now_ms);
+        } else {
+            self.pacer.trim_rate(bytes_per_ms);
+        }
+        tracing::debug!(mbit_s = self.get_mbit_s(), "the sockets are blocked");
     }
 
     /// See [`crate::Egress::poll_rate_change`].

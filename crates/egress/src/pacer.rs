@@ -112,6 +112,11 @@ impl Pacer {
         }
     }
 
+    /// Corrects a rate that is slightly too high, and keeps the backlog and the schedule of probes.
+    pub fn trim_rate(&mut self, bytes_per_ms: u64) {
+        self.bytes_per_ms = bytes_per_ms;
+    }
+
     /// Sets the rate of a full link, which must first send `backlog`.
     pub fn reset_rate(&mut self, bytes_per_ms: u64, backlog: Backlog) {
         (self.bytes_per_ms, self.backlog, self.probe_bytes) = (bytes_per_ms, backlog, 0);

@@ -93,10 +93,11 @@ impl Experiment {
     }
 }
 
+/// Only acknowledged markers would raise it again.
 #[test]
-fn sockets_that_are_blocked_behind_a_queue_lower_the_estimate_to_their_rate() {
+fn sockets_that_are_blocked_behind_a_queue_lower_the_estimate_to_just_below_their_rate() {
     let (mbit_s, _) = FULL_LINK.measure_link();
-    assert!((24..=27).contains(&mbit_s), "{mbit_s} Mbit/s");
+    assert!((19..=22).contains(&mbit_s), "{mbit_s} Mbit/s");
 }
 
 #[test]
