@@ -11,7 +11,7 @@ use slotfin_ledger::FinalizedState;
 use slotfin_mempool::{Pool, PoolTime};
 use slotfin_replica::{ProtocolConfig, ReplicaSetup};
 use slotfin_storage::{DataDirectory, Disk, StorageError, ValueFile, WatermarkFile};
-use slotfin_types::{ChainSpec, DataLoss, Round};
+use slotfin_types::{ChainSpec, DataLoss, Round, Watermarks};
 
 use crate::{
     AuditSink, BatchLog, EvidenceFile, EvidenceStore, FinalityConflict, Interceptor,
@@ -33,13 +33,16 @@ pub fn detect_rollback(
     audited_round: Option<Round>,
 ) -> Result<(), StorageError> {
     let Some(round) = audited_round else { return Ok(()) };
-    let watermark = WatermarkFile::open(directory)?.get_watermarks().target_round;
-    if round <= watermark {
+    let watermarks = WatermarkFile::open(directory)?.get_watermarks();
+    // The target of a confirm vote is saved with the vote before it, and its source only later.
+    let source_round = if round.is_confirm() { round.to_vote_round() } else { Round(0) };
+    if watermarks.covers(Watermarks { source_round, target_round: round, ..Watermarks::default() })
+    {
         return Ok(());
     }
     let (mut file, detected_round) = ValueFile::open(directory, DETECTED_ROUND_NAME)?;
     if detected_round != Some(round) {
-        tracing::warn!(%round, %watermark, "audit_log has a vote above the watermarks of data_dir");
+        tracing::warn!(%round, ?watermarks, "audit_log has a vote above the watermarks of data_dir");
         directory.set_data_loss(directory.get_data_loss().or(Some(DataLoss::Restored)))?;
         file.save_value(&round)?;
     }

@@ -3,13 +3,15 @@
 
 use std::sync::{Arc, mpsc};
 
-use slotfin_core::{AuditSink, Signer, SignerError, SigningKeys, format_audit_line};
+use slotfin_core::{
+    AuditSink, Signer, SignerError, SigningKeys, detect_rollback, format_audit_line,
+};
 use slotfin_replica::{ReplicaInput, SignRequest};
-use slotfin_storage::{DataDirectory, MemoryDisk};
+use slotfin_storage::{CertifiedCheckpoint, ChainStore, DataDirectory, MemoryDisk};
 use slotfin_types::{
-    BlockHeader, BlsSignature, ChainSpec, Checkpoint, Genesis, Hash, NodeIndex, PartialCertificate,
-    Proposal, Roster, Round, Signatures, SignedProposal, Slot, ValidatorIndex, Verified, Vote,
-    Watermarks,
+    BlockHeader, BlsSignature, Certificate, ChainSpec, Checkpoint, DataLoss, Genesis, Hash,
+    NodeIndex, PartialCertificate, Proposal, Roster, Round, Signatures, SignedProposal, Slot,
+    ValidatorIndex, Verified, Vote, Watermarks,
 };
 
 const SIGNATURE: BlsSignature = BlsSignature([7; 48]);
@@ -27,10 +29,13 @@ impl SigningKeys for ConstantKeys {
     }
 }
 
-fn open_audited_signer(disk: &MemoryDisk, audit_sink: AuditSink) -> Signer {
+fn open_directory(disk: &MemoryDisk) -> DataDirectory {
     let spec = ChainSpec::new(Genesis::without_keys(1, [(NodeIndex(0), 1)])).unwrap();
-    let directory = DataDirectory::open(Arc::new(disk.clone()), &spec).unwrap();
-    Signer::open(&directory, Arc::new(ConstantKeys), audit_sink).unwrap()
+    DataDirectory::open(Arc::new(disk.clone()), &spec).unwrap()
+}
+
+fn open_audited_signer(disk: &MemoryDisk, audit_sink: AuditSink) -> Signer {
+    Signer::open(&open_directory(disk), Arc::new(ConstantKeys), audit_sink).unwrap()
 }
 
 fn open_signer(disk: &MemoryDisk) -> Signer {
@@ -108,7 +113,7 @@ fn the_duties_that_recovery_skipped_are_saved_with_the_first_release() {
         open_slot: Some(Slot(7)),
     };
     signer.release_signatures(skipped, &create_proposal_request(6, vec![])).unwrap();
-    assert_eq!(signer.get_watermarks(), Watermarks { proposal_slot: Slot(6), ..skipped });
+    assert_eq!(signer.get_watermarks(), Watermarks { proposal_slot: Slot(7), ..skipped });
     assert!(release_vote(&mut signer, create_vote(4, 10, 2)).is_err());
 }
 
@@ -173,4 +178,54 @@ fn a_release_needs_no_disk_access_after_its_watermarks_were_saved() {
     disk.lose_power(0);
     let result = release_vote(&mut open_signer(&disk), create_vote(4, 6, 3));
     assert!(matches!(result, Err(SignerError::Refused(_))));
+}
+
+/// Releases the vote of round 6 from round 4, and returns the signer with the chain's store.
+fn vote_in_round_6(directory: &DataDirectory) -> (Signer, ChainStore) {
+    let mut signer = Signer::open(directory, Arc::new(ConstantKeys), Box::new(|_| Ok(()))).unwrap();
+    release_vote(&mut signer, create_vote(4, 6, 1)).unwrap();
+    (signer, ChainStore::open(directory).unwrap().0)
+}
+
+fn save_lock_of_round_6(store: &mut ChainStore) {
+    let root = store.get_reader().get_tip().compute_root();
+    let certificate = Arc::new(Certificate { pieces: Vec::new() });
+    let lock =
+        CertifiedCheckpoint { checkpoint: Checkpoint { round: Round(6), root }, certificate };
+    store.save_lock(&lock, &[]).unwrap();
+}
+
+#[test]
+fn a_confirm_vote_needs_an_fsync_only_without_its_lock_and_is_never_surrounded() {
+    for (seed, has_lock) in (0..16).zip([false, true].into_iter().cycle()) {
+        let disk = MemoryDisk::default();
+        let (mut signer, mut store) = vote_in_round_6(&open_directory(&disk));
+        if has_lock {
+            save_lock_of_round_6(&mut store);
+        }
+        let sync_count = disk.get_sync_count();
+        release_vote(&mut signer, create_vote(6, 7, 1)).unwrap();
+        assert_eq!(disk.get_sync_count() - sync_count, u64::from(!has_lock));
+        drop((signer, store));
+        disk.lose_power(seed);
+        let mut signer = open_signer(&disk);
+        for vote in [create_vote(6, 7, 1), create_vote(4, 8, 2)] {
+            assert!(matches!(release_vote(&mut signer, vote), Err(SignerError::Refused(_))));
+        }
+        release_vote(&mut signer, create_vote(6, 8, 2)).unwrap();
+    }
+}
+
+#[test]
+fn an_audited_confirm_vote_reveals_a_rollback_to_before_its_lock() {
+    for (has_lock, expected_flag) in [(false, Some(DataLoss::Restored)), (true, None)] {
+        let directory = open_directory(&MemoryDisk::default());
+        directory.set_data_loss(None).unwrap();
+        let (_, mut store) = vote_in_round_6(&directory);
+        if has_lock {
+            save_lock_of_round_6(&mut store);
+        }
+        detect_rollback(&directory, Some(Round(7))).unwrap();
+        assert_eq!(directory.get_data_loss(), expected_flag);
+    }
 }

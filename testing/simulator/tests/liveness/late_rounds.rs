@@ -7,8 +7,7 @@ use slotfin_testkit::scenario::Scenario;
 use slotfin_types::ProverProfile;
 
 use crate::harness::{
-    NETWORK, build_scenario, check_seeds, check_trigger, create_options, format_lasting_fault,
-    read_scenario,
+    build_scenario, check_seeds, create_options, format_lasting_fault, read_scenario,
 };
 
 /// The nodes `down_target` are down, and every link has the highest tolerated delay and loss.
@@ -61,11 +60,10 @@ fn slow_fsyncs_do_not_stall_finality() {
 }
 
 #[test]
-#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
-fn known_issue_fsyncs_of_2_s_on_a_needed_node_do_not_stall_finality() {
-    let scenario = build_scenario(4, 0, &[format_lasting_fault("nodes:3", "kind = 'kill'")]);
-    let options = Options { fsync_delays_ms: vec![2_000], ..create_options() };
-    check_trigger(&scenario, NETWORK, &options, |_, options| options.fsync_delays_ms.clear());
+fn fsyncs_of_2_s_do_not_stall_finality() {
+    check_slow_fsyncs(&[format_lasting_fault("nodes:3", "kind = 'kill'")], &[2_000]);
+    check_slow_fsyncs(&[], &[2_000]);
+    check_slow_fsyncs(&[], &[2_000; 4]);
 }
 
 /// An unconditional wait for the previous round fails here.
