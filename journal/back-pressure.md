@@ -95,8 +95,7 @@ The protocol changed while this was built, so the columns differ in more than th
 | `slow-needed-nodes` | 4 of 6 | 0 of 4 | 7 of 8 | 1 of 4 | **16 of 24** |
 | `uplinks-of-5-mbit` | 5 of 6 | 1 of 4 | 4 of 4; three never became ready | 3 of 4 | **8 of 8**; all became ready |
 
-No file passes 20 seeds, so all remain known issues. **Most of the gain at 5 Mbit/s is lost in the last column, and the cause is not traced.** Those files are
-at the [floor](#the-slowest-possible-link), where a few more bytes or an estimate that is an eighth too high decide. Test the threshold of the bound and the subscriptions separately first.
+No file passes 20 seeds, so all remain known issues. Most of the gain at 5 Mbit/s is lost in the last column; [the cause](#the-estimate-stayed-too-high) is below.
 No fresh random seeds were run on the final version.
 
 24 nodes with 4,096 validators, Zipf stake (0.6) and placement (0.8), three sites 40 ms apart, 25 Mbit/s and 2,000 tx/s keep lag 1 on ten
@@ -109,6 +108,38 @@ The bound first undershot after a fall of the rate (5 of 10 Mbit/s on 64 nodes),
 they had accepted earlier. It now counts those. It applies only if it is an eighth below the estimate. That fraction was chosen on the
 tests of the simulated link: with a thirty-second, a vote waited 334 ms on a full link, and with a quarter, 50 Mbit/s stayed measured as 66.
 The runs on shaped links predate these two changes, which only make the bound higher and rarer.
+
+## The estimate stayed too high
+
+The suspects were the leases, the subscriptions and that eighth. A trace of each frame's departure settled it. On 5 Mbit/s, the copies of a proof left
+450 to 490 ms apart instead of 400, and a leaf that was ready waited 900 ms behind obsolete copies that the sockets already held. The estimate was 10% too high
+even without the eighth, because the bound includes the sockets' buffers and a sample ends before that term is small. Nothing corrected it later: copies leave one at a
+time, so only one or two sockets block, which is no evidence. Each round then took 4.2 to 4.4 s, and the delay accumulated until a slot was lost.
+
+Both changes of the last paragraph had been right about the bound, and wrong to use it as the estimate. The errors are not symmetric: the lower bound raises a low estimate
+within a second, and nothing lowers a slightly high one. So the estimate now falls to 80% of any bound, if that is lower. In the trace it goes to 598 bytes per ms, and then rises to 624 of the true 625.
+
+| `uplinks-of-5-mbit`, seed 1 | Estimate, of 625 | Median certificate after its slot's start |
+|---|--:|---|
+| Before | | 4.9 s in slot 4 at one node, then growing; lag 7 |
+| Without subscriptions | | fails, as do seeds 2 and 3 |
+| No threshold, the bound itself, and the two side changes below | 686 | grows by 160 ms a slot |
+| The same, less the buffers of blocked sockets | 677 | grows faster |
+| 88% of the bound, with the side changes | 658 | 4.3 s, steady |
+| **80%**, with the side changes | 624 | 3.87 s, steady for 25 slots |
+| 70%, with the side changes | 624, from 523 | 3.87 s |
+| The old rule with only the side changes | | lag 9 within 25 slots |
+
+Two side changes were built before the cause was known, and removed because the result holds without either:
+
+| Change | Gain at 80% |
+|---|---|
+| Probes take at most 1% of both uplinks (they took 5%, with the leases' larger answers) | 55 ms a round, for a failure detection that is 500 ms slower |
+| A node that waits for a late certificate proves its next leaf from the expected lock | 0 to 80 ms a round |
+
+In its first 60 s, `slow-needed-nodes` failed 5 of 8 seeds before, 4 without subscriptions, and 1 with a threshold of a thirty-second. With the new rule, 3 of 8 whole runs fail. It has another cause:
+when a kill leaves a bare quorum that needs slow nodes, their fallbacks of raw votes and their answers to pulls, of up to 690 KB, occupy the one
+connection to their relay for seconds. The new rule was not run on links that the kernel shapes.
 
 ## The slowest possible link
 

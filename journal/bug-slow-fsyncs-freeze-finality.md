@@ -10,8 +10,10 @@
 
 Voting in every slot failed, because lateness accumulates. Keeping the measurement after a left-out slot stopped a node's votes for good.
 
-**Open.** At 2 s on a needed node, the limit is still exceeded. No fix was attempted. The node needs four fsyncs in a row (vote, lock, confirm vote, finality), or about 9 s, and manages every second slot: 8 + 9 = 17 s against 16 allowed. Left to try: save the next vote's watermarks in the slot that it leaves out.
+**Left open.** At 2 s on a needed node, the limit was still exceeded. The node needs four fsyncs in a row (vote, lock, confirm vote, finality), or about 9 s, and manages every second slot: 8 + 9 = 17 s against 16 allowed. Left to try: save the next vote's watermarks in the slot that it leaves out.
 
 **Cost.** A short-lived thread for each staged block.
 
-**Test.** `slow_fsyncs_do_not_stall_finality`, `one_slow_signature_sheds_only_one_slot`. Open: `known_issue_fsyncs_of_2_s_on_a_needed_node_do_not_stall_finality`.
+**Test.** `slow_fsyncs_do_not_stall_finality`, `one_slow_signature_sheds_only_one_slot`.
+
+Fsyncs of 2 s were [fixed later](slow-disks.md).
