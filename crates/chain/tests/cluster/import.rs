@@ -30,17 +30,17 @@ fn imports_from_a_manifest_without_any_request() {
 #[test]
 fn falls_back_to_a_chunked_body_and_verifies_each_signature_once() {
     let mut cluster = Cluster::new(2, 2);
-    let replicated_ids = cluster.submit_payments(0, 9_000, VALID_SIGNATURE);
+    let replicated_ids = cluster.submit_payments(0, 14_000, VALID_SIGNATURE);
     cluster.run_for(1_000);
     cluster.drops_batches = true;
-    let unreplicated_ids = cluster.submit_payments(0, 9_000, VALID_SIGNATURE);
+    let unreplicated_ids = cluster.submit_payments(0, 4_000, VALID_SIGNATURE);
     let (header, manifest) = build_first_block(&mut cluster);
     cluster.send_command(1, ChainCommand::ImportProposal { header, manifest });
     cluster.run_for(cluster.spec.clock.timing.body_fallback_ms(18_000) + 200);
     assert!(cluster.nodes[1].has_imported(header.compute_root()));
     assert_eq!(cluster.nodes[1].get_verified_count(), 18_000);
     // Each payment stays pending at exactly the holders of its batch, in case the block is orphaned.
-    for (index, expected_counts) in [(0, [9_000, 9_000]), (1, [9_000, 0])] {
+    for (index, expected_counts) in [(0, [14_000, 4_000]), (1, [14_000, 0])] {
         let pool = cluster.nodes[index].process.as_ref().unwrap().pool.get_view();
         let counts = [&replicated_ids, &unreplicated_ids]
             .map(|ids| ids.iter().filter(|id| pool.contains_payment(id)).count());

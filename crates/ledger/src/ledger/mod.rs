@@ -108,6 +108,12 @@ impl Ledger {
         self.get_version(root).ok().map(|version| version.compute_root())
     }
 
+    /// The header of the finalized tip or an imported block.
+    pub fn get_header(&self, root: &Hash) -> Option<BlockHeader> {
+        let header = self.overlays.get(root).map(|overlay| overlay.header);
+        header.or_else(|| (*root == self.finalized_root).then(|| self.get_finalized_header()))
+    }
+
     /// By how much the imported block `root` raises [`crate::StateSize::count_charged_accounts`],
     /// without the accounts that its freezes create.
     pub fn count_new_accounts(&self, root: &Hash) -> usize {

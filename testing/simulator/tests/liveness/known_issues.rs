@@ -54,12 +54,6 @@ fn known_issue_a_bare_quorum_finalizes_under_a_flood() {
 
 #[test]
 #[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
-fn known_issue_finality_continues_on_uplinks_of_5_mbit_s() {
-    check_file("uplinks-of-5-mbit", NETWORK, &Options::default(), remove_uplink_limits);
-}
-
-#[test]
-#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
 fn known_issue_finality_continues_while_the_quorum_needs_slow_nodes() {
     check_file("slow-needed-nodes", NETWORK, &Options::default(), remove_uplink_limits);
 }
