@@ -63,7 +63,7 @@ The joiners' sweep is weaker than its size suggests: its step of 5 ms is wider t
 
 `--random --seeds 3000000..3005000`, with and without `--changes`, after back-pressure, subscriptions and the changes to
 admission: no safety violation, and 9 liveness violations. 353a9c9 had 25 in 10,000, but with the earlier generator, and
-with checkers that did not count flagged stake as absent. None is traced, so a restart is not excluded as a cause.
+with checkers that did not count flagged stake as absent.
 
 | Seed | `--changes` | Slowest uplink, Mbit/s | Slot, s | Failure |
 |---|---|--:|--:|---|
@@ -76,3 +76,22 @@ with checkers that did not count flagged stake as absent. None is traced, so a r
 | 3003891 | yes | 20 | 4 | One node has clock lag 5. |
 | 3004170 | yes | 50 | 4 | One node has clock lag 4. |
 | 3004778 | yes | 20 | 4 | The network has lag 4. A smaller failing form kills all nodes in a burst, between two changes, and two of them again. |
+
+### The causes of those nine
+
+Each was traced at 0dbdeb2, and its scenario ran under the seeds 1 to 10. None waits for a recovery or a lease. A restart contributes to some, by what the node missed or forgot.
+
+| Seed | Fails of 10 | Cause | A restart? | Since |
+|---|--:|---|---|---|
+| 3004550 | 2 | No quorum holds the flooders' batches, and the next blocks extend the missing ones. | No | [Fixed](missing-batches.md): 0 of 6 |
+| 3002399 | 3 | The same: three slots in a row have no block that a quorum imports. | All nodes restart three slots earlier, and finalize once before it. | 0 of 8 |
+| 3004778 | 7 | The same, in a burst at 20 Mbit/s. | No: five slots earlier | 5 of 8; the traced one is now a lagging node |
+| 3002576 | 3 | Two nodes are a quorum, and finalize a burst faster than their uplinks spread it. The others need three state downloads in a row. | No | Open |
+| 3003880 | 1 | The same for a node that returns from a rollback and has flooded: four state downloads, each overtaken. | Yes: it returns behind | Open |
+| 3003891 | 0 | The same after a handover, with seven joining nodes downloading too. | Three nodes roll back just before it | Open |
+| 3004170 | 4 | Three nodes of little stake lack the batches of a terminal block, for which six joining nodes also ask. | No | Open |
+| 3001161 | 2 | The largest node is paused during its initial probe, and has no measured rate for ten slots. Its proofs share the link with its answers to six joining nodes, and a bare quorum needs them. | Yes: the rate is forgotten | Open: 2 of 8 |
+| 3002896 | 3 | The uplinks of a needed majority fall from 1,000 to 5 Mbit/s in one step. The next round takes 8 s, and the one after it 19. Its frames were not traced. | No | Open: 2 of 8 |
+
+Four of the nine are thus a node outside the quorum that catches up too slowly, as in `slow-catch-up`. There, three nodes download differences to different heights, all from the one
+holder, whose link is busy for four slots; each difference ends one block below its target, and is overtaken. The bytes would fit if they passed one difference on to each other. That is the next thing to build.
