@@ -10,8 +10,9 @@ use slotfin_testkit::{
 };
 
 const DURATION_S: f64 = 100.0;
-/// A change of timing moves the failures of a known issue between seeds, so this many are searched.
-const KNOWN_ISSUE_SEED_COUNT: u64 = 60;
+/// A change of timing moves the failures of a known issue between seeds, so up to this many are searched.
+/// An issue that shows in one seed of 20 is then missed by two changes in a million.
+const KNOWN_ISSUE_SEED_COUNT: u64 = 255;
 /// Who exceeds the lag limit: every honest node, or at least one.
 pub const NETWORK: &str = "the network";
 pub const NODE: &str = "a node";

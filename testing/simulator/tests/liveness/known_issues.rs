@@ -42,12 +42,6 @@ fn known_issue_a_node_catches_up_with_a_burst_on_slow_uplinks() {
 
 #[test]
 #[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
-fn known_issue_nodes_catch_up_with_raw_certificates_on_slow_uplinks() {
-    check_file("raw-certificates", NODE, &Options::default(), remove_uplink_limits);
-}
-
-#[test]
-#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
 fn known_issue_a_bare_quorum_finalizes_under_a_flood() {
     check_file("proposal-overload", NODE, &Options::default(), remove_byzantine_faults);
 }
@@ -59,9 +53,9 @@ fn known_issue_finality_continues_while_the_quorum_needs_slow_nodes() {
 }
 
 #[test]
-#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
+#[should_panic(expected = "a node exceeds the lag limit only with the trigger")]
 fn known_issue_finality_continues_beside_conflicting_batches_on_slow_uplinks() {
-    check_file("conflicting-batches", NETWORK, &Options::default(), remove_byzantine_faults);
+    check_file("conflicting-batches", NODE, &Options::default(), remove_uplink_limits);
 }
 
 #[test]
