@@ -86,10 +86,10 @@ Each was traced at 0dbdeb2, and its scenario ran under the seeds 1 to 10. None w
 | 3004550 | 2 | No quorum holds the flooders' batches, and the next blocks extend the missing ones. | No | [Fixed](missing-batches.md): 0 of 6 |
 | 3002399 | 3 | The same: three slots in a row have no block that a quorum imports. | All nodes restart three slots earlier, and finalize once before it. | 0 of 8 |
 | 3004778 | 7 | The same, in a burst at 20 Mbit/s. | No: five slots earlier | 5 of 8; the traced one is now a lagging node |
-| 3002576 | 3 | Two nodes are a quorum, and finalize a burst faster than their uplinks spread it. The others need three state downloads in a row. | No | Open |
+| 3002576 | 3 | Two nodes are a quorum, and finalize a burst faster than their uplinks spread it. The others need several state downloads in a row. | No | Open |
 | 3003880 | 1 | The same for a node that returns from a rollback and has flooded: four state downloads, each overtaken. | Yes: it returns behind | Open |
 | 3003891 | 0 | The same after a handover, with seven joining nodes downloading too. | Three nodes roll back just before it | Open |
-| 3004170 | 4 | Three nodes of little stake lack the batches of a terminal block, for which six joining nodes also ask. | No | Open |
+| 3004170 | 4 | Three nodes of little stake lack the batches of a terminal block, beside six joining nodes. | No | Open |
 | 3001161 | 2 | The largest node is paused during its initial probe, and has no measured rate for ten slots. Its proofs share the link with its answers to six joining nodes, and a bare quorum needs them. | Yes: the rate is forgotten | Open: 2 of 8 |
 | 3002896 | 3 | The uplinks of a needed majority fall from 1,000 to 5 Mbit/s in one step. The next round takes 8 s, and the one after it 19. Its frames were not traced. | No | Open: 2 of 8 |
 

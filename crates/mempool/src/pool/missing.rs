@@ -73,8 +73,16 @@ impl Pool {
         let mut missing_counts = vec![0; membership.node_count()];
         // Peers do not report a batch in the slot of a block that holds it.
         let is_reported = |batch: &Batch| batch.proposed_slot.is_none_or(|slot| slot < self.slot);
+        // Silence shows nothing, so a peer counts once it has reported any pending batch.
+        let mut reporters = Bitfield::default();
+        if !batches.is_empty() {
+            self.store
+                .iter_retained()
+                .for_each(|batch| reporters.insert_all(&batch.status.holders));
+        }
+        let reporters = reporters.intersection(&peers);
         for batch in batches.iter().filter(|batch| is_overdue(batch) && is_reported(batch)) {
-            for peer in peers.difference(&batch.status.holders).iter() {
+            for peer in reporters.difference(&batch.status.holders).iter() {
                 missing_counts[peer] += batch.pending_count;
             }
         }

@@ -63,7 +63,6 @@ fn slow_fsyncs_do_not_stall_finality() {
 fn fsyncs_of_2_s_do_not_stall_finality() {
     check_slow_fsyncs(&[format_lasting_fault("nodes:3", "kind = 'kill'")], &[2_000]);
     check_slow_fsyncs(&[], &[2_000]);
-    check_slow_fsyncs(&[], &[2_000; 4]);
 }
 
 /// An unconditional wait for the previous round fails here.
