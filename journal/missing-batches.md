@@ -24,7 +24,8 @@ So the proposer has to choose a block and a parent that one quorum holds.
 | After a failed slot, all reachable members count, and voters accept omissions. | Liars can claim to hold everything. Views differ during a repair, and a false omission starts the backups. |
 | After a contested pre-vote, the parent is the lock's block. | Finding 2 |
 
-A due batch is exempt in a normal slot, and an expiring one always: a late acknowledged payment is a broken promise too. These rules replace the earlier one for stalls on limited uplinks.
+A due batch that a quorum holds is exempt in a normal slot, and an expiring one always: a late acknowledged payment is a broken promise too. The first version exempted every due batch, and
+`slow-uplinks-burst-with-faults` then lost a slot to 18,000 payments that two of four nodes held. These rules replace the earlier one for stalls on limited uplinks.
 The price is that a faulty proposer may omit payments in the slot after a failed one. Above 32 nodes, reports are sampled, so only the last two rules apply.
 
 ## Results
