@@ -32,18 +32,19 @@ The price is that a faulty proposer may omit payments in the slot after a failed
 
 Failing seeds in the simulator. The later columns include the [corrected estimate](back-pressure.md#the-estimate-stayed-too-high) or its first version, and the rules were not measured singly.
 
-| Scenario | Before, of 10 | With a delay of 1.5 s, of 6 | Final rules, of 8 |
+| Scenario | Before, of 10 | With a delay of 1.5 s, of 6 | Final rules |
 |---|--:|--:|--:|
-| 3004550 | 2 | 0 | |
-| 3002399 | 3 | 2 | 0 |
-| `conflicting-batches` | 2 | 2 | 1 |
-| `burst-at-handover` | 1 | | 0 |
-| 3004778 | 7 | 2 | 5 |
+| 3004550 | 2 | 0 | 0 of 9 |
+| 3002399 | 3 | 2 | 0 of 8 |
+| `conflicting-batches` | 2 | 2 | 5 of 20; the network in 1 |
+| `burst-at-handover` | 1 | | 3 of 20 |
+| 3004778 | 7 | 2 | 5 of 8 |
 | 3002576 | 3 | 2 | |
 | 3004170 | 4 | 4 | |
-| `proposal-overload` | 10 | 6 | |
+| `proposal-overload` | 10 | 6 | 2 of 6; the network in none |
 
-**No row is significant by itself.** What changed in the traces is the kind of failure. In one failing seed of each of the last four rows, the first violation is now that of a node
+**Only the last row is significant,** and the scenarios with bursts at 20 Mbit/s gain nothing. One run each of `burst-at-handover` and `conflicting-batches` finalized acknowledged
+payments up to 3.3 s late, after small blocks and a failed slot; the limits may be the cause, and ten earlier seeds of each had no such run. What changed in the traces is the kind of failure. In one failing seed of each of the last four rows, the first violation is now that of a node
 outside the quorum, and not of the network. That is [another cause](simulated-forks.md#the-causes-of-those-nine), which no choice of a block removes without letting a minority throttle the chain.
 
 **Tests.** `batches_with_different_quorums_do_not_make_one_block`, `a_lagging_minority_limits_only_the_block_after_a_failed_slot`.

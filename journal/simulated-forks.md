@@ -83,7 +83,7 @@ Each was traced at 0dbdeb2, and its scenario ran under the seeds 1 to 10. None w
 
 | Seed | Fails of 10 | Cause | A restart? | Since |
 |---|--:|---|---|---|
-| 3004550 | 2 | No quorum holds the flooders' batches, and the next blocks extend the missing ones. | No | [Fixed](missing-batches.md): 0 of 6 |
+| 3004550 | 2 | No quorum holds the flooders' batches, and the next blocks extend the missing ones. | No | [Fixed](missing-batches.md): 0 of 9 |
 | 3002399 | 3 | The same: three slots in a row have no block that a quorum imports. | All nodes restart three slots earlier, and finalize once before it. | 0 of 8 |
 | 3004778 | 7 | The same, in a burst at 20 Mbit/s. | No: five slots earlier | 5 of 8; the traced one is now a lagging node |
 | 3002576 | 3 | Two nodes are a quorum, and finalize a burst faster than their uplinks spread it. The others need several state downloads in a row. | No | Open |
