@@ -1,4 +1,4 @@
-//! Measures the upload estimate and the delay of proofs on a link that the kernel shapes.
+//! Measures the upload estimate and the delay of proofs and batches on an emulated link.
 //! `shaped_link.sh` builds the link, and starts this program once on each side.
 
 #![allow(clippy::unwrap_used, reason = "a failed step fails the benchmark")]
@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use harness::{TestNode, bind_listener, get_identity, make_spec};
+use harness::{TestNode, get_identity, make_spec};
 use slotfin_network::ControlEvent;
 use slotfin_types::{NodeIndex, Outgoing, PROOF_BYTES, Packet, Slot, Topic};
 
@@ -36,7 +36,12 @@ fn get_address(host: IpAddr, node: usize) -> SocketAddr {
 fn run_sender(host: IpAddr) {
     let peers = (1..=PEER_COUNT).map(|node| (get_identity(node), get_address(host, node)));
     let spec = make_spec(PEER_COUNT + 1);
-    let node = TestNode::start_on_listener(&spec, 0, bind_listener(), peers.collect());
+    let node = TestNode::start_on_listener(
+        &spec,
+        0,
+        TcpListener::bind("0.0.0.0:0").unwrap(),
+        peers.collect(),
+    );
     let (start, mut reports) = (Instant::now(), Vec::new());
     for time_ms in (0..DURATION_MS).step_by(STEP_MS as usize) {
         std::thread::sleep(Duration::from_millis(time_ms).saturating_sub(start.elapsed()));
@@ -50,7 +55,9 @@ fn run_sender(host: IpAddr) {
             ),
         ] {
             let recipients = (1..=PEER_COUNT as u32).map(NodeIndex).collect();
-            let packet = Packet::new(topic, Slot(0), &read_clock_ms()).pad_to(byte_count);
+            let mut body = read_clock_ms().to_le_bytes().to_vec();
+            body.resize(byte_count, 0);
+            let packet = Packet { body: body.into(), ..Packet::new(topic, Slot(0), &0u8) };
             is_due.then(|| node.network.send(Outgoing { recipients, packet }));
         }
         for event in node.inboxes.control.try_iter() {
@@ -69,20 +76,27 @@ fn run_receivers(host: IpAddr) {
         let listener = TcpListener::bind(get_address(host, node)).unwrap();
         TestNode::start_on_listener(&spec, node, listener, Vec::new())
     }));
-    let (start, mut delays_ms) = (Instant::now(), Vec::new());
+    let (start, mut delays_ms) = (Instant::now(), [Vec::new(), Vec::new()]);
     while start.elapsed() < Duration::from_millis(DURATION_MS + PROOF_PERIOD_MS) {
         for inboxes in nodes.iter().map(|node| &node.inboxes) {
             inboxes.control.try_iter().for_each(drop);
-            inboxes.payments.try_iter().for_each(drop);
-            delays_ms.extend(inboxes.consensus.try_iter().map(|delivery| {
-                read_clock_ms() - u64::from_le_bytes(*delivery.packet.body.first_chunk().unwrap())
-            }));
+            for (inbox, delays_ms) in
+                [&inboxes.consensus, &inboxes.payments].iter().zip(&mut delays_ms)
+            {
+                delays_ms.extend(inbox.try_iter().map(|delivery| {
+                    read_clock_ms()
+                        - u64::from_le_bytes(*delivery.packet.body.first_chunk().unwrap())
+                }));
+            }
         }
         std::thread::sleep(Duration::from_millis(2));
     }
-    delays_ms.sort_unstable();
-    let (count, max_ms) = (delays_ms.len(), delays_ms.last().unwrap());
-    println!("{count} proofs: p50 {} ms, max {max_ms} ms", delays_ms[count / 2]);
+    for (name, mut delays_ms) in ["proofs", "batches"].into_iter().zip(delays_ms) {
+        delays_ms.sort_unstable();
+        let count = delays_ms.len();
+        let [p50, p90, max] = [count / 2, count * 9 / 10, count - 1].map(|index| delays_ms[index]);
+        println!("{count} {name}: p50 {p50} ms, p90 {p90} ms, max {max} ms");
+    }
 }
 
 fn main() {
