@@ -120,6 +120,10 @@ impl MarkerLog {
             (Some(marker.permit_time_ms), 0, 0);
     }
 
+    pub fn discard_pending(&mut self) {
+        self.pending.clear();
+    }
+
     /// Removes the acknowledged marker and those before it. So does a wrong tag, which prevents a
     /// second guess.
     pub fn take_delivery(

@@ -68,6 +68,13 @@ fn run_sender(host: IpAddr) {
         }
     }
     println!("reported Mbit/s: [{}]", reports.join(", "));
+    let statistics = node.network.get_statistics();
+    println!(
+        "{} MB sent, {} coded chunks, {} timeouts",
+        statistics.sent_bytes / 1_000_000,
+        statistics.coded_chunks,
+        statistics.timed_out_chunks
+    );
 }
 
 fn run_receivers(host: IpAddr) {

@@ -5,11 +5,13 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use crate::{
     boot_registry::Boot,
+    coding::{ChunkReader, ChunkSender},
     error::ConnectionError,
     handshake::Purpose,
     liveness::Liveness,
     reader::Reader,
     segment_reader::SegmentReader,
+    socket::TcpMonitor,
     state::{NetworkState, Peer},
     tls::TlsStream,
     writer,
@@ -47,10 +49,16 @@ impl Connection {
 
     /// Transfers packets until the connection fails.
     pub async fn transfer_packets(mut self) -> ConnectionError {
-        let (state, peer, class) = (&*self.state, &*self.peer, self.info.purpose.class);
+        let (state, peer, class) = (&self.state, &*self.peer, self.info.purpose.class);
         let liveness = Liveness::new(class, state.get_table().timeouts, self.info.round_trip);
+        let channel = match state.endpoint.open_channel(&self.stream) {
+            Ok(channel) => channel,
+            Err(error) => return error.into(),
+        };
+        let monitor = TcpMonitor::new(self.stream.get_ref().0);
         let (input, output) = tokio::io::split(&mut self.stream);
-        let input = SegmentReader::new(input, state, peer, &liveness);
+        let output = ChunkSender::new((output, monitor), &channel, state, peer, class);
+        let input = SegmentReader::new(ChunkReader::new(input, &channel), state, peer, &liveness);
         let reader = Reader { input, state, peer, class };
         let Err(error): Result<Infallible, _> = tokio::select! {
             result = reader.read_frames() => result,

@@ -25,6 +25,7 @@ use crate::{
     class::{
         CONNECTIONS_PER_PEER, PerClass, TrafficClass, get_peer_quota_bytes, get_relay_quota_bytes,
     },
+    coding::{Endpoint, PathState},
     connection::Connection,
     error::{ConnectionError, SetupError},
     fault::{Link, UploadCap},
@@ -62,6 +63,7 @@ pub(crate) struct Peer {
     forwarded_bytes: PerClass<Mutex<(Slot, usize)>>,
     pub boots: Mutex<BootRegistry>,
     pub link: Link,
+    pub path: Mutex<PathState>,
     pub release: Mutex<Option<PeerRelease>>,
     pub connections_opened: Counter,
     /// Passes connections from the listener to the peer's session task.
@@ -87,6 +89,7 @@ impl Peer {
             forwarded_bytes: PerClass::default(),
             boots: Mutex::default(),
             link: Link::default(),
+            path: Mutex::default(),
             release: Mutex::default(),
             connections_opened: Counter::default(),
             accepted_connections,
@@ -113,6 +116,8 @@ impl Peer {
     /// Starts a session that has negotiated `version`, or ends the session if it is `None`.
     pub fn set_session(&self, state: &NetworkState, version: Option<ProtocolVersion>) {
         self.received_markers.take_markers();
+        // The retransmissions of an outage say nothing about the next session.
+        *self.path.lock() = PathState::for_new_session(state.read_uptime_ms());
         state.update_egress(|egress, _| match version {
             Some(version) => {
                 egress.open_session(self.node);
@@ -178,6 +183,7 @@ pub(crate) struct NetworkState {
     pub inboxes: InboxSenders,
     pub total_quotas: PerClass<Quota>,
     pub uplink: Uplink,
+    pub endpoint: Endpoint,
     pub read_clock: Box<dyn Fn() -> UnixMs + Send + Sync>,
     /// The peers whose last verdict on this process was `Superseded`.
     pub supersession_reporters: watch::Sender<Bitfield>,

@@ -7,7 +7,7 @@ use slotfin_types::{NodeIndex, ProtocolVersion};
 /// Totals since the start of the process, and current levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct NetworkStatistics {
-    /// Frame bytes written, padding included.
+    /// Frame bytes written, padding and repair shards included.
     pub sent_bytes: u64,
     /// Frame bytes read, padding included.
     pub received_bytes: u64,
@@ -26,6 +26,12 @@ pub struct NetworkStatistics {
     pub connected_peers: u64,
     /// Completed handshakes.
     pub connections_opened: u64,
+    /// Chunks that were sent as datagrams, and acknowledged in time.
+    pub coded_chunks: u64,
+    /// Chunks that were sent as datagrams, and passed to TCP after their timeout.
+    pub timed_out_chunks: u64,
+    /// Received datagrams that belong to no connection, or are not authentic.
+    pub refused_datagrams: u64,
 }
 
 /// What a peer's last handshake showed of its program.
@@ -76,4 +82,7 @@ pub(crate) struct Counters {
     pub dropped_packets: Counter,
     pub stale_packets: Counter,
     pub connections_opened: Counter,
+    pub coded_chunks: Counter,
+    pub timed_out_chunks: Counter,
+    pub refused_datagrams: Counter,
 }

@@ -1,4 +1,4 @@
-//! Acknowledgements over the longest tolerated delay.
+//! Acknowledgements and finality over the longest tolerated delay, with and without loss.
 #![cfg(test)]
 
 use std::num::NonZeroU32;
@@ -7,11 +7,11 @@ use slotfin_simulator::{Options, simulate_scenario};
 use slotfin_testkit::scenario::Scenario;
 
 /// Whether 99% of the payments are acknowledged before their first request times out.
-fn are_first_requests_acknowledged(extra_fault: &str) -> bool {
+fn are_first_requests_acknowledged(duration_s: u32, extra_fault: &str) -> bool {
     let text = format!(
-        "name = 'acknowledgements'\nseed = 1\nduration_s = 20\nload = [{{ tps = 100 }}]\n\
+        "name = 'acknowledgements'\nseed = 1\nduration_s = {duration_s}\nload = [{{ tps = 100 }}]\n\
          network = {{ nodes = 4, validators = 16, profile = 'leanvm' }}\n\
-         fault = [{{ at_s = 1, duration_s = 20, target = 'all', kind = 'delay', delay_ms = 200 }}, \
+         fault = [{{ at_s = 1, duration_s = {duration_s}, target = 'all', kind = 'delay', delay_ms = 200 }}, \
          {extra_fault}]"
     );
     let options = Options { payment_scale: NonZeroU32::new(1), ..Options::default() };
@@ -22,19 +22,25 @@ fn are_first_requests_acknowledged(extra_fault: &str) -> bool {
 
 #[test]
 fn the_tolerated_delay_leaves_no_request_undecided() {
-    assert!(are_first_requests_acknowledged(""));
+    assert!(are_first_requests_acknowledged(20, ""));
 }
 
+#[test]
+fn lasting_delay_and_loss_leave_under_1_percent_of_the_requests_undecided() {
+    let loss = "{ at_s = 1, duration_s = 150, target = 'all', kind = 'loss', loss_percent = 5.0 }";
+    assert!(are_first_requests_acknowledged(150, loss));
+}
+
+/// Paths are coded only after their first retransmission, which takes about 2 s of these 20.
 #[test]
 #[should_panic(expected = "a connected quorum acknowledges in time")]
-fn known_issue_the_tolerated_delay_and_loss_leave_requests_undecided() {
+fn known_issue_the_onset_of_delay_and_loss_leaves_requests_undecided() {
     let loss = "{ at_s = 1, duration_s = 20, target = 'all', kind = 'loss', loss_percent = 5.0 }";
-    assert!(are_first_requests_acknowledged(loss), "a connected quorum acknowledges in time");
+    assert!(are_first_requests_acknowledged(20, loss), "a connected quorum acknowledges in time");
 }
 
 #[test]
-#[should_panic(expected = "the finality latency is at most 4 slots")]
-fn known_issue_the_tolerated_delay_and_loss_throttle_the_customer_s_load() {
+fn the_tolerated_delay_and_loss_do_not_throttle_the_customer_s_load() {
     let text = "name = 'throttling'\nseed = 1\nduration_s = 40\nload = [{ tps = 3000 }]\n\
         network = { nodes = 7, validators = 16, profile = 'leanvm' }\n\
         fault = [{ at_s = 1, duration_s = 40, target = 'all', kind = 'delay', delay_ms = 200 }, \
@@ -47,4 +53,14 @@ fn known_issue_the_tolerated_delay_and_loss_throttle_the_customer_s_load() {
         latency_ms <= 4 * 4_000,
         "the finality latency is at most 4 slots, but is {latency_ms} ms"
     );
+}
+
+#[test]
+fn a_loaded_bare_quorum_in_distant_sites_tolerates_delay_loss_and_skew() {
+    let text = include_str!("../../../scenarios/known-issues/delay-and-loss.toml");
+    let mut scenario = Scenario::from_toml(text).unwrap();
+    (scenario.network.sites, scenario.network.site_rtt_ms) = (5, 200);
+    let options = Options { payment_scale: NonZeroU32::new(500), ..Options::default() };
+    let report = simulate_scenario(&scenario, &options).unwrap();
+    assert!(report.summary.passed, "{report}");
 }

@@ -1,5 +1,5 @@
-//! The injected conditions of the path to one peer, as a reliable stream experiences them: loss
-//! and partitions delay bytes, and never remove or reorder them.
+//! The injected conditions of the path to one peer. Loss and partitions drop datagrams. They delay the
+//! bytes of a reliable stream, and never remove or reorder them.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use super::LinkFault;
 /// The messages that each side sends for TCP and TLS before the hellos.
 pub(crate) const TRANSPORT_HANDSHAKE_FLIGHTS: u32 = 2;
 
-pub(super) const SEGMENT_BYTES: usize = 1_448;
+pub(crate) const SEGMENT_BYTES: usize = 1_448;
 /// Linux's minimum retransmission timeout.
 const MIN_RETRANSMISSION_TIMEOUT_MS: u64 = 200;
 const MAX_RETRANSMISSIONS: u32 = 10;
@@ -60,6 +60,27 @@ impl Link {
         Some(Duration::from_millis(sample_delay_ms(&fault, byte_count, is_tail, &mut rand::rng())))
     }
 
+    /// Whether `delay`, from [`Link::sample_delay`], includes a retransmission.
+    pub fn is_retransmission(&self, delay: Duration) -> bool {
+        self.fault.borrow().is_some_and(|fault| delay.as_millis() > fault.get_max_delay_ms().into())
+    }
+
+    /// What the fault adds to the round trip, if the other direction is alike.
+    pub fn get_round_trip_ms(&self) -> u64 {
+        self.fault.borrow().map_or(0, |fault| 2 * fault.get_max_delay_ms())
+    }
+
+    /// Whether the next datagram is dropped.
+    pub fn sample_datagram_loss(&self) -> bool {
+        let fault = *self.fault.borrow();
+        fault.is_some_and(|it| it.blocked || 100.0 * rand::random::<f64>() < it.loss_percent)
+    }
+
+    /// The transit time of datagrams; `None` if the link has no fault.
+    pub fn sample_datagram_delay(&self) -> Option<Duration> {
+        self.sample_delay(0, false)
+    }
+
     /// Waits for as long as `flight_count` handshake messages take to reach the peer.
     pub async fn delay_handshake(&self, flight_count: u32) {
         for _ in 0..flight_count {
@@ -67,6 +88,13 @@ impl Link {
             tokio::time::sleep(delay).await;
             self.wait_until_unblocked().await;
         }
+    }
+}
+
+impl LinkFault {
+    /// The longest transit time without loss.
+    pub fn get_max_delay_ms(&self) -> u64 {
+        self.delay_ms.min(MAX_DELAY_MS) + self.jitter_ms.min(MAX_DELAY_MS)
     }
 }
 

@@ -6,7 +6,7 @@ mod upload_cap;
 
 pub(crate) use delay_line::{Chunk, DelayLine};
 pub use link::sample_delay_ms;
-pub(crate) use link::{Link, TRANSPORT_HANDSHAKE_FLIGHTS};
+pub(crate) use link::{Link, SEGMENT_BYTES, TRANSPORT_HANDSHAKE_FLIGHTS};
 pub(crate) use upload_cap::UploadCap;
 pub use upload_cap::{LINK_QUEUE_MS, compute_turn_bytes};
 
@@ -28,7 +28,7 @@ pub struct LinkFault {
     /// The largest random addition to `delay_ms`.
     #[serde(default)]
     pub jitter_ms: u64,
-    /// The share of TCP segments that need a retransmission.
+    /// The share of TCP segments that need a retransmission, and of datagrams that are dropped.
     #[serde(default)]
     pub loss_percent: f64,
 }

@@ -54,6 +54,15 @@ impl UploadCap {
         }
     }
 
+    /// Adds `byte_count` bytes to the link's queue without waiting for a turn, so later bytes wait for
+    /// them. Returns when the last of them leaves it; `None` if that is now.
+    pub fn charge_bytes(&self, byte_count: usize) -> Option<Instant> {
+        let rate @ 1.. = self.bytes_per_second.load(Ordering::Relaxed) else { return None };
+        let (now, duration) =
+            (Instant::now(), Duration::from_secs_f64(byte_count as f64 / rate as f64));
+        Some(self.reserve_time(now, duration)).filter(|time| *time > now + TIMER_RESOLUTION)
+    }
+
     fn reserve_time(&self, now: Instant, duration: Duration) -> Instant {
         let mut idle_time = self.idle_time.lock();
         let start = idle_time.unwrap_or(now).max(now);

@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used, reason = "a failed setup step fails the test")]
 
+#[cfg(target_os = "linux")]
+mod coding;
 mod data_connections;
 mod delivery;
 mod epochs;

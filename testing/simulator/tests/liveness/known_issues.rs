@@ -1,6 +1,6 @@
 //! The scenarios of `scenarios/known-issues`, which exceed a promised limit.
 
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::NonZeroUsize;
 
 use slotfin_simulator::{Options, simulate_scenario};
 use slotfin_testkit::scenario::{FaultKind, Scenario};
@@ -72,17 +72,6 @@ fn known_issue_a_burst_at_a_handover_on_slow_uplinks_is_finalized_in_time() {
 
 /// The file's own delay exceeds the limit in about one run of 70. The promise also covers the
 /// sites' round trip on top of it, with which most runs do.
-#[test]
-#[should_panic(expected = "the network exceeds the lag limit only with the trigger")]
-fn known_issue_a_loaded_bare_quorum_of_4096_validators_tolerates_delay_loss_and_skew() {
-    let mut scenario = read_scenario("known-issues/delay-and-loss");
-    (scenario.network.sites, scenario.network.site_rtt_ms) = (5, 200);
-    let options = Options { payment_scale: NonZeroU32::new(500), ..Options::default() };
-    check_trigger(&scenario, NETWORK, &options, |scenario, _| {
-        scenario.faults.retain(|fault| !matches!(fault.kind, FaultKind::Loss(_)));
-    });
-}
-
 #[test]
 #[should_panic(expected = "a root proof missed the merge interval")]
 fn known_issue_busy_nodes_build_the_root_proof_within_the_merge_interval() {

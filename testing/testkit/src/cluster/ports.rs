@@ -1,7 +1,7 @@
 //! Reserves loopback TCP ports for a launcher's lifetime, even while their node is down.
 //!
-//! A reservation is a UDP socket with the same port number: it excludes other launchers, does not
-//! obstruct the node's TCP listener, and ends with the process.
+//! A reservation is a UDP socket with the same port number on another address: it excludes other
+//! launchers, obstructs neither the node's TCP listener nor its UDP socket, and ends with the process.
 
 use std::{
     net::{Ipv4Addr, TcpListener, UdpSocket},
@@ -14,6 +14,9 @@ use anyhow::{Context as _, ensure};
 /// connection takes the port of a node that is down.
 const AUTOMATIC_PORTS: Range<u16> = 12_000..16_384;
 
+/// Every system can bind a multicast address. No socket joins its group, so nothing arrives.
+const RESERVATION_IP: Ipv4Addr = Ipv4Addr::new(239, 255, 0, 1);
+
 /// A port that stays reserved until this value is dropped.
 #[derive(Debug)]
 pub struct ReservedPort {
@@ -23,7 +26,7 @@ pub struct ReservedPort {
 }
 
 fn reserve_port(port: u16) -> std::io::Result<ReservedPort> {
-    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, port))?;
+    let socket = UdpSocket::bind((RESERVATION_IP, port))?;
     TcpListener::bind((Ipv4Addr::LOCALHOST, port))?;
     Ok(ReservedPort { port, _socket: socket })
 }
@@ -61,6 +64,7 @@ mod tests {
         let reserved = reserve_ports(None, 1).unwrap();
         assert!(reserve_ports(Some(reserved[0].port), 1).is_err());
         assert!(TcpListener::bind((Ipv4Addr::LOCALHOST, reserved[0].port)).is_ok());
+        assert!(UdpSocket::bind((Ipv4Addr::LOCALHOST, reserved[0].port)).is_ok());
         assert!(offset_port(65_535, 1).is_err() && offset_port(0, 0).is_err());
     }
 }
