@@ -35,8 +35,8 @@ With 4,096 validators, payments and ±950 ms of skew, a round and R6 still took 
 
 Later pulls were worse (13/24 against 5/24). Omitting the tree's submissions gained nothing.
 
-**Open.** That one run in 72, and 200 ms between sites on top of the injected delay. Lateness then accumulates until a round is lost. [Two further attempts](bug-remaining-lag-failures.md) failed.
+**What remained.** That one run in 72, and 200 ms between sites on top of the injected delay. Lateness then accumulates until a round is lost. [Two further attempts](bug-remaining-lag-failures.md) failed, and [coded datagrams](coded-datagrams.md) then helped.
 
 **Cost.** A change of the wire protocol. For 8 slots after a late one, control traffic triples and broadcast votes double. A failed round can delay the next by a slot.
 
-**Test.** `testing/simulator/tests/liveness/late_rounds.rs`, and `relayed_votes_do_not_witness_the_source_of_a_cut_off_node`. Open: `known_issue_a_loaded_bare_quorum_of_4096_validators_tolerates_delay_loss_and_skew`.
+**Test.** `testing/simulator/tests/liveness/late_rounds.rs`, and `relayed_votes_do_not_witness_the_source_of_a_cut_off_node`. Distant sites: `a_loaded_bare_quorum_in_distant_sites_tolerates_delay_loss_and_skew`.

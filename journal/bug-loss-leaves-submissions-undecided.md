@@ -1,4 +1,4 @@
-# Open: delay and loss leave submissions undecided
+# Delay and loss left submissions undecided
 
 **Found by** a tester of admission (a model): with 200 ms of delay and 5% loss inside the quorum, 42 to 51% got 504. All were finalized. Commit 51dd9d3, which needed only the near third of stake, gave none.
 
@@ -29,6 +29,6 @@ At the customer's load most first requests still fail, for twice the payment tra
 
 Acknowledging at the deadline with a third of stake, within the origin's reserved share, would remove the 504s between regions. It would bring back [acknowledgements that lose all their holders](bug-payment-loses-all-holders.md), which is worse than a 504.
 
-Left to try: forward error correction, on a transport without head-of-line blocking.
+**Fix.** [Coded datagrams](coded-datagrams.md).
 
-**Test.** `known_issue_the_tolerated_delay_and_loss_leave_requests_undecided`.
+**Test.** `lasting_delay_and_loss_leave_under_1_percent_of_the_requests_undecided`. Open: `known_issue_the_onset_of_delay_and_loss_leaves_requests_undecided`.

@@ -1,4 +1,4 @@
-# Open: tolerated delay and loss throttle admission
+# Tolerated delay and loss throttled admission
 
 **Found by** a developer (a model), who measured the retries of [undecided submissions](bug-loss-leaves-submissions-undecided.md). With 7 simulated nodes, 3,000 tx/s, 200 ms of delay and 5% loss, nodes refused over half of the attempts that needed the send window. The finality p99 was 22 s.
 
@@ -25,4 +25,6 @@ A review (a model) then let all uplinks fall to 10 Mbit/s under 9,000 tx/s and 2
 
 Acknowledged payments were overdue in four of the first six runs with it, and in none without. Uplinks that were slow from the start, and overload on fast ones, passed either way. The attempt is undone, because a refusal is better than a stall. A larger window needs evidence that the link is fast, not the absence of evidence that it is slow.
 
-**Test.** `known_issue_the_tolerated_delay_and_loss_throttle_the_customer_s_load`.
+**Fix.** With [coded datagrams](coded-datagrams.md), confirmations are on time.
+
+**Test.** `the_tolerated_delay_and_loss_do_not_throttle_the_customer_s_load`.

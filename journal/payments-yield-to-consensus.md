@@ -42,5 +42,13 @@ The weighted run of 1,000 nodes through a cut keeps every promise since this rul
 **Real processes.** `quick/overload.toml` with four nodes and the generator on two cores, in a development build on a busy machine, with both variants at the same time on separate cores. Three such pairs finalized 22,293, 8,782 and 13,030 tx/s without the rule, and 23,094, 9,259 and 22,320 with it, as the machine's other load varied. The generator fell behind, so these rates are the finalized payments divided by the scenario's duration, and only their ratio counts.
 
 **Not done.** Decrypting and framing payment packets still runs at the normal priority, on the threads that carry votes. The windows bound it only indirectly.
+The simulator predicts little gain from a niceness of 9 there. `stall-200-nodes.toml` with a weight of 5 and two cores, before digests, has lag 2 in all these runs:
+
+| At niceness 9 | Finality p99 of three seeds, s |
+|---|--:|
+| Nothing more | 8.64, 8.32, 8.63 |
+| The payment transport's thread | 8.31, 8.61, 8.51 |
+| Also the kernel's work for it, which a node can lower only for sending | 7.91, 8.25, 8.09 |
+| Also all batch verification | 8.04, 8.07, 8.28 |
 
 **Test.** `nodes_of_one_core_refuse_an_overload_instead_of_stalling`, `crates/mempool/tests/it/cpu_shortage.rs`.
