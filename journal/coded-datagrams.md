@@ -17,7 +17,7 @@ The tables of networks are from an idle machine.
 
 ## Prototypes
 
-`testing/loss-comparison` (added in COMMIT_ADD, removed in COMMIT_REMOVE) sends each of four peers 200 bytes every 100 ms, 3 KiB every 25 ms, and 230 KiB every 2 s.
+`testing/loss-comparison` (added in 479727e, removed in e1457d3) sends each of four peers 200 bytes every 100 ms, 3 KiB every 25 ms, and 230 KiB every 2 s.
 Cells are the median of three runs of 36 s on the busy machine, which inflates every p99 by 50 to 100 ms. One-way times are p50 / p99 in ms, and the floor is 200.
 
 | Transport | Batch, 5% loss | Proof, 5% loss | Proof, no loss | CPU s of both ends: 5% | No loss |
