@@ -54,7 +54,7 @@ fn offline_commands_read_every_version_1_file() {
     }
     let audit_command = format!(
         "genesis north.public.json=900 south.public.json=100 --balances balances.csv --out audit \
-         --genesis-time-ms {}",
+         --protocol-version 5 --genesis-time-ms {}",
         read_json(directory.join("genesis.json"))["genesis_time_ms"]
     );
     assert_eq!(run_json_command(directory, &audit_command)["chain_id"], CHAIN_ID);

@@ -54,10 +54,11 @@ fn a_node_continues_the_chain_with_its_receipts_and_account_index() {
     let (payee, url) =
         (receipt["payment"]["recipient"].as_str().unwrap(), fixture.get_url("north"));
     let output = create_command(directory, &format!("statement {payee} --node {url}")).output();
-    assert_eq!(
-        String::from_utf8(output.unwrap().stdout).unwrap(),
-        std::fs::read_to_string(directory.join("statement.csv")).unwrap()
-    );
+    // The released columns keep their values and positions.
+    let released = std::fs::read_to_string(directory.join("statement.csv")).unwrap();
+    let (header, rows) = released.split_once('\n').unwrap();
+    let expected = format!("{header},kind,transaction_id\n{}", rows.replace('\n', ",payment,\n"));
+    assert_eq!(String::from_utf8(output.unwrap().stdout).unwrap(), expected);
     let payment = format!("--key-file payer.wallet.json --to {payee} --amount 600000");
     run_json_command(directory, &format!("pay {payment} --wait --node {url}"));
     assert_eq!(
