@@ -151,3 +151,54 @@ fn every_entry_of_a_transaction_is_found_with_its_outcome_and_has_a_receipt() {
     }
     assert_eq!(found, transactions);
 }
+
+#[test]
+fn a_backup_of_a_pruned_chain_keeps_its_transactions_and_its_pending_ones() {
+    let (disk, spec, mut random) = (MemoryDisk::default(), make_spec(), make_random(1));
+    let create_transaction = |expiry_slot| {
+        let (sender, recipient, reference) =
+            (derive_account(1), derive_account(2), Reference([3; 16]));
+        let operations = vec![
+            Operation::Transfer { recipient, amount: 5, reference },
+            Operation::SetSigners(SignerSet::from_account(recipient)),
+        ];
+        let transaction = Transaction {
+            sender,
+            expiry_slot,
+            signers: vec![sender],
+            operations,
+            ..Transaction::default()
+        };
+        SignedTransaction { transaction, signatures: vec![PaymentSignature([7; 64])] }
+    };
+    let (mut blocks, mut parent) = (Vec::new(), spec.genesis_header);
+    for slot in 1..=170 {
+        let mut block = Block::clone(&make_child(&mut random, &parent, 1, 0));
+        block.payments = create_transaction(slot).encode_entries(&spec.chain_id);
+        block.outcomes = vec![Outcome::OperationFrozen(0); block.payments.len()];
+        block.header.payment_count = block.payments.len() as u32;
+        block.header.payments_root = merkle::compute_root(block.compute_leaves());
+        parent = block.header;
+        blocks.push(std::sync::Arc::new(block));
+    }
+    let directory = open_directory(&disk).unwrap();
+    let (mut store, _) = ChainStore::open(&directory).unwrap();
+    finalize_each(&mut store, &blocks);
+    save_snapshot(&directory, 170).unwrap();
+    store.prune_below(Height(10)).unwrap();
+    let pending = create_transaction(200).encode_entries(&spec.chain_id);
+    IntakeLog::open(&directory, Slot(0), drop).unwrap().append(&pending, &[]).unwrap();
+
+    let (copy, mut restored) = (MemoryDisk::default(), Vec::new());
+    assert_eq!(crate::backup::copy_disk(&disk, &copy).unwrap().defects, [""; 0]);
+    let directory = open_directory(&copy).unwrap();
+    let reader = ChainStore::open(&directory).unwrap().0.get_reader();
+    IntakeLog::open(&directory, Slot(170), |record| restored.extend(record.payments)).unwrap();
+    assert_eq!(restored, pending);
+    assert_blocks_served(&reader, &blocks[9..]);
+    let pruned_id = blocks[8].payments[1].compute_id(&spec.chain_id);
+    assert_eq!(reader.find_payment(&pruned_id), Err(HistoryError::Pruned));
+    let stored =
+        InclusionProver::new(reader).read_transaction(Height(10), 0, &blocks[9].payments[0]);
+    assert_eq!(stored, Ok(Some(create_transaction(10).transaction)));
+}
