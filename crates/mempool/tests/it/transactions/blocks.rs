@@ -99,3 +99,22 @@ fn a_change_to_smaller_blocks_waits_for_a_granted_transaction_that_they_cannot_h
         [(64, false), (0, true)]
     );
 }
+
+#[test]
+fn a_flood_of_payments_does_not_starve_a_granted_transaction_of_over_half_a_block() {
+    let mut network = create_network(4, 100);
+    let transaction = create_largest(999);
+    let id = transaction.compute_id(&network.chain.spec.chain_id);
+    assert_eq!(network.submit_transactions(0, &[transaction]), ["admitted"]);
+    network.advance_clock(network.now + 500);
+    let block_index = (0..10).position(|slot| {
+        for origin in 1..4 {
+            let senders = (0..200).map(|sender| sender + 200 * origin as u64);
+            network
+                .submit_entries(origin, senders.map(|sender| create_payment(sender, 1, 5, slot)));
+        }
+        network.advance_clock(network.now + 100);
+        network.run_slot(slot as usize % 4).0.ids.contains(&id)
+    });
+    assert!(block_index.is_some_and(|index| index <= 2), "{block_index:?}");
+}
