@@ -21,6 +21,7 @@ fn start_pre_vote(node_count: usize) -> Harness {
     harness.are_peers_pre_voting = false;
     let pre_vote_time = SLOT_START_MS + Timing::DEFAULT.head_pre_vote_offset_ms();
     harness.run_until(pre_vote_time - 10);
+    harness.exchange_nonces();
     harness.outputs.clear();
     harness.run_until(pre_vote_time);
     harness

@@ -113,6 +113,16 @@ impl Harness {
         Some(Status { open_slot, ..self.peer_status? })
     }
 
+    /// Has all peers answer two nonces, of which the first shows their generations, so that the next
+    /// signature needs no challenge of L3.
+    pub fn exchange_nonces(&mut self) {
+        let peers = self.replica.detector.reachable_peers().clone();
+        for _ in 0..2 {
+            self.replica.send_probe(&peers, crate::control_plane::Urgency::Routine);
+            self.drain_outputs();
+        }
+    }
+
     /// A probe that the replica may have sent just now.
     pub fn create_probe(&mut self) -> Probe {
         Probe {
@@ -193,10 +203,11 @@ impl Harness {
     }
 
     pub fn count_raw_votes(&mut self, vote: Vote) {
+        let validator_count = self.replica.context.membership().validator_count();
         self.replica.count_partial(Verified::assume_verified(PartialCertificate {
             vote,
-            signers: (0..NODE_COUNT).collect(),
-            signatures: Signatures::Raw(vec![BlsSignature::default(); NODE_COUNT]),
+            signers: (0..validator_count).collect(),
+            signatures: Signatures::Raw(vec![BlsSignature::default(); validator_count]),
         }));
     }
 

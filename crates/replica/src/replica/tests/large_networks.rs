@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use slotfin_types::{NodeIndex, Outgoing, Timing};
 use ssz::Decode as _;
 
-use super::harness::{Harness, SLOT_START_MS};
+use super::harness::{Harness, SLOT_MS, SLOT_START_MS};
 use crate::{
     ReplicaOutput,
     message::{ControlMessage, Status},
@@ -83,18 +83,36 @@ fn a_new_lock_goes_to_the_row_a_new_finalized_round_to_a_few_peers_and_a_new_spe
     }
 }
 
-#[test]
-fn periodic_probes_reach_every_peer_and_are_spread_over_their_period() {
-    let mut harness = create_harness(200);
-    let (period_ms, mut probed_peers) =
-        (Timing::DEFAULT.slow_probe_period_ms(NODE_COUNT), BTreeSet::new());
-    for _ in 0..period_ms / Timing::PEER_SCAN_PERIOD_MS + 1 {
-        harness.run_until(harness.replica.context.now() + Timing::PEER_SCAN_PERIOD_MS);
-        let probed =
-            list_recipients(&harness, |message| matches!(message, ControlMessage::Probe(_)));
-        assert!(probed.len() <= 20, "{} probes in one scan", probed.len());
-        probed_peers.extend(probed);
+/// The peers that are probed in each scan of the next `duration_ms`.
+fn list_probed_peers(harness: &mut Harness, duration_ms: u64) -> Vec<Vec<NodeIndex>> {
+    let run_scan = |_| {
         harness.outputs.clear();
-    }
-    assert_eq!(probed_peers.len(), NODE_COUNT - 1);
+        harness.run_until(harness.replica.context.now() + Timing::PEER_SCAN_PERIOD_MS);
+        list_recipients(harness, |message| matches!(message, ControlMessage::Probe(_)))
+    };
+    (0..duration_ms / Timing::PEER_SCAN_PERIOD_MS).map(run_scan).collect()
+}
+
+#[test]
+fn without_finality_periodic_probes_are_spread_and_at_most_a_slot_late() {
+    let duration_ms = Timing::DEFAULT.slow_probe_period_ms(NODE_COUNT) + SLOT_MS;
+    let mut harness = create_harness(200);
+    harness.exchange_nonces();
+    let scans = list_probed_peers(&mut harness, duration_ms);
+    assert!(scans.iter().all(|peers| peers.len() <= 20), "{scans:?}");
+    assert_eq!(BTreeSet::from_iter(scans.concat()).len(), NODE_COUNT - 1);
+}
+
+#[test]
+fn periodic_probes_wait_for_the_finality_of_the_slot() {
+    let mut harness = create_harness(200);
+    let count_probes = |harness: &mut Harness| {
+        BTreeSet::from_iter(list_probed_peers(harness, 1_500).concat()).len()
+    };
+    harness.certify_round(4, 5);
+    harness.run_until(SLOT_START_MS + SLOT_MS);
+    // The provers of its votes are still watched.
+    assert!(count_probes(&mut harness) <= 5);
+    harness.certify_round(6, 7);
+    assert!(count_probes(&mut harness) >= NODE_COUNT * 9 / 20);
 }
