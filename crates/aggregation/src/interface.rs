@@ -5,6 +5,8 @@ use slotfin_types::{
     Round, Slot, Uplinks, Verified,
 };
 
+use crate::{PlanResult, PlanTask};
+
 /// CPU work that the driver runs outside the core. Each task gets exactly one result.
 #[derive(Clone, Debug)]
 pub enum Task {
@@ -58,6 +60,8 @@ pub enum AggregatorInput {
     /// The roster of a proposal for the slot. The node uses the last one before its own votes, or
     /// the previous slot's if there is none.
     Roster(Slot, Roster),
+    /// The [`PlanTask`] ended.
+    Planned(PlanResult),
     /// The set of live nodes changed. It contains this node while it is able to do its duties.
     LiveNodes(Bitfield),
     /// The upload rates that the nodes report changed.
@@ -87,6 +91,8 @@ pub enum AggregatorOutput {
     Send(Outgoing),
     /// Runs a task.
     Run(Task),
+    /// Searches plans on a thread of their own. At most one search is outstanding.
+    Plan(PlanTask),
     /// A partial that counts toward certificates and fork choice: a top partial or a fallback partial.
     Counted(Verified<PartialCertificate>),
     /// The root proof of a vote round.

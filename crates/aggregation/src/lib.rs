@@ -12,6 +12,7 @@ mod interface;
 mod job;
 pub mod message;
 mod plan;
+mod plan_requests;
 mod planner;
 mod prover_scheduler;
 mod report;
@@ -22,5 +23,7 @@ pub use config::{AggregationConfig, BackupPolicy, TreeShape};
 pub use interface::*;
 pub use message::encode_counted_partial;
 pub use plan::{Plan, Plans};
-pub use planner::{Planner, ViabilityError, check_viability, compute_max_partial_count};
+pub use planner::{
+    PlanResult, PlanTask, Planner, ViabilityError, check_viability, compute_max_partial_count,
+};
 pub use report::*;

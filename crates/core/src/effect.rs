@@ -47,6 +47,7 @@ impl From<ReplicaOutput> for Effect {
             }
             ReplicaOutput::ClearDataLoss => Self::Run(Work::ClearDataLoss),
             ReplicaOutput::Run(task) => Self::Run(Work::Task(task)),
+            ReplicaOutput::Plan(task) => Self::Run(Work::Plan(task.into())),
         }
     }
 }

@@ -46,6 +46,7 @@ impl Aggregation for SwitchingAggregator {
             AggregatorInput::Tick => self.is_tree_suspended(now),
             AggregatorInput::LiveNodes(_)
             | AggregatorInput::Uplinks(_)
+            | AggregatorInput::Planned(_)
             | AggregatorInput::EnterEpoch(_)
             | AggregatorInput::PreparedProof(..) => false,
             AggregatorInput::PreparedVotes(votes) => {

@@ -247,6 +247,9 @@ impl Cluster {
             match output {
                 AggregatorOutput::Send(outgoing) => self.send_packet(index, &outgoing),
                 AggregatorOutput::Run(task) => self.run_task(index, task),
+                AggregatorOutput::Plan(task) => {
+                    node.aggregator.handle_input(self.now, AggregatorInput::Planned(task.run()))
+                }
                 AggregatorOutput::Counted(partial) => {
                     self.count_partial(index, partial.into_inner())
                 }

@@ -83,17 +83,3 @@ fn known_issue_a_withholder_that_broadcasts_one_vote_is_excluded() {
     let are_blamed = withholders.iter().all(|index| blamed_peers.contains(*index));
     assert!(are_blamed, "a withholder keeps its duties");
 }
-
-/// The replica's thread calls `handle_input`, and the search takes up to 232 ms for 1,000 nodes.
-#[test]
-#[should_panic(expected = "handle_input has searched for the plan")]
-fn known_issue_a_new_roster_is_planned_outside_of_the_replica_thread() {
-    let mut aggregator =
-        Aggregator::new(make_even_spec(4_096, 1_000), NodeIndex(0), Default::default());
-    let previous_plan = aggregator.get_report().vote_plan;
-    let job_time_percents = (0..1_000).map(|node| if node % 10 < 3 { 0 } else { 100 }).collect();
-    let roster = Roster { job_time_percents, ..Roster::default() };
-    aggregator.handle_input(4_000, AggregatorInput::Roster(Slot(1), roster));
-    let plan = aggregator.get_report().vote_plan;
-    assert!(plan == previous_plan, "handle_input has searched for the plan");
-}

@@ -10,6 +10,7 @@ mod healthy;
 mod known_attacks;
 mod known_issues;
 mod partials;
+mod plan_tasks;
 mod planner;
 mod slow_provers;
 mod uplinks;

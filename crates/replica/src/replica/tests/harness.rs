@@ -198,6 +198,10 @@ impl Harness {
                 let now = self.replica.context.now();
                 self.replica.handle_input(now, ReplicaInput::OpenSlotSaved(slot));
             }
+            if let ReplicaOutput::Plan(task) = &output {
+                let now = self.replica.context.now();
+                self.replica.handle_input(now, ReplicaInput::Planned(task.clone().run()));
+            }
             self.outputs.push(output);
         }
     }
