@@ -9,8 +9,11 @@ use slotfin_types::Pacing;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum BackupPolicy {
-    /// Once the sender considers the planned prover dead.
+    /// As `Redundant` on at least 128 nodes that verify on four cores, if the votes and proofs then take
+    /// at most a twentieth of the typical link. Otherwise as `OnSuspicion`.
     #[default]
+    Automatic,
+    /// Once the sender considers the planned prover dead.
     OnSuspicion,
     /// Always, so that both run the job. This gains about 40 ms in a healthy slot and about 600 ms
     /// in the slot where a merger falls silent. It is off because it sends 30 to 100% more proof
@@ -18,9 +21,9 @@ pub enum BackupPolicy {
     /// `journal/aggregation-alternatives.md`.
     Parallel,
     /// Always, and for leaves too, if each job finds a prover without one; otherwise on suspicion.
-    /// On 1,000 nodes of four cores, this finalizes the slot of a cut about 300 ms sooner. It is off
-    /// because it doubles the proof bytes of every slot; turn it on for hundreds of nodes with fast
-    /// links and at least four cores. See `journal/redundant-jobs.md`.
+    /// On 1,000 nodes of four cores, this finalizes the slot of a cut up to 800 ms sooner, and any other
+    /// 30 ms later. It doubles the proof bytes, so it is off on smaller networks, machines and links; turn
+    /// it on there if a cut matters more than a healthy slot. See `journal/redundant-jobs.md`.
     Redundant,
 }
 

@@ -2,9 +2,36 @@
 
 use std::sync::Arc;
 
-use slotfin_types::{Bitfield, NodeIndex, hash_parts};
+use slotfin_types::{Bitfield, ChainSpec, NodeIndex, Roster, Uplinks, hash_parts};
 
-use crate::{Plan, Plans};
+use crate::{BackupPolicy, Plan, Plans};
+
+/// A smaller network probes all peers often, so it replaces a dead prover within a round.
+const MIN_AUTOMATIC_HOST_COUNT: usize = 128;
+/// On fewer cores, relaying the second copies delays the verifiers.
+const MIN_AUTOMATIC_CORE_COUNT: u8 = 4;
+/// Beyond this share of the typical link, the second copies delay the first.
+const MAX_AUTOMATIC_UPLOAD_PERCENT: usize = 5;
+
+/// Whether `policy` asks for redundant jobs in `plans`, which have none yet.
+pub(super) fn is_redundancy_selected(
+    spec: &ChainSpec,
+    policy: BackupPolicy,
+    roster: &Roster,
+    plans: &Plans,
+) -> bool {
+    match policy {
+        BackupPolicy::Automatic => {
+            let mbit_s = Uplinks::new(&spec.membership, &roster.upload_mbit_s).typical_mbit_s();
+            let slot_bytes = usize::from(mbit_s) * 125 * spec.clock.timing.slot_ms() as usize;
+            spec.membership.count_hosts() >= MIN_AUTOMATIC_HOST_COUNT
+                && roster.verifier_core_count >= MIN_AUTOMATIC_CORE_COUNT
+                && 2 * plans.upload_bytes <= slot_bytes * MAX_AUTOMATIC_UPLOAD_PERCENT / 100
+        }
+        BackupPolicy::Redundant => true,
+        BackupPolicy::OnSuspicion | BackupPolicy::Parallel => false,
+    }
+}
 
 /// Makes each plan redundant in which every job finds an idle prover of its region. Limited
 /// links have no room for the second copy of each proof.
@@ -20,8 +47,12 @@ pub(super) fn add_redundant_jobs(plans: &mut Plans) {
         Vec::from_iter(provers.filter(|node| !busy_nodes.contains(node.to_usize())));
     // Nodes with adjacent indexes often fail together.
     idle_provers.sort_by_cached_key(|node| hash_parts(&[&node.0.to_le_bytes()]));
+    let count_tops = |plan: &Plan| plan.iter_tops().count();
+    let top_bytes =
+        plans.upload_bytes / (count_tops(&plans.vote) + count_tops(&plans.confirm)).max(1);
     for plan in [&mut plans.vote, &mut plans.confirm] {
         if let Some(backups) = take_backups(plan, &mut idle_provers) {
+            plans.upload_bytes += count_tops(plan) * top_bytes;
             let plan = Arc::make_mut(plan);
             plan.is_redundant = true;
             for (position, backup) in plan.positions.iter_mut().zip(backups) {
