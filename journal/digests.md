@@ -62,6 +62,46 @@ Digests alone gain 150 to 200 ms in a healthy slot, and **nothing in a cut** on 
 
 With a third of stake as `faulty_collector`, which also withholds its votes and leases, 200 unweighted nodes finalize each slot by 2,736 ms, against 1,810 without the fault. The median node votes 60 ms later, and confirms up to 90 ms later.
 
+200 nodes also keep every promise beside a third of `faulty_relay` (lag 1, p99 11.2 s) and of `faulty_prover` (lag 2, p99 9.9 s), and 40 nodes with lag 1 beside all three.
+
+## A tie of the pre-vote
+
+Two of three nodes kept their own blocks for two slots after a partition, which had been put down to the tie rule. The trace showed something else. One node lacked the other's block. Its step waited for that block, which may have had a quorum, but only blocks with *over* a third of stake were fetched. Liars hold less than a third, so exactly a third also includes an honest holder. With that, all 32 seeds resume in time; seed 2 takes 2.2 slots instead of 4.05.
+
 ## Not done: acknowledgements
 
 Above 128 nodes, an origin samples the holders of its batch, so fewer than a quorum may hold it. Digests could carry each node's signed cursors for the ten batch relays. But an acknowledgement within 200 ms needs 20 exchanges in a slot, at about 60 ms of CPU time each: 1.2 s of the 6.8 s of two cores, and a change of the pool's positions from origins to relays. That is an estimate; it was not built.
+
+## Periodic probes
+
+Spreading the probes was no pure gain. We first blamed a slower plan for the loss in healthy slots, but the probes were the cause: they take a tenth of a core, and on two cores every job and verification in the slot then takes 5 to 8% longer. In a burst they had mostly fallen into the idle part of the slot. So they now wait for the slot's finality, for at most a slot, which keeps each answer younger than the 3 slots of R9.
+
+| [W], two cores, final at | 3,000 tx/s | 9,000 tx/s | Latest slot of the five cuts | The same on four cores |
+|---|--:|--:|--:|--:|
+| All at once | 2,270 | 2,470, or 2,777 if they hit a round | | |
+| Spread | 2,462 | 2,714 | 4,020 | 3,339 |
+| **Spread, after finality** | 2,300 | 2,586 | 4,168 | 3,460 |
+
+The price is a later start of the sweep after a cut. The last row, and the runs of [redundant jobs](redundant-jobs.md#with-digests), had the hops that are tried below, which do not change the predicted trees at this size.
+
+A root proof is worth 80 ms of predicted finality to the planner. Without that trade, two cores gained only 30 to 60 ms, and had no root in the slot at all. We left it.
+
+## The planner
+
+**Hops: tried, and not adopted yet.** The planner allows two or three hops and 80 ms from a certificate to the confirm votes, and a direct exchange for the pre-vote. We tried one hop, 20 ms and one exchange of digests, except on limited links. That gains 70 ms at 65,536 validators. But eight slow provers then delay that plan's certificate by 44 ms, which a test forbids, and it retimes small networks: with it and a planning cost of 4 ms, seed 7 of `slow-uplinks-one-holder-2.toml` reached lag 8. Neither is traced.
+
+| Validators / nodes, four cores | Predicted finality, before | After | Simulated at 3,000 tx/s, before | After |
+|---|--:|--:|--:|--:|
+| 4,096 / 16 | 1,316 | 1,258, with the same trees | | |
+| 4,096 / 1,000 in five regions | 2,116 | 2,036, with the same trees | | |
+| 65,536 / 256 | 2,688 | 2,740 | 2,979 | 2,911 |
+
+A large confirm round is run only if its last job starts four exchanges before the slot's end. Without that margin, the plan for 262,144 validators on 1,000 nodes would be final at 4,759 instead of in the next slot. But it predicts the justification at 2.6 s, an earlier simulation took 3.0, and such a round [has delayed the next slot](large-networks.md#what-failed-and-what-is-left). Our run of that size did not finish on the busy machine, so the margin stays.
+
+**Its thread.** A search takes 3 ms on 16 nodes and 28 ms on 1,000, and blocked the pre-vote whenever the roster changed. The simulator had charged nothing for it. It is now a task on a worker, and is charged beyond its first 4 ms. A node's prepared and released votes wait for the plans of its roster, because votes that followed the previous plan would reach provers that do not expect them. One search runs at a time, and only the last roster waits, so a series of proposals builds no backlog.
+
+## Real processes
+
+256 processes of two cores on 64 machines, in five regions, at commit 3384153 (before the two sections above): p99 was 6.68 s before a cut of 30% in a burst, and 7.90 s over the run, with lag 2. The median node voted at 210 ms and was final at 2,540; its lock exchange took about 110 ms. The slot of the cut was final at 3,590.
+
+The next slot was final only at 4,187. Its proposal had arrived by 200 ms, but the block was validated at 528 ms on the median node and 1,630 on the last, and the bare quorum voted at 1,501. The simulator shows the same tail. We suspect the batches whose relays were cut, which every voter then requests from the proposer; that is not traced.

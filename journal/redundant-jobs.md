@@ -12,6 +12,17 @@
 | [Subscriptions](subscriptions.md) | 1,518 | 2,254 | 1,945 | 3,706 | 18.9 | 8.5 |
 | Subscriptions and redundant jobs | 1,424 | 2,291 | 1,640 | 3,420 | 36.4 | 8.5 |
 
-**Decision.** Off by default. The slowest slot gains about 300 ms, as in the prototype, but every slot pays twice the proof bytes, and the p99 did not move. It rests on about a hundred sampled payments, so it cannot resolve such a gain. Measure again over several cut times once digests exist; if the p99 then follows, make it the default for rosters with four verifier cores.
+**First decision.** Off by default. The slowest slot gains about 300 ms, as in the prototype, but every slot pays twice the proof bytes, and the p99 did not move. It rests on about a hundred sampled payments, so it cannot resolve such a gain. Measure again over several cut times once digests exist; if the p99 then follows, make it the default for rosters with four verifier cores.
 
 The prototype drew the second prover anew for each submission, and could give one prover several jobs. Here it is part of the plan, so the limit on backup jobs needs no exception.
+
+## With digests
+
+The same fleet with four cores and [digests](digests.md), one run each. The later median time of finality of the cut's slot and the next, in ms:
+
+| Cut at, ms into the slot | 100 | 500 | 1,100 | 1,600 | 3,000 | Healthy, 3,000 tx/s | Healthy, 9,000 tx/s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| On suspicion | 3,193 | 3,460 | 2,885 | 2,711 | 2,962 | 1,871 | 1,934 |
+| Redundant | 2,716 | 2,624 | 2,662 | 2,268 | 2,760 | 1,902 | 1,974 |
+
+Every cut gains, by 200 to 840 ms, and a healthy slot loses 30 to 40. The figure that counts includes the faults, so the default `automatic` now selects redundant jobs where they were measured: from 128 nodes, with four verifier cores, and while the doubled proofs take at most 5% of the typical link, which at 4,096 validators means about 700 Mbit/s. Two cores were not measured again.
