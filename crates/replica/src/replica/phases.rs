@@ -17,7 +17,6 @@ impl Replica {
     pub(super) fn run_due_duties(&mut self) {
         self.confirm_if_due();
         self.select_vote_slot();
-        self.prepare_vote_after_late_round();
         if !self.context.poll_timer(self.get_duty_start()) {
             // The wait can outlast the last turn, which would leave the slot without a block.
             if self.find_pending_root().is_some() {
