@@ -130,7 +130,8 @@ within a second, and nothing lowers a slightly high one. So the estimate now fal
 | 70%, with the side changes | 624, from 523 | 3.87 s |
 | The old rule with only the side changes | | lag 9 within 25 slots |
 
-Two side changes were built before the cause was known, and removed because the result holds without either:
+The file now passes 20 of 20 seeds, and so does `raw-certificates`, which failed 1 of 10. Two side changes were built before the cause was known, and removed because the result holds
+without them (the commit "Thin out probes on slow uplinks" and the next):
 
 | Change | Gain at 80% |
 |---|---|
