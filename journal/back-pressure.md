@@ -131,7 +131,7 @@ within a second, and nothing lowers a slightly high one. So the estimate now fal
 | The old rule with only the side changes | | lag 9 within 25 slots |
 
 The file now passes 20 of 20 seeds, and so does `raw-certificates`, which failed 1 of 10. Two side changes were built before the cause was known, and removed because the result holds
-without them (the commit "Thin out probes on slow uplinks" and the next):
+without them (40f66d3 has them, and b93f4a3 removes them):
 
 | Change | Gain at 80% |
 |---|---|
