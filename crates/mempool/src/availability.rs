@@ -55,8 +55,8 @@ pub(crate) struct AvailabilityTracker {
     node: NodeIndex,
     /// The nodes that are not removed, in ascending order.
     members: Vec<NodeIndex>,
-    /// The uptime of each recent reporter's last report, latest last.
-    reporters: VecDeque<(NodeIndex, u64)>,
+    /// Each recent reporter with the uptime of its last report and its stake, latest last.
+    reporters: VecDeque<(NodeIndex, u64, u64)>,
     deferred: VecDeque<DeferredRanges>,
 }
 
@@ -141,8 +141,9 @@ impl AvailabilityTracker {
         if is_scheduled {
             let age_ms =
                 if self.is_direct() { 0 } else { time.clock_ms.saturating_sub(period_end) };
-            self.reporters.retain(|(reporter, _)| *reporter != peer);
-            self.reporters.push_back((peer, time.uptime_ms.saturating_sub(age_ms)));
+            self.reporters.retain(|(reporter, ..)| *reporter != peer);
+            let stake = self.spec.membership.get_node_stake(peer).0;
+            self.reporters.push_back((peer, time.uptime_ms.saturating_sub(age_ms), stake));
             if self.reporters.len() > MAX_REPORTERS {
                 self.reporters.pop_front();
             }
@@ -170,13 +171,12 @@ impl AvailabilityTracker {
         let period_ms = self.spec.clock.timing.batch_report_period_ms();
         let start_time = (status.arrival_ms + REPORTING_DELAY_MS)
             .min(uptime_ms.saturating_sub(period_ms + MIN_REPORTED_AGE_MS));
-        let get_stake = |node| u128::from(self.spec.membership.get_node_stake(node).0);
         let mut poll = Poll::default();
-        for (peer, _) in self.reporters.iter().filter(|(_, time)| *time >= start_time) {
+        for (peer, _, stake) in self.reporters.iter().filter(|(_, time, _)| *time >= start_time) {
             poll.reporter_count += 1;
-            poll.polled_stake += get_stake(*peer);
+            poll.polled_stake += u128::from(*stake);
             poll.holder_stake +=
-                if status.holders.contains(peer.to_usize()) { get_stake(*peer) } else { 0 };
+                if status.holders.contains(peer.to_usize()) { u128::from(*stake) } else { 0 };
         }
         poll
     }

@@ -117,13 +117,13 @@ impl MemoryQuota {
 
     /// Whether `owner` may store one more batch.
     pub fn has_capacity(&self, membership: &Membership, owner: Owner) -> bool {
-        let owner_bytes = self.owner_bytes.get(&owner).copied().unwrap_or(0);
+        let get_owner_bytes = || self.owner_bytes.get(&owner).copied().unwrap_or(0);
         let (used_bytes, max_bytes) = self.compute_origin_bytes();
         if owner == Owner::Proposals {
-            return owner_bytes < self.get_max_bytes() - max_bytes;
+            return get_owner_bytes() < self.get_max_bytes() - max_bytes;
         }
         used_bytes < max_bytes / 2
             || (used_bytes - self.surplus_bytes < max_bytes
-                && (owner_bytes as f64) < owner.get_share(membership) * max_bytes as f64)
+                && (get_owner_bytes() as f64) < owner.get_share(membership) * max_bytes as f64)
     }
 }

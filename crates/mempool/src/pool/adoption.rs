@@ -125,16 +125,14 @@ impl Pool {
                 self.copy_units(units.values().map(Vec::as_slice).collect());
             }
         }
-        let overdue = self.store.iter_batches().zip(self.store.catalog().values()).filter(
-            |(batch, entry)| {
-                entry.grant.is_some_and(|grant| {
-                    grant.is_pinned && grant.height + HOLDER_RESEAL_BLOCK_COUNT <= height
-                }) && batch.proposed_slot.is_none()
-                    && !batch.status.is_resealed
-                    && !self.adopted.contains_key(&batch.get_name())
-            },
-        );
-        for contents in Vec::from_iter(overdue.map(|(batch, _)| batch.contents.clone())) {
+        let overdue = self.store.iter_batches().filter(|batch| {
+            batch.grant.is_some_and(|grant| {
+                grant.is_pinned && grant.height + HOLDER_RESEAL_BLOCK_COUNT <= height
+            }) && batch.proposed_slot.is_none()
+                && !batch.status.is_resealed
+                && !self.adopted.contains_key(&batch.get_name())
+        });
+        for contents in Vec::from_iter(overdue.map(|batch| batch.contents.clone())) {
             // Congestion shrinks blocks, and a copy from each holder would worsen it.
             if !self.is_congested()
                 && self.get_send_capacity() > 0
