@@ -12,6 +12,10 @@
 
 In the second run of fddf912, signatures took 25.7 µs, the pool 1.8, the network 1.4, HTTP 1.2, execution 0.9 and the intake log 0.6.
 
+## Prefetching in the pool
+
+The pool's tables of ids and senders are flat indexes, whose cells are loaded for a whole batch before any is compared. In a prototype on 353a9c9, that took the pool's thread from 1.9–2.2 µs to 1.3–1.5. It has not been timed again since. The prototype also tried larger groups of signatures with longer seal periods: no gain, and slower acknowledgements.
+
 ## Rejected
 
 - **Fat LTO.** It saves about 0.2 µs in the pool and in HTTP, and nothing in the curve arithmetic. The build takes 379 s instead of 93 on 32 cores, most of it on one.
