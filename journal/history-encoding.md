@@ -102,7 +102,9 @@ they retain because the later proof dirties the file's last folio again, and bec
 
 At 3,000 payments a second, `write_bytes` showed 6,858 bytes a payment for the old log, while the whole device wrote less than a quarter
 of that. Linux cached each megabyte of zeros as one folio, and charged all of it to each record that dirtied it. The zeros of a new
-file are now written in single pages.
+file are now written in single pages. With that, a run of 1,700 s at 3,000 payments a second retained 93.7 bytes (170.9 before), and wrote 320.5:
+95.1 for blocks (173.6), 21.0 for snapshots (83.8) and 202.9 for the log. The target of 280 is thus missed at this rate, because each of the log's
+small commits rewrites a page. Longer commit periods would save that, but delay acknowledgements.
 
 Offline commands have no state, and at first read each key with a system call. `verify-data` and backups now load the first 4 million keys.
 

@@ -33,6 +33,11 @@ at every disk operation, and then restores it, starts a node on it and updates i
   with a gap and ran the nightly update: it succeeded, and the backup could no longer rebuild the state. An update is now refused if the
   earlier backup has a snapshot above its highest absent block and the result would not.
 
+## Result
+
+On a running node with 2 million wallets and 3,000 payments a second, a first backup of 2.5 million payments wrote 439 MB. An update half a minute
+later wrote 42 MB, and read 11 blocks instead of 219. With 353a9c9, a second backup of 5.5 million payments wrote 1,129 MB after 1,107. These are single runs.
+
 ## Limits
 
 Old blocks are not read again, so only a restore or `verify-data` finds later damage. An update still lists all block files, and reads all headers

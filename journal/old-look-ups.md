@@ -25,4 +25,15 @@ records, and two verified blocks confirm its result.
 A wrong bit would turn a paid payment into `expired`, so a record's checksum covers the root of its block. The file is then only a
 cache: it needs no fsync, backup or migration, and a look-up fills in the records of earlier releases.
 
-If every block of the window has a payment with that expiry slot, all 151 files are still opened and probed.
+## Results
+
+Medians of one run each, on a heavily loaded machine. The target was 0.5 ms.
+
+| Measure | 353a9c9 | New |
+|---|--:|--:|
+| HTTP latency with a Python client, after 1,700 s at 3,000 payments a second (`scripts/bench-history`) | 14.4 ms | 0.63 ms |
+| The look-up alone, in a test build, with expiries 14 or 15 slots after each block | not run | 0.21 ms |
+| The same, if every block of the window has a payment with that expiry slot | not run | 2.3 ms |
+
+The last case misses the target, since all 151 files are still opened and probed. About 450 payments in each block, with expiries spread over all
+slots, nearly cause it. Only the index for each expiry slot, or a filter of the ids with rare expiries, would remove it.
