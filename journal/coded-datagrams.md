@@ -50,13 +50,15 @@ the block's points removes that step; its gain was not timed. `reed-solomon-eras
 ## Result
 
 `scripts/bench-lossy-links`: 16 nodes, 4,096 validators, 200,000 wallets and 3,000 tx/s for 60 s, on 24 cores of an AMD EPYC. There are 180,000 payments.
-The coded runs precede the last three rules of the next section.
+The three coded runs precede the rules of "What failed".
 
 | Links, all with 200 ms | Transport | 504s | Acknowledgement p50 / p99, ms | Finality p99, s | Lag | Cores | RSS, MiB |
 |---|---|--:|--:|--:|--:|--:|--:|
 | 5% loss | TCP | 920,344 | 7,568 / 36,167 | 13.38 | 2 | 0.93 | 205 |
 | 5% injected loss | TCP | 940,355 | 6,948 / 32,323 | 10.76 | 2 | 0.88 | 198 |
 | 5% loss | **coded**, three runs | 142, 0, 0 | 434 / 463 to 469 | 7.17 to 7.29 | 1 | 0.94 to 0.97 | 135 |
+| 5% loss | **coded**, final rules | 0 | 433 / 470 | 7.02 | 1 | 0.92 | 143 |
+| 5% injected loss, which begins with the load | coded, final rules | 5,606 | 431 / 1,735 | 6.92 | 1 | 0.91 | 152 |
 | No loss | before | 427 | 433 / 627 | 7.01 | 1 | 0.87 | 123 |
 | No loss | with the layer | 1,079 | 433 / 710 | 7.16 | 1 | 0.89 | 122 |
 
@@ -89,13 +91,14 @@ With five sites 200 ms apart on top, which broke the lag limit in most runs, fou
 1. On a slow uplink, loss is congestion, and repair shards prolong it. Uplinks that count as limited therefore stay on TCP.
 2. In the third row, a few chunks timed out and their markers came late. The upload scheduler took that for a queue, and fell to 6 to 12 Mbit/s. That turned coding off, and
    TCP under loss never raised the estimate again. The path's own pacing caused the same in the simulator. Markers that pacing or a timeout has delayed are now discarded. The row then took
-   590 and 1,000 ms, and the estimate did not fall.
+   440 to 1,000 ms in five runs, and the estimate did not fall.
 3. With that, two of three clean slow links were measured only after 17 and 25 s. So a session stays on TCP for 5 s, during the initial probe.
+   Then all 14 runs at 7 to 50 Mbit/s were measured within 4 s, and none coded a chunk.
 4. One run with injected loss did not differ from TCP at all. The launcher reserved each port with a UDP socket of the same number, so no node could bind its own.
 
 ## Open
 
-- Detection needs a retransmission. The first 2 s of loss still give 504s: `known_issue_the_onset_of_delay_and_loss_leaves_requests_undecided`.
+- Detection needs a retransmission. The first 2 s of loss still give 504s, which are 3% of a run of 60 s: `known_issue_the_onset_of_delay_and_loss_leaves_requests_undecided`.
 - Shards leave back to back. With bursts of four losses, 3% of the chunks time out, and the 90th percentile of a proof is 1.0 s, against 0.37 s with independent loss and 1.5 to 2.5 s on TCP.
   Spacing the copies of small chunks, or a code with a sliding window, should help.
 - A slow uplink with loss gains nothing once it is measured. Coding it needs a scheduler that charges repair bytes, and tells congestion from random loss.

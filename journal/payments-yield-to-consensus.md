@@ -51,4 +51,16 @@ The simulator predicts little gain from a niceness of 9 there. `stall-200-nodes.
 | Also the kernel's work for it, which a node can lower only for sending | 7.91, 8.25, 8.09 |
 | Also all batch verification | 8.04, 8.07, 8.28 |
 
+A prototype ran the payment connections on a runtime of their own. Five runs each of `quick/overload.toml`, with four nodes and the generator on two cores of an idle
+machine, all had a clock lag of 1:
+
+| Payment connections | Finalized tx/s: median and range | Median slot's finality, ms |
+|---|--:|--:|
+| On the network's threads | 10,838; 8,594 to 14,694 | 856 to 1,174 |
+| On their own thread | 11,453; 8,075 to 16,087 | 860 to 1,042 |
+| The same at niceness 9 | 15,049; 10,921 to 17,075 | 905 to 1,049 |
+
+Consensus gained nothing, and the ranges of the throughput overlap, so it is not in the node. Four nodes have little transport work, so the next test needs hundreds. The thread also
+takes the upload scheduler's lock, for which votes would wait while it is preempted.
+
 **Test.** `nodes_of_one_core_refuse_an_overload_instead_of_stalling`, `crates/mempool/tests/it/cpu_shortage.rs`.
