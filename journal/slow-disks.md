@@ -22,7 +22,7 @@ That is 8 s and the rounds, with an idle disk and any order of the queue. A grou
 | Save the vote's watermarks in the slot before | No gain: the staging beside it still precedes the lock. |
 | Write the lock beside its block | A lock without its block is today's evidence of a damaged disk. It would need a new record. |
 | Write the confirm watermarks beside the lock | They can outlive the lock, and then forbid every vote. |
-| **The saved lock counts as the source watermark** | Chosen. No format changes. |
+| **The saved lock counts as the source watermark** | Chosen. It needs a [second copy of the lock](#a-lost-redundancy). |
 
 ## The design
 
@@ -53,6 +53,31 @@ Each step is the simulator with four nodes, and the time until the slow node has
 With 2 s on all four nodes, a slot is final after 6.3 s too, but the first two slots after the start take up to 9.6 s, and one run reached a clock lag of 4 for one sample. That is not traced, and has no test. By the same arithmetic, three fsyncs reach the limit at about 2.5 s each.
 
 **Not measured:** real processes on a slow disk, and load beside it. An acknowledgement needs a quorum's fsyncs within 850 ms, so such a network answers 504.
+
+## A lost redundancy
+
+A review of b1d6c1c found that the representation does matter. Between a confirm vote and the next save of the watermarks, only the newest lock file recorded the
+vote's source; before, the watermarks did too. After a stop there and damage to that one file, the node had no flag, and its signer released 4→8 around its own 6→7.
+Discarding a lock whose block is lost forgot the source too, and `accept-checkpoint` then cleared the flag.
+
+| Option | Verdict |
+|---|---|
+| Save the source directly after the release | A shorter window remains. |
+| After a damaged copy, assume the highest source that the target allows | A torn write is indistinguishable from damage. A power loss while the nodes write one lock would leave them a source above every stored lock, which halts the chain. |
+| Set the flag after a damaged copy | For the same reason, a power loss of all nodes would need an operator. |
+| Write only the lock's round to a second file | It can outlive a torn lock, with the same halt. |
+| Restore the fourth fsync | Fsyncs of 2 s stall finality again. |
+| **Write the whole lock to two files, with overlapping fsyncs** | Chosen. Either copy gives the source together with the lock that satisfies it. |
+
+The rule: two files record a source before a vote from it is released, and no lock is discarded before the watermarks hold its source. The second pair is
+`lock.mirror.{0,1}`; a directory without it opens as before. After a discard, `accept-checkpoint` refuses as it did before b1d6c1c. Damage to both newest copies is
+an unmarked rollback, as damage to the newest lock and watermarks was.
+
+The simulator counts a group of fsyncs as one, so no fault-free run is retimed. The cost on a real disk is **not measured**: two threads, a second file and an fsync of the
+unchanged directory. A disk that serializes them is back at four or five fsyncs in a slot.
+
+**`testing/model` does not cover this rule.** `early_proving` has an atomic lock, watermarks that are saved with each release, and the loss of a whole disk, but no damage to one
+file. Its ablation `WatermarksBeforeLock` is the halt of the rejected options. `crates/core/tests/lock_damage.rs` covers each lock file, the discard and torn writes.
 
 **Tests.** `fsyncs_of_2_s_do_not_stall_finality`, `a_confirm_vote_needs_an_fsync_only_without_its_lock_and_is_never_surrounded`,
 `an_audited_confirm_vote_reveals_a_rollback_to_before_its_lock`.

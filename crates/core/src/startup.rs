@@ -143,7 +143,6 @@ impl InitializedDirectory {
             (setup.chain.sets.clone(), setup.chain.node, setup.chain.prover.clone());
         let keys = setup.chain.batch_keys.clone();
         let report_keys = Arc::new(IdentityReportKeys { keys, sets: sets.clone(), node });
-        let signer = Signer::open(&directory, setup.signing_keys, setup.audit_sink)?;
         let OpenedChain { chain, executor, view, mut pool, restored } =
             match open_chain(setup.chain, load_genesis_state) {
                 Err(ref error @ ChainError::ConflictingFinality { ref proofs, .. }) => {
@@ -154,6 +153,8 @@ impl InitializedDirectory {
                 }
                 result => result.context("cannot restore the chain")?,
             };
+        // Opening the chain can raise the stored watermarks.
+        let signer = Signer::open(&directory, setup.signing_keys, setup.audit_sink)?;
         let batch_log = BatchLog::open(read_time(), &directory, &mut pool)
             .context("cannot open the intake log")?;
         let replica_setup = ReplicaSetup {

@@ -15,12 +15,12 @@ use slotfin_types::{
 };
 
 use crate::{
-    CertifiedCheckpoint, ChainReader, ChainStore, Disk, DiskLock, OpenMode, Result, SnapshotStore,
-    StorageError, WatermarkFile,
+    ChainReader, ChainStore, Disk, DiskLock, OpenMode, Result, SnapshotStore, StorageError,
+    WatermarkFile,
     account_keys::AccountKeys,
     backup::update_disk::{apply_update, discard_update},
     chain::{
-        LOCK_NAME, TIP_NAME, history::History, recovery::rebuild_commit_record,
+        TIP_NAME, history::History, lock_file::read_lock, recovery::rebuild_commit_record,
         unverified_blocks::require_verification,
     },
     double_buffer::read_newest_value,
@@ -312,7 +312,7 @@ impl DataDirectory {
         else {
             return Ok(());
         };
-        let lock = read_newest_value::<CertifiedCheckpoint>(&*self.disk, LOCK_NAME)?;
+        let lock = read_lock(&*self.disk)?;
         let finality = read_newest_value::<History>(&*self.disk, TIP_NAME)?
             .and_then(|history| history.finality);
         let pieces = finality.iter().flat_map(|proof| &proof.certificate.pieces);

@@ -91,15 +91,27 @@ impl<T: Encode + Decode> DoubleBuffer<T> {
 
     /// Makes `value` durable.
     pub(crate) fn save_value(&mut self, value: &T) -> Result<()> {
+        self.write_older_copy(value)?;
+        self.files[0].sync_data()?;
+        self.files.swap(0, 1);
+        Ok(())
+    }
+
+    /// Makes `value` durable in all `buffers` of `disk`, with overlapping fsyncs.
+    pub(crate) fn save_to_all(disk: &dyn Disk, buffers: &mut [Self], value: &T) -> Result<()> {
+        buffers.iter_mut().try_for_each(|buffer| buffer.write_older_copy(value))?;
+        disk.sync_group(&Vec::from_iter(buffers.iter().map(|buffer| &*buffer.files[0])), "")?;
+        buffers.iter_mut().for_each(|buffer| buffer.files.swap(0, 1));
+        Ok(())
+    }
+
+    fn write_older_copy(&mut self, value: &T) -> Result<()> {
         self.sequence_number += 1;
         let mut bytes = Vec::new();
         record::append_record(&mut bytes, |output| {
             self.sequence_number.ssz_append(output);
             value.ssz_append(output);
         });
-        self.files[0].write_at(0, &bytes)?;
-        self.files[0].sync_data()?;
-        self.files.swap(0, 1);
-        Ok(())
+        self.files[0].write_at(0, &bytes)
     }
 }

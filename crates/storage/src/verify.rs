@@ -16,6 +16,7 @@ use crate::{
         block_summary::ExpiryBits,
         history::{History, check_commit_record, subtract_ranges},
         linkage::{GAP_PARENTS_NAME, GapParents},
+        lock_file::read_lock,
         pruned_headers,
     },
     data_directory::read_format_version,
@@ -110,7 +111,8 @@ pub(crate) fn verify_new_files(
         }
     }
     let StoredWatermarks(watermarks) = verifier.verify_buffer(WATERMARKS_NAME)?.unwrap_or_default();
-    let lock = verifier.verify_buffer::<CertifiedCheckpoint>(LOCK_NAME)?;
+    verifier.verify_buffer::<CertifiedCheckpoint>(LOCK_NAME)?;
+    let lock = read_lock(disk)?;
     let lock_round = lock.as_ref().map(|lock| lock.checkpoint.round).unwrap_or_default();
     verifier.report.watermarks = apply_lock(watermarks, lock_round);
     let history = verifier.verify_buffer(TIP_NAME)?;

@@ -23,6 +23,7 @@ use crate::{
         block_file::{self, BlockFile, STAGED_DIRECTORY},
         history::{History, check_commit_record, subtract_ranges},
         linkage::{GAP_PARENTS_NAME, GapParents},
+        lock_file::LOCK_MIRROR_NAME,
         pruned_headers::{self, HEADERS_DIRECTORY},
     },
     conflict::CONFLICT_NAME,
@@ -123,7 +124,10 @@ fn read_changing_parts(source: &dyn Disk, mut omissions: Omissions) -> Result<Ca
 /// Repeats the capture while the node saves a lock or a commit record during it.
 fn capture_directory(source: &dyn Disk, omissions: &Omissions) -> Result<Capture> {
     let read_chain_values = || -> Result<Vec<Option<Vec<u8>>>> {
-        [LOCK_NAME, TIP_NAME].iter().map(|name| read_newest_value(source, name)).collect()
+        [LOCK_NAME, LOCK_MIRROR_NAME, TIP_NAME]
+            .iter()
+            .map(|name| read_newest_value(source, name))
+            .collect()
     };
     for _ in 0..MAX_CAPTURE_ATTEMPTS {
         let chain_values = read_chain_values()?;

@@ -189,7 +189,9 @@ fn a_backup_with_any_damaged_file_is_refused() {
 fn a_version_1_backup_with_any_corrupt_file_is_refused() {
     let backup = MemoryDisk::default();
     copy_disk(&create_full_disk(), &backup).unwrap();
-    ["manifest", "gap-parents.0"].iter().for_each(|path| backup.remove_file(path).unwrap());
+    ["manifest", "gap-parents.0", "lock.mirror.0", "lock.mirror.1"]
+        .iter()
+        .for_each(|path| backup.remove_file(path).unwrap());
     let marker = backup.list_paths().into_iter().find(|path| path.starts_with("format-")).unwrap();
     backup.remove_file(&marker).unwrap();
     backup.open_file(&marker.replace("format-4", "format-1"), OpenMode::Create).unwrap();

@@ -1,0 +1,142 @@
+//! Damage to the stored lock, which records the source of a confirm vote, allows no surround vote.
+#![allow(clippy::unwrap_used)]
+
+use std::sync::Arc;
+
+use slotfin_consensus::SigningRefusal;
+use slotfin_core::{Signer, SignerError, SigningKeys};
+use slotfin_replica::SignRequest;
+use slotfin_storage::{
+    CertifiedCheckpoint, ChainStore, DataDirectory, Disk as _, MemoryDisk, OpenMode,
+};
+use slotfin_types::{
+    Block, BlockHeader, BlsSignature, Certificate, ChainSpec, Checkpoint, DataLoss, Genesis, Hash,
+    Height, NodeIndex, PartialCertificate, Proposal, Round, Signatures, SignedProposal, Slot,
+    Verified, Vote, Watermarks,
+};
+
+const SIGNATURE: BlsSignature = BlsSignature([7; 48]);
+
+struct ConstantKeys;
+
+impl SigningKeys for ConstantKeys {
+    fn sign_votes(&self, vote: Vote) -> Verified<PartialCertificate> {
+        let (signers, signatures) = ((0..1).collect(), Signatures::Raw(vec![SIGNATURE]));
+        Verified::assume_verified(PartialCertificate { vote, signers, signatures })
+    }
+
+    fn sign_proposal(&self, proposal: Proposal) -> Option<Verified<SignedProposal>> {
+        Some(Verified::assume_verified(SignedProposal { proposal, signature: SIGNATURE }))
+    }
+}
+
+fn open_directory(disk: &MemoryDisk) -> DataDirectory {
+    let spec = ChainSpec::new(Genesis::without_keys(1, [(NodeIndex(0), 1)])).unwrap();
+    DataDirectory::open(Arc::new(disk.clone()), &spec).unwrap()
+}
+
+fn open_signer(directory: &DataDirectory) -> Signer {
+    Signer::open(directory, Arc::new(ConstantKeys), Box::new(|_| Ok(()))).unwrap()
+}
+
+fn release_vote(signer: &mut Signer, rounds: [u64; 2]) -> Result<(), SignerError> {
+    let [source, target] =
+        rounds.map(|round| Checkpoint { round: Round(round), root: Hash([1; 32]) });
+    let request = SignRequest::Vote(Vote { source, target });
+    signer.release_signatures(Watermarks::default(), &request).map(drop)
+}
+
+/// Saves a lock of `round` on a child of genesis.
+fn save_lock(store: &mut ChainStore, round: Round) -> slotfin_storage::Result<()> {
+    let tip = store.get_reader().get_tip();
+    let header =
+        BlockHeader { parent_root: tip.compute_root(), height: Height(1), slot: Slot(1), ..tip };
+    let lock = CertifiedCheckpoint {
+        checkpoint: Checkpoint { round, root: header.compute_root() },
+        certificate: Arc::new(Certificate { pieces: Vec::new() }),
+    };
+    store.save_lock(&lock, &[Arc::new(Block { header, ..Block::default() })])
+}
+
+/// Saves the lock of round 4, and releases the vote from it to round 6.
+fn vote_in_round_6(disk: &MemoryDisk) -> (Signer, ChainStore) {
+    let directory = open_directory(disk);
+    directory.set_data_loss(None).unwrap();
+    let (mut store, _) = ChainStore::open(&directory).unwrap();
+    let mut signer = open_signer(&directory);
+    save_lock(&mut store, Round(4)).unwrap();
+    release_vote(&mut signer, [4, 6]).unwrap();
+    (signer, store)
+}
+
+/// The disk of a node that has stopped directly after its confirm vote from round 6 to round 7.
+fn create_disk_after_confirm_vote() -> MemoryDisk {
+    let disk = MemoryDisk::default();
+    let (mut signer, mut store) = vote_in_round_6(&disk);
+    save_lock(&mut store, Round(6)).unwrap();
+    release_vote(&mut signer, [6, 7]).unwrap();
+    disk
+}
+
+fn corrupt_file(disk: &MemoryDisk, path: &str) {
+    disk.open_file(path, OpenMode::Update).unwrap().write_at(8, &[0xff; 4]).unwrap();
+}
+
+fn assert_surround_vote_is_refused(directory: &DataDirectory, path: &str) {
+    let result = release_vote(&mut open_signer(directory), [4, 8]);
+    assert!(
+        matches!(result, Err(SignerError::Refused(SigningRefusal::SourceRound(Round(6))))),
+        "the vote from round 4 to 8 returns {result:?} after damage to {path}"
+    );
+}
+
+#[test]
+fn a_confirm_vote_is_not_surrounded_after_damage_to_its_lock() {
+    let damage_functions: [fn(&MemoryDisk, &str); 3] = [
+        corrupt_file,
+        |disk, path| drop(disk.open_file(path, OpenMode::Create).unwrap()),
+        |disk, path| disk.remove_file(path).unwrap(),
+    ];
+    for path in ["lock.0", "lock.1", "lock.mirror.0", "lock.mirror.1"] {
+        for damage_file in damage_functions {
+            let disk = create_disk_after_confirm_vote();
+            damage_file(&disk, path);
+            let directory = open_directory(&disk);
+            let (_, stored) = ChainStore::open(&directory).unwrap();
+            assert_surround_vote_is_refused(&directory, path);
+            assert_eq!(stored.lock.unwrap().checkpoint.round, Round(6), "{path}");
+        }
+    }
+}
+
+#[test]
+fn a_confirm_vote_is_not_surrounded_after_its_lock_is_discarded() {
+    let disk = create_disk_after_confirm_vote();
+    let path = disk.list_paths().into_iter().find(|path| path.starts_with("staged/")).unwrap();
+    corrupt_file(&disk, &path);
+    let directory = open_directory(&disk);
+    assert!(ChainStore::open(&directory).unwrap().1.lock.is_none());
+    assert_eq!(directory.get_data_loss(), Some(DataLoss::Corrupt));
+    let error = directory.accept_checkpoint(directory.read_tip().unwrap().compute_root());
+    assert!(error.unwrap_err().to_string().contains("source round 6"));
+    drop(directory);
+    disk.lose_power(0);
+    assert_surround_vote_is_refused(&open_directory(&disk), &path);
+}
+
+/// A source watermark above the lock on a third of the stake could halt the chain.
+#[test]
+fn a_torn_lock_sets_no_flag_and_allows_a_vote_from_the_stored_lock() {
+    for (seed, operation_count) in (0..200).zip((0..5).cycle()) {
+        let disk = MemoryDisk::default();
+        let (signer, mut store) = vote_in_round_6(&disk);
+        disk.fail_after(operation_count);
+        assert!(save_lock(&mut store, Round(6)).is_err(), "seed {seed}");
+        drop((signer, store));
+        disk.lose_power(seed);
+        let directory = open_directory(&disk);
+        let lock = ChainStore::open(&directory).unwrap().1.lock.unwrap();
+        assert_eq!(directory.get_data_loss(), None, "seed {seed}");
+        release_vote(&mut open_signer(&directory), [lock.checkpoint.round.0, 8]).unwrap();
+    }
+}
