@@ -1,10 +1,14 @@
 //! Pre-votes and lock reports in a network that is large enough for digests.
 
+use rand::{SeedableRng as _, seq::IndexedRandom as _};
 use slotfin_consensus::{BootId, Generation, PreVoteList, Report};
 use slotfin_types::*;
 use ssz::Decode as _;
 
-use super::harness::{Harness, SLOT, SLOT_START_MS};
+use super::{
+    fuzz::mutate_packet,
+    harness::{Harness, SLOT, SLOT_START_MS},
+};
 use crate::{
     ReplicaInput, ReplicaOutput,
     message::{ControlMessage, Digest, DigestPull},
@@ -227,5 +231,31 @@ fn many_silent_hosts_lose_their_duties_after_the_vote_until_they_are_heard() {
             assert_eq!(harness.replica.detector.live_nodes().len(), expected_count);
             harness.peer_status = status;
         }
+    }
+}
+
+#[test]
+fn mutated_messages_cause_no_panic_and_only_signed_statements_count() {
+    for seed in 0..10 {
+        let mut harness = start_pre_vote(NODE_COUNT);
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let (row, others) = (harness.list_hosts(true), harness.list_hosts(false));
+        let senders = [&row[..], &others, &[NodeIndex(NODE_COUNT as u32)]].concat();
+        let packets = [
+            ControlMessage::Digest(harness.create_digest(&row[..3], harness.get_report())),
+            ControlMessage::DigestPull(DigestPull {
+                round: ROUND,
+                min_version: 0,
+                signers: (0..NODE_COUNT).collect(),
+            }),
+            ControlMessage::DirectRequest(ROUND),
+        ]
+        .map(|message| Packet::new(Topic::Control, SLOT, &message));
+        for _ in 0..600 {
+            let packet = mutate_packet(packets.choose(&mut random).unwrap(), &mut random);
+            harness.pass_input(ReplicaInput::Packet(*senders.choose(&mut random).unwrap(), packet));
+            harness.run_until(harness.replica.context.now() + 1);
+        }
+        assert_eq!(harness.replica.count_verified_reports(), 3, "seed {seed}");
     }
 }

@@ -51,7 +51,7 @@ fn create_packets(harness: &Harness) -> Vec<Packet> {
     packets
 }
 
-fn mutate_packet(packet: &Packet, random: &mut ChaCha8Rng) -> Packet {
+pub(super) fn mutate_packet(packet: &Packet, random: &mut ChaCha8Rng) -> Packet {
     let mut body = packet.body.to_vec();
     let offset = random.random_range(0..body.len());
     match random.random_range(0..8) {
