@@ -100,6 +100,23 @@ A large confirm round is run only if its last job starts four exchanges before t
 
 **Its thread.** A search takes 3 ms on 16 nodes and 28 ms on 1,000, and blocked the pre-vote whenever the roster changed. The simulator had charged nothing for it. It is now a task on a worker, and is charged beyond its first 4 ms. A node's prepared and released votes wait for the plans of its roster, because votes that followed the previous plan would reach provers that do not expect them. One search runs at a time, and only the last roster waits, so a series of proposals builds no backlog.
 
+## 1,000 unweighted nodes
+
+One short run each, with the tried hops and without the cost of planning. Neither was run to its end, so there is no sampled p99 and no verdict. The estimates add 4.2 s to a healthy slot, and 3.5 s to the slot of the cut.
+
+| Cores | Final at 3,000 tx/s | At 9,000 | Slot of the cut | Next slot | Estimated p99, healthy / with the cut |
+|--:|--:|--:|--:|--:|---|
+| 2, cut at 1,100 ms | 2,330 | 2,594 | 3,635 | 3,012 | 6.5 / 7.1 s |
+| 4, redundant jobs, cut at 500 ms | 1,921 | 1,965 | 2,740 | | 6.1 / 6.2 s |
+
+The weighted fleet was within 50 ms in the healthy slots, and within 210 in the cut. On two cores, probes are now 1,360 of a node's 1,700 control packets in a slot.
+
+## 4,096 nodes do not work yet
+
+512 nodes with a weight of 8 were not all ready after 8 minutes of CPU time, and we ended the run. 205 nodes with a weight of 20 and four cores became ready, but finalized at 3.7 to 4.4 s, and from slot 10 on nodes lost their connected quorum from time to time. That weight is too pessimistic, because it also multiplies the probes and announcements of nodes with duties.
+
+The limit is the transport of control packets, with 4.0 to 4.8 s of CPU time in each slot. A node sent about 5,000 announcements of pieces, 4,000 to 8,000 probes and answers, 3,500 digests, and 1,000 to 2,000 direct requests, each of which has an answer. So **the fallback of the digests adds to an overload**: its timeouts do not grow with the network, and a late statement looks like a withheld one. The next steps are to scale those timeouts, to announce pieces through the rows, and then a sparse overlay.
+
 ## Real processes
 
 256 processes of two cores on 64 machines, in five regions, at commit 3384153 (before the two sections above): p99 was 6.68 s before a cut of 30% in a burst, and 7.90 s over the run, with lag 2. The median node voted at 210 ms and was final at 2,540; its lock exchange took about 110 ms. The slot of the cut was final at 3,590.
