@@ -70,8 +70,6 @@ fn known_issue_a_burst_at_a_handover_on_slow_uplinks_is_finalized_in_time() {
     check_file("burst-at-handover", NODE, &Options::default(), remove_uplink_limits);
 }
 
-/// The file's own delay exceeds the limit in about one run of 70. The promise also covers the
-/// sites' round trip on top of it, with which most runs do.
 #[test]
 #[should_panic(expected = "a root proof missed the merge interval")]
 fn known_issue_busy_nodes_build_the_root_proof_within_the_merge_interval() {
