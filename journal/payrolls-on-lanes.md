@@ -79,3 +79,18 @@ slots to replace a declined id. A declined draft stays valid, so cancelling one 
 Lanes do not know its payments, and importing its log would have kept the guessing. Its command lines now fail with the upgrade step, and so does a file beside
 its markers, or a name that its log has for `--repeat`: swapping one flag for the other is the likeliest mistake. Derived references are unchanged. In four
 runs with and without its flags, 353a9c9 found a lane's rows in the statement and sent nothing.
+
+## Two faults that a tester found
+
+**A count that the lane did not support.** A file of 100 rows ran beside its appended version of 130. All 100 were paid, but
+the command reported `failed` with a count of 62 or 0, which was its last progress before the mismatch. The model tests
+had checked only that no reported row is unpaid. A lane has one digest, so a lane that is longer or differs says nothing about these
+rows. The rule is now that a result has counts only if the lane equals a prefix of the rows and nothing that was sent can still apply.
+A mismatch after the start is undecided, and no undecided result has counts. That also removes the count that a false lane gave
+under `--genesis`. TypeScript's `LaneError` had the same stale `progress`, and now has it only for `rejected`.
+
+Rejected by reasoning: proving that the 100 rows are a prefix needs the 30 others. A lane names only its last transaction, so the
+client would have to search the payer's whole statement.
+
+**A symbolic link hid the records of an earlier release**, and its payroll was paid again. The check now covers the directory of
+each link's target. Records beside a link that the command is not given stay undetected.

@@ -51,15 +51,18 @@ export class LaneError extends Error {
   override readonly name = "LaneError";
 
   /**
-   * - `mismatch`: the lane has applied operations that are no prefix of the writer's.
+   * - `mismatch`: the lane has applied operations that are no prefix of the writer's, and may include
+   *   any of them.
    * - `rejected`: those after `progress` have not applied, and nothing that was sent can still apply.
    *   `operationIndex` is the writer's operation that is the cause, if a single one is.
-   * - `undecided`: more than `progress` may have applied, or may still.
+   * - `undecided`: any of them may have applied, or may still.
+   *
+   * Only `rejected` has `progress`, since only then does the lane show how many have applied.
    */
   constructor(
     readonly code: "mismatch" | "rejected" | "undecided",
     message: string,
-    readonly progress: LaneProgress,
+    readonly progress?: LaneProgress,
     readonly declineCode?: DeclineCode,
     readonly operationIndex?: number,
   ) {

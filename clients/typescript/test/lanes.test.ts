@@ -126,6 +126,16 @@ test(
   },
 );
 
+test("a lane that is longer than the operations gives no count", TIMEOUT, async (context) => {
+  const chain = startChain(context);
+  await writeRows(chain, createRows(130));
+  await assert.rejects(writeRows(chain, createRows(100)), {
+    code: "mismatch",
+    message: /has applied 130 operations/,
+    progress: undefined,
+  });
+});
+
 test("a lane that cannot be read is undecided", TIMEOUT, async (context) => {
   const chain = startChain(context);
   chain.faultProbability = 1;

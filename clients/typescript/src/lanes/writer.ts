@@ -93,7 +93,7 @@ export class LaneWriter {
       this.options.signal?.throwIfAborted();
       if (error instanceof LaneError || !this.#deadline.signal.aborted) throw error;
       const message = `nothing was finalized for ${this.#getTimeoutMs()} ms. ${this.#lastCause}`;
-      throw new LaneError("undecided", message, this.#progress);
+      throw new LaneError("undecided", message);
     } finally {
       this.#deadline.close();
     }
@@ -126,7 +126,7 @@ export class LaneWriter {
     const position = advanceLane(start, operations.slice(0, appliedCount));
     if (position.count !== record.count || position.digest !== record.digest) {
       const message = `the lane has applied ${record.count} operations that differ from these, or are more than these`;
-      throw new LaneError("mismatch", message, this.#progress);
+      throw new LaneError("mismatch", message);
     }
     this.#recordProgress({
       appliedCount,

@@ -65,8 +65,9 @@ pub struct Rejection {
 /// Why a [`LaneWriter`] has stopped. After any of these, it is safe to write the same lane again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LaneError {
-    /// The lane has applied this many operations, which are no prefix of the writer's. Nothing that
-    /// the writer has sent can still apply.
+    /// The lane has applied this many operations, which are no prefix of the writer's. Any of the
+    /// writer's may be among them, so [`LaneProgress::applied_count`] is only a lower bound. Nothing
+    /// that the writer has sent can still apply.
     #[error("the lane has applied {0} operations that differ from these, or are more than these")]
     Mismatch(u64),
     /// The operations from [`LaneProgress::applied_count`] on have not applied, and nothing that the

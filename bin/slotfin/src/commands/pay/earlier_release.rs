@@ -11,6 +11,8 @@ use crate::commands::{output::Output, state_directory::StateDirectory, transacti
 const USAGE_EXIT_CODE: u8 = 2;
 /// The first line of a marker or a state file is shorter.
 const MAX_HEADER_BYTES: u64 = 1 << 16;
+/// Linux opens no path with more symbolic links.
+const MAX_LINK_COUNT: usize = 40;
 const UPGRADE_STEP: &str = "First finish each started payroll with the earlier release, and delete its \
     .paid and .state files. Never pay such a file with --name: the chain would pay all of its rows again";
 
@@ -55,9 +57,15 @@ fn read_payer(path: &Path) -> Option<AccountKey> {
 }
 
 /// Fails if an earlier release has paid this payroll, or another of `payer` in its directory. That
-/// one may have been renamed or copied since.
+/// one may have been renamed or copied since. The target of each symbolic link is checked too.
 pub fn check_sidecar_files(payroll_path: &Path, payer: AccountKey) -> anyhow::Result<()> {
-    let payroll_path = &std::path::absolute(payroll_path)?;
+    let paths = std::iter::successors(Some(std::path::absolute(payroll_path)?), |path| {
+        Some(path.parent()?.join(fs::read_link(path).ok()?))
+    });
+    paths.take(MAX_LINK_COUNT + 1).try_for_each(|path| check_directory(&path, payer))
+}
+
+fn check_directory(payroll_path: &Path, payer: AccountKey) -> anyhow::Result<()> {
     let directory = payroll_path.parent().unwrap_or(payroll_path);
     for entry in
         fs::read_dir(directory).with_context(|| format!("cannot list {}", directory.display()))?

@@ -107,7 +107,7 @@ impl<'a> LaneRun<'a> {
         loop {
             let applied_count = self.writer.get_progress().applied_count;
             if reported_count.replace(applied_count) != Some(applied_count) {
-                eprintln!("finalized {applied_count} of {} rows", self.operations.len());
+                eprintln!("finalized at least {applied_count} of {} rows", self.operations.len());
             }
             tokio::time::sleep(PROGRESS_INTERVAL).await;
         }

@@ -34,8 +34,8 @@ pub fn describe_operation(operation: &Operation) -> String {
     }
 }
 
-pub const MISMATCH_ADVICE: &str = "This --name has paid other rows. Restore them at the top of the file, \
-    unchanged and in their order. A new --name is for a new debt, and pays every row";
+pub const MISMATCH_ADVICE: &str = "This --name has paid other rows or more rows, which may include \
+    any of these. Restore the paid rows at the top of the file, unchanged and in their order. A new --name is for a new debt, and pays every row";
 
 /// What a command is about to do. Totals are decimal strings, like all amounts in JSON.
 #[derive(Serialize)]
@@ -70,7 +70,7 @@ impl Totals {
     }
 }
 
-#[derive(Clone, Copy, Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Verdict {
     Finalized,
@@ -87,17 +87,43 @@ struct Cause {
     row: Option<usize>,
 }
 
+/// What a lane shows that equals a prefix of the rows, while no sent row can still apply.
 #[derive(Serialize)]
-pub struct Summary {
-    status: Verdict,
-    #[serde(flatten)]
-    totals: Totals,
+struct Counts {
+    new_row_count: usize,
+    new_total: String,
     /// This many of the first rows are finalized.
     finalized_count: usize,
     /// Those of them that were finalized when the command started.
     previously_finalized_count: usize,
     /// The transaction with the last of them.
     id: Option<PaymentId>,
+}
+
+impl Counts {
+    fn format_text(&self, row_count: usize) -> String {
+        let Self { finalized_count, previously_finalized_count, .. } = self;
+        let mut text = format!("finalized {finalized_count} of {row_count} rows");
+        if *previously_finalized_count > 0 {
+            text += &format!(
+                ", {previously_finalized_count} of them by earlier commands with this --name"
+            );
+        }
+        if let Some(id) = self.id {
+            text += &format!("\nlast transaction {id}");
+        }
+        text
+    }
+}
+
+#[derive(Serialize)]
+pub struct Summary {
+    status: Verdict,
+    row_count: usize,
+    total: String,
+    /// `None` exactly if `status` is undecided.
+    #[serde(flatten)]
+    counts: Option<Counts>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<Cause>,
 }
@@ -112,7 +138,7 @@ fn describe_error(error: LaneError, operations: &[Operation]) -> Cause {
         LaneError::Undecided(cause) => create_cause(
             "unavailable",
             format!(
-                "{cause}. The remaining rows may still be finalized. Repeat the command with the same --name; it pays no row twice"
+                "{cause}. Rows may still be finalized. Repeat the command with the same --name; it pays no row twice"
             ),
         ),
         LaneError::Rejected(rejection) => {
@@ -150,31 +176,29 @@ impl Summary {
         operations: &[Operation],
         error: Option<LaneError>,
     ) -> Self {
-        Self {
-            status: match error {
-                None => Verdict::Finalized,
-                Some(LaneError::Undecided(_)) => Verdict::Undecided,
-                Some(LaneError::Mismatch(_) | LaneError::Rejected(_)) => Verdict::Failed,
-            },
-            previously_finalized_count: totals.row_count - totals.new_row_count,
-            totals,
+        let status = match error {
+            None => Verdict::Finalized,
+            Some(LaneError::Rejected(_)) => Verdict::Failed,
+            // A digest that differs does not show which of these rows the lane has.
+            Some(LaneError::Mismatch(_) | LaneError::Undecided(_)) => Verdict::Undecided,
+        };
+        let Totals { row_count, total, new_row_count, new_total } = totals;
+        let counts = (status != Verdict::Undecided).then(|| Counts {
+            new_row_count,
+            new_total,
             finalized_count: progress.applied_count,
+            previously_finalized_count: row_count - new_row_count,
             id: progress.last_transaction_id,
-            error: error.map(|error| describe_error(error, operations)),
-        }
+        });
+        let error = error.map(|error| describe_error(error, operations));
+        Self { status, row_count, total, counts, error }
     }
 
     pub fn format_text(&self) -> String {
-        let Self { finalized_count, previously_finalized_count, totals, .. } = self;
-        let mut text = format!("finalized {finalized_count} of {} rows", totals.row_count);
-        if *previously_finalized_count > 0 {
-            text += &format!(
-                ", {previously_finalized_count} of them by earlier commands with this --name"
-            );
-        }
-        if let Some(id) = self.id {
-            text += &format!("\nlast transaction {id}");
-        }
+        let mut text = match &self.counts {
+            Some(counts) => counts.format_text(self.row_count),
+            None => format!("undecided: any of the {} rows may be finalized", self.row_count),
+        };
         if let Some(cause) = &self.error {
             // A node's message could hold terminal control codes.
             text += &format!("\nerror: {}", cause.message.replace(char::is_control, " "));
