@@ -25,3 +25,17 @@ reads the receipt of a recorded, finalized payment.
 **Test.** `equal_commands_in_one_slot_each_pay`, `equal_commands_without_the_wait_flag_each_pay`,
 `a_payment_whose_signature_no_node_shows_is_undecided`, and "equal transfers, which would be one payment,
 are refused".
+
+## The same fault in transactions
+
+A tester (a model) ran two equal `pay --split --reference R` from two state directories: both exited with 0 for
+one transaction, in 3 of 3 runs. The path of transactions without a lane had copied the search for an unused id, but not the
+comparison of signatures. Both paths now share `confirm_signature`. It covers `--split`, `--from`, `freeze` and `unfreeze`;
+the other commands require `--name`. A transaction's receipt is unsigned, so the client compares the receipt of its last
+entry, which is a signature. That costs one request for each such command, and `status` does the same.
+
+Rejected by reasoning: a random lane makes the id unique, but stays in the state for ever. Requiring `--name` has that cost too.
+
+**Test.** In `equal_commands_without_a_lane_each_send_their_own_transaction`, a proxy replaces the first signature by
+another valid one. The earlier binary paid 5 and 6 instead of 10 and 12. A first version froze `/v1/status`, and so
+needed three finalizations within 15 slots.

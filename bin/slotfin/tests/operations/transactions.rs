@@ -1,10 +1,19 @@
 //! Follows the pages on splits, shared control and issuing.
 
-use std::fs;
+use std::{
+    fs,
+    sync::{Arc, OnceLock},
+};
 
-use slotfin_crypto::DEVNET_WALLET_BALANCE;
+use serde_json::{Value, from_value, json};
+use slotfin_crypto::{DEVNET_WALLET_BALANCE, WalletKey};
+use slotfin_types::{SignedTransaction, api::ErrorCode};
 
-use crate::single_node::{SUPPLY, SingleNode, get_address};
+use crate::{
+    network::RETRY_FLAG,
+    proxy::{Proxy, Request, create_refusal},
+    single_node::{SUPPLY, SingleNode, get_address},
+};
 
 #[test]
 fn a_split_is_paid_whole_or_not_at_all_and_has_a_receipt() {
@@ -36,6 +45,56 @@ fn a_split_is_paid_whole_or_not_at_all_and_has_a_receipt() {
         network.write_file(file, &receipt.replace("\"amount\": \"100\"", "\"amount\": \"101\""));
         network.expect_output(&verify, 1, "is no proof of payment");
     }
+}
+
+#[test]
+fn equal_commands_without_a_lane_each_send_their_own_transaction() {
+    let network = &SingleNode::start("");
+    let split = format!("pay --devnet-wallet 0 --split @20=5 --split @21=6 --reference {:032}", 42);
+    let chain_id = from_value(network.fetch_route("/v1/status")["chain_id"].take()).unwrap();
+    // The node receives the first id with the signature of an equal command.
+    let first_id = Arc::new(OnceLock::new());
+    let preempted_id = first_id.clone();
+    let proxy = Proxy::start(&network.api_address, async move |mut request: Request| {
+        if request.is_submission() {
+            let mut body: Value = request.body.parse().unwrap();
+            let mut signed: SignedTransaction = from_value(body[0].take()).unwrap();
+            let id = signed.transaction.compute_id(&chain_id);
+            if *preempted_id.get_or_init(|| id) == id {
+                signed.signatures[0] =
+                    WalletKey::derive_devnet(0).sign_transaction(&chain_id, &signed.transaction);
+            }
+            request.body = json!([signed]).to_string();
+        }
+        request.forward_to_node().await
+    });
+    let own_id =
+        network.expect_success(&format!("{split} {} {RETRY_FLAG}", proxy.node_flag))["id"].take();
+    assert_eq!([20, 21].map(|index| network.get_balance(index)), [10, 12]);
+
+    // The command could have been interrupted before it compared the signatures.
+    network.expect_output(
+        &format!("status {} @node", first_id.get().unwrap()),
+        3,
+        "paid once in all",
+    );
+    network.expect_output(
+        &format!("status {} @node", own_id.as_str().unwrap()),
+        0,
+        "finalized at height",
+    );
+
+    let proxy = Proxy::start(&network.api_address, async |request: Request| {
+        match request.uri.path().ends_with("/receipt") {
+            true => create_refusal(ErrorCode::NotFound),
+            false => request.forward_to_node().await,
+        }
+    });
+    network.expect_output(
+        &format!("{split} {} {RETRY_FLAG}", proxy.node_flag),
+        3,
+        "Before you pay again",
+    );
 }
 
 #[test]

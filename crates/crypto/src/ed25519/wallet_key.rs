@@ -105,12 +105,24 @@ impl WalletKey {
     /// Another valid signature of this wallet's `payment`, different in each call. An id excludes the
     /// signature, so the finalized signature shows which of several signers of one id was included.
     pub fn create_unique_signature(&self, chain_id: &Hash, payment: &Payment) -> PaymentSignature {
+        self.sign_with_unique_nonce(&payment.encode_message(chain_id))
+    }
+
+    /// [`Self::create_unique_signature`] for a transaction.
+    pub fn create_unique_transaction_signature(
+        &self,
+        chain_id: &Hash,
+        transaction: &Transaction,
+    ) -> PaymentSignature {
+        self.sign_with_unique_nonce(&transaction.encode_message(chain_id))
+    }
+
+    fn sign_with_unique_nonce(&self, message: &[u8]) -> PaymentSignature {
         let mut key = ExpandedSecretKey::from(&self.seed);
         // The nonce still depends on the secret prefix and on the message, as in RFC 8032.
         key.hash_prefix = hash_parts(&[&key.hash_prefix, &generate_seed()]).0;
-        let message = payment.encode_message(chain_id);
         PaymentSignature(
-            raw_sign::<sha2::Sha512>(&key, &message, &VerifyingKey::from(&key)).to_bytes(),
+            raw_sign::<sha2::Sha512>(&key, message, &VerifyingKey::from(&key)).to_bytes(),
         )
     }
 }

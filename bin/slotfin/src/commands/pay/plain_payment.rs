@@ -3,15 +3,12 @@
 use std::process::ExitCode;
 
 use slotfin_client::{Client, ClientError, SignedPayment, SubmitError, WalletKey, check_account};
-use slotfin_types::{
-    AccountKey, Reference,
-    api::{PaymentResponse, PaymentStatus},
-};
+use slotfin_types::{AccountKey, Reference, api::PaymentResponse};
 
 use super::Args;
 use crate::commands::{
     client_options::report_undecided,
-    transaction::{SettlementOptions, is_unused_id},
+    transaction::{SettlementOptions, confirm_signature, is_unused_id},
 };
 
 impl Args {
@@ -61,17 +58,15 @@ async fn settle_payment(
         } else {
             sending.await
         };
-        let is_finalized =
-            result.as_ref().is_ok_and(|response| response.status == PaymentStatus::Finalized);
-        if !(is_finalized && args.needs_new_id()) {
+        if !args.needs_new_id() {
             break result;
         }
-        match client.fetch_receipt(signed.id).await {
-            Ok(receipt) if receipt.payment.signature == signed.payment.signature => break result,
-            Ok(_) => {}
-            Err(cause) => break Err(SubmitError::Undecided(signed.id, cause)),
+        let is_signature_finalized = async {
+            Ok(client.fetch_receipt(signed.id).await?.payment.signature == signed.payment.signature)
+        };
+        if let Some(result) = confirm_signature(result, is_signature_finalized).await {
+            break result;
         }
-        eprintln!("payment {} is that of an equal command, so this one signs another", signed.id);
     };
     match result {
         Err(SubmitError::Undecided(id, cause)) => {
