@@ -28,7 +28,7 @@ Two remarks, by reading: a replayed datagram counts as received, so it can hide 
 
 ## Changed tests, against 0dbdeb2
 
-| Weaker | What restores it |
+| Weaker at 7211e36 | What restores it |
 |---|---|
 | `raw-certificates` and `uplinks-of-5-mbit` were known issues that searched 60 seeds. As regressions they run one seed each, which may have passed before. | A seed that fails without the fix, or `check_seeds`. `raw-certificates` passed 24 of 24 seeds here; the other was not run. |
 | `a_loaded_bare_quorum_in_distant_sites_tolerates_delay_loss_and_skew` runs one seed, for the same reason. | The same. |
@@ -37,6 +37,15 @@ Two remarks, by reading: a replayed datagram counts as received, so it can hide 
 | Not listed: the payroll tests went with their code, from 41 to five and a model test. The five cover lost and false answers, but no slow link and no failover to another node. | One test of each on lanes. |
 | `a_corrupt_payment_is_never_served` damages a key instead of an amount. | Damage both. |
 | Schemathesis, new routes only: `/v1/transactions` has 15 examples instead of 50 and accepts 200 for invalid input, as does the lane route. Neither can fail for accepting bad input. | 50 examples, and an invalid lane without the fixed key. |
+
+**Restored since:**
+
+- `raw-certificates` runs seeds 1 to 48, `uplinks-of-5-mbit` 1 to 20, and the loaded bare quorum 1 to 16. All pass, in 54, 66 and 65 core-seconds. None was run without its fix.
+- The known issue of conflicting batches has its earlier control and subject again: the whole network exceeds the lag limit, with lag 6, in a seed that passes without the Byzantine faults.
+- The block's expected rows are set field by field, and the corrupt payment has a damaged key in one run and a damaged amount in another.
+- `a_payroll_fails_over_from_a_killed_node_and_pays_each_row_once` kills the node that handles the first submission and drops its response. A second command starts at the killed node.
+
+**Still weaker:** no payroll test has a slow link, and Schemathesis is unchanged.
 
 **As strict as before:** the egress estimate (an equally narrow range around the new rule), the proposal slot, 14,000 + 4,000 payments, the 640,000 bytes, the account's JSON, the dashboard's
 recipient, the OpenAPI clients, format 6, the offsets and the intake tests, the skipped `expiry-cache/`, the recipients of a new lock, `skewed-healing`, fsyncs of 2 s, the tests of loss, and

@@ -171,20 +171,29 @@ fn the_index_of_another_chain_is_rebuilt() {
     }
 }
 
-#[test]
-fn a_corrupt_payment_is_never_served_and_its_block_is_reported() {
+/// Flips a bit of the field in the first block's file whose bytes `encode_field` returns.
+fn check_corrupt_field(encode_field: fn(&Block) -> Vec<u8>) {
     let (chain, blocks) = create_chain(8);
     let index = chain.create_index();
     index_all_blocks(&index);
     let path = chain.directory.path().join("blocks/00000000/000000000001.block");
     let mut bytes = fs::read(&path).unwrap();
-    // A node without an account source stores whole keys.
-    let sender = blocks[0].payments[0].sender.0;
-    let offset = bytes.windows(32).position(|window| window == sender).unwrap();
+    let field = encode_field(&blocks[0]);
+    let offset = bytes.windows(field.len()).position(|window| window == field).unwrap();
     bytes[offset] ^= 1;
     fs::write(path, bytes).unwrap();
     assert_eq!(check_statements(&index, &blocks), Err(HistoryError::Missing));
     assert_eq!(chain.store.get_reader().get_missing_ranges()[0].first, Height(1));
+}
+
+#[test]
+fn a_corrupt_payment_is_never_served_and_its_block_is_reported() {
+    // A node without an account source stores whole keys.
+    check_corrupt_field(|block| block.payments[0].sender.0.to_vec());
+    // The first 7 bytes of the varint of a random 64-bit amount.
+    check_corrupt_field(|block| {
+        (0..7).map(|index| (block.payments[3].amount >> (7 * index)) as u8 | 0x80).collect()
+    });
 }
 
 // The test harness cannot exit while a thread is parked in the panic hook.

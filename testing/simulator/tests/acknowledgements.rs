@@ -3,6 +3,7 @@
 
 use std::num::NonZeroU32;
 
+use rayon::prelude::*;
 use slotfin_simulator::{Options, simulate_scenario};
 use slotfin_testkit::scenario::Scenario;
 
@@ -61,6 +62,8 @@ fn a_loaded_bare_quorum_in_distant_sites_tolerates_delay_loss_and_skew() {
     let mut scenario = Scenario::from_toml(text).unwrap();
     (scenario.network.sites, scenario.network.site_rtt_ms) = (5, 200);
     let options = Options { payment_scale: NonZeroU32::new(500), ..Options::default() };
-    let report = simulate_scenario(&scenario, &options).unwrap();
-    assert!(report.summary.passed, "{report}");
+    (1..=16).into_par_iter().for_each(|seed| {
+        let report = simulate_scenario(&Scenario { seed, ..scenario.clone() }, &options).unwrap();
+        assert!(report.summary.passed, "seed {seed}: {report}");
+    });
 }

@@ -1,9 +1,13 @@
 //! Four operators and an observer: payments, a node's move, and receipts with all nodes stopped.
 
+use std::sync::{Arc, Mutex, OnceLock};
+
+use axum::http::StatusCode;
 use serde_json::json;
 
 use crate::{
-    support::ChildGuard,
+    proxy::{Proxy, Request},
+    support::{ChildGuard, fetch_json, wait_until},
     workspace::{GENESIS_COMMAND, OPERATORS, Workspace},
 };
 
@@ -150,4 +154,64 @@ fn four_operators_finalize_a_payment_whose_receipt_verifies_offline() {
         "unavailable"
     );
     check_receipts(&workspace, &recipient);
+}
+
+#[test]
+fn a_payroll_fails_over_from_a_killed_node_and_pays_each_row_once() {
+    let workspace = Workspace::with_keys();
+    let payee = workspace.get_field("keygen wallet payee", "account");
+    let nodes = Arc::new(Mutex::new(start_network(&workspace)));
+    let mut addresses =
+        Vec::from_iter((0..OPERATORS.len()).map(|index| workspace.get_api_address(index)));
+    let fetch_health =
+        |address: &str| fetch_json(&format!("http://{address}/health"), None).unwrap_or_default();
+    for address in &addresses {
+        wait_until(|| fetch_health(address)["status"] == "ready");
+    }
+    let pay_rows = |row_count: u64, node_list: &str| {
+        let rows = (1..=row_count).map(|amount| format!("{payee},{amount},{amount:032x}\n"));
+        let text = format!("recipient,amount,reference\n{}", String::from_iter(rows));
+        workspace.write_file("payroll.csv", &text);
+        workspace.expect_success(&format!(
+            "pay --key-file payer.wallet.json --file payroll.csv --name may --timeout-s 300 \
+             --genesis network/genesis.json --node {node_list} {RETRY_FLAG}"
+        ))
+    };
+    let check_balances = |addresses: &[String], row_count: u64| {
+        let expected_total = (1..=row_count).sum::<u64>();
+        for address in addresses {
+            let command = format!("balance {payee} --node {address} {RETRY_FLAG}");
+            let get_balance = || workspace.get_field(&command, "balance").parse::<u64>().unwrap();
+            wait_until(|| get_balance() >= expected_total);
+            assert_eq!(get_balance(), expected_total, "the balance at {address}");
+        }
+    };
+
+    // The node that handles the first submission is killed, and its response is lost.
+    let killed_index = Arc::new(OnceLock::new());
+    let proxies = Vec::from_iter(addresses.iter().enumerate().map(|(index, address)| {
+        let (nodes, killed_index) = (nodes.clone(), killed_index.clone());
+        Proxy::start(address, async move |request: Request| {
+            if !request.is_submission() || killed_index.set(index).is_err() {
+                return request.forward_to_node().await;
+            }
+            // A request timeout of the client cancels the handler, but not this task.
+            let task = tokio::spawn(async move {
+                request.forward_to_node().await;
+                drop(nodes.lock().unwrap().remove(index));
+            });
+            task.await.unwrap();
+            (StatusCode::BAD_GATEWAY, String::new())
+        })
+    }));
+    let proxy_addresses =
+        Vec::from_iter(proxies.iter().map(|proxy| proxy.node_flag.replace("--node ", "")));
+    pay_rows(600, &proxy_addresses.join(","));
+    addresses.swap(0, *killed_index.get().unwrap());
+    wait_until(|| fetch_health(&addresses[0]).is_null());
+    check_balances(&addresses[1..], 600);
+
+    // The next command starts at the killed node, which refuses connections.
+    pay_rows(700, &addresses.join(","));
+    check_balances(&addresses[1..], 700);
 }

@@ -4,7 +4,7 @@ use reqwest::Method;
 use serde_json::json;
 use slotfin_replica::SyncState;
 use slotfin_types::{
-    Height, PaymentId,
+    DeclineCode, Height, Outcome, PaymentId,
     api::{BlockPayment, BlockResponse, ErrorCode},
 };
 
@@ -21,9 +21,22 @@ async fn renders_blocks_exactly_as_serde_does() {
             (0..payment_count).map(|index| create_payment(u64::MAX - index, index)).collect(),
         );
         let block = server.node.state.lock().blocks[height].block.clone();
-        let payments = block.payments.iter().zip(&block.outcomes).map(|(payment, outcome)| {
-            BlockPayment::new(server.node.compute_id(payment), payment, *outcome)
-        });
+        let payments =
+            block.payments.iter().zip(&block.outcomes).map(|(payment, outcome)| BlockPayment {
+                id: server.node.compute_id(payment),
+                sender: payment.sender,
+                recipient: payment.recipient,
+                amount: payment.amount,
+                expiry_slot: payment.expiry_slot,
+                reference: payment.reference,
+                status: outcome.to_status(),
+                reason: outcome.to_decline_reason(),
+                decline_code: (*outcome == Outcome::InsufficientFunds)
+                    .then_some(DeclineCode::InsufficientFunds),
+                operation_index: None,
+                kind: None,
+                transaction_id: None,
+            });
         let summary = server.get_json(&format!("/v1/blocks/{height}?payments=False")).await;
         assert_eq!(summary.get("payments"), None);
         assert_eq!(summary["root"], json!(block.header.compute_root()));

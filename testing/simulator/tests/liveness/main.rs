@@ -9,3 +9,4 @@ mod large_networks;
 mod late_rounds;
 mod outages;
 mod random_variants;
+mod slow_uplinks;
