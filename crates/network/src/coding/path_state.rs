@@ -1,6 +1,7 @@
 //! Decides whether chunks to one peer are coded, and at which rate. It does no I/O, so the simulator
 //! runs it too.
 //!
+//! Loss beside a queue is congestion, which repair shards would prolong, so such a path stays on TCP.
 //! Loss that the code repairs does not lower the rate. Chunks that miss their timeout do, whether a queue
 //! has dropped or delayed them, and below a minimum rate the path is left to TCP's congestion control.
 
@@ -9,6 +10,11 @@ use slotfin_types::Uplinks;
 
 /// On a shorter path, a retransmission costs little.
 const MIN_ROUND_TRIP_MS: u64 = 50;
+/// A path is congested if a queue adds more than this, and more than half, to its round trip. It
+/// covers a delayed acknowledgement.
+const MAX_QUEUE_MS: u64 = 50;
+/// The least round trip rises by 1 ms in this time, so that a longer route does not remain a queue.
+const BASE_AGING_INTERVAL_MS: u64 = 1_000;
 /// On a slower uplink, loss is often congestion, which repair shards would prolong.
 const MIN_UPLINK_MBIT_S: u32 = Uplinks::LIMITED_BELOW_MBIT_S as u32;
 /// A loss makes the path lossy for this many packets, up to the maximum, and for at most the lifetime.
@@ -53,6 +59,10 @@ pub enum Route {
 /// What a sender knows about the path to one peer. Times are on a monotonic clock.
 pub struct PathState {
     round_trip_ms: u64,
+    /// The part of `round_trip_ms` that is spent in queues.
+    queue_ms: u64,
+    /// TCP's least round trip, and the time of that sample.
+    base_sample: Option<(u64, u64)>,
     /// The packets for which the path still counts as lossy.
     lossy_packet_count: u64,
     last_loss_ms: u64,
@@ -70,6 +80,8 @@ impl Default for PathState {
     fn default() -> Self {
         Self {
             round_trip_ms: 0,
+            queue_ms: 0,
+            base_sample: None,
             lossy_packet_count: 0,
             last_loss_ms: 0,
             last_arrival_ms: None,
@@ -89,11 +101,17 @@ impl PathState {
         Self { suspension_end_ms: now_ms + INITIAL_SUSPENSION_MS, ..Self::default() }
     }
 
-    /// Whether the path is long and has recent losses.
+    /// Whether the path is long, and has recent losses that no queue explains.
     pub fn is_lossy(&self, now_ms: u64) -> bool {
         self.lossy_packet_count > 0
             && now_ms < self.last_loss_ms + LOSS_LIFETIME_MS
-            && self.round_trip_ms >= MIN_ROUND_TRIP_MS
+            && self.is_long_and_uncongested()
+    }
+
+    /// Whether the path is long without its queues, and those are short.
+    fn is_long_and_uncongested(&self) -> bool {
+        let base_ms = self.round_trip_ms - self.queue_ms;
+        base_ms >= MIN_ROUND_TRIP_MS && self.queue_ms <= MAX_QUEUE_MS.max(base_ms / 2)
     }
 
     /// Whether the last datagrams are known to have arrived.
@@ -126,9 +144,21 @@ impl PathState {
         self.round_trip_ms + self.round_trip_ms / 4 + TIMEOUT_MARGIN_MS
     }
 
-    /// Sets TCP's estimate of the round trip.
+    /// Sets the round trip of a path without queues.
     pub fn set_round_trip(&mut self, round_trip_ms: u64) {
-        self.round_trip_ms = round_trip_ms;
+        (self.round_trip_ms, self.queue_ms) = (round_trip_ms, 0);
+    }
+
+    /// Records TCP's estimate of the round trip, to which fault injection adds `injected_ms`.
+    pub fn record_round_trip(&mut self, now_ms: u64, tcp_ms: u64, injected_ms: u64) {
+        let get_base_ms = |(least_ms, time_ms): (u64, u64)| {
+            least_ms + now_ms.saturating_sub(time_ms) / BASE_AGING_INTERVAL_MS
+        };
+        let queue_ms = self.base_sample.map_or(0, |base| tcp_ms.saturating_sub(get_base_ms(base)));
+        if queue_ms == 0 {
+            self.base_sample = Some((tcp_ms, now_ms));
+        }
+        (self.round_trip_ms, self.queue_ms) = (tcp_ms + injected_ms, queue_ms);
     }
 
     /// Records further segments or datagrams, and further losses among all that were sent.
@@ -215,6 +245,36 @@ mod tests {
         assert_eq!(select_route(&path, 200), Route::Datagrams);
         path.record_packets(200, 1, 0);
         assert_eq!(select_route(&path, 200), Route::Stream);
+    }
+
+    #[test]
+    fn loss_beside_a_queue_is_not_coded() {
+        for (base_ms, injected_ms, queue_ms, expected) in [
+            (3, 0, 50, Route::Stream),
+            (3, 120, 61, Route::Both),
+            (3, 120, 62, Route::Stream),
+            (60, 0, 50, Route::Both),
+            (60, 0, 51, Route::Stream),
+            (400, 0, 200, Route::Both),
+            (400, 0, 201, Route::Stream),
+        ] {
+            let mut path = create_lossy_path(0);
+            path.record_round_trip(0, base_ms, injected_ms);
+            path.record_round_trip(0, base_ms + queue_ms, injected_ms);
+            assert_eq!(select_route(&path, 0), expected, "{base_ms} {injected_ms} {queue_ms}");
+        }
+    }
+
+    #[test]
+    fn a_longer_route_counts_as_a_queue_only_for_minutes() {
+        let mut path = PathState::default();
+        path.record_round_trip(0, 20, 0);
+        let first_coded_ms = (0..600_000).step_by(100).find(|&now_ms| {
+            path.record_round_trip(now_ms, 300, 0);
+            path.record_packets(now_ms, 20, 1);
+            select_route(&path, now_ms) != Route::Stream
+        });
+        assert_eq!(first_coded_ms, Some(180_000));
     }
 
     #[test]

@@ -146,7 +146,7 @@ impl<'a, W: AsyncWrite + Unpin> StreamWriter<'a, W> {
         }
         self.next_sample_ms = now_ms + SAMPLE_INTERVAL_MS;
         let (sample, mut path) = (self.monitor.read_sample(), self.peer.path.lock());
-        path.set_round_trip(sample.round_trip_ms + self.peer.link.get_round_trip_ms());
+        path.record_round_trip(now_ms, sample.round_trip_ms, self.peer.link.get_round_trip_ms());
         let lost_count = sample.retransmission_count + self.delay_line.take_retransmission_count();
         path.record_packets(now_ms, std::mem::take(&mut self.unsampled_segment_count), lost_count);
     }
