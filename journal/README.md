@@ -19,6 +19,9 @@ One entry for each design decision: the problem, the options with their figures,
 - [boot-id-guard](boot-id-guard.md): which of two processes with one identity exits.
 - [leases-with-floors](leases-with-floors.md): why no two processes of a node sign in conflict, without any clock.
 - [replica-structure](replica-structure.md): vote rounds, the pacer and the control plane as parts of the replica.
+- [digests](digests.md): rows of collectors for pre-votes and lock reports, and silent hosts after a cut.
+- [protocol-versions](protocol-versions.md): one version for rules, wire and data, and when it is activated.
+- [slow-disks](slow-disks.md): why a group commit cannot fix fsyncs of 2 s, and the saved lock as a watermark.
 - [pacemaker](pacemaker.md): why rounds that advance by progress do not keep the lag limit.
 
 ## Aggregation
@@ -65,6 +68,15 @@ One entry for each design decision: the problem, the options with their figures,
 - [acknowledgement-limits](acknowledgement-limits.md): which acknowledged payments can still expire, and which limits stay inexact.
 - [ifma-verifier](ifma-verifier.md): a batch verifier of twice the speed, and why it is not shipped.
 - [limits-of-restores](limits-of-restores.md): what no program can tell about a restored directory.
+- [transactions](transactions.md): entries that identify themselves, one table of records, and what the design missed.
+- [transactions-in-the-pool](transactions-in-the-pool.md): one unit for payments and transactions, and where it met the pool's rules.
+- [missing-batches](missing-batches.md): blocks that name payments which voters lack.
+- [pool-thread-many-origins](pool-thread-many-origins.md): cheaper passes over thousands of tiny batches.
+- [payment-cpu](payment-cpu.md): the CPU time of a batched payment, and why fat LTO was rejected.
+- [account-index-growth](account-index-growth.md): growing the index of accounts by shards, without a pause.
+- [history-encoding](history-encoding.md): account indexes in blocks, the intake log and snapshots.
+- [old-look-ups](old-look-ups.md): the status of an old id without opening each block.
+- [incremental-backups](incremental-backups.md): updating a backup with only what is new.
 
 ## Node and clients
 
@@ -90,6 +102,9 @@ One entry for each design decision: the problem, the options with their figures,
 - [one-health-signal](one-health-signal.md): one rule behind every signal that an operator waits for.
 - [stop-check](stop-check.md): checks before a stop or a change that look at sessions.
 - [audit-log-by-default](audit-log-by-default.md): rollback detection without a setting.
+- [coded-datagrams](coded-datagrams.md): six transports under loss, and why TCP stays beside coded datagrams.
+- [api-tls](api-tls.md): TLS in the node, and its memory and stalls.
+- [payrolls-on-lanes](payrolls-on-lanes.md): a lane in place of the payroll's log, and signing hours apart.
 
 ## Testing
 
@@ -122,6 +137,9 @@ One entry for each design decision: the problem, the options with their figures,
 - [lease-model](lease-model.md): searching the shipped lease code for conflicting signatures.
 - [lease-tests](lease-tests.md): model-run tests of the leases on real processes: no fork, one halt and one wrong diagnosis.
 - [runbook-tests](runbook-tests.md): the runbook followed by a model on slow links: status failover, payroll paths, and acceptance beside an unready node.
+- [real-fleets](real-fleets.md): 256 real nodes through a cut, and why 1,000 did not start.
+- [history-upgrade-tests](history-upgrade-tests.md): model-run tests of history, backups, upgrades and TLS, which found two data losses.
+- [transaction-tests](transaction-tests.md): model-run tests of transactions and payrolls under faults.
 - [simulated-forks](simulated-forks.md): making the simulator find forks.
 - [simulator-speed](simulator-speed.md): parallel shards, weighted nodes, and a double charge.
 - [ci-time](ci-time.md): CI in two concurrent phases, and keeping real-time tests from starving.

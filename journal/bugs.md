@@ -14,7 +14,7 @@ have their own index.
 - [Open: four earlier bounds of the aggregation, and fallbacks of very large sets](bug-aggregation-bounds.md)
 - [A wallet could use its allowance of new accounts several times](bug-allowance-granted-again.md)
 - [An exhausted allowance was reported as transient](bug-allowance-reported-as-transient.md)
-- [Open: backfill crosses unavailable blocks slowly](bug-backfill-crosses-gap-slowly.md)
+- [Backfill crossed unavailable blocks slowly](bug-backfill-crosses-gap-slowly.md)
 - [A backfill on a slow disk stalled finality](bug-backfill-stalls-finality.md)
 - [`backup` failed on an intact node that backfills, or beside a stray file](bug-backup-fails-during-backfill.md)
 - [`backup` omitted `conflict.json`](bug-backup-omits-conflict-proofs.md)
@@ -102,6 +102,7 @@ have their own index.
 - [Open: after an outage, a large host on a slow uplink delays finality](bug-large-host-late-after-outage.md)
 - [The replaced process of a large node does not exit (open)](bug-large-node-never-exits.md)
 - [Submissions were answered after about a second](bug-late-answers-to-submissions.md)
+- [A slow machine failed the overload test without a fault of the nodes](bug-late-load-generator.md)
 - [A late lock left the next slot without a proposal](bug-late-lock-leaves-no-proposal.md)
 - [A removed node showed `may_stop` with the only files of unlinked blocks](bug-leaver-forgets-unlinked-files.md)
 - [Liars could block a certificate with valid proofs](bug-liars-block-certificate.md)
@@ -115,8 +116,8 @@ have their own index.
 - [Open: tests that were loosened after failing runs](bug-loosened-tests.md)
 - [The wallet load lost its connection for each merchant](bug-loosened-wallet-load.md)
 - [Heavy loss ended sessions whose addresses worked](bug-loss-ends-sessions.md)
-- [Open: delay and loss leave submissions undecided](bug-loss-leaves-submissions-undecided.md)
-- [Open: tolerated delay and loss throttle admission](bug-loss-throttles-admission.md)
+- [Delay and loss left submissions undecided](bug-loss-leaves-submissions-undecided.md)
+- [Tolerated delay and loss throttled admission](bug-loss-throttles-admission.md)
 - [Open: a slow uplink with loss counts as fast](bug-lossy-slow-link-counts-as-fast.md)
 - [A lost block took the receipts of intact blocks below it](bug-lost-block-hides-receipts.md)
 - [A block that no node has prevented every change](bug-lost-block-prevents-changes.md)
@@ -188,7 +189,7 @@ have their own index.
 - [A resubmitted batch took seconds on a slow disk](bug-resubmitted-batch-exceeds-deadline.md)
 - [Retired keys can forge history for a reader without a trusted checkpoint](bug-retired-keys-forge-history.md)
 - [Retired keys could make a syncing node exit with 4](bug-retired-keys-stop-syncing-node.md)
-- [Files below a gap were not adopted when they returned (partly open)](bug-returned-files-below-gap.md)
+- [Files below a gap were not adopted when they returned](bug-returned-files-below-gap.md)
 - [On pruned nodes, a reversed payroll counted as paid](bug-reversed-payroll-counts-as-paid.md)
 - [Two checks took a node's role from genesis or from its start](bug-role-fixed-at-genesis-or-start.md)
 - [Two rollbacks set no `data_loss` flag](bug-rollback-without-flag.md)

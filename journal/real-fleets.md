@@ -33,3 +33,26 @@ The nodes used 30% of their cores, yet their threads waited for a core about as 
 **The pool's thread is the surprise.** It takes 45 µs a payment, against 1.8 on four nodes, and at the priority of consensus. Its cost is for each batch, and with many origins a batch holds one or two payments. The simulator samples payments, so it hardly has batches. A profile of 200 simulated nodes with every payment put a third of that thread in the pass over all batches that runs 32 times a slot, and a sixth in inserting into the catalog.
 
 No root proof met its deadline. Finality does not wait for it.
+[The passes are cheaper now](pool-thread-many-origins.md), which was not timed on real nodes. The simulation of this scenario was not completed, so the difference to the simulator is not measured.
+
+## 1,000 nodes
+
+**The run gave no latency: the network did not start.** Commit 9546d35 ran on 250 machines, without any payments. These observations are of one node and its machine.
+
+| | With UDP, for 150 s | With UDP to the peer ports blocked |
+|---|---|---|
+| Sessions lost in 10 s | 52 to 181, mostly by timeouts | 7 to 12 |
+| Sessions, of 999 | about 795 | about 935 |
+| The machine's packets received in a second | 47,000, half of them coded datagrams | 27,000 while finalizing |
+| TCP's round trip: 10th percentile, median, 90th | 21, 489, 1,536 ms | 49, 452, 1,125 ms |
+| Finality | none | 7.7 to 11.7 s after the slot's start |
+
+The idle round trip was 3 ms, and the machines were 55% busy. So the queues were in the tunnels, one of which carries the 16,000 connections of a machine's four nodes. With this layout the links limit the result, and the load was not started.
+
+**Coded datagrams made the congestion worse.** A queue both lengthens a path and drops packets, which is exactly what started the coding. A small message then takes four datagrams and a report, and TCP too after its timeout. The node had 12,658 coded chunks delivered and 30,846 timed out, and had sent 302 MB. The rate limit of a connection does not help, because each of a thousand sends little.
+
+The comparison is not clean. The scenario's cut began 4 s before UDP was blocked, and finality started about 15 s after it healed; the columns leave out that period. The network might have started by itself.
+
+**Change.** A path is now coded only if it is long without its queue, and the queue adds at most 50 ms or half. That is tested on the state machine, and for its cost on lossy links, but **not on a congested network**. The simulator has no such queue.
+
+**Next.** Reproduce the collapse with `scripts/emulate-links` and a limit on packets a second. For 1,000 nodes, give each a machine and a tunnel of its own, start them three minutes early, and run 512 first. One node sent 30 MB a second when finality began, which is not traced.
