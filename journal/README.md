@@ -137,6 +137,7 @@ One entry for each design decision: the problem, the options with their figures,
 - [lease-model](lease-model.md): searching the shipped lease code for conflicting signatures.
 - [lease-tests](lease-tests.md): model-run tests of the leases on real processes: no fork, one halt and one wrong diagnosis.
 - [runbook-tests](runbook-tests.md): the runbook followed by a model on slow links: status failover, payroll paths, and acceptance beside an unready node.
+- [review-watermarks-digests-datagrams](review-watermarks-digests-datagrams.md): a model's review of three mechanisms, and of changed tests.
 - [real-fleets](real-fleets.md): 256 real nodes through a cut, and why 1,000 did not start.
 - [history-upgrade-tests](history-upgrade-tests.md): model-run tests of history, backups, upgrades and TLS, which found two data losses.
 - [transaction-tests](transaction-tests.md): model-run tests of transactions and payrolls under faults.
