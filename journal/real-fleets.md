@@ -53,6 +53,6 @@ The idle round trip was 3 ms, and the machines were 55% busy. So the queues were
 
 The comparison is not clean. The scenario's cut began 4 s before UDP was blocked, and finality started about 15 s after it healed; the columns leave out that period. The network might have started by itself.
 
-**Change.** A path is now coded only if it is long without its queue, and the queue adds at most 50 ms or half. That is tested on the state machine, and for its cost on lossy links, but **not on a congested network**. The simulator has no such queue.
+**Change.** A path is now coded only if it is long without its queue, and the queue adds at most 50 ms or half. It costs nothing on lossy links: in three alternating runs of `scripts/bench-lossy-links` for 40 s, no attempt failed, and the p99 was 6.75, 6.72 and 6.80 s against 6.75, 6.72 and 6.74. A run on a machine with a load of 132 had 161,944 504s, and no control. The rule is tested on the state machine, but **not on a congested network**. The simulator has no such queue.
 
 **Next.** Reproduce the collapse with `scripts/emulate-links` and a limit on packets a second. For 1,000 nodes, give each a machine and a tunnel of its own, start them three minutes early, and run 512 first. One node sent 30 MB a second when finality began, which is not traced.
