@@ -101,6 +101,7 @@ have their own index.
 - [1,000 nodes stall after a cut, and planning can delay the replica](bug-large-fleets-stall.md)
 - [Open: after an outage, a large host on a slow uplink delays finality](bug-large-host-late-after-outage.md)
 - [The replaced process of a large node does not exit (open)](bug-large-node-never-exits.md)
+- [A transaction of over half a block was left out until it expired](bug-large-transaction-starved.md)
 - [Submissions were answered after about a second](bug-late-answers-to-submissions.md)
 - [A slow machine failed the overload test without a fault of the nodes](bug-late-load-generator.md)
 - [A late lock left the next slot without a proposal](bug-late-lock-leaves-no-proposal.md)

@@ -48,4 +48,4 @@ Version 6 changes the chain id, and with it the proposers of every seed. So rand
 
 No job reaches `supply_overflow`; only unit tests do. The pool's CPU time for a plain payment was not measured before and after this change.
 
-A transaction of more than half a block does not fit after the half that the origins share. With `max_block_payments` of 100 and a flood, one of 64 entries that the proposers had not granted waited until the fifth block, when the backlog had drained. One that was granted before the flood was included within three blocks. Putting large due batches first changed nothing in the first case and was not needed in the second, so selection is unchanged. This needs a block limit below about 128 entries.
+A transaction of more than half a block does not fit after the half that the origins share. With `max_block_payments` of 100 and a flood, one of 64 entries that the proposers had not granted waited until the fifth block, when the backlog had drained. One that was granted before the flood was included within three blocks. Putting large due batches first changed nothing in the first case and was not needed in the second, so selection was left unchanged. This needs a block limit below about 128 entries. Random scenarios then [showed that it matters](bug-large-transaction-starved.md).
