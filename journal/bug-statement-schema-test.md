@@ -13,3 +13,5 @@ exempted.
 **Cost.** None.
 
 **Test.** `tests/openapi/run.sh`; `a_reversed_range_is_refused` covers reversed bounds.
+
+**A second failure of this kind.** A random `cursor` named height 37 just before the node finalized it, and got the documented 503. Whether a drawn height falls into that window depends on the machine's speed. `above_tip.py` now accepts a 503 on that route only with the code `syncing`, and for a height that was not below the tip before the request.

@@ -1,6 +1,7 @@
 """Adjusts Schemathesis's requests where the schema cannot express a rule."""
 
-import near_expiry  # noqa: F401 (the import registers its hooks)
+import above_tip  # noqa: F401 (the import registers its hooks)
+import near_expiry  # noqa: F401
 import schemathesis
 
 BOUND_NAMES = [("from_height", "before_height"), ("from_time_ms", "before_time_ms")]
