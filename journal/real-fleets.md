@@ -55,4 +55,6 @@ The comparison is not clean. The scenario's cut began 4 s before UDP was blocked
 
 **Change.** A path is now coded only if it is long without its queue, and the queue adds at most 50 ms or half. It costs nothing on lossy links: in three alternating runs of `scripts/bench-lossy-links` for 40 s, no attempt failed, and the p99 was 6.75, 6.72 and 6.80 s against 6.75, 6.72 and 6.74. A run on a machine with a load of 132 had 161,944 504s, and no control. The rule is tested on the state machine, but **not on a congested network**. The simulator has no such queue.
 
+The simulator passes this scenario, shortened to 76 s, with lag 2 and a p99 of 6.63 s before the cut and 7.40 s over the run (5.98 and 6.79 s on four cores). It charges neither the tunnels nor the pool's cost for each batch.
+
 **Next.** Reproduce the collapse with `scripts/emulate-links` and a limit on packets a second. For 1,000 nodes, give each a machine and a tunnel of its own, start them three minutes early, and run 512 first. One node sent 30 MB a second when finality began, which is not traced.

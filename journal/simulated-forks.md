@@ -95,3 +95,16 @@ Each was traced at 0dbdeb2, and its scenario ran under the seeds 1 to 10. None w
 
 Four of the nine are thus a node outside the quorum that catches up too slowly, as in `slow-catch-up`. There, three nodes download differences to different heights, all from the one
 holder, whose link is busy for four slots; each difference ends one block below its target, and is overtaken. The bytes would fit if they passed one difference on to each other. That is the next thing to build.
+
+## 8,000 seeds at 14f0e6e and shortly before
+
+None violated safety. 11 exceeded the lag limit, which is no better than the 9 of 10,000 above, and far from the target of 5 in 20,000. None is traced.
+
+| Seeds | Flags | Failing |
+|---|---|---|
+| 4000000..4001500, before the lock's mirror | | 4000460 |
+| 4001500..4003000, likewise | `--changes` | 4001880 |
+| 4020000..4022500 | | 4021214, 4021563, 4021624, 4021638, 4022001, 4022366, 4022383 |
+| 4022500..4025000 | `--changes` | 4022637, 4022753 |
+
+Of the last nine, seven also fail at 0dbdeb2, and seven have uplinks of at most 50 Mbit/s. 4021214, 4021638 and 4022753 reach a lag of 11 to 14 on 20 or 25 Mbit/s, each with a rollback. 1,900 more seeds with transactions found [one further fault](bug-large-transaction-starved.md).
