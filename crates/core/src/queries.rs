@@ -1,6 +1,8 @@
 //! Answers to clients that combine several reads of the chain and the pool.
 
-use slotfin_chain::{ChainView, HistoryError, PaymentStatus as ChainStatus, SyncStage};
+use slotfin_chain::{
+    ChainProgress, ChainView, HistoryError, PaymentStatus as ChainStatus, SyncStage,
+};
 use slotfin_mempool::PoolView;
 use slotfin_storage::PaymentLocation;
 use slotfin_types::{
@@ -48,7 +50,11 @@ pub fn find_undecided_payment(
 
 /// What the chain is downloading; `None` if it lacks nothing.
 pub fn get_sync_progress(chain: &ChainView) -> Option<SyncProgress> {
-    let progress = chain.get_progress();
+    describe_progress(chain, chain.get_progress())
+}
+
+/// [`get_sync_progress`] for a given `progress` of `chain`.
+pub fn describe_progress(chain: &ChainView, progress: ChainProgress) -> Option<SyncProgress> {
     let (mut completed_count, mut total_count) = (progress.completed_count, progress.total_count);
     let missing_count = progress.missing_block_count + progress.missing_header_count;
     let stage = match progress.sync {

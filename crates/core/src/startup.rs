@@ -49,6 +49,20 @@ pub fn detect_rollback(
     Ok(())
 }
 
+/// [`open_chain`], which saves the proofs of a [`FinalityConflict`].
+pub fn restore_chain(
+    setup: ChainSetup,
+    load_genesis_state: impl FnOnce() -> Result<FinalizedState, String>,
+) -> anyhow::Result<OpenedChain> {
+    let directory = setup.directory.clone();
+    match open_chain(setup, load_genesis_state) {
+        Err(ref error @ ChainError::ConflictingFinality { ref proofs, .. }) => {
+            Err(FinalityConflict::save_proofs(&directory, &error.to_string(), proofs).into())
+        }
+        result => result.context("cannot restore the chain"),
+    }
+}
+
 /// A data directory that this process holds, and has not changed.
 pub struct LockedDirectory(DataDirectory);
 
@@ -144,15 +158,7 @@ impl InitializedDirectory {
         let keys = setup.chain.batch_keys.clone();
         let report_keys = Arc::new(IdentityReportKeys { keys, sets: sets.clone(), node });
         let OpenedChain { chain, executor, view, mut pool, restored } =
-            match open_chain(setup.chain, load_genesis_state) {
-                Err(ref error @ ChainError::ConflictingFinality { ref proofs, .. }) => {
-                    let description = error.to_string();
-                    return Err(
-                        FinalityConflict::save_proofs(&directory, &description, proofs).into()
-                    );
-                }
-                result => result.context("cannot restore the chain")?,
-            };
+            restore_chain(setup.chain, load_genesis_state)?;
         // Opening the chain can raise the stored watermarks.
         let signer = Signer::open(&directory, setup.signing_keys, setup.audit_sink)?;
         let batch_log = BatchLog::open(read_time(), &directory, &mut pool)

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context as _, bail, ensure};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use slotfin_api::ApiConfig;
 use slotfin_replica::ProtocolConfig;
 use slotfin_types::{
@@ -103,27 +103,14 @@ impl PeerConfig {
 impl NodeConfig {
     /// Reads and validates the file at `path`. Relative paths in it are relative to its directory.
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
-        let text = read_text_file(path, MAX_FILE_BYTES)
-            .with_context(|| format!("cannot read the configuration file {}", path.display()))?;
-        let mut config = Self::parse_toml(&text)
-            .with_context(|| format!("invalid configuration file {}", path.display()))?;
+        let mut config = read_config_file(path, Self::parse_toml)?;
         config.resolve_paths(path.parent().unwrap_or(Path::new("")));
         Ok(config)
     }
 
     fn parse_toml(text: &str) -> anyhow::Result<Self> {
-        let deserializer = toml::Deserializer::parse(text.trim_start_matches('\u{feff}'))?;
-        let config: Self = serde_path_to_error::deserialize(deserializer)?;
-        // Invalid bytes are harmless in a comment, but in a path they would select another file.
-        let values = toml::to_string(&config)?;
-        if let Some(line) = values.lines().find(|line| line.contains(char::REPLACEMENT_CHARACTER)) {
-            bail!("{line} has bytes that are not UTF-8; save the file as UTF-8");
-        }
-        ensure!(
-            config.clock_advance_ms <= MAX_CLOCK_ADVANCE_MS,
-            "clock_advance_ms is {}, expected at most {MAX_CLOCK_ADVANCE_MS}",
-            config.clock_advance_ms
-        );
+        let config: Self = parse_config_text(text)?;
+        check_clock_advance(config.clock_advance_ms)?;
         config.network.validate_lists()?;
         Ok(config)
     }
@@ -141,11 +128,49 @@ impl NodeConfig {
             &mut self.audit_log,
             &mut self.fault_file,
         ];
-        let tls_files =
-            self.api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
-        for path in required.into_iter().chain(optional.into_iter().flatten()).chain(tls_files) {
-            *path = base_directory.join(&path);
-        }
+        let paths = required.into_iter().chain(optional.into_iter().flatten());
+        resolve_config_paths(base_directory, paths, &mut self.api);
+    }
+}
+
+pub(crate) fn read_config_file<T>(
+    path: &Path,
+    parse_text: fn(&str) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let text = read_text_file(path, MAX_FILE_BYTES)
+        .with_context(|| format!("cannot read the configuration file {}", path.display()))?;
+    parse_text(&text).with_context(|| format!("invalid configuration file {}", path.display()))
+}
+
+pub(crate) fn parse_config_text<T: Serialize + DeserializeOwned>(text: &str) -> anyhow::Result<T> {
+    let deserializer = toml::Deserializer::parse(text.trim_start_matches('\u{feff}'))?;
+    let config: T = serde_path_to_error::deserialize(deserializer)?;
+    // Invalid bytes are harmless in a comment, but in a path they would select another file.
+    let values = toml::to_string(&config)?;
+    if let Some(line) = values.lines().find(|line| line.contains(char::REPLACEMENT_CHARACTER)) {
+        bail!("{line} has bytes that are not UTF-8; save the file as UTF-8");
+    }
+    Ok(config)
+}
+
+pub(crate) fn check_clock_advance(clock_advance_ms: u64) -> anyhow::Result<()> {
+    ensure!(
+        clock_advance_ms <= MAX_CLOCK_ADVANCE_MS,
+        "clock_advance_ms is {clock_advance_ms}, expected at most {MAX_CLOCK_ADVANCE_MS}"
+    );
+    Ok(())
+}
+
+/// Makes `paths` and the files of `api` relative to `base_directory`.
+pub(crate) fn resolve_config_paths<'a>(
+    base_directory: &Path,
+    paths: impl IntoIterator<Item = &'a mut PathBuf>,
+    api: &'a mut ApiConfig,
+) {
+    let tls_files =
+        api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
+    for path in paths.into_iter().chain(tls_files) {
+        *path = base_directory.join(&path);
     }
 }
 

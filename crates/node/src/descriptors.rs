@@ -4,31 +4,30 @@
 use std::num::NonZeroU32;
 
 use anyhow::Context as _;
-use slotfin_network::count_max_sockets;
 
-use crate::NodeConfig;
+use crate::ApiConfig;
 
 /// For storage, the account index, the runtimes, and API connections that are being refused.
 const BASE_DESCRIPTOR_COUNT: usize = 432;
 /// The second listener, and the connections that it is refusing.
 const TLS_DESCRIPTOR_COUNT: usize = 129;
 
-/// Lowers the API's connection limits to what the open-file limit leaves for them.
+/// Lowers the API's connection limits to what the open-file limit leaves for them, beside the
+/// `socket_count` connections to `peer_count` other nodes.
 pub(crate) fn fit_connection_limits(
-    config: &mut NodeConfig,
-    node_count: usize,
+    api: &mut ApiConfig,
+    peer_count: usize,
+    socket_count: usize,
 ) -> anyhow::Result<()> {
     let limit = rlimit::Resource::NOFILE.get_soft()?.min(u32::MAX.into()) as u32;
-    let peer_count = node_count + config.network.observers.len();
-    let tls_count = config.api.tls.as_ref().map_or(0, |_| TLS_DESCRIPTOR_COUNT);
-    let reserved = (BASE_DESCRIPTOR_COUNT + tls_count + count_max_sockets(peer_count)) as u32;
+    let tls_count = api.tls.as_ref().map_or(0, |_| TLS_DESCRIPTOR_COUNT);
+    let reserved = (BASE_DESCRIPTOR_COUNT + tls_count + socket_count) as u32;
     let available = NonZeroU32::new(limit.saturating_sub(reserved)).with_context(|| {
         format!(
             "the open-file limit is {limit}, expected more than {reserved} for {peer_count} nodes: \
              raise it with ulimit -n or LimitNOFILE"
         )
     })?;
-    let api = &mut config.api;
     if available < api.max_connections {
         tracing::warn!(
             "the open-file limit {limit} lowers api.max_connections from {} to {available}",

@@ -39,6 +39,21 @@ pub fn read_checkpoint(spec: Arc<ChainSpec>, path: &Path) -> anyhow::Result<Vali
     Ok(sets)
 }
 
+/// The sets from genesis through `checkpoint_file` and the handovers in `directory`.
+pub(crate) fn load_sets(
+    spec: &Arc<ChainSpec>,
+    checkpoint_file: Option<&Path>,
+    directory: &DataDirectory,
+) -> anyhow::Result<ValidatorSets> {
+    let sets = match checkpoint_file {
+        Some(path) => read_checkpoint(spec.clone(), path)
+            .with_context(|| format!("cannot load checkpoint_file {}", path.display()))?,
+        None => spec.clone().into(),
+    };
+    EpochStore::new(directory).load_handovers(&sets)?;
+    Ok(sets)
+}
+
 fn list_identities(keys: &KeyRing) -> Vec<NodeIdentity> {
     keys.list_secrets().iter().map(|secrets| secrets.get_identity()).collect()
 }
@@ -98,12 +113,7 @@ impl LocalNode {
         if let Some(path) = &config.next_key_file {
             keys.add_secrets(NodeSecrets::read_file(path).context("cannot load next_key_file")?);
         }
-        let sets = match &config.checkpoint_file {
-            Some(path) => read_checkpoint(spec.clone(), path)
-                .with_context(|| format!("cannot load checkpoint_file {}", path.display()))?,
-            None => spec.clone().into(),
-        };
-        EpochStore::new(directory).load_handovers(&sets)?;
+        let sets = load_sets(spec, config.checkpoint_file.as_deref(), directory)?;
         let (latest, identities) = (sets.get_latest(), list_identities(&keys));
         let member = identities.iter().find_map(|identity| latest.set.find_node(identity));
         if let Some(node) = member.filter(|node| !keys.holds_keys(&latest.set, *node)) {

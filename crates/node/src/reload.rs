@@ -25,13 +25,13 @@ const MAX_BLOCKED_READS: usize = 16;
 pub type ConfigLoader = Box<dyn Fn() -> anyhow::Result<NodeConfig> + Send + Sync>;
 
 /// Reads one kind of file with a timeout. A pipe without a writer, or a hung mount, blocks for ever.
-struct FileReader {
+pub(crate) struct FileReader {
     description: &'static str,
     threads: Arc<Semaphore>,
 }
 
 impl FileReader {
-    fn new(description: &'static str) -> Self {
+    pub fn new(description: &'static str) -> Self {
         Self { description, threads: Arc::new(Semaphore::new(MAX_BLOCKED_READS)) }
     }
 
@@ -52,6 +52,19 @@ impl FileReader {
             })??
         };
         wait_for_result.await.with_context(|| format!("cannot load {}", self.description))
+    }
+
+    /// Replaces `certificate` by the files of `config`, if there are both.
+    pub async fn reload_certificate(
+        &self,
+        certificate: Option<&TlsCertificate>,
+        config: Option<TlsConfig>,
+    ) -> anyhow::Result<()> {
+        if let Some((certificate, config)) = certificate.zip(config) {
+            let read = move || Ok(TlsCertificate::read_files(&config)?);
+            certificate.replace_with(&self.run_read(read).await?);
+        }
+        Ok(())
     }
 }
 
@@ -99,7 +112,9 @@ impl Reloader {
                     is_complete = false;
                 }
             }
-            if let Err(error) = reloader.load_certificate(&certificate_reader, config.api.tls).await
+            let certificate = reloader.certificate.as_ref();
+            if let Err(error) =
+                certificate_reader.reload_certificate(certificate, config.api.tls).await
             {
                 tracing::error!("kept the loaded TLS certificate: {error:#}");
                 is_complete = false;
@@ -115,18 +130,6 @@ impl Reloader {
         keys.add_secrets(reader.run_read(move || Ok(NodeSecrets::read_file(&path)?)).await?);
         let seeds = keys.list_secrets().iter().map(|held| *held.get_identity_seed()).collect();
         Ok(network.set_identity_seeds(seeds)?)
-    }
-
-    async fn load_certificate(
-        &self,
-        reader: &FileReader,
-        config: Option<TlsConfig>,
-    ) -> anyhow::Result<()> {
-        if let Some((certificate, config)) = self.certificate.as_ref().zip(config) {
-            let read = move || Ok(TlsCertificate::read_files(&config)?);
-            certificate.replace_with(&reader.run_read(read).await?);
-        }
-        Ok(())
     }
 
     /// Applies the peers and the observers of `config`, and returns it.

@@ -13,7 +13,7 @@ use signal_hook::{
     consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2},
     flag,
 };
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// The signal that a launcher has requested for its own death. Only the main thread inherits it.
 #[cfg(target_os = "linux")]
@@ -55,10 +55,15 @@ impl StartupSignals {
         Ok(Self { is_starting })
     }
 
-    /// From now on, SIGTERM and SIGINT only arrive on the returned streams.
-    pub fn into_streams(self) -> io::Result<(Signal, Signal)> {
-        let streams = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    /// Returns at SIGTERM or SIGINT, which from the first poll on no longer end the process.
+    pub async fn wait_for_stop(self) -> io::Result<()> {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
         self.is_starting.store(false, Ordering::SeqCst);
-        Ok(streams)
+        tokio::select! {
+            _ = terminate.recv() => tracing::info!("received SIGTERM"),
+            _ = interrupt.recv() => tracing::info!("received SIGINT"),
+        }
+        Ok(())
     }
 }
