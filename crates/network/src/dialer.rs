@@ -8,6 +8,7 @@ use tokio::{
 };
 
 use crate::{
+    class::TrafficClass,
     connection::Connection,
     error::{ConnectionError, run_with_timeout},
     fault::TRANSPORT_HANDSHAKE_FLIGHTS,
@@ -78,6 +79,10 @@ impl Dialer {
         purpose: Purpose,
     ) -> Result<Connection, ConnectionError> {
         self.peer.link.delay_handshake(TRANSPORT_HANDSHAKE_FLIGHTS).await;
+        // The other connections follow at once, so that no session has duties without them.
+        if purpose.class == TrafficClass::Control {
+            self.state.dial_pacer.admit_dial().await;
+        }
         let resolved = self.peer.address_cache.resolve_address(address).await;
         let mut addresses = resolved.map_err(ConnectionError::Resolution)?;
         let first_index = self.failure_count % addresses.len().max(1);

@@ -25,6 +25,15 @@ pub(crate) enum SegmentKind {
     Keepalive = 3,
     /// The data connections that the dialer must replace: one bit for each class (u8).
     RedialRequest = 4,
+    /// [`Self::Data`] that needs no answer.
+    QuietData = 5,
+}
+
+impl SegmentKind {
+    /// Whether its receiver sends something within the acknowledgement delay.
+    pub fn needs_answer(self) -> bool {
+        matches!(self, Self::Data | Self::Keepalive | Self::RedialRequest)
+    }
 }
 
 pub(crate) fn encode_header(kind: SegmentKind, byte_count: usize, buffer: &mut Vec<u8>) {
@@ -65,12 +74,14 @@ pub(crate) fn decode_header(bytes: [u8; HEADER_BYTES]) -> Result<(SegmentKind, u
     let (kind, size) = (bytes[0], u32::from_le_bytes(bytes) as usize >> 8);
     let is_list = size.is_multiple_of(ACKNOWLEDGEMENT_BYTES)
         && size / ACKNOWLEDGEMENT_BYTES <= MAX_ACKNOWLEDGEMENTS;
+    let is_data = (1..=MAX_PERMIT_BYTES as usize).contains(&size);
     match kind {
-        0 if (1..=MAX_PERMIT_BYTES as usize).contains(&size) => Ok((SegmentKind::Data, size)),
+        0 if is_data => Ok((SegmentKind::Data, size)),
         1 if size == size_of::<u64>() => Ok((SegmentKind::Marker, size)),
         2 if is_list => Ok((SegmentKind::Acknowledgement, size)),
         3 if size == 0 => Ok((SegmentKind::Keepalive, size)),
         4 if size == size_of::<u8>() => Ok((SegmentKind::RedialRequest, size)),
+        5 if is_data => Ok((SegmentKind::QuietData, size)),
         _ => Err(FrameError::InvalidSegment { kind, size }),
     }
 }
@@ -99,6 +110,8 @@ mod tests {
             [2, 0, 0, 1],
             [3, 1, 0, 0],
             [4, 0, 0, 0],
+            [5, 0, 0, 0],
+            [6, 1, 0, 0],
         ] {
             assert!(decode_header(header).is_err(), "{header:?}");
         }

@@ -47,12 +47,14 @@ pub(crate) struct SegmentReader<'a, R> {
     rate_limit: RateLimit,
     /// The unread contents of the current data segment.
     data_bytes: usize,
+    /// [`SegmentKind::needs_answer`] of the current segment.
+    needs_answer: bool,
 }
 
 impl<'a, R: AsyncRead + Unpin> SegmentReader<'a, R> {
     pub fn new(input: R, state: &'a NetworkState, peer: &'a Peer, liveness: &'a Liveness) -> Self {
         let rate_limit = RateLimit::new(SEGMENTS_PER_WINDOW);
-        Self { input, state, peer, liveness, rate_limit, data_bytes: 0 }
+        Self { input, state, peer, liveness, rate_limit, data_bytes: 0, needs_answer: false }
     }
 
     pub async fn read_array<const N: usize>(&mut self) -> Result<[u8; N], ConnectionError> {
@@ -103,7 +105,7 @@ impl<'a, R: AsyncRead + Unpin> SegmentReader<'a, R> {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         self.data_bytes -= read_count;
-        self.liveness.record_receive(true);
+        self.liveness.record_receive(self.needs_answer);
         self.state.counters.received_bytes.add_count(read_count);
         Ok(())
     }
@@ -115,9 +117,10 @@ impl<'a, R: AsyncRead + Unpin> SegmentReader<'a, R> {
             let mut header = [0; segment::HEADER_BYTES];
             self.input.read_exact(&mut header).await?;
             let (kind, size) = segment::decode_header(header)?;
-            self.liveness.record_receive(kind != SegmentKind::Acknowledgement);
+            self.needs_answer = kind.needs_answer();
+            self.liveness.record_receive(self.needs_answer);
             match kind {
-                SegmentKind::Data => self.data_bytes = size,
+                SegmentKind::Data | SegmentKind::QuietData => self.data_bytes = size,
                 SegmentKind::Marker => {
                     let marker_id = self.input.read_u64_le().await?;
                     let receive_time_ms = self.state.read_uptime_ms();

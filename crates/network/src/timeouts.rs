@@ -4,6 +4,9 @@ use std::time::Duration;
 
 pub(crate) const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
+pub(crate) const MAX_QUIET_PERIOD: Duration = Duration::from_millis(4_800);
+/// Up to this size, all data requests an acknowledgement.
+const MAX_ACKNOWLEDGED_NODE_COUNT: u32 = 128;
 
 /// The timeouts of a network of `node_count` nodes.
 #[derive(Clone, Copy)]
@@ -21,6 +24,13 @@ impl Timeouts {
     /// there are, the less often one connection carries such a packet.
     pub fn get_acknowledgement_delay(self) -> Duration {
         Duration::from_millis(400) + self.get_extra_delay()
+    }
+
+    /// For how long received bytes show that a connection works, so that data requests no
+    /// acknowledgement. In a large network, most packets would have one of their own.
+    pub fn get_quiet_period(self) -> Duration {
+        let excess_count = self.node_count.saturating_sub(MAX_ACKNOWLEDGED_NODE_COUNT);
+        (excess_count * Duration::from_millis(10)).min(MAX_QUIET_PERIOD)
     }
 
     /// How long a sender waits for an answer. `round_trip` is that of the handshake.
