@@ -24,6 +24,9 @@ struct ProxiedPair {
     drop_percent: Arc<AtomicU32>,
     next_slot: u64,
     forwarder: Forwarder,
+    /// The only path of a node is also its uplink, whose measured rate depends on the machine and can
+    /// disable coding. Beside this idle peer, one path cannot lower that rate.
+    _third_node: TestNode,
 }
 
 fn forward_datagrams(socket: UdpSocket, addresses: [SocketAddr; 2], drop_percent: Arc<AtomicU32>) {
@@ -41,7 +44,7 @@ fn forward_datagrams(socket: UdpSocket, addresses: [SocketAddr; 2], drop_percent
 
 impl ProxiedPair {
     fn start_nodes(drop_percent: u32) -> Self {
-        let spec = make_spec(2);
+        let spec = make_spec(3);
         // The dialer refuses datagrams from this IP address, so none can bypass the proxy.
         let socket = TcpListener::bind("127.0.0.2:0").unwrap();
         let listener = TestNode::start_on_listener(&spec, 0, socket, Vec::new());
@@ -53,9 +56,10 @@ impl ProxiedPair {
             (nodes.each_ref().map(|node| node.address), Arc::new(AtomicU32::new(drop_percent)));
         let shared_percent = drop_percent.clone();
         std::thread::spawn(move || forward_datagrams(socket, addresses, shared_percent));
-        let pair = Self { nodes, drop_percent, next_slot: 0, forwarder };
+        let _third_node = TestNode::start_node(&spec, 2, &nodes);
+        let pair = Self { nodes, drop_percent, next_slot: 0, forwarder, _third_node };
         wait_until(|| {
-            let is_connected = |it: &NetworkStatistics| it.connected_peers == 1;
+            let is_connected = |it: &NetworkStatistics| it.connected_peers == 2;
             pair.get_statistics().iter().all(is_connected)
                 && pair.forwarder.count_connections() == CONNECTIONS_PER_PEER
         });
