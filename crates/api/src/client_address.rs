@@ -6,23 +6,23 @@ use axum::http::HeaderMap;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-/// The address or the network of a proxy whose `X-Forwarded-For` header names the client.
+/// An IP address or a network in a configuration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String")]
-pub struct TrustedProxy(IpNet);
+pub struct IpNetwork(pub IpNet);
 
-impl TryFrom<String> for TrustedProxy {
+impl TryFrom<String> for IpNetwork {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
         let address = text.trim().parse::<IpAddr>().map(|address| address.to_canonical().into());
         address.or_else(|_| text.trim().parse()).map(Self).map_err(|_| {
-            format!("proxy is {text:?}, expected an IP address or a network such as 10.0.0.0/24")
+            format!("found {text:?}, expected an IP address or a network such as 10.0.0.0/24")
         })
     }
 }
 
-pub(crate) fn is_trusted(proxies: &[TrustedProxy], address: IpAddr) -> bool {
+pub(crate) fn is_trusted(proxies: &[IpNetwork], address: IpAddr) -> bool {
     proxies.iter().any(|proxy| proxy.0.contains(&address.to_canonical()))
 }
 
@@ -36,11 +36,7 @@ pub(crate) fn convert_to_client(address: IpAddr) -> IpAddr {
 
 /// The client of a request from `peer`. Each proxy appends the address of its own peer, so the entries
 /// before the last untrusted one are the client's own text.
-pub(crate) fn identify_client(
-    proxies: &[TrustedProxy],
-    peer: IpAddr,
-    headers: &HeaderMap,
-) -> IpAddr {
+pub(crate) fn identify_client(proxies: &[IpNetwork], peer: IpAddr, headers: &HeaderMap) -> IpAddr {
     let parse_entry = |entry: &[u8]| {
         let text = str::from_utf8(entry).ok()?.trim();
         text.parse().or_else(|_| text.parse::<SocketAddr>().map(|address| address.ip())).ok()
@@ -77,6 +73,6 @@ mod tests {
             let client = identify_client(&proxies, peer.parse().unwrap(), &headers);
             assert_eq!(client.to_string(), expected, "{peer} {values:?}");
         }
-        assert!(TrustedProxy::try_from("proxy.example".to_owned()).is_err());
+        assert!(IpNetwork::try_from("proxy.example".to_owned()).is_err());
     }
 }

@@ -52,6 +52,12 @@ impl AddressCache {
         self.resolution.lock().iter().flat_map(|cached| &cached.socket_addresses).any(predicate)
     }
 
+    /// Whether `address`, or one of its last resolution, satisfies `predicate`. It starts no look-up.
+    pub fn leads_to(&self, address: &str, predicate: impl Fn(&SocketAddr) -> bool) -> bool {
+        let cached = self.get_cached_addresses(address).map(|(cached, _)| cached);
+        address.parse().iter().chain(cached.iter().flatten()).any(predicate)
+    }
+
     /// The socket addresses of `address`, a `host:port`, as of at most `MAX_AGE` ago. If the resolver
     /// fails or exceeds `LOOKUP_TIMEOUT`, they are the last known ones.
     pub async fn resolve_address(&self, address: &str) -> LookupResult {

@@ -1,10 +1,12 @@
 //! An established connection: its reader, its writer and its stall detector, which end together.
 
 use slotfin_types::ProtocolVersion;
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 
 use crate::{
+    addresses::AddressExchange,
     boot_registry::Boot,
+    class::TrafficClass,
     coding::{ChunkReader, ChunkSender},
     error::ConnectionError,
     handshake::Purpose,
@@ -13,7 +15,7 @@ use crate::{
     segment_reader::SegmentReader,
     socket::TcpMonitor,
     state::{NetworkState, Peer},
-    tls::TlsStream,
+    tls::{TlsStream, WireRevision},
     writer,
 };
 
@@ -24,6 +26,8 @@ pub(crate) struct ConnectionInfo {
     pub peer_boot: Boot,
     /// The highest protocol version that both sides support.
     pub version: ProtocolVersion,
+    pub revision: WireRevision,
+    pub remote_address: SocketAddr,
     pub is_dialer: bool,
     pub round_trip: Duration,
 }
@@ -58,11 +62,18 @@ impl Connection {
         let monitor = TcpMonitor::new(self.stream.get_ref().0);
         let (input, output) = tokio::io::split(&mut self.stream);
         let output = ChunkSender::new((output, monitor), &channel, state, peer, class);
-        let input = SegmentReader::new(ChunkReader::new(input, &channel), state, peer, &liveness);
+        let has_records =
+            class == TrafficClass::Chain && self.info.revision >= WireRevision::ADDRESSES;
+        let (exchange, address_messages) = has_records.then(|| AddressExchange::open(peer)).unzip();
+        let (input, exchange) = (ChunkReader::new(input, &channel), exchange.as_deref());
+        let input = SegmentReader::new(input, state, peer, &liveness, exchange);
         let reader = Reader { input, state, peer, class };
         let Err(error): Result<Infallible, _> = tokio::select! {
             result = reader.read_frames() => result,
-            result = writer::write_frames(output, state, peer, class, &liveness) => result,
+            result = writer::write_frames(output, state, peer, class, &liveness, address_messages) => {
+                result
+            }
+            Some(never) = async { Some(exchange?.send_messages(state).await) } => Ok(never),
             () = liveness.wait_for_stall() => Err(ConnectionError::Timeout("an acknowledgement")),
         };
         tracing::debug!(peer = %peer.node, ?class, %error, "connection closed");

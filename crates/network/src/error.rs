@@ -46,6 +46,10 @@ pub(crate) enum ConnectionError {
     Frame(#[from] FrameError),
     #[error("cannot resolve the address: {0}")]
     Resolution(std::io::Error),
+    #[error("the advertised address is private, and outside network.private_networks")]
+    PrivateAddress,
+    #[error("the peer sent a malformed address message, or a record with an invalid signature")]
+    InvalidAddressMessage,
     #[error("timeout while waiting for {0}")]
     Timeout(&'static str),
     #[error("the peer's identity is not the expected one, or not that of a member")]

@@ -59,7 +59,12 @@ pub(crate) async fn accept_connections(state: Arc<NetworkState>, listener: TcpLi
             tasks.join_next().await;
         }
         let source = convert_to_source(address.ip());
-        let is_known_source = table.peers_by_identity.values().any(|peer| peer.has_source(source));
+        let is_known_source = table.peers_by_identity.values().any(|peer| peer.has_source(source))
+            || state
+                .addresses
+                .book
+                .lock()
+                .has_proven_host(|host| convert_to_source(host) == source);
         let stage = Arc::new(Mutex::new(HandshakeStage::Silent));
         let (state, task_stage) = (state.clone(), stage.clone());
         let task = tasks.spawn(async move {
@@ -88,7 +93,9 @@ async fn authenticate_socket(
     let stream = state.handshake_thread.run_handshake(handshake).await?;
     let Some(peer) = tls::get_peer_identity(&stream).and_then(|identity| table.find_peer(identity))
     else {
-        return exchange_hellos(state, table.epoch, None, stream, None, start).await.map(drop);
+        return exchange_hellos(state, table.peer_set.epoch, None, stream, None, start)
+            .await
+            .map(drop);
     };
     *stage.lock() = HandshakeStage::Authenticated;
     *peer.last_source.lock() = Some(source);
@@ -98,9 +105,13 @@ async fn authenticate_socket(
         return Ok(());
     }
     peer.link.delay_handshake(TRANSPORT_HANDSHAKE_FLIGHTS).await;
-    match exchange_hellos(state, table.epoch, Some(peer), stream, None, start).await {
-        Ok(connection) => drop(peer.accepted_connections.send(connection).await),
-        Err(error) => peer.log_handshake_failure(&error),
+    match exchange_hellos(state, table.peer_set.epoch, Some(peer), stream, None, start).await {
+        Ok(connection) => {
+            let host = connection.info.remote_address.ip().to_canonical();
+            state.update_addresses(peer, |known| known.source = Some(host));
+            peer.accepted_connections.send(connection).await.ok();
+        }
+        Err(error) => peer.log_handshake_failure(&source, &error),
     }
     Ok(())
 }

@@ -4,16 +4,17 @@
 use std::{collections::HashMap, sync::Arc};
 
 use aws_lc_rs::signature::Ed25519KeyPair;
-use slotfin_types::{Epoch, NodeIdentity, NodeIndex, PeerSet, ProtocolVersion, ValidatorSets};
+use slotfin_types::{NodeIdentity, NodeIndex, PeerSet, ProtocolVersion, ValidatorSets};
 use tokio::sync::mpsc;
 
 use crate::{
+    addresses::AddressSettings,
     connection::Connection,
     error::SetupError,
     fault::NetworkFaults,
     state::Peer,
     timeouts::Timeouts,
-    tls::{TlsEndpoint, derive_identity},
+    tls::{TlsEndpoint, WireRevision, derive_identity},
 };
 
 /// The inputs of a [`PeerTable`].
@@ -24,8 +25,10 @@ pub(crate) struct PeerSettings {
     pub identity_seeds: Vec<[u8; 32]>,
     pub addresses: Vec<(NodeIdentity, String)>,
     pub observers: Vec<NodeIdentity>,
+    pub address_settings: AddressSettings,
     pub faults: NetworkFaults,
     pub max_version: ProtocolVersion,
+    pub max_revision: WireRevision,
 }
 
 /// A peer that needs a session task.
@@ -37,7 +40,8 @@ pub(crate) struct AddedPeer {
 }
 
 pub(crate) struct PeerTable {
-    pub epoch: Epoch,
+    pub peer_set: PeerSet,
+    pub address_settings: AddressSettings,
     pub identity: NodeIdentity,
     pub tls: TlsEndpoint,
     pub timeouts: Timeouts,
@@ -94,12 +98,13 @@ impl PeerTable {
         let mut known_indexes = sets.map_identities();
         known_indexes.extend(&indexes);
         let mut table = Self {
-            epoch: settings.peer_set.epoch,
+            peer_set: settings.peer_set.clone(),
+            address_settings: settings.address_settings.clone(),
             identity: derive_identity(seed)?,
             tls: TlsEndpoint::new(
                 seed,
                 Some(known_indexes.keys().copied().collect()),
-                settings.max_version,
+                (settings.max_version, settings.max_revision),
             )?,
             timeouts: Timeouts { node_count: indexes.len() as u32 },
             identity_key: Ed25519KeyPair::from_seed_unchecked(seed)?,
@@ -141,6 +146,11 @@ impl PeerTable {
             table.peers_by_identity.insert(identity, peer);
         }
         Ok((table, added_peers))
+    }
+
+    /// Whether `peer` is in the peer set. The others are observers, or unknown.
+    pub fn is_member(&self, peer: &Peer) -> bool {
+        self.peer_set.get_identity(peer.node) == Some(peer.identity)
     }
 
     /// The peer that gets a session under `identity`.

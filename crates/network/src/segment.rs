@@ -4,7 +4,7 @@
 use bytes::{Buf as _, BufMut as _};
 use slotfin_egress::{MAX_PERMIT_BYTES, MarkerAcknowledgement};
 
-use crate::frame::FrameError;
+use crate::{addresses::MAX_MESSAGE_BYTES, frame::FrameError};
 
 /// Kind (u8), then the size of the contents (u24, little-endian).
 pub(crate) const HEADER_BYTES: usize = 4;
@@ -27,6 +27,8 @@ pub(crate) enum SegmentKind {
     RedialRequest = 4,
     /// [`Self::Data`] that needs no answer.
     QuietData = 5,
+    /// A message of the address exchange, on a connection that has one.
+    Addresses = 6,
 }
 
 impl SegmentKind {
@@ -82,6 +84,7 @@ pub(crate) fn decode_header(bytes: [u8; HEADER_BYTES]) -> Result<(SegmentKind, u
         3 if size == 0 => Ok((SegmentKind::Keepalive, size)),
         4 if size == size_of::<u8>() => Ok((SegmentKind::RedialRequest, size)),
         5 if is_data => Ok((SegmentKind::QuietData, size)),
+        6 if size <= MAX_MESSAGE_BYTES => Ok((SegmentKind::Addresses, size)),
         _ => Err(FrameError::InvalidSegment { kind, size }),
     }
 }
@@ -111,7 +114,8 @@ mod tests {
             [3, 1, 0, 0],
             [4, 0, 0, 0],
             [5, 0, 0, 0],
-            [6, 1, 0, 0],
+            [6, 1, 64, 0],
+            [7, 1, 0, 0],
         ] {
             assert!(decode_header(header).is_err(), "{header:?}");
         }

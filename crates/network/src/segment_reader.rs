@@ -10,6 +10,7 @@ use tokio::{
 };
 
 use crate::{
+    addresses::AddressExchange,
     error::ConnectionError,
     liveness::Liveness,
     segment::{self, SegmentKind},
@@ -27,8 +28,12 @@ pub(crate) struct RateLimit(DefaultDirectRateLimiter);
 
 impl RateLimit {
     pub fn new(max_count: u32) -> Self {
-        let quota = Quota::with_period(RATE_WINDOW / max_count).zip(max_count.try_into().ok());
-        let (quota, burst_count) = quota.expect("max_count is positive");
+        Self::with_burst(max_count, max_count)
+    }
+
+    pub fn with_burst(max_count: u32, burst_count: u32) -> Self {
+        let quota = Quota::with_period(RATE_WINDOW / max_count).zip(burst_count.try_into().ok());
+        let (quota, burst_count) = quota.expect("both counts are positive");
         Self(DefaultDirectRateLimiter::direct(quota.allow_burst(burst_count)))
     }
 
@@ -44,6 +49,7 @@ pub(crate) struct SegmentReader<'a, R> {
     state: &'a NetworkState,
     peer: &'a Peer,
     liveness: &'a Liveness,
+    exchange: Option<&'a AddressExchange>,
     rate_limit: RateLimit,
     /// The unread contents of the current data segment.
     data_bytes: usize,
@@ -52,9 +58,24 @@ pub(crate) struct SegmentReader<'a, R> {
 }
 
 impl<'a, R: AsyncRead + Unpin> SegmentReader<'a, R> {
-    pub fn new(input: R, state: &'a NetworkState, peer: &'a Peer, liveness: &'a Liveness) -> Self {
+    pub fn new(
+        input: R,
+        state: &'a NetworkState,
+        peer: &'a Peer,
+        liveness: &'a Liveness,
+        exchange: Option<&'a AddressExchange>,
+    ) -> Self {
         let rate_limit = RateLimit::new(SEGMENTS_PER_WINDOW);
-        Self { input, state, peer, liveness, rate_limit, data_bytes: 0, needs_answer: false }
+        Self {
+            input,
+            state,
+            peer,
+            liveness,
+            exchange,
+            rate_limit,
+            data_bytes: 0,
+            needs_answer: false,
+        }
     }
 
     pub async fn read_array<const N: usize>(&mut self) -> Result<[u8; N], ConnectionError> {
@@ -133,11 +154,20 @@ impl<'a, R: AsyncRead + Unpin> SegmentReader<'a, R> {
                 SegmentKind::RedialRequest => {
                     self.peer.redial_requests.deliver_requests(self.input.read_u8().await?);
                 }
+                // Boxed, because its state would enlarge every reader.
+                SegmentKind::Addresses => Box::pin(self.read_address_message(size)).await?,
                 SegmentKind::Acknowledgement | SegmentKind::Keepalive => {}
             }
             self.state.counters.received_bytes.add_count(header.len() + size - self.data_bytes);
         }
         Ok(self.data_bytes)
+    }
+
+    async fn read_address_message(&mut self, byte_count: usize) -> Result<(), ConnectionError> {
+        let exchange = self.exchange.ok_or(ConnectionError::InvalidAddressMessage)?;
+        let mut bytes = vec![0; byte_count];
+        self.input.read_exact(&mut bytes).await?;
+        exchange.receive_message(self.state, self.peer, &bytes).await
     }
 
     async fn read_acknowledgements(&mut self, byte_count: usize) -> io::Result<()> {

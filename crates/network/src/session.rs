@@ -13,7 +13,7 @@ use tokio::{
 use crate::{
     class::{PerClass, TrafficClass},
     connection::{Connection, ConnectionInfo},
-    dialer::Dialer,
+    dialer::{ControlDialer, DataDialer},
     error::ConnectionError,
     handshake::Purpose,
     inbox::ControlEvent,
@@ -46,7 +46,7 @@ impl SessionTask {
     }
 
     async fn maintain_sessions(mut self) {
-        let mut dialer = self.create_dialer();
+        let mut dialer = ControlDialer::new(self.state.clone(), self.peer.clone());
         let (node, mut replacement, mut last_session_id) = (self.peer.node, None, 0);
         let peer = self.peer.clone();
         while !*peer.is_removed.borrow() {
@@ -82,16 +82,16 @@ impl SessionTask {
         }
     }
 
-    fn create_dialer(&self) -> Dialer {
-        Dialer::new(self.state.clone(), self.peer.clone())
-    }
-
     /// Both sides agree on this, because an observer's index is above all members' on both.
     fn is_preferred_dialer(&self) -> bool {
         self.state.node > self.peer.node
     }
 
-    async fn establish_control(&mut self, dialer: &mut Dialer, last_session_id: u64) -> Connection {
+    async fn establish_control(
+        &mut self,
+        dialer: &mut ControlDialer,
+        last_session_id: u64,
+    ) -> Connection {
         let is_preferred_dialer = self.is_preferred_dialer();
         let session_id =
             if is_preferred_dialer { rand::random() } else { last_session_id.wrapping_add(1) };
@@ -125,7 +125,7 @@ impl SessionTask {
             if session.is_dialer {
                 let purpose = Purpose { class, ..session.purpose };
                 data_tasks[class].spawn(redial_until_timeout(
-                    self.create_dialer(),
+                    DataDialer::new(self.state.clone(), self.peer.clone(), session.remote_address),
                     self.peer.clone(),
                     purpose,
                     timeouts,
@@ -174,7 +174,7 @@ impl SessionTask {
 
 /// Returns once a connection cannot be replaced.
 async fn redial_until_timeout(
-    mut dialer: Dialer,
+    mut dialer: DataDialer,
     peer: Arc<Peer>,
     purpose: Purpose,
     timeouts: Timeouts,

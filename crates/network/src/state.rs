@@ -21,6 +21,7 @@ use tokio::{
 
 use crate::{
     address_cache::AddressCache,
+    addresses::{AddressState, OpenExchange},
     boot_registry::{Boot, BootRegistry, Verdict},
     class::{
         CONNECTIONS_PER_PEER, PerClass, TrafficClass, get_peer_quota_bytes, get_relay_quota_bytes,
@@ -49,8 +50,10 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 pub(crate) struct Peer {
     pub node: NodeIndex,
     pub identity: NodeIdentity,
+    /// Its entry in `network.peers`.
     pub address: Mutex<Option<String>>,
     pub address_cache: AddressCache,
+    pub address_exchange: OpenExchange,
     /// Where its last authenticated connection came from.
     pub last_source: Mutex<Option<IpAddr>>,
     /// Whether a later table lacks this peer, which ends its session task.
@@ -81,6 +84,7 @@ impl Peer {
             identity,
             address: Mutex::default(),
             address_cache: AddressCache::default(),
+            address_exchange: Mutex::default(),
             last_source: Mutex::default(),
             is_removed: watch::Sender::default(),
             received_markers: ReceivedMarkers::default(),
@@ -154,12 +158,12 @@ impl Peer {
         }
     }
 
-    pub fn log_handshake_failure(&self, error: &ConnectionError) {
-        let (peer, address) = (self.node, self.address.lock().clone());
+    pub fn log_handshake_failure(&self, address: &dyn std::fmt::Display, error: &ConnectionError) {
+        let peer = self.node;
         if error.needs_operator() && self.admit_warning() {
-            tracing::warn!(%peer, address, %error, "cannot connect to peer");
+            tracing::warn!(%peer, %address, %error, "cannot connect to peer");
         } else {
-            tracing::debug!(%peer, address, %error, "cannot connect to peer");
+            tracing::debug!(%peer, %address, %error, "cannot connect to peer");
         }
     }
 }
@@ -179,6 +183,7 @@ pub(crate) struct NetworkState {
     pub settings: Mutex<PeerSettings>,
     pub table: RwLock<Arc<PeerTable>>,
     pub added_peers: mpsc::UnboundedSender<AddedPeer>,
+    pub addresses: AddressState,
     pub handovers: HandoverExchange,
     pub handshake_thread: HandshakeThread,
     pub dial_pacer: DialPacer,
@@ -223,6 +228,7 @@ impl NetworkState {
                 peer.is_removed.send_replace(true);
             }
         }
+        self.addresses.update_local_record(&table, &self.spec.chain_id, (self.read_clock)());
         (*settings, *self.table.write()) = (edited, Arc::new(table));
         added_peers.into_iter().for_each(|added| _ = self.added_peers.send(added));
         Ok(())

@@ -35,8 +35,20 @@ const PRIVATE_KEY_PREFIX: &[u8] =
 /// The DER bytes before the key in an Ed25519 SubjectPublicKeyInfo (RFC 8410, section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
-/// An ALPN name is this, followed by a protocol version in decimal.
+/// An ALPN name is this, a protocol version in decimal and, unless it is 0, a dot and a revision.
 const ALPN_PREFIX: &str = "slotfin/";
+
+/// The optional messages of the transport that a release understands. Unlike a protocol version, a
+/// revision needs no activation: a connection has the highest that both sides support.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WireRevision(pub u32);
+
+impl WireRevision {
+    /// Adds address records.
+    pub const ADDRESSES: Self = Self(1);
+    /// The highest revision that this release supports.
+    pub const LATEST: Self = Self::ADDRESSES;
+}
 
 fn load_key(seed: &[u8; 32]) -> Result<CertifiedKey, Error> {
     let key = aws_lc_rs::sign::any_eddsa_type(&[PRIVATE_KEY_PREFIX, seed].concat().into())?;
@@ -58,17 +70,25 @@ pub(crate) fn get_peer_identity(stream: &TlsStream) -> Option<NodeIdentity> {
     parse_identity(stream.get_ref().1.peer_certificates()?.first()?)
 }
 
-fn format_alpn_name(version: ProtocolVersion) -> Vec<u8> {
-    format!("{ALPN_PREFIX}{version}").into()
+/// In the order of preference, because a server selects the first of its names that the client offers.
+fn list_alpn_names(max_version: ProtocolVersion, max_revision: WireRevision) -> Vec<Vec<u8>> {
+    let names = (ProtocolVersion::BASE.0..=max_version.0).flat_map(|version| {
+        (0..=max_revision.0).map(move |revision| match revision {
+            0 => format!("{ALPN_PREFIX}{version}"),
+            _ => format!("{ALPN_PREFIX}{version}.{revision}"),
+        })
+    });
+    names.rev().map(String::into_bytes).collect()
 }
 
-/// The highest protocol version that both sides of `stream` support; `None` if one has named none.
-pub(crate) fn get_negotiated_version(stream: &TlsStream) -> Option<ProtocolVersion> {
-    str::from_utf8(stream.get_ref().1.alpn_protocol()?)
-        .ok()?
-        .strip_prefix(ALPN_PREFIX)?
-        .parse()
-        .ok()
+/// The highest version and revision that both sides of `stream` support; `None` if one has named none.
+pub(crate) fn get_negotiated_version(
+    stream: &TlsStream,
+) -> Option<(ProtocolVersion, WireRevision)> {
+    let name = str::from_utf8(stream.get_ref().1.alpn_protocol()?).ok()?;
+    let numbers = name.strip_prefix(ALPN_PREFIX)?;
+    let (version, revision) = numbers.split_once('.').unwrap_or((numbers, "0"));
+    Some((version.parse().ok()?, WireRevision(revision.parse().ok()?)))
 }
 
 /// Both roles of the TLS handshake.
@@ -84,7 +104,7 @@ impl TlsEndpoint {
     pub fn new(
         seed: &[u8; 32],
         allowed_identities: Option<HashSet<NodeIdentity>>,
-        max_version: ProtocolVersion,
+        (max_version, max_revision): (ProtocolVersion, WireRevision),
     ) -> Result<Self, Error> {
         // With the default groups, a dialer also computes a P-384 key share that is never used.
         let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768];
@@ -103,9 +123,7 @@ impl TlsEndpoint {
             .with_custom_certificate_verifier(verifier)
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key)));
         client.resumption = Resumption::disabled();
-        // A server selects the first of its names that the client offers.
-        let versions = (ProtocolVersion::BASE.0..=max_version.0).rev().map(ProtocolVersion);
-        server.alpn_protocols = versions.map(format_alpn_name).collect();
+        server.alpn_protocols = list_alpn_names(max_version, max_revision);
         client.alpn_protocols.clone_from(&server.alpn_protocols);
         Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
     }
@@ -218,6 +236,7 @@ mod tests {
     const SERVER_SEED: [u8; 32] = [1; 32];
     const CLIENT_SEED: [u8; 32] = [2; 32];
     const UNLISTED_SEED: [u8; 32] = [3; 32];
+    const VERSION: (ProtocolVersion, WireRevision) = (ProtocolVersion::BASE, WireRevision(0));
 
     /// Connects a client that presents the key of `claimed_seed` and signs with `signing_seed`.
     async fn authenticate_client(
@@ -226,11 +245,9 @@ mod tests {
     ) -> Option<NodeIdentity> {
         let allow_seed = |seed| HashSet::from([derive_identity(seed).unwrap()]);
         let server =
-            TlsEndpoint::new(&SERVER_SEED, Some(allow_seed(&CLIENT_SEED)), ProtocolVersion::BASE)
-                .unwrap();
+            TlsEndpoint::new(&SERVER_SEED, Some(allow_seed(&CLIENT_SEED)), VERSION).unwrap();
         let mut client =
-            TlsEndpoint::new(&signing_seed, Some(allow_seed(&SERVER_SEED)), ProtocolVersion::BASE)
-                .unwrap();
+            TlsEndpoint::new(&signing_seed, Some(allow_seed(&SERVER_SEED)), VERSION).unwrap();
         let key = CertifiedKey::new(
             load_key(&claimed_seed).unwrap().cert,
             load_key(&signing_seed).unwrap().key,
@@ -246,6 +263,12 @@ mod tests {
         let (accepted, _) =
             tokio::join!(server.accept_stream(server_socket), client.connect_stream(client_socket));
         get_peer_identity(&accepted.ok()?)
+    }
+
+    #[test]
+    fn the_alpn_names_are_fixed() {
+        let expected = ["slotfin/6.1", "slotfin/6", "slotfin/5.1", "slotfin/5"].map(str::as_bytes);
+        assert_eq!(list_alpn_names(ProtocolVersion(6), WireRevision(1)), expected);
     }
 
     #[tokio::test]

@@ -2,7 +2,10 @@
 
 use ssz::{Decode, Encode};
 
-use crate::{DataDirectory, Result, double_buffer::DoubleBuffer};
+use crate::{
+    DataDirectory, Disk, Result,
+    double_buffer::{DoubleBuffer, read_newest_value},
+};
 
 /// A checksummed value that is replaced atomically.
 pub struct ValueFile<T> {
@@ -15,6 +18,11 @@ impl<T: Encode + Decode> ValueFile<T> {
     pub fn open(directory: &DataDirectory, name: &str) -> Result<(Self, Option<T>)> {
         let (buffer, value) = DoubleBuffer::open(&*directory.disk, name)?;
         Ok((Self { buffer, _directory: directory.clone() }, value))
+    }
+
+    /// The newest intact value of `name` on `disk`. It takes no lock, and writes nothing.
+    pub fn read_value(disk: &dyn Disk, name: &str) -> Result<Option<T>> {
+        read_newest_value(disk, name)
     }
 
     /// Makes `value` durable.

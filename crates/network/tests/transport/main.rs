@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a failed setup step fails the test")]
 
+mod addresses;
 #[cfg(target_os = "linux")]
 mod coding;
 mod data_connections;

@@ -12,13 +12,13 @@ fn start_star(max_versions: &[u32]) -> Vec<TestNode> {
     let (spec, mut nodes) = (Arc::new(make_spec(max_versions.len())), Vec::<TestNode>::new());
     for (index, max_version) in max_versions.iter().enumerate() {
         let peers = Vec::from_iter(nodes.first().map(|hub| (get_identity(0), hub.address)));
-        nodes.push(TestNode::start_with_version(
+        nodes.push(TestNode::start_with_setup(
             spec.clone().into(),
             NodeIndex(index as u32),
             index,
             bind_listener(),
             peers,
-            ProtocolVersion(*max_version),
+            |setup| setup.max_version = ProtocolVersion(*max_version),
         ));
     }
     nodes
