@@ -3,16 +3,19 @@
 //! Blocks that no peer serves are skipped by their headers, and tried again in the next pass.
 //! Only the first pass crosses them without pauses, so a permanent gap causes few requests.
 
+pub(crate) mod archive;
+
 use std::collections::BTreeMap;
 
 use slotfin_storage::MissingRange;
 use slotfin_types::{BlockHeader, Hash, Height, NodeIndex, Topic, UnixMs};
 
+use self::archive::ArchivedBlocks;
 use crate::{
     ChainError, ChainView,
     context::Context,
     download::{BodyDownloads, BodyPurpose, BodyStatus, BodyWindow, HeaderChain},
-    job::Task,
+    job::{FetchedBlock, Task},
     message::{HeaderRun, Request},
 };
 
@@ -43,6 +46,23 @@ pub(crate) struct Backfill {
     remainders: BTreeMap<Height, MissingRange>,
     /// By the first height of a range: the lowest height that any pass has skipped.
     lowest_skipped_heights: BTreeMap<Height, Height>,
+    /// The blocks from an archive, until all of them are written.
+    archived_blocks: Option<ArchivedBlocks>,
+    /// When an archive last supplied blocks, and the highest of them.
+    last_archive_delivery: Option<(UnixMs, Height)>,
+}
+
+/// The blocks of one write.
+fn collect_job_blocks(mut take_block: impl FnMut() -> Option<FetchedBlock>) -> Vec<FetchedBlock> {
+    let (mut blocks, mut payment_count) = (Vec::new(), 0);
+    while blocks.len() < MAX_JOB_BLOCK_COUNT
+        && payment_count < MAX_JOB_PAYMENT_COUNT
+        && let Some(fetched) = take_block()
+    {
+        payment_count += fetched.block.header.payment_count;
+        blocks.push(fetched);
+    }
+    blocks
 }
 
 impl Backfill {
@@ -52,6 +72,28 @@ impl Backfill {
 
     pub fn complete_write(&mut self) {
         self.is_writing = false;
+    }
+
+    /// The sender passes the next blocks only once these are written.
+    pub fn add_archived_blocks(&mut self, now: UnixMs, archived: ArchivedBlocks) {
+        let height = archived.blocks.front().map(|fetched| fetched.block.header.height);
+        self.last_archive_delivery = height.map(|height| (now, height));
+        self.archived_blocks = Some(archived);
+    }
+
+    fn start_write(&mut self, context: &mut Context, blocks: Vec<FetchedBlock>) -> bool {
+        self.is_writing = !blocks.is_empty();
+        if self.is_writing {
+            context.start_task(Task::StageBackfill(blocks));
+        }
+        self.is_writing
+    }
+
+    /// Whether an archive is filling `range`, so that peers would only repeat its blocks.
+    fn is_filled_by_archive(&self, context: &Context, range: &MissingRange) -> bool {
+        self.last_archive_delivery.is_some_and(|(time, height)| {
+            range.last <= height && !context.has_elapsed(time, context.get_timing().slot_ms())
+        })
     }
 
     /// Returns true once in each `sync_retry_ms` in which no peer serves the next header or body.
@@ -122,6 +164,11 @@ impl Backfill {
         if self.is_writing {
             return false;
         }
+        let blocks = collect_job_blocks(|| self.archived_blocks.as_mut()?.blocks.pop_front());
+        if self.start_write(context, blocks) {
+            return true;
+        }
+        self.archived_blocks = None;
         let ranges = view.get_reader().get_missing_ranges();
         let may_split = |header: &BlockHeader| {
             ranges.len()
@@ -147,6 +194,10 @@ impl Backfill {
             }
             return false;
         };
+        if self.is_filled_by_archive(context, &range) {
+            self.chain = None;
+            return false;
+        }
         self.first_height = range.first;
         self.chain.take_if(|chain| {
             chain.headers.back().map_or(chain.next_root, |(root, _)| *root) != range.last_root
@@ -160,22 +211,14 @@ impl Backfill {
             self.skip_blocks(context, |_, header| !may_split(header));
             return true;
         }
-        let (mut blocks, mut payment_count) = (Vec::new(), 0);
-        while blocks.len() < MAX_JOB_BLOCK_COUNT
-            && payment_count < MAX_JOB_PAYMENT_COUNT
-            && let Some((root, header)) = chain.headers.back()
-            && let BodyStatus::Valid(fetched) =
-                bodies.get_status(root, header, BodyPurpose::Backfill)
-        {
-            payment_count += header.payment_count;
-            blocks.push(fetched);
-            chain.headers.pop_back();
-        }
-        self.is_writing = !blocks.is_empty();
-        if self.is_writing {
-            context.start_task(Task::StageBackfill(blocks));
-        }
-        self.is_writing
+        let blocks = collect_job_blocks(|| {
+            let (root, header) = chain.headers.back()?;
+            match bodies.get_status(root, header, BodyPurpose::Backfill) {
+                BodyStatus::Valid(fetched) => chain.headers.pop_back().map(|_| fetched),
+                _ => None,
+            }
+        });
+        self.start_write(context, blocks)
     }
 
     pub fn handle_headers(

@@ -19,6 +19,9 @@ pub struct ChainConfig {
     /// It is off because the node can then serve neither their receipts and statuses nor a peer's
     /// backfill. Turn it on only where other nodes keep the history. See `journal/chain-sync.md`.
     pub retained_blocks: Option<u64>,
+    /// The archives, as URLs or directories, from which the driver reads missing blocks.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub archive_urls: Vec<String>,
     /// The number of payments that one payment stands for in a download. It is not a configuration
     /// key: only a simulator that samples payments sets it, to one value on all nodes.
     #[serde(skip)]
@@ -35,6 +38,7 @@ impl Default for ChainConfig {
             snapshot_interval_blocks: None,
             snapshot_interval_payments: None,
             retained_blocks: None,
+            archive_urls: Vec::new(),
             payment_scale: NonZeroU32::MIN,
             max_protocol_version: ProtocolVersion::LATEST,
         }

@@ -52,6 +52,8 @@ pub enum ChainInput {
     Handover(Arc<Handover>),
     /// Asks each reachable member which members it reaches.
     QuerySessions(SessionSender),
+    /// Missing blocks, from [`crate::ChainView::read_missing_blocks`].
+    ArchivedBlocks(crate::backfill::archive::ArchivedBlocks),
     /// A job ended.
     JobDone(JobResult),
 }

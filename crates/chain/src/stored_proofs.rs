@@ -32,6 +32,16 @@ pub(crate) fn select_servable_proof(
     .filter(|proof| is_within_limits(&spec.membership, &proof.certificate))
 }
 
+impl crate::EpochRegistry {
+    /// Like a node, turns a stored finality proof into one within the limits, if it can.
+    pub fn select_servable_proof(
+        sets: &ValidatorSets,
+        stored: CertifiedCheckpoint,
+    ) -> Option<CertifiedCheckpoint> {
+        select_servable_proof(sets, stored)
+    }
+}
+
 /// Minimizes `stored`, and if that is not enough, merges the pieces of each vote message at the
 /// modelled cost (R10). `None` if `stored` is within the limits, or cannot be brought within them.
 pub fn shrink_certificate(

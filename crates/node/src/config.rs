@@ -112,6 +112,7 @@ impl NodeConfig {
         let config: Self = parse_config_text(text)?;
         check_clock_advance(config.clock_advance_ms)?;
         config.network.validate_lists()?;
+        crate::archives::check_locations(&config.chain)?;
         Ok(config)
     }
 
@@ -130,6 +131,7 @@ impl NodeConfig {
         ];
         let paths = required.into_iter().chain(optional.into_iter().flatten());
         resolve_config_paths(base_directory, paths, &mut self.api);
+        crate::archives::resolve_locations(base_directory, &mut self.chain);
     }
 }
 
@@ -259,6 +261,7 @@ mod tests {
         for (text, expected) in [
             ("[api]\nlisten = 'nowhere'".to_owned(), "api.listen"),
             ("[network]\nlisen = '127.0.0.1:1'".to_owned(), "lisen"),
+            ("[chain]\narchive_urls = ['a', 'ftp://b']".to_owned(), "chain.archive_urls[1]"),
             ("[network]\nobservers = ['12']".to_owned(), "network.observers[0]"),
             (format!("[network]\npeers = [{}]", peer("localhost")), "network.peers[0].address"),
             (

@@ -234,8 +234,12 @@ impl DataDirectory {
     }
 
     pub(crate) fn acquire_lock(disk: Arc<dyn Disk>, spec: &ChainSpec) -> Result<Self> {
-        Ok(Self {
-            _lock: Arc::new(disk.acquire_lock()?),
+        Ok(Self::from_lock(disk.clone(), spec, disk.acquire_lock()?))
+    }
+
+    pub(crate) fn from_lock(disk: Arc<dyn Disk>, spec: &ChainSpec, lock: DiskLock) -> Self {
+        Self {
+            _lock: Arc::new(lock),
             disk,
             chain_id: spec.chain_id,
             genesis_header: spec.genesis_header,
@@ -247,7 +251,7 @@ impl DataDirectory {
             is_initialized: Arc::default(),
             has_recorded_key: Arc::default(),
             saved_lock_round: Arc::default(),
-        })
+        }
     }
 
     /// Fails if a release that supports no version above `max_version` would refuse the directory.

@@ -89,7 +89,7 @@ impl StorageError {
 
     /// Whether stored data is absent, truncated, corrupt or on an unreadable sector, as opposed to
     /// a failure of the environment such as a permission or a descriptor limit.
-    pub(crate) fn is_data_loss(&self) -> bool {
+    pub fn is_data_loss(&self) -> bool {
         const EIO: i32 = 5;
         let Self::Io { operation: "open" | "read", cause, .. } = self else { return false };
         self.is_not_found()

@@ -76,7 +76,7 @@ fn copy_and_report(
         spec,
         owner,
         &create_proof_verifier(sets, source)?,
-        &mut create_progress_printer("read"),
+        &mut create_progress_printer("read down"),
     )?;
     for description in &report.omitted_records {
         eprintln!("warning: the copy omits a torn or corrupt record: {description}");

@@ -26,7 +26,7 @@ pub struct NodeOptions {
     urls: Vec<String>,
     /// Use nodes of this chain only [default: the chain of the first node that answers]
     #[arg(long, env = "SLOTFIN_CHAIN_ID", value_name = "HEX")]
-    chain_id: Option<Hash>,
+    pub chain_id: Option<Hash>,
     /// Stop retrying a request after this many seconds
     #[arg(long, value_name = "S", default_value_t = 10)]
     retry_timeout_s: u32,

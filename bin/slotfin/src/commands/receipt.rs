@@ -10,6 +10,7 @@ use slotfin_types::{
 };
 
 use super::{
+    archive::fetch_archived_receipt,
     client_options::NodeOptions,
     output::Output,
     output_file::write_output_file,
@@ -45,6 +46,9 @@ struct FetchArgs {
     /// Write the receipt to this new file [default: standard output]
     #[arg(long = "out", value_name = "FILE")]
     output_file: Option<PathBuf>,
+    /// Build the receipt from this archive, a directory or URL, and ask no node; may be repeated
+    #[arg(long = "archive", value_name = "LOCATION")]
+    archives: Vec<String>,
     #[command(flatten)]
     nodes: NodeOptions,
 }
@@ -79,16 +83,17 @@ pub fn run(Args { action, output }: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn fetch_receipt(args: &FetchArgs, output: Output) -> anyhow::Result<ExitCode> {
-    args.nodes.run_with_client(async |client| {
-        let receipt = client.fetch_receipt(args.id).await?;
-        let text = serde_json::to_string_pretty(&receipt)?;
-        let Some(path) = &args.output_file else { return output.print_result(&receipt, &text) };
-        let file = path.display().to_string();
-        write_output_file(path, &(text + "\n"), "a receipt of this payment", |old_text| {
-            serde_json::from_str(old_text).is_ok_and(|old: Receipt| old.id == args.id)
-        })?;
-        output.print_result(&json!({ "id": args.id, "file": file }), &format!("wrote {file}"))
-    })
+    let receipt = match &args.archives[..] {
+        [] => args.nodes.run_with_client(async |client| Ok(client.fetch_receipt(args.id).await?)),
+        locations => fetch_archived_receipt(locations, args.nodes.chain_id, &args.id),
+    }?;
+    let text = serde_json::to_string_pretty(&receipt)?;
+    let Some(path) = &args.output_file else { return output.print_result(&receipt, &text) };
+    let file = path.display().to_string();
+    write_output_file(path, &(text + "\n"), "a receipt of this payment", |old_text| {
+        serde_json::from_str(old_text).is_ok_and(|old: Receipt| old.id == args.id)
+    })?;
+    output.print_result(&json!({ "id": args.id, "file": file }), &format!("wrote {file}"))
 }
 
 fn check_field<T: PartialEq + Display>(

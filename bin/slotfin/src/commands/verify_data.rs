@@ -34,8 +34,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let directory = DataDirectory::open_existing(Arc::new(RealDisk::new(&config.data_dir)), &spec)?;
     let sets = load_sets(&config, &spec, &config.data_dir)?;
     let is_proof_valid = create_proof_verifier(sets, &config.data_dir)?;
-    let report =
-        verify_directory(&directory, &is_proof_valid, &mut create_progress_printer("verified"))?;
+    let report = verify_directory(
+        &directory,
+        &is_proof_valid,
+        &mut create_progress_printer("verified down"),
+    )?;
     if args.json {
         writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&report)?)?;
     } else {
@@ -53,15 +56,20 @@ pub fn create_proof_verifier(
         EpochKeys::new(sets.clone(), ValidatorKeys::from_trusted_genesis(&sets.get_latest())?);
     let store = EpochStore::from_disk(Arc::new(RealDisk::new(data_directory)));
     Ok(move |proof: &CertifiedCheckpoint| {
-        let find_spec = || sets.get_for_round(proof.checkpoint.round);
         // A running node may have entered an epoch since `sets` were loaded.
-        let spec =
-            find_spec().or_else(|| store.load_handovers(&sets).ok().and_then(|()| find_spec()));
-        // An oversized proof is no defect: a node shrinks it before serving it.
-        spec.and_then(|spec| proof.certificate.minimize(&spec.membership).ok()?.get_finality())
-            .is_some_and(|finality| finality.checkpoint == proof.checkpoint)
-            && keys.verify_certificate(&proof.certificate)
+        (sets.get_for_round(proof.checkpoint.round).is_some()
+            || store.load_handovers(&sets).is_ok())
+            && is_valid_proof(&keys, proof)
     })
+}
+
+/// Whether the validators of its epoch have finalized the checkpoint of `proof`. An oversized proof is
+/// no defect: a node shrinks it before serving it.
+pub fn is_valid_proof(keys: &EpochKeys, proof: &CertifiedCheckpoint) -> bool {
+    (keys.get_sets().get_for_round(proof.checkpoint.round))
+        .and_then(|spec| proof.certificate.minimize(&spec.membership).ok()?.get_finality())
+        .is_some_and(|finality| finality.checkpoint == proof.checkpoint)
+        && keys.verify_certificate(&proof.certificate)
 }
 
 /// Returns a function that prints `verb` and a height, at most once in `PROGRESS_INTERVAL`.
@@ -70,7 +78,7 @@ pub fn create_progress_printer(verb: &str) -> impl FnMut(Height) {
     move |height| {
         if printed_at.elapsed() >= PROGRESS_INTERVAL {
             printed_at = Instant::now();
-            eprintln!("{verb} down to height {height}");
+            eprintln!("{verb} to height {height}");
         }
     }
 }

@@ -3,11 +3,13 @@
 #![allow(clippy::unwrap_used, reason = "a failed setup step fails the test")]
 
 mod allowances;
+mod archives;
 mod blocked_files;
 mod deployment;
 mod foreign_files;
 mod halts;
 mod harness;
+mod history;
 mod membership;
 mod monitoring;
 mod recovery;

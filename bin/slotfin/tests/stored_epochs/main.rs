@@ -2,6 +2,7 @@
 //! Never regenerate `fixtures/6266c6c`.
 #![allow(clippy::unwrap_used, reason = "a failed setup step fails the test")]
 
+mod archives;
 mod evidence;
 mod fixture;
 mod handovers;

@@ -52,7 +52,7 @@ type CopyProgress<'a> = &'a mut dyn FnMut(Height);
 
 /// A node saves a lock and a commit record in each slot, and an attempt takes milliseconds.
 const MAX_CAPTURE_ATTEMPTS: usize = 1_000;
-const COPY_CHUNK_BYTES: usize = 8 << 20;
+pub(crate) const COPY_CHUNK_BYTES: usize = 8 << 20;
 /// The directories whose files are opened at one instant, and copied afterwards.
 pub(crate) const COPIED_DIRECTORIES: [&str; 4] =
     [STAGED_DIRECTORY, SNAPSHOT_DIRECTORY, INTAKE_DIRECTORY, EPOCHS_DIRECTORY];
@@ -141,7 +141,7 @@ fn capture_directory(source: &dyn Disk, omissions: &Omissions) -> Result<Capture
 }
 
 /// Writes the first `length` bytes of `file`, and then `suffix`, to `path`.
-fn copy_file(
+pub(crate) fn copy_file(
     file: &dyn DiskFile,
     length: u64,
     suffix: &[u8],

@@ -172,7 +172,7 @@ impl ChainReader {
 
     /// The root of the finalized block at `height`. Fails with [`StorageError::Unlinked`] if neither
     /// the file nor the record supplies a header on the way.
-    pub(super) fn derive_root(&self, height: Height) -> Result<Hash> {
+    pub(crate) fn derive_root(&self, height: Height) -> Result<Hash> {
         let view = self.get_view();
         if let Some(root) = view.roots.recent_roots.get(&height) {
             return Ok(root);

@@ -3,6 +3,7 @@
 
 mod account_keys;
 mod activation;
+mod archive;
 mod backup;
 mod backup_updates;
 mod chain;

@@ -1,0 +1,293 @@
+//! Exports of a directory that changes, has gaps or fails, and reads of damaged archives.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use slotfin_storage::*;
+use slotfin_types::*;
+
+use crate::{backup::ChangingDisk, fixtures::*};
+
+const FIRST_FILE: &str = "blocks/000000000001.blocks";
+
+fn export_from(
+    source: Arc<dyn Disk>,
+    destination: &MemoryDisk,
+    first_height: Option<u64>,
+) -> Result<ExportReport> {
+    let file = MemoryDisk::default().open_file("genesis", OpenMode::Create).unwrap();
+    let setup = ExportSetup {
+        source,
+        destination: Arc::new(destination.clone()),
+        sets: Arc::new(make_spec()).into(),
+        genesis_files: [&*file, &*file],
+        first_height: first_height.map(Height),
+        select_proof: &|proof| Ok(Some(proof)),
+    };
+    export_archive(setup, &mut drop)
+}
+
+fn export_disk(source: &MemoryDisk, destination: &MemoryDisk) -> Result<ExportReport> {
+    export_from(Arc::new(source.clone()), destination, None)
+}
+
+fn open_archive(disk: &MemoryDisk) -> Result<Archive> {
+    Archive::open(Box::new(Arc::new(disk.clone())), Some(make_spec().chain_id))
+}
+
+/// A directory in which each third of `blocks`, and the last, has a proof.
+fn create_source(blocks: &[Arc<Block>]) -> (MemoryDisk, ChainStore) {
+    let disk = MemoryDisk::default();
+    let mut store = open_store(&disk).0;
+    finalize_runs(&mut store, blocks);
+    (disk, store)
+}
+
+fn finalize_runs(store: &mut ChainStore, blocks: &[Arc<Block>]) {
+    for run in blocks.chunks(3) {
+        store.finalize(&certify_block(run.last().unwrap(), 1), run).unwrap();
+    }
+}
+
+fn read_bytes(disk: &MemoryDisk, path: &str) -> Vec<u8> {
+    disk.open_file(path, OpenMode::Read).unwrap().read_available(0, usize::MAX).unwrap()
+}
+
+fn write_bytes(disk: &MemoryDisk, path: &str, bytes: &[u8]) {
+    disk.open_file(path, OpenMode::Create).unwrap().write_at(0, bytes).unwrap();
+}
+
+/// Asserts that `receipt` links the payment at `index` of `block` to a proof.
+fn assert_receipt(receipt: &Receipt, block: &Block, index: usize) {
+    assert_eq!((receipt.payment, receipt.outcome), (block.payments[index], block.outcomes[index]));
+    assert_eq!(receipt.check_structure(&make_spec()), Ok(&block.header));
+}
+
+/// Asserts that the archive has exactly `blocks`, and a receipt for each of their payments.
+fn assert_archived(disk: &MemoryDisk, blocks: &[Arc<Block>]) {
+    let archive = open_archive(disk).unwrap();
+    let (index, last) = (archive.get_index(), blocks.last().unwrap().header);
+    assert_eq!(index.first_height, blocks[0].header.height);
+    assert_eq!((index.height, index.root), (last.height, last.compute_root()));
+    let mut expected_blocks = blocks.iter().rev();
+    for last_height in archive.list_last_heights() {
+        let mut file = archive.open_file(last_height).unwrap().with_read_ahead();
+        for header in file.list_headers().iter().rev() {
+            assert_eq!(
+                file.read_block(header.height).unwrap().0,
+                **expected_blocks.next().unwrap()
+            );
+        }
+    }
+    for block in blocks.iter().rev().take(40) {
+        for (index, (id, _)) in list_expected_lookups(block).iter().enumerate() {
+            assert_receipt(&archive.build_receipt(id).unwrap().unwrap(), block, index);
+        }
+    }
+}
+
+#[track_caller]
+fn assert_error<T>(result: Result<T>, expected_text: &str) {
+    let text = result.err().expect("it succeeded").to_string();
+    assert!(text.contains(expected_text), "{text}");
+}
+
+#[test]
+fn exports_append_files_that_end_with_a_proof_and_change_no_earlier_one() {
+    let (chain, archive) = (make_chain(1, 1_030, 3), MemoryDisk::default());
+    let (source, mut store) = create_source(&[]);
+    assert_eq!(export_disk(&source, &archive).unwrap().height, Height(0));
+    finalize_runs(&mut store, &chain[1..=1_010]);
+    assert_eq!(export_disk(&source, &archive).unwrap().block_count, 1_010);
+    let first_bytes = read_bytes(&archive, FIRST_FILE);
+    finalize_runs(&mut store, &chain[1_011..]);
+    for expected_count in [20, 0] {
+        assert_eq!(export_disk(&source, &archive).unwrap().block_count, expected_count);
+    }
+    assert_eq!(read_bytes(&archive, FIRST_FILE), first_bytes);
+    let last_heights =
+        open_archive(&archive).unwrap().list_last_heights().map(|it| it.0).collect::<Vec<_>>();
+    assert_eq!(last_heights, [1_030, 1_010, 1_002]);
+    assert_archived(&archive, &chain[1..]);
+    let absent_id = PaymentId::new(chain[1_005].header.slot.0 as u32, &Hash([7; 32]));
+    assert_eq!(open_archive(&archive).unwrap().build_receipt(&absent_id).unwrap(), None);
+}
+
+/// Releases read each other's archives, so these bytes never change.
+#[test]
+fn the_format_is_frozen() {
+    let archive = MemoryDisk::default();
+    export_disk(&create_source(&make_chain(2, 20, 3)[1..]).0, &archive).unwrap();
+    let bytes = ["archive.json", FIRST_FILE].map(|path| read_bytes(&archive, path));
+    assert_eq!(
+        hash_parts(&[&bytes.concat()]).to_string(),
+        "a141603d75f2631b03fc1945130cbbac5be339cb85869282892cc9a314dc740b"
+    );
+}
+
+#[test]
+fn an_export_needs_no_help_from_a_node_that_finalizes_between_its_operations() {
+    let (chain, archive) = (make_chain(3, 150, 3), MemoryDisk::default());
+    let (disk, mut store) = create_source(&chain[1..=3]);
+    let mut runs = Vec::from_iter(chain[4..].chunks(3).map(<[_]>::to_vec)).into_iter();
+    let mut step_count = 0;
+    let run_node_step = Mutex::new(move || {
+        step_count += 1;
+        (step_count % 7 == 0).then(|| runs.next().map(|run| finalize_runs(&mut store, &run)));
+    });
+    let source = Arc::new(ChangingDisk { disk, run_node_step });
+    let mut export_count = 0;
+    while export_from(source.clone(), &archive, None).unwrap().height < Height(150) {
+        export_count += 1;
+    }
+    assert!(export_count > 1);
+    assert_archived(&archive, &chain[1..]);
+}
+
+/// The node stops after each operation of a finalization, among them the commit before the renames.
+#[test]
+fn an_export_succeeds_at_each_step_of_a_finalization() {
+    let chain = make_chain(4, 9, 3);
+    for operation_count in 0.. {
+        let ((source, mut store), archive) = (create_source(&chain[1..=6]), MemoryDisk::default());
+        source.fail_after(operation_count);
+        let result = store.finalize(&certify_block(&chain[9], 1), &chain[7..]);
+        let height = export_disk(&source, &archive).unwrap().height.0 as usize;
+        assert!(height >= 3 && (result.is_err() || height == 9));
+        assert_archived(&archive, &chain[1..=height]);
+        if result.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn an_interrupted_export_loses_nothing_and_the_next_one_completes_it() {
+    let chain = make_chain(5, 12, 3);
+    let [earlier_source, source] = [6, 12].map(|height| create_source(&chain[1..=height]).0);
+    for (is_update, seed) in
+        [false, true].into_iter().flat_map(|it| (0..4).map(move |seed| (it, seed)))
+    {
+        for operation_count in 0.. {
+            let archive = MemoryDisk::default();
+            is_update.then(|| export_disk(&earlier_source, &archive).unwrap());
+            archive.fail_after(operation_count);
+            let result = export_disk(&source, &archive);
+            archive.lose_power(seed);
+            let height = open_archive(&archive).map_or(0, |it| it.get_index().height.0 as usize);
+            assert!(height >= if result.is_ok() { 12 } else { 6 * usize::from(is_update) });
+            (height > 0).then(|| assert_archived(&archive, &chain[1..=height]));
+            export_disk(&source, &archive).unwrap();
+            assert_archived(&archive, &chain[1..]);
+            if result.is_ok() {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn an_export_stops_at_the_last_proof_below_a_gap_or_a_damaged_block() {
+    let (chain, archive) = (make_chain(6, 30, 3), MemoryDisk::default());
+    let (source, mut store) = create_source(&chain[1..=9]);
+    store.finalize_after_gap(&certify_block(&chain[30], 1), &chain[20..]).unwrap();
+    let path = "blocks/00000000/000000000008.block";
+    let bytes = read_bytes(&source, path);
+    write_bytes(&source, path, &bytes[..100]);
+    assert_error(export_disk(&source, &archive), path);
+    assert_archived(&archive, &chain[1..=6]);
+    write_bytes(&source, path, &bytes);
+    for _ in 0..2 {
+        assert_error(
+            export_disk(&source, &archive),
+            "needs block 10, but the node has not yet fetched",
+        );
+        assert_archived(&archive, &chain[1..=9]);
+    }
+    backfill_all(&mut store, &chain).unwrap();
+    finalize_runs(&mut store, &chain[30..]);
+    export_disk(&source, &archive).unwrap();
+    assert_archived(&archive, &chain[1..]);
+}
+
+#[test]
+fn a_pruned_node_starts_an_archive_only_at_an_explicit_height() {
+    let (chain, archive) = (make_chain(7, 180, 1), MemoryDisk::default());
+    let source = MemoryDisk::default();
+    let directory = open_directory(&source).unwrap();
+    let mut store = ChainStore::open(&directory).unwrap().0;
+    finalize_runs(&mut store, &chain[1..]);
+    save_snapshot(&directory, 180).unwrap();
+    store.prune_below(Height(20)).unwrap();
+    assert_error(export_disk(&source, &archive), "has pruned the blocks below height 20");
+    export_from(Arc::new(source.clone()), &archive, Some(20)).unwrap();
+    assert_archived(&archive, &chain[20..]);
+    assert_error(
+        export_from(Arc::new(source.clone()), &archive, Some(21)),
+        "its first height is 20",
+    );
+    assert_eq!(export_disk(&source, &archive).unwrap().first_height, Height(20));
+}
+
+#[test]
+fn an_export_refuses_a_directory_that_the_node_cannot_continue() {
+    let (chain, archive) = (make_chain(8, 9, 3), MemoryDisk::default());
+    let source = create_source(&chain[1..]).0;
+    export_disk(&source, &archive).unwrap();
+    let index = read_bytes(&archive, "archive.json");
+    for (tip_height, expected) in
+        [(6, "above the node's"), (9, "not in the node's"), (12, "not in the node's")]
+    {
+        let other_source = create_source(&make_chain(9, tip_height, 3)[1..]).0;
+        assert_error(export_disk(&other_source, &archive), expected);
+    }
+    let lock = archive.acquire_lock().unwrap();
+    assert_error(export_disk(&source, &archive), "another process is writing");
+    drop(lock);
+    assert_eq!(read_bytes(&archive, "archive.json"), index);
+    assert_error(export_disk(&source, &source.copy_deep()), "but no archive.json");
+    assert_error(export_disk(&MemoryDisk::default(), &archive), "no marker file");
+
+    let (text, chain_id) = (String::from_utf8(index).unwrap(), make_spec().chain_id.to_string());
+    for (edited, expected) in [
+        (text.replace(&chain_id, &Hash([1; 32]).to_string()), "the archive is of chain 0101"),
+        (text.replace(r#""format":1"#, r#""format":2"#), "format is 2"),
+        (text.replace(r#""height":9"#, r#""height":12"#), "files do not ascend"),
+        (text[..50].into(), "not the index of an archive"),
+    ] {
+        write_bytes(&archive, "archive.json", edited.as_bytes());
+        assert_error(export_disk(&source, &archive), expected);
+    }
+}
+
+#[test]
+fn a_damaged_last_file_is_reported_after_the_new_blocks_are_saved() {
+    let (chain, archive) = (make_chain(10, 9, 3), MemoryDisk::default());
+    export_disk(&create_source(&chain[1..=6]).0, &archive).unwrap();
+    let bytes = read_bytes(&archive, FIRST_FILE);
+    write_bytes(&archive, FIRST_FILE, &bytes[..bytes.len() - 1]);
+    assert_error(export_disk(&create_source(&chain[1..]).0, &archive), FIRST_FILE);
+    write_bytes(&archive, FIRST_FILE, &bytes);
+    assert_archived(&archive, &chain[1..]);
+}
+
+#[test]
+fn any_truncation_or_flipped_byte_yields_an_error_or_the_right_receipt() {
+    let (chain, archive) = (make_chain(11, 4, 3), MemoryDisk::default());
+    export_disk(&create_source(&chain[1..]).0, &archive).unwrap();
+    let block = chain.iter().find(|block| !block.payments.is_empty()).unwrap();
+    let (id, bytes) = (list_expected_lookups(block)[0].0, read_bytes(&archive, FIRST_FILE));
+    let build_receipt = |bytes: &[u8]| {
+        write_bytes(&archive, FIRST_FILE, bytes);
+        open_archive(&archive).unwrap().build_receipt(&id)
+    };
+    for offset in 0..bytes.len() {
+        assert_error(build_receipt(&bytes[..offset]), FIRST_FILE);
+        let mut flipped = bytes.clone();
+        flipped[offset] ^= 1 << (offset % 8);
+        match build_receipt(&flipped) {
+            Ok(receipt) => assert_receipt(&receipt.unwrap(), block, 0),
+            result => assert_error(result, FIRST_FILE),
+        }
+    }
+}
