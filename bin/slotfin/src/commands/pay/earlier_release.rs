@@ -76,7 +76,7 @@ fn check_directory(payroll_path: &Path, payer: AccountKey) -> anyhow::Result<()>
             && (path.with_extension("") == *payroll_path || read_payer(&path) == Some(payer))
         {
             bail!(
-                "nothing was sent: {} shows that an earlier release has paid from this directory. {UPGRADE_STEP}",
+                "nothing was sent: {} shows that an earlier release has paid from this wallet. {UPGRADE_STEP}",
                 path.display()
             );
         }
@@ -84,19 +84,25 @@ fn check_directory(payroll_path: &Path, payer: AccountKey) -> anyhow::Result<()>
     Ok(())
 }
 
-/// Fails if the log of an earlier release has a payroll of `payer` with `--repeat NAME`. Replacing that
-/// flag by `--name` would pay it again.
-pub fn check_repeat_name(
+/// Fails if the log of an earlier release has a payroll of `payer` with `--repeat NAME`: replacing that
+/// flag by `--name` would pay it again. Also checks the directory of each payroll in that log, because
+/// the current one may be its copy, or the target of its link.
+pub fn check_payer_log(
     directory: &StateDirectory,
     payer: AccountKey,
     name: &LaneName,
 ) -> anyhow::Result<()> {
-    let lines = directory.iter_lines(&format!("payrolls-{payer}-"), "\"repeat_name\":".into());
-    let mut old_names =
-        lines.filter_map(|line| line["run"]["repeat_name"].as_str()?.parse::<LaneName>().ok());
-    ensure!(
-        old_names.all(|old_name| old_name != *name),
-        "nothing was sent: --state-dir shows that an earlier release has paid this name with --repeat. {UPGRADE_STEP}"
-    );
+    for line in directory.iter_lines(&format!("payrolls-{payer}-"), "\"run\":".into()) {
+        let get_field = |field: &str| line["run"][field].as_str();
+        ensure!(
+            get_field("repeat_name").and_then(|text| text.parse().ok()).as_ref() != Some(name),
+            "nothing was sent: --state-dir shows that an earlier release has paid this name with --repeat. {UPGRADE_STEP}"
+        );
+        if let Some(path) = get_field("file").map(Path::new)
+            && path.parent().is_some_and(Path::is_dir)
+        {
+            check_directory(path, payer)?;
+        }
+    }
     Ok(())
 }
