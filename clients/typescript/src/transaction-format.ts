@@ -199,11 +199,14 @@ export function deriveEntryId(transactionId: Hex, index: number): Hex {
   return createId(Number.parseInt(bytesToHex(id.slice(0, 4)), 16), message);
 }
 
-/** The start of the lane called `name`. The command line's `--name` is this name in lower case. */
+/** The start of the lane called `name`. Like `--name`, it is trimmed, and its case and Unicode form are ignored. */
 export function getLaneStart(name: string): LanePosition {
+  // `trim` has another set of spaces than Rust.
+  const trimmedName = name.replace(/^\p{White_Space}+|\p{White_Space}+$/gu, "");
+  const normalizedName = trimmedName.toLowerCase().normalize("NFC");
   return {
     ...NO_LANE,
-    lane: bytesToHex(sha256(utf8ToBytes(`slotfin/lane/v1${name}`)).slice(0, 16)),
+    lane: bytesToHex(sha256(utf8ToBytes(`slotfin/lane/v1${normalizedName}`)).slice(0, 16)),
   };
 }
 

@@ -69,6 +69,10 @@ test("signing gives the message, the id, the signatures and the digest of each v
     assert.equal(getLaneStart(name).lane, lane);
 });
 
+test("case, spaces and Unicode forms do not change a lane", () => {
+  assert.deepEqual(getLaneStart("\u0085 MA\u0308RZ\n"), getLaneStart("m\u00e4rz"));
+});
+
 test("entries give their ids and their leaves", () => {
   for (const { entries } of vectors) {
     for (const { bytes, id, paid_leaf } of entries) {

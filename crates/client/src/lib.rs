@@ -48,7 +48,7 @@ pub use events::EventParser;
 pub use follower::{Cursor, PaymentFollower};
 pub use lanes::{
     Draft, DraftError, DraftTerms, LaneError, LaneOptions, LanePosition, LaneProgress, LaneSigner,
-    LaneWriter, Rejection,
+    LaneWriter, Rejection, normalize_lane_name,
 };
 pub use payment_uri::{PaymentUri, PaymentUriError};
 pub use payments::{MAX_CONCURRENT_SETTLEMENTS, SignedPayment};

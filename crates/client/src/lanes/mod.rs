@@ -9,6 +9,7 @@ mod model_tests;
 mod network;
 mod writer;
 
+use icu_normalizer::ComposingNormalizerBorrowed;
 use serde::{Deserialize, Serialize};
 use slotfin_types::{AccountKey, Hash, LaneId, MAX_TRANSACTION_ENTRIES, Operation, Transaction};
 
@@ -17,6 +18,11 @@ pub use self::{
     writer::{LaneError, LaneOptions, LaneProgress, LaneWriter, Rejection},
 };
 use crate::{TransactionSigner, TransactionWithId};
+
+/// `name` trimmed, in lower case and in Unicode's form NFC, so that two spellings of a name pay once.
+pub fn normalize_lane_name(name: &str) -> String {
+    ComposingNormalizerBorrowed::new_nfc().normalize(&name.trim().to_lowercase()).into_owned()
+}
 
 /// A lane after `count` operations. An outbox stores it with its last confirmed row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,9 +39,9 @@ impl LanePosition {
     /// The position of a transaction that has no lane.
     pub const NONE: Self = Self { lane: LaneId::NONE, count: 0, digest: Hash([0; 32]) };
 
-    /// The start of the lane called `name`.
+    /// The start of the lane called `name`, after [`normalize_lane_name`], as for the command line's `--name`.
     pub fn from_name(name: &str) -> Self {
-        Self { lane: LaneId::from_name(name), ..Self::NONE }
+        Self { lane: LaneId::from_name(&normalize_lane_name(name)), ..Self::NONE }
     }
 
     /// The position after `transaction`. If [`verify_transaction`](crate::ReceiptVerifier::verify_transaction)
@@ -107,5 +113,16 @@ impl LaneSigner for TransactionSigner {
         let prefix = take_prefix(operations, self.get_keys().len());
         (self.sign_operations(chain_id, min_expiry_slot, position, prefix))
             .map_err(|error| error.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn case_spaces_and_unicode_forms_do_not_change_a_lane() {
+        let position = LanePosition::from_name("\u{85} MA\u{308}RZ\n");
+        assert_eq!(position.lane, LaneId::from_name("m\u{e4}rz"));
     }
 }

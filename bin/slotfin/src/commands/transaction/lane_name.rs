@@ -3,15 +3,14 @@
 
 use std::str::FromStr;
 
-use icu_normalizer::ComposingNormalizerBorrowed;
-use slotfin_client::LanePosition;
+use slotfin_client::{LanePosition, normalize_lane_name};
 use slotfin_types::{AccountKey, Reference, hash_parts};
 
 const MAX_NAME_BYTES: usize = 256;
 const TAG_BYTES: usize = 8;
 const CHECKSUM_BYTES: usize = 5;
 
-/// Trimmed, in lower case and in Unicode's form NFC, so that two spellings of a name pay once.
+/// A result of [`normalize_lane_name`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LaneName(String);
 
@@ -19,9 +18,7 @@ impl FromStr for LaneName {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let name = ComposingNormalizerBorrowed::new_nfc()
-            .normalize(&text.trim().to_lowercase())
-            .into_owned();
+        let name = normalize_lane_name(text);
         match name.len() {
             1..=MAX_NAME_BYTES => Ok(Self(name)),
             byte_count => Err(format!("it has {byte_count} bytes, expected 1 to {MAX_NAME_BYTES}")),
