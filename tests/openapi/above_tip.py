@@ -8,15 +8,19 @@ import schemathesis
 
 TIMEOUT_S = 120
 OPERATION = "GET /v1/accounts/{key}/payments"
+MAX_UNDETECTED_LAG_BLOCKS = 8
 heights_before_call = {}
+
+
+def get_status(case):
+    url = urljoin(case.operation.schema.get_base_url(), "/v1/status")
+    return requests.get(url, timeout=TIMEOUT_S).json()
 
 
 @schemathesis.hook("before_call")
 def record_finalized_height(_context, case, _arguments):
     if case.operation.label == OPERATION:
-        url = urljoin(case.operation.schema.get_base_url(), "/v1/status")
-        status = requests.get(url, timeout=TIMEOUT_S).json()
-        heights_before_call[case.id] = status["finalized"]["height"]
+        heights_before_call[case.id] = get_status(case)["finalized"]["height"]
 
 
 @schemathesis.check
@@ -29,4 +33,6 @@ def check_unavailable_block_is_above_tip(_context, response, case):
     match = re.match(pattern, error["message"])
     assert error["code"] == "syncing", error
     assert match, error
-    assert int(match[1]) >= heights_before_call[case.id], error
+    # A slot has at most one block, so a node waits for no higher one.
+    max_height = get_status(case)["current_slot"] + MAX_UNDETECTED_LAG_BLOCKS
+    assert heights_before_call[case.id] <= int(match[1]) <= max_height, error

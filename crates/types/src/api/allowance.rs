@@ -14,7 +14,7 @@ pub struct AllowanceRequest {
     pub recipients: Vec<AccountKey>,
     /// The sum of their amounts, in decimal. Default: 0.
     #[serde(default, with = "decimal")]
-    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]{0,18})$")]
+    #[schema(value_type = String, pattern = r"^\s*\+?0*[0-9]{1,20}\s*$")]
     pub total: u64,
 }
 
