@@ -93,4 +93,4 @@ Rejected by reasoning: proving that the 100 rows are a prefix needs the 30 other
 client would have to search the payer's whole statement.
 
 **A symbolic link hid the records of an earlier release**, and its payroll was paid again. The check now covers the directory of
-each link's target. Records beside a link that the command is not given stay undetected.
+each link's target. [A later test](fault-tests-of-lanes-and-history.md) added the directories that the earlier release's log names.

@@ -1,0 +1,32 @@
+# Fault tests of lanes, history and lossy links
+
+Model-run tests on real processes of 23796ab. Lanes, incremental backups, state differences, the lock's mirror and coded
+datagrams had each been tested or reviewed alone, but not together under random faults with a record that is checked.
+
+## Two payments that were paid twice
+
+**One name, two lanes.** `pay --name March` trimmed the name and converted it to lower case and NFC. Both libraries hashed it as
+given. A payment of 100 by the command, repeated with `writeLane` under the same name, paid 200; with `march` it paid 100. The
+libraries now normalize too. Distinct names that differ only in case then share a lane, which gives a mismatch error unless
+their operations are equal. That is the safer failure. JavaScript's `trim` removes U+FEFF and keeps U+0085, unlike Rust's, so
+the TypeScript client uses the `White_Space` property.
+
+**A payroll of 0.1.3, under another path.** That release paid a link. Its target and a copy were then each paid again: 300 for 100.
+The marker lies beside the link, but the log in `--state-dir` has the link's path.
+
+| Option | Verdict |
+|---|---|
+| Refuse while the log exists | The user would delete it, and with it the check of `--repeat` names. |
+| Refuse rows that the log or the statement has | It refuses next month's equal payroll, and needs a flag again. |
+| Look for markers beside each path in the log | Chosen. The upgrade step, deleting the markers, stays the same. |
+
+Without the log or a marker, a paid copy and next month's equal payroll are the same input on the same chain, and need opposite
+results. The manual has that as a limit.
+
+## Schemathesis
+
+A fixed key and `min_height` replaced invalid values by valid ones, so two routes had to accept 200 for invalid input, and the batch
+routes accepted any 200. Hooks now replace only valid values, and a check demands `malformed` for each item that violates the schema.
+The schema of the allowance's `total` excluded values from 10^19 on. A first hook kept the percent-encoded spaces around a key,
+and Schemathesis then took the changed, valid request for an invalid one. On starved cores its health check `too_slow`
+failed the run, so that is off. `above_tip.py` had no upper bound on the height of a 503, and now has one.
