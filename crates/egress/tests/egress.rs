@@ -344,3 +344,14 @@ fn known_issue_the_only_recipients_of_a_broadcast_cannot_lower_the_estimate_with
         });
     assert_eq!(min_mbit_s, 1_000, "peers with little stake have lowered the estimate");
 }
+
+#[test]
+fn small_batches_to_many_peers_have_few_markers() {
+    let mut driver = Driver::new(1_000, 0);
+    let marker_counts = [0, 1].map(|label| {
+        driver.send_packet(100..300, &make_packet(Topic::Payments, label, 5_000));
+        let permits = driver.collect_permits(1_000);
+        permits.iter().filter(|(_, permit)| permit.marker_id.is_some()).count()
+    });
+    assert_eq!(marker_counts, [200, 0]);
+}
