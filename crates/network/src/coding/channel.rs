@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 
 use super::{
     datagram::{DatagramKey, Message, Report, SECRET_BYTES},
-    reassembly::{Block, Reassembly},
+    reassembly::{Block, Reassembly, TotalBytes},
 };
 
 #[derive(Default)]
@@ -45,6 +45,7 @@ impl Channel {
         secrets: &[[u8; SECRET_BYTES]; 2],
         [local_address, remote_address]: [SocketAddr; 2],
         is_dialer: bool,
+        total_bytes: TotalBytes,
     ) -> Self {
         let remote_port = is_dialer.then_some(remote_address.port());
         Self {
@@ -52,7 +53,11 @@ impl Channel {
             receive_key: DatagramKey::new(&secrets[usize::from(is_dialer)]),
             local_ip: local_address.ip().to_canonical(),
             remote_ip: remote_address.ip().to_canonical(),
-            state: Mutex::new(ChannelState { remote_port, ..ChannelState::default() }),
+            state: Mutex::new(ChannelState {
+                remote_port,
+                reassembly: Reassembly::new(total_bytes),
+                ..ChannelState::default()
+            }),
             writer_wakeup: Notify::new(),
         }
     }
@@ -145,8 +150,8 @@ mod tests {
             .map(|end| format!("192.0.2.{end}").parse().unwrap());
         let secrets = [[1; SECRET_BYTES], [2; SECRET_BYTES]];
         let (listener, dialer) = (
-            Channel::new(&secrets, [local, remote], false),
-            Channel::new(&secrets, [remote, local], true),
+            Channel::new(&secrets, [local, remote], false, TotalBytes::default()),
+            Channel::new(&secrets, [remote, local], true, TotalBytes::default()),
         );
         assert_eq!(
             (listener.get_remote_address(), dialer.get_remote_address()),

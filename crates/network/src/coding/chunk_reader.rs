@@ -151,7 +151,7 @@ mod tests {
         std::net::SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
 
     fn create_channel() -> Channel {
-        Channel::new(&[[1; SECRET_BYTES]; 2], [ADDRESS; 2], true)
+        Channel::new(&[[1; SECRET_BYTES]; 2], [ADDRESS; 2], true, Default::default())
     }
 
     fn encode_chunk(offset: usize, chunk: &[u8]) -> Vec<u8> {

@@ -15,6 +15,7 @@ use tokio::{io::Interest, net::UdpSocket};
 use super::{
     channel::Channel,
     datagram::{SECRET_BYTES, read_channel_id},
+    reassembly::TotalBytes,
 };
 use crate::{statistics::Counter, tls::TlsStream};
 
@@ -36,6 +37,7 @@ pub(crate) struct Endpoint {
     socket: OnceLock<Socket>,
     /// By the id in the datagrams that they receive.
     channels: Mutex<HashMap<u64, Arc<Channel>>>,
+    shard_bytes: TotalBytes,
 }
 
 /// A channel that receives datagrams until this is dropped.
@@ -96,7 +98,8 @@ impl Endpoint {
         result.map_err(io::Error::other)?;
         let (socket, is_dialer) = (stream.get_ref().0, matches!(stream, TlsStream::Client(_)));
         let addresses = [socket.local_addr()?, socket.peer_addr()?];
-        let channel = Arc::new(Channel::new(&secrets, addresses, is_dialer));
+        let channel =
+            Arc::new(Channel::new(&secrets, addresses, is_dialer, self.shard_bytes.clone()));
         self.channels.lock().insert(channel.receive_key.channel_id, channel.clone());
         Ok(OpenChannel { endpoint: self, channel })
     }

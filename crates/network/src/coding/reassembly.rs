@@ -1,6 +1,13 @@
 //! The shards that one connection has received and not yet read.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use super::{
     block::BlockShape,
@@ -9,6 +16,8 @@ use super::{
 
 /// Further shards are dropped, so their chunks arrive over TCP, which waits for the reader.
 const MAX_BUFFERED_BYTES: usize = 4 << 20;
+/// Once all connections together hold this much, each is limited to an equal share of it.
+const MAX_TOTAL_BYTES: usize = 64 << 20;
 /// Charged for each shard, which bounds the number of small ones.
 const SHARD_COST_BYTES: usize = 1 << 10;
 
@@ -28,6 +37,9 @@ impl Block {
     }
 }
 
+/// The buffered bytes of a node. Each connection holds one reference.
+pub(super) type TotalBytes = Arc<AtomicUsize>;
+
 #[derive(Default)]
 pub(super) struct Reassembly {
     /// The reader has all bytes before this offset.
@@ -35,23 +47,40 @@ pub(super) struct Reassembly {
     /// By offset.
     blocks: BTreeMap<u64, Block>,
     buffered_bytes: usize,
+    total_bytes: TotalBytes,
+}
+
+impl Drop for Reassembly {
+    fn drop(&mut self) {
+        self.total_bytes.fetch_sub(self.buffered_bytes, Ordering::Relaxed);
+    }
 }
 
 impl Reassembly {
+    pub fn new(total_bytes: TotalBytes) -> Self {
+        Self { read_offset: 0, blocks: BTreeMap::new(), buffered_bytes: 0, total_bytes }
+    }
+
+    fn is_full(&self) -> bool {
+        self.buffered_bytes >= MAX_BUFFERED_BYTES
+            || (self.total_bytes.load(Ordering::Relaxed) >= MAX_TOTAL_BYTES
+                && self.buffered_bytes >= MAX_TOTAL_BYTES / Arc::strong_count(&self.total_bytes))
+    }
+
     /// Returns whether `shard` completes its block. A repeated shard has no effect.
     pub fn add_shard(&mut self, Shard { offset, shape, index, bytes }: Shard) -> bool {
-        if offset + shape.chunk_bytes as u64 <= self.read_offset
-            || self.buffered_bytes >= MAX_BUFFERED_BYTES
-        {
+        if offset + shape.chunk_bytes as u64 <= self.read_offset || self.is_full() {
             return false;
         }
         let block = self.blocks.entry(offset).or_insert(Block { shape, shards: BTreeMap::new() });
         if block.shape != shape || block.is_complete() {
             return false;
         }
-        self.buffered_bytes -= block.get_cost_bytes();
+        let previous_bytes = block.get_cost_bytes();
         block.shards.entry(index).or_insert_with(|| bytes.to_vec());
-        self.buffered_bytes += block.get_cost_bytes();
+        let added_bytes = block.get_cost_bytes() - previous_bytes;
+        self.buffered_bytes += added_bytes;
+        self.total_bytes.fetch_add(added_bytes, Ordering::Relaxed);
         block.is_complete()
     }
 
@@ -68,6 +97,7 @@ impl Reassembly {
             }
             let (offset, block) = entry.remove_entry();
             self.buffered_bytes -= block.get_cost_bytes();
+            self.total_bytes.fetch_sub(block.get_cost_bytes(), Ordering::Relaxed);
             if end_offset > read_offset {
                 self.read_offset = end_offset;
                 return Some((offset, block));
@@ -133,5 +163,19 @@ mod tests {
         let mut reassembly = Reassembly::default();
         let block_count = (1..10_000).filter(|offset| add_shard(&mut reassembly, *offset, 1, 0));
         assert_eq!(block_count.count(), MAX_BUFFERED_BYTES / SHARD_COST_BYTES);
+    }
+
+    #[test]
+    fn many_connections_take_bounded_memory_and_each_keeps_a_share() {
+        let total_bytes = TotalBytes::default();
+        let mut connections = Vec::from_iter((0..63).map(|_| Reassembly::new(total_bytes.clone())));
+        for reassembly in &mut connections {
+            (1..).find(|offset| !add_shard(reassembly, *offset, 1, 0));
+            assert!(reassembly.buffered_bytes >= MAX_TOTAL_BYTES / 64);
+        }
+        assert!(total_bytes.load(Ordering::Relaxed) <= 2 * MAX_TOTAL_BYTES);
+        connections[0].take_block(u64::MAX);
+        drop(connections);
+        assert_eq!(total_bytes.load(Ordering::Relaxed), 0);
     }
 }
