@@ -244,8 +244,8 @@ impl AvailabilityTracker {
             batches.chunk_by(|left, right| left.get_name().position == right.get_name().position);
         let batches =
             Vec::from_iter(positions.map(|versions| versions[period_index % versions.len()]));
-        let mut sizes = batches.iter().map(|batch| batch.contents.payments.len());
-        let ranges = BatchRange::from_seals(batches.iter().map(|batch| &batch.contents.seal));
+        let mut sizes = batches.iter().map(|batch| batch.payment_count);
+        let ranges = BatchRange::from_links(batches.iter().map(|batch| batch.get_link()));
         let ranges = ranges.into_iter().map(|range| {
             let payment_count: usize = sizes.by_ref().take(range.batch_count()).sum();
             let mean_payment_count = payment_count.div_ceil(range.batch_count()) as u16;

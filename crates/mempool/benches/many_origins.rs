@@ -1,0 +1,121 @@
+//! Measures the thread of one pool in a network of 1,000 origins, whose batches hold a few payments.
+//! Tasks are left out, because they run on other threads.
+
+#![allow(clippy::unwrap_used, reason = "a failed step fails the benchmark")]
+
+#[path = "../../ledger/tests/it/fixture.rs"]
+mod fixture;
+
+use std::collections::HashSet;
+use std::time::{Duration, Instant};
+
+use fixture::{SLOT_MS, TestChain, TestNode, create_payment};
+use rand::distr::{Distribution as _, weighted::WeightedIndex};
+use rand::{Rng as _, SeedableRng as _};
+use rand_chacha::ChaCha8Rng;
+use slotfin_mempool::{PoolInput, PoolOutput, PoolTime};
+use slotfin_types::{NodeIndex, Outgoing, Slot, Topic};
+
+/// The allocator of the node.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+const NODE_COUNT: u32 = 1_000;
+const WALLET_COUNT: u64 = 2_000;
+const SLOT_COUNT: u64 = 5;
+/// The packets of this time reach the measured pool together.
+const STEP_MS: u64 = 10;
+const FINALITY_OFFSET_MS: u64 = 2_400;
+/// Stands for the other threads of a node, which evict the pool from the core's caches.
+const EVICTED_BYTES: usize = 4 << 20;
+
+/// Returns the pool's time for `inputs` and their tasks' results, and the packets that it sends.
+#[inline(never)]
+fn run_step(node: &TestNode, now: u64, mut inputs: Vec<PoolInput>) -> (Duration, Vec<Outgoing>) {
+    let (mut pool, mut duration, mut packets) =
+        (node.machine.borrow_mut(), Duration::ZERO, Vec::new());
+    while !inputs.is_empty() {
+        let start = Instant::now();
+        inputs.drain(..).for_each(|input| pool.handle_input(PoolTime::from_clock(now), input));
+        let outputs = Vec::from_iter(std::iter::from_fn(|| pool.poll_output()));
+        duration += start.elapsed();
+        for output in outputs {
+            match output {
+                PoolOutput::Run(task) => inputs.push(PoolInput::TaskDone(task.run())),
+                PoolOutput::Write(_) => inputs.push(PoolInput::WriteDone(0)),
+                PoolOutput::Send(outgoing) => packets.push(outgoing),
+                _ => {}
+            }
+        }
+    }
+    (duration, packets)
+}
+
+/// The packets that reach node 0 in each step, from origins with the customer's skew.
+fn generate_batches(chain: &TestChain, tps: u64) -> Vec<Vec<PoolInput>> {
+    let mut origins = Vec::from_iter((1..NODE_COUNT).map(|index| chain.start_node(index, 0)));
+    let weights =
+        WeightedIndex::new((1..NODE_COUNT).map(|rank| f64::from(rank).powf(-0.7))).unwrap();
+    let (mut rng, mut bodies) = (ChaCha8Rng::seed_from_u64(1), HashSet::new());
+    Vec::from_iter((0..SLOT_COUNT * SLOT_MS).step_by(STEP_MS as usize).map(|now| {
+        for _ in 0..tps * STEP_MS / 1_000 {
+            let [sender, recipient] = [0; 2].map(|_| rng.random_range(0..WALLET_COUNT));
+            let payment = create_payment(sender, recipient, 1, rng.random());
+            origins[weights.sample(&mut rng)].submit_payments(now, [payment]);
+        }
+        let mut inputs = Vec::new();
+        for origin in &mut origins {
+            if now % SLOT_MS == 0 {
+                origin.port.set_finalized_checkpoint(Slot(now / SLOT_MS));
+                origin.pass_events();
+            }
+            if origin.machine.borrow().get_next_wakeup() <= now {
+                origin.pass_input(now, PoolInput::Tick);
+            }
+            // Nothing confirms a batch, so its origin repeats it.
+            let packets = (origin.take_packets().into_iter().map(|outgoing| outgoing.packet))
+                .filter(|it| it.topic == Topic::Payments && bodies.insert(it.body.clone()));
+            inputs.extend(packets.map(|packet| PoolInput::Packet(origin.index, packet)));
+        }
+        inputs
+    }))
+}
+
+fn measure_pool(tps: u64) {
+    let chain = TestChain::new(NODE_COUNT, WALLET_COUNT, 1 << 20);
+    let (mut node, mut reports, mut block) = (chain.start_node(0, 0), Vec::new(), None);
+    let (mut total, mut batch_count, mut cache) = (Duration::ZERO, 0, vec![0; EVICTED_BYTES]);
+    for (now, mut inputs) in (0..).step_by(STEP_MS as usize).zip(generate_batches(&chain, tps)) {
+        if now % SLOT_MS == 0 && now > 0 {
+            let (slot, parent_root) = (Slot(now / SLOT_MS), node.get_tip_root());
+            block =
+                Some(node.port.build_block(now, &mut node.ledger, slot, parent_root).unwrap().0);
+        }
+        if let Some(block) = block.take_if(|_| now % SLOT_MS == FINALITY_OFFSET_MS) {
+            node.ledger.finalize_block(&block.root).unwrap();
+            node.port.remove_finalized(&block);
+            node.port.set_finalized_checkpoint(block.block.header.slot);
+        }
+        let is_measured = now >= 2 * SLOT_MS;
+        batch_count += u64::from(is_measured) * inputs.len() as u64;
+        inputs.extend(std::iter::from_fn(|| node.port.poll_event()).map(PoolInput::Block));
+        inputs.extend(reports.drain(..).chain([PoolInput::Tick]));
+        std::hint::black_box(&mut cache).iter_mut().step_by(64).for_each(|byte| *byte ^= 1_u8);
+        let (duration, packets) = run_step(&node, now, inputs);
+        total += duration * u32::from(is_measured);
+        // The schedule of reports is a rotation, and the peers hold what this node holds.
+        for Outgoing { recipients, packet } in packets {
+            for recipient in recipients.iter().filter(|_| packet.topic == Topic::PaymentControl) {
+                reports
+                    .push(PoolInput::Packet(NodeIndex(NODE_COUNT - recipient.0), packet.clone()));
+            }
+        }
+    }
+    let slot_count = SLOT_COUNT - 2;
+    let (duration, batch_count) = (total / slot_count as u32, batch_count / slot_count);
+    println!("{tps} payments a second: {batch_count} batches and {duration:.0?} in a slot");
+}
+
+fn main() {
+    [3_000, 9_000].into_iter().for_each(measure_pool);
+}
