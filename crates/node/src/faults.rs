@@ -48,13 +48,19 @@ impl Default for FaultSettings {
 }
 
 impl FaultSettings {
-    fn read_file(path: &Path) -> anyhow::Result<Self> {
-        match std::fs::read_to_string(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
-            Err(error) => Err(error.into()),
-            Ok(text) => Self::parse_json(&text),
-        }
-        .with_context(|| format!("cannot load fault_file {}", path.display()))
+    /// `None` if the file still has `last_text`. Parsing the links of a large network takes a millisecond.
+    fn read_changed_file(path: &Path, last_text: &mut Option<String>) -> anyhow::Result<Option<Self>> {
+        let mut read_settings = || {
+            let text = match std::fs::read_to_string(path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => "{}".into(),
+                result => result?,
+            };
+            if last_text.as_ref() == Some(&text) {
+                return Ok(None);
+            }
+            Self::parse_json(last_text.insert(text)).map(Some)
+        };
+        read_settings().with_context(|| format!("cannot load fault_file {}", path.display()))
     }
 
     fn parse_json(text: &str) -> anyhow::Result<Self> {
@@ -125,7 +131,9 @@ pub(crate) fn watch_fault_file(
         "fault_file is set, but identity {identity} is not a devnet key: faults cannot be injected \
          into a real network"
     );
-    let (sender, receiver) = watch::channel(FaultSettings::read_file(&path)?);
+    let mut last_text = None;
+    let settings = FaultSettings::read_changed_file(&path, &mut last_text)?;
+    let (sender, receiver) = watch::channel(settings.unwrap_or_default());
     let apply_faults = move |settings: &FaultSettings| {
         settings.apply_faults(&clock, &network, interceptor.as_deref())
     };
@@ -135,8 +143,8 @@ pub(crate) fn watch_fault_file(
     spawn_core_thread("faults", move || {
         loop {
             std::thread::sleep(POLL_INTERVAL);
-            let result = FaultSettings::read_file(&path).and_then(|settings| {
-                if settings != *sender.borrow() {
+            let result = FaultSettings::read_changed_file(&path, &mut last_text).and_then(|settings| {
+                if let Some(settings) = settings.filter(|settings| *settings != *sender.borrow()) {
                     apply_faults(&settings)?;
                     sender.send_replace(settings);
                 }
