@@ -49,7 +49,10 @@ impl Default for FaultSettings {
 
 impl FaultSettings {
     /// `None` if the file still has `last_text`. Parsing the links of a large network takes a millisecond.
-    fn read_changed_file(path: &Path, last_text: &mut Option<String>) -> anyhow::Result<Option<Self>> {
+    fn read_changed_file(
+        path: &Path,
+        last_text: &mut Option<String>,
+    ) -> anyhow::Result<Option<Self>> {
         let mut read_settings = || {
             let text = match std::fs::read_to_string(path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => "{}".into(),
@@ -143,13 +146,16 @@ pub(crate) fn watch_fault_file(
     spawn_core_thread("faults", move || {
         loop {
             std::thread::sleep(POLL_INTERVAL);
-            let result = FaultSettings::read_changed_file(&path, &mut last_text).and_then(|settings| {
-                if let Some(settings) = settings.filter(|settings| *settings != *sender.borrow()) {
-                    apply_faults(&settings)?;
-                    sender.send_replace(settings);
-                }
-                Ok(())
-            });
+            let result =
+                FaultSettings::read_changed_file(&path, &mut last_text).and_then(|settings| {
+                    if let Some(settings) =
+                        settings.filter(|settings| *settings != *sender.borrow())
+                    {
+                        apply_faults(&settings)?;
+                        sender.send_replace(settings);
+                    }
+                    Ok(())
+                });
             if std::mem::replace(&mut was_readable, result.is_ok())
                 && let Err(error) = result
             {
