@@ -267,6 +267,7 @@ impl Transfer {
             peer,
             OpenRequest { request, topic, byte_count, send_time, queued_bytes },
         );
+        tracing::trace!(%peer, ?request, "requested a part");
         context.send_request(peer, topic, request);
     }
 
