@@ -106,6 +106,27 @@ groups:
           summary: "{{ $labels.instance }} lacks {{ $value }} finalized blocks and is not fetching them."
           runbook: docs/runbook.md#history-is-unavailable
 
+      # The archives lack a day of blocks, or half of those that the node retains.
+      - alert: SlotfinArchiveBehind
+        expr: >-
+          slotfin_finalized_height - slotfin_archive_height > 0 and slotfin_archives > 0 and (
+            slotfin_finalized_height - slotfin_archive_height > 21600 or (
+              slotfin_archive_height < (slotfin_first_retained_height + slotfin_finalized_height) / 2
+              and slotfin_first_retained_height > 0))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archives of {{ $labels.instance }} lack the last {{ $value }} blocks, which pruning will delete."
+          runbook: docs/runbook.md#an-archive-is-behind
+
+      - alert: SlotfinArchiveFailing
+        expr: slotfin_archives_failing > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use {{ $value }} of its chain.archive_urls."
+          runbook: docs/runbook.md#an-archive-is-behind
+
       - alert: SlotfinDiskAlmostFull
         expr: slotfin_disk_available_bytes / slotfin_disk_size_bytes < 0.1 or slotfin_disk_available_inodes / slotfin_disk_inodes < 0.1
         for: 5m

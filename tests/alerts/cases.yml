@@ -63,3 +63,35 @@ tests:
       - expr: *firing
         eval_time: 11m
         exp_samples: [{labels: '{alertname="SlotfinMemoryHigh",instance="a"}', value: 1}]
+
+  - name: an archive lacks a day or half of the retained blocks, or fails; a node without one is exempt
+    interval: 1m
+    input_series:
+      - {series: 'slotfin_archives{instance="b"}', values: 1+0x11}
+      - {series: 'slotfin_finalized_height{instance="b"}', values: 100000+0x11}
+      - {series: 'slotfin_first_retained_height{instance="b"}', values: 0+0x11}
+      - {series: 'slotfin_archive_height{instance="b"}', values: 78000+0x11}
+      - {series: 'slotfin_archives{instance="c"}', values: 1+0x11}
+      - {series: 'slotfin_finalized_height{instance="c"}', values: 10000+0x11}
+      - {series: 'slotfin_first_retained_height{instance="c"}', values: 4000+0x11}
+      - {series: 'slotfin_archive_height{instance="c"}', values: 6900+0x11}
+      - {series: 'slotfin_archives{instance="d"}', values: 1+0x11}
+      - {series: 'slotfin_finalized_height{instance="d"}', values: 10000+0x11}
+      - {series: 'slotfin_first_retained_height{instance="d"}', values: 4000+0x11}
+      - {series: 'slotfin_archive_height{instance="d"}', values: 7100+0x11}
+      - {series: 'slotfin_archives_failing{instance="d"}', values: 1+0x11}
+      - {series: 'slotfin_archives{instance="e"}', values: 0+0x11}
+      - {series: 'slotfin_finalized_height{instance="e"}', values: 100000+0x11}
+      - {series: 'slotfin_first_retained_height{instance="e"}', values: 40000+0x11}
+      - {series: 'slotfin_archive_height{instance="e"}', values: 0+0x11}
+      - {series: 'slotfin_archives{instance="f"}', values: 1+0x11}
+      - {series: 'slotfin_finalized_height{instance="f"}', values: 10000+0x11}
+      - {series: 'slotfin_first_retained_height{instance="f"}', values: 0+0x11}
+      - {series: 'slotfin_archive_height{instance="f"}', values: 0+0x11}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="SlotfinArchiveBehind",instance="b"}', value: 1}
+          - {labels: '{alertname="SlotfinArchiveBehind",instance="c"}', value: 1}
+          - {labels: '{alertname="SlotfinArchiveFailing",instance="d"}', value: 1}
