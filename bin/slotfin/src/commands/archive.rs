@@ -154,16 +154,14 @@ fn verify_blocks(archive: &Archive, keys: &EpochKeys) -> anyhow::Result<u64> {
                 || next_spec.epoch.0 > index.handover_count
             {
                 "contradicts the handovers"
-            } else if block.change.is_some_and(|signed| {
+            } else if block.change.clone().is_some_and(|signed| {
                 let verified = keys.verify_change(&spec, signed, Parallelism::AllCores);
                 !verified.is_ok_and(|approved| approved.is_accepted)
             }) {
                 "has an invalid change"
             } else {
-                (root, payment_count) = (
-                    block.header.parent_root,
-                    payment_count + u64::from(block.header.payment_count),
-                );
+                (root, payment_count) =
+                    (block.header.parent_root, payment_count + block.payments.len() as u64);
                 continue;
             };
             bail!(file.create_error(format!("block {height} {defect}")));

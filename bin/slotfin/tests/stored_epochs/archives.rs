@@ -10,7 +10,8 @@ use crate::{
 
 fn assert_archive_works(fixture: &Fixture) {
     let run_command = |arguments: &str| run_json_command(fixture.get_directory(), arguments);
-    assert_eq!(run_command("archive verify archive --genesis genesis.json")["height"], TIP_HEIGHT);
+    let report = run_command("archive verify archive --genesis genesis.json");
+    assert_eq!([&report["height"], &report["payment_count"]], [TIP_HEIGHT, 4]);
     let receipt = read_json(fixture.get_directory().join("receipt.json"));
     let id = receipt["id"].as_str().unwrap();
     run_command(&format!("receipt fetch {id} --archive archive --out fetched.json"));

@@ -59,6 +59,9 @@ struct OpenFile {
     file: Box<dyn DiskFile>,
     rows: Vec<TableRow>,
     synced_length: u64,
+    /// The number of payments in all of `rows`, and in those up to the last proof.
+    payment_count: u64,
+    proved_payment_count: u64,
 }
 
 struct Exporter<'a> {
@@ -226,7 +229,13 @@ impl Exporter<'_> {
         }
         let path = format::format_blocks_path(first_height);
         let file = self.setup.destination.open_file(&path, OpenMode::Create)?;
-        let mut file = OpenFile { file, rows: Vec::new(), synced_length: 0 };
+        let mut file = OpenFile {
+            file,
+            rows: Vec::new(),
+            synced_length: 0,
+            payment_count: 0,
+            proved_payment_count: 0,
+        };
         let mut result = Ok(false);
         for height in (first_height.0..=tip_height.0).map(Height) {
             report_progress(height);
@@ -247,7 +256,8 @@ impl Exporter<'_> {
     }
 
     /// Lists the blocks of the file up to its last proof in the index.
-    fn commit_file(&mut self, OpenFile { file, mut rows, .. }: OpenFile, path: &str) -> Result<()> {
+    fn commit_file(&mut self, file: OpenFile, path: &str) -> Result<()> {
+        let OpenFile { file, mut rows, proved_payment_count, .. } = file;
         let disk = &*self.setup.destination;
         while rows.pop_if(|row| row.get_proof_offsets().is_empty()).is_some() {}
         let Some(&TableRow { header, end_offset, .. }) = rows.last() else {
@@ -272,8 +282,7 @@ impl Exporter<'_> {
         let (last_height, last_slot) = (header.height, header.slot);
         index.files.push(FileEntry { last_height, last_slot, table_offset: end_offset });
         self.report.block_count += rows.len() as u64;
-        self.report.payment_count +=
-            rows.iter().map(|row| u64::from(row.header.payment_count)).sum::<u64>();
+        self.report.payment_count += proved_payment_count;
         self.save_index()
     }
 }
@@ -289,6 +298,10 @@ impl OpenFile {
         let (bytes, row) = format::encode_block(block, proof, chain_id, offset);
         self.file.write_at(offset, &bytes)?;
         self.rows.push(row);
+        self.payment_count += block.payments.len() as u64;
+        if proof.is_some() {
+            self.proved_payment_count = self.payment_count;
+        }
         // Bounds the dirty pages, for which an fsync of the node might have to wait.
         if row.end_offset - self.synced_length >= COPY_CHUNK_BYTES as u64 {
             self.file.sync_data()?;

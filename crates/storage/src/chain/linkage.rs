@@ -214,7 +214,7 @@ impl ChainReader {
 
     /// The header with `root` from the file at `height`. Records the block as missing otherwise.
     fn read_linked_file(&self, height: Height, root: Hash) -> Result<BlockHeader> {
-        let file = BlockFile::open_finalized(&*self.directory.disk, height, OpenMode::Read);
+        let file = self.open_named_file(height, OpenMode::Read, || Ok(root));
         let is_foreign = match file.map(|file| file.summary.header) {
             Ok(header) if header.compute_root() == root => return Ok(header),
             Ok(_) => true,

@@ -153,7 +153,7 @@ fn an_export_succeeds_at_each_step_of_a_finalization() {
         source.fail_after(operation_count);
         let result = store.finalize(&certify_block(&chain[9], 1), &chain[7..]);
         let height = export_disk(&source, &archive).unwrap().height.0 as usize;
-        assert!(height >= 3 && (result.is_err() || height == 9));
+        assert!(height == 9 || (result.is_err() && height == 6));
         assert_archived(&archive, &chain[1..=height]);
         if result.is_ok() {
             break;
