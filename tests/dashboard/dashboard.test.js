@@ -409,6 +409,14 @@ describe("dashboard", () => {
     await waitForText("#peers", /this node.*4 Mbit\/s.*slow uplink · 3 Mbit\/s/);
   });
 
+  test("claims nothing about votes at a follower", async () => {
+    await editResponses("/v1/status", (status) => {
+      Object.assign(status, { is_follower: true, live_stake: "0", diagnosis: null });
+    });
+    await waitForText("#banner", "Following normally");
+    await page.locator("#participation").waitFor({ state: "hidden" });
+  });
+
   test("shows a backfill", async () => {
     await editResponses("/v1/status", (status) => {
       status.sync_progress = { stage: "backfill", completed_count: 5, total_count: 1200 };

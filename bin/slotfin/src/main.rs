@@ -40,7 +40,7 @@ fn run_command(command_line: CommandLine) -> anyhow::Result<ExitCode> {
         // Simulated nodes log in virtual time, and only with `--trace`.
         #[cfg(feature = "test-tools")]
         commands::Command::Simulate(_) => {}
-        commands::Command::Node(_) => {
+        commands::Command::Node(_) | commands::Command::Follow(_) => {
             let queue = slotfin_node::LogQueue::get_global();
             logging::install_subscriber(&command_line.logging, move || queue)?;
         }

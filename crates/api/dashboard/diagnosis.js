@@ -183,9 +183,19 @@ function diagnoseProgress(snapshot) {
     : { severity: "healthy", title: "Finalizing normally", detail };
 }
 
+/** A follower sees no votes and no peers. @param {NodeStatus} status @returns {Diagnosis} */
+function diagnoseFollower({ diagnosis, sync_progress }) {
+  if (diagnosis) return { severity: "critical", title: "This follower is not current", detail: "" };
+  return sync_progress?.stage === "backfill"
+    ? { severity: "warning", title: "Following, and fetching older history", detail: "" }
+    : { severity: "healthy", title: "Following normally", detail: "" };
+}
+
 /** @param {Snapshot} snapshot */
 export function diagnoseFinality(snapshot) {
-  const diagnosis = diagnoseNode(snapshot) ?? diagnoseStall(snapshot) ?? diagnoseProgress(snapshot);
+  const diagnosis = snapshot.status.is_follower
+    ? diagnoseFollower(snapshot.status)
+    : (diagnoseNode(snapshot) ?? diagnoseStall(snapshot) ?? diagnoseProgress(snapshot));
   const message = snapshot.status.diagnosis?.message;
   return message
     ? { ...diagnosis, detail: `${diagnosis.detail} The node reports: ${message}.` }

@@ -78,8 +78,9 @@ function renderBanner({ severity, title, detail }) {
 
 /** @param {NodeStatus} status */
 function renderIdentity(status) {
+  const role = status.is_follower ? "follower" : "observer";
   findElement("#identity").textContent = [
-    status.node_index === null ? "observer" : `node ${status.node_index}`,
+    status.node_index === null ? role : `node ${status.node_index}`,
     `${formatCount(status.validator_count)} validators on ${formatCount(status.node_count)} nodes`,
     `${status.prover_profile} prover`,
     `chain ${status.chain_id.slice(0, 10)}`,
@@ -100,6 +101,8 @@ async function refreshPage() {
   renderIdentity(snapshot.status);
   renderTiles(snapshot, metrics);
   renderSupply(snapshot);
+  findElement("main").classList.toggle("follower", snapshot.status.is_follower);
+  if (snapshot.status.is_follower) return;
   renderTimeline(snapshot);
   renderHistory(snapshot);
   renderPeers(snapshot);

@@ -17,6 +17,7 @@ interface NodeStatus {
   justified: { checkpoint_slot: number; root: string };
   finalized: { checkpoint_slot: number; slot: number; height: number; root: string };
   node_index: number | null;
+  is_follower: boolean;
   retirement: { may_stop: boolean } | null;
   signing_blocker: string | null;
   diagnosis: { code: string; message: string } | null;

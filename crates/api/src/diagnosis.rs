@@ -1,5 +1,6 @@
 //! The node's status, which explains why it is not ready or not finalizing, and the log of that cause.
 
+mod follower;
 mod lost_disks;
 
 use std::time::{Duration, Instant};
@@ -11,7 +12,10 @@ use slotfin_types::{
     api::{Diagnosis, FinalizedStatus, HeadStatus, JustifiedStatus, StatusResponse},
 };
 
-use self::lost_disks::MissingNodes;
+use self::{
+    follower::{NO_UPSTREAM_MESSAGE, diagnose_follower},
+    lost_disks::MissingNodes,
+};
 use crate::state::ApiState;
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
@@ -19,11 +23,16 @@ const REPEAT_PERIOD: Duration = Duration::from_secs(60);
 /// A normal start takes less than this, so it logs no warning.
 const STARTUP_SLOTS: u64 = 5;
 
-pub(crate) const NO_QUORUM_MESSAGE: &str = "less than two thirds of stake answers this node; see \
+const NO_QUORUM_MESSAGE: &str = "less than two thirds of stake answers this node; see \
     /v1/peers, and check that its network.peers lists every current member and, for an observer, \
     that their network.observers list it";
 const SIGNING_BLOCKED_MESSAGE: &str = "the node signs nothing; see signing_blocker, and check that \
     the volumes of data_dir and audit_log accept writes";
+
+/// What it means that the node reaches no quorum.
+pub(crate) fn describe_isolation(state: &ApiState) -> &'static str {
+    if state.is_follower { NO_UPSTREAM_MESSAGE } else { NO_QUORUM_MESSAGE }
+}
 
 pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
     let (status, backend) = (*state.status.borrow(), &state.backend);
@@ -61,6 +70,7 @@ pub(crate) fn describe_status(state: &ApiState) -> StatusResponse {
         },
         node_index: Some(backend.get_node_index())
             .filter(|node| spec.set.get_member(*node).is_some()),
+        is_follower: state.is_follower,
         retirement: backend.get_retirement(),
         signing_blocker: status.signing_blocker.map(get_variant_name),
         data_loss: status.data_loss.map(get_variant_name),
@@ -125,6 +135,8 @@ fn diagnose_status(
     } else if status.time_ms < status.genesis_time_ms {
         let remaining_s = (status.genesis_time_ms - status.time_ms).div_ceil(1_000);
         ("before_genesis", format!("genesis_time_ms is {remaining_s} s ahead of the clock"))
+    } else if let Some(upstreams) = backend.list_upstreams() {
+        diagnose_follower(state, status, &upstreams)
     } else if lacks_quorum && !incompatible_nodes.is_empty() {
         let message = format!(
             "less than two thirds of stake answers this node, and nodes {incompatible_nodes:?} run \

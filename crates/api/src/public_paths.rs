@@ -1,4 +1,4 @@
-//! The routes for wallets and merchants. Metrics, diagnostics, the dashboard and changes are for the
+//! The routes for wallets, merchants and followers. Metrics, diagnostics, the dashboard and changes are for the
 //! operator, on `api.listen`.
 
 use slotfin_types::api::ErrorCode;
@@ -17,6 +17,8 @@ const PUBLIC_PATHS: &[&str] = &[
     "/v1/status",
     "/v1/validators",
     "/v1/handovers",
+    "/v1/finality",
+    "/v1/sync",
     "/health",
     "/health/serving",
     "/health/live",

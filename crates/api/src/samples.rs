@@ -5,12 +5,17 @@ use slotfin_aggregation::{AggregationReport, LevelCounts};
 use slotfin_replica::{CertificateLevel, PeerReport, SlotRecord};
 use slotfin_types::{Slot, Timing, api::StatusResponse};
 
-use crate::{Sample, diagnosis::describe_status, state::ApiState};
+use crate::{Sample, UpstreamReport, diagnosis::describe_status, state::ApiState};
 
 pub(crate) fn collect_samples(state: &ApiState) -> Vec<Sample> {
     let status = describe_status(state);
     let mut samples = state.backend.collect_samples();
     samples.extend(collect_node_samples(state, &status));
+    samples.extend(collect_finality_samples(&status));
+    if let Some(upstreams) = state.backend.list_upstreams() {
+        samples.extend(upstreams.iter().flat_map(collect_upstream_samples));
+        return samples;
+    }
     samples.extend(collect_consensus_samples(&status));
     samples.extend(state.backend.get_peer_reports().iter().flat_map(collect_peer_samples));
     let (records, timing) =
@@ -91,13 +96,10 @@ fn collect_node_samples(state: &ApiState, status: &StatusResponse) -> Vec<Sample
     ]
 }
 
-fn collect_consensus_samples(status: &StatusResponse) -> Vec<Sample> {
+fn collect_finality_samples(status: &StatusResponse) -> Vec<Sample> {
     let StatusResponse { current_slot, head, justified, finalized, .. } = status;
     let lag = head.slot - finalized.slot.0;
     let clock_lag = *current_slot - finalized.checkpoint_slot.0;
-    let live_ratio = status.live_stake as f64 / status.total_stake as f64;
-    let to_bytes_per_second = |mbit_s: Option<u32>| u64::from(mbit_s.unwrap_or(0)) * 125_000;
-    let clock_offset = status.clock_offset_ms as f64 / 1e3;
     vec![
         Sample::new("lean_current_slot", "Slot on this node's clock", current_slot.0),
         Sample::new("lean_head_slot", "Slot of the head block", head.slot.0),
@@ -112,6 +114,30 @@ fn collect_consensus_samples(status: &StatusResponse) -> Vec<Sample> {
         Sample::new("slotfin_finality_lag_slots", "Head slot minus finalized block slot", lag.0),
         Sample::new("slotfin_clock_lag_slots", "Current slot minus finalized slot", clock_lag.0),
         Sample::new("slotfin_stale", "1 if the node is stale", status.is_stale.into()),
+    ]
+}
+
+fn collect_upstream_samples(upstream: &UpstreamReport) -> [Sample; 2] {
+    [
+        Sample::new(
+            "slotfin_upstream_up",
+            "1 if its last poll succeeded",
+            upstream.error.is_none().into(),
+        ),
+        Sample::new(
+            "slotfin_upstream_finalized_slot",
+            "Claimed finalized slot",
+            upstream.claimed_slot.0,
+        ),
+    ]
+    .map(|sample| sample.with_label("upstream", &upstream.url))
+}
+
+fn collect_consensus_samples(status: &StatusResponse) -> Vec<Sample> {
+    let live_ratio = status.live_stake as f64 / status.total_stake as f64;
+    let to_bytes_per_second = |mbit_s: Option<u32>| u64::from(mbit_s.unwrap_or(0)) * 125_000;
+    let clock_offset = status.clock_offset_ms as f64 / 1e3;
+    vec![
         Sample::from_float("slotfin_live_stake_ratio", "Share of stake that is live", live_ratio),
         Sample::from_float("slotfin_clock_offset_seconds", "Clock minus peer median", clock_offset),
         Sample::new(

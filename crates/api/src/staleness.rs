@@ -19,6 +19,13 @@ pub(crate) enum Staleness {
     ClockLag(u64),
     #[error("it has finalized nothing for {0:.0?}")]
     NoProgress(Duration),
+    #[error("a finalized checkpoint is {0} slots ahead of its clock")]
+    SlowClock(u64),
+}
+
+/// No quorum checks a follower's clock, and a slow one would hide its lag.
+pub(crate) fn detect_slow_clock(checkpoint_slot: Slot, current_slot: Slot) -> Option<Staleness> {
+    Some((checkpoint_slot - current_slot.0).0).filter(|lead| *lead > 1).map(Staleness::SlowClock)
 }
 
 struct Isolation {

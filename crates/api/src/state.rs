@@ -28,7 +28,8 @@ use crate::{
     memory::MemoryLimits,
     metrics::Metrics,
     replication::ReplicationMonitor,
-    staleness::{Staleness, StalenessMonitor},
+    routes::SyncQueues,
+    staleness::{Staleness, StalenessMonitor, detect_slow_clock},
     stop_check::StopChecker,
     sync_stall::SyncStallMonitor,
     waits::WaitIndex,
@@ -68,6 +69,8 @@ pub(crate) struct ApiState {
     pub(crate) latency: LatencySampler,
     pub(crate) replication: ReplicationMonitor,
     pub(crate) stop_checker: StopChecker,
+    pub(crate) sync_queues: SyncQueues,
+    pub(crate) is_follower: bool,
     waits: Vec<(runtime::Id, WaitIndex)>,
     staleness: StalenessMonitor,
     sync_stall: SyncStallMonitor,
@@ -102,6 +105,8 @@ impl ApiState {
             latency: LatencySampler::default(),
             replication: ReplicationMonitor::default(),
             stop_checker: StopChecker::default(),
+            sync_queues: SyncQueues::new(),
+            is_follower: backend.list_upstreams().is_some(),
             staleness: StalenessMonitor::new(backend.get_spec().clock.timing, Instant::now()),
             sync_stall: SyncStallMonitor::new(backend.get_spec().clock.timing),
             lookups: FairQueue::new("look-ups of old payments", MAX_CONCURRENT_LOOKUPS),
@@ -117,6 +122,10 @@ impl ApiState {
         let message = match sync_state {
             _ if *self.is_stopping.borrow() => "the node is stopping",
             SyncState::Ready => return Ok(()),
+            _ if self.is_follower => {
+                "sync_state is \"syncing\": the follower has yet to finalize a checkpoint within 2 \
+                 slots of its clock"
+            }
             SyncState::Recovering => {
                 "sync_state is \"recovering\": waiting for two thirds of stake to answer"
             }
@@ -129,9 +138,16 @@ impl ApiState {
     }
 
     pub(crate) fn detect_staleness(&self) -> Option<Staleness> {
-        let finalized_slot = self.status.borrow().finalized.round.to_slot();
+        let ReplicaStatus { finalized, justified, .. } = *self.status.borrow();
         let current_slot = self.backend.get_spec().clock.get_slot(self.backend.get_time_ms());
-        self.staleness.detect_staleness(finalized_slot, current_slot, Instant::now())
+        let staleness = self.staleness.detect_staleness(
+            finalized.round.to_slot(),
+            current_slot,
+            Instant::now(),
+        );
+        staleness.or_else(|| {
+            detect_slow_clock(justified.round.to_slot(), current_slot).filter(|_| self.is_follower)
+        })
     }
 
     pub(crate) fn detect_sync_stall(&self, status: &StatusResponse) -> bool {
@@ -155,7 +171,10 @@ impl ApiState {
         if !self.staleness.detect_isolation(is_quorum_reachable, Instant::now()) {
             return Ok(());
         }
-        let message = "the node has reached no quorum for a slot, so wait at another";
+        let message = match self.is_follower {
+            true => "the follower has reached no upstream for a slot, so wait at another",
+            false => "the node has reached no quorum for a slot, so wait at another",
+        };
         Err(ApiError::new(ErrorCode::NoFinality, message.to_owned()))
     }
 

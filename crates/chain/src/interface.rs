@@ -50,6 +50,8 @@ pub enum ChainInput {
     BatchesArrived,
     /// An unverified handover proof that the transport received outside a session.
     Handover(Arc<Handover>),
+    /// A proof from the upstream of a follower.
+    Finality(NodeIndex, Box<crate::VerifiedFinality>),
     /// Asks each reachable member which members it reaches.
     QuerySessions(SessionSender),
     /// Missing blocks, from [`crate::ChainView::read_missing_blocks`].

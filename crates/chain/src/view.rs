@@ -13,7 +13,7 @@ use slotfin_storage::{ChainReader, HistoryError, PaymentLocation, PaymentLookup,
 use slotfin_types::{AccountKey, Block, BlockHeader, Hash, Height, PaymentId};
 use tokio::sync::watch;
 
-use crate::{EpochRegistry, stored_proofs::select_servable_proof};
+use crate::{EpochRegistry, following::FinalityFeed, stored_proofs::select_servable_proof};
 
 /// Limits of the finalized blocks that stay in memory. The tip always does.
 const MAX_RECENT_BLOCK_COUNT: usize = 4;
@@ -100,6 +100,7 @@ struct Shared {
     epochs: Arc<EpochRegistry>,
     published: RwLock<Published>,
     tip_sender: watch::Sender<BlockHeader>,
+    feed: FinalityFeed,
 }
 
 /// A cloneable read handle. Methods named `read_*` and `find_*` may block on the disk.
@@ -122,7 +123,12 @@ impl ChainView {
             is_history_handed_over: false,
         });
         let tip_sender = watch::Sender::new(tip);
-        Self(Arc::new(Shared { chain_id, epochs, reader, state, published, tip_sender }))
+        let feed = FinalityFeed::new(tip, reader.get_finality());
+        Self(Arc::new(Shared { chain_id, epochs, reader, state, published, tip_sender, feed }))
+    }
+
+    pub(crate) fn get_feed(&self) -> &FinalityFeed {
+        &self.0.feed
     }
 
     /// The header of the finalized tip, which is durable (R8).

@@ -64,17 +64,21 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let adversary = config.fault_file.is_some().then(slotfin_adversary::create_devnet_factory);
     #[cfg(not(feature = "test-tools"))]
     let adversary = None;
-    let result = run_node(config, Box::new(move || load_config(args.clone())), adversary);
+    Ok(report_stop(run_node(config, Box::new(move || load_config(args.clone())), adversary)))
+}
+
+/// Writes the rest of the log and the error of a node or a follower, and returns its exit code.
+pub(super) fn report_stop(result: anyhow::Result<StopReason>) -> ExitCode {
     let is_log_written = LogQueue::get_global().wait_until_written();
     match result {
-        Ok(StopReason::Signal) => Ok(ExitCode::SUCCESS),
-        Ok(StopReason::Superseded) => Ok(SUPERSEDED_EXIT_CODE.into()),
+        Ok(StopReason::Signal) => ExitCode::SUCCESS,
+        Ok(StopReason::Superseded) => SUPERSEDED_EXIT_CODE.into(),
         Err(error) => {
             // While standard error is blocked, printing would block the exit.
             if is_log_written {
                 eprintln!("error: {error:#}");
             }
-            Ok(get_exit_code(&error).into())
+            get_exit_code(&error).into()
         }
     }
 }

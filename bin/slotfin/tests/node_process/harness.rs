@@ -99,15 +99,22 @@ impl TestNetwork {
             let spec = ChainSpec::new(self.genesis.clone()).unwrap();
             DataDirectory::accept_genesis(disk, &spec, NodeIndex(index as u32)).unwrap();
         }
+        let arguments = ["node", "--config", &format!("{index}.toml")];
+        self.start_command(&index.to_string(), shell_setup, &arguments)
+    }
+
+    /// Runs `slotfin` with `arguments` and a new API address. Its log file starts with `name`.
+    pub fn start_command(&self, name: &str, shell_setup: &str, arguments: &[&str]) -> NodeProcess {
         let api_address = allocate_address();
-        let log_path = self.get_path(&format!("{index}-{api_address}.log"));
+        let log_path = self.get_path(&format!("{name}-{api_address}.log"));
         let child = Command::new("sh")
             .args([
                 "-c",
                 &format!("{shell_setup} && exec \"$0\" \"$@\""),
                 env!("CARGO_BIN_EXE_slotfin"),
             ])
-            .args(["node", "--config", &format!("{index}.toml"), "--api-listen", &api_address])
+            .args(arguments)
+            .args(["--api-listen", &api_address])
             .current_dir(&self.directory)
             .env_remove("SLOTFIN_LOG")
             .stderr(File::create(&log_path).unwrap())

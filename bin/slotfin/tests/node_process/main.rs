@@ -6,6 +6,7 @@ mod allowances;
 mod archives;
 mod blocked_files;
 mod deployment;
+mod followers;
 mod foreign_files;
 mod halts;
 mod harness;

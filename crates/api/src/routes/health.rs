@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use crate::{
     ApiError, ApiResult,
-    diagnosis::{NO_QUORUM_MESSAGE, describe_status},
+    diagnosis::{describe_isolation, describe_status},
     parameters::QueryParameters,
     state::{ApiState, SharedState},
 };
@@ -22,7 +22,7 @@ pub(super) struct HealthResponse {
 fn check_serving(state: &ApiState) -> ApiResult<()> {
     state.check_current()?;
     if !state.status.borrow().is_quorum_reachable {
-        return Err(ApiError::new(ErrorCode::NoFinality, NO_QUORUM_MESSAGE.into()));
+        return Err(ApiError::new(ErrorCode::NoFinality, describe_isolation(state).into()));
     }
     state.check_admission(true)
 }
@@ -59,7 +59,7 @@ pub(super) async fn get_health(
 
 /// Whether the node answers current data requests and takes payments. Route traffic by it.
 ///
-/// The node may still lack old blocks, or sign nothing.
+/// The node may still lack old blocks, or sign nothing. A follower takes no payments.
 #[utoipa::path(get, path = "/health/serving", tag = "node", responses(
     (status = 200, description = "The node is ready, is not stale, reaches a quorum, and admits payments.", body = HealthResponse),
     (status = 503, description = "`syncing` or `no_finality`.", body = ErrorResponse),

@@ -39,7 +39,7 @@ const AWAITED_ID_BYTES: usize = 112;
 const LOOKUP_BYTES: usize = 640;
 
 /// The schema of `wait_ms`. It has no `format`, because a value above `int64` is valid too.
-struct WaitMs;
+pub(super) struct WaitMs;
 
 impl PartialSchema for WaitMs {
     fn schema() -> RefOr<Schema> {
@@ -53,7 +53,7 @@ impl PartialSchema for WaitMs {
 
 impl ToSchema for WaitMs {}
 
-fn parse_wait_duration(query: QueryParameters) -> ApiResult<Duration> {
+pub(super) fn parse_wait_duration(query: QueryParameters) -> ApiResult<Duration> {
     Ok(Duration::from_millis(query.parse_value("wait_ms")?.unwrap_or(0).min(MAX_WAIT_MS)))
 }
 

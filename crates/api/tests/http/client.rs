@@ -33,8 +33,20 @@ impl TestServer {
         Self::with_listeners(config, TcpListener::bind("127.0.0.1:0").unwrap().into())
     }
 
+    pub fn with_node(node: FakeNode) -> Self {
+        Self::serve_node(
+            node,
+            ApiConfig::default(),
+            TcpListener::bind("127.0.0.1:0").unwrap().into(),
+        )
+    }
+
     pub fn with_listeners(config: ApiConfig, listeners: Listeners) -> Self {
-        let (address, node) = (listeners.plain.local_addr().unwrap(), Arc::new(FakeNode::new()));
+        Self::serve_node(FakeNode::new(), config, listeners)
+    }
+
+    fn serve_node(node: FakeNode, config: ApiConfig, listeners: Listeners) -> Self {
+        let (address, node) = (listeners.plain.local_addr().unwrap(), Arc::new(node));
         let client = Client::builder().no_proxy().pool_max_idle_per_host(0).timeout(TEST_TIMEOUT);
         let server =
             ApiServer::start(config, listeners, node.clone(), ThreadHooks::default()).unwrap();

@@ -9,6 +9,7 @@ mod diagnosis;
 mod events;
 mod evidence;
 mod fake_node;
+mod followers;
 mod http2;
 mod http2_limits;
 mod limits;

@@ -14,7 +14,7 @@ use crate::{
     node::Node,
 };
 
-fn create_activation() -> Change {
+pub fn create_activation() -> Change {
     let parameters = vec![ParameterUpdate { name: Name("protocol_version".into()), value: 6 }];
     Change { parameters, ..Change::default() }
 }

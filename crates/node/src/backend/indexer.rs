@@ -6,7 +6,8 @@ use parking_lot::Mutex;
 use slotfin_account_index::AccountIndex;
 use slotfin_storage::ChainReader;
 
-use crate::{DriverContext, threads::LowPriority};
+use super::BackendContext;
+use crate::threads::LowPriority;
 
 const DIRECTORY_NAME: &str = "account-index";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -15,14 +16,14 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Keeps the account index while the node should have one. By default, that is while it is outside
 /// the current validator set, whether or not a pending change or an earlier set gives it an index.
 pub(super) struct Indexer {
-    context: DriverContext,
+    context: BackendContext,
     reader: ChainReader,
     index: Mutex<Option<Arc<AccountIndex>>>,
 }
 
 impl Indexer {
     /// Starts the thread that indexes the chain of `reader`.
-    pub(super) fn start(context: &DriverContext, reader: ChainReader) -> Arc<Self> {
+    pub(super) fn start(context: &BackendContext, reader: ChainReader) -> Arc<Self> {
         let indexer = Arc::new(Self { context: context.clone(), reader, index: Mutex::default() });
         let writer = indexer.clone();
         LowPriority::Background.spawn_thread("account-index", move || writer.run_writer());
@@ -31,12 +32,12 @@ impl Indexer {
 
     /// `None` while the node keeps no index.
     pub(super) fn get_index(&self) -> Option<Arc<AccountIndex>> {
-        let DriverContext { config, sets, node, .. } = &self.context;
+        let BackendContext { api, data_directory, sets, node, .. } = &self.context;
         let is_observer = || sets.get_latest().set.get_member(*node).is_none();
-        config.api.account_index.unwrap_or_else(is_observer).then(|| {
+        api.account_index.unwrap_or_else(is_observer).then(|| {
             let create_index = || {
                 Arc::new(AccountIndex::new(
-                    config.data_dir.join(DIRECTORY_NAME),
+                    data_directory.join(DIRECTORY_NAME),
                     self.reader.clone(),
                 ))
             };

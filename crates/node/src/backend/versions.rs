@@ -1,15 +1,17 @@
 //! Compares the versions of the chain, the node and its peers.
 
 use slotfin_network::PeerRelease;
-use slotfin_types::{ApprovedChange, api::VersionStatus};
+use slotfin_types::{ApprovedChange, NodeIndex, api::VersionStatus};
 
-use crate::{DriverContext, PROGRAM_VERSION};
+use super::BackendContext;
+use crate::PROGRAM_VERSION;
 
 pub(super) fn describe_versions(
-    context: &DriverContext,
+    context: &BackendContext,
     pending: Option<&ApprovedChange>,
+    mut releases: Vec<(NodeIndex, PeerRelease)>,
 ) -> VersionStatus {
-    let own_version = context.config.chain.max_protocol_version;
+    let own_version = context.chain.max_protocol_version;
     let mut status = VersionStatus {
         program_version: PROGRAM_VERSION.into(),
         protocol_version: context.sets.get_latest().get_protocol_version(),
@@ -18,7 +20,6 @@ pub(super) fn describe_versions(
         max_protocol_version: own_version,
         ..VersionStatus::default()
     };
-    let mut releases = context.network.list_peer_releases();
     releases.sort_unstable_by_key(|(node, _)| *node);
     for (node, release) in releases {
         match release {

@@ -92,7 +92,7 @@ impl Publisher {
     }
 }
 
-fn read_stored_status(directory: &DataDirectory) -> anyhow::Result<ReplicaStatus> {
+pub(crate) fn read_stored_status(directory: &DataDirectory) -> anyhow::Result<ReplicaStatus> {
     let (_, stored) = ChainStore::open(directory)?;
     let round = stored.finality.map_or(Round(0), |finality| finality.checkpoint.round);
     let finalized = Checkpoint { round, root: stored.finalized_header.compute_root() };
@@ -123,7 +123,7 @@ fn collect_reports(replica: &ReplicaCore) -> Arc<ReplicaReports> {
     })
 }
 
-fn log_finality(status: &ReplicaStatus) {
+pub(crate) fn log_finality(status: &ReplicaStatus) {
     tracing::info!(
         checkpoint_slot = status.finalized.round.to_slot().0,
         height = status.finalized_header.height.0,

@@ -84,7 +84,7 @@ impl SyncProgress {
 pub struct Diagnosis {
     /// `loading`, `clock_skew`, `clock_behind_chain`, `before_genesis`, `version_mismatch`,
     /// `no_quorum_connected`, `history_unavailable`, `catching_up`, `data_loss`, `recovering`,
-    /// `no_live_quorum` or `awaiting_finality`.
+    /// `no_live_quorum`, `no_upstream` or `awaiting_finality`.
     pub code: String,
     /// The cause with its values, for an operator.
     pub message: String,
@@ -137,6 +137,10 @@ pub struct StatusResponse {
     pub finalized: FinalizedStatus,
     /// The node's index; null unless it is a member in the current epoch.
     pub node_index: Option<NodeIndex>,
+    /// Whether it is a follower, which takes no submissions and has no peers.
+    #[serde(default)]
+    #[schema(required)]
+    pub is_follower: bool,
     /// Null unless a change has removed the node.
     pub retirement: Option<Retirement>,
     /// Null while the node signs, otherwise `no_validators`, `recovering`, `data_loss`,
@@ -145,7 +149,7 @@ pub struct StatusResponse {
     /// Null for an intact disk; otherwise `empty`, `corrupt`, `replaced` or `restored`, until the
     /// node is ready.
     pub data_loss: Option<String>,
-    /// The stake of the nodes that this one sees as live, in decimal.
+    /// The stake of the nodes that this one sees as live, in decimal; 0 at a follower.
     #[serde(with = "decimal")]
     #[schema(value_type = String)]
     pub live_stake: u64,

@@ -1,0 +1,76 @@
+//! `slotfin follow` as a process. The chain's tests cover faulty upstreams.
+
+use rustix::process::Signal;
+use serde_json::json;
+use slotfin_crypto::WalletKey;
+
+use crate::{
+    harness::{NodeProcess, TestNetwork, allocate_address},
+    support::{assert_output, run_json_command, wait_for_value, wait_until},
+};
+
+fn start_follower(network: &TestNetwork, name: &str, upstreams: &[&str]) -> NodeProcess {
+    network.start_command(name, "true", &[&["follow", "--data-dir", name], upstreams].concat())
+}
+
+#[test]
+fn merchants_use_a_chain_of_two_followers_which_take_no_payments() {
+    let mut network = TestNetwork::create_files(1);
+    network.genesis.slot_duration_ms = 2_000;
+    network.write_genesis();
+    network.write_file("checkpoint.json", "[]");
+    let (node, directory) = (network.start_node(0), network.get_path(""));
+    let mut first = start_follower(&network, "first", &[&allocate_address(), &node.api_address]);
+    let second = start_follower(&network, "second", &[&first.api_address]);
+    second.wait_until_ready();
+
+    let payment = second.sign_payments([1])[0].take();
+    wait_until(|| {
+        let error = second.send_request("/v1/payments", Some(payment.clone()))["error"].take();
+        assert_eq!(error["code"], "no_finality");
+        error["message"].as_str().unwrap().contains("this is a follower")
+    });
+    let recipient = WalletKey::derive_devnet(1).get_account();
+    let nodes = format!("--node {} --retry-timeout-s 120", second.api_address);
+    let pay = format!(
+        "pay --devnet-wallet 0 --to {recipient} --amount 7 {nodes} --node {}",
+        node.api_address
+    );
+    let id = run_json_command(&directory, &pay)["id"].as_str().unwrap().to_owned();
+    assert_output(&directory, &format!("status {id} --wait {nodes}"), 0, "finalized");
+    run_json_command(&directory, &format!("receipt fetch {id} --out receipt.json {nodes}"));
+    run_json_command(&directory, "receipt verify receipt.json --genesis genesis.json");
+    assert_eq!(
+        run_json_command(&directory, &format!("balance {recipient} {nodes}"))["balance"],
+        "7"
+    );
+    assert_output(&directory, &format!("statement {recipient} {nodes}"), 0, &id);
+    wait_until(|| second.send_request("/health", None) == json!({"status": "ready"}));
+
+    first.send_signal(Signal::TERM);
+    assert_eq!(first.wait_for_exit_code(), Some(0));
+    let status = wait_for_value(|| {
+        Some(second.send_request("/v1/status", None)).filter(|status| {
+            status["is_stale"] == true && status["diagnosis"]["code"] == "no_upstream"
+        })
+    });
+    assert_eq!(status["is_follower"], true);
+    assert_eq!(second.send_request(&format!("/v1/payments/{id}"), None)["status"], "finalized");
+    assert_eq!(
+        second.send_request(&format!("/v1/accounts/{recipient}"), None)["error"]["code"],
+        "no_finality"
+    );
+    let restarted = start_follower(&network, "first", &[&node.api_address]);
+    restarted.wait_until_finalized(&id);
+}
+
+#[test]
+fn a_follower_needs_a_checkpoint_file_and_refuses_the_directory_of_a_member() {
+    let (network, upstream) = (TestNetwork::create_files(1), allocate_address());
+    start_follower(&network, "data", &[&upstream])
+        .assert_exit(1, "checkpoint_file checkpoint.json does not exist");
+    assert!(!network.get_path("data").exists());
+    network.write_file("checkpoint.json", "[]");
+    network.start_ready_nodes(1);
+    start_follower(&network, "data-0", &[&upstream]).assert_exit(1, "node 0");
+}

@@ -1,0 +1,98 @@
+//! Polls each upstream for finality proofs, and passes the verified ones to the chain.
+
+use std::{sync::Arc, time::Duration};
+
+use rayon::prelude::*;
+use slotfin_chain::{ChainInput, FinalityReport, Relevance, ReportError};
+use slotfin_types::{Certificate, ChainCommand, Round, Slot};
+use tokio::{task::spawn_blocking, time::sleep};
+
+use super::{driver::Follower, status::to_node_index};
+
+/// The least time from one poll of an upstream to the next.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A poll waits this long, so that each new proof ends it.
+const WAIT_SLOTS: u32 = 2;
+
+/// What the polls of one upstream have shown.
+#[derive(Default)]
+struct PollState {
+    /// The round of its last usable report.
+    round: Round,
+    /// Whether it answers, so that a poll may wait.
+    is_working: bool,
+    has_forged: bool,
+}
+
+impl Follower {
+    pub(super) async fn poll_upstream(self: Arc<Self>, index: usize) {
+        let slot_duration = Duration::from_millis(self.spec.clock.timing.slot_ms());
+        let mut state = PollState::default();
+        loop {
+            let min_interval = sleep(MIN_POLL_INTERVAL);
+            let wait = if state.is_working { WAIT_SLOTS * slot_duration } else { Duration::ZERO };
+            let (result, is_faulty) =
+                match self.upstreams[index].fetch_report(state.round, wait).await {
+                    Err(cause) => (Err(cause), false),
+                    Ok(frame) => match self.handle_report(index, &frame, &mut state).await {
+                        Ok(slot) => (Ok(slot), false),
+                        Err(error) => (Err(error.to_string()), true),
+                    },
+                };
+            state.is_working = result.is_ok();
+            self.status.record_poll(index, result, |nodes| {
+                self.pass_input(ChainInput::Command(ChainCommand::SetReachablePeers(nodes)))
+            });
+            // Bounds the time that forged proofs take from the verifier.
+            if is_faulty {
+                sleep(slot_duration).await;
+            }
+            min_interval.await;
+        }
+    }
+
+    /// Returns the slot of the checkpoint that the upstream claims.
+    async fn handle_report(
+        self: &Arc<Self>,
+        index: usize,
+        frame: &[u8],
+        state: &mut PollState,
+    ) -> Result<Slot, ReportError> {
+        let report = FinalityReport::decode(frame, self.spec.chain_id)?;
+        let (checkpoint, announcement) = (report.get_checkpoint(), report.create_announcement());
+        // Upstreams report a checkpoint at the same time, and one verification serves all. One that
+        // has forged a proof never again makes the others wait.
+        let _turn = match state.has_forged {
+            true => None,
+            false => Some(self.verification_turn.lock().await),
+        };
+        let follower = self.clone();
+        let is_usable = self.status.is_verified(checkpoint)
+            || (spawn_blocking(move || follower.verify_report(index, &report)).await)
+                .unwrap_or_else(|error| crate::exit_with_error(error.into()))
+                .inspect_err(|_| state.has_forged = true)?;
+        if is_usable {
+            state.round = checkpoint.round;
+        }
+        self.pass_input(ChainInput::Packet(to_node_index(index), announcement));
+        Ok(checkpoint.round.to_slot())
+    }
+
+    /// Returns false if `report` is needed again after a handover.
+    fn verify_report(&self, index: usize, report: &FinalityReport) -> Result<bool, ReportError> {
+        if report.read_relevance(&self.view) == Relevance::LaterEpoch {
+            return Ok(false);
+        }
+        let verify_signatures = |certificate: &Certificate| {
+            certificate.pieces.par_iter().all(|piece| {
+                let verified = self.prover.verify_partial(piece.clone());
+                verified.is_some_and(|verified| verified.signers == piece.signers)
+            })
+        };
+        if let Some(verified) = report.verify_finality(&self.view, verify_signatures)? {
+            self.status.record_verification(report.get_checkpoint(), verified.get_header());
+            self.pass_input(ChainInput::Finality(to_node_index(index), Box::new(verified)));
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,91 @@
+//! The HTTP exchanges with one upstream.
+
+use std::{error::Error, time::Duration};
+
+use reqwest::RequestBuilder;
+use slotfin_chain::{MAX_FRAME_BYTES, SyncRequest};
+use slotfin_types::{Packet, Round, api::ErrorResponse};
+use tokio::sync::Semaphore;
+
+/// More than the chain's download windows hold.
+const MAX_OPEN_REQUESTS: usize = 64;
+/// Those and the poll.
+pub(super) const SOCKETS_PER_UPSTREAM: usize = MAX_OPEN_REQUESTS + 1;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time for an exchange, without its `wait_ms`. The chain asks another upstream much earlier.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// Below the default of the upstream's `api.header_timeout_ms`.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Finds a dead HTTP/2 connection, which all requests would share.
+const PING_INTERVAL: Duration = Duration::from_secs(4);
+
+pub(super) struct Upstream {
+    /// `reqwest` turns the credentials in it into an `Authorization` header.
+    secret_url: String,
+    http: reqwest::Client,
+    open_requests: Semaphore,
+}
+
+/// The last cause, which has no URL.
+fn describe_error(error: reqwest::Error) -> String {
+    let error = error.without_url();
+    let causes = std::iter::successors(Some(&error as &dyn Error), |&cause| cause.source());
+    causes.last().unwrap_or(&error).to_string()
+}
+
+async fn fetch_frame(request: RequestBuilder) -> Result<Vec<u8>, String> {
+    let mut response = request.send().await.map_err(describe_error)?;
+    let mut frame = Vec::new();
+    while let Some(chunk) = response.chunk().await.map_err(describe_error)? {
+        if frame.len() + chunk.len() > MAX_FRAME_BYTES {
+            return Err(format!("the response has more than {MAX_FRAME_BYTES} bytes"));
+        }
+        frame.extend_from_slice(&chunk);
+    }
+    let status = response.status();
+    if status.is_success() {
+        return Ok(frame);
+    }
+    Err(match serde_json::from_slice(&frame) {
+        Ok(ErrorResponse { error }) => {
+            format!("HTTP status {status}: {:?}", format!("{:.200}", error.message))
+        }
+        Err(_) => format!("HTTP status {status}"),
+    })
+}
+
+impl Upstream {
+    pub fn new(secret_url: String) -> reqwest::Result<Self> {
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(CONNECT_TIMEOUT)
+            .timeout(REQUEST_TIMEOUT)
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .http2_keep_alive_timeout(PING_INTERVAL)
+            .build()?;
+        Ok(Self { secret_url, http, open_requests: Semaphore::new(MAX_OPEN_REQUESTS) })
+    }
+
+    /// The frame of the upstream's report, once it has a proof after `round`, or after `wait`.
+    pub async fn fetch_report(&self, round: Round, wait: Duration) -> Result<Vec<u8>, String> {
+        let query = [("after_round", round.0), ("wait_ms", wait.as_millis() as u64)];
+        let request = self.http.get(format!("{}/v1/finality", self.secret_url)).query(&query);
+        fetch_frame(request.timeout(wait + REQUEST_TIMEOUT)).await
+    }
+
+    /// The answer to `request`, which `packet` encodes. Every failure is a refusal.
+    pub async fn fetch_answer(&self, request: SyncRequest, packet: Packet) -> Packet {
+        let exchange = async {
+            let _permit = self.open_requests.try_acquire().map_err(|error| error.to_string())?;
+            let post = self.http.post(format!("{}/v1/sync", self.secret_url)).body(packet.body);
+            let answer = request.decode_answer(&fetch_frame(post).await?);
+            answer.ok_or_else(|| "the response does not answer the request".to_owned())
+        };
+        exchange.await.unwrap_or_else(|cause| {
+            tracing::debug!(?request, "a sync request failed: {cause}");
+            request.create_refusal()
+        })
+    }
+}
