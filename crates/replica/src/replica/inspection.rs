@@ -44,7 +44,7 @@ impl Replica {
     }
 
     /// Tries a vote on a copy of the signing guard. The node may have signed in the next slot already.
-    fn do_watermarks_forbid_votes(&self) -> bool {
+    pub(super) fn do_watermarks_forbid_votes(&self) -> bool {
         let (source, mut trial_guard) = (self.locks.lock().checkpoint, self.guard);
         let target =
             Checkpoint { round: self.context.get_vote_round(self.context.slot() + 2), ..source };

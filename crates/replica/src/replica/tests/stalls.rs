@@ -84,6 +84,6 @@ fn watermarks_that_forbid_every_vote_are_reported() {
         let mut harness = Harness::start_on_disk(4, 1, watermarks, None);
         harness.run_until(SLOT_START_MS + SLOT_MS);
         assert_eq!(harness.list_signed_votes(), []);
-        assert_eq!(get_signing_state(&harness).0, Some(SigningBlocker::Watermarks));
+        assert_eq!(get_signing_state(&harness), (Some(SigningBlocker::Watermarks), false));
     }
 }
