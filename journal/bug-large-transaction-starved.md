@@ -10,4 +10,16 @@
 
 Of the seeds 4010000..4011500, 487 have that limit. 20 of those had an overdue acknowledgement before the fix, and 7 have one after it. In each of the 7, the first is finalized late, by 0.7 to 25 s. They are not traced. Grants count entries, although a block of 100 holds only one such transaction; a least limit for version 6 would remove the case.
 
-**Tests:** `scenarios/regressions/starved-large-transaction.toml`, and `known_issue_acknowledged_transactions_meet_their_deadline_in_small_blocks_under_faults` for the rest.
+## A least limit for version 6
+
+Nodes grant 1.75 blocks, and shares of 1.33 more, and promise them within four blocks. A transaction is not split, so a full block can leave 63 entries unused: 4 × (B − 63) ≥ 3.08 × B needs B ≥ 274. Genesis, changes and the activation now need 300.
+
+| Option | Verdict |
+|---|---|
+| Charge each transaction the space that it can waste | Every count in the pool would depend on the block limit, for limits of 25 to 75 entries a second that no network needs. |
+| A least limit of 1,000 | The simulator's loads would no longer fill any block with transactions. |
+| **300** | Chosen. The selection rule above stays, because a proposer's own limit can fall to 64. |
+
+The former known-issue scenario, which replaces its only node three times, fails with 14 of 200 seeds at a limit of 100, and with 0 of 200 at 300. Those failures are still not traced.
+
+**Tests:** `scenarios/regressions/starved-large-transaction.toml`, `transactions_need_blocks_of_300_entries`.

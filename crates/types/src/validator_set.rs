@@ -55,12 +55,20 @@ impl ChainParameters {
     /// The fewest payments in a slot for which an admitted set of parameters leaves room.
     const MIN_PAYMENTS_PER_SLOT: u64 = 100;
 
+    /// The lowest `max_block_payments` with transactions. A full block can leave 63 entries unused, and
+    /// four such blocks must hold the 3.1 blocks that nodes grant.
+    pub const MIN_TRANSACTION_BLOCK_PAYMENTS: u32 = 300;
+
     /// The name and value of each limit, with the lowest value that a new genesis or a change may
     /// give it. A lower value is valid, but stops payments.
     pub fn list_with_minimums(&self, genesis: &Genesis) -> [(&'static str, u64, u64); 4] {
         let min_rate = Self::MIN_PAYMENTS_PER_SLOT;
+        let min_block_size = match self.protocol_version.has_transactions() {
+            true => Self::MIN_TRANSACTION_BLOCK_PAYMENTS.into(),
+            false => min_rate,
+        };
         [
-            ("max_block_payments", self.max_block_payments.into(), min_rate),
+            ("max_block_payments", self.max_block_payments.into(), min_block_size),
             ("max_accounts", self.max_accounts, genesis.account_count),
             ("max_new_accounts_per_slot", self.max_new_accounts_per_slot, min_rate),
             ("max_unexpired_ids", self.max_unexpired_ids, min_rate * MAX_EXPIRY_SLOTS),

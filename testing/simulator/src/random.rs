@@ -303,7 +303,9 @@ fn add_transactions(scenario: &mut Scenario) {
     let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
     rng.set_stream(u64::MAX - 64);
     scenario.traffic.transaction_jobs_per_s = choose_item(&mut rng, &[1, 3]);
-    scenario.network.max_block_payments = choose_item(&mut rng, &[100, 300, 1_000]);
+    let min_block_size = slotfin_types::ChainParameters::MIN_TRANSACTION_BLOCK_PAYMENTS;
+    scenario.network.max_block_payments =
+        choose_item(&mut rng, &[min_block_size, min_block_size, 1_000]);
     scenario.load_steps.iter_mut().for_each(|step| step.tps = step.tps.min(20));
     scenario.changes.insert(0, ScenarioChange { set_roles: true, ..ScenarioChange::default() });
     let version = ProtocolVersion::TRANSACTIONS;

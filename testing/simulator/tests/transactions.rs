@@ -38,21 +38,3 @@ fn random_transactions_under_random_faults_keep_every_promise() {
         simulate_checked(&draw_scenario(seed, &overrides).unwrap());
     });
 }
-
-#[test]
-#[should_panic(expected = "overdue only in blocks of 100")]
-fn known_issue_acknowledged_transactions_meet_their_deadline_in_small_blocks_under_faults() {
-    let text =
-        include_str!("../../../scenarios/known-issues/large-transactions-in-small-blocks.toml");
-    let mut scenario = Scenario::from_toml(text).unwrap();
-    // A change of timing alone can make one seed pass.
-    for seed in scenario.seed..scenario.seed + 64 {
-        (scenario.seed, scenario.network.max_block_payments) = (seed, 100);
-        let report = simulate_scenario(&scenario, &Options::default()).unwrap();
-        if report.summary.payments.overdue > 0 {
-            scenario.network.max_block_payments = 1_000;
-            simulate_checked(&scenario);
-            panic!("seed {seed} is overdue only in blocks of 100");
-        }
-    }
-}

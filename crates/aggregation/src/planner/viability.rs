@@ -60,7 +60,11 @@ pub fn check_viability(
     for (index, (name, value, minimum)) in
         set.parameters.list_with_minimums(genesis).into_iter().enumerate()
     {
-        if value < minimum && current_values.is_none_or(|values| value < values[index].1) {
+        // A protocol version can raise a minimum.
+        let is_further_below = |(_, current_value, current_minimum): (_, u64, u64)| {
+            value < current_value || minimum > current_minimum
+        };
+        if value < minimum && current_values.is_none_or(|values| is_further_below(values[index])) {
             return Err(ViabilityError::Parameter { name, value, minimum });
         }
     }

@@ -49,3 +49,18 @@ fn a_parameter_may_not_be_lowered_below_its_minimum() {
         assert_eq!(check_viability(&spec.genesis, Some(&set), &set), Ok(()));
     }
 }
+
+#[test]
+fn transactions_need_blocks_of_300_entries() {
+    let spec = make_even_spec(4, 4);
+    for (max_block_payments, is_viable) in [(299, false), (300, true)] {
+        let mut current = spec.set.clone();
+        current.parameters.max_block_payments = max_block_payments;
+        assert_eq!(check_viability(&spec.genesis, None, &current), Ok(()));
+        let mut activated = current.clone();
+        activated.parameters.set_value("protocol_version", 6).unwrap();
+        for current in [None, Some(&current)] {
+            assert_eq!(check_viability(&spec.genesis, current, &activated).is_ok(), is_viable);
+        }
+    }
+}
