@@ -37,7 +37,7 @@ The importer writes the first block of each slot ahead of its lock. With the for
 
 ### The model check
 
-`HandoverModel` is unchanged, because R21 only removes behaviors that it already explores. Any node there may fail to vote for the terminal block, never save its lock, never receive the handover, or stop taking steps. A rollback before the format rises keeps the lock and the watermarks, so it is a restart. After it, the old release does not start. What R21 adds is timing and storage order, which the simulator and the power-loss test cover. This is an argument, not a mechanical check.
+`HandoverModel` is unchanged, because R21 only removes behaviors that it already explores. Any node there may fail to vote for the terminal block, never save its lock, never receive the handover, or stop taking steps. A rollback before the format rises keeps the lock and the watermarks, so it is a restart. After it, the old release does not start. What R21 adds is timing and storage order, which the simulator and the power-loss test cover. That was an argument; a [model](stored-lock-and-activation-models.md#activation) followed later.
 
 ## Evidence
 

@@ -42,8 +42,7 @@ impl VersionSupport {
         check_version(get_activated_version(block), self.max_version)
     }
 
-    /// Whether the activation of `version` must wait (R21). It ends the processes without support,
-    /// so over two thirds of stake must remain live, and at most a sixth may be lost.
+    /// Whether the activation of `version` must wait (R21).
     pub fn defers_activation(&self, context: &Context, version: Option<ProtocolVersion>) -> bool {
         let Some(version) = version else { return false };
         let membership = &context.spec.membership;
@@ -53,8 +52,6 @@ impl VersionSupport {
             let stake = if is_supported { &mut supporting } else { &mut lacking };
             stake.0 += membership.get_node_stake(peer).0;
         }
-        version > self.max_version
-            || !membership.exceeds_two_thirds(supporting)
-            || lacking.0 > membership.total_stake().0 / 6
+        version > self.max_version || !membership.allows_activation(supporting, lacking)
     }
 }

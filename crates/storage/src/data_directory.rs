@@ -394,6 +394,8 @@ impl DataDirectory {
             self.check_source_watermark()?;
             self.initialize_files()?;
             self.check_state_sources(&ChainStore::open(self)?.0.get_reader())?;
+            // Opening the chain discards a lock whose block is lost.
+            self.check_source_watermark()?;
             let mut watermark_file = WatermarkFile::open(self)?;
             // A new network has opened no slot. Any other directory keeps what it knows.
             if tip == self.genesis_header

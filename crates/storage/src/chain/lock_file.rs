@@ -36,11 +36,22 @@ pub(super) fn discard_lock(directory: &DataDirectory) -> Result<()> {
 pub(super) struct LockFile([DoubleBuffer<CertifiedCheckpoint>; 2]);
 
 impl LockFile {
-    /// Opens or creates the files, and returns the highest intact lock, which is then durable.
+    /// Opens or creates the files, and returns the highest intact lock, which is then durable. If
+    /// only one buffer holds it, the other is repaired.
     pub(super) fn open(disk: &dyn Disk) -> Result<(Self, Option<CertifiedCheckpoint>)> {
-        let (buffer, lock) = DoubleBuffer::open(disk, LOCK_NAME)?;
+        let (buffer, lock) = DoubleBuffer::<CertifiedCheckpoint>::open(disk, LOCK_NAME)?;
         let (mirror, mirrored_lock) = DoubleBuffer::open(disk, LOCK_MIRROR_NAME)?;
-        Ok((Self([buffer, mirror]), select_highest_lock([mirrored_lock, lock])))
+        let [round, mirrored_round] =
+            [&lock, &mirrored_lock].map(|lock| lock.as_ref().map(|lock| lock.checkpoint.round));
+        let (mut buffers, lock) = ([buffer, mirror], select_highest_lock([mirrored_lock, lock]));
+        if let Some(lock) = lock.as_ref().filter(|_| round != mirrored_round) {
+            match buffers[usize::from(mirrored_round < round)].save_value(lock) {
+                // A start must reach the pruning without free space.
+                Err(error) if error.is_storage_full() => {}
+                result => result?,
+            }
+        }
+        Ok((Self(buffers), lock))
     }
 
     /// Makes `lock` durable in both buffers, with overlapping fsyncs.
