@@ -121,4 +121,4 @@ The limit is the transport of control packets, with 4.0 to 4.8 s of CPU time in 
 
 256 processes of two cores on 64 machines, in five regions, at commit 3384153 (before the two sections above): p99 was 6.68 s before a cut of 30% in a burst, and 7.90 s over the run, with lag 2. The median node voted at 210 ms and was final at 2,540; its lock exchange took about 110 ms. The slot of the cut was final at 3,590.
 
-The next slot was final only at 4,187. Its proposal had arrived by 200 ms, but the block was validated at 528 ms on the median node and 1,630 on the last, and the bare quorum voted at 1,501. The simulator shows the same tail. We suspect the batches whose relays were cut, which every voter then requests from the proposer; that is not traced.
+The next slot was final only at 4,187. Its proposal had arrived by 200 ms, but the block was validated at 528 ms on the median node and 1,630 on the last, and the bare quorum voted at 1,501. The simulator shows the same tail. We suspect the batches whose relays were cut, which every voter then requests from the proposer. [The cause](distributors.md) was in those requests.

@@ -8,11 +8,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rand::seq::{IteratorRandom as _, SliceRandom as _};
 use rand::{Rng, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use slotfin_types::{
-    Bitfield, ChainSpec, NodeIndex, Outgoing, Packet, Payment, Regions, RelayTree, Slot, Uplinks,
-    hash_parts,
+    Bitfield, BlockHeader, ChainSpec, NodeIndex, Outgoing, Packet, Payment, Regions, RelayTree,
+    Slot, Uplinks, hash_parts,
 };
 
 /// Up to this size a node sends each batch, confirmation and report directly to every member.
@@ -32,6 +33,14 @@ pub(crate) const RELAY_TERM_SLOTS: u64 = 8;
 /// A node relays on request if it ranks among this multiple of the relays, because peers may not
 /// reach those before it. If every node did, one origin could make all of them broadcast.
 const STANDBY_FACTOR: usize = 3;
+
+/// The number of members that ask a proposer for its missing batches, and serve all other nodes.
+const DISTRIBUTOR_COUNT: usize = 64;
+
+/// Whether some members of the network of `spec` fetch a proposal's batches from other members.
+pub(crate) fn has_distributors(spec: &ChainSpec) -> bool {
+    spec.membership.member_count() > DISTRIBUTOR_COUNT
+}
 
 /// Whether the network of `spec` does without relays and sampled reports.
 pub(crate) fn is_direct_network(spec: &ChainSpec) -> bool {
@@ -119,9 +128,32 @@ impl Routes {
         node == self.node || self.peers.contains(node.to_usize())
     }
 
-    pub fn choose_peer(&self, rng: &mut impl Rng) -> Option<NodeIndex> {
+    fn choose_peer(&self, rng: &mut impl Rng) -> Option<NodeIndex> {
         let rank = rng.random_range(0..self.peers.len().max(1));
         self.peers.find_nth(rank).map(|peer| NodeIndex(peer as u32))
+    }
+
+    /// The nodes to ask for the missing batches of the proposal with `header`, in order. Only its
+    /// proposer certainly holds them, but in a large network it cannot serve all. Members that the
+    /// block's root selects are its *distributors*: they ask the proposer, and the others ask them.
+    pub fn list_block_sources(&self, header: &BlockHeader) -> Vec<NodeIndex> {
+        let root = header.compute_root();
+        let mut rng = ChaCha8Rng::from_seed(hash_parts(&[&root.0, &self.node.0.to_le_bytes()]).0);
+        let proposer = Some(header.proposer).filter(|proposer| *proposer != self.node);
+        if has_distributors(&self.spec) {
+            let members = self.spec.set.iter_members().map(|(node, _)| node);
+            let mut distributors =
+                members.choose_multiple(&mut ChaCha8Rng::from_seed(root.0), DISTRIBUTOR_COUNT);
+            if !distributors.contains(&self.node) {
+                distributors.shuffle(&mut rng);
+                distributors.retain(|node| self.is_reachable(*node) && Some(*node) != proposer);
+                distributors.sort_by_key(|node| {
+                    (self.uplinks.is_slow(*node), !self.regions.is_same_region(self.node, *node))
+                });
+                return distributors.into_iter().take(2).chain(proposer).collect();
+            }
+        }
+        proposer.into_iter().chain((0..2).filter_map(|_| self.choose_peer(&mut rng))).collect()
     }
 
     /// The first reachable nodes of each region, in a public order that is weighted by stake.

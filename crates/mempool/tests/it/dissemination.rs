@@ -1,5 +1,5 @@
-use slotfin_mempool::PoolTime;
-use slotfin_types::{Outcome, Payment};
+use slotfin_mempool::{PoolTime, Resolution};
+use slotfin_types::{NodeIndex, Outcome, Payment, Topic};
 
 use crate::fixture::{OPENING_BALANCE, SLOT_MS, create_payment};
 use crate::network::TestNetwork;
@@ -67,6 +67,41 @@ fn missing_batches_of_a_manifest_come_from_the_proposer() {
     assert_eq!(network.count_holders(&id), 2);
     assert_eq!(*network.run_slot(1).0.ids, [id]);
     assert_eq!(network.full_body_count, 0);
+}
+
+#[test]
+fn a_large_network_fetches_a_proposal_s_batches_without_a_timeout_and_mostly_from_distributors() {
+    let mut network = TestNetwork::new(200, 1_000);
+    // Only the origin and the proposer, node 1, hold the batch.
+    network.is_delivered = Box::new(|packet, node| packet.topic == Topic::Payments && node.0 < 2);
+    network.advance_clock(SLOT_MS - 100);
+    let payments = [create_payment(0, 1, 5, 0)];
+    let id = network.nodes[0].submit_payments(network.now, payments)[0].unwrap().id;
+    network.nodes[0].handle_tick(SLOT_MS - 50);
+    let write = network.nodes[0].log.take().pop().unwrap();
+    let time = PoolTime::from_clock(network.now);
+    network.nodes[1].machine.borrow_mut().restore_record(time, 0, &payments, &write.encode_seals());
+    network.isolated_nodes = (0..200).collect();
+    network.advance_clock(SLOT_MS);
+    let (built, manifest) = network.nodes[1].build_on_tip(1);
+    assert_eq!((&built.ids[..], network.count_holders(&id)), (&[id][..], 2));
+
+    network.isolated_nodes.clear();
+    network.is_delivered = Box::new(|_, _| true);
+    for index in 2..200 {
+        let (header, node) = (&built.block.header, &mut network.nodes[index]);
+        if let Resolution::Missing { ranges, .. } =
+            node.port.resolve_manifest(SLOT_MS, header, &manifest)
+        {
+            node.port.request_batches(header, ranges);
+            node.pass_events();
+        }
+        network.deliver_packets(NodeIndex(index as u32), network.nodes[index].take_packets());
+    }
+    assert_eq!(network.count_holders(&id), 200);
+    let deliveries = network.deliveries.take();
+    let served_count = deliveries.iter().filter(|sent| **sent == (NodeIndex(1), Topic::Payments));
+    assert!((62..=64).contains(&served_count.count()));
 }
 
 #[test]
