@@ -1,4 +1,4 @@
-# Open: a deferred change leaves every submission undecided
+# A deferred change left every submission undecided
 
 **Found by** a tester of validator changes (a model): every payment got 504 and was finalized, while each node was healthy and had no diagnosis.
 
@@ -14,12 +14,21 @@
 
 Each row is one run. The proposer ends the deferral by its own view, so an entry node cannot know that the terminal block is not built yet. The commit is undone, because a 504 is no wrong answer.
 
-**Options** that were not built:
-
-| Option | Defect |
+| Option | Verdict |
 |---|---|
 | Require the next set again on seeing a terminal block | Payments between its construction and its arrival stay exposed. |
 | The proposer waits a slot after the nodes return | An entry node that does not reach them still acknowledges. |
-| A quorum promises to pass over terminal blocks until the next set holds what it granted | It is a new rule of the pre-vote, and the promise must survive restarts. |
+| Terminal blocks only at every 16th height | It delays every handover, and still leaves the payments before those heights undecided. |
+| **A quorum promises to pass over terminal blocks until what it granted is decided** | Chosen |
 
-**Test.** `known_issue_a_deferred_change_prevents_acknowledgements`. `a_payment_that_is_acknowledged_during_a_deferred_change_survives_the_removed_nodes` fails with the attempt.
+**Fix.** A node that reaches a quorum of the current set, but too few holders of the next, passes over terminal blocks. Once it has finalized a later slot, no terminal block that it
+accepted earlier can win, and its grants become promises. It then goes on passing over terminal blocks until those batches are decided, for at most five blocks. A quorum's promises stand for the next set's
+holders. In the third row above, the other nodes reach the joining ones and promise nothing, so the entry node answers 504.
+
+**Cost.** A handover follows the nodes' return by one more block under load. Submissions still get 504 for one or two slots after the joining nodes fail.
+
+**Limits.** A promise is not saved, and a block that is passed over still gets votes if no other arrives. A payment is then left to its holders, which do not report `may_stop` before they have handed it over.
+It can expire only if they are also stopped early, as can any payment that was acknowledged just before its entry node learned of the change.
+
+**Tests.** `a_deferred_change_allows_acknowledgements_once_a_quorum_has_outlived_earlier_terminal_blocks`, `a_payment_that_is_acknowledged_during_a_deferral_precedes_the_terminal_block`.
+`a_payment_that_is_acknowledged_during_a_deferred_change_survives_the_removed_nodes` fails with the first attempt.

@@ -104,7 +104,7 @@ impl Pool {
             Some(_) => self.store.pin_grant(name),
             None => {}
         }
-        self.get_grant_answer(name)
+        self.decide_grant_answer(name)
     }
 
     /// Ends the adoptions of decided batches, and seals the payments of those that blocks omit.
