@@ -84,6 +84,7 @@ fn is_healthy(node: &NodeConditions, timing: Timing) -> bool {
     !node.is_down
         && !node.is_paused
         && !node.is_duplicated
+        && !node.lacks_sessions
         && node.misbehavior.is_none()
         && node.clock_skew_ms.unsigned_abs() < MAX_CLOCK_SKEW_MS
         && node.impairment.delay_ms.saturating_add(node.impairment.jitter_ms)

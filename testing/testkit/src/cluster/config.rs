@@ -12,7 +12,18 @@ use slotfin_types::{ChainSpec, NodeIndex};
 use toml::{Table, Value};
 
 use super::Layout;
-use crate::files::{create_directory, ignore_not_found, replace_file};
+use crate::files::{create_directory, ignore_not_found, read_text, replace_file};
+
+/// Where the hosts of a scenario may be.
+const PRIVATE_NETWORKS: [&str; 7] = [
+    "127.0.0.0/8",
+    "10.0.0.0/8",
+    "100.64.0.0/10",
+    "172.16.0.0/12",
+    "192.168.0.0/16",
+    "::1",
+    "fc00::/7",
+];
 
 /// Where a node listens, and how others reach it.
 #[derive(Clone, Debug)]
@@ -26,6 +37,10 @@ pub(crate) struct NodeAddresses {
 impl NodeAddresses {
     pub(crate) fn get_api_url(&self) -> String {
         format!("http://{}:{}", self.host, self.api_port)
+    }
+
+    fn get_peer_address(&self) -> String {
+        format!("{}:{}", self.host, self.peer_port)
     }
 }
 
@@ -93,8 +108,7 @@ fn format_config(
             .nodes
             .get(index as usize)
             .map_or_else(derive_identity, |node| node.identity);
-        let address = format!("{}:{}", peer.host, peer.peer_port);
-        serde_json::json!({ "identity": identity, "address": address })
+        serde_json::json!({ "identity": identity, "address": peer.get_peer_address() })
     });
     let NodeAddresses { listen_ip, peer_port, api_port, .. } = addresses[index];
     let mut config = Value::try_from(serde_json::json!({
@@ -114,6 +128,37 @@ fn format_config(
         .filter(|setting| setting.node_index.is_none_or(|selected| selected == index))
         .try_for_each(|setting| setting.apply_to(&mut config))?;
     Ok(toml::to_string(&config)?)
+}
+
+/// Applies `edit_table` to the configuration file of node `index`.
+pub(crate) fn edit_config(
+    layout: &Layout,
+    index: usize,
+    edit_table: impl FnOnce(&mut Table),
+) -> anyhow::Result<()> {
+    let path = layout.resolve_path(Layout::get_config_file(index));
+    let mut config: Table = read_text(&path)?.parse()?;
+    edit_table(&mut config);
+    replace_file(&path, &config.to_string())
+}
+
+/// Makes node `index` listen at `addresses` and advertise them, and keeps only its first `seed_count` peers.
+pub(super) fn advertise_addresses(
+    layout: &Layout,
+    index: usize,
+    addresses: &NodeAddresses,
+    seed_count: Option<usize>,
+) -> anyhow::Result<()> {
+    edit_config(layout, index, |config| {
+        let Some(Value::Table(network)) = config.get_mut("network") else { return };
+        let listen = SocketAddr::new(addresses.listen_ip, addresses.peer_port);
+        network.insert("listen".into(), listen.to_string().into());
+        network.insert("advertise".into(), vec![addresses.get_peer_address()].into());
+        network.entry("private_networks").or_insert(Vec::from(PRIVATE_NETWORKS).into());
+        if let Some(Value::Array(peers)) = network.get_mut("peers") {
+            peers.truncate(seed_count.unwrap_or(usize::MAX));
+        }
+    })
 }
 
 /// Replaces the file atomically, because its node may be starting.

@@ -8,7 +8,7 @@ mod ports;
 mod processes;
 
 pub use config::Override;
-pub(crate) use config::{NodeAddresses, replace_key_file, write_node_files};
+pub(crate) use config::{NodeAddresses, edit_config, replace_key_file, write_node_files};
 pub(crate) use epoch_plan::EpochPlan;
 pub(crate) use genesis::{ChainSettings, open_genesis};
 pub(crate) use layout::Layout;

@@ -16,6 +16,7 @@ use slotfin_types::{ChainSpec, NodeIndex};
 
 use super::{
     Layout, NodeAddresses, Override,
+    config::advertise_addresses,
     ports::{ReservedPort, reserve_ports},
     write_node_files,
 };
@@ -62,7 +63,7 @@ pub(crate) struct Cluster<'a> {
     /// By node index. A node without an entry runs `executable`.
     builds: BTreeMap<usize, Build>,
     exit_messages: Vec<String>,
-    _ports: [Vec<ReservedPort>; 2],
+    reserved_ports: Vec<ReservedPort>,
 }
 
 impl<'a> Cluster<'a> {
@@ -84,7 +85,7 @@ impl<'a> Cluster<'a> {
         });
         let mut cluster =
             Self::with_addresses(layout, spec, addresses.collect(), 0..node_count, overrides)?;
-        cluster._ports = [api_ports, peer_ports];
+        cluster.reserved_ports.extend(api_ports.into_iter().chain(peer_ports));
         Ok(cluster)
     }
 
@@ -109,7 +110,7 @@ impl<'a> Cluster<'a> {
             processes,
             builds: BTreeMap::new(),
             exit_messages: Vec::new(),
-            _ports: Default::default(),
+            reserved_ports: Vec::new(),
         })
     }
 
@@ -134,6 +135,21 @@ impl<'a> Cluster<'a> {
     pub(crate) fn get_command(&self, index: usize) -> [PathBuf; 4] {
         let config_path = self.layout.resolve_path(Layout::get_config_file(index));
         [self.executable.clone(), "node".into(), "--config".into(), config_path]
+    }
+
+    /// Makes the local nodes advertise their addresses, and list only the first `seed_count` nodes.
+    pub(crate) fn enable_address_records(&self, seed_count: Option<usize>) -> anyhow::Result<()> {
+        self.processes.keys().try_for_each(|&index| {
+            advertise_addresses(self.layout, index, &self.addresses[index], seed_count)
+        })
+    }
+
+    /// Gives node `index` a new peer port from its next start. The old one stays reserved and unused.
+    pub(crate) fn move_node(&mut self, index: usize) -> anyhow::Result<()> {
+        let ports = reserve_ports(None, 1)?;
+        self.addresses[index].peer_port = ports[0].port;
+        self.reserved_ports.extend(ports);
+        advertise_addresses(self.layout, index, &self.addresses[index], None)
     }
 
     /// Selects the program for the next starts of node `index`.

@@ -96,6 +96,10 @@ impl<'a> Injector<'a> {
         targets: TargetSource<'a>,
     ) -> anyhow::Result<Self> {
         let epochs = EpochPlan::new(scenario)?;
+        // Otherwise the files also suit a build without address records.
+        if scenario.needs_address_records() {
+            cluster.enable_address_records(scenario.network.seed_nodes)?;
+        }
         let injector = Self {
             present_nodes: RefCell::new(epochs.get_members(Epoch(0)).keys().copied().collect()),
             epochs,
@@ -220,6 +224,11 @@ impl<'a> Injector<'a> {
             FaultWindow { start_ms, end_ms: UnixMs::MAX, nodes: nodes.clone(), kind: fault.kind };
         self.windows.borrow_mut().push(window);
         apply_change("starts", start_ms)?;
+        if let FaultKind::Move {} = fault.kind {
+            for node in nodes.iter().filter(|node| self.local_nodes.contains(node)) {
+                self.cluster.borrow_mut().move_node(node.to_usize())?;
+            }
+        }
         if fault.kind.is_disk_loss() {
             let is_detected = fault.kind.is_detected_disk_loss();
             let restore =

@@ -8,8 +8,7 @@ use slotfin_types::{Epoch, NodeIndex, UnixMs, api::StatusResponse};
 
 use super::injector::Injector;
 use crate::{
-    cluster::{Layout, replace_key_file},
-    files::{read_text, replace_file},
+    cluster::{Layout, edit_config, replace_key_file},
     load::{REQUEST_TIMEOUT, create_client},
     runtime::{create_interval, sleep_until},
     scenario::convert_to_ms,
@@ -91,9 +90,8 @@ impl Injector<'_> {
     }
 
     fn configure_next_key_file(&self, index: usize) -> anyhow::Result<()> {
-        let path = self.layout.resolve_path(Layout::get_config_file(index));
-        let mut config: toml::Table = read_text(&path)?.parse()?;
-        config.insert("next_key_file".into(), Layout::get_next_key_file(index).into());
-        replace_file(&path, &config.to_string())
+        edit_config(self.layout, index, |config| {
+            config.insert("next_key_file".into(), Layout::get_next_key_file(index).into());
+        })
     }
 }

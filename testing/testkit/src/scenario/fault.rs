@@ -40,6 +40,8 @@ pub enum FaultKind {
         /// An index of the scenario's `[[build]]` entries.
         build: usize,
     },
+    /// A kill, and a restart at another peer port, of which no other configuration is told.
+    Move {},
     /// SIGSTOP, then SIGCONT.
     Pause {},
     /// A kill, and a restart with an empty data directory.
@@ -70,6 +72,8 @@ pub enum FaultKind {
         #[serde(default)]
         one_way: bool,
     },
+    /// Drops the packets between the nodes of the target, which still reach all others.
+    Disconnect {},
     /// Impairs both directions of each link with an end in the target.
     Delay(Impairment),
     /// The same as [`FaultKind::Delay`].
@@ -127,11 +131,13 @@ impl FaultKind {
         match self {
             Self::Kill {} => "kill",
             Self::SwitchBuild { .. } => "switch_build",
+            Self::Move {} => "move",
             Self::Pause {} => "pause",
             Self::Wipe {} => "wipe",
             Self::Rollback { .. } => "rollback",
             Self::Duplicate { .. } => "duplicate",
             Self::Partition { .. } => "partition",
+            Self::Disconnect {} => "disconnect",
             Self::Delay(_) => "delay",
             Self::Loss(_) => "loss",
             Self::Bandwidth { .. } => "bandwidth",
@@ -143,7 +149,8 @@ impl FaultKind {
 
     /// Whether the process is killed, and started again at the end.
     pub fn is_restart(&self) -> bool {
-        matches!(self, Self::Kill {} | Self::SwitchBuild { .. }) || self.is_disk_loss()
+        matches!(self, Self::Kill {} | Self::SwitchBuild { .. } | Self::Move {})
+            || self.is_disk_loss()
     }
 
     /// Whether the process is killed or paused.
@@ -153,7 +160,10 @@ impl FaultKind {
 
     /// Whether the peers of the target apply the fault too, each to what it sends.
     pub fn affects_links(&self) -> bool {
-        matches!(self, Self::Partition { .. } | Self::Delay(_) | Self::Loss(_))
+        matches!(
+            self,
+            Self::Partition { .. } | Self::Disconnect {} | Self::Delay(_) | Self::Loss(_)
+        )
     }
 
     /// Whether the node loses data that it had synced, on either of its disks.

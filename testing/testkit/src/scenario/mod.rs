@@ -78,6 +78,9 @@ pub struct NetworkSettings {
     pub site_rtt_ms: u64,
     /// The upload cap of each node.
     pub node_mbit_s: u64,
+    /// How many nodes, from index 0, each node's `network.peers` lists; `None` for all.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub seed_nodes: Option<usize>,
     /// The cost model of proofs.
     pub profile: ProverProfile,
     /// The version of epoch 0.
@@ -109,6 +112,7 @@ impl Default for NetworkSettings {
             sites: 1,
             site_rtt_ms: 0,
             node_mbit_s: 1_000,
+            seed_nodes: None,
             profile: ProverProfile::Reference,
             protocol_version: ProtocolVersion::BASE,
             slot_duration_ms: Timing::DEFAULT.slot_ms(),
@@ -225,6 +229,7 @@ impl NetworkSettings {
         check_range("network.validators", self.validators, self.nodes..=Genesis::MAX_VALIDATORS)?;
         check_range("network.wallets", self.wallets, 2..=MAX_WALLETS)?;
         check_range("network.sites", self.sites, 1..=self.nodes)?;
+        check_range("network.seed_nodes", self.seed_nodes.unwrap_or(1), 1..=self.nodes)?;
         check_range("network.site_rtt_ms", self.site_rtt_ms, 0..=10_000)?;
         check_range("network.node_mbit_s", self.node_mbit_s, 1..=1_000_000)?;
         check_range("network.slot_duration_ms", self.slot_duration_ms, Timing::SLOT_MS_RANGE)?;
@@ -300,6 +305,12 @@ impl Scenario {
                 .map_err(|error| ScenarioError(format!("fault[{index}].{error}")))?;
         }
         Ok(())
+    }
+
+    /// Whether nodes can find each other only by their address records.
+    pub fn needs_address_records(&self) -> bool {
+        self.network.seed_nodes.is_some()
+            || self.faults.iter().any(|fault| fault.kind == FaultKind::Move {})
     }
 
     /// The duration of the load.
